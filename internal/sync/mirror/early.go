@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
+	"github.com/spur-search/spur/internal/store/durable"
 )
 
 // Nothing but a webhook says that a repository in a folder is private, and that mostly comes before a pass has listed it, so
@@ -27,7 +27,7 @@ func (m *Mirror) markVisibility(e event) (failures error) {
 		switch {
 		case s.org != nil, s.single:
 		case *e.private:
-			failures = errors.Join(failures, renameio.WriteFile(s.privateMark(e.path), nil, 0o600))
+			failures = errors.Join(failures, durable.WriteFile(s.privateMark(e.path), nil))
 		default:
 			failures = errors.Join(failures, os.RemoveAll(s.privateMark(e.path)))
 		}

@@ -10,10 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/sync/forge"
 )
 
@@ -221,5 +220,5 @@ func (m *Mirror) swapFailedParts(survey *forge.Survey) (before []string, _ error
 	if now.Len() == 0 {
 		return nil, os.RemoveAll(path)
 	}
-	return strings.Fields(string(saved)), renameio.WriteFile(path, []byte(now.String()), 0o600)
+	return strings.Fields(string(saved)), durable.WriteFile(path, []byte(now.String()))
 }

@@ -14,9 +14,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/spur-search/spur/internal/base/release"
+	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -101,7 +100,7 @@ func (r *record) updateLocked(change func(*state)) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(r.path+recordSuffix, text, 0o600)
+	return durable.WriteFile(r.path+recordSuffix, text)
 }
 
 // is reports whether the record was made for this target.

@@ -21,7 +21,7 @@ export async function statusView({ signal }) {
       notice("warning", `${count(shards.total - shards.serving, "shard is", "shards are")} not serving`, "Searches leave them out, and say so. The sizes below lack them too."),
     status.audit_failing && notice("warning", "The audit log can't be written", "So this gateway refuses all reads. Its own log has the cause."),
     status.outage && notice("warning", "Over half of the machines are down", "Nothing is rebuilt meanwhile. Start them, or run spur drain for those that are gone."),
-    !!shards.without_room && notice("warning", `No machine has room to rebuild ${count(shards.without_room, "shard")}`, "Add machines or disk."),
+    !!shards.without_room && notice("warning", `No machine has room to rebuild ${count(shards.without_room, "shard")}`, "Start those that are down. Add machines or disk if none is."),
     status.repairing > 0 && notice("info", `Writing new checkpoints for ${count(status.repairing, "damaged copy", "damaged copies")}`),
     status.reindexing && notice("info", "Indexing an earlier release's data again", `${size(status.reindex_bytes)} is left.`),
     status.damaged_repos > 0 && damageNotice(status.damaged ?? [], status.damaged_repos),

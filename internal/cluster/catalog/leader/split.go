@@ -90,9 +90,8 @@ func (s *splitter) begin(shard uint32) bool {
 	if !set.settled {
 		return s.refuse(wire.SplitObstacle_AWAITS_REPLICAS)
 	}
-	// Halves that are being built count as incoming, and take the place of the seed.
-	lacksRoom := func(n *node) bool { return !s.hasRoom(n, n.disk.incoming/2+splitRoom) }
-	if slices.ContainsFunc(set.nodes, lacksRoom) {
+	if slices.ContainsFunc(set.nodes, s.lacksRoom) {
+		s.makeRoom(shard)
 		return s.refuse(wire.SplitObstacle_AWAITS_ROOM)
 	}
 	if slices.ContainsFunc(set.nodes, s.lacksTableRoom) {
@@ -104,6 +103,42 @@ func (s *splitter) begin(shard uint32) bool {
 	}
 	set.settled = false // It must not begin to move in this entry.
 	return true
+}
+
+// lacksRoom counts halves that are being built as incoming. They take the place of the seed.
+func (s *splitter) lacksRoom(n *node) bool { return !s.hasRoom(n, n.disk.incoming/2+splitRoom) }
+
+// makeRoom moves a replica off each process on which a shard lacks the room to split. Balancing wouldn't, since it evens the load and not the space.
+func (s *splitter) makeRoom(shard uint32) {
+	if len(s.open) > 0 {
+		return // Those give their room back first.
+	}
+	holders := s.nodesOf(shard)
+	for _, n := range holders {
+		n.isOpen = false // So that no move of this round fills it again.
+	}
+	for _, n := range holders {
+		isShedding := slices.ContainsFunc(n.held, func(held uint32) bool { return s.sets.At(held).leaving == n })
+		if s.lacksRoom(n) && !isShedding {
+			s.shed(n, shard)
+		}
+	}
+}
+
+// shed moves the shard that is to split to where it can. Failing that, it moves any other of a process's replicas.
+func (s *splitter) shed(from *node, splitting uint32) {
+	for _, shard := range append([]uint32{splitting}, from.held...) {
+		if !s.sets.At(shard).settled {
+			continue
+		}
+		suits := func(n *node) bool {
+			return !n.isBusy() && s.mayTake(n, shard, from) && s.hasRoom(n, n.disk.incoming+1+splitRoom)
+		}
+		if to := s.bestHost(shard, suits); to != nil {
+			s.move(shard, from, to)
+			return
+		}
+	}
 }
 
 // lacksTableRoom reports whether one more split would take a process's tables past their limit. Pushes don't pay for a split's second copy,

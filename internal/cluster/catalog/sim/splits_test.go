@@ -401,6 +401,19 @@ func TestASplitWaitsForRoomAndGoesOnOnceMachinesAreAdded(t *testing.T) {
 	}
 }
 
+func TestOneLargeMachineEndsASplitsWaitForRoom(t *testing.T) {
+	f := newFleet(t, 6, 6, 4)
+	require.Empty(t, f.run(resize(7)))
+	f.rest()
+	require.Equal(t, wire.SplitObstacle_AWAITS_ROOM, f.status().SplitObstacle)
+	f.add(1, 1000)
+	for step := 0; f.meta().Cluster.IsGrowing(); step++ {
+		require.Less(t, step, 2000, f.status().SplitObstacle)
+		f.step(1)
+		f.commitAwaitedCheckpoints()
+	}
+}
+
 func (f *fleet) commitAwaitedCheckpoints() {
 	for shard := range f.meta().Cluster.Live().All() {
 		if !f.meta().Cluster.IsSplitting(shard) {
