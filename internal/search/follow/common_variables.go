@@ -1,6 +1,10 @@
 package follow
 
-import "github.com/spur-search/spur/internal/search/symbols"
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/search/symbols"
+)
 
 // variableReader goes once through a file's tokens, and declares what the outline lacks.
 type variableReader struct {
@@ -69,10 +73,12 @@ func (v *variableReader) read(i int) {
 		v.readGenerator(i)
 	case v.kind(i) == '|' && (v.isAny(i-1, '(', ',', '{', '=') || v.is(i-1, "do", "move")): // a closure of Rust or Ruby
 		end := v.until(i+1, func(j int) bool { return v.kind(j) == '|' || v.startsLine(j) })
-		v.declarePattern(i+1, end, visibility{i, i, v.blockAt(i).to})
+		v.declarePattern(i+1, end, visibility{i, i, v.endOfClosure(i, end)})
 	case v.kind(i) != word:
 	case v.isMember(i) || c.assignmentsDeclare && isInstanceVariable(v.source, i):
 		v.readOwnMember(i)
+	case c.assignmentsDeclare && v.is(i, "use", "include", "prepend") && v.beginsStatement(i):
+		v.readMixins(i)
 	case c.declarers[string(v.bytes(i))]:
 		v.readDeclarer(i)
 	case v.is(i, "for") && !c.typesComeFirst:
@@ -92,6 +98,21 @@ func (v *variableReader) read(i int) {
 	case !c.typesComeFirst && v.isInClassBody(i) && v.isAny(i+1, ':', '=', '?', '!') && (v.startsLine(i) || v.isAny(i-1, word, ')', '{', ',', ';')):
 		v.declareVariable(i, visibility{})
 	}
+}
+
+// endOfClosure is given the two bars around the parameters of one in Rust or Ruby.
+func (v *variableReader) endOfClosure(first, second int) int {
+	switch {
+	case v.common.shadows:
+		return v.until(second, func(i int) bool { return v.kind(i) == ';' || v.kind(i) == ',' && v.isAny(i-1, '}', ')') })
+	case v.is(first-1, "do"):
+		indent := 0
+		if head := v.startOfLine(first); v.startsLine(head) {
+			indent = v.indentOf(head)
+		}
+		return v.until(second, func(i int) bool { return v.startsLine(i) && v.is(i, "end") && v.indentOf(i) <= indent })
+	}
+	return v.blockAt(first).to
 }
 
 func (v *variableReader) mayBeginClosure(i int) bool {
@@ -223,11 +244,22 @@ func (v *variableReader) followsType(name int) bool {
 	if v.kind(name-1) == '?' {
 		return v.touches(name-2) && v.kind(name-2) != '?' && !v.touches(name-1)
 	}
+	if v.isInExpression(v.firstPart(last)) {
+		return false
+	}
 	sign := name - 1
 	for v.isAny(sign-1, '*', '&') {
 		sign--
 	}
 	return v.touches(sign-1) != v.touches(name-1) || v.isAny(last-1, ';', '{', '}')
+}
+
+// isInExpression reports whether a token follows an operator, or is an argument of a call in a function's body.
+func (v *variableReader) isInExpression(i int) bool {
+	call, d := v.around(i), v.innermost()
+	isInBody := d != nil && d.role == function && v.around(call) > d.name
+	isArgument := isInBody && v.kind(call) == '(' && v.isName(call-1) && !v.isAny(v.partner(call)+1, '{', word)
+	return isArgument || v.isAny(i-1, '=', '+', '-', '/', '[') || v.is(i-1, "return")
 }
 
 // isExtern reports C's "extern int a;", which defines nothing.
@@ -337,7 +369,7 @@ func (v *variableReader) readDeclarer(keyword int) {
 	end := v.until(keyword+1, func(i int) bool {
 		return v.isAny(i, '=', ':', ';') || v.is(i, "of", "in", "by") || i > keyword+1 && (v.beginsStatement(i) || v.kind(i) == '{' && !v.common.shadows)
 	})
-	head := v.startOfLine(keyword)
+	head := v.startOfStatement(keyword)
 	switch {
 	case v.is(keyword-1, "if", "while"), v.grammar == symbols.Swift && v.is(head, "if", "while") && v.endOfBraces(head) == v.endOfBraces(keyword):
 		start := end
@@ -427,7 +459,7 @@ func (v *variableReader) nameBefore(opener int) int {
 func (v *variableReader) holdsParameters(opener int) bool {
 	name, after := v.nameBefore(opener), v.partner(opener)+1
 	switch d := v.innermost(); {
-	case v.kind(after) == arrow && !v.followsOperand(opener), v.endsArmPattern(opener):
+	case v.kind(after) == arrow && !v.followsOperand(opener) && !v.is(name, "typeof"), v.endsArmPattern(opener):
 		return true
 	case v.common.typesComeFirst:
 		return false
@@ -437,6 +469,25 @@ func (v *variableReader) holdsParameters(opener int) bool {
 		return true
 	}
 	return false
+}
+
+// readMixins reads PHP's "use A, B;" and Ruby's "include A" in a class.
+func (v *variableReader) readMixins(keyword int) {
+	d := v.innermost()
+	for first := keyword + 1; d != nil && d.role == class && v.kind(first) == word && len(d.bases) < mostNamesakes; {
+		last := v.lastPart(first)
+		switch {
+		case slices.Contains(d.bases, last):
+		case v.lastBaseWins:
+			d.bases = append(d.bases, last)
+		default:
+			d.bases = slices.Insert(d.bases, 0, last)
+		}
+		if v.kind(last+1) != ',' {
+			return
+		}
+		first = last + 2
+	}
 }
 
 // readAssignment declares a variable wherever it is given a value. The first of those is its definition.

@@ -79,6 +79,9 @@ func (g goRules) literalType(r *resolver, s *source, brace int) value {
 		return value{}
 	}
 	if s.isAny(brace-1, '{', ',', ':') {
+		if isKey := s.kind(s.partner(brace)+1) == ':'; isKey {
+			return value{}
+		}
 		return r.elementOf(g.literalType(r, s, s.around(brace)))
 	}
 	start := brace

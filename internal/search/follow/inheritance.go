@@ -14,18 +14,19 @@ var markers = wordsOf("ABC Generic Protocol object")
 // Each language has its own order for a class's ancestors. Nearly all agree that what a base declares itself comes before all
 // that later bases have. Beyond that, where two bases give different answers, both are returned, the likelier first, and neither is sure.
 func (r *resolver) inherited(s *source, class *declaration, u use) (found []target) {
-	followsUnknown := false
+	followsUnknown, hasUnknown, isDeep := false, false, false
 	for _, at := range class.bases {
 		base := r.valueOf(s, at, 0)
 		offered := r.member(base, u)
 		if len(offered) == 0 {
 			followsUnknown = followsUnknown || s.basesAreClasses && base.class == nil && !markers[s.spelling(at)]
+			hasUnknown = hasUnknown || base.class == nil
 			continue
 		}
 		isOwn := base.class != nil && offered[0].owner == base.in.spelling(base.class.name)
 		switch {
 		case len(found) == 0:
-			found = offered
+			found, isDeep = offered, !isOwn
 			r.doubtIf(followsUnknown)
 		case slices.Contains(found, offered[0]):
 		case s.overloads && !s.lastBaseWins && offered[0].role == function:
@@ -39,14 +40,17 @@ func (r *resolver) inherited(s *source, class *declaration, u use) (found []targ
 			break
 		}
 	}
+	r.doubtIf(s.grammar == symbols.Go && hasUnknown && isDeep) // The shallowest wins, wherever it stands.
 	return found
 }
 
-// withInherited adds to a type's own members those that they don't hide: other overloads, and a field that it only assigns.
+// withInherited adds to a type's own members those that they don't hide: other overloads, a prepended module's, and a field that it only assigns.
 func (r *resolver) withInherited(own []target, of value, u use) []target {
 	switch {
 	case of.in.overloads && own[0].role == function:
 		return withOverloads(own, r.inherited(of.in, of.class, u))
+	case of.in.grammar == symbols.Ruby && slices.ContainsFunc(of.class.bases, func(base int) bool { return of.in.is(of.in.firstPart(base)-1, "prepend") }):
+		return append(own, r.inherited(of.in, of.class, u)...)
 	case of.in.grammar != symbols.JavaScript:
 		return own
 	}
@@ -85,15 +89,20 @@ func (r *resolver) inTypesAround(u use, scope int) []target {
 	if !s.impliesSelf {
 		return nil
 	}
+	passedUnknown := false
 	for at := u.at; r.mayStep(); {
 		self, start := r.selfAround(s, at)
 		if start == none || start <= scope && !s.addsOverloads(u, self, scope) {
 			return nil
 		}
-		found := slices.DeleteFunc(r.member(self, u), func(t target) bool { return t.in != s && s.family == onTheJVM && t.isPrivate() })
+		found := slices.DeleteFunc(r.member(self, u), func(t target) bool {
+			return s.family == onTheJVM && t.isPrivate() && (t.in != s || t.parent != start)
+		})
 		if len(found) > 0 {
+			r.doubtIf(passedUnknown && found[0].role != class)
 			return found
 		}
+		passedUnknown = passedUnknown || r.extendsUnknown(self)
 		// An unknown type may have any member. Types are seldom among them.
 		r.doubtIf(self.class == nil && (s.grammar == symbols.C || u.position == asCall))
 		at = start
@@ -101,9 +110,17 @@ func (r *resolver) inTypesAround(u use, scope int) []target {
 	return nil
 }
 
+func (r *resolver) extendsUnknown(v value) bool {
+	if v.class == nil || len(v.class.bases) == 0 {
+		return false
+	}
+	first := v.class.bases[0]
+	return !v.in.is(v.in.firstPart(first)-1, "implements") && r.valueOf(v.in, first, 0).class == nil
+}
+
 // addsOverloads reports whether a call has found a method of a type, whose bases may have more of that name.
 func (s *source) addsOverloads(u use, self value, scope int) bool {
-	return u.position == asCall && self.in == s && self.class != nil && scope == self.class.body
+	return (u.position == asCall || s.grammar == symbols.Ruby) && self.in == s && self.class != nil && scope == self.class.body
 }
 
 // anonymousBase returns the last name of the type that a brace makes a class of, as in "new Cart() {" and "object : Cart {", or none.

@@ -92,7 +92,7 @@ func (j javaScriptReader) read(i int) {
 	case j.kind(i-1) == '[' && j.is(i+1, "in") && j.kind(j.around(i-1)) == '{' && j.isAny(j.partner(i-1)+1, ':', '?', '-', '+'):
 		j.declareTypeParameter(i, j.blockAround(i-1))
 	case j.is(i-1, "namespace") && j.kind(i+1) == '{':
-		j.bind(i, j.blockAround(i))
+		j.declare(i, class, j.blockAround(i))
 	}
 }
 

@@ -196,12 +196,15 @@ var languages = map[symbols.Grammar]*language{
 }
 
 // languageOf returns nil for a file in a language that has no grammar.
-func languageOf(file File) *language {
+func languageOf(file File) *language { return languages[grammarOf(file)] }
+
+// grammarOf takes a component for JavaScript.
+func grammarOf(file File) symbols.Grammar {
 	grammar := symbols.GrammarOf(file.Language)
 	if grammar == symbols.Component {
-		grammar = symbols.JavaScript
+		return symbols.JavaScript
 	}
-	return languages[grammar]
+	return grammar
 }
 
 // queryFor begins a query for a name's definitions in a file's repository, and in the languages that the file can use.

@@ -56,13 +56,6 @@ func (p *pythonReader) find(from int, kind byte) int {
 	return p.until(from, func(i int) bool { return p.isAny(i, kind, ';') || i > from && p.beginsLine(i) })
 }
 
-func (p *pythonReader) indentOf(i int) (indent int) {
-	for at := int(p.at(i).start) - 1; at >= 0 && p.text[at] != '\n'; at-- {
-		indent += count(p.text[at] == ' ' || p.text[at] == '\t')
-	}
-	return indent
-}
-
 // endSuites ends, before a token, the bodies that a line with some indentation is outside.
 func (p *pythonReader) endSuites(indent, end int) {
 	for suite := p.innermost(); suite != nil && suite.indent >= indent; suite = p.innermost() {
@@ -144,6 +137,10 @@ func (p *pythonReader) beginSuite(first, name int, role role) (suite *pythonSuit
 	}
 	p.suites = append(p.suites, suite)
 	if p.kind(name+1) == '[' {
+		for item := range p.items(name + 1) {
+			parameter := p.until(item, func(i int) bool { return p.kind(i) != '*' })
+			suite.locals = append(suite.locals, p.declare(parameter, typeParameter, visibility{scope: name, from: name}))
+		}
 		return suite, p.next(name + 1)
 	}
 	return suite, name + 1

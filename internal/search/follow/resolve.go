@@ -49,10 +49,10 @@ func (r *resolver) bindings(s *source, at int) []target {
 		return found
 	}
 	found := r.checkBuild(u, r.fittingUse(u, r.lookUp(u)))
-	if len(found) == 0 || s.selves[name] {
+	if s.selves[name] || len(found) == 0 && s.builtins[name] {
 		return found
 	}
-	return append(found, r.checkScope(u, found[0])...)
+	return append(found, r.checkScope(u, found)...)
 }
 
 // qualified finds the b of a.b.
@@ -67,18 +67,22 @@ func (r *resolver) qualified(u use) []target {
 	if len(found) == 0 && u.name == "new" { // in Ruby
 		found = r.member(of, use{name: s.constructor})
 	}
-	mayBeWrappers := of.isWrapped && !s.isAfter(u.at, "->") && !s.isAfter(u.at, "?.")
-	r.doubtIf(len(found) > 0 && (mayBeWrappers || s.isNarrowed(before) || r.mayCallExtension(u, found[0])))
+	r.doubtIf(len(found) > 0 && r.mayMeanOtherMember(u, of, found[0]))
 	return found
 }
 
-// checkBuild notes a doubt if what C's preprocessor does decides whether a use means its first target.
+// checkBuild notes a doubt if what a preprocessor or a linker does decides whether a use means its first target.
 func (r *resolver) checkBuild(u use, targets []target) []target {
+	if u.in.grammar == symbols.CSharp && len(targets) > 0 && targets[0].role == function {
+		r.doubtIf(r.isConditional(targets[0].in, targets[0].name, u))
+	}
 	if u.in.grammar == symbols.C && len(targets) > 0 {
 		t := targets[0]
 		isLater := t.isMacro && t.in == u.in && t.name > u.at
 		isUncalled := t.isMacro && t.in.isBefore(t.name, "(") && u.position != asCall && u.in.kind(u.at) != embedded
-		r.doubtIf(isLater || isUncalled || r.isConditional(t.in, t.name, u))
+		// Another overload of C++ may have only its prototype here.
+		takesOthers := u.position == asCall && !t.isMacro && !u.in.isPlainC() && !t.takes(u.in.countItems(u.in.pastTypeArguments(u.at)))
+		r.doubtIf(isLater || takesOthers || isUncalled || r.isConditional(t.in, t.name, u))
 	}
 	return targets
 }
@@ -179,7 +183,10 @@ func (r *resolver) member(of value, u use) []target {
 	if found := r.inherited(s, class, u); len(found) > 0 {
 		return found
 	}
-	return r.member(r.typeValue(s, class.typed, 0), u)
+	found := r.member(r.typeValue(s, class.typed, 0), u)
+	// Go's "type B A" has A's fields, and not its methods.
+	r.doubtIf(len(found) > 0 && s.grammar == symbols.Go && found[0].parent == none && s.kind(class.typed-1) != '=')
+	return found
 }
 
 // ownMembers returns those that a type has of a name, in its own file and in any that adds to it.

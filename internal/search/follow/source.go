@@ -152,6 +152,7 @@ func (s *source) visible(u use) (found []target) {
 	for _, t := range u.admitted(s.named(u.name, func(d *declaration) bool { return d.from <= u.at && u.at < d.to && d.role != label })) {
 		switch {
 		case t.owner != "" && !t.isAlsoLocal && !s.impliesSelf && (body == nil || body.name != t.parent):
+		case s.isInIterable(t.declaration, u.at):
 		case s.closesScopes && t.role == variable && t.end == none && body != nil && (t.name < body.name || t.name >= body.end):
 		case len(found) == 0 || t.scope > found[0].scope:
 			found = append(found[:0], t)
@@ -163,6 +164,20 @@ func (s *source) visible(u use) (found []target) {
 		return found
 	}
 	return best(found[:min(len(found), mostNamesakes)], func(t target) int { return s.reach(u.at, s.namespaceAt(t.name)) })
+}
+
+// isInIterable reports whether a token is in the b of "for a in b", which doesn't see that a.
+func (s *source) isInIterable(d *declaration, at int) bool {
+	if d.role != variable || d.isAlsoUse || at < d.name || at > d.name+longestPattern || s.closesScopes {
+		return false
+	}
+	loop := d.name - 1
+	if !s.is(loop, "for") {
+		loop = s.around(d.name) - 1
+	}
+	sign := s.until(d.name, func(i int) bool { return s.is(i, "in", ":", "=", ";") })
+	end := s.until(sign, func(i int) bool { return s.is(i, "{", "for", "if", ";") })
+	return s.is(loop, "for", "foreach") && s.is(sign, "in", ":") && sign < at && at < end
 }
 
 // enclosing returns the innermost function or type whose body holds a token, or nil.

@@ -318,6 +318,28 @@ func (ts *tokens) startOfLine(i int) int {
 	return first
 }
 
+// startOfStatement returns the first token of the statement that another is in, outside any parentheses.
+func (ts *tokens) startOfStatement(i int) int {
+	for range longestPattern {
+		if ts.beginsStatement(i) && !ts.isAny(ts.around(i), '(', '[') {
+			break
+		}
+		i--
+		if ts.closes(i) {
+			i = ts.partner(i)
+		}
+	}
+	return i
+}
+
+// indentOf is given a token that starts a line.
+func (ts *tokens) indentOf(i int) (indent int) {
+	for at := int(ts.at(i).start) - 1; at >= 0 && ts.text[at] != '\n'; at-- {
+		indent += count(ts.text[at] == ' ' || ts.text[at] == '\t')
+	}
+	return indent
+}
+
 // groupsAround yields the openers of the groups that a token is in, the innermost first.
 func (ts *tokens) groupsAround(i int) iter.Seq[int] {
 	return func(yield func(int) bool) {

@@ -36,17 +36,17 @@ func (s *source) positionOf(at int) position {
 	switch {
 	case s.grammar == symbols.C && s.is(before, "struct", "union", "enum", "class"):
 		return asTag
+	case s.grammar == symbols.JavaScript && s.isAnnotation(at):
+		return asAnnotation
 	case s.isMember(at + 1):
 		if s.is(at+1, "class", "this") && s.grammar == symbols.Java || s.grammar == symbols.C && s.isBefore(at, "::") {
 			return asType
 		}
-	case s.grammar == symbols.JavaScript && s.isAnnotation(at):
-		return asAnnotation
 	case s.isBare(before) && s.is(before, "new", "extends", "implements", "instanceof", "throws"), s.grammar == symbols.Java && s.kind(before) == '@':
 		return asType
 	case s.kind(after) == '(' || s.isBefore(at, "("):
 		return asCall
-	case s.isCLike() && (hasArguments || s.precedesDeclarator(at) || s.isTypeArgument(at)):
+	case s.isCLike() && (hasArguments || s.precedesDeclarator(at) || s.isTypeArgument(at) || s.isCast(at)):
 		return asType
 	}
 	return asOperand
@@ -65,7 +65,17 @@ func (s *source) precedesDeclarator(at int) bool {
 }
 
 func (s *source) isTypeArgument(at int) bool {
-	return s.kind(at-1) == '<' && s.touches(at-2) && s.otherAngle(at-1) != none || s.kind(at+1) == '>' && s.touches(at) && s.otherAngle(at+1) != none
+	opener := at - 1
+	for s.isAny(opener, word, ',') && at-opener < longestPattern {
+		opener--
+	}
+	isLast := s.kind(at+1) == '>' && s.touches(at) && s.otherAngle(at+1) != none
+	return isLast || s.kind(opener) == '<' && s.touches(opener-1) && s.otherAngle(opener) != none
+}
+
+func (s *source) isCast(at int) bool {
+	beginsOperand := s.kind(at-2) != word || s.is(at-2, "return")
+	return s.kind(at-1) == '(' && s.kind(at+1) == ')' && beginsOperand && s.isName(at+2) && !s.startsLine(at+2)
 }
 
 func (s *source) isAnnotation(at int) bool {
@@ -89,7 +99,7 @@ func (u use) admits(t target) bool {
 		if isOnlyType && (isCall || s.is(u.at-1, "typeof", "new", "instanceof") || s.isMember(u.at+1)) {
 			return false
 		}
-		if u.position == asAnnotation && !isType {
+		if u.position == asAnnotation && !isType || u.name == "constructor" && s.isMember(u.at) {
 			return false
 		}
 		return s.isAfter(u.at, "#") == t.in.isAfter(t.name, "#")
@@ -109,8 +119,12 @@ func (u use) admits(t target) bool {
 		if t.role == class && isGeneric != (t.in.kind(t.name+1) == '<') && s.is(u.at, u.name) {
 			return false
 		}
-		return (u.position != asType || isType) && !isConstructor
+		isExplicit := t.in.isMember(t.name) // as IDisposable.Dispose is
+		return (u.position != asType || isType) && !isConstructor && !isExplicit
 	case symbols.Kotlin:
+		if isOnlyParameter := t.owner != "" && t.in.kind(t.in.around(t.name)) == '(' && !t.in.is(t.name-1, "val", "var"); isOnlyParameter {
+			return t.in == s && !s.isMember(u.at) && s.outermostFunction(u.at) == nil
+		}
 		return t.role != function || isCall || s.isAfter(u.at, "::") || s.isAny(u.at+1, '{', word, literal) && !s.startsLine(u.at+1)
 	case symbols.Rust:
 		if isMacro := s.isBefore(u.at, "!") && !s.isBefore(u.at, "!="); isMacro != t.isMacro {
@@ -136,8 +150,11 @@ func (u use) admitted(targets []target) []target {
 
 // fittingUse chooses among overloads, by whether the name is called, and with how many arguments.
 func (r *resolver) fittingUse(u use, targets []target) []target {
-	if !u.in.overloads || len(targets) == 0 || len(targets) > mostNamesakes {
+	if len(targets) == 0 || len(targets) > mostNamesakes {
 		return targets
+	}
+	if !u.in.overloads {
+		return r.onSameSide(u, targets)
 	}
 	opener := u.in.pastTypeArguments(u.at)
 	if u.position != asCall || u.in.kind(opener) != '(' {
@@ -163,7 +180,7 @@ func (t target) takes(arguments int) bool {
 	}
 	all, optional, isOpenEnded := t.in.countItems(t.parameters()), 0, false
 	for i := range t.in.onward(t.parameters() + 1) {
-		optional += count(t.in.kind(i) == '=' || t.in.is(i, "this"))
+		optional += count(t.in.kind(i) == '=' || t.in.is(i, "this") || t.in.is(i, "void") && t.in.kind(i+1) == ')')
 		isOpenEnded = isOpenEnded || t.in.kind(i) == '.' || t.in.is(i, "params", "vararg") && t.in.kind(i+1) == word
 	}
 	return arguments >= all-optional-count(isOpenEnded) && (arguments <= all || isOpenEnded)

@@ -122,24 +122,27 @@ func (r *resolver) valueOfName(s *source, at, result int) value {
 	return v
 }
 
-// valueOfAny returns the first value that is known among a name's declarations. It is in doubt if a later one differs.
+// valueOfAny returns the first value that is known among a name's declarations. It is in doubt if another may differ.
 func (r *resolver) valueOfAny(targets []target, result int) (first value) {
 	const mostCompared = 4
+	differs := false
 	for i, t := range targets {
 		if first.in != nil && i >= mostCompared {
-			r.doubtIf(t.role == function)
+			differs = true
 			break
 		}
 		v := r.valueOfTarget(t, result)
 		if first.in == nil {
 			first = v
 		}
-		r.doubtIf(first.in != nil && (v.in != nil || t.role == function) && v.class != first.class || i > 0 && v.in != nil && t.in != targets[0].in)
-		if isDeclared := t.role == variable && (t.typed != none || t.in.grammar == symbols.Go); isDeclared && i == 0 {
-			r.doubtIf(first.in != nil && t.in != targets[len(targets)-1].in)
+		isNull := t.in.is(t.value, "None", "nil", "null")
+		differs = differs || !isNull && (v.in == nil || v.class != first.class)
+		if isDeclared := t.role == variable && (t.typed != none || t.in.grammar == symbols.Go); isDeclared && v.in != nil {
+			first, differs = v, targets[0].in != targets[len(targets)-1].in
 			break
 		}
 	}
+	r.doubtIf(first.in != nil && differs)
 	return first
 }
 
@@ -166,7 +169,7 @@ func (r *resolver) valueOfTarget(t target, result int) value {
 	if v.in == nil && t.value != none {
 		v = r.valueFrom(s, t.value, max(result, int(t.result)))
 		hasOtherType := t.typed != none && !s.is(t.typed, "var", "auto", "Final", "ClassVar")
-		r.doubtIf(v.in != nil && (hasOtherType || s.isReassigned(t.declaration)))
+		r.doubtIf(v.in != nil && (hasOtherType || s.isReassigned(t.declaration) || r.mayEnterOther(t, v)))
 	}
 	if !t.iterates {
 		return v
@@ -232,6 +235,7 @@ func (r *resolver) asContainer(v value) value {
 func (r *resolver) self(s *source, at int) value {
 	v, start := r.selfAround(s, at)
 	r.doubtIf(v.in != nil && (s.kind(start) == '{' || v.in == s && v.class != nil && s.rebindsThis(at, v.class)))
+	r.doubtIf(s.grammar == symbols.Kotlin && s.mayHaveOtherSelf(at))
 	return v
 }
 

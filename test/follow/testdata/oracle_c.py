@@ -34,6 +34,9 @@ def note_declaration(cursor):
     identity = cursor.get_usr() or place_of(cursor)
     if cursor.kind == CursorKind.MACRO_DEFINITION:
         identity = place_of(cursor)
+    if cursor.kind == CursorKind.TYPEDEF_DECL:  # In "typedef struct a a", both are the same thing.
+        named = cursor.underlying_typedef_type.get_declaration()
+        identity = named.get_usr() if named.spelling == cursor.spelling else identity
     if path_of(cursor):
         declarations[identity].add(place_of(cursor))
     return identity
