@@ -273,10 +273,14 @@ func (c *Client) attempt(ctx context.Context, req request) (io.ReadCloser, error
 // refusal reads the error from an answer, which may be a proxy's and not Spur's.
 func (c *Client) refusal(resp *http.Response) error {
 	var answer api.ErrorResponse
-	if json.UnmarshalRead(io.LimitReader(resp.Body, maxErrorBody), &answer) == nil && answer.Error != nil {
+	err := json.UnmarshalRead(io.LimitReader(resp.Body, maxErrorBody), &answer)
+	isLimited := resp.StatusCode == http.StatusTooManyRequests
+	switch {
+	case err == nil && answer.Error != nil && (!isLimited || answer.Error.Status() == resp.StatusCode):
 		return answer.Error
-	}
-	if resp.StatusCode >= http.StatusInternalServerError {
+	case isLimited:
+		return api.Errorf(api.CodeRateLimited, "Try again shortly.", "%s answered %s", c.Server(), resp.Status)
+	case resp.StatusCode >= http.StatusInternalServerError:
 		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s answered %s", c.Server(), resp.Status)
 	}
 	return c.errNotSpur(resp.Status)

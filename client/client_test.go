@@ -216,3 +216,14 @@ func TestAProxysOwnAnswerFailsEveryCall(t *testing.T) {
 }
 
 func errorOf[T any](_ T, err error) error { return err }
+
+func TestAProxysOwn429IsWaitedFor(t *testing.T) {
+	for _, body := range []string{"<h1>Slow down</h1>", `{"error": {"code": "TooManyRequests"}}`} {
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := scripted(t, "http://127.0.0.1", reply{status: http.StatusTooManyRequests, header: http.Header{"Retry-After": {"3"}}, body: body}, ok)
+			began := time.Now()
+			require.NoError(t, c.DeleteRepo(t.Context(), "o/r"))
+			require.Equal(t, 3*time.Second, time.Since(began))
+		})
+	}
+}

@@ -90,8 +90,8 @@ func countText(total string, groups []string, covered present.Coverage) string {
 		}
 		fmt.Fprintln(&list, group)
 	}
-	if covered.HasGap() {
-		total = "PARTIAL count. " + total
+	if words := warnings(covered); words != "" {
+		total = words + " count. " + total
 	}
 	return total + ".\n" + notes(covered) + list.String()
 }

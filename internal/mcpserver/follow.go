@@ -95,8 +95,8 @@ func definitionsText(list *api.DefinitionList) string {
 	} else if len(list.Definitions) == 0 {
 		state = "none found"
 	}
-	if covered.HasGap() {
-		state = "PARTIAL answer, " + state
+	if words := warnings(covered); words != "" {
+		state = words + " answer, " + state
 	}
 	var out strings.Builder
 	fmt.Fprintf(&out, "DEFINITION of %s: %s, at snapshot %s.\n%s", quoteIfOdd(list.Name), state, list.Snapshot, notes(covered))

@@ -58,6 +58,21 @@ func nameOf(at api.Location) string {
 	return fmt.Sprintf("repo=%s path=%q\n", at.Repo, api.DecodePath(at.Path, at.PathBase64))
 }
 
+// warnings returns the words by which an answer's first line says what it may lack, or "".
+func warnings(covered present.Coverage) string {
+	var words []string
+	if covered.HasGap() {
+		words = append(words, "PARTIAL")
+	}
+	if covered.Lag.Repos > 0 {
+		words = append(words, "LAGGING")
+	}
+	if covered.Stale.Repos > 0 {
+		words = append(words, "STALE")
+	}
+	return strings.Join(words, ", ")
+}
+
 func (l listing) summary(shortened, cut bool) string {
 	covered := present.OfPage(l.page)
 	if l.namesOnly {
@@ -65,16 +80,12 @@ func (l listing) summary(shortened, cut bool) string {
 	}
 	state := "Complete answer"
 	switch {
-	case covered.HasGap():
-		state = "PARTIAL answer"
+	case warnings(covered) != "":
+		state = warnings(covered) + " answer"
 	case l.page.Cursor != "":
 		state = "Best matches"
 	case l.continued:
 		state = "Last page"
-	case covered.Lag.Repos > 0:
-		state = "LAGGING answer"
-	case covered.Stale.Repos > 0:
-		state = "STALE answer"
 	case l.page.SuggestionSure:
 		state = "Literal matches only"
 	case len(covered.Reasons) > 0 || shortened || cut:

@@ -40,7 +40,7 @@ func TestPartialAnswerIsSaidFirst(t *testing.T) {
 		"shards": {"total": 8, "missing": 2}, "lag": {"repos": 1, "max_seconds": 70, "behind": [{"repo": "big/mono"}]},
 		"results": [{"locations": [{"repo": "o/r", "path": "a b"}], "lines": [{"number": 2, "text": "x", "before": ["w"]}]}]}`), "search", arguments{"query": "x"})
 	require.False(t, failed)
-	require.Equal(t, `PARTIAL answer: 1 file, at snapshot S.
+	require.Equal(t, `PARTIAL, LAGGING answer: 1 file, at snapshot S.
 - More files match. Narrow the query, or repeat it with cursor=C
 - 2 of 8 shards of the index are down, so matches may be missing. Try again later.
 - Recent changes may be absent: the index of big/mono is 70 s behind its pushes.
