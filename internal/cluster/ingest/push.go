@@ -99,8 +99,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		return nil, refusal
 	}
 	if !p.repeat && p.base() != last.GetId() && (header.Base != nil || !header.Full) {
-		return nil, api.Errorf(api.CodeBaseMismatch, "Send the changes from the last acknowledged commit, or a full push.",
-			"the base is %.80q, but the last acknowledged commit of %s is %q", p.base(), header.Repo, last.GetId())
+		return nil, p.errOldBase()
 	}
 	if header.Full && before.NeedsFullPush {
 		p.replaceAll()
@@ -439,7 +438,16 @@ func (p *push) checkRepeat(digest []byte) error {
 	if p.adds+p.removes == 0 && (sameLines || p.header.Full || comparesSome) {
 		return nil
 	}
+	// Changes from an earlier commit can contradict the tree, but can't be shown to lead to it.
+	if !p.header.Full && p.base() != p.header.Commit && (p.adds+p.removes == 0 || p.sender.Owners != nil) {
+		return p.errOldBase()
+	}
 	return p.errOtherFiles()
+}
+
+func (p *push) errOldBase() error {
+	return api.Errorf(api.CodeBaseMismatch, "Send the changes from the last acknowledged commit, or a full push.",
+		"the base is %.80q, but the last acknowledged commit of %s is %q", p.base(), p.header.Repo, p.last.GetId())
 }
 
 func (p *push) errOtherFiles() error {

@@ -145,7 +145,7 @@ func TestRepeats(t *testing.T) {
 	c.must(change("c2", "c2"))
 
 	require.Equal(t, api.CodeInvalidRequest, c.push(change("c1", "c2"), inline("a", "3"), gone))
-	require.Equal(t, api.CodeInvalidRequest, c.push(change("c1", "c2"), inline("a", "2")), "that commit would still have c")
+	require.Equal(t, api.CodeBaseMismatch, c.push(change("c1", "c2"), inline("a", "2")), "that commit would still have c, but no line shows it")
 	require.Equal(t, api.CodeInvalidRequest, c.push(full("c2"), inline("a", "2"), gone), "that commit would lack b")
 	require.Equal(t, api.CodeInvalidRequest, c.push(change("c2", "c2"), reference("d", "unknown")))
 	require.Len(t, c.accepts, 2)
