@@ -11,6 +11,11 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [An earlier release started a folder that had moved](earlier-release-starts-a-moved-folder.md)
 - [In mid-upgrade, a push that lacked room got 503](old-gateway-gets-an-unknown-code.md)
 - [One gateway decided whether a process could be called](one-gateway-judges-reach.md)
+- [A second pusher's true changes got 400](a-second-pusher-got-400.md)
+- [An empty answer had no hint of a submodule or a link](no-hint-of-submodules-or-links.md)
+- [An old hook's write dropped a repository's origin](an-old-hook-dropped-the-origin.md)
+- [MCP's first line omitted lag](mcps-first-line-omitted-lag.md)
+- [The Go client gave up at a proxy's 429](a-proxys-429-was-final.md)
 - [`drop_refs` deleted later refs, or none](drop-refs-deleted-later-refs.md)
 - [Some names didn't rank](names-that-did-not-rank.md)
 - [A backup that was cut off erased objects of a finished one](cut-off-backup-erases-a-finished-one.md)

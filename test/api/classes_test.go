@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestClasses(t *testing.T) {
@@ -30,11 +29,21 @@ func TestClasses(t *testing.T) {
 }
 
 func TestAnEmptyAnswerTellsOfFoldersThatAreNotSearched(t *testing.T) {
-	knownbug.Expect(t, "an empty answer has no hint of a submodule or a symbolic link")
 	inWorlds(t, map[string]func(*world){
 		"a submodule": func(w *world) {
 			w.push("r", files{".gitmodules": "[submodule \"pay\"]\n\tpath = libs/pay\n\turl = ../pay.git\n"})
 			require.Contains(w, w.hintOfEmpty("invoice_total repo:@/r path:libs/pay/schema.sql"), "submodule")
+		},
+		"a plain folder's hidden folder": func(w *world) {
+			require.NoError(w, w.raw(http.MethodPost, "/api/v1/push?wait=true", `{"repo": "@/r", "commit": "folder-1", "full": true, "files": 1, "settings": {"public": true}}
+{"path": "a.txt", "content": "a"}`))
+			require.Contains(w, w.hintOfEmpty("checkout repo:@/r path:.github/**"), "hidden folders")
+		},
+		"none of them": func(w *world) {
+			w.push("r", files{".gitmodules": "[submodule \"pay\"]\n\tpath = libs/pay\n", "libs/payroll/a.sql": "a\n"})
+			for _, path := range []string{"libs/payroll/a.sql", "libs/*.go", ".github/**"} {
+				require.Empty(w, w.hintOfEmpty("invoice_total repo:@/r path:"+path))
+			}
 		},
 		"a symbolic link": func(w *world) {
 			w.change("r", contract.File{Path: "current", Symlink: true})

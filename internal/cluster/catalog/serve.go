@@ -262,6 +262,9 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if err := r.checkRefFate(cmd); err != nil {
 		return nil, err
 	}
+	if err := r.checkKeepsOrigin(cmd); err != nil {
+		return nil, err
+	}
 	if err := r.checkStored(ctx, cmd); err != nil {
 		return nil, err
 	}

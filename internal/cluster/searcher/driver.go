@@ -40,6 +40,7 @@ type driver struct {
 	charged, settled time.Duration
 	work             wire.Work
 	stages           stages
+	hasLeft          bool
 }
 
 // newDriver starts a request's clock. Its caller must call leave.
@@ -120,9 +121,10 @@ func (d *driver) settle() {
 }
 
 func (d *driver) leave() {
-	if d.ticket == nil {
+	if d.ticket == nil || d.hasLeft {
 		return
 	}
+	d.hasLeft = true
 	d.settle()
 	d.ticket.Leave()
 }

@@ -64,6 +64,9 @@ func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice 
 	if j.gaps.outOfBudget {
 		given.Hint = strings.TrimSpace("The search stopped before it had read every candidate. " + narrowing + " " + given.Hint)
 	}
+	if facts.Empty && given.Hint == "" && j.gaps.missing.IsEmpty() {
+		given.Hint = j.whyUnsearched(ctx)
+	}
 	return given
 }
 

@@ -172,8 +172,11 @@ func TestABusyBranchIsIndexedAsItWasListed(t *testing.T) {
 	w, repo := mirroredWithBranch(t)
 	w.pass()
 	commitOn(repo, "dev", files{"a": "clean"})
-	w.beforeFetches(func() {
-		repo.Git("update-ref", "refs/heads/dev", repo.Git("commit-tree", "-p", "dev", "-m", "More", "dev^{tree}"))
+	w.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/info/refs") {
+			repo.Git("update-ref", "refs/heads/dev", repo.Git("commit-tree", "-p", "dev", "-m", "More", "dev^{tree}"))
+		}
+		w.backend.ServeHTTP(rw, r)
 	})
 	w.pass()
 	require.Equal(t, files{"a": "clean"}, w.spur.Files("o/r:refs/heads/dev"))

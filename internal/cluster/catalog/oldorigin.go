@@ -1,0 +1,19 @@
+package catalog
+
+import (
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// checkKeepsOrigin is state.View.CheckKeepsOrigin, which an ordinary push is spared.
+func (r *replica) checkKeepsOrigin(cmd *wire.Command) error {
+	if cmd.GetSetRepo() == nil && !cmd.GetAccept().GetTakeOver() {
+		return nil
+	}
+	return r.read(func(v *state.View) error {
+		if refusal := v.CheckKeepsOrigin(cmd); refusal != nil && v.ResultOf(cmd.Id) == nil {
+			return refusal
+		}
+		return nil
+	})
+}
