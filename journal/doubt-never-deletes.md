@@ -15,3 +15,4 @@
 **What failed.** Asking for the reflog everywhere refused a work tree with no remote once its reflog had expired. One that has never fetched or been cloned now needs none. No cost was measured.
 
 **The check.** `TestRandomGitLosesNothingLeaksNothingAndHidesNothing` plays 80 steps of real git for each of 12 seeds, against a model of the server. All 12 failed on the first version of these rules: seven by a wrong name of the default branch, three by a copy of a fork's work, one by a lost tag, and one by a difference that wasn't reported.
+A run of 70 seeds then found one more: every tag of an untouched clone passed for its remote's, also one that was fetched later with no `FETCH_HEAD` (`TestAForksTagInAFreshCloneIsAGuess`).

@@ -73,7 +73,7 @@ func readProvenance(ctx context.Context, clone git.Repo, indexed string) (*prove
 	}
 	p.isAlone = len(urls) == 0 && fetched == nil && len(p.foreign) == 0
 	isAsCloned := len(moves) > 0 && !slices.ContainsFunc(moves, func(move git.Move) bool { return move.Action != "clone" })
-	if isAsCloned && fetched == nil && len(urls) == 1 && !isOthersClone {
+	if isAsCloned && fetched == nil && len(urls) == 1 && !isOthersClone && !clone.HasNewTags(ctx) {
 		// Its tags came with it, also those that no branch reaches.
 		tags, err := clone.Run(ctx, "rev-parse", "--tags")
 		p.own = append(p.own, strings.Fields(tags)...)

@@ -324,3 +324,10 @@ func TestASquashOfAForkThatHasLeftNoTraceIsAGuess(t *testing.T) {
 	repo.Git("fetch")
 	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
 }
+
+func TestAForksTagInAFreshCloneIsAGuess(t *testing.T) {
+	s, repo, _, fork := sharedClone(t)
+	repo.Git("fetch", "--no-write-fetch-head", fork.Path, "main:refs/tags/v1")
+	w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "*", "*")}}
+	require.Len(t, w.pushes(commits{}).LeftOut, 1)
+}
