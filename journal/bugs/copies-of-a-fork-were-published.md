@@ -8,6 +8,8 @@
 
 **Fix.** A copied commit needs an original that is the project's own, which its author, time and paths find. No commit may bring a file that an unproved one brought earlier. Only today's branches of `origin` count. A bare repository is known by its folder, and may change that only at the indexed commit. A hook's name covers all refs only in the bare repository that it was given for. `--public` opens no guess from another folder or clone.
 
+At first a commit that concludes a conflict was traced by its author and time too. Those are new, so an own commit of the same second passed for its original, and the test failed now and then.
+
 Some inputs look alike. A squash whose fork has left no trace is like files that were typed here, and passes. A push by d26cf91 is like any program's, and counts as named.
 
 **Tests.** `TestRandomGitLosesNothingLeaksNothingAndHidesNothing`, `TestACopyOfAForksWorkIsAGuess`, `TestWhatOriginHadUnderAForksURLIsAGuess`, `TestACommitThatConcludesARebaseOfAForkIsAGuess`, `TestABareCopyIsTheSameOnlyIfItArrivesUnchanged`, `TestAHooksNamePublishesNoForksBranch` and `TestPublicOpensNothingThatHasTakenAPrivateFoldersPlace`.

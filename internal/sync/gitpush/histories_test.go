@@ -176,7 +176,7 @@ var upsets = map[string]func(*history){
 	// Once the fork's commits are gone, nothing tells this from files that were written here. So it is undone.
 	"take the fork's files": func(h *history) {
 		h.Git("checkout", h.fetchFork(), "--", foreign+"*")
-		h.Commit(nil)
+		h.Git("commit", "--message=Taken") // With the fork's message, it could be the fork's very commit.
 		h.pushAndCheck(false)
 		h.Git("reset", "--hard", "HEAD~")
 	},

@@ -192,7 +192,9 @@ func (p *provenance) makesOwn(ctx context.Context, move git.Move) bool {
 	switch {
 	case move.IsAmend():
 		return p.isOwn(ctx, move.Before)
-	case isRebased(move), isWritten(move) && p.isInRebase(move):
+	case isWritten(move) && p.isInRebase(move):
+		return p.hasOwnOriginals(ctx, move) // Its author and time are new, and lead to no original.
+	case isRebased(move):
 		return p.hasOwnOriginals(ctx, move) || (!joinsCommits.MatchString(move.Action) && p.isPickedFromOwn(ctx, move))
 	case isPicked(move):
 		return p.isPickedFromOwn(ctx, move)

@@ -252,10 +252,15 @@ func TestWhatOriginHadUnderAForksURLIsAGuess(t *testing.T) {
 func TestACommitThatConcludesARebaseOfAForkIsAGuess(t *testing.T) {
 	s, repo, _, fork := sharedClone(t)
 	repo.Git("fetch", fork.Path, "main:theirs")
-	repo.Commit(files{"a": "2"})
+	// The conclusion has the very author, time and paths of the project's own commit.
+	commit := func(text string) {
+		repo.Write(files{"a": text})
+		repo.Git("commit", "--all", "--message=Change", "--date=2020-01-01T00:00:00Z")
+	}
+	commit("2")
 	repo.Git("switch", "theirs")
 	repo.Git("-c", "alias.conflict=!! git rebase main", "conflict")
-	repo.Commit(files{"a": "2 secret"})
+	commit("2 secret")
 	repo.Git("rebase", "--continue")
 	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
 }
