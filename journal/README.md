@@ -176,6 +176,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [promise-checks](promise-checks.md) | What independent checks found of each promise, and at which commits. **A record** |
 | [main-job-since-d26cf91](main-job-since-d26cf91.md) | What the peak on a small cluster gained, and where pushes lost. **A record** |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 688d9fc cost a search and a push. **A record** |
+| [cost-of-the-fixes-since-fed33ff0](cost-of-the-fixes-since-fed33ff0.md) | What the fixes after fed33ff0 cost. **A record** |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how that was found. **A record** |
 | [lost-tests](lost-tests.md) | What became of the tests that an earlier release had, and of the checker's last leniencies. **A record** |
 | [beside-zoekt](beside-zoekt.md) | Where the goals beside Zoekt are missed, and why. **A record** |
