@@ -9,8 +9,9 @@
 | Also weighed | Why not |
 |---|---|
 | The parent gives the push up alone | It withholds repositories that the halves have whole, and with lost manifests all of them |
+| Retire only once the damage is `--snapshot-age` old | Built first. Backups still failed for those 6 minutes |
 | Backups skip the parent | The log's floor would still stand still |
 
 **Test.** `TestALossInMidSplitStopsNoBackup`, `TestHalvesKeepTheSegmentsOfAParentThatRetiresBesideDamage`.
 
-**Cost.** Backups still fail until `--snapshot-age` after the loss. The halves fetch their parent's segments once more.
+**Cost.** The halves fetch their parent's segments once more.

@@ -43,7 +43,7 @@ func (v *View) MayRetire(shard uint32) bool {
 // backups and the log's floor. From format 6 it goes then, and its halves inherit what may heal a repository.
 func (v *View) MayLoseParent(half uint32) bool {
 	if v.HasFormat(6) && v.someParentNeedsRepair() {
-		return v.Renewal(&half) == nil && !v.hasRecentDamage()
+		return v.Renewal(&half) == nil
 	}
 	return v.IsSound(half)
 }
@@ -103,7 +103,7 @@ func (t *txn) beginSplit(parent uint32) {
 
 // retire drops a parent's rows. Its objects stay held until the snapshot horizon, which waits for the log's archive.
 func (t *txn) retire(parent uint32) {
-	if !t.damage.current.IsEmpty() {
+	if !t.damage.current.IsEmpty() || t.hasRecentDamage() {
 		for _, half := range t.meta.Cluster.Live().Halves(parent) {
 			t.inheritFiles(half, t.checkpointsRow(&parent))
 		}

@@ -30,7 +30,6 @@ func switchedOver(t *testing.T) (h *history, segment *wire.CheckpointFile) {
 func TestHalvesKeepTheSegmentsOfAParentThatRetiresBesideDamage(t *testing.T) {
 	h, segment := switchedOver(t)
 	retires := func() bool {
-		h.passHorizons()
 		h.write(&wire.Batch{Splits: &wire.Splits{Begun: 1, Switched: 1, Retired: 1}})
 		return h.Meta().Cluster.Splits.Retired == 1
 	}
