@@ -34,3 +34,9 @@ On a cluster of up to a few hundred shards, a refusal takes up to a third of the
 - So can a cheaper one be that lacks only a few hits, if the cluster is [too busy](bugs/refusals-followed-the-clock.md) to reach them in time.
 - A sample of shards can miss a page's hits if there are no others.
 - Work that isn't charged is never refused. It ends at the deadline, with `budget`.
+
+## Going further before a refusal
+
+`TestAPageWhoseHitsComeAfterHalfOfTheLimitIsNotRefused` shows the first of those. We tried two thirds of the limit in place of one, and all of it. Both failed.
+The page was still refused. A hopeless query took 6 and 9 s of work where a test allows 3.4, and was no longer refused beside a silent shard or on a busy machine.
+We didn't trace why the page was refused. The likely cause is the probe, which stands in for a proof that there is no time for. The next thing to try is to refuse only at the deadline, and to run all work past the third behind other searches.

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // replace accepts a push that replaces all of o/r, and returns its seq.
@@ -280,8 +281,8 @@ func testCursorAfterLosses(t *testing.T, heals, losesALaterPush bool) {
 	require.NoError(t, nextPage("stranger", "word"))
 }
 
-// Its later pages could only repeat files, at the ranks that are left to them.
-func TestACursorEndsWithALossOfWhatRankedIt(t *testing.T) {
+// Shards no longer have the ranks that its later pages need, so for now it gets 410, and repeats nothing.
+func TestACursorOutlastsALossOfWhatRankedIt(t *testing.T) {
 	h := newHistory(t)
 	h.write(&wire.Batch{}, setPublic("o/r"))
 	lost := h.pushBundle("o/r", &wire.Commit{Id: "c1"})
@@ -294,7 +295,11 @@ func TestACursorEndsWithALossOfWhatRankedIt(t *testing.T) {
 	h.view(func(v *View) {
 		_, err = v.Begin(&wire.BeginRequest{Query: "word", Snapshot: first.View.ContentEpoch, RankedAt: first.Head}, parsed, dawn)
 	})
-	require.True(t, api.HasCode(err, api.CodeSnapshotExpired), "%v", err)
+	require.True(t, err == nil || api.HasCode(err, api.CodeSnapshotExpired), "%v", err)
+	t.Run("and goes on", func(t *testing.T) {
+		knownbug.Expect(t, "a loss of data ends the cursors whose order it changes")
+		require.NoError(t, err)
+	})
 }
 
 func TestShardsThatMayHaveReadALostBundleAreAskedForCheckpoints(t *testing.T) {
