@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // rolledBack is a fleet that runs on old copies of etcd, the catalog's disk and the store. Its shard process is
@@ -119,17 +120,28 @@ func TestARollbackOfAllButTheShardsDisksUndoesNoRevocation(t *testing.T) {
 	})
 }
 
-// This is a stated limit: no disk that is up remembers the revocation, and a push is promised to need no shard.
-func TestAfterARollbackARevokedTokenPushesOnlyUntilAShardProcessIsBack(t *testing.T) {
-	t.Parallel()
-	r := rollBack(t)
+// pushWithRevokedToken waits until the cluster takes pushes, and returns the outcome of one.
+func (r *rolledBack) pushWithRevokedToken() error {
 	byAdmin, byRevoked := commitOf("o/b", "allowed"), commitOf("o/c", "revoked")
 	byAdmin.Wait, byRevoked.Wait = false, false
-	harness.Eventually(t, "the cluster to take pushes", func(ctx context.Context) error {
+	harness.Eventually(r.t, "the cluster to take pushes", func(ctx context.Context) error {
 		_, err := r.admin.Push(ctx, byAdmin)
 		return err
 	})
-	_, err := r.revokedPusher.Push(t.Context(), byRevoked)
-	require.NoError(t, err)
+	_, err := r.revokedPusher.Push(r.t.Context(), byRevoked)
+	return err
+}
+
+func TestARollbackStopsTheClusterThoughPushesHaveFollowedIt(t *testing.T) {
+	t.Parallel()
+	r := rollBack(t)
+	_ = r.pushWithRevokedToken() // The next test judges its outcome.
 	r.requireStopsOnceTheShardIsBack()
+}
+
+// No disk that is up remembers the revocation, and a push is promised to need no shard.
+func TestARollbackOfAllButTheShardsDisksLetsNoRevokedTokenPush(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "after a rollback, a revoked token pushes until a shard process is back")
+	require.Error(t, rollBack(t).pushWithRevokedToken())
 }
