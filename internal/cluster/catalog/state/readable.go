@@ -112,12 +112,16 @@ func (s listing) find(req *wire.ListReadableRequest, wanted int) ([]*wire.Repo, 
 // listGrowth is how many times more rows each try of readableBetween may read than the last.
 const listGrowth = 4
 
+// alwaysSorted is as many repositories as the longest page sorts anyway, so no request costs more than that one.
+const alwaysSorted = listGrowth * maxListed
+
 // readableBetween returns the first readable repositories whose names' keys are in a range: as many as are wanted, or more, or all.
 //
 // Sorting all of a caller's repositories is cheap if they are few, and walking all names is cheap if most are theirs.
 // It tries both with a growing budget, and so costs a few times the cheaper. Both give the same answer.
+// Only the walk's time tells of hidden names, so nobody walks who has few enough repositories to sort.
 func (s listing) readableBetween(owner string, from, to key, wanted int) []*wire.Repo {
-	for rows := listGrowth * wanted; ; rows *= listGrowth {
+	for rows := max(alwaysSorted, listGrowth*wanted); ; rows *= listGrowth {
 		if ids, ok := s.audienceRepos(owner, rows); ok {
 			return s.sortedBetween(ids, from, to)
 		}
