@@ -10,4 +10,4 @@
 
 **Test.** `TestTheRosterOutgrowsOneRequest`.
 
-**Cost.** Format 6. A program that reads such a team must follow its cursor. The audit line for a `PUT` over one compares only its first page.
+**Cost.** Format 6. On a busy machine, adding 3 million through the API took 188 seconds, and reading them 27, which each pass does for each such team. No sync of that size was run. A program that reads such a team must follow its cursor. The audit line for a `PUT` over one compares only its first page.

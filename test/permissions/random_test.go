@@ -60,19 +60,25 @@ type pusher struct {
 	rng    *rand.Rand
 	token  string
 	routes []string
-	repos  []api.Repo
+	// repos are all of the server's, and secrets the private ones.
+	repos, secrets []api.Repo
+	// claims has what this round's requests say of each name's origin, so that no later one undoes it before the sync has looked.
+	claims map[string]object
 	// landed counts the writes that got 200.
 	landed int
 }
 
 func (p *pusher) claim(own api.Repo) object {
-	other := oneOf(p.rng, p.repos...).Origin
+	other := oneOf(p.rng, oneOf(p.rng, p.repos, p.secrets, p.secrets)...).Origin
 	mixed := own.Origin
 	mixed.Place, mixed.HostID = oneOf(p.rng, mixed.Place, other.Place), oneOf(p.rng, mixed.HostID, other.HostID, "")
 	mixed.Notes = oneOf(p.rng, mixed.Notes, other.Notes, api.Notes{Closed: 1, Private: 1})
+	reopened := other
+	reopened.HostID, reopened.Created, reopened.Notes = "", 0, api.Notes{Closed: 1, Private: 1, Epoch: 1}
 	disowned := own.Origin
 	disowned.Sync, disowned.Runner = "", ""
-	return oneOf(p.rng, object{}, object{"origin": own.Origin}, object{"origin": other}, object{"origin": mixed}, object{"origin": disowned},
+	return oneOf(p.rng, object{}, object{"origin": own.Origin}, object{"origin": other}, object{"origin": reopened}, object{"origin": reopened},
+		object{"origin": mixed}, object{"origin": disowned},
 		object{"source": ""}, object{"source": other.Place}, object{"source": fmt.Sprintf("%s (id %s)", other.Place, other.HostID)},
 		object{"source": fmt.Sprintf("%s (sync %s%s)", other.Place, other.Sync, other.Runner)})
 }
@@ -82,7 +88,10 @@ func (p *pusher) sendAny() {
 	name := oneOf(p.rng, own.Name, own.Name, "acme/new")
 	route := oneOf(p.rng, oneOf(p.rng, p.routes...), "POST /api/v1/push", "PATCH /api/v1/repos/{name}", "PUT /api/v1/repos/{name}")
 	settings := oneOf(p.rng, object{"public": true}, object{"readers": []string{api.SignedIn}}, object{"name": "acme/renamed"})
-	body := p.claim(own)
+	if p.claims[name] == nil {
+		p.claims[name] = p.claim(own)
+	}
+	body := maps.Clone(p.claims[name])
 	switch {
 	case strings.HasSuffix(route, "/push"):
 		commit := oneOf(p.rng, fmt.Sprintf("%040x", p.rng.Uint64()), oneOf(p.rng, p.repos...).AcknowledgedCommit)
@@ -133,8 +142,11 @@ func TestNoRequestOfAPushTokenGainsAnyoneAFile(t *testing.T) {
 			g.commit(repo, "salaries")
 		}
 		s := g.mirror()
-		_, err := s.admin.CreateRepo(t.Context(), "acme/unmirrored", api.RepoSettings{Public: true})
-		require.NoError(t, err)
+		unmirrored := []string{"acme/a", "acme/b", "acme/c", "acme/d"}
+		for _, name := range unmirrored {
+			_, err := s.admin.CreateRepo(t.Context(), name, api.RepoSettings{Public: true})
+			require.NoError(t, err)
+		}
 		s.once("--public")
 		ci, err := s.admin.CreateToken(t.Context(), api.TokenRequest{User: "ci", Push: []string{"acme"}})
 		require.NoError(t, err)
@@ -142,12 +154,19 @@ func TestNoRequestOfAPushTokenGainsAnyoneAFile(t *testing.T) {
 		for repo, err := range s.admin.Repos(t.Context()) {
 			require.NoError(t, err)
 			p.repos = append(p.repos, repo)
+			if !repo.Public {
+				p.secrets = append(p.secrets, repo)
+			}
 		}
 		ann := s.tokenOf(g.people["ann"].id)
 		s.keepSyncing("--public", "--permissions-every=1s")
 
 		for round := range 8 {
-			for range 100 {
+			for _, name := range unmirrored {
+				require.NoError(t, s.admin.PatchRepo(t.Context(), name, api.RepoPatch{Public: new(true)}))
+			}
+			p.claims = map[string]object{}
+			for range 120 {
 				p.sendAny()
 			}
 			word := fmt.Sprint("salaries", round)
@@ -187,6 +206,13 @@ func (l *life) commitTo(repo string) {
 	l.words[id] = fmt.Sprint("word", len(l.story))
 	l.blobs[id] = l.commit(repo, l.words[id])
 	l.story = append(l.story, l.words[id]+" in "+repo)
+}
+
+func (l *life) hire(name string) {
+	l.addUsers(name)
+	team := l.pick(l.teams...)
+	l.do("PUT "+team+"/members/"+name, nil)
+	l.story = append(l.story, name+" is hired into "+team)
 }
 
 func (l *life) noteClones() {
@@ -261,15 +287,16 @@ func TestInARandomLifeNobodyFindsACommitThatTheyCouldNeverClone(t *testing.T) {
 			stop()
 			l.s.tryOnce(checking)
 		}
-		for range 3 {
+		for round := range 3 {
 			changeSome()
 			commitToSome()
 			syncTwice("r0.git/git-upload-pack", "r1.git/git-upload-pack", "git-upload-pack")
 
 			commitToSome()
 			changeSome()
+			l.hire(fmt.Sprint("new", round))
 			l.noteClones()
-			syncTwice("/collaborators", "/members", "/teams", "/admin/users", "r0.git/info/refs")
+			syncTwice("/collaborators", "/members", "/teams", "/admin/users", "r0.git/info/refs", "r1.git/info/refs", "git-upload-pack")
 		}
 		require.Greater(t, l.found, 100)
 	})
