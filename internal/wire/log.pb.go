@@ -3028,7 +3028,9 @@ type Commit struct {
 	// The default branch's name, if a push has given it. An Accept without one keeps the last.
 	Branch string `protobuf:"bytes,7,opt,name=branch,proto3" json:"branch,omitempty"`
 	// For a ref: how many files it has.
-	Files         uint64 `protobuf:"varint,8,opt,name=files,proto3" json:"files,omitempty"`
+	Files uint64 `protobuf:"varint,8,opt,name=files,proto3" json:"files,omitempty"`
+	// Each of its files has fewer bytes. It is zero if that isn't known. Only gateways read it.
+	SizeBound     uint32 `protobuf:"varint,560,opt,name=size_bound,json=sizeBound,proto3" json:"size_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3115,6 +3117,13 @@ func (x *Commit) GetBranch() string {
 func (x *Commit) GetFiles() uint64 {
 	if x != nil {
 		return x.Files
+	}
+	return 0
+}
+
+func (x *Commit) GetSizeBound() uint32 {
+	if x != nil {
+		return x.SizeBound
 	}
 	return 0
 }
@@ -6826,7 +6835,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06parent\x182 \x01(\rR\x06parent\x12\x1f\n" +
 	"\vref_version\x183 \x01(\x04R\n" +
 	"refVersion\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xd2\x01\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xf2\x01\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -6837,7 +6846,9 @@ const file_log_proto_rawDesc = "" +
 	"overlength\x12\x1b\n" +
 	"\trefill_of\x18\x06 \x01(\x04R\brefillOf\x12\x16\n" +
 	"\x06branch\x18\a \x01(\tR\x06branch\x12\x14\n" +
-	"\x05files\x18\b \x01(\x04R\x05files\"\xd7\x01\n" +
+	"\x05files\x18\b \x01(\x04R\x05files\x12\x1e\n" +
+	"\n" +
+	"size_bound\x18\xb0\x04 \x01(\rR\tsizeBound\"\xd7\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +

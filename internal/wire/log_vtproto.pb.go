@@ -2974,6 +2974,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SizeBound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBound))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Files != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Files))
 		i--
@@ -7356,6 +7363,9 @@ func (m *Commit) SizeVT() (n int) {
 	}
 	if m.Files != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Files))
+	}
+	if m.SizeBound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SizeBound))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16041,6 +16051,25 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Files |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeBound", wireType)
+			}
+			m.SizeBound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizeBound |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -4,7 +4,7 @@
 
 **Cause.** The gateway charged for the content in a line, and a line with `blob` has none.
 
-**Fix.** Each copy is charged by its blob's size, which comes from earlier in the push or from the shard's lookup. If neither knows it, a blob's new paths past the sixteenth pay for the largest size. The first version asked for the content instead, and a model that tested it found that a copied folder then got 422 while shards were down. A change of attributes with no shard to ask still pays nothing for its text.
+**Fix.** Each copy is charged by its blob's size, which comes from earlier in the push or from the shard's lookup. If neither knows it, the copy pays as the largest file that its repository has had, which each commit notes. A refusal that rests on such a guess is a 503. A change of attributes with no shard to ask still pays nothing for its text. A repository from an earlier release has no such note: there a blob's first sixteen new paths in a push are free, and the rest pay for 100 MiB. A model that tested it showed that this rule errs both ways. Sizes in the tree's entries would end that, at the cost of a new format. The first version asked for the content instead, and a model that tested it found that a copied folder then got 422 while shards were down.
 
 **Test.** `TestEveryCopyOfANamedBlobPaysForItsText`, `TestCopiesOfUnchangedFilesNeedNoShard`.
 

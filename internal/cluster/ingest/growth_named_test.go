@@ -56,5 +56,10 @@ func TestCopiesOfUnchangedFilesNeedNoShard(t *testing.T) {
 	c.must(full("c2"), copied...)
 	require.Less(t, c.accepts[1].Growth.Total, uint64(100<<10))
 	c.must(full("c3"), append(copied, repeated...)...)
-	require.Greater(t, c.accepts[2].Growth.Total, uint64(50<<20), "many copies of one blob may be of any size")
+	require.Less(t, c.accepts[2].Growth.Total, uint64(100<<10))
+
+	large := strings.Repeat("a line\n", 100_000)
+	c.must(change("c3", "c4"), inline("large", large))
+	c.must(change("c4", "c5"), reference("large", large), reference("copy", large))
+	require.Greater(t, c.accepts[4].Growth.Total, limits.TableBytesOfText(len(large)))
 }

@@ -83,7 +83,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		references: in.newReferences(sender, before.Point()),
 		paths:      newPathWeight(before.Cluster.Slicing()),
 	}
-	p.growth = p.references.growth
+	p.growth, p.references.oldSizeBound = p.references.growth, last.GetSizeBound()
 	p.references.damaged = before.Damaged
 	if err := limits.CheckOrigin(header.Source, header.Origin); err != nil {
 		return nil, err
@@ -169,6 +169,10 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 	if p.out.packer != "" && api.HasCode(err, api.CodeUnavailable) {
 		p.in.packers.avoid(p.out.packer, err) // Its store may be a copy of the cluster's.
 	}
+	if api.HasCode(err, wire.CodeNoRoom) && len(p.references.unsized) > 0 {
+		return nil, api.Errorf(api.CodeUnavailable, "Nothing has changed. Try again once the last commit is searchable, or send the content.",
+			"the shards may lack the memory for this push's copies of files, and can't say now how large those are")
+	}
 	return landed, err
 }
 
@@ -248,7 +252,7 @@ func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 	if commit.Digest, err = p.removeOld(ctx); err != nil {
 		return nil, err
 	}
-	commit.Files = p.refFiles()
+	commit.Files, commit.SizeBound = p.refFiles(), p.references.sizeBoundAfter(p.last)
 	var overlengthBefore uint64
 	if !p.header.Full {
 		overlengthBefore = p.last.GetOverlength()

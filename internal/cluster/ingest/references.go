@@ -18,7 +18,7 @@ const lookupBatch = 16 << 10
 // storedPoll spaces a push's questions about content that the store may lack. A checkpoint takes a second or more.
 const storedPoll = 500 * time.Millisecond
 
-// mostUnsized new paths of a blob pay nothing for its text if no shard knows its size. Its first path has paid, so that bounds what they add.
+// mostUnsized new paths of a blob pay nothing for its text if nothing bounds its size. Its first path has paid, so that bounds what they add.
 const mostUnsized = 16
 
 // These stand for a blob's size until that is known.
@@ -40,6 +40,9 @@ type references struct {
 
 	growth *tableGrowth
 
+	// oldSizeBound is the last commit's, and largest the greatest size that the push has met.
+	oldSizeBound uint32
+	largest      int32
 	// known holds the sizes of the blobs that the push has met.
 	known map[blob.ID]int32
 	// unsized counts the new copies of those whose size isn't known yet.
@@ -110,7 +113,7 @@ func (r *references) chargeCopy(f file) {
 }
 
 func (r *references) learnSize(id blob.ID, size int32) {
-	r.known[id] = size
+	r.known[id], r.largest = size, max(r.largest, size)
 	if waiting, isAwaited := r.unsized[id]; isAwaited {
 		r.growth.addText(id, size, waiting.all)
 		delete(r.unsized, id)
@@ -162,11 +165,23 @@ func (r *references) lookUp(ctx context.Context) {
 	r.queue = nil
 }
 
-// chargeUnsized takes a blob at many new paths to be of the largest size, if no shard could say.
+// chargeUnsized pays for the blobs of the last commit whose size no shard could say.
 func (r *references) chargeUnsized() {
 	for id, waiting := range r.unsized {
-		r.growth.addText(id, blob.MaxSize, max(0, waiting.atNewPaths-mostUnsized))
+		if r.oldSizeBound != 0 {
+			r.growth.addText(id, int32(r.oldSizeBound), waiting.atNewPaths)
+		} else {
+			r.growth.addText(id, blob.MaxSize, max(0, waiting.atNewPaths-mostUnsized))
+		}
 	}
+}
+
+// sizeBoundAfter returns the SizeBound of the push's commit, given the last one, which may be nil.
+func (r *references) sizeBoundAfter(last *wire.Commit) uint32 {
+	if last != nil && last.SizeBound == 0 {
+		return 0
+	}
+	return max(last.GetSizeBound(), uint32(r.largest)+1)
 }
 
 // finish looks up the rest, and waits for the shards to store what the push names. A push that is to be refused anyway doesn't wait.

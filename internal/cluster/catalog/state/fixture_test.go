@@ -30,6 +30,7 @@ func useNewestFormat(h *history) {
 	require.Empty(h.t, h.refusal(changeRepo(&wire.SetRepo{Name: "six/dropped", Source: new("dropped"), DropRefs: true})))
 	replace := h.prepare("six/replaced", &wire.Commit{Id: "c2"})
 	replace.GetAccept().DropRefs = true
+	replace.GetAccept().Growth = &wire.TableGrowth{Total: 600, PerShard: 300}
 	require.Empty(h.t, h.refusal(replace))
 }
 
