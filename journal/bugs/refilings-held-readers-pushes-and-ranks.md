@@ -4,7 +4,7 @@
 
 **Cause.** Only a grant's answer waited for the refiling. Each change made shards start their rehearsal again. All refilings had one clock.
 
-**Fix.** From format 6, a change of rank is answered after the refiling. A refiling that something waits for keeps its goal, and another follows for the later changes. Pushes that have waited are published during that one, under the Word that the files have. Each has its own clock. Changes between public and private still start again, so that nothing private is filed as public. Ranking by the view's settings wasn't built: a scan would have to read a risen repository first.
+**Fix.** From format 6, a change of rank is answered after the refiling. A refiling that something waits for keeps its goal, and another follows for the later changes. Pushes that have waited are published during that one, under the Word that the files have. A large one is rehearsed before it: a model that tested the first version found that those still waited. Each refiling has its own clock. Changes between public and private still start again, so that nothing private is filed as public. Ranking by the view's settings wasn't built: a scan would have to read a risen repository first.
 
 **Test.** `TestAHugeRepositoryRanksByItsNewStarsOnceTheChangeIsAnswered`, `TestLaterChangesHoldUpNeitherANewReaderNorAPush`, `TestEachRefilingHasItsOwnClock`, `TestAChangeThatKeepsTheGoalKeepsTheRehearsal`. `TestHugeRepositoriesKeepEveryPromiseThroughFaults` runs the checker on a build to which every repository is huge.
 

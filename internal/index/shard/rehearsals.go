@@ -57,7 +57,7 @@ func (s *Shard) sumUpRehearsals() {
 // nextRehearsal returns one that may begin, or nil.
 func (s *Shard) nextRehearsal() *rehearsal {
 	for i, r := range s.rehearsals {
-		waits := slices.ContainsFunc(s.rehearsals[:i], (*rehearsal).isRefiling)
+		waits := slices.ContainsFunc(s.rehearsals[:i], (*rehearsal).isRefiling) || s.yieldsToPush(r)
 		if r.push != nil {
 			waits = s.waitsToRehearse(r.push)
 		}
@@ -68,6 +68,36 @@ func (s *Shard) nextRehearsal() *rehearsal {
 	return nil
 }
 
+func (s *Shard) isChained(repo uint32) bool {
+	_, found := s.chained[repo]
+	return found
+}
+
+// noteChains follows a step's changes of access.
+func (s *Shard) noteChains(changes []*wire.AccessChange) {
+	for i, a := range changes {
+		switch {
+		case !a.IsDeferred():
+			delete(s.chained, a.Repo)
+		case i > 0 && changes[i-1].Repo == a.Repo && !changes[i-1].IsDeferred():
+			if s.chained == nil {
+				s.chained = map[uint32]locations.Filing{}
+			}
+			s.chained[a.Repo] = s.filingOf(a.StaysFiled, segment.Undated)
+		}
+	}
+}
+
+// yieldsToPush reports whether a chained refiling must let a push be rehearsed first. Its end would make that start again.
+func (s *Shard) yieldsToPush(r *rehearsal) bool {
+	return r.isRefiling() && slices.ContainsFunc(s.rehearsals, func(other *rehearsal) bool {
+		if other.isRefiling() || other.isReady() || !r.refiles(other.push.repo) || !s.isChained(other.push.repo) {
+			return false
+		}
+		return other.hasBegun() || !s.waitsToRehearse(other.push)
+	})
+}
+
 // waitsToRehearse reports whether a push's publication will follow another rehearsed step of its repository, or enough pushes are being worked on.
 // Those that are ready don't count, since they may wait long for other shards.
 func (s *Shard) waitsToRehearse(p *stagedPush) bool {
@@ -75,7 +105,7 @@ func (s *Shard) waitsToRehearse(p *stagedPush) bool {
 	for _, other := range s.rehearsals {
 		switch {
 		case other.isRefiling():
-			if other.refiles(p.repo) {
+			if other.refiles(p.repo) && !s.isChained(p.repo) {
 				return true
 			}
 		case other.push.repo == p.repo && other.push.seq < p.seq:
@@ -114,6 +144,7 @@ func (s *Shard) finishStaging(push *wire.Push, leastEvents int) {
 // planRehearsals brings the list up to a step that has been applied, and has given some repositories new files.
 func (s *Shard) planRehearsals(step Step, pushedTo []uint32) {
 	deferred := map[uint32]locations.Filing{}
+	s.noteChains(step.Access)
 	changes := s.changesOfGoals(step.Access)
 	for _, a := range changes {
 		delete(deferred, a.Repo)
@@ -125,7 +156,10 @@ func (s *Shard) planRehearsals(step Step, pushedTo []uint32) {
 		return
 	}
 	for i, r := range s.rehearsals {
-		isOutdatedBy := func(a *wire.AccessChange) bool { return r.refiles(a.Repo) || r.push != nil && r.push.repo == a.Repo }
+		isOutdatedBy := func(a *wire.AccessChange) bool {
+			keepsFiling := a.IsDeferred() && s.isChained(a.Repo)
+			return r.refiles(a.Repo) || r.push != nil && r.push.repo == a.Repo && !keepsFiling
+		}
 		if slices.ContainsFunc(changes, isOutdatedBy) || slices.ContainsFunc(pushedTo, r.refiles) {
 			r.end()
 			s.rehearsals[i] = &rehearsal{plan: r.after(changes)}

@@ -139,6 +139,9 @@ func (s *Shard) beginRehearsal(cancel context.CancelFunc) (r *rehearsal, snap sn
 		staged = r.push.retainedRuns()
 		r.pushRuns, r.filing = len(staged), s.filingAt(r.push.repo, s.table.Epoch())
 		r.filing.Epoch = segment.Undated
+		if s.isChained(r.push.repo) {
+			r.filing = s.chained[r.push.repo]
+		}
 		stamp(staged, segment.Undated) // Under the lock, since a step that doesn't wait for the rehearsal stamps them too.
 	}
 	s.sumUpRehearsals()

@@ -167,6 +167,27 @@ func TestAChangeThatKeepsTheGoalKeepsTheRehearsal(t *testing.T) {
 	w.checkPathsAndText(w.epoch())
 }
 
+func TestALargePushIsRehearsedDuringARefilingThatFollowsAnother(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.reserve(1, 2, 3)
+	w.push(1, numbered(10, "old"))
+	w.deferWord(1, access.Private(1))
+	p := w.newPush(1, numbered(10, "new"))
+	w.stage(p, p.ops)
+	s.finishStaging(p.Push, 0)
+	first := uint32(access.Private(1))
+	w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: first}, {Repo: 1, Word: uint32(access.Private(2)), StaysFiled: first}}})
+	w.rehearse()
+	w.deferWord(1, access.Private(3))
+	require.Empty(t, s.Unrehearsed().Pushes)
+
+	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}, Access: []*wire.AccessChange{w.deferred(1, access.Private(3))}})
+	w.rehearse()
+	w.setWord(1, access.Private(3))
+	w.checkPathsAndText(w.epoch())
+}
+
 func TestEveryLargePushOfAQueueIsRehearsedInItsTurn(t *testing.T) {
 	w := newWorld(t, 1)
 	s := w.shards[0]
