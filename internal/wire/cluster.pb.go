@@ -1405,8 +1405,10 @@ type GetRepoResponse struct {
 	StoreMarker *StoreMarker       `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	// If pending_bytes is large: the part of it that isn't of the name's owner.
 	OthersPendingBytes uint64 `protobuf:"varint,560,opt,name=others_pending_bytes,json=othersPendingBytes,proto3" json:"others_pending_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The cluster's format has Commit.size_bound.
+	KeepsSizeBounds bool `protobuf:"varint,561,opt,name=keeps_size_bounds,json=keepsSizeBounds,proto3" json:"keeps_size_bounds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetRepoResponse) Reset() {
@@ -1584,6 +1586,13 @@ func (x *GetRepoResponse) GetOthersPendingBytes() uint64 {
 		return x.OthersPendingBytes
 	}
 	return 0
+}
+
+func (x *GetRepoResponse) GetKeepsSizeBounds() bool {
+	if x != nil {
+		return x.KeepsSizeBounds
+	}
+	return false
 }
 
 // ListReposRequest pages through all repositories at a snapshot, by id. For the admin.
@@ -5241,7 +5250,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1b\n" +
-	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\x8d\x06\n" +
+	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\xba\x06\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -5268,7 +5277,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\rall_ref_files\x184 \x01(\x04R\vallRefFiles\x12+\n" +
 	"\x04refs\x185 \x01(\v2\x17.spur.ListReposResponseR\x04refs\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x121\n" +
-	"\x14others_pending_bytes\x18\xb0\x04 \x01(\x04R\x12othersPendingBytesJ\x04\bP\x10Q\"}\n" +
+	"\x14others_pending_bytes\x18\xb0\x04 \x01(\x04R\x12othersPendingBytes\x12+\n" +
+	"\x11keeps_size_bounds\x18\xb1\x04 \x01(\bR\x0fkeepsSizeBoundsJ\x04\bP\x10Q\"}\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +

@@ -1262,6 +1262,18 @@ func (m *GetRepoResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsSizeBounds {
+		i--
+		if m.KeepsSizeBounds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.OthersPendingBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OthersPendingBytes))
 		i--
@@ -5486,6 +5498,9 @@ func (m *GetRepoResponse) SizeVT() (n int) {
 	}
 	if m.OthersPendingBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OthersPendingBytes))
+	}
+	if m.KeepsSizeBounds {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10353,6 +10368,26 @@ func (m *GetRepoResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 561:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsSizeBounds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsSizeBounds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

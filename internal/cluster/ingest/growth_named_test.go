@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestEveryCopyOfANamedBlobPaysForItsText(t *testing.T) {
@@ -62,4 +63,14 @@ func TestCopiesOfUnchangedFilesNeedNoShard(t *testing.T) {
 	c.must(change("c3", "c4"), inline("large", large))
 	c.must(change("c4", "c5"), reference("large", large), reference("copy", large))
 	require.Greater(t, c.accepts[4].Growth.Total, limits.TableBytesOfText(len(large)))
+}
+
+func TestCopiesInARepositoryOfAnEarlierReleasePayWithNoShardUp(t *testing.T) {
+	knownbug.Expect(t, "with its shard down, a few copies of a large file in an old repository take no room")
+	large := strings.Repeat("a line\n", 100_000)
+	c := newCluster(t)
+	c.must(full("c1"), inline("large", large))
+	c.accepts[0].Commit.SizeBound, c.shardsDown = 0, true
+	c.must(full("c2"), reference("large", large), reference("same", large))
+	require.Greater(t, c.accepts[1].Growth.Total, limits.TableBytesOfText(len(large)))
 }

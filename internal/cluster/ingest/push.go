@@ -252,7 +252,10 @@ func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 	if commit.Digest, err = p.removeOld(ctx); err != nil {
 		return nil, err
 	}
-	commit.Files, commit.SizeBound = p.refFiles(), p.references.sizeBoundAfter(p.last)
+	commit.Files = p.refFiles()
+	if p.before.KeepsSizeBounds {
+		commit.SizeBound = p.references.sizeBoundAfter(p.last)
+	}
 	var overlengthBefore uint64
 	if !p.header.Full {
 		overlengthBefore = p.last.GetOverlength()

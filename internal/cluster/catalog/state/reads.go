@@ -29,6 +29,7 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 		return nil, err
 	}
 	resp := &wire.GetRepoResponse{Cluster: v.meta.Cluster, Epoch: epoch, Head: v.meta.Epoch, PendingBytes: v.backlog.bytes - v.backlog.largest}
+	resp.KeepsSizeBounds = v.HasFormat(6)
 	if resp.PendingBytes > limits.LeastBacklogBytes {
 		resp.OthersPendingBytes = resp.PendingBytes - min(resp.PendingBytes, v.pendingBytesOf(v.IDOfOwnerOf(req.Name)))
 	}
