@@ -17,12 +17,15 @@
 | Rust | Captures, widths and precisions, in the format string alone |
 | Kotlin, Scala | `$$"…"`, and the escapes `$$` and `$"` |
 | PHP | `"${a}"`, `"$a?->b"`, `$$a` |
-| Ruby, shell | `"#@@a"`, `<<eos`, the rest of `=end`'s line, `"$$a"` |
+| Ruby | `"#@@a"`, `<<eos`, a heredoc in backquotes, the rest of `=end`'s line |
+| Shell | Quotes, patterns and subscripts in `${…}`, `"$$a"`, `<<!`, shifts, `case` in `"$(…)"` |
 | Vue, Svelte | Directives that call a name or stand for one, `:[key]`, `v-pre`, single braces in Vue, and scripts in comments |
 
 A query's name may begin with `#`, `~`, `@`, `@@` or `r#`, and then needs that sign.
 
-**Not done.** Scala's XML literals and Java's `\u` escapes outside strings are still read as plain code. A project's own formatting macro in Rust captures nothing, unless it is called as a usual one is.
+**What the first fix broke.** A model that tested it found a cast that passed for JSX, `v-pre` on an element with no end, and a Svelte file that passed for Vue. Each has a row in the test.
+
+**Not done.** Rust's `{:0width$}` is found only in a file that also has `width` as a whole word, as its declaration is. Scala's XML literals and Java's `\u` escapes outside strings are still read as plain code. A project's own formatting macro in Rust captures nothing, unless it is called as a usual one is.
 
 **Tests.** `TestUsesInOddCode`, and `TestUses` in `internal/search/symbols` and `test/api`.
 

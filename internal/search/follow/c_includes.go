@@ -216,3 +216,37 @@ func (r *resolver) hasPrototype(s *source, u use) bool {
 	}
 	return false
 }
+
+// mayPassOver reports whether a use of C may not mean a definition that it sees. A macro may come later, be defined
+// anew, or need arguments. Another overload of C++ may have only its prototype here.
+func (u use) mayPassOver(t target) bool {
+	s := u.in
+	switch {
+	case !t.isMacro:
+		arguments := s.countItems(s.pastTypeArguments(u.at))
+		return u.position == asCall && t.role == function && !s.isPlainC() && (!t.takes(arguments) || s.declaresOverload(t, arguments))
+	case t.in.isBefore(t.name, "(") && u.position != asCall && s.kind(u.at) != embedded:
+		return true
+	case t.in != s:
+		return bytes.Contains(s.text, []byte("undef "+u.name))
+	case t.name > u.at:
+		return true
+	}
+	between := s.text[s.at(t.name).start:s.at(u.at).start]
+	return bytes.Contains(between, []byte("undef "+u.name)) || bytes.Contains(between, []byte(`#include "`))
+}
+
+// declaresOverload reports whether a file has a prototype that is called as a function is, and takes so many arguments of other types.
+func (s *source) declaresOverload(of target, arguments int) bool {
+	name := of.in.spelling(of.name)
+	for i := range s.list {
+		if !s.is(i, name) || s.kind(i+1) != '(' || !s.isBare(i) || typeBefore(s, i) == none {
+			continue
+		}
+		other := target{s, newDeclaration(i, function, visibility{})}
+		if other.takes(arguments) && !slices.Equal(other.signature(), of.signature()) {
+			return true
+		}
+	}
+	return false
+}

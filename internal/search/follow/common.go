@@ -202,6 +202,8 @@ func (c *commonRules) key(r *resolver, s *source, at int) ([]target, bool) {
 		return nil, true
 	case s.isCLike() && (s.is(at-1, "break", "continue") || s.kind(at+1) == ':' && s.isAny(at-1, ';', '}')): // a label
 		return nil, true
+	case s.kind(at-1) == '>' && s.kind(s.otherAngle(at-1)-1) == '.': // Java's Lists.<T>empty()
+		return r.member(r.valueOf(s, s.otherAngle(at-1)-2, 0), s.useAt(at)), true
 	case s.grammar == symbols.C && s.initializesMember(at):
 		return r.member(r.self(s, at), s.useAt(at)), true
 	case s.grammar == symbols.Java && s.kind(at+1) == '=' && s.kind(s.firstPart(brace-1)-1) == '@':

@@ -87,6 +87,8 @@ func (v *variableReader) read(i int) {
 	case v.kind(i+1) == arrow && v.kind(i-1) == '{' && c.afterClosureParameters != "": // readClosure has judged it.
 	case v.kind(i+1) == arrow && v.mayBeginClosure(i) && !c.assignmentsDeclare && !isCapitalized(v.spelling(i)): // a => b
 		v.declareVariable(i, visibility{i, i, v.endOfBody(i + 1)})
+	case v.isLocalFunction(i):
+		v.declare(i, function, visibility{max(wholeFile, v.around(i)), v.around(i), v.endOfGroup(i)})
 	case v.isPureVirtual(i):
 		v.declareMember(i, function, v.innermost()).typed = typeBefore(v.source, i)
 	case c.typesComeFirst && v.followsType(i) && v.mayEndDeclarator(i):
@@ -229,13 +231,17 @@ func typeBefore(s *source, name int) int {
 	return i
 }
 
+// noTypes are the words that stand before a name as a type would, and that are no keywords everywhere.
+var noTypes = map[symbols.Grammar]words{
+	symbols.C:      wordsOf("and class co_await co_return co_yield not or private protected public virtual"),
+	symbols.CSharp: wordsOf("by equals on orderby select when where"),
+	symbols.Java:   wordsOf("permits super yield"),
+}
+
 // followsType tells "Cart *cart" from the product "a * b", by the spaces around the sign and by what comes before.
 func (v *variableReader) followsType(name int) bool {
 	last := typeBefore(v.source, name)
-	if last == none || v.grammar == symbols.C && v.is(last, "class", "public", "private", "protected", "virtual", "co_return", "co_await", "co_yield", "and", "or", "not") {
-		return false
-	}
-	if v.grammar == symbols.CSharp && v.is(last, "select", "where", "orderby", "by", "equals", "on", "when") || (target{v.source, &declaration{name: name}}).isExtern() {
+	if last == none || noTypes[v.grammar][v.spelling(last)] || v.isExtern(name) {
 		return false
 	}
 	if !v.isAny(name-1, '*', '&', '?') {
@@ -263,8 +269,17 @@ func (v *variableReader) isInExpression(i int) bool {
 }
 
 // isExtern reports C's "extern int a;", which defines nothing.
-func (t target) isExtern() bool {
-	return t.in.kind(t.in.around(t.name)) != '(' && t.hasModifier("extern")
+func (s *source) isExtern(name int) bool {
+	return s.kind(s.around(name)) != '(' && target{s, &declaration{name: name}}.hasModifier("extern")
+}
+
+// isLocalFunction reports one that C# declares within another.
+func (v *variableReader) isLocalFunction(name int) bool {
+	if v.grammar != symbols.CSharp || v.declared[name] != nil || v.isInClassBody(name) {
+		return false
+	}
+	parameters := v.pastTypeArguments(name)
+	return v.kind(parameters) == '(' && v.isAny(v.partner(parameters)+1, '{', arrow) && v.followsType(name)
 }
 
 // mayEndDeclarator reports whether a word after a type can be a variable's name. That of "unsigned int" can't.
@@ -335,7 +350,11 @@ func (v *variableReader) blockAt(i int) visibility {
 	case v.kind(around) == '(':
 		after := v.next(around)
 		isInMacro := v.grammar == symbols.C && v.isName(around-1) && v.kind(after) == ')' && v.kind(after+1) == '{'
-		return visibility{around, i, v.endOfBody(after + count(isInMacro))}
+		end := v.endOfBody(after + count(isInMacro))
+		if d != nil { // The branches of an #if may leave a brace open.
+			end = min(end, d.end)
+		}
+		return visibility{around, i, end}
 	case d != nil:
 		return visibility{around, i, min(d.end, v.partner(around))}
 	}

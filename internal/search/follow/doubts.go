@@ -92,7 +92,11 @@ func (s *source) mayBind(i, used int) bool {
 	if s.kind(i) != word || s.isMember(i+1) || used > s.endOfBraces(i) && !s.isInEnum(i) {
 		return false
 	}
-	return s.looksBound(i) && (s.declaredAt(i) == nil || s.hasLooseScope(i) || s.isInEnum(i) && used > s.endOfBraces(i))
+	if !s.looksBound(i) {
+		return false
+	}
+	s.steps -= len(s.declarations) / stepsPerToken // That is about what declaredAt takes.
+	return s.declaredAt(i) == nil || s.hasLooseScope(i) || s.isInEnum(i) && used > s.endOfBraces(i)
 }
 
 func (s *source) isComponent() bool { return symbols.GrammarOf(s.Language) == symbols.Component }
@@ -139,7 +143,7 @@ func (s *source) hasLooseScope(name int) bool {
 // mayFollowType reports the name in "Cart * name", however that is spaced.
 func (s *source) mayFollowType(name int) bool {
 	last := typeBefore(s, name)
-	if last == none || s.isAny(name+1, '(', '*', '<') || s.isName(name+1) && !s.is(name+1, "when", "__attribute__") && !s.isMacroCall(name+1) {
+	if last == none || noTypes[s.grammar][s.spelling(last)] || s.isAny(name+1, '(', '*', '<') || s.isName(name+1) && !s.is(name+1, "when", "__attribute__") && !s.isMacroCall(name+1) {
 		return false
 	}
 	if !s.isAny(name-1, '*', '&', '?') {

@@ -19,6 +19,8 @@ func (r *resolver) mayMeanOtherMember(u use, of value, member target) bool {
 		return !of.isWrapped && of.class != nil && bytes.Contains(target{of.in, of.class}.wholeText(), []byte("operator->"))
 	case of.isWrapped && !s.isAfter(u.at, "?."), s.grammar == symbols.Rust && s.isAfter(u.at, ".") && unwrappers[u.name]:
 		return true
+	case of.isOptional && s.is(u.at, "Value", "HasValue", "map", "flatMap"), s.grammar == symbols.Java && u.name == "length" && u.position != asCall:
+		return true // It may be an optional's own, or an array's.
 	}
 	return s.isNarrowed(u.at-1) || r.mayCallExtension(u, member)
 }

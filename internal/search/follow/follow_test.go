@@ -195,7 +195,7 @@ func TestBrokenCodeGivesRealLines(t *testing.T) {
 var worstUnits = []string{
 	"a,", "a=1\n", "a:=", "a.", "(", "{", "f(a)=>", "int a;", "import a\n", "import \"a\"\n", "use a::{b,c};", "if ", "for a in ", "case ", "func(",
 	"class A{", "def a(b):\n b.c=b.d=1\n", "lambda ", "let (", "A<", "\"${a}\"", "`${a}`", "struct{a;", "|a|,", "a as ", "else if a{}",
-	"{a->", "{a,", "case a=>", "for(a<-", "var(a,", "a(*a)(",
+	"{a->", "{a,", "case a=>", "for(a<-", "var(a,", "a(*a)(", "<a>", "x=<a b={", "a<a,", "namespace a{", "#if a\n", "export{a};", "(a):",
 }
 
 func TestNoTextKeepsMoreMemoryThanItHolds(t *testing.T) {

@@ -41,18 +41,18 @@ func (g *goReader) readImport(first int) {
 	}
 }
 
-// goImportsCalled returns the import that gives no name, and whose package is likely to have this one.
-func goImportsCalled(s *source, name string) []target {
+// goImportsCalled returns the imports that give no name, and whose packages are likely to have this one.
+func goImportsCalled(s *source, name string) (found []target) {
 	for _, d := range s.declarations[:min(len(s.declarations), mostGoImports)] {
 		if s.kind(d.name) != literal || !strings.Contains(plainly(d.module.path), plainly(name)) {
 			continue
 		}
 		unversioned := path.Base(goVersion.ReplaceAllString(d.module.path, ""))
 		if name == path.Base(d.module.path) || name == goDecoration.ReplaceAllString(unversioned, "") {
-			return []target{{s, d}}
+			found = append(found, target{s, d})
 		}
 	}
-	return nil
+	return found
 }
 
 // mostGoImports bounds the work for each name. Imports come first in a file, and the largest programs' have about 200.

@@ -41,6 +41,7 @@ func (r *resolver) inherited(s *source, class *declaration, u use) (found []targ
 		}
 	}
 	r.doubtIf(s.grammar == symbols.Go && hasUnknown && isDeep) // The shallowest wins, wherever it stands.
+	r.doubtIf(s.overloads && hasUnknown && len(found) > 0 && s.is(class.name-1, "interface"))
 	return found
 }
 
@@ -93,6 +94,8 @@ func (r *resolver) inTypesAround(u use, scope int) []target {
 	for at := u.at; r.mayStep(); {
 		self, start := r.selfAround(s, at)
 		if start == none || start <= scope && !s.addsOverloads(u, self, scope) {
+			isOfOuterType := self.class != nil && scope == self.class.body
+			r.doubtIf(passedUnknown && isOfOuterType && !isCapitalized(u.name))
 			return nil
 		}
 		found := slices.DeleteFunc(r.member(self, u), func(t target) bool {

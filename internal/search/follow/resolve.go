@@ -73,16 +73,14 @@ func (r *resolver) qualified(u use) []target {
 
 // checkBuild notes a doubt if what a preprocessor or a linker does decides whether a use means its first target.
 func (r *resolver) checkBuild(u use, targets []target) []target {
-	if u.in.grammar == symbols.CSharp && len(targets) > 0 && targets[0].role == function {
-		r.doubtIf(r.isConditional(targets[0].in, targets[0].name, u))
+	if len(targets) == 0 {
+		return nil
 	}
-	if u.in.grammar == symbols.C && len(targets) > 0 {
-		t := targets[0]
-		isLater := t.isMacro && t.in == u.in && t.name > u.at
-		isUncalled := t.isMacro && t.in.isBefore(t.name, "(") && u.position != asCall && u.in.kind(u.at) != embedded
-		// Another overload of C++ may have only its prototype here.
-		takesOthers := u.position == asCall && !t.isMacro && !u.in.isPlainC() && !t.takes(u.in.countItems(u.in.pastTypeArguments(u.at)))
-		r.doubtIf(isLater || takesOthers || isUncalled || r.isConditional(t.in, t.name, u))
+	switch t := targets[0]; {
+	case u.in.grammar == symbols.CSharp && t.role != variable:
+		r.doubtIf(r.isConditional(t.in, t.name, u))
+	case u.in.grammar == symbols.C:
+		r.doubtIf(r.isConditional(t.in, t.name, u) || u.mayPassOver(t))
 	}
 	return targets
 }

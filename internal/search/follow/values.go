@@ -24,6 +24,8 @@ type value struct {
 	isSuper bool
 	// isWrapped says that it is still in a type that has members of its own, such as an Option.
 	isWrapped bool
+	// isOptional says that its type is written with a ?.
+	isOptional bool
 }
 
 func (v value) asTargets() []target {
@@ -109,7 +111,11 @@ func (r *resolver) valueOfName(s *source, at, result int) value {
 		v.isSuper = true
 		return v
 	}
-	v := r.valueOfAny(r.bindings(s, at), result)
+	found := r.bindings(s, at)
+	if s.isMember(at) && len(found) == 1 && found[0].role == function && !s.isCLike() && found[0].in.is(found[0].typed, "Self", "this", "static") {
+		return r.valueOf(s, at-1, 0) // It gives what it is called on, which may be a subtype.
+	}
+	v := r.valueOfAny(found, result)
 	switch rest := s.text[s.at(at).end:]; {
 	case v.in != nil:
 	case s.isMember(at) && unwrappers[name]:
@@ -136,7 +142,7 @@ func (r *resolver) valueOfAny(targets []target, result int) (first value) {
 			first = v
 		}
 		isNull := t.in.is(t.value, "None", "nil", "null")
-		differs = differs || !isNull && (v.in == nil || v.class != first.class)
+		differs = differs || !isNull && (v.in == nil || v.class != first.class || t.in.grammar == symbols.Go && v.module != first.module)
 		if isDeclared := t.role == variable && (t.typed != none || t.in.grammar == symbols.Go); isDeclared && v.in != nil {
 			first, differs = v, targets[0].in != targets[len(targets)-1].in
 			break
@@ -197,6 +203,7 @@ func (r *resolver) typeValue(s *source, at, result int) (v value) {
 		v = r.valueOfName(s, name, 0)
 	}
 	r.doubtIf(v.in != nil && s.isPartOfType(name))
+	v.isOptional = s.kind(name+1) == '?'
 	const longest = 32 // tokens, which is more than the containers of any usual type have
 	for i := max(at, name-longest); i < name; i++ {
 		v.isWrapped = v.isWrapped || wrappers[string(s.bytes(i))] && s.kind(i+1) == '<'

@@ -15,11 +15,14 @@ type heredocs struct {
 // openHeredoc reads the terminator that stands at i, bare or in quotes, and returns its end.
 func (l *lexer) openHeredoc(i int) int {
 	end := l.wordEnd(i)
-	terminator := l.text[i:end]
 	quote := l.at(i)
-	if quote == '"' || quote == '\'' {
+	if quote == '!' {
+		end = l.wordEnd(i + 1)
+	}
+	terminator := l.text[i:end]
+	if isAnyOf(quote, '"', '\'', '`') {
 		end = l.pastString(i+1, quoting{closer: delimiter(quote), oneLine: true})
-		terminator = bytes.Trim(l.text[i:end], `"'`)
+		terminator = bytes.Trim(l.text[i:end], delimiter(quote))
 	}
 	if len(terminator) > 0 && l.heredocs.count < len(l.heredocs.terminators) {
 		l.heredocs.terminators[l.heredocs.count] = terminator

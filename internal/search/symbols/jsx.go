@@ -58,7 +58,8 @@ func (l *lexer) beginsElement(i int) bool {
 			lastTag = l.end - 1
 		}
 	}
-	isWhole := !l.jsx.isInElement() && !l.jsx.isBroken && l.hasAt(l.pastBlanks(lastTag+1), string(name))
+	endsInString := isAnyOf(l.at(l.end), '"', '\'', '`', '<')
+	isWhole := !l.jsx.isInElement() && !l.jsx.isBroken && !endsInString && l.hasAt(l.pastBlanks(lastTag+1), string(name))
 	if !isWhole {
 		l.jsx.wasted += l.end - i
 	}

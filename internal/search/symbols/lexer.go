@@ -84,7 +84,7 @@ const (
 var byteClasses = func() (all [Component + 1][256]byteClass) {
 	openers := [...]string{
 		C: "/#", CSharp: "/#", Go: "/`", Java: "/", Kotlin: "/`", Scala: "/`", Swift: "/`", JavaScript: "/`<",
-		Python: "#", Ruby: "#/`%<?$=", PHP: "/#`<?", Rust: "/!", Shell: "#`<\\(", Component: "/`<",
+		Python: "#", Ruby: "#/`%<?$=", PHP: "/#`<?", Rust: "/!", Shell: "#`<\\({", Component: "/`<",
 	}
 	letters := [...]string{C: "$", Java: "$", Scala: "$", JavaScript: "$", PHP: "$", Shell: "-:.+@/$", Component: "$"}
 	for g := range all {

@@ -59,6 +59,8 @@ func (l *lexer) pastString(i int, q quoting) int {
 		switch {
 		case c == '$' && l.grammar == Scala && q.interpolation != "" && (l.at(i+1) == '$' || l.at(i+1) == '"' && q.oneLine): // an escape
 			i++
+		case l.grammar == Shell && q.interpolation != "" && l.hasAt(i, "${"):
+			i = l.pastShellBraces(i+2) - 1
 		case q.interpolation != "" && l.hasAt(i, q.interpolation):
 			i = l.pastInterpolation(i+len(q.interpolation)) - 1
 		case c == '\\' && !q.raw:
@@ -100,12 +102,20 @@ func (l *lexer) pastInterpolation(i int) int {
 	l.token = token{start: i - 1, end: i, kind: opening}
 	l.nesting++
 	l.depth++ // So the closing brace ends no code of JSX.
-	for open, groups := 1, 0; open > 0 && l.next(); {
+	for open, groups, cases := 1, 0, 0; open > 0 && l.next(); {
 		switch l.kind {
 		case opening:
 			open++
 		case closing:
-			open--
+			if open > 1 || cases == 0 { // A shell's pattern ends with a lone ).
+				open--
+			}
+		case word:
+			if l.grammar == Shell && l.is("case") && startsCommand(l) {
+				cases++
+			} else if cases > 0 && l.is("esac") {
+				cases--
+			}
 		case '(', '[':
 			groups++
 		case ')', ']':
@@ -377,7 +387,7 @@ func (l *lexer) hashAt(i int) (kind byte, end int) {
 		return l.directiveAt(i)
 	case l.grammar == PHP && l.at(i+1) == '[': // an attribute
 		return '#', i + 1
-	case l.grammar == Shell && (l.at(i-1) > ' ' && l.at(i-1) != ';' || l.isInShellBraces(i)): // $# or ${name#prefix}
+	case l.grammar == Shell && l.at(i-1) > ' ' && l.at(i-1) != ';' && !l.hasAt(i-1, ")# "): // $# or ${name#prefix}
 		return '#', i + 1
 	}
 	return comment, l.pastLineComment(i)

@@ -105,7 +105,8 @@ func (r *nameReader) emit(name Name) {
 		return
 	}
 	first := r.text[name.Start]
-	if !utf8.RuneStart(first) || syntax.IsWordChar(rune(r.at(name.Start-1))) && syntax.IsWordChar(rune(first)) { // the rest of a shell's \ls
+	isInWord := syntax.IsWordChar(rune(r.at(name.Start-1))) && syntax.IsWordChar(rune(first))
+	if !utf8.RuneStart(first) || isInWord && r.grammar != Rust { // the rest of a shell's \ls, but not of {:0width$}
 		return
 	}
 	r.last, r.afterLast = name, 0
@@ -184,11 +185,7 @@ func (l *lexer) isStringPrefix(letters []byte) bool {
 
 // readShellWord yields the variables in a word such as $HOME/$NAME, or else the whole word, which may be a command.
 func (r *nameReader) readShellWord() {
-	before := r.text[:r.start]
-	isInBraces := bytes.HasSuffix(before, []byte("${")) || bytes.HasSuffix(before, []byte("${#")) || bytes.HasSuffix(before, []byte("${!"))
-	if isInBraces {
-		r.readVariable(r.start)
-	} else if bytes.IndexByte(r.bytesOf(r.token), '$') < 0 {
+	if bytes.IndexByte(r.bytesOf(r.token), '$') < 0 {
 		r.emit(Name{Start: r.start, End: r.start + len(bytes.TrimSuffix(r.bytesOf(r.token), []byte("+")))}) // as in list+=(a)
 	}
 	for i := r.start; i < r.end; i++ {

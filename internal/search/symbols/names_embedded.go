@@ -111,12 +111,22 @@ func (r *nameReader) pastShellExpansion(i int) int {
 		return i + 2
 	case r.hasAt(i, "$("):
 		return r.pastInterpolation(i + 2)
-	case r.hasAt(i, "${#"), r.hasAt(i, "${!"):
-		return r.readVariable(i + 3)
 	case r.hasAt(i, "${"):
-		return r.readVariable(i + 2)
+		return r.pastShellBraces(i + 2)
 	}
 	return r.readVariable(i + 1)
+}
+
+// pastShellParameter reads the name and the subscript that begin ${#name[index]}.
+func (r *nameReader) pastShellParameter(i int) int {
+	if isAnyOf(r.at(i), '#', '!') {
+		i++
+	}
+	i = r.readVariable(i)
+	if r.at(i) == '[' {
+		return r.readVariable(i + 1)
+	}
+	return i
 }
 
 func (r *nameReader) pastShellBackquotes(i int) int {

@@ -1,17 +1,20 @@
 package symbols
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // markupReader reads the code in the markup of Vue and Svelte: the names of components, what is in braces, and directives.
 type markupReader struct {
 	*nameReader
-	// isVue says that code takes two braces, and that a plain attribute has none. Only Vue has a template at its top.
+	// isVue says that code takes two braces, and that a plain attribute has none.
 	isVue bool
 }
 
 // readComponent reads the scripts of a component, and the markup around them.
 func (r *nameReader) readComponent() {
-	m := markupReader{r, r.hasAt(0, "<template") || bytes.Contains(r.text, []byte("\n<template"))}
+	m := markupReader{r, isVue(r.text)}
 	done := 0
 	r.readCode(func() {
 		script := r.text
@@ -22,6 +25,13 @@ func (r *nameReader) readComponent() {
 		done = len(script)
 	})
 	m.readFrom(done)
+}
+
+// isVue tells a component from Svelte's by the template at its top, and by what its script says, if it has one.
+func isVue(text []byte) bool {
+	has := func(part string) bool { return bytes.Contains(text, []byte(part)) }
+	hasTemplate := bytes.HasPrefix(text, []byte("<template")) || has("\n<template")
+	return hasTemplate && (!has("<script") || has(" setup") || has("export default") || has("{{ "))
 }
 
 func (m markupReader) readFrom(i int) {
@@ -59,6 +69,10 @@ func (m markupReader) pastElement(start int) int {
 		case m.text[i] <= ' ' || m.text[i] == '{':
 			i = m.pastByteOrCode(i)
 		case m.hasAt(i, "v-pre") && m.jsxNameEnd(i) == i+len("v-pre"):
+			i = m.pastTag(i)
+			if isEmpty := m.at(i-2) == '/' || slices.Contains([]string{"br", "hr", "img", "input"}, string(name)); isEmpty {
+				return i
+			}
 			return m.past(i, "</"+string(name))
 		default:
 			i = m.pastAttribute(i)

@@ -13,7 +13,7 @@ var oddCode = map[Grammar][]string{
 		"a = <p>Please x it</p>", `a = <p aria-x="x" b='x\' c={^x} {...^x}>x</p>`, "a = <>x don't {^x} and can't</>; ^x",
 		"a = <p>x &amp; https://x/ {^x}</p>", "a = <p>b=src/* x</p>; ^x", "a = <p>x ` x</p>; ^x", "a = <p>(x) {b ? <i>x</i> : ^x} x{/* x */}</p>",
 		"a = <^x.B<^x> /* x */ c // x\n>x</^x.B>", "a = `${<p>x {^x}</p>} x`", "a = <p>x -> x</p>", "a = <p b={`${^x}`}>x</p>",
-		"a = <T>^x; b = '</p>'; ^x", "a = <T>(b: T) => ^x", "a = <T,>(b) => ^x", "a < ^x > b", "a.default / ^x / 2",
+		"a = <T>^x; b = '</p>'; ^x", "a = <T>^x; b = `</T>`; ^x", "a = <T>(b: T) => ^x", "a = <T,>(b) => ^x", "a < ^x > b", "a.default / ^x / 2",
 		"if (a(b)) /x/.test(c)", "{}\n/x/.test(c)", "f(a) /^x/ 2", "a[0]! / ^x / 2", "#! /bin/x\n^x",
 	},
 	C: {
@@ -22,7 +22,7 @@ var oddCode = map[Grammar][]string{
 	},
 	Rust: {
 		`println!("{^x} {{x}} x {^x:?} {:>^x$.^x$} {:x} \u{a}x {{{^x}}}", "{x}"); f("{x}")`, `write!(f(a, "{x}"), r#"{^x}"#)`,
-		`assert_eq!(format!["{^x}"], "{x}", "{^x}")`, `assert_eq!(f::<A, B>(), "{x}")`, "log::info!(target: \"{x}\", // x\n\"{^x}\")", `vec!["{x}"]`,
+		`assert_eq!(format!["{^x}"], "{x}", "{^x}")`, `assert_eq!(f::<A, B>(), "{x}")`, "log::info!(target: \"{x}\", // x\n\"{^x}\")", `vec!["{x}"]`, `print!("{:0^x$}")`,
 	},
 	CSharp: {
 		`$"""x {^x}"""`, `$$"""{x} {{^x}} {{{^x}}} "x" """ + ^x`, `"""{x}"""`, `$"{^x:x} {a,^x:dd'x} {(a ? b : ^x)} {global::^x} {F(a: ^x)} {{x}}"`,
@@ -35,14 +35,18 @@ var oddCode = map[Grammar][]string{
 	Kotlin: {`$$"$x ${x} $$^x $${^x} $$$^x"`, "\"$`^x`\"", `"a$" + ^x`},
 	Scala:  {`s"$$x $$${^x} $$$^x"`, `s"$"x$" $^x"`},
 	PHP:    {`<?php "${^x} $a?->^x $a[x] x"`},
-	Ruby:   {`"#@@^x x"`, "=begin\nx\n=end x\n^x", "a = <<eos\nx\neos\n^x", "a <<^x"},
-	Shell:  {`echo "$$x $^x"`},
+	Ruby:   {`"#@@^x x"`, "=begin\nx\n=end x\n^x", "a = <<eos\nx\neos\n^x", "a <<^x", "a = <<`SH`\nx's\nSH\n^x"},
+	Shell: {
+		`echo "$$x $^x"`, `a="${b//"'"/x}"; ^x`, `a="${b//'"'/x}"; ^x`, `a=${b:-${^x}(x}; ^x`, "a=$(( 1 +\n b << ^x ))\n^x", "a[1<<b]=2\n^x",
+		"case $a in b)# x's\n;; esac; ^x", "cat <<!\nx's\n!\n^x", `a="$(case $b in c) echo "x's";; esac)"; ^x`, "a 'x ${' # x's\n^x", `"${a[^x]}" ${a%% #x} ^x`,
+	},
 	Python: {"a = 'b\\\r\nx'; ^x"},
 	Component: {
 		"<p use:^x transition:^x|x in:^x={^x} animate:^x use:a.^x>use:x :x</p>", "<p bind:^x class:^x style:^x bind:x={a} class:x-y on:x {^x} />",
 		`<p a="x {^x > 1 ? "x" : b} :x">x</p><^x.B />`, "<!-- <script>x</script> -->", "{/* x */ ^x}",
 		`<template><p :^x v-bind:^x.x :x="a" :[^x]="^x" @[^x]=^x @x #x a="{x}" :b = '^x'>{x} {{ ^x }}</p></template>`,
-		"<template><pre v-pre>{{ x }}</pre>{{ ^x }}</template>",
+		"<template><pre v-pre>{{ x }}</pre>{{ ^x }}</template>", "<template><input v-pre>{{ ^x }}</template>",
+		"<script></script>\n<template>{^x}</template>",
 	},
 }
 

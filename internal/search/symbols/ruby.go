@@ -114,7 +114,7 @@ func (l *lexer) rubyOpenerAt(i int) (kind byte, end int) {
 		}
 		first := l.at(name)
 		cannotShift := name > i+2 || isAnyOf(l.kind, '=', '(', ',')
-		if isUpper(first) || first == '"' || first == '\'' || cannotShift && l.classes[first] == letter {
+		if isUpper(first) || isAnyOf(first, '"', '\'', '`') || cannotShift && l.classes[first] == letter {
 			return literal, l.openHeredoc(name)
 		}
 		return c, i + 2

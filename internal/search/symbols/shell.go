@@ -1,5 +1,7 @@
 package symbols
 
+import "bytes"
+
 // findShell finds functions, aliases, read-only variables, and the variables that are set outside any function.
 func findShell(l *lexer) {
 	var body shellBody
@@ -21,7 +23,7 @@ func findShell(l *lexer) {
 			for defineShellAssignment(l, Variable) {
 				skipShellValue(l)
 			}
-		case body.open == 0 && l.at(l.end) == '=' && !l.isInShellBraces(l.start):
+		case body.open == 0 && l.at(l.end) == '=':
 			defineShellGlobals(l)
 		case l.peek() == '(' && l.at(l.pastBlanks(l.pastBlanks(l.end)+1)) == ')':
 			defineShellName(l, Function)
@@ -49,15 +51,35 @@ func (b *shellBody) follow(l *lexer) {
 	}
 }
 
-// isInShellBraces reports whether an offset is within ${name#pattern}, where no sign opens a comment or a group.
-func (l *lexer) isInShellBraces(offset int) bool {
-	const longest = 64
-	for i := offset - 1; i > max(0, offset-longest) && !isAnyOf(l.text[i], '}', '\n'); i-- {
-		if l.hasAt(i-1, "${") {
-			return !isAnyOf(l.at(i-2), '\\', '\'')
+// pastShellBraces returns the end of ${name:-word}, given the offset after its brace. No sign in it opens a comment or a group.
+func (l *lexer) pastShellBraces(i int) int {
+	if l.nesting == maxNesting {
+		return i
+	}
+	if l.names != nil {
+		i = l.names.pastShellParameter(i)
+	}
+	l.nesting++
+	for i < len(l.text) && l.text[i] != '}' {
+		const longestQuoted = 256 // In some shells, a lone quote is text here.
+		line, _, _ := bytes.Cut(l.text[i+1:min(len(l.text), i+longestQuoted)], []byte("\n"))
+		switch c := l.text[i]; {
+		case c == '\\':
+			i += 2
+		case c == '"', c == '`', c == '\'' && bytes.IndexByte(line, c) >= 0:
+			_, i = l.openAt(i)
+		case l.hasAt(i, "${"):
+			i = l.pastShellBraces(i + 2)
+		case l.hasAt(i, "$("):
+			i = l.pastInterpolation(i + 2)
+		case c == '$' && l.names != nil:
+			i = l.names.pastShellExpansion(i)
+		default:
+			i++
 		}
 	}
-	return false
+	l.nesting--
+	return min(i+1, len(l.text))
 }
 
 func startsCommand(l *lexer) bool {
@@ -104,14 +126,10 @@ func defineShellGlobals(l *lexer) {
 func skipShellValue(l *lexer) {
 	open := 0
 	for (open > 0 || l.at(l.end) > ' ' && !isAnyOf(l.at(l.end), ';', '&', '|', ')')) && l.next() {
-		switch {
-		case l.kind == '{' && l.at(l.start-1) == '$':
-			for l.at(l.end) >= ' ' && l.kind != '}' {
-				l.next()
-			}
-		case l.kind == '(':
+		switch l.kind {
+		case '(':
 			open++
-		case l.kind == ')':
+		case ')':
 			open--
 		}
 	}
@@ -121,8 +139,12 @@ func (l *lexer) shellOpenerAt(i int) (kind byte, end int) {
 	switch {
 	case l.text[i] == '\\':
 		return literal, min(i+2, len(l.text))
+	case l.text[i] == '{' && l.at(i-1) == '$' && !isAnyOf(l.at(i-2), '\\', '$'):
+		return literal, l.pastShellBraces(i + 1)
+	case l.text[i] == '{':
+		l.countBrace('{')
 	case l.hasAt(i, "(("), i >= 2 && l.hasAt(i-2, "$(("): // arithmetic, where << is a shift
-		end = l.pastString(i+1, quoting{closer: ")", nests: '(', oneLine: true})
+		end = l.pastString(i+1, quoting{closer: ")", nests: '(', oneLine: l.at(i-1) != '$' && l.at(i-2) != '$'})
 		if l.names != nil {
 			l.names.readArithmetic(i+1, end)
 		}
@@ -138,7 +160,7 @@ func (l *lexer) shellOpenerAt(i int) (kind byte, end int) {
 		if l.at(name) == '\\' {
 			name++
 		}
-		if l.classes[l.at(name)] != digit {
+		if l.classes[l.at(name)] != digit && l.at(l.wordEnd(name)) != ']' { // not a shift
 			return literal, l.openHeredoc(name)
 		}
 	}
