@@ -89,6 +89,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Secrets that Spur didn't make were mishandled](secrets-of-others-were-misread.md)
 - [Outages showed internal addresses](outages-showed-addresses.md)
 - [The audit log had gaps](audit-log-had-gaps.md)
+- [A sync waited after a reset, and kept a refused token](sync-waited-for-nothing.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

@@ -251,3 +251,15 @@ func TestAWrongCountOfATeamFailsNoPass(t *testing.T) {
 	c.s.once()
 	c.requireFinds("api", "", "web")
 }
+
+func TestAResetInMidPassIsFollowedByAnotherPassAtOnce(t *testing.T) {
+	t.Parallel()
+	c := startCompany(t)
+	reset := sync.OnceFunc(func() { require.NoError(t, c.s.admin.ResetPermissions(t.Context())) })
+	c.intercept("/collaborators", func(http.ResponseWriter, *http.Request) bool {
+		reset()
+		return false
+	})
+	c.s.keepSyncing()
+	c.s.awaitFound(c.s.tokenOf(c.people["ann"].id), "acme/api")
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/rsa"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -71,6 +72,13 @@ func (a *app) proof(context.Context) (string, error) {
 	return jwt.NewWithClaims(jwt.SigningMethodRS256, jwt.RegisteredClaims{
 		Issuer: strconv.FormatInt(a.id, 10), IssuedAt: jwt.NewNumericDate(now.Add(-appClockSkew)), ExpiresAt: jwt.NewNumericDate(now.Add(appProofLife)),
 	}).SignedString(key)
+}
+
+// forget drops a token that GitHub has refused, as it does once the App has been installed anew.
+func (a *app) forget(token string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.tokens, func(_ string, kept installationToken) bool { return kept.Token == token })
 }
 
 // asApp is the API as the App itself calls it.

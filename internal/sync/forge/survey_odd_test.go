@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -73,4 +74,18 @@ func TestGroupSAMLLinksAGuestWhoseRoleIsInASubgroup(t *testing.T) {
 	survey := mustSurvey(t, hostOf(t, m, nil, "group_saml"))
 	require.True(t, survey.admits(2, 1))
 	require.Equal(t, "sub-2", survey.Accounts[2])
+}
+
+func TestAnAppGetsANewTokenOnceItsLastIsRefused(t *testing.T) {
+	public, file := newAppKey(t)
+	account, err := NewAppAccount(forgetest.AppID, tokenFile(t, file))
+	require.NoError(t, err)
+	account.app.tokens["acme"] = installationToken{Token: "of-an-earlier-installation", Expires: time.Now().Add(time.Hour)}
+	m := forgetest.RandomGitHub(seeded(1), small)
+	m.AppKey = public
+	org := hostOf(t, m, account, "").orgs[0]
+	_, err = org.List(t.Context())
+	require.ErrorContains(t, err, "401")
+	_, err = org.List(t.Context())
+	require.NoError(t, err)
 }

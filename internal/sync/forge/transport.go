@@ -78,6 +78,9 @@ func (t *transport) try(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	status := response.StatusCode
+	if status == http.StatusUnauthorized && t.account.app != nil {
+		t.account.app.forget(token)
+	}
 	if t.isGraph && isGraphLimit(body) {
 		status = http.StatusTooManyRequests
 	}

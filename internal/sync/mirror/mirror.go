@@ -88,6 +88,7 @@ type Mirror struct {
 	grantTimes grantTimes
 	fetchWait  time.Duration
 	owesGrants bool
+	lastPass   string
 }
 
 // Open reads the sources, and locks their part of the data folder. Work goes on until ctx ends or Close.

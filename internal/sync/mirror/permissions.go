@@ -49,6 +49,8 @@ func (m *Mirror) keepCopying(ctx context.Context) {
 		// However often webhooks ask for a pass, the passes stay within the host's rate limit.
 		earliest, latest := min(max(p.Host.Spent(), leastRest), p.Every), p.Every
 		switch {
+		case errors.Is(err, errSuperseded) && !m.hasRival(ctx):
+			latest = earliest // A reset or a recovery has ended the pass, and nobody reads until the next.
 		case errors.Is(err, errSuperseded):
 			// Two syncs could end each other's passes for ever. So the one that has lost misses a turn.
 			earliest, latest = 2*p.Every, 2*p.Every
@@ -65,6 +67,12 @@ func (m *Mirror) keepCopying(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// hasRival reports whether another sync may have begun the server's newest pass.
+func (m *Mirror) hasRival(ctx context.Context) bool {
+	now, err := m.config.Client.Permissions(ctx)
+	return err != nil || now.Copied && now.Lease.Pass != m.lastPass
 }
 
 // askForCopy brings the next pass of permissions forward.
@@ -133,6 +141,7 @@ func (m *Mirror) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	m.lastPass = inPass.Pass()
 	m.checks.beginSurvey()
 	survey, err := p.Host.Survey(ctx, rank)
 	if err != nil {
