@@ -249,3 +249,16 @@ func TestAForkThatTakesAURLBetweenTwoPassesGetsNoReaders(t *testing.T) {
 	_ = w.once()
 	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
 }
+
+func TestAForkAtAnAbsentURLsVeryCommitBringsNoBranch(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.pass()
+	w.spur.Share("o/r")
+	before := w.spur.Refs("o/r")
+	w.answerWith(http.NotFound)
+	require.Error(t, w.once())
+	commitOn(repo, "private", files{"a": "secret"})
+	w.openHost()
+	require.Error(t, w.once())
+	require.Equal(t, before, w.spur.Refs("o/r"))
+}
