@@ -366,6 +366,9 @@ func (w *walk) linesAt(at contract.Location, text *oracle.Text, got []contract.L
 	if len(matchers) == 0 || !w.OwnLines {
 		matchers = append(matchers, w.matcher)
 	}
+	if !w.OwnLines {
+		matchers = append(matchers, w.matcher.BeforeFormat6())
+	}
 	for _, matcher := range matchers {
 		all, err = matcher.Lines(text), oracle.CompareLines(got, matcher.Shown(text, got, shown))
 		if err == nil {

@@ -33,7 +33,7 @@ type Config struct {
 	Proxied bool
 	// MayLoseData says that the faults may destroy every copy of something, which allows `damaged`.
 	MayLoseData bool
-	// BeforeFormat6 says that the cluster may be of an earlier format, where every side of an OR gives lines.
+	// BeforeFormat6 says that the cluster may be of an earlier format, where every side of an OR gives lines, and words are ASCII.
 	BeforeFormat6 bool
 	// Starved says that shards will be kept from indexing. Writers then don't wait for their
 	// pushes, and further clients change access around a push that lags.

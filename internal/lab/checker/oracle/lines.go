@@ -34,7 +34,7 @@ func (m *Matcher) At(doc Doc) *Matcher {
 	visit(m.root)
 	key := fmt.Sprint(places)
 	if m.narrowed[key] == nil {
-		m.narrowed[key] = &Matcher{root: m.root, positive: m.positive, shown: shown, lines: map[*Text][]contract.Line{}, narrowed: m.narrowed}
+		m.narrowed[key] = &Matcher{root: m.root, positive: m.positive, shown: shown, lines: map[*Text][]contract.Line{}, narrowed: m.narrowed, word: m.word}
 	}
 	return m.narrowed[key]
 }
@@ -103,7 +103,7 @@ func (m *Matcher) Shown(text *Text, got []contract.Line, maxLines int) []contrac
 		case spansLines:
 			scores[line.Number] = []int{0}
 		case m.isOnePlainWord():
-			scores[line.Number] = []int{0, wordScore(line.Text, m.positive[0])}
+			scores[line.Number] = []int{0, m.wordScore(line.Text, m.positive[0])}
 		default:
 			// The earliest of the lines with a text that was chosen stand for that choice.
 			scores[line.Number] = []int{0, m.termsIn(line.Text), min(isShown[line.Text], 1)}
@@ -116,14 +116,23 @@ func (m *Matcher) Shown(text *Text, got []contract.Line, maxLines int) []contrac
 
 var plainWord = regexp.MustCompile(`[\pL\p{Nd}\pM_]+`)
 
+var asciiWord = regexp.MustCompile(`\w+`)
+
+// BeforeFormat6 returns a Matcher for the lines of an earlier format, in which words have only ASCII letters.
+func (m *Matcher) BeforeFormat6() *Matcher {
+	earlier := *m
+	earlier.word = asciiWord
+	return &earlier
+}
+
 func (m *Matcher) isOnePlainWord() bool {
 	first := m.positive[0]
-	return len(m.positive) == 1 && !first.Regex && first.Op != OpSymbol && plainWord.FindString(first.Value) == first.Value
+	return len(m.positive) == 1 && !first.Regex && first.Op != OpSymbol && m.word.FindString(first.Value) == first.Value
 }
 
 // wordScore is 2 for a line that has a term as a whole word in its case, 1 in another that it matches, and else 0.
-func wordScore(line string, term *compiled) (score int) {
-	for _, word := range plainWord.FindAllString(line, -1) {
+func (m *Matcher) wordScore(line string, term *compiled) (score int) {
+	for _, word := range m.word.FindAllString(line, -1) {
 		switch {
 		case word == term.Value:
 			return 2

@@ -33,6 +33,8 @@ type Matcher struct {
 	lines map[*Text][]contract.Line
 	// narrowed has the results of At, by the places of their shown terms in positive.
 	narrowed map[string]*Matcher
+	// word matches what counts as a whole word.
+	word *regexp.Regexp
 }
 
 type compiled struct {
@@ -45,7 +47,7 @@ type compiled struct {
 
 // Compile prepares a query. It fails only for a regex that Go refuses.
 func Compile(query Query) (*Matcher, error) {
-	m := &Matcher{lines: map[*Text][]contract.Line{}, narrowed: map[string]*Matcher{}}
+	m := &Matcher{lines: map[*Text][]contract.Line{}, narrowed: map[string]*Matcher{}, word: plainWord}
 	flags := "(?mi)"
 	if query.ExactCase {
 		flags = "(?m)"
