@@ -3,6 +3,7 @@
 package api_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -19,7 +20,15 @@ func TestASplitRefusesNoPushThatWouldFitWithoutIt(t *testing.T) {
 	for i := range 2500 {
 		large.Files = append(large.Files, contract.File{Path: fmt.Sprint("kept/", i), Content: fmt.Sprintln("kept", i)})
 	}
-	harness.PushSearchable(t, c.Admin, large)
+	// A push counts twice for some seconds, and others get 503 meanwhile. That must be over before the split.
+	large.Wait = true
+	before := contract.Push{Repo: "o/before", Commit: "1", Full: true, Files: []contract.File{{Path: "a", Content: "old"}}}
+	for _, push := range []contract.Push{large, before} {
+		harness.Eventually(t, "room for "+push.Repo, func(ctx context.Context) error {
+			_, err := c.Admin.Push(ctx, push)
+			return err
+		})
+	}
 	require.NoError(t, c.Admin.Resize(t.Context(), 4))
 	harness.AwaitShards(t, c.Admin, 4)
 	_, err := c.Admin.Push(t.Context(), contract.Push{Repo: "o/small", Commit: "1", Full: true, Files: []contract.File{{Path: "a", Content: "new"}}})

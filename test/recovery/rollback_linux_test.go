@@ -56,6 +56,7 @@ func TestProcessesThatOutliveARollbackNeverAnswerFromWhatWasLost(t *testing.T) {
 	for m, old := range oldDisks {
 		harness.ReplaceDir(t, m.Dir, old)
 	}
+	require.NoError(t, os.Rename(store, store+".lost")) // The shard processes may be writing to it, so it can't be removed.
 	harness.ReplaceDir(t, store, oldStore)
 	each(logKeepers, (*harness.Member).Start)
 	harness.Eventually(t, "the log to give the lost epochs anew", func(ctx context.Context) error {
