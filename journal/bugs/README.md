@@ -5,10 +5,12 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [A checkout of origin's tip lost the branch's name](checkout-of-origins-tip-lost-its-name.md)
 - [A power cut could undo a sync's last record](sync-records-not-synced.md)
 - [A split waited for room although a large machine had been added](split-waits-for-room-beside-an-empty-machine.md)
 - [An absent name was called too broad](an-absent-name-was-too-broad.md)
 - [An earlier release started a folder that had moved](earlier-release-starts-a-moved-folder.md)
+- [Clones misjudged which refs they had been given](clones-misjudged-what-they-were-given.md)
 - [In mid-upgrade, a push that lacked room got 503](old-gateway-gets-an-unknown-code.md)
 - [One gateway decided whether a process could be called](one-gateway-judges-reach.md)
 - [A second pusher's true changes got 400](a-second-pusher-got-400.md)

@@ -169,6 +169,12 @@ func (r Repo) IsShallow(ctx context.Context) bool {
 	return answer == "true"
 }
 
+// IsBare reports a repository that has no work tree.
+func (r Repo) IsBare(ctx context.Context) bool {
+	answer, _ := r.Run(ctx, "rev-parse", "--is-bare-repository") // One that can't be read isn't known to be.
+	return answer == "true"
+}
+
 // SharesHistory reports whether two commits have an ancestor in common, as far as the repository shows.
 func (r Repo) SharesHistory(ctx context.Context, a, b string) bool {
 	if !IsID(a) || !IsID(b) {

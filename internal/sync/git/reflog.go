@@ -52,6 +52,15 @@ func (m Move) Visits(branch string) bool {
 	return m.Action == "checkout" && (from == branch || to == branch)
 }
 
+// Fetch returns the remote and the refs that were named to the fetch or pull which made a move. A flag's value may be among them.
+func (m Move) Fetch() (operands []string, isFetch bool) {
+	verb, rest, _ := strings.Cut(m.Action, " ")
+	if verb != "fetch" && verb != "pull" {
+		return nil, false
+	}
+	return slices.DeleteFunc(strings.Fields(rest), func(word string) bool { return strings.HasPrefix(word, "-") }), true
+}
+
 // HasAuthorship reports whether head adds to base a commit with this Move.Authorship.
 func (r Repo) HasAuthorship(ctx context.Context, head, base, authorship string) bool {
 	listing, err := r.Run(ctx, "rev-list", "--format=%ae %at", head, "^"+base, "--")

@@ -82,17 +82,8 @@ func linesOf(prefix string, commits []string) string {
 	return lines.String()
 }
 
-// Gaps says which of its remote's refs a clone may have been made to lack.
-type Gaps struct{ Branches, Tags bool }
-
-// Gaps reads the clone's settings. A shallow one may lack anything.
-func (r Repo) Gaps(ctx context.Context) Gaps {
-	if r.IsShallow(ctx) {
-		return Gaps{Branches: true, Tags: true}
-	}
-	settings, _ := r.Run(ctx, "config", "--get-regexp", `^remote\..*\.(fetch|tagopt)$`) // It fails if there are none.
-	return Gaps{Branches: strings.Contains(settings, ".fetch ") && !strings.Contains(settings, "*"), Tags: strings.Contains(settings, "remote.origin.tagopt --no-tags")}
+// RemoteSetting returns the values of one of a remote's settings, such as fetch.
+func (r Repo) RemoteSetting(ctx context.Context, remote, key string) []string {
+	values, _ := r.Run(ctx, "config", "--get-all", "remote."+remote+"."+key) // It fails if there are none.
+	return strings.Fields(values)
 }
-
-// IsNarrow reports a clone that was made to lack part of its remote.
-func (r Repo) IsNarrow(ctx context.Context) bool { return r.Gaps(ctx) != Gaps{} }

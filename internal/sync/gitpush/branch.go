@@ -1,10 +1,10 @@
 package gitpush
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/api"
@@ -45,25 +45,39 @@ func (p *pusher) nameOfBranch(ctx context.Context, repo *api.Repo, commit string
 		return ""
 	}
 	// CI checks out a branch's commit, and not the branch.
-	if commit == cmp.Or(p.source.tipOf(ctx, repo.Branch), repo.AcknowledgedCommit) {
+	tips := p.source.tipsOf(ctx, repo.Branch)
+	if slices.Contains(tips, commit) || (len(tips) == 0 && commit == repo.AcknowledgedCommit) {
 		return repo.Branch
 	}
 	return detached
 }
 
-// tipOf returns the commit of a folder's branch, or else that of origin's, or else "".
-func (s *Source) tipOf(ctx context.Context, name string) string {
+// tipsOf returns the commit of a folder's branch, and that of origin's unless the folder's has gone beyond it.
+func (s *Source) tipsOf(ctx context.Context, name string) (tips []string) {
 	clone, isFolder := s.folderClone()
 	if !isFolder {
-		return ""
+		return nil
 	}
-	for _, prefix := range []string{api.BranchPrefix, "refs/remotes/origin/"} {
-		tip, err := clone.Run(ctx, "show-ref", "--verify", "--hash", prefix+name)
-		if err == nil {
-			return tip
-		}
+	local, err := clone.Run(ctx, "show-ref", "--verify", "--hash", api.BranchPrefix+name)
+	if err == nil {
+		tips = append(tips, local)
 	}
-	return ""
+	fetched, err := clone.Run(ctx, "show-ref", "--verify", "--hash", "refs/remotes/origin/"+name)
+	if err == nil && (len(tips) == 0 || isLeftBehind(ctx, clone, local, fetched)) {
+		tips = append(tips, fetched)
+	}
+	return tips
+}
+
+// isLeftBehind reports a local tip that is only an earlier state of a fetched one.
+func isLeftBehind(ctx context.Context, clone git.Repo, local, fetched string) bool {
+	added, err := clone.Beyond(ctx, local, []string{fetched})
+	if err == nil && len(added) == 0 {
+		return true
+	}
+	// No history links them after a shallow fetch or a forced push.
+	moves, _ := clone.Moves(ctx) // A reflog that can't be read proves nothing.
+	return slices.ContainsFunc(moves, func(move git.Move) bool { return move.Action == "clone" && move.Commit == local })
 }
 
 func noteOfBranch(ref string) string {

@@ -23,13 +23,16 @@ import (
 // A fork can also be fetched into the project's own clone. See provenance for that.
 type remotes map[string]string
 
-// own returns the place of the remote named origin, or else of the first by name. It is "" if there is none.
-func (r remotes) own() string {
-	if origin, exists := r["origin"]; exists || len(r) == 0 {
-		return placeOfURL(origin)
+// ownName returns origin, or else the first remote by name.
+func (r remotes) ownName() string {
+	if _, exists := r["origin"]; exists || len(r) == 0 {
+		return "origin"
 	}
-	return placeOfURL(r[slices.Min(slices.Collect(maps.Keys(r)))])
+	return slices.Min(slices.Collect(maps.Keys(r)))
 }
+
+// own returns the place of that remote. It is "" if there is none.
+func (r remotes) own() string { return placeOfURL(r[r.ownName()]) }
 
 func (r remotes) isOwn(remote string) bool { return placeOfURL(remote) == r.own() }
 

@@ -124,9 +124,9 @@ func (p *pusher) kinshipOfClone(ctx context.Context, clone git.Repo, repo *api.R
 		return sameProject, nil // It is on an orphan branch.
 	case len(held) > 0:
 		return unknownProject, nil // It has fetched two projects.
-	case !clone.IsNarrow(ctx) && isNoted && mayHaveAny(ctx, clone, names):
+	case !isNarrow(ctx, clone) && isNoted && mayHaveAny(ctx, clone, names):
 		return unknownProject, nil // All that is indexed has been rewritten, maybe to remove a secret.
-	case !clone.IsNarrow(ctx):
+	case !isNarrow(ctx, clone):
 		return otherProject, nil // It is whole, and has nothing of what is indexed.
 	case isNoted:
 		return sameProject, nil

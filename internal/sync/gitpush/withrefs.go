@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -110,28 +109,4 @@ func (s *Source) refs(ctx context.Context, selection Selection) ([]git.Ref, erro
 		return nil, nil
 	}
 	return local.repo.Refs(ctx, selection.Has)
-}
-
-// Unseen returns RefFacts.Unseen. A clone can have lost only a ref that it once had, or that it would have been given.
-func Unseen(ctx context.Context, clone git.Repo, facts RefFacts) (unseen []string, _ error) {
-	lacking := facts.lacking()
-	if len(lacking) == 0 {
-		return nil, nil
-	}
-	tracked, trackedErr := clone.Tracked(ctx)
-	moves, movesErr := clone.Moves(ctx)
-	gaps := clone.Gaps(ctx)
-	for _, ref := range lacking {
-		branch, isBranch := strings.CutPrefix(ref.Ref, api.BranchPrefix)
-		wasHere := slices.ContainsFunc(moves, func(move git.Move) bool {
-			return move.Visits(branch) || (move.Commit == ref.AcknowledgedCommit && isLocal(move))
-		})
-		isUpstream := slices.ContainsFunc(tracked, func(other git.Ref) bool { return other.Name == "origin/"+branch })
-		// A clone of one branch is given only the tags in that branch's history.
-		isInGap := (gaps.Tags && !isBranch) || (gaps.Branches && (isBranch || !clone.Holds(ctx, ref.AcknowledgedCommit)))
-		if !wasHere && (isUpstream || isInGap) {
-			unseen = append(unseen, ref.Ref)
-		}
-	}
-	return unseen, errors.Join(trackedErr, movesErr)
 }
