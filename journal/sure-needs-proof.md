@@ -2,7 +2,7 @@
 
 ## The problem
 
-A click was sure whenever it had found one candidate. By real compilers, about one such answer in 70 was wrong outside Go and Python.
+A click was sure whenever it had found one candidate. By real compilers, about one such answer in 50 was disputed outside Go and Python.
 
 ## Options
 
@@ -21,3 +21,38 @@ A click was sure whenever it had found one candidate. By real compilers, about o
 | A search | Its page wasn't cut |
 
 JavaScript got a reader of its own, since its scopes shared too little with the others'.
+
+## How it compares with compilers
+
+Each repository had an even sample of up to 3,000 of the uses that its oracle knows. Outside Go and Python, those include libraries' names, for which any sure answer is wrong.
+The clicks ran on package `follow` with the files in memory, at fed33ff0 and at 63e97c65. `test/follow` runs the same oracles on real processes.
+No rule had come from these seven. "First" is of the names that the repository defines.
+
+| Oracle | Repository | Clicks | Sure | Sure, and disputed | Right one first |
+|---|---|---|---|---|---|
+| `go/types` | go-git | 3,000 | 2,995 → 2,995 | 0 → 0 | 100.0% → 100.0% |
+| Python's `ast` | pytest | 3,000 | 2,957 → 2,956 | 0 → 0 | 100.0% → 100.0% |
+| TypeScript's checker | MobX | 1,096 | 833 → 908 | 44 → 6 | 84.1% → 93.3% |
+| javac | JUnit 4 | 3,000 | 1,977 → 2,009 | 7 → 0 | 92.1% → 95.2% |
+| Roslyn | FluentValidation | 3,000 | 1,676 → 1,837 | 44 → 0 | 79.1% → 93.1% |
+| clang | jq | 3,000 | 2,661 → 2,385 | 17 → 16 | 97.6% → 97.6% |
+| clang | yaml-cpp | 3,000 | 1,827 → 1,939 | 73 → 7 | 83.1% → 93.2% |
+| | All | 19,096 | 14,926 → 15,029 | 185 → 29 | |
+
+A model read one example of each disputed name. **Three were Spur's mistakes,** and were mended afterwards: a statement after a `#define` taken for a declaration,
+a comma after a `var` with no semicolon, and a macro after a variable's name. In the others, Spur gave the function's body where clang names a macro that the including file
+renames it by, a template where clang names the line that instantiates it, and the required file where TypeScript names the `require`.
+
+An earlier held-out round had 76 disputes among 18,962 sure answers, down from 224 among 18,543. It had Vue, Fastify, Commons Collections, Lua, Ninja and Markdig, which were then tuned on, and go-git and pytest.
+So each new set has shown a few new kinds, and a model that wrote inputs to break the rules found 31 more, which are mended too. **A reader of tokens can't rule out further ones.**
+Kotlin, Scala, Swift, Rust, Ruby, PHP and shell have only those written inputs, and no oracle.
+
+## What went wrong on the way
+
+- Java's oracle took a name in an annotation for its declaration, and counted characters for bytes. TypeScript's judged imports that it couldn't resolve. C's told a struct from its `typedef` of the same name. All were mended before both held-out rounds.
+- A rule that let parameters inside a macro's call reach the body also let those of a function pointer hide their namesakes.
+
+## What it cost
+
+A click reads or searches about as often in Go, Python and JavaScript. Elsewhere it does so 1.3 to 1.6 times as often: 2.9 times in place of 1.8 in JUnit. It wasn't timed.
+In jq, a tenth of the sure answers are no longer sure.

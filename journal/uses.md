@@ -69,3 +69,20 @@ bracket that opens after its name, so only the tokens at its own level need a ru
 - A generic alias of Go is a `type`, since kinds are stored. Where kinds differed from Ctags's, those that were read were its mistakes, such as a record for a method.
 - Rust, Kotlin, Swift, Scala and shell have no oracle. Their end lines, and PHP's, were compared with the indentation of formatted code: 74 of 24,935 differed, and in a model-labelled
   sample of 33 the indentation was at fault, mostly in strings. Names in those five, in C, C# and Java, and in Vue's and Svelte's markup have only unit tests.
+
+## After the lexer learnt JSX
+
+| Oracle | Code | Names that differ |
+|---|---|---|
+| TypeScript's parser | excalidraw's `.tsx`, after one fix that it prompted | 0 of 36,130 |
+| | Svelte's `.js` | 0 of 89,194 |
+| PHP's tokenizer | Guzzle | 0 of 15,404 |
+| Ruby's Ripper | Ruby 3.1's library | 2 of 63,336, in `?\M-a` |
+| tree-sitter | Gson | 0 of 23,236 |
+| | KotlinPoet | 1 of 7,977 |
+| | Swift Argument Parser | 3 of 7,142 |
+| | Spectre.Console | 42 of 23,715 |
+| | ripgrep | 150 of 13,299 |
+
+In a model-labelled sample of the last four, the differences were the words of directives, tree-sitter's own mistakes, and the names that Rust's formats capture, which it doesn't know.
+In 440 shell scripts, the same functions were found before and after. C, Vue and Svelte's markup still have only unit tests.

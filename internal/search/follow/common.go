@@ -54,6 +54,7 @@ func (c *commonRules) declareOutline(s *source) {
 		d := s.declare(name, roleOf(symbol.Kind), s.everywhere())
 		d.body, d.end = name+1, sort.Search(len(lines), func(i int) bool { return int(lines[i]) > symbol.EndLine })
 		d.end, d.isMacro = s.endWithinLine(d), symbol.Kind == symbols.Macro
+		s.list[name].namesMacro = d.isMacro
 		var outer *declaration
 		if len(open) > 0 {
 			outer = open[len(open)-1]

@@ -225,7 +225,7 @@ func typeBefore(s *source, name int) int {
 	if s.kind(i) == '>' {
 		i = s.otherAngle(i) - 1
 	}
-	if !s.isName(i) && !s.isMember(i) || s.is(i, "new", "delete") {
+	if !s.isName(i) && !s.isMember(i) || s.is(i, "new", "delete") || s.at(i).namesMacro {
 		return none
 	}
 	return i

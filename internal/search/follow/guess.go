@@ -57,7 +57,7 @@ type candidate struct {
 // guess ranks the definitions of a name. It searches other repositories unless this one fills the answer.
 func (r *resolver) guess(s *source, c click) (ranked []Definition, more bool) {
 	var candidates []candidate
-	own := s.named(c.name, func(d *declaration) bool { return d.role != imported && (d.isAtTop() || d.owner != "") })
+	own := s.named(c.name, func(d *declaration) bool { return d.role != imported && (isShared(d) || d.end != none) })
 	for _, t := range own {
 		isRepeat := func(other candidate) bool { return t.role == variable && other.owner == t.owner }
 		if len(candidates) <= api.MaxDefinitions && !slices.ContainsFunc(candidates, isRepeat) {

@@ -106,7 +106,7 @@ var languages = map[symbols.Grammar]*language{
 			"instanceof interface let new null switch throw try typeof var void yield"),
 		builtins: wordsOf("Array Boolean Date Error JSON Map Math Number Object Promise RegExp Set String Symbol any as async boolean console " +
 			"document from module never number of require string type undefined unknown window"),
-		fieldLine: `^\s+(this\.NAME = |(public |readonly )+NAME\b|NAME\?: )`,
+		fieldLine: `^\s+(this\.NAME = |(public |readonly )+NAME\b|NAME\?: |NAME: .*;$)`,
 	},
 	symbols.Java: {
 		rules:            &commonRules{imports: dottedImports("import"), typesComeFirst: true},

@@ -37,6 +37,8 @@ func (r *resolver) bindings(s *source, at int) []target {
 	switch d := s.declaredAt(at); {
 	case d == nil:
 	case !d.isAlsoUse:
+		// In C's "cache_t cache ALIGNED = 0", the last name may be a macro.
+		r.doubtIf(s.grammar == symbols.C && d.role == variable && len(s.named(name, func(d *declaration) bool { return d.isMacro })) > 0)
 		return []target{{s, d}}
 	case d.from > at: // Go's "a, err :=" may use an earlier err of the same scope.
 		return s.named(name, func(other *declaration) bool { return other.scope == d.scope && other.name <= at })

@@ -31,6 +31,8 @@ type token struct {
 	startsLine, isMember bool
 	// isInTag marks the name of an element or an attribute of JSX.
 	isInTag bool
+	// namesMacro marks the name in a #define, which is no part of the statement after it.
+	namesMacro bool
 }
 
 // tokens is a text's code. Methods take and return indexes of tokens, and any index is safe.
@@ -374,7 +376,8 @@ func (ts *tokens) endOfExpression(first int) int {
 		}
 		conditions += count(ts.kind(i) == '?' && ts.kind(i-1) != '?' && !ts.isAny(i+1, '?', '.')) - count(ts.kind(i) == ':')
 		followsType := i == angle+1 && ts.startsLine(i) && ts.kind(i) == word
-		isNewStatement := i > first && ts.beginsStatement(i) && ts.kind(i) == word && !ts.is(i, "as", "in", "instanceof", "satisfies") && !ts.is(i-1, "new", "await")
+		isNewStatement := i > first && ts.beginsStatement(i) && (ts.kind(i) == word || ts.kind(i) == '!' && !ts.isBefore(i, "=")) &&
+			!ts.is(i, "as", "in", "instanceof", "satisfies") && !ts.is(i-1, "new", "await")
 		closesArguments := ts.kind(i) == '>' && (ts.touches(i-1) || ts.startsLine(i)) && ts.otherAngle(i) != none
 		return ts.isAny(i, ',', ';') || conditions < 0 || followsType || isNewStatement || closesArguments
 	})

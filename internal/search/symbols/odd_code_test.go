@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // In each text, a ^ stands before every x that is code. Any other x is text.
@@ -78,4 +80,9 @@ func TestADigitSeparatorHidesNoDefinition(t *testing.T) {
 		names = append(names, symbol.Name)
 	}
 	assert.Contains(t, names, "last")
+}
+
+func TestTheTextOfScalasXMLIsNoUse(t *testing.T) {
+	knownbug.Expect(t, "uses: takes the text of Scala's XML literals for code")
+	assert.Empty(t, startsOfUses(Scala, []byte("val a = <p>Please Submit it</p>"), nil, "Submit"))
 }
