@@ -3,12 +3,14 @@
 package permissions_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/forge/forgetest"
 )
 
 // No team has these private repositories, so no listing gives the token away.
@@ -54,4 +56,39 @@ func TestAStoredForgeryOfAnIDGetsNoFiles(t *testing.T) {
 	out := c.s.tryOnce()
 	require.False(t, c.s.finds(c.ann, "salaries"))
 	require.Contains(t, out.Stderr, "has none of its history")
+}
+
+func TestAPublicOnlyTokenStripsNoReaderOfALimitedOrganisation(t *testing.T) {
+	t.Parallel()
+	g := startGitea(t)
+	g.addUsers("ann")
+	g.addOrg("corp", "boss", "limited")
+	g.addRepo("ann/open", false)
+	g.addRepo("corp/api", false)
+	s := g.mirror()
+	s.once()
+	s.useHostToken(g.adminToken("public-only," + syncScopes))
+	s.failsOnce()
+	require.Equal(t, []string{"ann/open", "corp/api"}, s.found(s.tokenOf(g.people["ann"].id)))
+}
+
+func TestARepositoryThatHasMovedOutOfTheTokensReachStopsNoRemoval(t *testing.T) {
+	t.Parallel()
+	hub := &forgetest.GitHub{
+		Users: []forgetest.GitHubUser{{Role: "ADMIN"}, {Role: "MEMBER"}}, BasePermission: "read", Scopes: "repo, admin:org",
+		Repos: []forgetest.GitHubRepo{{Visibility: "PRIVATE"}, {Visibility: "PRIVATE"}},
+	}
+	s := startSpur(t, "github", serveMock(t, hub, []string{"acme/r1", "acme/r2"})+"/acme", forgetest.Token)
+	s.once()
+	member := s.tokenOf(2)
+	require.Len(t, s.found(member), 2)
+
+	hub.Lock()
+	hub.Users[1].Role, hub.Repos = "", hub.Repos[:1]
+	hub.Trouble = func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.HasSuffix(r.URL.Path, "repos/acme/r2") && failing(http.StatusForbidden)(w, r)
+	}
+	hub.Unlock()
+	s.tryOnce()
+	require.Empty(t, s.found(member))
 }

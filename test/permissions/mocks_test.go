@@ -25,6 +25,28 @@ type mock interface {
 	Path(repo int64) string
 }
 
+// serveMock serves a mock's API beside git repositories at some paths, and returns its URL.
+func serveMock(t *testing.T, host mock, paths []string) string {
+	root := pushtest.Folder(t, t.TempDir(), nil)
+	for _, path := range paths {
+		pushtest.Init(t, root.Join(path+".git")).Commit(pushtest.Files{readme: path})
+	}
+	git := pushtest.Backend(t, root.Path)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch _, token, _ := r.BasicAuth(); {
+		case strings.HasPrefix(r.URL.Path, "/api/"):
+			host.ServeHTTP(w, r)
+		case token == forgetest.Token:
+			git.ServeHTTP(w, r)
+		default:
+			w.Header().Set("WWW-Authenticate", `Basic realm="mock"`)
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
 func TestEachUserOfAMockReadsWhatItsDocumentationSays(t *testing.T) {
 	t.Parallel()
 	size, rng := forgetest.Size{Users: 10, Groups: 5, Repos: 8}, rand.New(rand.NewPCG(3, 0))
@@ -41,27 +63,12 @@ func TestEachUserOfAMockReadsWhatItsDocumentationSays(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			root := pushtest.Folder(t, t.TempDir(), nil)
 			var all []string
 			for id := range int64(size.Repos) {
 				all = append(all, c.host.Path(id+1))
-				pushtest.Init(t, root.Join(all[id]+".git")).Commit(pushtest.Files{readme: all[id]})
 			}
 			slices.Sort(all)
-			git := pushtest.Backend(t, root.Path)
-			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				switch _, token, _ := r.BasicAuth(); {
-				case strings.HasPrefix(r.URL.Path, "/api/"):
-					c.host.ServeHTTP(w, r)
-				case token == forgetest.Token:
-					git.ServeHTTP(w, r)
-				default:
-					w.Header().Set("WWW-Authenticate", `Basic realm="mock"`)
-					w.WriteHeader(http.StatusUnauthorized)
-				}
-			}))
-			defer server.Close()
-			s := startSpur(t, c.kind, server.URL+c.path, forgetest.Token)
+			s := startSpur(t, c.kind, serveMock(t, c.host, all)+c.path, forgetest.Token)
 			pairs := func() (count int) {
 				s.once()
 				for user := range int64(size.Users) {

@@ -38,15 +38,20 @@ func (s *source) confirmGone(ctx context.Context, origin api.Origin) error {
 	return s.org.ConfirmGone(ctx, forge.Repo{ID: id, Created: origin.Created, Path: onHost})
 }
 
-// probeRank fails if the host refuses the token a repository that the mirror has, and a survey lacks.
+// probeRank fails if a Gitea still has a repository that a survey lacks. It takes the records from before the survey.
 // Nothing else shows that a token of Gitea 1.25 is limited to public repositories.
-func (m *Mirror) probeRank(ctx context.Context, survey *forge.Survey) error {
+// Other hosts aren't asked: there a whole token is refused a repository that has moved to a stranger's organisation.
+func (m *Mirror) probeRank(ctx context.Context, survey *forge.Survey, records []*pair) error {
 	asked := 0
-	for _, r := range m.records.snapshot() {
+	for _, r := range records {
 		origin := r.known.Origin
 		id, _ := strconv.ParseInt(origin.HostID, 10, 64) // One that no host has listed has none.
 		from := find(m.sources, func(s *source) bool { return s.covers(origin.Place) })
 		if id == 0 || from == nil || r.known.Standing == left || survey.Repos[id] != nil {
+			continue
+		}
+		isOwnerUnread := survey.Failed[forge.OwnerPart(path.Clean(from.org.Folder()))] != nil
+		if from.org.Kind != forge.Gitea || isOwnerUnread {
 			continue
 		}
 		if err := from.confirmGone(ctx, origin); errors.Is(err, forge.ErrLowRank) {
