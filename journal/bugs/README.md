@@ -6,6 +6,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since fed33ff0
 
 - [A checkout of origin's tip lost the branch's name](checkout-of-origins-tip-lost-its-name.md)
+- [A fork's branch that no fetch had pruned was published](unpruned-branch-of-a-fork-was-published.md)
+- [A fork's change was published if its file had changed on both sides](forks-change-to-a-changed-file-was-published.md)
 - [A power cut could undo a sync's last record](sync-records-not-synced.md)
 - [A split waited for room although a large machine had been added](split-waits-for-room-beside-an-empty-machine.md)
 - [An absent name was called too broad](an-absent-name-was-too-broad.md)

@@ -73,3 +73,42 @@ func (r Repo) ChangesOf(ctx context.Context, commits, paths []string) (map[strin
 	}
 	return changes, err
 }
+
+// Additions has the set of lines that a commit adds to each file, without blank ones and outer space. A file's key is its heading in a patch.
+type Additions map[string]map[string]bool
+
+// pathsPerCommand keeps even long paths within a system's limit on arguments.
+const pathsPerCommand = 200
+
+// AdditionsOf returns what each of the commits adds to these paths.
+func (r Repo) AdditionsOf(ctx context.Context, commits, paths []string) (map[string]Additions, error) {
+	r.Env = []string{"GIT_LITERAL_PATHSPECS=1"}
+	added := map[string]Additions{}
+	for _, commit := range commits {
+		added[commit] = Additions{}
+	}
+	for some := range slices.Chunk(paths, pathsPerCommand) {
+		args := append([]string{"diff-tree", "--stdin", "--patch", "--unified=0", "--root", "--no-renames", "--"}, some...)
+		patches, err := r.RunWithInput(ctx, linesOf("", commits), args...)
+		if err != nil {
+			return nil, err
+		}
+		var commit, file string
+		var lines map[string]bool // It is nil outside a hunk.
+		for line := range strings.SplitSeq(patches, "\n") {
+			text, isAdded := strings.CutPrefix(line, "+")
+			switch {
+			case added[line] != nil:
+				commit = line
+			case strings.HasPrefix(line, "diff "):
+				file, lines = line, nil
+			case strings.HasPrefix(line, "@@") && lines == nil:
+				lines = map[string]bool{}
+			case isAdded && lines != nil && strings.TrimSpace(text) != "":
+				lines[strings.TrimSpace(text)] = true
+				added[commit][file] = lines
+			}
+		}
+	}
+	return added, nil
+}

@@ -21,26 +21,37 @@ func (r Repo) Remotes(ctx context.Context) (map[string]string, error) {
 	return urls, err
 }
 
-// LastFetched returns the commits that the last `git fetch` brought, by the URL that they came from.
-func (r Repo) LastFetched(ctx context.Context) (map[string][]string, error) {
+// Fetched is a ref that a fetch has brought.
+type Fetched struct {
+	// Branch is its name at the remote, or "" if it is no branch.
+	Commit, Branch string
+	// IsUnasked says that it came by the remote's settings. The command didn't name it, and a pull wouldn't merge it.
+	IsUnasked bool
+}
+
+// LastFetched returns what the last `git fetch` brought, by the URL that it came from. It is nil if there has been none.
+func (r Repo) LastFetched(ctx context.Context) (map[string][]Fetched, error) {
 	listing, err := r.readFile(ctx, "FETCH_HEAD")
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	commits := map[string][]string{}
+	fetched := map[string][]Fetched{}
 	for line := range strings.Lines(listing) {
 		// A line is an id, a mark, and "branch 'main' of URL" or the URL alone.
 		fields := strings.SplitN(strings.TrimSuffix(line, "\n"), "\t", 3)
 		if len(fields) < 3 || !IsID(fields[0]) {
 			continue
 		}
-		url := fields[2]
-		if _, after, hasRef := strings.Cut(url, "' of "); hasRef {
+		url, ref := fields[2], Fetched{Commit: fields[0], IsUnasked: fields[1] == "not-for-merge"}
+		if what, after, hasRef := strings.Cut(url, "' of "); hasRef {
 			url = after
+			if branch, isBranch := strings.CutPrefix(what, "branch '"); isBranch {
+				ref.Branch = branch
+			}
 		}
-		commits[url] = append(commits[url], fields[0])
+		fetched[url] = append(fetched[url], ref)
 	}
-	return commits, err
+	return fetched, err
 }
 
 // ExpandURL returns a URL as the user's insteadOf settings rewrite it, which is how Remotes gives it.

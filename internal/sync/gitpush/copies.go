@@ -27,8 +27,8 @@ func (p *provenance) isPickedFromOwn(ctx context.Context, picked git.Move) bool 
 	return !mayBeUnproved && slices.ContainsFunc(originals, func(original string) bool { return p.isOwn(ctx, original) })
 }
 
-// takesUnprovedFile reports a commit that gives a file the very content that an unproved commit had given it before.
-func (p *provenance) takesUnprovedFile(ctx context.Context, commit string) bool {
+// takesUnprovedWork reports a commit that gives a file the very content, or the lines, that an unproved commit had given it before.
+func (p *provenance) takesUnprovedWork(ctx context.Context, commit string) bool {
 	if err := p.findUnproved(ctx); err != nil || len(p.unproved) == 0 {
 		return err != nil
 	}
@@ -38,12 +38,41 @@ func (p *provenance) takesUnprovedFile(ctx context.Context, commit string) bool 
 		return err != nil
 	}
 	others, err := p.clone.ChangesOf(ctx, p.unproved, own.Paths())
-	for _, other := range others {
-		if other.Time <= own.Time && other.SharesContent(own) {
+	var earlier []string
+	for id, other := range others {
+		if other.Time > own.Time {
+			continue
+		}
+		if other.SharesContent(own) {
+			return true
+		}
+		earlier = append(earlier, id)
+	}
+	if err != nil || len(earlier) == 0 {
+		return err != nil
+	}
+	added, err := p.clone.AdditionsOf(ctx, append(earlier, commit), own.Paths())
+	return err != nil || slices.ContainsFunc(earlier, func(other string) bool { return repeatsLines(added[commit], added[other]) })
+}
+
+// Anyone may add a brace or a short import to a file. Fewer bytes than these show a copy only if they are all that it adds there.
+const tellingBytes = 24
+
+// repeatsLines reports whether a commit adds to some file all the lines that another does.
+func repeatsLines(commit, other git.Additions) bool {
+	for file, lines := range other {
+		shared, size := 0, 0
+		for line := range lines {
+			if commit[file][line] {
+				shared++
+				size += len(line)
+			}
+		}
+		if shared == len(lines) && (size >= tellingBytes || shared == len(commit[file])) {
 			return true
 		}
 	}
-	return err != nil
+	return false
 }
 
 func (p *provenance) findUnproved(ctx context.Context) error {

@@ -15,7 +15,7 @@ import (
 // A work tree can hold any fork's commits, and the signs of that don't last: branches are pruned, remotes are removed, and
 // FETCH_HEAD is overwritten. So a commit is the project's own only on evidence. Either it came from the clone's own
 // remote, or the reflog shows that it was made here and no other remote has it. A commit that was
-// amended, rebased or cherry-picked is as much the project's as its original, and one with a file of an unproved commit isn't.
+// amended, rebased or cherry-picked is as much the project's as its original, and one with a file or a change of an unproved commit isn't.
 // Lost evidence makes a push a guess, and never the reverse.
 type provenance struct {
 	clone git.Repo
@@ -57,12 +57,15 @@ func readProvenance(ctx context.Context, clone git.Repo, indexed string) (*prove
 		return nil, err
 	}
 	p := &provenance{clone: clone, urls: urls, own: []string{indexed}, moves: moves, verdicts: map[string]bool{}}
-	doubtful := p.noteLastFetch(fetched)
-	isOthersClone := p.noteMoves(ctx) && fetched == nil
+	last := p.noteLastFetch(fetched)
+	isOthersClone := p.noteMoves(ctx)
 	for _, ref := range tracked {
 		remote := p.urls.of(ref.Name)
 		// origin's branches are those of the URL that it had when they came, which may have been a fork's.
-		isDoubtful := (isOthersClone || slices.Contains(doubtful, ref.Commit)) && !p.wasPushed(ref)
+		isDoubtful := p.mayBeFromOtherURL(ref, last, isOthersClone) && !p.wasPushed(ref)
+		if !isDoubtful && p.urls.isOwn(remote) && last.isWhole && last.omits(ref) && !p.wasPushed(ref) {
+			continue // A fetch with --prune would have removed it.
+		}
 		switch {
 		case remote == "":
 		case p.urls.isOwn(remote) && !isDoubtful:
@@ -82,20 +85,55 @@ func readProvenance(ctx context.Context, clone git.Repo, indexed string) (*prove
 	return p, p.spellOutRewrites(ctx)
 }
 
-// noteLastFetch takes in FETCH_HEAD. It returns the commits that came from a URL which no remote has now.
-func (p *provenance) noteLastFetch(fetched map[string][]string) (unclaimed []string) {
-	for remote, commits := range fetched {
-		switch {
-		case remote == ".": // That is the repository itself.
-		case p.urls.isOwn(remote):
-			p.own = append(p.own, commits...)
-		case p.urls.has(remote):
-			p.foreign = append(p.foreign, commits...)
-		default:
-			p.foreign, unclaimed = append(p.foreign, commits...), append(unclaimed, commits...)
+// lastFetch is what FETCH_HEAD says about the fetched branches.
+type lastFetch struct {
+	// unclaimed has the commits that came from a URL which no remote has now.
+	unclaimed []string
+	// branches are those that came from the clone's own remote, by names such as origin/main. isWhole says that it had no others.
+	branches []string
+	isWhole  bool
+}
+
+// omits reports a branch that didn't come, though others did.
+func (f lastFetch) omits(tracked git.Ref) bool {
+	return len(f.branches) > 0 && !slices.Contains(f.branches, tracked.Name)
+}
+
+// noteLastFetch takes in FETCH_HEAD.
+func (p *provenance) noteLastFetch(fetched map[string][]git.Fetched) (last lastFetch) {
+	for remote, refs := range fetched {
+		for _, ref := range refs {
+			switch {
+			case remote == ".": // That is the repository itself.
+			case p.urls.isOwn(remote):
+				p.own = append(p.own, ref.Commit)
+				if ref.Branch != "" {
+					last.branches = append(last.branches, p.urls.ownName()+"/"+ref.Branch)
+					last.isWhole = last.isWhole || ref.IsUnasked
+				}
+			case p.urls.has(remote):
+				p.foreign = append(p.foreign, ref.Commit)
+			default:
+				p.foreign, last.unclaimed = append(p.foreign, ref.Commit), append(last.unclaimed, ref.Commit)
+			}
 		}
 	}
-	return unclaimed
+	return last
+}
+
+// mayBeFromOtherURL reports a sign that a fetched branch didn't come from where the clone's own remote is now.
+func (p *provenance) mayBeFromOtherURL(tracked git.Ref, last lastFetch, isOthersClone bool) bool {
+	if slices.Contains(last.unclaimed, tracked.Commit) || (isOthersClone && last.omits(tracked)) {
+		return true
+	}
+	latest := slices.IndexFunc(p.moves, func(move git.Move) bool { return move.Ref == tracked.Name && move.Action != "clone" })
+	if latest < 0 {
+		return isOthersClone // It came with the clone.
+	}
+	// A refspec can write any remote's branch. Without one, a fetch writes those of the remote that it asks.
+	operands, _ := p.moves[latest].Fetch()
+	hasRefspec := slices.ContainsFunc(operands, func(word string) bool { return strings.Contains(word, ":") })
+	return hasRefspec && !slices.Contains(operands, p.urls.ownName()) && !slices.ContainsFunc(operands, p.urls.isOwn)
 }
 
 // noteMoves takes in what the reflogs show remotes to have had, and reports whether it was cloned from another than its own.
@@ -183,7 +221,7 @@ func (p *provenance) isMadeHere(ctx context.Context, commit string) bool {
 	}
 	p.verdicts[commit] = false
 	isMade := slices.ContainsFunc(p.moves, func(move git.Move) bool { return move.Commit == commit && p.makesOwn(ctx, move) })
-	p.verdicts[commit] = isMade && !p.takesUnprovedFile(ctx, commit)
+	p.verdicts[commit] = isMade && !p.takesUnprovedWork(ctx, commit)
 	return p.verdicts[commit]
 }
 

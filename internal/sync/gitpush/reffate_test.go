@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -335,4 +336,22 @@ func TestAForksTagInAFreshCloneIsAGuess(t *testing.T) {
 	repo.Git("fetch", "--no-write-fetch-head", fork.Path, "main:refs/tags/v1")
 	w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "*", "*")}}
 	require.Len(t, w.pushes(commits{}).LeftOut, 1)
+}
+
+func TestAMoveThatKeepsRefsIsOneWrite(t *testing.T) {
+	knownbug.Expect(t, "a move that keeps refs writes the files first, and then the source")
+	w := newWithRefs(t)
+	w.Git("tag", "v1")
+	w.pushes(commits{"refs/tags/v1": w.first})
+	before := w.server.Repo("o/r").Source
+	w.Commit(files{"a": "2"})
+	require.NoError(t, os.Rename(w.Path, w.Path+"-moved"))
+	var wasHalfDone atomic.Bool
+	w.server.LoseNext("POST /api/v1/push", func() {
+		repo := w.server.Repo("o/r")
+		wasHalfDone.Store(repo.AcknowledgedCommit != w.first && repo.Source == before)
+	})
+	push(t, w.server, "o/r", w.Path+"-moved")
+	require.Equal(t, commits{"refs/tags/v1": w.first}, w.server.Refs("o/r"))
+	require.False(t, wasHalfDone.Load(), "the new files stood under the old source")
 }

@@ -262,3 +262,21 @@ func TestAForkAtAnAbsentURLsVeryCommitBringsNoBranch(t *testing.T) {
 	require.Error(t, w.once())
 	require.Equal(t, before, w.spur.Refs("o/r"))
 }
+
+func TestAForkThatFirstArrivesAtTheIndexedCommitsGetsNoReaders(t *testing.T) {
+	knownbug.Expect(t, "a fork that takes an absent URL at the indexed commits gets its readers for later ones")
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.list("o/r")
+	w.pass()
+	w.spur.Share("o/r")
+	fork := pushtest.Folder(t, t.TempDir(), nil)
+	fork.Git("clone", repo.Path, ".")
+	require.NoError(t, os.RemoveAll(repo.Path))
+	require.Error(t, w.once())
+	fork.Git("clone", ".", repo.Path)
+	_ = w.once()
+	repo.Commit(files{"a": "secret"})
+	_ = w.once()
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}
