@@ -6,6 +6,8 @@
 
 **Fix.** Up to three gateways on other hosts vote, and half of those that answer must get through. The leader would be a simpler judge, but searches don't need its link.
 
-**Test.** `TestAProcesssOwnHostHasNoVoteOnItsReach`, `TestNoSingleGatewayDecidesAProcesssReach`.
+A second attack broke that too. Two new machines behind one firewall vouched for each other, and a cut-off gateway was the only voter. So a process with no replicas needs every vote, and a gateway that reaches no shard has none, and is no spare. The leader had also dropped the verdict from the reports of a process that held nothing yet.
 
-**Cost.** Up to six more calls for each process every 10 seconds, or every second while it is in doubt. Machines that are behind one firewall with most gateways still vouch for each other.
+**Test.** `TestAProcesssOwnHostHasNoVoteOnItsReach`, `TestNoSingleGatewayDecidesAProcesssReach`, `TestANewProcessNeedsEveryGatewayThatReachesTheOthers`.
+
+**Cost.** Up to six more calls for each process every 10 seconds, or every second while it is in doubt. Up to 32 gateways call one that has no replicas.

@@ -309,7 +309,7 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 		r.gateways.note(req, feeders.Addresses)
 		for _, report := range req.List {
 			if report.History != history {
-				report = &wire.NodeReport{Node: report.Node, Version: report.Version, Format: report.Format}
+				report = &wire.NodeReport{Node: report.Node, Version: report.Version, Format: report.Format, Unreached: report.Unreached}
 			}
 			l.Report(now, report)
 			r.tables.note(now, report)

@@ -14,12 +14,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // A shard process makes its own connections for the log and its reports, so those don't show that searches can reach it.
 // Its feeder therefore calls it. But one gateway is a poor judge: it may be on the process's own host, inside its firewall,
 // or be the only one that is cut off. So a few gateways on other hosts vote, and half of those that answer must get through.
+// For a newcomer all must, since new machines behind one firewall would outvote the rest. A gateway that reaches no shard at all has no vote.
 
 const (
 	// reachEvery spaces the calls to each process that reports here. Only its feeder makes them, so they don't grow with the gateways.
@@ -27,6 +29,8 @@ const (
 	// voteEvery spaces the votes on a process while all is well.
 	voteEvery = 10 * time.Second
 	voters    = 3
+	// newcomersVoters almost surely include an old gateway, even if most are new.
+	newcomersVoters = 32
 	// reachTimeout outlasts the pauses of a busy process. The call asks for nothing.
 	reachTimeout = 5 * time.Second
 	// voteTimeout is a voter's time for its call, and again for its answer. It is short, since a paused voter holds the verdict up.
@@ -44,7 +48,7 @@ func (f *Feeder) watchReach(ctx context.Context, process *wire.Node) *atomic.Boo
 		for {
 			fromHere := f.reaches(ctx, process.GetAddress(), reachTimeout)
 			if !fromHere || !reached.Load() || time.Since(lastVote) >= voteEvery {
-				verdict := f.voteOn(ctx, process.GetAddress(), fromHere)
+				verdict := f.voteOn(ctx, process, fromHere)
 				isNews := reached.Swap(verdict) || lastVote.IsZero()
 				if !verdict && isNews && ctx.Err() == nil {
 					slog.Warn("a shard process reports, but gateways can't call it", "process", process.GetName(), "address", process.GetAddress())
@@ -69,14 +73,23 @@ func (f *Feeder) reaches(ctx context.Context, process string, within time.Durati
 }
 
 // voteOn reports whether gateways reach a process. fromHere is this one's vote, which decides if there is no other.
-func (f *Feeder) voteOn(ctx context.Context, process string, fromHere bool) bool {
+func (f *Feeder) voteOn(ctx context.Context, node *wire.Node, fromHere bool) bool {
+	if f.briefingChanged.Until(ctx, func() bool { return f.topology.Load() != nil && f.feeders.Load() != nil }) != nil {
+		return false
+	}
+	process, layout := node.GetAddress(), f.topology.Load()
 	ctx, cancel := context.WithTimeout(ctx, 2*voteTimeout)
 	defer cancel()
-	asked := f.votersOn(process)
+	asked, isNewcomer := f.votersOn(process), layout.IsNewcomer(node.GetName())
+	if isNewcomer {
+		asked = asked[:min(newcomersVoters, len(asked))]
+	} else {
+		asked = asked[:min(voters, len(asked))]
+	}
 	votes := make(chan *wire.Reach, len(asked))
 	for _, gateway := range asked {
-		if gateway == f.config.Address {
-			votes <- &wire.Reach{Reached: fromHere}
+		if gateway == f.config.Address && fromHere {
+			votes <- &wire.Reach{Reached: true}
 			continue
 		}
 		go func() {
@@ -85,7 +98,45 @@ func (f *Feeder) voteOn(ctx context.Context, process string, fromHere bool) bool
 			votes <- vote
 		}()
 	}
-	return countVotes(votes, len(asked), fromHere)
+	if isNewcomer {
+		return isUnanimous(votes, len(asked), fromHere)
+	}
+	return countVotes(votes, len(asked), fromHere || f.hasOtherFeeders() && f.isCutOff(ctx))
+}
+
+func (f *Feeder) hasOtherFeeders() bool { return len(*f.feeders.Load()) > 1 }
+
+// isUnanimous is countVotes for a newcomer.
+func isUnanimous(votes <-chan *wire.Reach, asked int, withoutVotes bool) bool {
+	verdict := withoutVotes
+	for range asked {
+		vote := <-votes
+		if vote != nil && !vote.Reached {
+			return false
+		}
+		verdict = verdict || vote != nil
+	}
+	return verdict
+}
+
+// isCutOff reports whether this gateway can call none of a few processes that have replicas.
+func (f *Feeder) isCutOff(ctx context.Context) bool {
+	layout := f.topology.Load()
+	if layout == nil {
+		return false
+	}
+	holders := layout.Holders()
+	tried := min(voters, len(holders))
+	answers := make(chan bool, tried)
+	for i := range tried {
+		go func() { answers <- f.reaches(ctx, holders[i*len(holders)/tried], voteTimeout) }()
+	}
+	for range tried {
+		if <-answers {
+			return false
+		}
+	}
+	return tried > 0
 }
 
 // countVotes waits for no more votes than it needs. One that is nil wasn't cast.
@@ -105,7 +156,7 @@ func countVotes(votes <-chan *wire.Reach, asked int, withoutVotes bool) bool {
 	return possible == 0 && withoutVotes
 }
 
-// votersOn picks some gateways that aren't on a process's host.
+// votersOn orders the gateways that aren't on a process's host.
 func (f *Feeder) votersOn(process string) (gateways []string) {
 	known := f.feeders.Load()
 	if known == nil {
@@ -120,16 +171,25 @@ func (f *Feeder) votersOn(process string) (gateways []string) {
 	// The same ones each time, so that the verdict doesn't change by chance.
 	order := rand.New(rand.NewPCG(xxhash.Sum64String(process), 0))
 	order.Shuffle(len(gateways), func(i, j int) { gateways[i], gateways[j] = gateways[j], gateways[i] })
-	return gateways[:min(voters, len(gateways))]
+	return gateways
 }
+
+var errCutOff = rpc.Unavailable("this gateway can call no shard process")
 
 // TryReach implements wire.FeederServer.
 func (f *Feeder) TryReach(ctx context.Context, req *wire.ReachRequest) (*wire.Reach, error) {
-	return &wire.Reach{Reached: f.reaches(ctx, req.Process, voteTimeout)}, nil
+	reached := f.reaches(ctx, req.Process, voteTimeout)
+	if !reached && f.isCutOff(ctx) {
+		return nil, errCutOff
+	}
+	return &wire.Reach{Reached: reached}, nil
 }
 
 // GetState implements wire.FeederServer.
-func (f *Feeder) GetState(context.Context, *wire.Empty) (*wire.GatewayState, error) {
+func (f *Feeder) GetState(ctx context.Context, _ *wire.Empty) (*wire.GatewayState, error) {
+	if f.isCutOff(ctx) {
+		return nil, errCutOff
+	}
 	select {
 	case <-f.config.Stopping:
 		return &wire.GatewayState{Stopping: true}, nil
@@ -138,7 +198,7 @@ func (f *Feeder) GetState(context.Context, *wire.Empty) (*wire.GatewayState, err
 	}
 }
 
-// Stays reports whether a gateway answers, and hasn't been told to stop. One of the last release can't say the latter.
+// Stays reports whether a gateway answers, reaches shards, and hasn't been told to stop. One of the last release can't say the latter.
 func (f *Feeder) Stays(ctx context.Context, gateway string) bool {
 	ctx, cancel := context.WithTimeout(ctx, voteTimeout)
 	defer cancel()

@@ -69,6 +69,7 @@ func (f *feeders) settle(order []string) {
 // discover asks the leader for the gateways whenever no known one works, until ctx ends.
 // Until the leader has answered once, the question carries started, which voids the reports of this process's last life.
 func (f *feeders) discover(ctx context.Context, started *wire.NodeReport, ask func(context.Context, *wire.Reports) (*wire.Feeders, error)) {
+	started.Unreached = true // No gateway has called this life yet.
 	question := &wire.Reports{List: []*wire.NodeReport{started}}
 	pauses := wait.Doubling(changePause, discoverEvery)
 	for ctx.Err() == nil {

@@ -165,3 +165,18 @@ func (t *Topology) assignment(name string) *wire.Assignment {
 	}
 	return a
 }
+
+// IsNewcomer reports whether shards have been placed, and none on a process.
+func (t *Topology) IsNewcomer(name string) bool {
+	return t.replicas.Len() > 0 && len(t.held[name]) == 0
+}
+
+// Holders returns the addresses of the processes that are up and have replicas.
+func (t *Topology) Holders() (addresses []string) {
+	for _, n := range t.layout.Nodes {
+		if !n.Down && len(t.held[n.Name]) > 0 {
+			addresses = append(addresses, n.Address)
+		}
+	}
+	return addresses
+}
