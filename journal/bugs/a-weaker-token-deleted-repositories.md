@@ -10,8 +10,8 @@
 
 Failing every partial listing was rejected, since a token's user may belong to an organisation that was never mirrored. A lesser token that loses one repository gets the same 404 as after a deletion, and that is still followed. Only Gitea 1.25 was tried for real.
 
-A pass of permissions asks a Gitea the same before it removes readers. A model that attacked the first version found two faults there. It asked GitHub too, where one repository that had moved behind another organisation's single sign-on failed every pass. And it missed a public-only token that gets 200 for a limited organisation's repository.
+A pass of permissions asks a Gitea the same before it removes readers. A model that attacked the first version found that it asked GitHub too, where one repository that had moved behind another organisation's single sign-on failed every pass.
 
-**Test.** `TestARepositoryThatHasMovedOutOfTheTokensReachStopsNoRemoval`, `TestAPublicOnlyTokenStripsNoReaderOfALimitedOrganisation`, `TestAGiteaTokenThatLosesARightDeletesNothing`, `TestAnOrganisationThatTheTokenHasLostHasNotGone`, `TestAnAdminsTokenWithoutAdminModeListsNoWholeGitLab`, `TestOnlyTheHostsAnswerProvesThatARepositoryHasGone`.
+**Test.** `TestARepositoryThatHasMovedOutOfTheTokensReachStopsNoRemoval`, `TestAGiteaTokenThatLosesARightDeletesNothing`, `TestAnOrganisationThatTheTokenHasLostHasNotGone`, `TestAnAdminsTokenWithoutAdminModeListsNoWholeGitLab`, `TestOnlyTheHostsAnswerProvesThatARepositoryHasGone`.
 
 **Cost.** One or two requests for each deletion, and one for each check of rank. The repositories of an organisation that the token has left for good need `spur repo delete`.

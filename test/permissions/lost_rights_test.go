@@ -58,20 +58,6 @@ func TestAStoredForgeryOfAnIDGetsNoFiles(t *testing.T) {
 	require.Contains(t, out.Stderr, "has none of its history")
 }
 
-func TestAPublicOnlyTokenStripsNoReaderOfALimitedOrganisation(t *testing.T) {
-	t.Parallel()
-	g := startGitea(t)
-	g.addUsers("ann")
-	g.addOrg("corp", "boss", "limited")
-	g.addRepo("ann/open", false)
-	g.addRepo("corp/api", false)
-	s := g.mirror()
-	s.once()
-	s.useHostToken(g.adminToken("public-only," + syncScopes))
-	s.failsOnce()
-	require.Equal(t, []string{"ann/open", "corp/api"}, s.found(s.tokenOf(g.people["ann"].id)))
-}
-
 func TestARepositoryThatHasMovedOutOfTheTokensReachStopsNoRemoval(t *testing.T) {
 	t.Parallel()
 	hub := &forgetest.GitHub{

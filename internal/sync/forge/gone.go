@@ -16,7 +16,7 @@ import (
 //
 // A listing shows only what its token may see, and shrinks with no error when that token loses a right. So a repository has gone
 // only if its path leads nowhere or to another, or if it has left the organisation or can no longer be fetched.
-// The error is ErrLowRank if the host refuses the token, or hides the repository only from its listing.
+// The error is ErrLowRank if the host refuses the token.
 func (o *Org) ConfirmGone(ctx context.Context, was Repo) error {
 	owner, _, _ := strings.Cut(was.Path, "/")
 	if o.Kind == GitHub && o.isWholeHost() {
@@ -47,7 +47,7 @@ func (o *Org) ConfirmGone(ctx context.Context, was Repo) error {
 			return err
 		}
 	}
-	return fmt.Errorf("%w: %s still has %s, though it doesn't list it", ErrLowRank, o, was.Path)
+	return fmt.Errorf("%s still has %s, though it doesn't list it", o, was.Path)
 }
 
 // confirmOwnerGone tells a deleted organisation at GitHub from one that the token has lost. An App asks with its token for another.

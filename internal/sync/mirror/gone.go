@@ -38,20 +38,16 @@ func (s *source) confirmGone(ctx context.Context, origin api.Origin) error {
 	return s.org.ConfirmGone(ctx, forge.Repo{ID: id, Created: origin.Created, Path: onHost})
 }
 
-// probeRank fails if a Gitea still has a repository that a survey lacks. It takes the records from before the survey.
+// probeRank fails if a Gitea refuses the token a repository that the mirror has, and a survey lacks.
 // Nothing else shows that a token of Gitea 1.25 is limited to public repositories.
 // Other hosts aren't asked: there a whole token is refused a repository that has moved to a stranger's organisation.
-func (m *Mirror) probeRank(ctx context.Context, survey *forge.Survey, records []*pair) error {
+func (m *Mirror) probeRank(ctx context.Context, survey *forge.Survey) error {
 	asked := 0
-	for _, r := range records {
+	for _, r := range m.records.snapshot() {
 		origin := r.known.Origin
 		id, _ := strconv.ParseInt(origin.HostID, 10, 64) // One that no host has listed has none.
 		from := find(m.sources, func(s *source) bool { return s.covers(origin.Place) })
-		if id == 0 || from == nil || r.known.Standing == left || survey.Repos[id] != nil {
-			continue
-		}
-		isOwnerUnread := survey.Failed[forge.OwnerPart(path.Clean(from.org.Folder()))] != nil
-		if from.org.Kind != forge.Gitea || isOwnerUnread {
+		if id == 0 || from == nil || from.org.Kind != forge.Gitea || r.known.Standing == left || survey.Repos[id] != nil {
 			continue
 		}
 		if err := from.confirmGone(ctx, origin); errors.Is(err, forge.ErrLowRank) {

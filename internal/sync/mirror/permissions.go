@@ -142,13 +142,12 @@ func (m *Mirror) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 		return false, err
 	}
 	m.lastPass = inPass.Pass()
-	records := m.records.snapshot()
 	m.checks.beginSurvey()
 	survey, err := p.Host.Survey(ctx, rank)
 	if err != nil {
 		return false, err
 	}
-	if err := m.probeRank(ctx, survey, records); err != nil {
+	if err := m.probeRank(ctx, survey); err != nil {
 		return false, err
 	}
 	surveyed := time.Now()
