@@ -8,7 +8,9 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A checkout of origin's tip lost the branch's name](checkout-of-origins-tip-lost-its-name.md)
 - [A fork's branch that no fetch had pruned was published](unpruned-branch-of-a-fork-was-published.md)
 - [A fork's change was published if its file had changed on both sides](forks-change-to-a-changed-file-was-published.md)
+- [A hidden branch was opened after its host's outage](hidden-branch-was-opened-after-an-outage.md)
 - [A power cut could undo a sync's last record](sync-records-not-synced.md)
+- [A revert was taken for a fork's work](revert-was-taken-for-a-forks-work.md)
 - [A split waited for room although a large machine had been added](split-waits-for-room-beside-an-empty-machine.md)
 - [An absent name was called too broad](an-absent-name-was-too-broad.md)
 - [An earlier release started a folder that had moved](earlier-release-starts-a-moved-folder.md)

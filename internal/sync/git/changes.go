@@ -74,6 +74,15 @@ func (r Repo) ChangesOf(ctx context.Context, commits, paths []string) (map[strin
 	return changes, err
 }
 
+// ChangesBefore returns ChangesOf those of a commit's ancestors that change the paths.
+func (r Repo) ChangesBefore(ctx context.Context, commit string, paths []string) (map[string]Change, error) {
+	ancestors, err := r.Run(ctx, "rev-list", "--skip=1", commit, "--")
+	if err != nil || ancestors == "" {
+		return nil, err
+	}
+	return r.ChangesOf(ctx, strings.Fields(ancestors), paths)
+}
+
 // Additions has the set of lines that a commit adds to each file, without blank ones and outer space. A file's key is its heading in a patch.
 type Additions map[string]map[string]bool
 

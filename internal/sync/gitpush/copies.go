@@ -2,6 +2,7 @@ package gitpush
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/spur-search/spur/internal/sync/git"
@@ -37,6 +38,19 @@ func (p *provenance) takesUnprovedWork(ctx context.Context, commit string) bool 
 	if err != nil || len(own.Blobs) == 0 {
 		return err != nil
 	}
+	if !p.resemblesUnproved(ctx, commit, own) {
+		return false
+	}
+	// A revert brings back what its own history had, whoever else has that too.
+	past, err := p.clone.ChangesBefore(ctx, commit, own.Paths())
+	for _, change := range past {
+		maps.DeleteFunc(own.Blobs, func(path, blob string) bool { return change.Blobs[path] == blob })
+	}
+	return err != nil || (len(own.Blobs) > 0 && p.resemblesUnproved(ctx, commit, own))
+}
+
+// resemblesUnproved compares some of a commit's files with those of the unproved commits.
+func (p *provenance) resemblesUnproved(ctx context.Context, commit string, own git.Change) bool {
 	others, err := p.clone.ChangesOf(ctx, p.unproved, own.Paths())
 	var earlier []string
 	for id, other := range others {

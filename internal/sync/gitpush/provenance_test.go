@@ -96,3 +96,30 @@ func TestPublicOpensNoChangedFileOfAPrivateFolderOnAGuess(t *testing.T) {
 	require.False(t, s.Repo("o/r").Public)
 	require.ErrorContains(t, err, "stays private")
 }
+
+func TestARevertIsFollowedThoughAPrunedBranchHadItsFile(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	upstream.Git("switch", "--create", "proposal")
+	upstream.Commit(files{"a": "2"})
+	repo.Git("fetch")
+	repo.Git("switch", "--detach", "origin/proposal")
+	repo.Git("switch", "main")
+	upstream.Git("switch", "main")
+	upstream.Commit(files{"a": "2", "b": "3"})
+	upstream.Git("branch", "-D", "proposal")
+	repo.Git("pull", "--prune")
+	repo.Commit(files{"a": "password"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+	repo.Git("revert", "--no-edit", "HEAD")
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+}
+
+func TestWorkWithNoForkAnywhereIsFollowed(t *testing.T) {
+	knownbug.Expect(t, "some of a project's own work needs --repo, such as a commit that origin has replaced")
+	s, repo, upstream, _ := sharedClone(t)
+	upstream.Commit(files{"a": "2"})
+	repo.Git("pull")
+	upstream.Git("commit", "--amend", "--message=Amended")
+	repo.Git("fetch")
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -158,4 +159,42 @@ func TestASyncWithANewURLDeletesWhatTheOldOnePushed(t *testing.T) {
 			g.syncsTo("o/r0", nil)
 		})
 	}
+}
+
+func TestASecondSyncDeletesNothingThatALiveOnePushed(t *testing.T) {
+	knownbug.Expect(t, "an organisation's sync deletes what another live sync pushed, once it can't see that")
+	g := newGroup(t, 2, "")
+	g.mirror("/wider")
+	g.pass()
+	g.loseCache()
+	g.mirror("/o")
+	g.pass()
+	g.setIDs(map[string]int{"o/r1": 2}) // That is all that the second one's token is now shown.
+	_ = g.once()
+	require.Equal(t, files{"a": "own"}, g.spur.Files("o/r0"))
+}
+
+func TestABranchThatIsAlwaysForcedHoldsUpNoOther(t *testing.T) {
+	knownbug.Expect(t, "a branch that is force-pushed during every pass holds up its default branch")
+	g := newGroup(t, 1, "")
+	require.NoError(t, g.config.Refs.AddBranches("*"))
+	repo := g.repo("busy", files{"a": "1"})
+	forced := 0
+	g.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+		path, rest, isGit := strings.Cut(r.URL.Path[1:], ".git/")
+		if !isGit {
+			assert.NoError(t, json.NewEncoder(rw).Encode(g.answer(path)))
+			return
+		}
+		if rest == "info/refs" {
+			g.mu.Lock()
+			forced++
+			repo.Git("branch", "--force", "status", repo.Git("commit-tree", "-m", fmt.Sprint(forced), "HEAD^{tree}"))
+			g.mu.Unlock()
+		}
+		r.URL.Path = "/busy/" + rest
+		g.backend.ServeHTTP(rw, r)
+	})
+	err := g.once()
+	require.Equal(t, files{"a": "1"}, g.spur.Files("o/r0"), "%v: %s", err, g.log())
 }

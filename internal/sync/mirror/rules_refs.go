@@ -70,5 +70,9 @@ func followRefs(f *facts) action {
 	if err != nil {
 		return finish{err}
 	}
+	// It is private only until the outage ends, and nothing has shown which refs a stranger may see.
+	if f.known.HiddenVersion != "" && f.undecided() != nil && len(plan.Push) > 0 {
+		return finish{f.undecided()}
+	}
 	return pushRefs{plan}
 }
