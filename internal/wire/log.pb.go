@@ -5497,6 +5497,8 @@ type Meta struct {
 	Format uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
 	// From format 5 on: no earlier snapshot can be read, since an older format kept its history otherwise.
 	FormatStart uint64 `protobuf:"varint,19,opt,name=format_start,json=formatStart,proto3" json:"format_start,omitempty"`
+	// The epoch that raised the format to 6, if any did. A cursor of an earlier snapshot may lack its first page's epoch.
+	SignedCursorsFrom uint64 `protobuf:"varint,560,opt,name=signed_cursors_from,json=signedCursorsFrom,proto3" json:"signed_cursors_from,omitempty"`
 	// Before format 5: the epoch from which all repositories are listed by audience. Until then
 	// it is zero, and those up to audiences_through are.
 	AudiencesFrom    uint64 `protobuf:"varint,17,opt,name=audiences_from,json=audiencesFrom,proto3" json:"audiences_from,omitempty"`
@@ -5715,6 +5717,13 @@ func (x *Meta) GetFormat() uint32 {
 func (x *Meta) GetFormatStart() uint64 {
 	if x != nil {
 		return x.FormatStart
+	}
+	return 0
+}
+
+func (x *Meta) GetSignedCursorsFrom() uint64 {
+	if x != nil {
+		return x.SignedCursorsFrom
 	}
 	return 0
 }
@@ -7057,7 +7066,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xd0\v\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\x81\f\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -7081,7 +7090,8 @@ const file_log_proto_rawDesc = "" +
 	"\vlast_change\x18\x0f \x01(\x04R\n" +
 	"lastChange\x12\x16\n" +
 	"\x06format\x18\x10 \x01(\rR\x06format\x12!\n" +
-	"\fformat_start\x18\x13 \x01(\x04R\vformatStart\x12%\n" +
+	"\fformat_start\x18\x13 \x01(\x04R\vformatStart\x12/\n" +
+	"\x13signed_cursors_from\x18\xb0\x04 \x01(\x04R\x11signedCursorsFrom\x12%\n" +
 	"\x0eaudiences_from\x18\x11 \x01(\x04R\raudiencesFrom\x12+\n" +
 	"\x11audiences_through\x18\x12 \x01(\rR\x10audiencesThrough\x12)\n" +
 	"\x10generation_start\x18\x18 \x01(\x04R\x0fgenerationStart\x12\x16\n" +

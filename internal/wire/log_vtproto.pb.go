@@ -5108,6 +5108,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SignedCursorsFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedCursorsFrom))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.RefilingSinceUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefilingSinceUs))
 		i--
@@ -8346,6 +8353,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.RefilingSinceUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefilingSinceUs))
+	}
+	if m.SignedCursorsFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedCursorsFrom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22164,6 +22174,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RefilingSinceUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 560:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedCursorsFrom", wireType)
+			}
+			m.SignedCursorsFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedCursorsFrom |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

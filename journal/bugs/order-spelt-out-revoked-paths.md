@@ -8,6 +8,8 @@
 
 **Fix.** A location counts only if the caller could also read it at the search's first page. The cursor carries that epoch, signed together with the query. A cursor without a good signature is ranked by the rights of now.
 
-**Tests.** `TestOrderAfterARemoval`, and the shard's random histories.
+That made a cursor of fed33ff0 repeat files once the upgrade was finished, as another model found. So cursors of snapshots from before the finish keep the old rule, and the leak ends when those expire.
+
+**Tests.** `TestOnlyACursorFromBeforeTheUpgradeNeedsNoSignature`, `TestOrderAfterARemoval`, and the shard's random histories.
 
 **Cost.** A signature in each cursor, and at old snapshots one more lookup for each location. Twins must rank alike, so it waits for `spur upgrade finish`. A right that returns in the middle of a search no longer adds to its later pages.

@@ -72,7 +72,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	}
 	if v.HasFormat(6) {
 		view.LinesByLocation, view.RanksByAllNames = true, true
-		s.addFirstPage(view, who, cmp.Or(req.FirstPageEpoch, s.access))
+		s.addFirstPage(view, who, s.firstPageEpoch(req))
 	}
 	s.repoIDs = req.RepoIds
 	s.resolve(q)
@@ -101,6 +101,15 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	}
 	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), s.stale(at)
 	return resp, nil
+}
+
+// firstPageEpoch lets a search that began before the upgrade keep its order, until its snapshot expires.
+func (s *scope) firstPageEpoch(req *wire.BeginRequest) uint64 {
+	isLaterPage := req.RankedAt != 0
+	if isLaterPage && s.content < s.meta.SignedCursorsFrom {
+		return cmp.Or(req.FirstPageEpoch, s.content)
+	}
+	return cmp.Or(req.FirstPageEpoch, s.access)
 }
 
 // addFirstPage gives a view the rights that its caller had at the search's first page, if that came after the snapshot.

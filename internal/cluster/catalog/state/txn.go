@@ -53,6 +53,9 @@ func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 	before := m.meta
 	m.catchingUp = false
 	m.meta = proto.CloneOf(m.meta)
+	if isRaised := m.meta.Format != 0 && m.meta.Format < 6 && batch.Format >= 6; isRaised {
+		m.meta.SignedCursorsFrom = entry.Epoch
+	}
 	m.meta.Format, m.meta.Epoch, m.meta.Hash, m.meta.Leader = batch.Format, entry.Epoch, entry.Hash[:], batch.Leader
 	m.meta.ExportPins = batch.ExportPins
 	writes := s.db.NewIndexedBatch()

@@ -1,0 +1,20 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func TestOnlyACursorFromBeforeTheUpgradeNeedsNoSignature(t *testing.T) {
+	newHistory(t).view(func(view *View) {
+		view.meta = &wire.Meta{SignedCursorsFrom: 10}
+		before, after := &scope{View: view, content: 9, access: 20}, &scope{View: view, content: 10, access: 20}
+		unsigned := &wire.BeginRequest{RankedAt: 9}
+		require.EqualValues(t, 9, before.firstPageEpoch(unsigned))
+		require.EqualValues(t, 20, after.firstPageEpoch(unsigned))
+		require.EqualValues(t, 20, before.firstPageEpoch(&wire.BeginRequest{}))
+	})
+}
