@@ -59,6 +59,8 @@ type facts struct {
 	pushed        *pushed
 	held          *heldRefs
 	hasPushedRefs bool
+	// outrun has the refs that stillGives couldn't confirm. They stay as they are in this step.
+	outrun []string
 }
 
 // fetched is the outcome of fetch. head is "" if the source has no branch, or can't be reached.
@@ -121,7 +123,7 @@ const (
 	mayTake
 	// isUnseen says that it isn't withheld, and that no private or deleted repository may be it.
 	isUnseen
-	// stillGives says that its path still has what was fetched from there, as far as that would change the server.
+	// stillGives says that its path still has the default branch that was fetched from there. Asking sets facts.outrun.
 	stillGives
 )
 

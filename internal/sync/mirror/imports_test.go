@@ -175,10 +175,10 @@ func TestASecondSyncDeletesNothingThatALiveOnePushed(t *testing.T) {
 }
 
 func TestABranchThatIsAlwaysForcedHoldsUpNoOther(t *testing.T) {
-	knownbug.Expect(t, "a branch that is force-pushed during every pass holds up its default branch")
 	g := newGroup(t, 1, "")
 	require.NoError(t, g.config.Refs.AddBranches("*"))
 	repo := g.repo("busy", files{"a": "1"})
+	repo.Git("branch", "calm")
 	forced := 0
 	g.answerWith(func(rw http.ResponseWriter, r *http.Request) {
 		path, rest, isGit := strings.Cut(r.URL.Path[1:], ".git/")
@@ -195,6 +195,7 @@ func TestABranchThatIsAlwaysForcedHoldsUpNoOther(t *testing.T) {
 		r.URL.Path = "/busy/" + rest
 		g.backend.ServeHTTP(rw, r)
 	})
-	err := g.once()
-	require.Equal(t, files{"a": "1"}, g.spur.Files("o/r0"), "%v: %s", err, g.log())
+	require.Error(t, g.once())
+	require.Equal(t, files{"a": "1"}, g.spur.Files("o/r0"))
+	require.Equal(t, commits{"refs/heads/calm": repo.Git("rev-parse", "calm")}, g.spur.Refs("o/r0"))
 }

@@ -83,8 +83,12 @@ func (s *step) stillGives(ctx context.Context) (bool, error) {
 		}
 	}
 	for name, commit := range wanted {
-		if tips[name] != commit && !remote.hasGrownFrom(ctx, name, commit) {
+		switch {
+		case tips[name] == commit, remote.hasGrownFrom(ctx, name, commit):
+		case name == head:
 			return false, nil
+		default:
+			s.outrun = append(s.outrun, name)
 		}
 	}
 	return true, nil

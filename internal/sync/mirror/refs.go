@@ -33,6 +33,9 @@ func (s *step) pushRefs(ctx context.Context, plan gitpush.RefPlan) error {
 	s.hasPushedRefs = true
 	outcome, err := s.applyRefs(ctx, plan)
 	s.target.record.refMemory.Log(s.config.Log, s.name, outcome)
+	if err == nil && len(s.outrun) > 0 {
+		return fmt.Errorf("%s: %w", slices.Min(s.outrun), errOutrun)
+	}
 	if !plan.IsEmpty() && ctx.Err() == nil {
 		err = s.reviewRefs(ctx, err)
 	}

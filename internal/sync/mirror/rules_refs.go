@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -74,5 +75,7 @@ func followRefs(f *facts) action {
 	if f.known.HiddenVersion != "" && f.undecided() != nil && len(plan.Push) > 0 {
 		return finish{f.undecided()}
 	}
+	plan.Push = slices.DeleteFunc(plan.Push, func(update gitpush.RefUpdate) bool { return slices.Contains(f.outrun, update.Name) })
+	plan.Delete = slices.DeleteFunc(plan.Delete, func(name string) bool { return slices.Contains(f.outrun, name) })
 	return pushRefs{plan}
 }
