@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/test/knownbug"
@@ -154,6 +155,7 @@ func TestASyncWithANewURLDeletesWhatTheOldOnePushed(t *testing.T) {
 			g.pass()
 			if losesRecords {
 				g.loseCache()
+				g.spur.AgeReports(api.DefaultStaleAfter) // Nothing else shows that the old one has ended.
 			}
 			g.setIDs(map[string]int{"o/r1": 2})
 			g.syncsTo("o/r0", nil)

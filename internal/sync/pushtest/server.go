@@ -48,6 +48,8 @@ type Server struct {
 	repos map[string]*repo
 	// reports has the last report of each sync, by its source.
 	reports map[string]api.SyncReport
+	// syncs are by name.
+	syncs map[string]api.Sync
 	// former holds the names that repositories have lost.
 	former []formerName
 	// restores counts the backups that were put back. Each makes the epoch jump.
@@ -73,13 +75,14 @@ type repo struct {
 
 // NewServer starts a server that ends with the test.
 func NewServer(t testing.TB) *Server {
-	s := &Server{t: t, repos: map[string]*repo{}, reports: map[string]api.SyncReport{}}
+	s := &Server{t: t, repos: map[string]*repo{}, reports: map[string]api.SyncReport{}, syncs: map[string]api.Sync{}}
 	mux := http.NewServeMux()
 	mux.Handle("/api/v1/repos/{name...}", s.handle(s.settings))
 	mux.Handle("GET /api/v1/repos", s.handle(s.list))
 	mux.Handle("GET /api/v1/refs", s.handle(s.listRefs))
 	mux.Handle("GET /api/v1/former-names", s.handle(s.formerNames))
 	mux.Handle("PUT /api/v1/syncs/{name}", s.handle(s.reportSync))
+	mux.Handle("GET /api/v1/syncs", s.handle(s.listSyncs))
 	cluster := rand.Text()
 	mux.Handle("POST /api/v1/search", s.handle(func(*http.Request, *json.Decoder) (any, *api.Error) {
 		return api.SearchResponse{Snapshot: fmt.Sprintf("%s-%d-0", cluster, 1+s.restores*wire.GenerationGap)}, nil

@@ -2,8 +2,10 @@ package pushtest
 
 import (
 	"encoding/json"
+	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/spur-search/spur/api"
 )
@@ -22,6 +24,7 @@ func (s *Server) reportSync(r *http.Request, body *json.Decoder) (any, *api.Erro
 		return nil, errInvalid
 	}
 	s.reports[report.Source] = report
+	s.syncs[sync] = api.Sync{Name: sync, Source: report.Source, StaleAfterSeconds: report.StaleAfterSeconds, LastReport: time.Now()}
 	for name, repo := range s.repos {
 		switch {
 		case repo.Sync == sync && slices.Contains(report.Remove, name):
@@ -36,4 +39,18 @@ func (s *Server) reportSync(r *http.Request, body *json.Decoder) (any, *api.Erro
 		}
 	}
 	return api.SyncName{Name: sync}, nil
+}
+
+func (s *Server) listSyncs(*http.Request, *json.Decoder) (any, *api.Error) {
+	return api.SyncList{Syncs: slices.Collect(maps.Values(s.syncs))}, nil
+}
+
+// AgeReports makes every sync's last report older.
+func (s *Server) AgeReports(by time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for name, sync := range s.syncs {
+		sync.LastReport = sync.LastReport.Add(-by)
+		s.syncs[name] = sync
+	}
 }
