@@ -12,6 +12,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A hidden branch was opened after its host's outage](hidden-branch-was-opened-after-an-outage.md)
 - [A power cut could undo a sync's last record](sync-records-not-synced.md)
 - [A revert was taken for a fork's work](revert-was-taken-for-a-forks-work.md)
+- [A second sync deleted what a live one had pushed](second-sync-deleted-what-another-pushed.md)
 - [A split waited for room although a large machine had been added](split-waits-for-room-beside-an-empty-machine.md)
 - [An absent name was called too broad](an-absent-name-was-too-broad.md)
 - [An earlier release started a folder that had moved](earlier-release-starts-a-moved-folder.md)

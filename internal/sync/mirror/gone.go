@@ -17,7 +17,7 @@ const maxRankProbes = 10
 // withdrawIfGone takes out of the index a repository that its source no longer lists. Unless its host confirms that, it is only held.
 func (m *Mirror) withdrawIfGone(ctx context.Context, f facts) error {
 	if f.hasPushed() {
-		if doubt := f.target.from.confirmGone(ctx, f.repo.Origin); doubt != nil {
+		if doubt := errors.Join(f.target.from.confirmGone(ctx, f.repo.Origin), m.confirmPusherEnded(ctx, f.repo.Origin)); doubt != nil {
 			return errors.Join(doubt, m.follow(ctx, f.target, holding))
 		}
 	}

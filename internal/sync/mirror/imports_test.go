@@ -164,11 +164,22 @@ func TestASyncWithANewURLDeletesWhatTheOldOnePushed(t *testing.T) {
 }
 
 func TestASecondSyncDeletesNothingThatALiveOnePushed(t *testing.T) {
-	knownbug.Expect(t, "an organisation's sync deletes what another live sync pushed, once it can't see that")
 	g := newGroup(t, 2, "")
 	g.mirror("/wider")
 	g.pass()
 	g.loseCache()
+	g.requireWeakerSyncDeletesNothing(t)
+}
+
+func TestSyncsThatTakeTurnsInOneFolderDeleteNothingOfEachOthers(t *testing.T) {
+	knownbug.Expect(t, "a sync deletes what it can't see, if the one that pushed that shares its data folder and isn't running")
+	g := newGroup(t, 2, "")
+	g.mirror("/wider")
+	g.pass()
+	g.requireWeakerSyncDeletesNothing(t)
+}
+
+func (g *group) requireWeakerSyncDeletesNothing(t *testing.T) {
 	g.mirror("/o")
 	g.pass()
 	g.setIDs(map[string]int{"o/r1": 2}) // That is all that the second one's token is now shown.

@@ -126,8 +126,13 @@ func failing(err error) func() ([]target, error) {
 
 // locate sets id and dir, which follow from the label, and the runner that it has until the server knows better.
 func (s *source) locate(config Config) {
-	s.id, s.dir = hash(s.label), filepath.Join(config.Data, hash(config.Client.Server()+"\n"+s.label))
+	s.id, s.dir = hash(s.label), config.dirOf(s.label)
 	s.runner.Store(new(ownRunner()))
+}
+
+// dirOf returns the part of the data folder for the source with a label.
+func (c Config) dirOf(label string) string {
+	return filepath.Join(c.Data, hash(c.Client.Server()+"\n"+label))
 }
 
 func only(t target) func() ([]target, error) {
