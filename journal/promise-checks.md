@@ -401,3 +401,21 @@ In 71005 a paused process died of SIGHUP at about the time that the shell which 
 - The test of names against Go's parser reads one package by default, where it read all of `internal/search`.
 
 The other changed tests are as strict as before, or went with the mechanism that they tested.
+
+## The sixteenth check
+
+Two models that wrote no fix checked records of requests, from 8b8fe396 to bc7414a2, with a recorder that shares no code with Spur. Their 13 runs had 215 faults, 110,186 reads and 30,830 writes. None had a lost write, a leak or a mixed commit.
+
+| Promises | At the end |
+|---|---|
+| V1–V4, V6–V9, V14, V15, V18, V19, V23, V24, V27, V30, V31, V33–V35, V39–V41, V44–V48, V50, V52, V53, V62, V63, V73, V79, V80, V115, V128–V131 | Held, as far as the recorder checks them |
+| V17, V25, V26, V29, V32, V70, V72, V82, V85, V100, V111, V118, V158, V160, V162, V163, V171, V188, V190 | Held in part |
+| V11 | Broken: a huge repository that turns private keeps its rank for a while |
+| V20, V22, V166, V169 | Broken by scripts outside the records: two machines behind one firewall, and a cursor across the upgrade. Both were mended afterwards |
+| All others | Not checked in the later runs |
+
+The recorder's oracle was changed for three new rules: a newcomer to the roster waits, a repository may be `not_indexed`, and a folder is absent before its first commit. Three records pass only with that. It then caught 490 of 502 planted errors.
+A first version of the change excused public repositories too, and missed two planted errors.
+
+Reading the fixes again found more than the records did. Nine models reported 49 finds in all, many of them made by a fix, and most of those in the rules for pushing and mirroring.
+TLS, a real sshd and sign-in through a provider weren't tried.

@@ -6,6 +6,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since fed33ff0
 
 - [A branch that was always force-pushed held up the default branch](forced-branch-held-up-the-default-branch.md)
+- [A full disk panicked etcd](full-disk-panics-etcd.md)
 - [A checkout of origin's tip lost the branch's name](checkout-of-origins-tip-lost-its-name.md)
 - [A fork's branch that no fetch had pruned was published](unpruned-branch-of-a-fork-was-published.md)
 - [A fork's change was published if its file had changed on both sides](forks-change-to-a-changed-file-was-published.md)

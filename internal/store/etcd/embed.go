@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap/zapcore"
 
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/durable"
@@ -58,8 +59,11 @@ func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
 	config.MaxWalFiles = 2
 	config.BackendBatchInterval = flushEvery
 	config.EnableGRPCGateway = false
-	config.LogLevel = "error" // Its warnings come many times a second while a peer is down.
-	var err error
+	logger, err := newEtcdLogger(zapcore.WriteThenFatal)
+	if err != nil {
+		return nil, err
+	}
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(logger)
 	if config.PeerTLSInfo, err = writeTLS(m.Trust, filepath.Join(m.Dir, "tls")); err != nil {
 		return nil, err
 	}
