@@ -209,6 +209,7 @@ func TestSilentTwinsAreMissingOnlyAfterAFullWait(t *testing.T) {
 				require.Len(t, found.Answered, test.shards-2)
 				require.Empty(t, verdict.Late)
 				require.GreaterOrEqual(t, time.Since(began), roundTime)
+				require.LessOrEqual(t, time.Since(began), test.timeout)
 			})
 		})
 	}
