@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAnyNumberOfAddressesLeaveRoomForUsers(t *testing.T) {
@@ -50,4 +52,17 @@ func TestFloodsShutOutNoOtherStrangerAndNoNamesake(t *testing.T) {
 	}
 	require.Less(t, log.SharesTaken(Caller{Address: "another"}), 1.0)
 	require.Zero(t, log.SharesTaken(Caller{User: "ci"}))
+}
+
+func TestARotationThatFreesNoSpaceGivesNoNewShare(t *testing.T) {
+	knownbug.Expect(t, "rotating the audit log resets callers' shares of its disk")
+	log, err := Open(filepath.Join(t.TempDir(), "audit"))
+	require.NoError(t, err)
+	log.FreeBytes = func() (int64, error) { return 1 << 20, nil }
+	who := Caller{User: "ann"}
+	for log.SharesTaken(who) < 1 {
+		require.NoError(t, log.Write(&Entry{User: who.User, Detail: Detail{Query: strings.Repeat("q", 4000)}}))
+	}
+	require.NoError(t, os.Rename(log.path, log.path+".1"))
+	require.GreaterOrEqual(t, log.SharesTaken(who), 1.0)
 }

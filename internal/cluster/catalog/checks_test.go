@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // The times in these tests are on the virtual clock.
@@ -173,5 +175,22 @@ func TestALeaderThatLosesEtcdDuringASlowCheckDoesNotBlameTheStore(t *testing.T) 
 		_, err := storeproof.New(c.store).Submit(ctx, storeproof.Catalog{Marker: c.marker, Submit: c.Submit}, cmd)
 		require.ErrorContains(t, err, "no catalog answered")
 		require.NoError(t, ctx.Err())
+	})
+}
+
+func TestAPushDoesNotBlameASoundStoreWhileItsCopyIsRead(t *testing.T) {
+	knownbug.Expect(t, "while the leader reads a copied store, pushes are told that the store is too slow")
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.pinObjects()
+		for i := range 1000 {
+			require.NoError(t, c.pushInto(c.store, fmt.Sprint("o/r", i)))
+		}
+		only := c.members[0]
+		require.NoError(t, only.stop())
+		c.store = c.copyOfStore()
+		c.storeDelay.Store(int64(200 * time.Millisecond))
+		only.start()
+		require.NotContains(t, fmt.Sprint(c.pushInto(c.store, "o/early")), "too slow")
 	})
 }

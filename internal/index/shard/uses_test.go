@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestEachLocationUsesNamesByItsOwnLanguage(t *testing.T) {
@@ -78,4 +79,11 @@ func TestLexingIsChargedForReadableLanguagesOnly(t *testing.T) {
 	req := all(w.now("uses:alpha"))
 	req.BudgetUs = 100
 	require.True(t, w.search(req, scan.Run{}).OutOfBudget)
+}
+
+func TestAWidthAfterRustsZeroFlagIsAUse(t *testing.T) {
+	knownbug.Expect(t, "uses: misses Rust's {:0width$} if the file has that name nowhere else")
+	w := newWorld(t, 1)
+	w.push(1, map[string]string{"spaces.rs": `print!("{:width$}", 1);`, "zeros.rs": `print!("{:0width$}", 1);`})
+	require.ElementsMatch(t, []string{"1:spaces.rs", "1:zeros.rs"}, w.find("uses:width", admin))
 }

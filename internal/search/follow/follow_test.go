@@ -17,6 +17,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/symbols"
+	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -234,4 +235,17 @@ func BenchmarkWorstTexts(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestAPropertyOfAReturnedObjectIsOffered(t *testing.T) {
+	knownbug.Expect(t, "for some clicks, the right definition isn't offered at all")
+	parseMarks(t, `-- o/r/box.js
+export function makeBox() {
+  return {
+    «size»size: 1,
+  }
+}
+-- o/r/use.js
+import { makeBox } from './box.js'
+makeBox().‹size~›size`).check(t)
 }
