@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,6 +53,7 @@ type Gitea struct {
 	t      testing.TB
 	dir    string
 	server *exec.Cmd
+	ended  chan struct{}
 }
 
 // StartGitea runs Gitea in a folder, or skips the test if there is none on PATH.
@@ -65,7 +68,7 @@ func StartGitea(t testing.TB, dir string) *Gitea {
 	g.Run("admin", "user", "create", "--admin", "--username=boss", "--random-password", "--email=boss@example.com", "--must-change-password=false")
 	g.Token = g.NewToken("--username=boss", "--scopes=all")
 	g.start()
-	t.Cleanup(func() { _ = g.server.Wait() }) // The test's context kills it.
+	t.Cleanup(func() { <-g.ended }) // The test's context kills it.
 	return g
 }
 
@@ -92,16 +95,37 @@ func (g *Gitea) NewToken(flags ...string) string {
 	return token
 }
 
+// start runs the server again if it ends before it listens, as it does while another test has its port on all addresses.
 func (g *Gitea) start() {
-	g.server = g.command("web")
-	require.NoError(g.t, g.server.Start())
-	AwaitPort(g.t, strings.TrimPrefix(g.URL, "http://"))
+	output := g.launch()
+	Eventually(g.t, "Gitea", func(ctx context.Context) error {
+		select {
+		case <-g.ended:
+			g.t.Logf("Gitea ended at its start: %s", output)
+			output = g.launch()
+		default:
+		}
+		return dial(ctx, strings.TrimPrefix(g.URL, "http://"))
+	})
+}
+
+// launch returns the server's output, which may be read once it has ended.
+func (g *Gitea) launch() *bytes.Buffer {
+	server, ended, output := g.command("web"), make(chan struct{}), new(bytes.Buffer)
+	server.Stdout, server.Stderr, server.WaitDelay = output, output, time.Second
+	require.NoError(g.t, server.Start())
+	go func() {
+		_ = server.Wait() // It is killed, or its output says why it ended.
+		close(ended)
+	}()
+	g.server, g.ended = server, ended
+	return output
 }
 
 // WhileStopped stops Gitea, calls change, and starts it again.
 func (g *Gitea) WhileStopped(change func()) {
 	require.NoError(g.t, g.server.Process.Kill())
-	_ = g.server.Wait() // It was killed.
+	<-g.ended
 	change()
 	g.start()
 }
@@ -129,11 +153,13 @@ func sendJSON(t testing.TB, client *http.Client, method, url, body string, heade
 
 // AwaitPort waits until something listens at an address.
 func AwaitPort(t testing.TB, address string) {
-	Eventually(t, address, func(ctx context.Context) error {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		if err == nil {
-			err = conn.Close()
-		}
+	Eventually(t, address, func(ctx context.Context) error { return dial(ctx, address) })
+}
+
+func dial(ctx context.Context, address string) error {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
 		return err
-	})
+	}
+	return conn.Close()
 }

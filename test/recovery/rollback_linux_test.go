@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"testing"
 
@@ -30,15 +29,15 @@ func TestProcessesThatOutliveARollbackNeverAnswerFromWhatWasLost(t *testing.T) {
 	}
 	push(t, admin, "o/a", "kept")
 
-	// The store is copied first, while nothing writes to it, so that it is no later than etcd.
+	// All three are copied while nothing writes, so that they are of one moment. A store that lacks what the log says it has is refused.
 	writers := fleet.Members(harness.Catalog, harness.Shard)
 	each(writers, (*harness.Member).Pause)
 	require.NoError(t, os.CopyFS(oldStore, os.DirFS(store)))
-	each(writers, (*harness.Member).Resume)
 	oldDisks := map[*harness.Member]string{}
-	for _, m := range slices.Backward(logKeepers) {
+	for _, m := range append(fleet.Members(harness.Etcd), catalog) {
 		oldDisks[m] = m.Backup()
 	}
+	each(writers, (*harness.Member).Resume)
 	push(t, admin, "o/a", "secret")
 	for i := range 20 {
 		push(t, admin, "o/b", fmt.Sprint("secret", i))
