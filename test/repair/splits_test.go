@@ -92,7 +92,10 @@ func TestAPushThatIsLostInMidSplitPausesItUntilAFullPush(t *testing.T) {
 	c.StartAll()
 	c.requireAll(w, "o/lost")
 	c.awaitRepaired()
-	harness.AwaitSplit(t, c.admin, "the split to wait", func(s *contract.Status) bool { return s.Shards.Split.WaitsFor == "repair" })
+	harness.AwaitSplit(t, c.admin, "the split to wait", func(s *contract.Status) bool {
+		require.NotNil(t, s.Shards.Split, "the split has ended beside the damage")
+		return s.Shards.Split.WaitsFor == "repair"
+	})
 	require.Contains(t, c.spur("status").Stdout, "it waits until no repository is damaged")
 
 	c.pushFull("o/lost", "2", w["o/lost"])

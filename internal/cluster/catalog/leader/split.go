@@ -161,10 +161,27 @@ func (s *splitter) switchOver(parent uint32) bool {
 	return true
 }
 
+// parentRepairTime is how long a parent may need repair before it counts as stuck. After any loss it needs one for a moment, as its halves do.
+const parentRepairTime = 15 * time.Second
+
+func (s *splitter) parentMayYetBeRepaired() bool {
+	if !s.view.SomeParentNeedsRepair() {
+		s.parentRepairBegan = time.Time{}
+		return false
+	}
+	if s.parentRepairBegan.IsZero() {
+		s.parentRepairBegan = s.now
+	}
+	return s.now.Sub(s.parentRepairBegan) < parentRepairTime
+}
+
 // retire needs the halves' replicas too. One of them has then read every push that only the parent's checkpoints have.
 func (s *splitter) retire(parent uint32) bool {
 	halves := s.meta.Cluster.Live().Halves(parent)
+	isRepairing := s.parentMayYetBeRepaired()
 	switch {
+	case isRepairing && (!s.view.IsSound(halves[0]) || !s.view.IsSound(halves[1])):
+		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
 	case !s.view.MayLoseParent(halves[0]) || !s.view.MayLoseParent(halves[1]):
 		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
 	case s.lacksCheckpoint(halves[0]) || s.lacksCheckpoint(halves[1]):
