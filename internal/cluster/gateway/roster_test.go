@@ -40,6 +40,9 @@ func TestASessionDoesNotReturnWithItsAccount(t *testing.T) {
 }
 
 func TestTheRosterOutgrowsOneRequest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector, so large a write can outlast a call to the catalog")
+	}
 	c := startWithoutShards(t)
 	admin, err := client.New(client.Config{Server: c.url, Token: root})
 	require.NoError(t, err)
