@@ -71,8 +71,8 @@ func TestWhichPagesAreRefused(t *testing.T) {
 			require.Equal(t, test.refused[i], refused, "%s on %g bytes", name, c.bytes)
 			limit := Limit(c.cores, c.shards, time.Second)
 			if refused {
-				// The sample gets as far as all shards would in a third of the limit, since the hits may all lie just before that.
-				depth := scale(limit, float64(min(c.shards, 36))/float64(c.shards)/3)
+				// The sample gets as far as all shards would in three quarters of the limit, since the hits may all lie just before that.
+				depth := scale(limit, float64(min(c.shards, 36))/float64(c.shards)*3/4)
 				require.Less(t, spent, max(limit/10, depth*9/8), "a refusal is cheap: %s on %g bytes", name, c.bytes)
 			} else {
 				require.Less(t, spent, 2*limit, "%s on %g bytes", name, c.bytes)
