@@ -30,13 +30,17 @@ On a cluster of up to a few hundred shards, a refusal takes up to a third of the
 
 ## What remains
 
-- A page that takes between a third of the limit and all of it is refused if its hits all come after that third.
-- So can a cheaper one be that lacks only a few hits, if the cluster is [too busy](bugs/refusals-followed-the-clock.md) to reach them in time.
-- A sample of shards can miss a page's hits if there are no others.
+- A cheap page can be refused that lacks only a few hits, if the cluster is [too busy](bugs/refusals-followed-the-clock.md) to reach them in time.
+- A sample of shards can miss a page's hits if there are no others: 4 times in 10 with 51 hits on 2,000 shards, and once in 20 with 166. `TestAPageWhoseHitsTheSampleOfShardsMissesIsNotRefused` shows it.
+  Only reading the other shards could tell. At full size that would take 47 core-seconds for each hopeless regex, in place of 2.5, on every shard, which is the starvation that the brief warns of. These figures are worked out, not measured.
 - Work that isn't charged is never refused. It ends at the deadline, with `budget`.
 
 ## Going further before a refusal
 
-`TestAPageWhoseHitsComeAfterHalfOfTheLimitIsNotRefused` shows the first of those. We tried two thirds of the limit in place of one, and all of it. Both failed.
-The page was still refused. A hopeless query took 6 and 9 s of work where a test allows 3.4, and was no longer refused beside a silent shard or on a busy machine.
-We didn't trace why the page was refused. The likely cause is the probe, which stands in for a proof that there is no time for. The next thing to try is to refuse only at the deadline, and to run all work past the third behind other searches.
+At first a page was refused if all its hits came after a third of the limit. We tried two thirds in its place, and all of it. Both failed, for two reasons:
+
+- One constant said both how far a search goes and how much a refusal at the deadline must prove. A busy machine then refused nothing.
+- The test's model never gave a hit to an ordinary round, so no fix could have passed it.
+
+Now there are two constants. A search goes on to three quarters while it has time and room. If it runs out of either after the third, it is refused as it would have been there.
+The figures under "What it costs" are from before this: see [its page](bugs/late-hits-were-refused.md).

@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [An affordable query with late hits was refused](late-hits-were-refused.md)
 - [A split's parent passed for stuck](a-sound-parent-passed-for-stuck.md)
 - [A branch that was always force-pushed held up the default branch](forced-branch-held-up-the-default-branch.md)
 - [A full disk panicked etcd](full-disk-panics-etcd.md)

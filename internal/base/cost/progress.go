@@ -67,9 +67,11 @@ func optimistic(hits int) float64 { return float64(hits) + math.Sqrt(float64(hit
 const (
 	// An estimate is believed after a trial of at least leastTrial. One that lacks only a few hits needs up to longestTrial.
 	leastTrial, longestTrial = 1.0 / 32, 1.0 / 2
-	// A page that takes less than surelyAnswered is never refused, wherever its hits lie.
+	// While there is time, a search goes on up to nearlyAll, since its hits may lie anywhere.
+	nearlyAll = 3.0 / 4
+	// One that runs out of time or room before that is refused only if it needs over surelyAnswered.
 	surelyAnswered = 1.0 / 3
-	// A busy machine may not get so far in time. A trial of up to lateTrial is then enough.
+	// A busy machine may not get even so far. A trial of up to lateTrial is then enough, with a probe of the rest.
 	lateTrial = 1.0 / 8
 )
 
@@ -78,17 +80,18 @@ func (p Progress) trial(limit time.Duration) time.Duration {
 	return scale(limit, min(longestTrial, max(leastTrial, optimistic(p.Hits)/float64(max(1, p.Wanted-p.Hits)))))
 }
 
-// Proof returns the work after which a page that looks too costly is refused.
-func (p Progress) Proof(limit time.Duration) time.Duration {
-	// The shards that were asked must get as far in the order as all would, in a part of the limit.
-	depth := scale(limit, surelyAnswered*float64(p.Asked)/float64(max(1, p.Shards)))
+// Proof returns the work after which a page that looks too costly is refused, if it can't go on.
+func (p Progress) Proof(limit time.Duration) time.Duration { return p.toReach(surelyAnswered, limit) }
+
+// toReach returns the work that takes the shards that were asked as far in the order as all would get with a part of the limit.
+func (p Progress) toReach(part float64, limit time.Duration) time.Duration {
+	depth := scale(limit, part*float64(p.Asked)/float64(max(1, p.Shards)))
 	return max(p.trial(limit), depth)
 }
 
 // Decide says whether the page is too costly, and if it isn't yet, how much more to spend before deciding again.
 func (p Progress) Decide(limit time.Duration) (budget time.Duration, tooBroad bool) {
-	// A search that has nearly finished may go a little over.
-	room := max(limit-p.Spent, limit/2)
+	room := p.room(limit)
 	if likely := p.Likely(); likely <= room {
 		// The margin saves most searches another round. Doubling bounds the rounds if the estimate is low.
 		return max(likely*5/4, p.Spent, Allowance), false
@@ -98,11 +101,24 @@ func (p Progress) Decide(limit time.Duration) (budget time.Duration, tooBroad bo
 	if p.LeastToEnd() <= room && p.Spent < limit {
 		return max(min(longest, room), Allowance), false
 	}
-	proof := p.Proof(limit)
-	if p.Spent >= proof {
+	end := p.toReach(nearlyAll, limit)
+	if p.Spent >= end {
 		return 0, true
 	}
-	return max(min(proof-p.Spent, longest), p.Spent/8, Allowance), false
+	// A round ends at the proof, since the answer to a longer one may come too late to count.
+	proof := p.Proof(limit)
+	if p.Spent < proof {
+		end = proof
+	}
+	return max(min(end-p.Spent, longest), p.Spent/8, Allowance), false
+}
+
+// room returns the work that a page may still take. One that has nearly finished may go a little over.
+func (p Progress) room(limit time.Duration) time.Duration { return max(limit-p.Spent, limit/2) }
+
+// HasProof reports whether the page still looks too costly after the work of its Proof.
+func (p Progress) HasProof(limit time.Duration) bool {
+	return p.Spent >= p.Proof(limit) && min(p.Likely(), p.LeastToEnd()) > p.room(limit)
 }
 
 // SeemsHopeless reports whether the page looks too costly, however little has been tried.

@@ -281,6 +281,10 @@ func (f *fruitless) Search(ctx context.Context, req *wire.SearchRequest, _ fanou
 		scan := &wire.SearchResponse{Answered: []uint32{shard}, Work: work, OutOfBudget: f.left[shard] > done}
 		if req.Rate == 0 {
 			f.left[shard] -= done
+			// Its part of the page is whole once it is past its hits.
+			if f.hits > 0 && f.each-f.left[shard] >= f.hitsTo {
+				scan.OutOfBudget, work.RemainingUs = false, 0
+			}
 		} else if f.sampleHasHit(req, shard, done) {
 			scan.Hits = []*wire.Hit{{}}
 		}

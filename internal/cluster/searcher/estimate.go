@@ -172,7 +172,7 @@ func (p *page) refuseIfHopeless(err error) error {
 	}
 	limit := p.affordable()
 	plainlyHopeless := outOfTime && p.timeout >= defaultTimeout && p.last.SeemsHopeless(farOver*limit)
-	if (plainlyHopeless || p.last.IsHopeless(limit)) && p.hitsAreRare() {
+	if p.last.HasProof(limit) || (plainlyHopeless || p.last.IsHopeless(limit)) && p.hitsAreRare() {
 		return p.errTooBroad(p.last)
 	}
 	return err

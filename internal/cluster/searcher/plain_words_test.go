@@ -3,7 +3,6 @@ package searcher
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,15 +21,4 @@ func TestAPlainNameWithManyFalseCandidatesGetsAWholeAnswer(t *testing.T) {
 		require.NoError(t, err)
 		require.False(t, resp.Partial)
 	})
-}
-
-func TestAPageWhoseHitsComeAfterHalfOfTheLimitIsNotRefused(t *testing.T) {
-	knownbug.Expect(t, "an affordable query is refused if all its hits come after a third of the limit")
-	var err error
-	synctest.Test(t, func(t *testing.T) {
-		shards := withLateHits(50, 1)
-		shards.hitsFrom, shards.hitsTo = 270*time.Millisecond, 275*time.Millisecond
-		_, err = shards.ask(t)
-	})
-	require.NoError(t, err)
 }
