@@ -128,7 +128,7 @@ func requireWhole(t *testing.T, backup objstore.Store) uint64 {
 
 func TestABackupThatIsCutShortAnywhereLeavesAWholeOne(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
-		c.report()
+		stopReports := c.report()
 		backup := memstore.New()
 		parent := c.checkpointShard("")
 		_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: c.store, To: backup, Work: t.TempDir()})
@@ -160,6 +160,7 @@ func TestABackupThatIsCutShortAnywhereLeavesAWholeOne(t *testing.T) {
 			require.ErrorIs(t, err, context.Canceled)
 		}
 		// The notes of writes that failed are kept for a week.
+		stopReports()
 		require.NoError(t, c.members[0].stop())
 		time.Sleep(7 * 24 * time.Hour)
 		_, err = recovery.Backup(t.Context(), recovery.BackupConfig{From: c.store, To: backup, Work: t.TempDir()})

@@ -434,12 +434,15 @@ func (c *cluster) head() uint64 {
 }
 
 // report speaks for one shard process that is never behind, until the test ends.
-func (c *cluster) report() { c.reportAs(func(*wire.ReplicaReport) bool { return true }) }
+func (c *cluster) report() (stop func()) {
+	return c.reportAs(func(*wire.ReplicaReport) bool { return true })
+}
 
 // reportAs is report, with a test's edit of each replica's part. An edit that returns false leaves the replica out.
-func (c *cluster) reportAs(edit func(*wire.ReplicaReport) bool) {
+func (c *cluster) reportAs(edit func(*wire.ReplicaReport) bool) (stop func()) {
+	ctx, stop := context.WithCancel(c.t.Context())
 	go func() {
-		for ctx := c.t.Context(); wait.Sleep(ctx, 100*time.Millisecond); {
+		for wait.Sleep(ctx, 100*time.Millisecond) {
 			report := &wire.NodeReport{Node: &wire.Node{Name: "node", Machine: "machine"}}
 			status, _ := c.Status(ctx, &wire.Empty{}) // Without a leader the report goes nowhere.
 			report.History = status.GetCluster().History()
@@ -451,6 +454,7 @@ func (c *cluster) reportAs(edit func(*wire.ReplicaReport) bool) {
 			_, _ = c.Report(ctx, &wire.Reports{List: []*wire.NodeReport{report}}) // The next one makes up for it.
 		}
 	}()
+	return stop
 }
 
 // push returns once a repository's next commit is searchable.
