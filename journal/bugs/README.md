@@ -5,6 +5,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [A resumed export of a deleted branch called itself complete](resumed-export-lost-a-ref.md)
+- [An export that lost one repository left out others' copies of its files](export-lost-other-repositories-copies.md)
 - [An affordable query with late hits was refused](late-hits-were-refused.md)
 - [A split's parent passed for stuck](a-sound-parent-passed-for-stuck.md)
 - [A branch that was always force-pushed held up the default branch](forced-branch-held-up-the-default-branch.md)

@@ -18,6 +18,7 @@ func TestOrderAfterARemoval(t *testing.T) {
 	inWorlds(t, map[string]func(*world){
 		"a right that has ended shapes only the searches that had begun": lostRightShapesNoNewQuery,
 		"only an export that had begun is told what it has lost":         resumedExportTellsOfItsLoss,
+		"an export of a ref is told that it is lost":                     resumedExportTellsOfALostRef,
 	})
 }
 
@@ -50,21 +51,38 @@ func lostRightShapesNoNewQuery(w *world) {
 	require.Equal(w, "tests/__init__.py", path, "the right's return moves nothing between pages")
 }
 
+// closingOf sends one request of an export as the user, and returns its last line.
+func closingOf(w *world, query string, request api.ExportRequest) (closing api.ExportDone) {
+	request.Query = w.expand(query)
+	body, err := w.user.JSON(w.Context(), http.MethodPost, "/api/v1/export", request)
+	require.NoError(w, err)
+	lines := bytes.Split(bytes.TrimSpace(body), []byte("\n"))
+	require.NoError(w, json.Unmarshal(lines[len(lines)-1], &closing))
+	return closing
+}
+
 func resumedExportTellsOfItsLoss(w *world) {
 	w.create("plans")
 	w.push("plans", numbered(5000, "needle"))
-	ask := func(request api.ExportRequest) (closing api.ExportDone) {
-		request.Query = w.expand("org:@ needle")
-		body, err := w.user.JSON(w.Context(), http.MethodPost, "/api/v1/export", request)
-		require.NoError(w, err)
-		lines := bytes.Split(bytes.TrimSpace(body), []byte("\n"))
-		require.NoError(w, json.Unmarshal(lines[len(lines)-1], &closing))
-		return closing
-	}
-	first := ask(api.ExportRequest{TimeoutMS: 1})
+	const query = "org:@ needle"
+	first := closingOf(w, query, api.ExportRequest{TimeoutMS: 1})
 	require.NotEmpty(w, first.Cursor)
 
 	w.patch("plans", contract.Patch{"readers": []string{}})
-	require.Contains(w, ask(api.ExportRequest{Cursor: first.Cursor}).PartialReasons, api.ReasonAccessLost)
-	require.Empty(w, ask(api.ExportRequest{Snapshot: first.Snapshot}).PartialReasons)
+	require.Contains(w, closingOf(w, query, api.ExportRequest{Cursor: first.Cursor}).PartialReasons, api.ReasonAccessLost)
+	require.Empty(w, closingOf(w, query, api.ExportRequest{Snapshot: first.Snapshot}).PartialReasons)
+}
+
+func resumedExportTellsOfALostRef(w *world) {
+	w.create("plans")
+	w.push("plans:refs/heads/dev", numbered(5000, "needle"))
+	const query = "org:@ ref:dev needle"
+	first := closingOf(w, query, api.ExportRequest{TimeoutMS: 1})
+	require.NotEmpty(w, first.Cursor)
+
+	w.patch("plans", contract.Patch{"readers": []string{}})
+	last := closingOf(w, query, api.ExportRequest{Cursor: first.Cursor})
+	require.Contains(w, last.PartialReasons, api.ReasonAccessLost)
+	require.Empty(w, last.Hint)
+	require.Empty(w, closingOf(w, query, api.ExportRequest{Snapshot: first.Snapshot}).PartialReasons)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"maps"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -58,33 +59,29 @@ func (e *export) writeRound(ctx context.Context, resp *wire.SearchResponse, plac
 	return nil
 }
 
-// describeReadable is describe, after dropping what the caller has lost since the export began. A deleted repository has no name.
+// describeReadable is describe, but names no repository that the caller has lost since the export began.
+// The files keep their lost locations, since the next ones are fetched from the last.
 func (e *export) describeReadable(ctx context.Context, files []*wire.File) (map[uint32]*wire.RepoName, error) {
-	if err := e.dropLost(ctx, files); err != nil {
-		return nil, err
-	}
-	return e.describe(ctx, files)
-}
-
-// dropLost takes from some files the locations that the caller can no longer read.
-func (e *export) dropLost(ctx context.Context, files []*wire.File) error {
 	repos := roaring.New()
+	var locations []*wire.Location
 	for _, file := range files {
 		for _, location := range file.Locations {
-			repos.Add(location.Repo)
+			if repos.CheckedAdd(location.Repo) {
+				locations = append(locations, location)
+			}
 		}
 	}
 	if repos.IsEmpty() {
-		return nil
+		return map[uint32]*wire.RepoName{}, nil
 	}
 	lost, err := e.noteLost(ctx, repos)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, file := range files {
-		file.Locations = slices.DeleteFunc(file.Locations, func(location *wire.Location) bool { return lost.Contains(location.Repo) })
-	}
-	return nil
+	locations = slices.DeleteFunc(locations, func(location *wire.Location) bool { return lost.Contains(location.Repo) })
+	names, err := e.describe(ctx, []*wire.File{{Locations: locations}})
+	maps.DeleteFunc(names, func(repo uint32, _ *wire.RepoName) bool { return lost.Contains(repo) })
+	return names, err
 }
 
 // noteLost is lostRepos for repositories whose matches are about to be sent. So any that it returns makes the export partial.
@@ -120,6 +117,10 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 		}
 		line := api.ExportFile{Blob: hex.EncodeToString(file.Blob), Lossy: file.Lossy}
 		for _, location := range file.Locations {
+			if names[location.Repo] == nil {
+				want.AfterLocation = location
+				continue
+			}
 			at := locate(location, names)
 			line.Repo, line.Commit, line.Path, line.PathBase64 = at.Repo, at.Commit, at.Path, at.PathBase64
 			line.Ref = at.Ref

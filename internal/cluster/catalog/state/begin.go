@@ -100,6 +100,9 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		resp.LostNamed = s.hasLostNamed(v.newScope(who, content, req.FirstPageEpoch))
 	}
 	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), s.stale(at)
+	if resp.LostNamed {
+		resp.Absent = nil // The name was right when the export began.
+	}
 	return resp, nil
 }
 
@@ -128,8 +131,15 @@ func (s *scope) addFirstPage(view *wire.View, who caller, epoch uint64) {
 	}
 }
 
-// hasLostNamed compares the scope with that of the first page. No shard can tell of such a loss, since none is asked about a lost name.
+// hasLostNamed compares the scope with that of the first page. No shard can tell of such a loss, since none is asked about a lost name or ref.
 func (s *scope) hasLostNamed(first *scope) bool {
+	if s.choice != nil {
+		for id := range roaring.Values(s.choice.selected) {
+			if first.mayRead(id) && !s.mayRead(id) {
+				return true
+			}
+		}
+	}
 	first.resolve(s.query)
 	for _, named := range first.terms {
 		for _, repo := range named.repos {
