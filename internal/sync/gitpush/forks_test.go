@@ -1,7 +1,10 @@
 package gitpush_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +15,7 @@ import (
 // pushedClone returns a work tree with an origin that has been pushed as o/r, and a fork of it.
 func pushedClone(t *testing.T) (s *pushtest.Server, repo, fork pushtest.Dir) {
 	s, repo = pushed(t)
-	repo.Git("remote", "add", "origin", "https://ci:first@example.com/o/r.git")
+	repo.Git("remote", "add", "origin", pushtest.Init(t, t.TempDir(), "--bare").Path)
 	push(t, s, "o/r", repo.Path)
 	fork = pushtest.Folder(t, t.TempDir(), nil)
 	fork.Git("clone", repo.Path, ".")
@@ -26,7 +29,7 @@ func TestAForkGetsNoReaders(t *testing.T) {
 			fork.Git("clone", fork.Path, repo.Path)
 		},
 		"first seen at the indexed commit": func(s *pushtest.Server, repo, _ pushtest.Dir) {
-			repo.Git("remote", "set-url", "origin", "https://example.com/secret/r.git")
+			repo.Git("remote", "set-url", "origin", t.TempDir())
 			require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
 			s.Damage("o/r")
 			require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
@@ -70,7 +73,18 @@ func TestAPrivateCloneIsFollowedToAFork(t *testing.T) {
 }
 
 func TestACloneOfTheSameRemoteIsFollowed(t *testing.T) {
+	// The remote is this test's own folder, by whatever name ssh is given.
+	host := t.TempDir()
+	upstream := pushtest.Init(t, filepath.Join(host, "o/r"), "--bare")
+	t.Setenv("GIT_SSH_COMMAND", "f() { cd '"+host+"' && git upload-pack o/r; }; f")
+	t.Setenv("GIT_SSH_VARIANT", "simple")
+	proxy := httptest.NewServer(http.NotFoundHandler())
+	defer proxy.Close()
+	t.Setenv("https_proxy", proxy.URL)
+
 	s, repo, fork := pushedClone(t)
+	repo.Git("remote", "set-url", "origin", "https://ci:first@example.com/o/r.git")
+	push(t, s, "o/r", repo.Path)
 	s.Share("o/r")
 	fork.Commit(files{"secret": "2"})
 	repo.Git("remote", "add", "--fetch", "fork", fork.Path)
@@ -82,6 +96,6 @@ func TestACloneOfTheSameRemoteIsFollowed(t *testing.T) {
 
 	repo.Git("merge", "--no-edit", "fork/main")
 	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
-	repo.Git("update-ref", "refs/remotes/origin/main", "HEAD")
+	repo.Git("push", upstream.Path, "main")
 	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path), "its own remote has the merge")
 }

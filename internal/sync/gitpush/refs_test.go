@@ -335,7 +335,7 @@ func TestARefThatChangesDuringItsUploadEndsRight(t *testing.T) {
 
 func TestAForksRefsReachNoReader(t *testing.T) {
 	w := newWithRefs(t)
-	w.Git("remote", "add", "origin", "https://git.example/o/r")
+	w.Git("remote", "add", "origin", pushtest.Init(t, t.TempDir(), "--bare").Path)
 	w.Git("tag", "v1")
 	want := commits{"refs/tags/v1": w.first}
 	w.pushes(want)
