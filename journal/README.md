@@ -24,6 +24,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 |---|---|
 | **Consistency** | |
 | [doubt-never-deletes](doubt-never-deletes.md) | Doubt never deletes |
+| [proving-a-commit](proving-a-commit.md) | Proving that a commit is the project's own |
 | [snapshot-protocol](snapshot-protocol.md) | How one epoch stands for every repository's commit |
 | [new-readers](new-readers.md) | What someone who is given access may see of the past |
 | [rights-in-time](rights-in-time.md) | When an embargo, a push and a session are judged, and how an export outlasts a leader |

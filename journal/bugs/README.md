@@ -8,6 +8,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A resumed export of a deleted branch called itself complete](resumed-export-lost-a-ref.md)
 - [An export that lost one repository left out others' copies of its files](export-lost-other-repositories-copies.md)
 - [An affordable query with late hits was refused](late-hits-were-refused.md)
+- [Guesses about a clone's past published forks, and refused own work](guesses-about-a-clones-past-published-forks.md)
 - [A split's parent passed for stuck](a-sound-parent-passed-for-stuck.md)
 - [A branch that was always force-pushed held up the default branch](forced-branch-held-up-the-default-branch.md)
 - [A full disk panicked etcd](full-disk-panics-etcd.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The revert gave a file the content that the pruned, and so unproved, commit had given it.
 
-**Fix.** Content that a commit's own history had at that path is no sign of a copy. Four other refusals of own work are open, and the README lists them.
+**Fix.** Content that a commit's own history had at that path is no sign of a copy. Four other refusals of own work were left to [a later change](../proving-a-commit.md).
 
 **Test.** `TestARevertIsFollowedThoughAPrunedBranchHadItsFile`.
 

@@ -2,6 +2,7 @@ package git
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -14,23 +15,21 @@ type Move struct {
 	Before, Commit string
 	// Action is the part of its message before the colon, such as "commit (amend)", and Detail the rest.
 	Action, Detail string
-	// Authorship is the commit's author and their time, which a rebase keeps.
-	Authorship string
 }
 
 // Moves returns the reflogs of every ref and work tree. Within each ref, the newest entry comes first.
 func (r Repo) Moves(ctx context.Context) ([]Move, error) {
-	listing, err := r.Run(ctx, "log", "--walk-reflogs", "--all", "--no-show-signature", "--format=%gd%x00%H%x00%ae %at%x00%gs", "--")
+	listing, err := r.Run(ctx, "log", "--walk-reflogs", "--all", "--no-show-signature", "--format=%gd%x00%H%x00%gs", "--")
 	var moves []Move
 	lastOf := map[string]int{}
 	for line := range strings.SplitSeq(listing, "\n") {
 		fields := strings.Split(line, "\x00")
-		if len(fields) != 4 {
+		if len(fields) != 3 {
 			continue
 		}
-		move := Move{Commit: fields[1], Authorship: fields[2]}
+		move := Move{Commit: fields[1]}
 		move.Ref, _, _ = strings.Cut(fields[0], "@{")
-		move.Action, move.Detail, _ = strings.Cut(fields[3], ": ")
+		move.Action, move.Detail, _ = strings.Cut(fields[2], ": ")
 		if later, exists := lastOf[move.Ref]; exists {
 			moves[later].Before = move.Commit
 		}
@@ -40,11 +39,56 @@ func (r Repo) Moves(ctx context.Context) ([]Move, error) {
 	return moves, err
 }
 
-// Amend is the Move.Action of a commit that replaced Move.Before.
-const Amend = "commit (amend)"
+// IsAmend reports a commit that replaced Move.Before.
+func (m Move) IsAmend() bool { return m.Action == "commit (amend)" }
 
-// IsAmend reports such a move.
-func (m Move) IsAmend() bool { return m.Action == Amend }
+// Way is how a move has made its commit. It is zero for one that only went to it.
+type Way int
+
+const (
+	// Written is new work, or what git can't tell from that.
+	Written Way = iota + 1
+	// Copied is an amend, a cherry-pick or a step of a rebase.
+	Copied
+)
+
+var (
+	writes = regexp.MustCompile(`^(commit( \((initial|merge)\))?|revert|am)$`)
+	copies = regexp.MustCompile(`^(cherry-pick|commit \((amend|cherry-pick)\)|(rebase|pull).* \((pick|reword|edit|squash|fixup|continue|merge)\))$`)
+)
+
+// Way tells that by the reflog's message.
+func (m Move) Way() Way {
+	switch {
+	case writes.MatchString(m.Action), strings.HasPrefix(m.Detail, "Merge made by"):
+		return Written
+	case copies.MatchString(m.Action) && m.Detail != "fast-forward":
+		return Copied
+	}
+	return 0
+}
+
+// Made returns the commits that some moves have made.
+func (r Repo) Made(ctx context.Context, moves []Move) (map[string]Way, error) {
+	made := map[string]Way{}
+	for _, move := range moves {
+		if way := move.Way(); way != 0 && made[move.Commit] != Written {
+			made[move.Commit] = way
+		}
+		if move.Action != "filter-branch" || move.Before == "" {
+			continue
+		}
+		// That command logs only the last of its commits.
+		rewritten, err := r.Beyond(ctx, move.Commit, []string{move.Before})
+		if err != nil {
+			return nil, err
+		}
+		for _, commit := range rewritten {
+			made[commit] = Copied
+		}
+	}
+	return made, nil
+}
 
 // Visits reports a move of HEAD to or from a branch, which is all that is left of that once it is deleted.
 func (m Move) Visits(branch string) bool {
@@ -59,24 +103,4 @@ func (m Move) Fetch() (operands []string, isFetch bool) {
 		return nil, false
 	}
 	return slices.DeleteFunc(strings.Fields(rest), func(word string) bool { return strings.HasPrefix(word, "-") }), true
-}
-
-// HasAuthorship reports whether head adds to base a commit with this Move.Authorship.
-func (r Repo) HasAuthorship(ctx context.Context, head, base, authorship string) bool {
-	listing, err := r.Run(ctx, "rev-list", "--format=%ae %at", head, "^"+base, "--")
-	return err == nil && slices.Contains(strings.Split(listing, "\n"), authorship)
-}
-
-// WithAuthorship returns the commits with this Move.Authorship that the refs, the reflogs or some more commits reach.
-func (r Repo) WithAuthorship(ctx context.Context, authorship string, more []string) (commits []string, _ error) {
-	written := authorship[strings.LastIndex(authorship, " ")+1:] // None was committed before that.
-	listing, err := r.RunWithInput(ctx, linesOf("", more),
-		"rev-list", "--all", "--reflog", "--ignore-missing", "--stdin", "--max-age="+written, "--format=%H %ae %at", "--")
-	for line := range strings.SplitSeq(listing, "\n") {
-		commit, rest, _ := strings.Cut(line, " ")
-		if rest == authorship {
-			commits = append(commits, commit)
-		}
-	}
-	return commits, err
 }

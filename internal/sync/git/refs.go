@@ -3,7 +3,6 @@ package git
 import (
 	"context"
 	"fmt"
-	"os"
 	"strings"
 )
 
@@ -92,11 +91,4 @@ func (r Repo) ObjectsOf(ctx context.Context, refs []Ref) ([]Object, error) {
 		return nil, fmt.Errorf("git cat-file answered for %d of %d objects", len(objects), len(refs))
 	}
 	return objects, nil
-}
-
-// HasNewTags reports tags that have come since the refs were last packed, as a clone's are at first. Tags have no reflog.
-func (r Repo) HasNewTags(ctx context.Context) bool {
-	dir, err := r.Run(ctx, "rev-parse", "--git-path", "refs/tags")
-	loose, _ := os.ReadDir(dir) // A reftable has no such folder.
-	return err != nil || len(loose) > 0
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 )
 
@@ -21,35 +23,24 @@ func (r Repo) Remotes(ctx context.Context) (map[string]string, error) {
 	return urls, err
 }
 
-// Fetched is a ref that a fetch has brought.
-type Fetched struct {
-	// Branch is its name at the remote, or "" if it is no branch.
-	Commit, Branch string
-	// IsUnasked says that it came by the remote's settings. The command didn't name it, and a pull wouldn't merge it.
-	IsUnasked bool
-}
-
-// LastFetched returns what the last `git fetch` brought, by the URL that it came from. It is nil if there has been none.
-func (r Repo) LastFetched(ctx context.Context) (map[string][]Fetched, error) {
+// LastFetched returns the commits that the last `git fetch` brought, by the URL that it came from. It is nil if there has been none.
+func (r Repo) LastFetched(ctx context.Context) (map[string][]string, error) {
 	listing, err := r.readFile(ctx, "FETCH_HEAD")
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	fetched := map[string][]Fetched{}
+	fetched := map[string][]string{}
 	for line := range strings.Lines(listing) {
 		// A line is an id, a mark, and "branch 'main' of URL" or the URL alone.
 		fields := strings.SplitN(strings.TrimSuffix(line, "\n"), "\t", 3)
 		if len(fields) < 3 || !IsID(fields[0]) {
 			continue
 		}
-		url, ref := fields[2], Fetched{Commit: fields[0], IsUnasked: fields[1] == "not-for-merge"}
-		if what, after, hasRef := strings.Cut(url, "' of "); hasRef {
+		url := fields[2]
+		if _, after, hasRef := strings.Cut(url, "' of "); hasRef {
 			url = after
-			if branch, isBranch := strings.CutPrefix(what, "branch '"); isBranch {
-				ref.Branch = branch
-			}
 		}
-		fetched[url] = append(fetched[url], ref)
+		fetched[url] = append(fetched[url], fields[0])
 	}
 	return fetched, err
 }
@@ -60,12 +51,13 @@ func (r Repo) ExpandURL(ctx context.Context, url string) string {
 	return cmp.Or(expanded, url)
 }
 
-// Tracked returns the branches that have been fetched from remotes, by names such as origin/main.
+// Tracked returns the branches that have been fetched from remotes, by names such as origin/main, in order.
 func (r Repo) Tracked(ctx context.Context) ([]Ref, error) {
 	listing, err := r.Run(ctx, "for-each-ref", "--format=%(objectname) %(refname:lstrip=2)", "refs/remotes")
 	var refs []Ref
-	for name, commit := range ParseRefs(listing) {
-		refs = append(refs, Ref{Name: name, Commit: commit})
+	commits := ParseRefs(listing)
+	for _, name := range slices.Sorted(maps.Keys(commits)) {
+		refs = append(refs, Ref{Name: name, Commit: commits[name]})
 	}
 	return refs, err
 }
@@ -76,9 +68,9 @@ func (r Repo) Beyond(ctx context.Context, head string, tips []string) ([]string,
 	return strings.Fields(found), err
 }
 
-// AllBeyond is Beyond for some commits, and for all refs but the stash, whose commits no reflog accounts for.
+// AllBeyond is Beyond for several heads.
 func (r Repo) AllBeyond(ctx context.Context, commits, tips []string) ([]string, error) {
-	found, err := r.RunWithInput(ctx, linesOf("", commits)+linesOf("^", tips), "rev-list", "--exclude=refs/stash", "--all", "--ignore-missing", "--stdin", "--")
+	found, err := r.RunWithInput(ctx, linesOf("", commits)+linesOf("^", tips), "rev-list", "--ignore-missing", "--stdin", "--")
 	return strings.Fields(found), err
 }
 

@@ -36,10 +36,6 @@ func (r remotes) own() string { return placeOfURL(r[r.ownName()]) }
 
 func (r remotes) isOwn(remote string) bool { return placeOfURL(remote) == r.own() }
 
-func (r remotes) has(remote string) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(r)), func(known string) bool { return placeOfURL(known) == placeOfURL(remote) })
-}
-
 // of returns the URL of the remote that a name such as origin/main belongs to, or "". A remote's own name may hold a slash.
 func (r remotes) of(branch string) string {
 	for name := path.Dir(branch); name != "."; name = path.Dir(name) {
@@ -171,8 +167,12 @@ func hasStoodAt(ctx context.Context, clone git.Repo, commit string) bool {
 
 // WhyFork says why a commit that shares history with repo's may belong to a fork of it. It returns "" if it is proved to be the project's own.
 func (s *Source) WhyFork(ctx context.Context, repo *api.Repo, commit string) string {
+	return s.whyFork(ctx, repo, commit, func() bool { return true })
+}
+
+func (s *Source) whyFork(ctx context.Context, repo *api.Repo, commit string, matters func() bool) string {
 	if why := s.whyOtherClone(ctx, repo); why != "" {
 		return why
 	}
-	return s.whyForeign(ctx, commit, LastCommit(repo))
+	return s.whyForeign(ctx, commit, LastCommit(repo), matters)
 }

@@ -31,16 +31,13 @@ func TestAForksBranchThatNoFetchHasPrunedIsAGuess(t *testing.T) {
 			repo.Git("remote", "set-url", "origin", upstream.Path)
 			repo.Git("fetch")
 			require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
-			if way != "fetched as origin" { // See the next test.
-				repo.Git("fetch", "origin", "main")
-				require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
-			}
+			repo.Git("fetch", "origin", "main")
+			require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
 		})
 	}
 }
 
 func TestAForksBranchStaysAGuessAfterAFetchOfOneBranch(t *testing.T) {
-	knownbug.Expect(t, "a branch that origin had under a fork's URL passes after a fetch of one other branch")
 	s, repo, upstream, fork := sharedClone(t)
 	fork.Git("branch", "fix")
 	repo.Git("remote", "set-url", "origin", fork.Path)

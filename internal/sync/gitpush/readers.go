@@ -40,7 +40,17 @@ func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) st
 	case !clone.repo.Continues(ctx, commit, LastCommit(repo)):
 		return "has a HEAD that shares no history with its indexed commit"
 	}
-	return p.source.WhyFork(ctx, repo, commit)
+	return p.source.whyFork(ctx, repo, commit, func() bool { return p.mayRefuseGuess(ctx) })
+}
+
+// mayRefuseGuess is false only for a repository that is known to have no readers, and isn't to get any.
+func (p *pusher) mayRefuseGuess(ctx context.Context) bool {
+	repo, err := p.client.Repo(ctx, p.source.Name)
+	if err != nil || repo.Public || p.options.publishes() {
+		return true
+	}
+	hasReaders, err := p.mayHaveReaders(ctx, repo)
+	return hasReaders || err != nil
 }
 
 // errGuess is the refusal of a guess, in the words of the command line.

@@ -323,10 +323,9 @@ func TestWorkFromARemovedWorkTreeIsFollowed(t *testing.T) {
 }
 
 func TestASquashOfAForkThatHasLeftNoTraceIsAGuess(t *testing.T) {
-	knownbug.Expect(t, "a fork's squashed files pass once the clone has no trace of its commits")
 	s, repo, _, fork := sharedClone(t)
 	repo.Git("pull", "--squash", fork.Path)
-	repo.Commit(nil)
+	repo.Git("commit", "--message=Squashed") // With the fork's message, it could be the fork's very commit.
 	repo.Git("fetch")
 	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
 }

@@ -209,9 +209,11 @@ func (r RefPush) isGuess(ctx context.Context, update RefUpdate) bool {
 	if r.Source.ownsAllRefs() {
 		return r.whyOtherClone(ctx) != ""
 	}
+	p := pusher{client: r.Client, source: r.Source, options: r.Options}
+	matters := func() bool { return p.mayRefuseGuess(ctx) }
 	proves := func(indexed string) bool {
 		isMerged := indexed == r.Default.Commit && slices.Contains(r.merged, update.Commit)
-		return isMerged || (clone.SharesHistory(ctx, update.Commit, indexed) && r.Source.whyForeign(ctx, update.Commit, indexed) == "")
+		return isMerged || (clone.SharesHistory(ctx, update.Commit, indexed) && r.Source.whyForeign(ctx, update.Commit, indexed, matters) == "")
 	}
 	return r.whyOtherClone(ctx) != "" || (!proves(update.Base) && !proves(r.Default.Commit))
 }

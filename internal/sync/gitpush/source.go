@@ -31,6 +31,7 @@ type Source struct {
 	Branch    *git.Branch
 	tree      tree
 	refMemory RefMemory
+	listing   listing
 	// lastBranch is the whole name of the branch that its last push found it on, or "".
 	lastBranch string
 }

@@ -102,6 +102,6 @@ func (s supply) hasHad(ctx context.Context, ref api.Ref) bool {
 		return headErr == nil && err == nil && len(added) > 0
 	}
 	return slices.ContainsFunc(s.moves, func(move git.Move) bool {
-		return move.Visits(strings.TrimPrefix(ref.Ref, api.BranchPrefix)) || (move.Commit == ref.AcknowledgedCommit && isLocal(move))
+		return move.Visits(strings.TrimPrefix(ref.Ref, api.BranchPrefix)) || (move.Commit == ref.AcknowledgedCommit && move.Way() != 0)
 	})
 }

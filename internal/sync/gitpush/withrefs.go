@@ -30,12 +30,13 @@ func (p *pusher) refuseUnknownRefs(ctx context.Context, pushed Result) error {
 	if err != nil {
 		return err
 	}
+	judge := RefPush{Client: p.client, Source: p.source, Default: pushed, Options: p.options}
 	for _, ref := range onServer {
 		if !slices.Contains(atSource, git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}) {
 			return api.Errorf(api.CodeOtherSource, "Give globs that cover such refs, or remove each with 'spur repo delete'. 'spur repo set --public' publishes them as they are.",
 				"%s stays private, since it has %s at a commit where %s doesn't", p.source.Name, ref.Ref, p.source.Path)
 		}
-		if (RefPush{Source: p.source, Default: pushed}).isGuess(ctx, RefUpdate{Ref: git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}}) {
+		if judge.isGuess(ctx, RefUpdate{Ref: git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}}) {
 			return api.Errorf(api.CodeOtherSource, "Remove each such ref with 'spur repo delete'. To publish them too, give the repository's name with --repo.",
 				"%s stays private, since its %s may be a fork's or another project's", p.source.Name, ref.Ref)
 		}

@@ -1,0 +1,161 @@
+package gitpush_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/sync/pushtest"
+)
+
+// runScript runs shell commands in a work tree. `c NAME` commits a new file, as of a day that its name's length gives.
+func runScript(dir pushtest.Dir, script string) {
+	const prelude = `set -e; export GIT_EDITOR=true; c() { echo "$1_word" >$1; git add -A; git commit -m $1 --date=2020-01-1${#1}T00:00:00Z; }; `
+	dir.Git("-c", "alias.script=!"+prelude+script, "script")
+}
+
+func TestWorkThatWasWrittenHereIsFollowedBesideAFork(t *testing.T) {
+	for name, script := range map[string]string{
+		"a cherry-pick that changes more files": `git switch -c t; echo x >a; c b; git switch main; echo y >a; c cc
+			! git cherry-pick t; echo z | tee a more; git add -A; git cherry-pick --continue`,
+		"a commit after a rebase was quit": `c b; c cc; GIT_SEQUENCE_EDITOR='sed -i.old 1s/pick/edit/' git rebase -i HEAD~2; git rebase --quit; c ddd`,
+		"a rebase with new dates":          `c b; c cc; git rebase --reset-author-date origin/main`,
+		"an amend with a new author":       `c b; git commit --amend --reset-author`,
+		"a stash that was popped":          `echo staged >a; git add a; echo new >b; git stash -u; git stash pop; c cc`,
+		"a line that the project has":      `echo secret >a; c b; echo 2 >a; c cc; git push origin main:other; echo secret >a; c ddd`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, repo, _, fork := sharedClone(t)
+			repo.Git("remote", "add", "--fetch", "fork", fork.Path)
+			runScript(repo, script)
+			require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+		})
+	}
+}
+
+func TestAForksWorkIsAGuessHoweverItIsCopied(t *testing.T) {
+	const forget = "; git remote remove fork; git fetch; git gc --prune=now"
+	for name, script := range map[string]string{
+		"edited in every file":      `git merge --squash fork/main; echo "  secret!" >a; echo mine >fix; git rm -f logo; git commit -am x`,
+		"a binary file":             `git checkout fork/main -- logo; git commit -m x`,
+		"picked, and then pruned":   `git cherry-pick fork/main` + forget,
+		"rebased, and then pruned":  `c b; git rebase --onto main fork/main~ fork/main` + forget,
+		"amended into another file": `git cherry-pick fork/main; git mv fix moved; git rm logo; git commit --amend`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, repo, _, fork := sharedClone(t)
+			runScript(fork, `printf 'x\0y' >logo; c fix`)
+			repo.Git("remote", "add", "--fetch", "fork", fork.Path)
+			runScript(repo, script)
+			require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+		})
+	}
+}
+
+func TestWhatOriginListsIsFollowed(t *testing.T) {
+	s, repo, upstream, fork := sharedClone(t)
+	upstream.Commit(files{"a": "2"})
+	repo.Git("pull")
+	fork.Git("fetch")
+	repo.Git("fetch", fork.Path, "origin/main")
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path), "another URL has given it too")
+
+	runScript(upstream, "git switch -c topic; c b")
+	runScript(repo, "git fetch; git fetch origin main; git cherry-pick origin/topic")
+	later := upstream.Commit(files{"b": "4"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path), "origin has built on its original")
+	require.NotContains(t, repo.Git("cat-file", "--batch-all-objects", "--batch-check"), later, "the clone stays as it is")
+}
+
+func TestAPartialClonesOwnWorkIsFollowed(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	runScript(upstream, "git config uploadpack.allowFilter true")
+	require.NoError(t, os.RemoveAll(repo.Path))
+	upstream.Git("clone", "--filter=blob:limit=100", "file://"+upstream.Path, repo.Path)
+	runScript(upstream, "git switch -c topic; seq 100 >a; c b; git switch main")
+	repo.Git("fetch")
+	upstream.Git("branch", "-D", "topic")
+	repo.Git("fetch", "--prune")
+	repo.Commit(files{"a": "mine"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+}
+
+func TestOriginIsAskedOnlyInPlaceOfARefusal(t *testing.T) {
+	s, repo, upstream, fork := sharedClone(t)
+	var requests atomic.Int64
+	backend := pushtest.Backend(t, upstream.Path)
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		requests.Add(1)
+		backend.ServeHTTP(w, r)
+	}))
+	defer host.Close()
+	repo.Git("remote", "set-url", "origin", host.URL+"/.git")
+	push(t, s, "o/r", repo.Path)
+	source, err := gitpush.Open(repo.Path)
+	require.NoError(t, err)
+	asks := func() bool {
+		requests.Store(0)
+		_, _ = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{})
+		return requests.Load() > 0
+	}
+	upstream.Commit(files{"b": "2"})
+	repo.Git("pull")
+	repo.Commit(files{"c": "3"})
+	require.False(t, asks(), "the clone's records settle it")
+	require.Len(t, s.Files("o/r"), 3)
+
+	repo.CheckOut(fork)
+	require.True(t, asks())
+	require.False(t, asks(), "nothing has changed")
+
+	repo.Git("remote", "add", "--fetch", "fork", fork.Path)
+	s.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+	require.False(t, asks(), "it has no readers")
+	require.Equal(t, files{"a": "secret"}, s.Files("o/r"))
+}
+
+func TestAskingOriginRunsNothingThatTheCloneNames(t *testing.T) {
+	s, repo, _, fork := sharedClone(t)
+	repo.CheckOut(fork)
+	mark := filepath.Join(t.TempDir(), "mark")
+	repo.Git("config", "remote.origin.uploadpack", "touch "+mark)
+	repo.Git("config", "core.alternateRefsCommand", "touch "+mark)
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+	require.NoFileExists(t, mark)
+}
+
+// Each pair leaves a clone with the same records, beside a remote with the same refs. So to follow the first would publish the second.
+func TestSomeOwnWorkLooksJustLikeAForks(t *testing.T) {
+	const start = `export GIT_COMMITTER_DATE=2020-02-01T00:00:00Z; unset GIT_DIR; rm -rf up w fork
+		git init -q -b main up; (cd up; c a); git clone -q up w; git clone -q up fork; cd w; `
+	const records = `; { git ls-remote origin; git for-each-ref; git cat-file --batch-all-objects --batch-check
+		cat .git/config .git/FETCH_HEAD; find .git/logs -type f | sort | xargs cat; } >../records`
+	for name, pair := range map[string][2]string{
+		"a removed work tree": {
+			`git worktree add -b f ../tree; (cd ../tree; c b); git merge f; git worktree remove ../tree; git branch -d f; git fetch`,
+			`(cd ../fork; c b); git fetch ../fork main:f; git merge f; git branch -d f; git fetch`,
+		},
+		"a commit that origin has replaced": {
+			`(cd ../up; c b); git pull; git -C ../up reset --hard HEAD~; git fetch`,
+			`(cd ../fork; c b); u=$(git remote get-url origin); git remote set-url origin ../fork; git pull; git remote set-url origin "$u"; git fetch`,
+		},
+	} {
+		dir := pushtest.Init(t, t.TempDir())
+		after := func(script string) string {
+			runScript(dir, start+script+records)
+			text, err := os.ReadFile(dir.Join("records"))
+			require.NoError(t, err)
+			return string(text)
+		}
+		own := after(pair[0])
+		require.Contains(t, own, "Fast-forward", name)
+		require.Equal(t, own, after(pair[1]), name)
+	}
+}
