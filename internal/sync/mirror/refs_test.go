@@ -39,7 +39,9 @@ func (w *world) syncsRefs(want commits) {
 // beforeFetches calls do before the host answers each request for objects.
 func (w *world) beforeFetches(do func()) {
 	w.answerWith(func(rw http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Content-Encoding") == "gzip" || (r.ContentLength > 0 && peekFor(r, "command=fetch")) {
+		isStrangers := r.UserAgent() == "git/spur" // That one asks for an empty pack.
+		isFetch := r.Header.Get("Content-Encoding") == "gzip" || (r.ContentLength > 0 && peekFor(r, "command=fetch"))
+		if isFetch && !isStrangers {
 			do()
 		}
 		w.backend.ServeHTTP(rw, r)
