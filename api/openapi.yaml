@@ -1100,6 +1100,7 @@ components:
         last_checked: {type: string, format: date-time, description: When a sync last found it in step with its source.}
         stale: {type: boolean, description: That is longer ago than the sync allows.}
         sync: {type: string, description: "The sync's name, for the admin."}
+        source_confirmed: {type: boolean, description: "For the admin: a push with the admin token created it or took it over from this source."}
         sync_error: {type: string, description: "Its last failure, for the admin."}
         damaged: {type: boolean, description: "It has lost data, and is left out of all answers until a full push, which may be of the same commit."}
         version: {$ref: "#/components/schemas/Version"}

@@ -76,6 +76,8 @@ type Repo struct {
 	// Sync names that sync, and SyncError is its last failure. They are shown to the admin only.
 	Sync      string `json:"sync,omitempty"`
 	SyncError string `json:"sync_error,omitempty"`
+	// SourceConfirmed says that the admin's own push created it or took it over from this source. It is shown to the admin only.
+	SourceConfirmed bool `json:"source_confirmed,omitzero"`
 	// Readers, Source, Origin and Version are shown to the admin only.
 	Readers []string `json:"readers,omitempty"`
 	Source  string   `json:"source,omitempty"`

@@ -4704,6 +4704,8 @@ type Repo struct {
 	// Read these two with state.OriginOf.
 	Source string  `protobuf:"bytes,12,opt,name=source,proto3" json:"source,omitempty"`
 	Origin *Origin `protobuf:"bytes,160,opt,name=origin,proto3" json:"origin,omitempty"`
+	// From format 6 on: a push by the admin has named this source.
+	SourceConfirmed bool `protobuf:"varint,190,opt,name=source_confirmed,json=sourceConfirmed,proto3" json:"source_confirmed,omitempty"`
 	// The version of its settings: see docs/formats/log.md.
 	Version uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
 	// The epoch that accepted its last push, or the one after the unchanged_since of a later repeat.
@@ -4849,6 +4851,13 @@ func (x *Repo) GetOrigin() *Origin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *Repo) GetSourceConfirmed() bool {
+	if x != nil {
+		return x.SourceConfirmed
+	}
+	return false
 }
 
 func (x *Repo) GetVersion() uint64 {
@@ -6986,7 +6995,7 @@ const file_log_proto_rawDesc = "" +
 	"\tRefTotals\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\rR\x04refs\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x16\n" +
-	"\x06pushed\x18\x03 \x01(\x04R\x06pushed\"\x98\x04\n" +
+	"\x06pushed\x18\x03 \x01(\x04R\x06pushed\"\xc4\x04\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06parent\x18\x0f \x01(\rR\x06parent\x12\x12\n" +
@@ -7003,7 +7012,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06shards\x18\v \x01(\fR\x06shards\x12#\n" +
 	"\rshards_shrunk\x18( \x01(\x04R\fshardsShrunk\x12\x16\n" +
 	"\x06source\x18\f \x01(\tR\x06source\x12%\n" +
-	"\x06origin\x18\xa0\x01 \x01(\v2\f.spur.OriginR\x06origin\x12\x18\n" +
+	"\x06origin\x18\xa0\x01 \x01(\v2\f.spur.OriginR\x06origin\x12*\n" +
+	"\x10source_confirmed\x18\xbe\x01 \x01(\bR\x0fsourceConfirmed\x12\x18\n" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x16\n" +
 	"\x06pushed\x18\x0e \x01(\x04R\x06pushed\x12\x17\n" +
 	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\x12'\n" +

@@ -4442,6 +4442,18 @@ func (m *Repo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.SourceConfirmed {
+		i--
+		if m.SourceConfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Origin != nil {
 		size, err := m.Origin.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7996,6 +8008,9 @@ func (m *Repo) SizeVT() (n int) {
 	if m.Origin != nil {
 		l = m.Origin.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceConfirmed {
+		n += 3
 	}
 	if m.RefsDroppedBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefsDroppedBy))
@@ -19926,6 +19941,26 @@ func (m *Repo) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SourceConfirmed = bool(v != 0)
 		case 560:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefsDroppedBy", wireType)

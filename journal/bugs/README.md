@@ -18,6 +18,10 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A hidden branch was opened after its host's outage](hidden-branch-was-opened-after-an-outage.md)
 - [A power cut could undo a sync's last record](sync-records-not-synced.md)
 - [A revert was taken for a fork's work](revert-was-taken-for-a-forks-work.md)
+- [A sync believed a forged origin that came with a real commit](a-stored-forgery-was-believed.md)
+- [A fork that arrived at the indexed commits got the readers](a-fork-arrived-at-the-indexed-commits.md)
+- [A stranger's listing passed for a stranger's fetch](a-listing-passed-for-a-fetch.md)
+- [Syncs that took turns deleted each other's repository](syncs-that-take-turns-deleted.md)
 - [A second sync deleted what a live one had pushed](second-sync-deleted-what-another-pushed.md)
 - [A split waited for room although a large machine had been added](split-waits-for-room-beside-an-empty-machine.md)
 - [An absent name was called too broad](an-absent-name-was-too-broad.md)

@@ -4,12 +4,15 @@ package permissions_test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/forge/forgetest"
 )
 
@@ -46,16 +49,40 @@ func TestAGiteaTokenThatLosesARightDeletesNothing(t *testing.T) {
 func TestAStoredForgeryOfAnIDGetsNoFiles(t *testing.T) {
 	t.Parallel()
 	c := startCompany(t)
-	mirrored, err := c.s.admin.Repo(t.Context(), "acme/api")
-	require.NoError(t, err)
-	forged := api.Origin{Place: strings.Replace(mirrored.Origin.Place, "acme/api", "boss/pay", 1), HostID: "3", Sync: mirrored.Origin.Sync, Runner: mirrored.Origin.Runner}
-	_, err = c.s.admin.CreateRepo(t.Context(), "acme/wiki", api.RepoSettings{Readers: []string{api.SignedIn}, Origin: &forged})
-	require.NoError(t, err)
 	c.addRepo("boss/pay", true)
 	c.commit("boss/pay", "salaries")
-	out := c.s.tryOnce()
-	require.False(t, c.s.finds(c.ann, "salaries"))
-	require.Contains(t, out.Stderr, "has none of its history")
+	c.s.once()
+	victim, err := c.s.admin.Repo(t.Context(), "boss/pay")
+	require.NoError(t, err)
+	require.NoError(t, c.s.admin.ForgetRepoAt(t.Context(), victim.Name, victim.Version))
+	// With another place, the sync would rename it, and its readers would go along.
+	for _, place := range []string{victim.Origin.Place, victim.Origin.Place + "-before"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(c.s.shop.Dir, "sync")))
+		forged := victim.Origin
+		forged.Place = place
+		require.NoError(t, c.s.admin.PutRepo(t.Context(), "acme/wiki", api.RepoSettings{Readers: []string{api.SignedIn}, Origin: &forged}))
+		out := c.s.tryOnce()
+		require.False(t, c.s.finds(c.ann, "salaries"))
+		require.Contains(t, out.Stderr, "nothing shows that the admin has said so")
+	}
+}
+
+func TestAStoredForgeryGetsNoCopiedReaders(t *testing.T) {
+	t.Parallel()
+	c := startCompany(t)
+	mirrored, err := c.s.admin.Repo(t.Context(), "acme/api")
+	require.NoError(t, err)
+	require.NotEmpty(t, mirrored.Readers)
+	require.NoError(t, c.s.admin.PutRepo(t.Context(), "acme/secret", api.RepoSettings{Origin: &mirrored.Origin}))
+	header := api.PushHeader{Repo: "acme/secret", Commit: mirrored.AcknowledgedCommit, Full: true}
+	_, err = c.s.admin.Push(t.Context(), client.Push{Header: header})
+	require.NoError(t, err)
+	for range 2 {
+		c.s.tryOnce()
+	}
+	forged, err := c.s.admin.Repo(t.Context(), "acme/secret")
+	require.NoError(t, err)
+	require.Empty(t, forged.Readers)
 }
 
 func TestARepositoryThatHasMovedOutOfTheTokensReachStopsNoRemoval(t *testing.T) {

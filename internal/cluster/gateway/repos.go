@@ -95,7 +95,7 @@ func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 	}
 	if caller.Admin {
 		repo.Readers, repo.Version = replaceReader(row.Readers, state.SignedIn, api.SignedIn), formatVersion(row.Version)
-		repo.Source, repo.Origin = row.Source, state.OriginOf(row)
+		repo.Source, repo.Origin, repo.SourceConfirmed = row.Source, state.OriginOf(row), row.SourceConfirmed
 	}
 	return repo
 }

@@ -2,6 +2,7 @@ package forge
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,21 +16,30 @@ import (
 // flush ends a list of git's packets, and delimiter a part of one.
 const flush, delimiter = "0000", "0001"
 
-// OpenRefs returns the names of the refs that a git URL lists to someone with no login, among those with one of the prefixes.
-// A host may give rights by branch, so TryAccess alone doesn't tell what is open.
-func OpenRefs(ctx context.Context, gitURL string, prefixes []string) (map[string]bool, error) {
+// OpenRefs returns the commits of the refs that a git URL gives to someone with no login, by name: head, and those with one of the prefixes.
+// TryAccess alone doesn't tell what is open. A host may give rights by branch, or ask for a login only at the fetch, and then none is.
+func OpenRefs(ctx context.Context, gitURL, head string, prefixes []string) (map[string]string, Access, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var remote uploadPack = &webRemote{url: gitURL}
 	if isDaemon(gitURL) {
 		remote = &daemonRemote{url: gitURL}
 	}
-	names, err := listRefs(ctx, remote, prefixes)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", undecided, err)
+	talk := &conversation{remote: remote, prefixes: append(slices.Clone(prefixes), head), refs: map[string]string{}}
+	err := talk.listRefs(ctx)
+	if err == nil && talk.refs[head] != "" {
+		err = talk.fetchNothing(ctx, talk.refs[head])
 	}
-	return names, nil
+	switch {
+	case errors.Is(err, errNeedsLogin):
+		return nil, Login, nil
+	case err != nil:
+		return nil, "", fmt.Errorf("%s: %w", undecided, err)
+	}
+	return talk.refs, Anyone, nil
 }
+
+var errNeedsLogin = errors.New("it needs a login")
 
 // uploadPack is a conversation with a git server. Its answers can be read until the context ends, which closes them.
 type uploadPack interface {
@@ -37,38 +47,62 @@ type uploadPack interface {
 	ask(ctx context.Context, request string) (io.Reader, error)
 }
 
-// listRefs speaks both of git's protocols. The first lists the refs in its greeting, and the second waits to be asked.
-func listRefs(ctx context.Context, remote uploadPack, prefixes []string) (map[string]bool, error) {
-	names, waits := map[string]bool{}, false
-	command := packet("command=ls-refs\n")
-	note := func(line string) {
-		if strings.HasPrefix(line, "object-format=") {
-			command += packet(line + "\n") // A SHA-256 repository refuses a client that doesn't agree.
-		}
-		waits = waits || line == "version 2"
-		ref, _, _ := strings.Cut(line, "\x00") // Capabilities follow the first.
-		_, name, _ := strings.Cut(ref, " ")
-		if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
-			names[name] = true
-		}
+// conversation speaks both of git's protocols. The first lists the refs in its greeting, and the second waits to be asked.
+type conversation struct {
+	remote   uploadPack
+	prefixes []string
+	refs     map[string]string
+	isSecond bool
+	// format repeats the remote's object format, since a SHA-256 repository refuses a client that doesn't agree.
+	format string
+}
+
+func (c *conversation) note(line string) {
+	if strings.HasPrefix(line, "object-format=") {
+		c.format = packet(line + "\n")
 	}
-	greeting, err := remote.greeting(ctx)
+	c.isSecond = c.isSecond || line == "version 2"
+	ref, _, _ := strings.Cut(line, "\x00") // Capabilities follow the first.
+	ref, peeled, _ := strings.Cut(ref, " peeled:")
+	object, name, _ := strings.Cut(ref, " ")
+	if slices.ContainsFunc(c.prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+		c.refs[strings.TrimSuffix(name, "^{}")] = cmp.Or(peeled, object) // The first protocol gives a tag's commit in a line of its own.
+	}
+}
+
+func (c *conversation) listRefs(ctx context.Context) error {
+	greeting, err := c.remote.greeting(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	err = readPackets(greeting, note)
-	if err != nil || !waits {
-		return names, err
+	err = readPackets(greeting, c.note)
+	if err != nil || !c.isSecond {
+		return err
 	}
-	request := command + delimiter
-	for _, prefix := range prefixes {
+	request := packet("command=ls-refs\n") + c.format + delimiter + packet("peel\n")
+	for _, prefix := range c.prefixes {
 		request += packet("ref-prefix " + prefix + "\n")
 	}
-	listing, err := remote.ask(ctx, request+flush)
+	listing, err := c.remote.ask(ctx, request+flush)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return names, readPackets(listing, note)
+	return readPackets(listing, c.note)
+}
+
+// fetchNothing fetches a commit that it claims to have, so the answer is an empty pack.
+func (c *conversation) fetchNothing(ctx context.Context, commit string) error {
+	want, have := packet("want "+commit+"\n"), packet("have "+commit+"\n")+packet("done\n")
+	request := want + flush + have
+	if c.isSecond {
+		request = packet("command=fetch\n") + c.format + delimiter + want + have + flush
+	}
+	answer, err := c.remote.ask(ctx, request)
+	if err != nil {
+		return err
+	}
+	_, _, err = readPacket(answer)
+	return err
 }
 
 func packet(text string) string { return fmt.Sprintf("%04x%s", len(text)+len(flush), text) }
@@ -83,8 +117,6 @@ func readPackets(answer io.Reader, visit func(line string)) error {
 			return err
 		case isEnd && !inHeading:
 			return nil
-		case strings.HasPrefix(line, "ERR "):
-			return fmt.Errorf("the remote says %.200q", line)
 		}
 		inHeading = strings.HasPrefix(line, "# service=")
 		visit(line)
@@ -105,7 +137,11 @@ func readPacket(packets io.Reader) (line string, isEnd bool, _ error) {
 	}
 	text := make([]byte, int(size)-len(header))
 	_, err = io.ReadFull(packets, text)
-	return strings.TrimSuffix(string(text), "\n"), false, err
+	line = strings.TrimSuffix(string(text), "\n")
+	if strings.HasPrefix(line, "ERR ") {
+		return "", false, fmt.Errorf("the remote says %.200q", line)
+	}
+	return line, false, err
 }
 
 // webRemote is an http or https URL.
@@ -134,6 +170,9 @@ func (w *webRemote) ask(ctx context.Context, request string) (io.Reader, error) 
 }
 
 func bodyOf(response *http.Response) (io.Reader, error) {
+	if asksForLogin(response) {
+		return nil, errNeedsLogin
+	}
 	if response.StatusCode != http.StatusOK {
 		return nil, refusalIn(response)
 	}

@@ -68,12 +68,18 @@ func TryAccess(ctx context.Context, gitURL string) (Access, error) {
 	switch {
 	case status >= http.StatusInternalServerError, isLimited, status == http.StatusRequestTimeout:
 		return "", fmt.Errorf("%s: %w", undecided, refusalIn(response))
-	case status == http.StatusUnauthorized, status == http.StatusForbidden:
+	case asksForLogin(response):
 		return Login, nil
 	case status == http.StatusOK && strings.HasPrefix(response.Header.Get("Content-Type"), refsType):
 		return Anyone, nil
 	}
 	return Absent, nil
+}
+
+func asksForLogin(response *http.Response) bool {
+	status := response.StatusCode
+	_, isLimited := rateLimit(status, response.Header, nil)
+	return !isLimited && (status == http.StatusUnauthorized || status == http.StatusForbidden)
 }
 
 // greet makes git's first request.

@@ -6,6 +6,7 @@ package forge
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/url"
@@ -190,6 +191,18 @@ func (o *Org) Login(ctx context.Context, path string) (*url.Userinfo, error) {
 		return url.UserPassword("x-access-token", token), nil
 	}
 	return url.UserPassword("oauth2", token), nil
+}
+
+// LoginHash is the same for organisations that have one token or App, and so see the same repositories.
+func (o *Org) LoginHash() string {
+	login := "none"
+	switch {
+	case o.account.app != nil:
+		login = fmt.Sprint("app ", o.account.app.id)
+	case !o.account.isAnonymous():
+		login = "token " + o.account.token()
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(login)))
 }
 
 // PagesOf is about how many requests a listing of so many repositories takes.

@@ -39,7 +39,7 @@ type copying struct {
 	rights    *rights
 	maxDelete int
 	// fetched has the records' origins from before the survey.
-	fetched map[string][]api.Origin
+	fetched map[string][]state
 
 	// teams has the sorted members that the sync's teams had at the start.
 	teams map[string][]string
@@ -198,9 +198,11 @@ func (c *copying) changeRepos(ctx context.Context, change func(*api.Repo) (hasWr
 func (c *copying) factsOf(repo *api.Repo) facts {
 	f := facts{repo: repo, rights: c.rights}
 	// A list may mirror the same repository again, by a URL from before a rename.
-	for _, origin := range c.fetched[repo.Origin.HostID] {
-		if origin.Place == repo.Origin.Place {
-			f.known.Origin = origin
+	for _, known := range c.fetched[repo.Origin.HostID] {
+		// Any repository may claim that origin: see isVouchedFor.
+		isItsRecord := strings.EqualFold(known.Name, repo.Name) && known.hasOwnOrigin()
+		if known.Origin.Place == repo.Origin.Place && (isItsRecord || repo.SourceConfirmed) {
+			f.known.Origin = known.Origin
 		}
 	}
 	return f

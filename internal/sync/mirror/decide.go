@@ -75,6 +75,15 @@ type fetched struct {
 	unseen []string
 }
 
+// tips returns the commits of the default branch and the refs, by the names under which they are fetched.
+func (f fetched) tips() map[string]string {
+	tips := map[string]string{refToFetch(f.branch): f.head}
+	for _, ref := range f.refs {
+		tips[ref.Name] = ref.Commit
+	}
+	return tips
+}
+
 // verdict is the outcome of tryAccess. err is why the host gave none.
 type verdict struct {
 	access forge.Access
@@ -125,6 +134,10 @@ const (
 	isUnseen
 	// stillGives says that its path still has the default branch that was fetched from there. Asking sets facts.outrun.
 	stillGives
+	// wasCalled says that the admin has renamed the server's repository from one of the target's own names, or that its name leads to the target on the host.
+	wasCalled
+	// isOutage says that its host denies having other mirrored repositories too, and admits to none.
+	isOutage
 )
 
 // Writes.
@@ -178,7 +191,7 @@ var (
 	// mirroring brings a target in step.
 	mirroring = []rule{
 		rememberPush, followRename, followGates, readServersRefs, fetchSource, noteAbsence, obeyDeletion, tryAsStranger, endOutage,
-		requireFetch, confirmListing, awaitRemovals, confirmFetch, requireOwnOrigin, requireSameRepository, requireUnchangedReturn,
+		noteOutage, requireFetch, confirmListing, awaitRemovals, confirmFetch, requireOwnOrigin, requireSameRepository, requireUnchangedReturn,
 		requireCheck, pushCommit, copyListing, followRefs,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.

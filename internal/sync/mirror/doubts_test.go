@@ -92,14 +92,13 @@ func TestARemoteThatWasAbsentIsFollowedOnceItIsProved(t *testing.T) {
 			repo.Commit(files{"a": "2"})
 			require.Error(w.t, w.once())
 			require.Contains(w.t, w.spur.Repo("o/r").SyncError, "may be a fork")
-			usual := w.config
-			w.config.Sources, w.config.Repo = []string{w.url + "/o/r"}, "o/r"
-			w.pass()
-			w.config = usual
+			w.nameOnce("o/r", "o/r")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, repo := mirroredWithBranch(t)
+			w.repo("o/other", files{"a": "other"})
+			w.list("o/r", "o/other")
 			w.pass()
 			w.spur.Share("o/r")
 			w.answerWith(http.NotFound)
@@ -264,7 +263,6 @@ func TestAForkAtAnAbsentURLsVeryCommitBringsNoBranch(t *testing.T) {
 }
 
 func TestAForkThatFirstArrivesAtTheIndexedCommitsGetsNoReaders(t *testing.T) {
-	knownbug.Expect(t, "a fork that takes an absent URL at the indexed commits gets its readers for later ones")
 	w := newWorld(t)
 	repo := w.repo("o/r", files{"a": "1"})
 	w.list("o/r")
@@ -279,4 +277,32 @@ func TestAForkThatFirstArrivesAtTheIndexedCommitsGetsNoReaders(t *testing.T) {
 	repo.Commit(files{"a": "secret"})
 	_ = w.once()
 	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}
+
+func TestAURLThatAloneWasAbsentNeedsTheUsersWordOnce(t *testing.T) {
+	w := newWorld(t)
+	repo := w.repo("o/r", files{"a": "1"})
+	w.repo("o/other", files{"a": "other"})
+	w.list("o/r", "o/other")
+	w.pass()
+	w.spur.Share("o/r")
+	require.NoError(t, os.Rename(repo.Path, w.home.Join("away")))
+	require.Error(t, w.once())
+	require.NoError(t, os.Rename(w.home.Join("away"), repo.Path))
+	w.pass()
+	repo.Commit(files{"a": "2"})
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+
+	w.nameOnce("o/r", "o/r")
+	repo.Commit(files{"a": "3"})
+	w.syncsTo("o/r", files{"a": "3"})
+}
+
+// nameOnce is `spur sync --once --repo NAME URL`.
+func (w *world) nameOnce(name, path string) {
+	usual := w.config
+	w.config.Sources, w.config.Repo = []string{w.url + "/" + path}, name
+	w.pass()
+	w.config = usual
 }

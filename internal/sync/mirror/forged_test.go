@@ -8,7 +8,6 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // withForgedOrigin returns the source of acme/site, which others read, and whose origin says that the sync pushed it from hr/pay.
@@ -36,10 +35,36 @@ func TestAStoredForgeryGetsNoFilesOfARepositoryThatIsNewToTheSync(t *testing.T) 
 }
 
 func TestAStoredForgeryThatNamesACommitOfItsVictimGetsNoFiles(t *testing.T) {
-	knownbug.Expect(t, "a forged origin is believed if it came with one of its victim's commits")
 	w, site := withForgedOrigin(t)
 	w.host.Git("clone", site.Path, "hr/pay")
 	pushtest.Folder(t, w.host.Join("hr/pay"), nil).Commit(files{"a": "salaries"})
 	_ = w.once()
 	require.Equal(t, files{"a": "site"}, w.spur.Files("acme/site"))
+}
+
+func TestAForgeryGainsNothingByWaiting(t *testing.T) {
+	for name, listedFirst := range map[string]string{"at its victim's commit": "hr/pay", "until its victim is listed": "hr/other"} {
+		t.Run(name, func(t *testing.T) {
+			w, site := withForgedOrigin(t)
+			w.host.Git("clone", site.Path, "hr/pay")
+			w.repo("hr/other", files{"a": "other"})
+			w.list(listedFirst)
+			_ = w.once()
+			w.list("hr/pay", "hr/other")
+			pushtest.Folder(t, w.host.Join("hr/pay"), nil).Commit(files{"a": "salaries"})
+			require.Error(t, w.once())
+			require.NotEqual(t, files{"a": "salaries"}, w.spur.Files("acme/site"))
+		})
+	}
+}
+
+func TestAnOriginThatTheAdminHasNamedNeedsNoRecord(t *testing.T) {
+	w, site := withForgedOrigin(t)
+	w.host.Git("clone", site.Path, "hr/pay")
+	pay := pushtest.Folder(t, w.host.Join("hr/pay"), nil)
+	pay.Commit(files{"a": "2"})
+	w.nameOnce("acme/site", "hr/pay")
+	w.loseCache()
+	pay.Commit(files{"a": "3"})
+	w.syncsTo("acme/site", files{"a": "3"})
 }

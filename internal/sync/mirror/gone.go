@@ -16,10 +16,15 @@ const maxRankProbes = 10
 
 // withdrawIfGone takes out of the index a repository that its source no longer lists. Unless its host confirms that, it is only held.
 func (m *Mirror) withdrawIfGone(ctx context.Context, f facts) error {
-	if f.hasPushed() {
-		if doubt := errors.Join(f.target.from.confirmGone(ctx, f.repo.Origin), m.confirmPusherEnded(ctx, f.repo.Origin)); doubt != nil {
-			return errors.Join(doubt, m.follow(ctx, f.target, holding))
-		}
+	if !f.hasPushed() {
+		return m.follow(ctx, f.target, withdrawing)
+	}
+	doubt := errors.Join(f.target.from.confirmGone(ctx, f.repo.Origin), m.confirmNoOtherMirrors(ctx, f))
+	switch {
+	case errors.Is(doubt, errMirroredElsewhere):
+		return m.follow(ctx, f.target, holding)
+	case doubt != nil:
+		return errors.Join(doubt, m.follow(ctx, f.target, holding))
 	}
 	return m.follow(ctx, f.target, withdrawing)
 }

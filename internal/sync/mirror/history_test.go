@@ -383,7 +383,7 @@ func (w *model) push(f *facts, a push) error {
 	case repo.AcknowledgedCommit != gitpush.CommitOf(f.repo):
 		return gitpush.ErrMoved
 	case !exists:
-		repo = api.Repo{Name: f.name, Public: a.public, Origin: f.origin}
+		repo = api.Repo{Name: f.name, Public: a.public, Origin: f.origin, SourceConfirmed: true}
 		repo.Origin.Notes = a.notes
 	case repo.Origin.Former || !repo.Origin.IsSame(f.origin):
 		return errors.New("another source")

@@ -14,7 +14,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
-	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -52,8 +51,10 @@ func newGroup(t *testing.T, size int, taken string) *group {
 }
 
 // mirror makes a path on the host the only source. All paths list the same.
-func (g *group) mirror(path string) {
-	account, err := forge.NewAccount("")
+func (g *group) mirror(path string) { g.mirrorWith(path, "") }
+
+func (g *group) mirrorWith(path, tokenFile string) {
+	account, err := forge.NewAccount(tokenFile)
 	require.NoError(g.t, err)
 	org, err := forge.Open(forge.GitLab, g.url+path, account)
 	require.NoError(g.t, err)
@@ -172,19 +173,48 @@ func TestASecondSyncDeletesNothingThatALiveOnePushed(t *testing.T) {
 }
 
 func TestSyncsThatTakeTurnsInOneFolderDeleteNothingOfEachOthers(t *testing.T) {
-	knownbug.Expect(t, "a sync deletes what it can't see, if the one that pushed that shares its data folder and isn't running")
 	g := newGroup(t, 2, "")
 	g.mirror("/wider")
 	g.pass()
 	g.requireWeakerSyncDeletesNothing(t)
 }
 
+func TestOverlappingSyncsDeleteOnlyWhatBothHaveMissed(t *testing.T) {
+	g := newGroup(t, 2, "")
+	both, one := map[string]int{"o/sub/r0": 1, "o/sub/r1": 2}, map[string]int{"o/sub/r1": 2}
+	g.home.Write(files{"token": "a-token-that-sees-less"})
+	takeTurns := func(weakSees, strongSees map[string]int) (afterWeak files) {
+		g.mirrorWith("/o/sub", g.home.Join("token"))
+		g.setIDs(weakSees)
+		_ = g.once()
+		afterWeak = g.spur.Files("o/sub/r0")
+		g.mirror("/o")
+		g.setIDs(strongSees)
+		_ = g.once()
+		return afterWeak
+	}
+	takeTurns(both, both)
+	for range 2 {
+		require.Equal(t, files{"a": "own"}, takeTurns(one, both))
+	}
+	takeTurns(one, one)
+	takeTurns(one, one)
+	require.Nil(t, g.spur.Files("o/sub/r0"), g.log())
+}
+
+func (g *group) mirrorWithWeakerToken() {
+	g.home.Write(files{"token": "a-token-that-sees-less"})
+	g.mirrorWith("/o", g.home.Join("token"))
+}
+
 func (g *group) requireWeakerSyncDeletesNothing(t *testing.T) {
-	g.mirror("/o")
+	g.mirrorWithWeakerToken()
 	g.pass()
 	g.setIDs(map[string]int{"o/r1": 2}) // That is all that the second one's token is now shown.
-	_ = g.once()
-	require.Equal(t, files{"a": "own"}, g.spur.Files("o/r0"))
+	for range 2 {
+		_ = g.once()
+		require.Equal(t, files{"a": "own"}, g.spur.Files("o/r0"))
+	}
 }
 
 func TestABranchThatIsAlwaysForcedHoldsUpNoOther(t *testing.T) {

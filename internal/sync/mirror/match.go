@@ -307,7 +307,7 @@ func (m *matching) adoptLeftover(repo *api.Repo) *pair {
 	}
 	p := &pair{was: blank, known: blank}
 	if origin.Runner != "" {
-		p.known.Origin, p.known.Commit = origin, gitpush.LastCommit(repo)
+		p.known.Origin, p.known.Commit, p.known.IsCopied = origin, gitpush.LastCommit(repo), true
 	}
 	if gitpush.IsBlank(repo) && origin.Held != "" {
 		p.known.Standing = left

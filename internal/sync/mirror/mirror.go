@@ -30,6 +30,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
@@ -154,7 +155,10 @@ func (m *Mirror) add(s *source) error {
 	}
 	m.sources, m.sourceIDs = append(m.sources, s), append(m.sourceIDs, s.id)
 	m.locks = append(m.locks, lock)
-	return nil
+	if s.org == nil {
+		return nil
+	}
+	return durable.WriteFile(s.dir+loginSuffix, []byte(s.org.LoginHash()))
 }
 
 // Close stops all work, and unlocks the data folder.

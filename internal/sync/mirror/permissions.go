@@ -207,15 +207,15 @@ func (m *Mirror) grant(ctx context.Context, c *copying, surveyed, deadline time.
 	return g.unfinished, err
 }
 
-// fetchedOrigins returns where each record's last push came from, by the repository's id on the host.
-func (m *Mirror) fetchedOrigins() map[string][]api.Origin {
-	origins := map[string][]api.Origin{}
+// fetchedOrigins returns the records, which say where their last pushes came from, by the repository's id on the host.
+func (m *Mirror) fetchedOrigins() map[string][]state {
+	byID := map[string][]state{}
 	for _, r := range m.records.snapshot() {
-		if origin := r.known.Origin; origin.HostID != "" && r.known.Key != "" {
-			origins[origin.HostID] = append(origins[origin.HostID], origin)
+		if id := r.known.Origin.HostID; id != "" && r.known.Key != "" {
+			byID[id] = append(byID[id], r.known)
 		}
 	}
-	return origins
+	return byID
 }
 
 // swapFailedParts saves the parts that a survey couldn't read, and returns those of the last. They are on disk for a sync that cron runs.

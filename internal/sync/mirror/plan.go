@@ -109,6 +109,7 @@ func (m *Mirror) adopt(matched *matching, seen *secrets) (failures error) {
 	}
 	matched.separate()
 	for _, p := range matched.listed {
+		p.record.noteListed()
 		next.targets, next.targetOf[p.record] = append(next.targets, p.target), p.target
 	}
 	for _, p := range matched.unlisted {
@@ -135,6 +136,7 @@ func (m *Mirror) saveMatch(p *pair) error {
 		// A job may have renamed it since the matching began.
 		if s.Name == p.was.Name && p.known != p.was {
 			s.Name, s.Replaces, s.Standing, s.Origin, s.Commit = p.known.Name, p.known.Replaces, p.known.Standing, p.known.Origin, p.known.Commit
+			s.IsCopied = p.known.IsCopied
 		}
 		if hasSaid {
 			s.Host.see(isPrivate, time.Now().UnixMilli())

@@ -21,6 +21,10 @@ func (s *step) check(ctx context.Context, p proof) (bool, error) {
 		return s.continues(ctx, p.commit, p.ancestor)
 	case stillGives:
 		return s.stillGives(ctx)
+	case wasCalled:
+		return s.wasCalled(ctx)
+	case isOutage:
+		return s.isOutage(ctx), ctx.Err()
 	case mayTake:
 		return s.id.Check(ctx, s.config.Client, s.repo) == nil, nil
 	}
@@ -29,6 +33,53 @@ func (s *step) check(ctx context.Context, p proof) (bool, error) {
 		s.config.Log.Warn("--public doesn't apply, since "+reason+howToOpen, "repo", s.name)
 	}
 	return reason == "", err
+}
+
+func (s *step) wasCalled(ctx context.Context) (bool, error) {
+	for _, name := range s.ownNames() {
+		for former, err := range s.config.Client.FormerNames(ctx, name) {
+			if err != nil {
+				return false, err
+			}
+			if former.CurrentName == s.repo.Name && gitpush.MayBe(former.Origin, s.origin) {
+				return true, nil
+			}
+		}
+	}
+	listed := s.target.listed
+	if listed == nil {
+		return false, nil
+	}
+	now, err := listed.org.Get(ctx, s.repo.Name) // A host that is down proves nothing.
+	return err == nil && now.ID == listed.ID, nil
+}
+
+// isOutage asks for a few of the target's neighbours.
+func (s *step) isOutage(ctx context.Context) bool {
+	// One of so many is likely to be left after an ordinary deletion. In an outage, each costs a request for every repository.
+	const enough = 3
+	asked := 0
+	for _, other := range s.plan.Load().targets {
+		isNeighbour := other.path == "" && other.remote.service() == s.target.remote.service() && other.remote.key() != s.target.remote.key()
+		known := other.record.get()
+		if !isNeighbour || known.Name == "" || known.WasGone {
+			continue
+		}
+		if s.answers(ctx, other) {
+			return s.answers(ctx, s.target) // The outage may have just ended.
+		}
+		asked++
+		if asked == enough {
+			break
+		}
+	}
+	return asked > 0
+}
+
+func (s *step) answers(ctx context.Context, t target) bool {
+	remote := t.clone(ctx)
+	remote.Dir = s.target.record.cloneDir() // Another's clone belongs to its own job.
+	return remote.list(ctx, gitpush.Selection{}).err == nil
 }
 
 // local is the target's folder or clone, which the fetch has found to be a repository.
@@ -68,10 +119,7 @@ func (s *step) stillGives(ctx context.Context) (bool, error) {
 		return false, now.err
 	}
 	head := refToFetch(now.branch)
-	tips := map[string]string{head: now.head}
-	for _, ref := range now.refs {
-		tips[ref.Name] = ref.Commit
-	}
+	tips := now.tips()
 	plan, _ := s.refPlan() // followRefs reports a failure.
 	wanted := map[string]string{head: s.fetched.head}
 	for _, update := range plan.Push {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/store/durable"
@@ -34,6 +35,8 @@ type record struct {
 
 	mu    sync.Mutex
 	state state
+	// lost is a time by which its source had ceased to list it, or zero. It isn't saved.
+	lost time.Time
 
 	// refMemory isn't saved. Only the record's jobs use it, and those take turns.
 	refMemory gitpush.RefMemory

@@ -7,8 +7,8 @@ import (
 )
 
 // A URL names its repository for as long as that stays there. Once the remote has said that there is none, a fork may take
-// the path, and history can't tell it from the original. So what returns must have the host's id, or the very commits that
-// are indexed, as it has after an outage. Until then it is stale, and nothing else about it changes.
+// the path, and nothing in git tells it from the original. So readers get no more from there without the host's id, or the user's word.
+// A proxy also answers so, for every path, while the host behind it is down. That doubt ends when the very commits return that are indexed.
 
 // noteAbsence keeps state.AbsentAt. The doubt also ends once the user has pushed another commit.
 func noteAbsence(f *facts) action {
@@ -20,9 +20,21 @@ func noteAbsence(f *facts) action {
 	case git.IsAbsent(f.fetched.err):
 		f.known.AbsentAt = last
 	case f.known.AbsentAt != last:
-		f.known.AbsentAt = ""
+		f.known.AbsentAt, f.known.WasGone = "", false
 	}
 	return nil
+}
+
+// noteOutage keeps state.WasGone. A listing's ids make it needless.
+func noteOutage(f *facts) action {
+	if f.known.AbsentAt == "" || f.known.WasGone || !git.IsAbsent(f.fetched.err) || f.target.listed != nil {
+		return nil
+	}
+	isDown, question := f.prove(proof{claim: isOutage})
+	if question == nil && !isDown {
+		f.known.WasGone = true
+	}
+	return question
 }
 
 func requireUnchangedReturn(f *facts) action {
@@ -30,16 +42,21 @@ func requireUnchangedReturn(f *facts) action {
 		return nil
 	}
 	refs, err := f.refPlan()
-	if err == nil && len(refs.Push) == 0 && f.fetched.head == f.known.AbsentAt {
-		f.known.AbsentAt = ""
-		return nil
+	isUnchanged := err == nil && len(refs.Push) == 0 && f.fetched.head == f.known.AbsentAt
+	isHarmless := f.needsNoProofOfReturn()
+	if isUnchanged && (isHarmless || !f.known.WasGone) {
+		f.known.AbsentAt, f.known.WasGone = "", false
 	}
-	if f.takeOver || !gitpush.IsShared(f.repo) || f.repo.Origin.HasSameID(f.origin) {
+	if isUnchanged || isHarmless {
 		return nil
-	}
-	if len(f.repo.Readers) == 0 && f.target.remote.host != "" && f.isOpenToAll() {
-		return nil // No reader would gain anything.
 	}
 	return finish{api.Errorf(api.CodeHasReaders, "If it is the same repository, run 'spur sync --once --repo "+f.name+" URL', with any --branch and --tag.",
-		"its remote was absent, and is back with other commits, so it may be a fork")}
+		"its remote was absent, and now has other commits, so it may be a fork")}
+}
+
+func (f *facts) needsNoProofOfReturn() bool {
+	if f.takeOver || !gitpush.IsShared(f.repo) || f.repo.Origin.HasSameID(f.origin) {
+		return true
+	}
+	return len(f.repo.Readers) == 0 && f.target.remote.host != "" && f.isOpenToAll() // No reader would gain anything.
 }

@@ -17,7 +17,7 @@ func rememberPush(f *facts) action {
 	if f.pushed != nil {
 		f.known.Key, f.known.Name, f.known.Standing = f.target.key(), f.name, ""
 		f.known.Origin, f.known.Commit, f.known.Ancestor = f.pushed.origin, f.pushed.commit, f.pushed.ancestor
-		f.known.Origin.Notes = api.Notes{}
+		f.known.Origin.Notes, f.known.IsCopied = api.Notes{}, false
 	}
 	return nil
 }
@@ -38,6 +38,9 @@ func followRename(f *facts) action {
 	}
 	if f.renameErr != nil || !isRenamed(f.target, f.known, f.repo) {
 		return nil
+	}
+	if isVouched, question := f.isVouchedFor(); !isVouched {
+		return question // With none, requireOwnOrigin refuses it.
 	}
 	origin := f.repo.Origin
 	isSame := (origin.Created != 0 && f.origin.Created != 0) || origin.Place == f.origin.Place

@@ -59,44 +59,58 @@ func dropSiteWideReaders(f *facts) action {
 	return nil
 }
 
-// requireOwnOrigin doesn't let an origin alone bring a target's files into a repository of another name. A token that can only push may
-// have written it: its place at any time, and the rest in an earlier release. Unless the record vouches for it, their histories must meet.
+// requireOwnOrigin doesn't let an origin alone bring a target's files into a repository of another name. Shared history
+// proves nothing here, since a pusher may claim any commit. While there is nothing new to bring, the record stays as it is.
 func requireOwnOrigin(f *facts) action {
-	if f.repo == nil || f.takeOver || f.pushed != nil || f.target.isCalled(f.repo.Name) {
+	if f.repo == nil || f.pushed != nil || !gitpush.MayBe(f.repo.Origin, f.origin) {
 		return nil
 	}
-	if !gitpush.MayBe(f.repo.Origin, f.origin) || gitpush.MayBe(f.repo.Origin, f.known.Origin) {
+	if isVouched, question := f.isVouchedFor(); isVouched || question != nil {
+		return question
+	}
+	hint := "If it is that repository, run 'spur sync --once --repo " + f.repo.Name + " URL', with any --branch and --tag."
+	switch {
+	case isRenamed(f.target, f.known, f.repo):
+		hint = "If it is that repository, run 'spur repo rename " + f.repo.Name + " " + f.target.listed.name + "'."
+	case gitpush.IsBlank(f.repo) && !gitpush.IsShared(f.repo):
 		return nil
+	case f.bringsNothingNew():
+		return finish{}
 	}
-	// A sync's only copy has been renamed by the admin. Its history may have been rewritten since.
-	// So that isn't asked for if nobody would gain, if requireSameRepository will ask, or if the origin has more than an id that is easy to guess.
-	_, isJudgedLater := f.doubts()
-	hasItsCreation := f.origin.Created != 0 && f.origin.Created == f.repo.Origin.Created
-	needsNoHistory := !gitpush.IsShared(f.repo) || isJudgedLater || hasItsCreation
-	if f.repo.Origin.Sync != "" && !f.target.hasCopies && needsNoHistory {
-		return nil
-	}
-	last := gitpush.LastCommit(f.repo)
-	if last == f.fetched.head || gitpush.IsBlank(f.repo) && !gitpush.IsShared(f.repo) {
-		return nil
-	}
-	if last != "" {
-		if isSame, question := f.prove(proof{claim: continues, commit: last}); isSame || question != nil {
-			return question
-		}
-	}
-	return finish{api.Errorf(api.CodeOtherSource, "If it is that repository, sync its URL once with --repo. Otherwise use 'spur repo delete'.",
-		"%s claims to come from %s, but has none of its history", f.repo.Name, f.origin.Place)}
+	return finish{api.Errorf(api.CodeOtherSource, hint+" Otherwise use 'spur repo delete'.",
+		"%s claims to come from %s, but nothing shows that the admin has said so", f.repo.Name, f.origin.Place)}
 }
 
-// isCalled reports a name that the user or the target's own path gives it.
-func (t target) isCalled(name string) bool {
-	names := append(t.shortNames(), t.pathName)
-	if t.named {
-		names = append(names, t.name)
+func (f *facts) bringsNothingNew() bool {
+	refs, err := f.refPlan()
+	return err == nil && refs.IsEmpty() && f.fetched.head == f.repo.AcknowledgedCommit
+}
+
+// isVouchedFor reports whether something that only the admin writes ties the server's repository to the target. Its origin
+// doesn't, since a token that can only push may have written that: its place at any time, and the rest in an earlier release.
+func (f *facts) isVouchedFor() (bool, action) {
+	isRecorded := f.known.hasOwnOrigin() && gitpush.MayBe(f.repo.Origin, f.known.Origin)
+	if isRecorded || f.takeOver || f.repo.SourceConfirmed || f.isCalled(f.repo.Name) {
+		return true, nil
+	}
+	return f.prove(proof{claim: wasCalled})
+}
+
+// ownNames are those that the user or the target's own path gives it.
+func (f *facts) ownNames() []string {
+	t := f.target
+	names := []string{f.known.Given, t.pathName}
+	if t.localPath() == "" {
+		names = append(names, t.remote.name())
+	} else {
+		names = slices.Concat(names, gitpush.NamesOfPath(t.localPath()), t.shortNames())
 	}
 	if listed := t.onHost(); listed != nil {
 		names = append(names, listed.name)
 	}
-	return slices.ContainsFunc(names, func(own string) bool { return strings.EqualFold(own, name) })
+	return without(sortedSet(names), []string{""})
+}
+
+func (f *facts) isCalled(name string) bool {
+	return slices.ContainsFunc(f.ownNames(), func(own string) bool { return strings.EqualFold(own, name) })
 }

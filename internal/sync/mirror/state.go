@@ -22,10 +22,14 @@ type state struct {
 	// Origin, without its notes, and Commit are what the server had after the last push.
 	Origin api.Origin `json:"origin,omitzero"`
 	Commit string     `json:"commit,omitempty"`
+	// IsCopied says that those two were copied from the server, and come from no push of this mirror's.
+	IsCopied bool `json:"is_copied,omitzero"`
 	// Ancestor is an early commit in Commit's history. A force-push seldom replaces it.
 	Ancestor string `json:"ancestor,omitempty"`
 	// AbsentAt is the commit that the server had when the remote last said that there is no such repository. See noteAbsence.
 	AbsentAt string `json:"absent_at,omitempty"`
+	// WasGone says that no outage of its host explained that.
+	WasGone bool `json:"was_gone,omitzero"`
 	// Replaces is the place that its line in the list had before.
 	Replaces string `json:"replaces,omitempty"`
 	// ListedAs is the name that its path in an organisation last gave it.
@@ -39,6 +43,11 @@ type state struct {
 	HiddenVersion string `json:"hidden_version,omitempty"`
 
 	News news `json:"news,omitzero"`
+}
+
+// hasOwnOrigin reports an origin that a push has left. Earlier releases didn't mark their copies, which have no ancestor.
+func (s state) hasOwnOrigin() bool {
+	return !s.IsCopied && (s.Ancestor != "" || s.Standing != left)
 }
 
 // standing is empty for a repository that is simply mirrored.

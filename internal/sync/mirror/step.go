@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"time"
@@ -229,24 +230,48 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 // tryAccess finds out what a stranger is shown of what was fetched. A remote that hides its default branch is closed.
 func (s *step) tryAccess(ctx context.Context, gitURL string) verdict {
 	access, err := forge.TryAccess(ctx, gitURL)
-	if access != forge.Anyone || s.fetched == nil || s.fetched.head == "" {
+	if access != forge.Anyone {
+		return verdict{access: access, err: err}
+	}
+	if s.fetched == nil || s.fetched.head == "" {
+		_, access, err = forge.OpenRefs(ctx, gitURL, "HEAD", nil)
 		return verdict{access: access, err: err}
 	}
 	head := refToFetch(s.fetched.branch)
-	isOpen, err := forge.OpenRefs(ctx, gitURL, append(s.selection.Prefixes(), head))
+	shown, _, err := forge.OpenRefs(ctx, gitURL, head, s.selection.Prefixes())
 	if err != nil {
 		return verdict{err: err}
 	}
-	if !isOpen[head] {
+	if shown[head] == "" {
 		return verdict{access: forge.Login}
+	}
+	if err := s.checkSameCommits(ctx, shown); err != nil {
+		return verdict{err: err}
 	}
 	hidden := map[string]bool{}
 	for _, ref := range s.fetched.refs {
-		if !isOpen[ref.Name] {
+		if shown[ref.Name] == "" {
 			hidden[ref.Name] = true
 		}
 	}
 	return verdict{access: forge.Anyone, hidden: hidden}
+}
+
+// checkSameCommits fails if a stranger is shown a ref at another commit than the login is. They also differ if
+// the ref has moved since the fetch, but then a second listing with the login shows that too.
+func (s *step) checkSameCommits(ctx context.Context, shown map[string]string) error {
+	differing := s.fetched.tips()
+	maps.DeleteFunc(differing, func(name, commit string) bool { return shown[name] == "" || shown[name] == commit })
+	if len(differing) == 0 {
+		return nil
+	}
+	again := s.target.list(ctx, s.selection)
+	for name, commit := range again.tips() {
+		if commit != "" && differing[name] == commit {
+			return fmt.Errorf("its host shows the newest commit of %s only after a login", name)
+		}
+	}
+	return again.err
 }
 
 // lookAgain follows a wait for the host. The step replaces no commit but the one from before its fetch, since another may be newer than its own.

@@ -2,37 +2,84 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
-
-	"github.com/gofrs/flock"
 
 	"github.com/spur-search/spur/api"
 )
 
-// confirmPusherEnded fails if another sync pushed a repository, and may still mirror it. Its token may see more than this one's.
-func (m *Mirror) confirmPusherEnded(ctx context.Context, origin api.Origin) error {
-	if origin.Sync == "" || slices.Contains(m.sourceIDs, origin.Sync) {
-		return nil
+// loginSuffix makes the name of the file that has the hash of a source's last login from that of its folder.
+const loginSuffix = ".login"
+
+// errMirroredElsewhere is no failure: another sync answers for the repository.
+var errMirroredElsewhere = errors.New("another sync mirrors it")
+
+// confirmNoOtherMirrors fails if another sync may still mirror a repository that this source has lost, since its token may see more.
+//
+// Each pass of a sync takes over the checks of all that it has found in step. So one that has made a pass
+// since the loss, and hasn't taken the repository, has lost it too. One that is retired or stale has ended.
+func (m *Mirror) confirmNoOtherMirrors(ctx context.Context, f facts) error {
+	from, repo := f.target.from, f.repo
+	if from.org == nil && slices.Contains(m.sourceIDs, repo.Origin.Sync) {
+		return nil // The user has taken it out of its list or folder.
 	}
-	for other, err := range m.config.Client.Syncs(ctx) {
+	var rivals []api.Sync
+	for sync, err := range m.config.Client.Syncs(ctx) {
 		if err != nil {
 			return err
 		}
-		isFresh := time.Since(other.LastReport).Seconds() < other.StaleAfterSeconds
-		if other.Name == origin.Sync+origin.Runner && isFresh && !m.hasReplaced(other.Source) {
-			return fmt.Errorf("it stays, since the sync of %s pushed it; if that has ended, run 'spur mirror retire %s'", other.Source, other.Name)
+		if sync.Name == from.syncName() {
+			f.target.record.noteLoss(sync, repo.Name)
+		} else if m.mayMirror(sync, from, repo.Origin) {
+			rivals = append(rivals, sync)
+		}
+	}
+	lost := f.target.record.lostAt()
+	for _, rival := range rivals {
+		if rival.Name == repo.Sync && repo.SyncError == "" {
+			return errMirroredElsewhere
+		}
+		if lost.IsZero() || !rival.LastChecked.After(lost) {
+			return fmt.Errorf("it stays until the sync of %s has missed it too; if that has ended, run 'spur mirror retire %s'", rival.Source, rival.Name)
 		}
 	}
 	return nil
 }
 
-// hasReplaced reports a source that was once mirrored with this data folder, and isn't now.
-func (m *Mirror) hasReplaced(label string) bool {
-	lock := flock.New(m.config.dirOf(label)+lockSuffix, flock.SetFlag(os.O_RDONLY))
-	isFree, err := lock.TryRLock()
-	_ = lock.Close() // The lock goes with the process anyway.
-	return isFree && err == nil
+// mayMirror reports a live sync of another process that may see more of an origin than a source does.
+func (m *Mirror) mayMirror(other api.Sync, from *source, origin api.Origin) bool {
+	isLive := time.Since(other.LastReport).Seconds() < other.StaleAfterSeconds
+	isOwn := slices.Contains(m.sourceIDs, hash(other.Source))
+	folder, isOnHost := strings.CutSuffix(placeOf(other.Source+"/any"), "any")
+	covers := isOnHost && strings.HasPrefix(strings.ToLower(origin.Place), strings.ToLower(folder))
+	if !isLive || isOwn || (!covers && other.Name != origin.Sync+origin.Runner) {
+		return false
+	}
+	login, err := os.ReadFile(m.config.dirOf(other.Source) + loginSuffix)
+	return err != nil || from.org == nil || string(login) != from.org.LoginHash()
+}
+
+// noteLoss dates the loss of a repository by its sync's first report of a failure. So the date outlasts a run of --once.
+func (r *record) noteLoss(own api.Sync, repo string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.lost.IsZero() && slices.ContainsFunc(own.Failing, func(failure api.SyncFailure) bool { return failure.Repo == repo }) {
+		r.lost = own.LastReport
+	}
+}
+
+func (r *record) noteListed() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lost = time.Time{}
+}
+
+func (r *record) lostAt() time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lost
 }

@@ -279,7 +279,7 @@ func (r *repo) change(body *json.Decoder) error {
 		Origin *api.Origin `json:"origin"`
 		api.RefFate
 	}{Repo: &r.Repo}
-	err := body.Decode(&given)
+	err, before := body.Decode(&given), r.Origin
 	switch {
 	case given.Origin != nil && r.Source != "" && !given.Origin.IsSame(r.Origin) && len(r.refs) > 0 && !given.KeepRefs:
 		return errInvalid
@@ -288,6 +288,7 @@ func (r *repo) change(body *json.Decoder) error {
 	case given.Source != nil && *given.Source != r.Source:
 		r.Source, r.Origin = *given.Source, api.Origin{Place: *given.Source}
 	}
+	r.SourceConfirmed = r.SourceConfirmed && r.Origin.IsSame(before)
 	return err
 }
 
@@ -392,6 +393,9 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 	}
 	if s.repos[header.Repo] == nil && header.Settings != nil {
 		next.Public, next.Readers = header.Settings.Public, header.Settings.Readers
+	}
+	if next.Source == "" || header.TakeOver {
+		next.SourceConfirmed = header.Origin != nil && !s.PushOnly
 	}
 	if origin := header.Origin; origin != nil && origin.Place != "" && *origin != next.Origin {
 		if next.Source != "" && !header.TakeOver {

@@ -24,7 +24,10 @@ func (s *Server) reportSync(r *http.Request, body *json.Decoder) (any, *api.Erro
 		return nil, errInvalid
 	}
 	s.reports[report.Source] = report
-	s.syncs[sync] = api.Sync{Name: sync, Source: report.Source, StaleAfterSeconds: report.StaleAfterSeconds, LastReport: time.Now()}
+	s.syncs[sync] = api.Sync{
+		Name: sync, Source: report.Source, StaleAfterSeconds: report.StaleAfterSeconds, LastReport: time.Now(),
+		LastChecked: report.LastChecked, Failing: report.Failing,
+	}
 	for name, repo := range s.repos {
 		switch {
 		case repo.Sync == sync && slices.Contains(report.Remove, name):

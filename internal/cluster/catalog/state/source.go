@@ -80,6 +80,7 @@ func unlinkOldSource(repo *wire.Repo, c sourced) {
 // takeSource gives a repository a command's source. Naming the one that it has leaves its details.
 func takeSource(repo *wire.Repo, c sourced) {
 	if c.GetOrigin() != nil || c.GetSource() != repo.Source {
+		repo.SourceConfirmed = repo.SourceConfirmed && OriginOf(repo).IsSame(OriginOf(c))
 		repo.Source, repo.Origin = c.GetSource(), c.GetOrigin()
 	}
 }

@@ -81,3 +81,19 @@ func (t *txn) checkOrigin(cmd *wire.Command) *api.Error {
 	}
 	return t.checkHostID(cmd)
 }
+
+// acceptAndConfirm accepts a push, and notes if the admin has named the repository's source by it. Nothing else
+// tells a sync that has lost its records that no token wrote that source.
+func (t *txn) acceptAndConfirm(cmd *wire.Command, result *wire.Result) *api.Error {
+	push := cmd.GetAccept()
+	namesSource := push.Parent == 0 && push.Source != "" && (push.TakeOver || t.repoID(push.Name) == 0)
+	if err := t.accept(push, cmd.UnchangedSince, result); err != nil {
+		return err
+	}
+	if namesSource && len(cmd.ByToken) == 0 && t.HasFormat(6) {
+		repo := t.repoNamed(push.Name)
+		repo.SourceConfirmed = true
+		t.putRepo(repo)
+	}
+	return nil
+}

@@ -178,7 +178,7 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	case *wire.Command_RevokeTokens:
 		t.revokeTokens(kind.RevokeTokens, cmd.UnchangedSince, result)
 	case *wire.Command_Accept:
-		return t.accept(kind.Accept, cmd.UnchangedSince, result)
+		return t.acceptAndConfirm(cmd, result)
 	case *wire.Command_MoveTree:
 		return t.moveTree(kind.MoveTree)
 	case *wire.Command_CommitCheckpoint:
