@@ -37,3 +37,16 @@ Answering only the token that sent the push would break a retry after a rotation
 
 [The bug's page](bugs/rollback-stays-hidden.md) has the attempts. If no running process has a byte from after the revocation, the cluster equals one that was only restarted, and must answer alike.
 Refusing push tokens until a shard speaks was built, and broke the promise that pushes need no shard. Not letting an empty disk vouch would lock all users out whenever the shards' caches are lost in a restart, and nothing could then end the wait but an admin's guess.
+
+## A fork that takes a URL unseen
+
+Take two hosts. On one, someone pushes a commit to a repository. On the other, a fork with that same commit replaces it. Git's protocol names refs and objects, and no repository, so both give every request the same bytes.
+A sync must follow the first, and so follows the second. Only something outside git can tell them apart.
+
+| Option | Verdict |
+|---|---|
+| The id in an organisation's listing, or in a webhook | Built. Either stops the fork |
+| Ask each URL's host for an id | Not built. It means guessing the host's kind, and sending git's login to an API. It does nothing for ssh or a plain git server, and whoever has such a token can name the organisation |
+| Ask for `--repo` at each new commit | That is no mirror |
+
+`TestAForkThatTakesAURLBetweenTwoPassesGetsNoReaders` stays marked.
