@@ -486,7 +486,7 @@ type BeginRequest struct {
 	RankedAt uint64 `protobuf:"varint,131,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
 	// For a later page: the View's F at the first.
 	FirstPageEpoch uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
-	// With that, it asks for BeginResponse.lost_named.
+	// With that, it asks for the shards of the first page, since only they can tell what the caller has lost.
 	AsksForLost bool `protobuf:"varint,551,opt,name=asks_for_lost,json=asksForLost,proto3" json:"asks_for_lost,omitempty"`
 	// Without snapshot, it asks for the newest one that has no Refiling. Only there are shards' locations exactly those of the catalog's rows.
 	BeforeRefilings bool `protobuf:"varint,232,opt,name=before_refilings,json=beforeRefilings,proto3" json:"before_refilings,omitempty"`
@@ -724,8 +724,6 @@ type BeginResponse struct {
 	PushOwners []string `protobuf:"bytes,30,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
 	// What resolving ref: terms is charged, in microseconds of a core.
 	RefsUs uint64 `protobuf:"varint,31,opt,name=refs_us,json=refsUs,proto3" json:"refs_us,omitempty"`
-	// The query's names selected a repository at the first page that the caller has lost since.
-	LostNamed bool `protobuf:"varint,550,opt,name=lost_named,json=lostNamed,proto3" json:"lost_named,omitempty"`
 	// The cluster's format.
 	Format      uint32       `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	Provisional *Provisional `protobuf:"bytes,300,opt,name=provisional,proto3" json:"provisional,omitempty"`
@@ -905,13 +903,6 @@ func (x *BeginResponse) GetRefsUs() uint64 {
 	return 0
 }
 
-func (x *BeginResponse) GetLostNamed() bool {
-	if x != nil {
-		return x.LostNamed
-	}
-	return false
-}
-
 func (x *BeginResponse) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
@@ -1066,7 +1057,9 @@ type RepoName struct {
 	Word   uint32 `protobuf:"fixed32,5,opt,name=word,proto3" json:"word,omitempty"`
 	WebUrl string `protobuf:"bytes,30,opt,name=web_url,json=webUrl,proto3" json:"web_url,omitempty"`
 	// Its name at the content epoch, if that was another.
-	FormerName    string `protobuf:"bytes,31,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
+	FormerName string `protobuf:"bytes,31,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
+	// Likewise its word.
+	FormerWord    uint32 `protobuf:"fixed32,550,opt,name=former_word,json=formerWord,proto3" json:"former_word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,16 +1143,24 @@ func (x *RepoName) GetFormerName() string {
 	return ""
 }
 
+func (x *RepoName) GetFormerWord() uint32 {
+	if x != nil {
+		return x.FormerWord
+	}
+	return 0
+}
+
 type DescribeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ContentEpoch  uint64                 `protobuf:"varint,1,opt,name=content_epoch,json=contentEpoch,proto3" json:"content_epoch,omitempty"`
-	AccessEpoch   uint64                 `protobuf:"varint,2,opt,name=access_epoch,json=accessEpoch,proto3" json:"access_epoch,omitempty"`
-	AccessHash    uint64                 `protobuf:"fixed64,90,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
-	Admin         bool                   `protobuf:"varint,3,opt,name=admin,proto3" json:"admin,omitempty"`
-	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
-	Repos         []uint32               `protobuf:"varint,5,rep,packed,name=repos,proto3" json:"repos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ContentEpoch   uint64                 `protobuf:"varint,1,opt,name=content_epoch,json=contentEpoch,proto3" json:"content_epoch,omitempty"`
+	AccessEpoch    uint64                 `protobuf:"varint,2,opt,name=access_epoch,json=accessEpoch,proto3" json:"access_epoch,omitempty"`
+	AccessHash     uint64                 `protobuf:"fixed64,90,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
+	Admin          bool                   `protobuf:"varint,3,opt,name=admin,proto3" json:"admin,omitempty"`
+	User           string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	Repos          []uint32               `protobuf:"varint,5,rep,packed,name=repos,proto3" json:"repos,omitempty"`
+	FirstPageEpoch uint64                 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DescribeRequest) Reset() {
@@ -1232,6 +1233,13 @@ func (x *DescribeRequest) GetRepos() []uint32 {
 		return x.Repos
 	}
 	return nil
+}
+
+func (x *DescribeRequest) GetFirstPageEpoch() uint64 {
+	if x != nil {
+		return x.FirstPageEpoch
+	}
+	return 0
 }
 
 // DescribeResponse leaves out any repository that the caller can't read.
@@ -5186,7 +5194,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
-	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xeb\x05\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xcb\x05\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -5211,9 +5219,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\rdamaged_repos\x18\x8c\x01 \x01(\x04R\fdamagedRepos\x12\x1f\n" +
 	"\vpush_owners\x18\x1e \x03(\tR\n" +
 	"pushOwners\x12\x17\n" +
-	"\arefs_us\x18\x1f \x01(\x04R\x06refsUs\x12\x1e\n" +
-	"\n" +
-	"lost_named\x18\xa6\x04 \x01(\bR\tlostNamed\x12\x17\n" +
+	"\arefs_us\x18\x1f \x01(\x04R\x06refsUs\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x124\n" +
 	"\vprovisional\x18\xac\x02 \x01(\v2\x11.spur.ProvisionalR\vprovisional\x12\x1b\n" +
 	"\bconfirms\x18\xad\x02 \x01(\bR\bconfirms\"W\n" +
@@ -5224,7 +5230,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06Behind\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\x12\x14\n" +
-	"\x05newer\x18\x03 \x01(\bR\x05newer\"\xaa\x01\n" +
+	"\x05newer\x18\x03 \x01(\bR\x05newer\"\xcc\x01\n" +
 	"\bRepoName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -5233,7 +5239,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04word\x18\x05 \x01(\aR\x04word\x12\x17\n" +
 	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\x12\x1f\n" +
 	"\vformer_name\x18\x1f \x01(\tR\n" +
-	"formerName\"\xba\x01\n" +
+	"formerName\x12 \n" +
+	"\vformer_word\x18\xa6\x04 \x01(\aR\n" +
+	"formerWord\"\xe5\x01\n" +
 	"\x0fDescribeRequest\x12#\n" +
 	"\rcontent_epoch\x18\x01 \x01(\x04R\fcontentEpoch\x12!\n" +
 	"\faccess_epoch\x18\x02 \x01(\x04R\vaccessEpoch\x12\x1f\n" +
@@ -5241,7 +5249,8 @@ const file_cluster_proto_rawDesc = "" +
 	"accessHash\x12\x14\n" +
 	"\x05admin\x18\x03 \x01(\bR\x05admin\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\x14\n" +
-	"\x05repos\x18\x05 \x03(\rR\x05repos\"d\n" +
+	"\x05repos\x18\x05 \x03(\rR\x05repos\x12)\n" +
+	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\"d\n" +
 	"\x10DescribeResponse\x12$\n" +
 	"\x05repos\x18\x01 \x03(\v2\x0e.spur.RepoNameR\x05repos\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x16\n" +

@@ -569,18 +569,6 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LostNamed {
-		i--
-		if m.LostNamed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x22
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.Confirms {
 		i--
 		if m.Confirms {
@@ -971,6 +959,14 @@ func (m *RepoName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FormerWord != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.FormerWord))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb5
+	}
 	if len(m.FormerName) > 0 {
 		i -= len(m.FormerName)
 		copy(dAtA[i:], m.FormerName)
@@ -1051,6 +1047,13 @@ func (m *DescribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstPageEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstPageEpoch))
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.AccessHash != 0 {
 		i -= 8
@@ -5256,9 +5259,6 @@ func (m *BeginResponse) SizeVT() (n int) {
 	if m.Confirms {
 		n += 3
 	}
-	if m.LostNamed {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5336,6 +5336,9 @@ func (m *RepoName) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FormerWord != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5368,6 +5371,9 @@ func (m *DescribeRequest) SizeVT() (n int) {
 	}
 	if m.AccessHash != 0 {
 		n += 10
+	}
+	if m.FirstPageEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstPageEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8818,26 +8824,6 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Confirms = bool(v != 0)
-		case 550:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostNamed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LostNamed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9302,6 +9288,16 @@ func (m *RepoName) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormerName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 550:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerWord", wireType)
+			}
+			m.FormerWord = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerWord = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9529,6 +9525,25 @@ func (m *DescribeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AccessHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstPageEpoch", wireType)
+			}
+			m.FirstPageEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstPageEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

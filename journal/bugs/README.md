@@ -5,6 +5,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [The lag left out a default branch that was being renamed](lag-omitted-a-renamed-branch.md)
+- [Refs that weren't searched were listed as searched](unsearched-refs-were-called-clean.md)
 - [A resumed export of a deleted branch called itself complete](resumed-export-lost-a-ref.md)
 - [An export that lost one repository left out others' copies of its files](export-lost-other-repositories-copies.md)
 - [An affordable query with late hits was refused](late-hits-were-refused.md)

@@ -75,7 +75,7 @@ func resumedExportTellsOfItsLoss(w *world) {
 
 func resumedExportTellsOfALostRef(w *world) {
 	w.create("plans")
-	w.push("plans:refs/heads/dev", numbered(5000, "needle"))
+	w.send(contract.Push{Repo: w.name("plans:refs/heads/dev"), Commit: "c1", Files: numbered(5000, "needle").list(), Wait: true})
 	const query = "org:@ ref:dev needle"
 	first := closingOf(w, query, api.ExportRequest{TimeoutMS: 1})
 	require.NotEmpty(w, first.Cursor)

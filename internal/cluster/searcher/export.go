@@ -95,7 +95,6 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	if state.Switched > j.begin.Cluster.GetSplits().GetSwitched() {
 		return nil, errCursor("is malformed")
 	}
-	state.AccessLost = state.AccessLost || j.begin.LostNamed
 	j.gaps.oversized = int(state.Oversized)
 	j.begin.View.Background = true
 	j.due = nil // It finishes its line whatever the time.

@@ -1,6 +1,7 @@
 package searcher
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -25,10 +27,6 @@ func (j *job) otherDefaults(ctx context.Context, wanted int) (ids *roaring.Bitma
 	if !j.begin.View.Refs.GetOtherDefaults() {
 		return ids, true, nil
 	}
-	selects, err := j.selectionOfDefaults()
-	if err != nil {
-		return nil, false, err
-	}
 	var todo []*wire.ListReadableRequest
 	for _, owner := range j.ownersInScope() {
 		todo = append(todo, &wire.ListReadableRequest{Credentials: j.caller, Owner: owner, NamesAt: j.begin.View.ContentEpoch, Limit: describeBatch})
@@ -36,16 +34,22 @@ func (j *job) otherDefaults(ctx context.Context, wanted int) (ids *roaring.Bitma
 	for pages := 0; len(todo) > 0 && pages < mostDefaultPages && ids.GetCardinality() <= uint64(wanted); pages++ {
 		req := todo[0]
 		todo = todo[1:]
-		ctx, cancel := catalogContext(ctx, j.due)
-		page, err := j.Catalog.ListReadable(ctx, req)
+		listCtx, cancel := catalogContext(ctx, j.due)
+		page, err := j.Catalog.ListReadable(listCtx, req)
 		cancel()
 		if err != nil {
 			return nil, false, err
 		}
+		var listed []uint32
 		for _, repo := range page.Repos {
-			if selects(repo) {
-				ids.Add(repo.Id)
-			}
+			listed = append(listed, repo.Id)
+		}
+		searched, err := j.describeSearched(ctx, listed)
+		if err != nil {
+			return nil, false, err
+		}
+		for _, repo := range searched {
+			ids.Add(repo.Id)
 		}
 		if len(page.Last) > 0 {
 			todo = append(todo, &wire.ListReadableRequest{Credentials: j.caller, Owner: req.Owner, NamesAt: page.NamesAt, Limit: describeBatch, After: page.Last})
@@ -70,34 +74,47 @@ func (j *job) ownersInScope() (owners []string) {
 	return owners
 }
 
-// selectionOfDefaults returns a test of whether a repository's default branch was searched.
-func (j *job) selectionOfDefaults() (func(*wire.Repo) bool, error) {
+// describeSearched is describeIDs, but leaves out the refs and default branches that weren't searched.
+func (j *job) describeSearched(ctx context.Context, ids []uint32) ([]*wire.RepoName, error) {
+	wasSearched, err := j.testOfSearched()
+	if err != nil {
+		return nil, err
+	}
+	repos, err := j.describeIDs(ctx, ids) // This leaves out those that are unreadable or withheld.
+	return slices.DeleteFunc(repos, func(repo *wire.RepoName) bool { return !wasSearched(repo) }), err
+}
+
+// testOfSearched goes by the snapshot's names and settings, as shards do.
+func (j *job) testOfSearched() (func(*wire.RepoName) bool, error) {
 	damaged, err := wire.DecodeBitmap(j.begin.View.Damaged.GetRepos())
 	if err != nil {
 		return nil, err
 	}
 	var byName []*roaring.Bitmap
-	for _, term := range j.begin.View.Refs.Terms {
+	for _, term := range j.begin.View.Refs.GetTerms() {
 		ids, err := wire.DecodeBitmap(term.Ids)
 		if err != nil {
 			return nil, err
 		}
 		byName = append(byName, ids)
 	}
-	return func(repo *wire.Repo) bool {
-		owner, _, _ := strings.Cut(strings.ToLower(repo.Name), "/")
+	return func(repo *wire.RepoName) bool {
+		owner, _, _ := strings.Cut(strings.ToLower(cmp.Or(repo.FormerName, repo.Name)), "/")
+		word := access.Word(cmp.Or(repo.FormerWord, repo.Word))
 		verdict := j.query.Eval(func(i int) query.Tri {
 			switch term := &j.query.Terms[i]; {
-			case term.Kind == query.Repo && j.begin.View.Names[i] == repo.Id:
+			case i < len(byName) && byName[i].Contains(repo.Id), term.Kind == query.Repo && j.begin.View.Names[i] == repo.Id:
 				return query.Yes
-			case term.Kind == query.Ref && (term.SelectsDefaults() || byName[i].Contains(repo.Id)):
+			case term.Kind == query.Ref && term.SelectsDefaults() && !wire.IsRef(repo.Id):
 				return query.Yes
-			case term.Kind == query.Ref:
+			case term.Kind == query.Fork && word.IsFork(), term.Kind == query.Archived && word.IsArchived():
+				return query.Yes
+			case term.Kind == query.Ref, term.Kind == query.Fork, term.Kind == query.Archived:
 				return query.No
 			default:
 				return term.HoldsForOwner(owner)
 			}
 		})
-		return verdict != query.No && repo.Indexed != nil && !damaged.Contains(repo.Id)
+		return verdict != query.No && repo.Commit != "" && !damaged.Contains(repo.Id)
 	}, nil
 }

@@ -33,18 +33,13 @@ func (j *job) searchedRefs(ctx context.Context) (names []string, hasMore bool, _
 	if err != nil {
 		return nil, false, err
 	}
-	repos, err := j.describeIDs(ctx, roaring.Or(sound, others).ToArray())
+	repos, err := j.describeSearched(ctx, roaring.Or(sound, others).ToArray())
 	for _, repo := range repos {
-		if wasSearched(repo) {
-			names = append(names, repo.Name)
-		}
+		names = append(names, repo.Name)
 	}
 	slices.Sort(names)
 	return names, !areAll, err
 }
-
-// wasSearched is false for one whose first push isn't searchable yet.
-func wasSearched(repo *wire.RepoName) bool { return repo.Commit != "" }
 
 // groupsOfRefs is largestGroups for a query that selects refs, by repository or by ref.
 //
@@ -87,8 +82,7 @@ func (c *count) groupsOfRefs(groups []*wire.Group, r round, limit int) (listed [
 			}
 		}
 	}
-	// The catalog leaves out those that are unreadable or withheld, and so weren't searched.
-	repos, err := c.describeIDs(c.ctx, ids)
+	repos, err := c.describeSearched(c.ctx, ids)
 	if err != nil {
 		return nil, false, err
 	}
@@ -100,9 +94,6 @@ func (c *count) groupsOfRefs(groups []*wire.Group, r round, limit int) (listed [
 func (c *count) sumByName(repos []*wire.RepoName, files map[uint32]uint64, rate float64) []api.Group {
 	sums := map[api.Group]uint64{}
 	for _, repo := range repos {
-		if !wasSearched(repo) {
-			continue
-		}
 		group := api.Group{Name: repo.Name, Commit: repo.Commit}
 		if !c.byRef {
 			parent, _ := api.SplitLongName(repo.Name)

@@ -8,6 +8,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -30,6 +31,12 @@ func (c namingCatalog) Describe(_ context.Context, _ *wire.BeginResponse, ids []
 		}
 	}
 	return repos, nil
+}
+
+func plainQuery(t *testing.T) *query.Query {
+	parsed, err := query.Parse("needle")
+	require.NoError(t, err)
+	return parsed
 }
 
 func TestGroupsOfRefs(t *testing.T) {
@@ -55,7 +62,7 @@ func TestGroupsOfRefs(t *testing.T) {
 		"and before small groups go":        {rate: 0.5, limit: 4, want: "[a=22] false"},
 	} {
 		c := &count{byRef: test.byRef, driver: &driver{ctx: t.Context()}, job: &job{
-			Searcher: New(Config{Catalog: catalog}), begin: &wire.BeginResponse{View: view}, gaps: gaps{missing: roaring.BitmapOf(test.missing...)},
+			Searcher: New(Config{Catalog: catalog}), query: plainQuery(t), begin: &wire.BeginResponse{View: view}, gaps: gaps{missing: roaring.BitmapOf(test.missing...)},
 		}}
 		groups, hasMore, err := c.groupsOfRefs([]*wire.Group{{Repo: b, Files: 9}, {Repo: v1, Files: 6}, {Repo: a, Files: 5}}, round{rate: test.rate}, test.limit)
 		require.NoError(t, err)
@@ -75,7 +82,7 @@ func TestAnExportNamesOnlyTheRefsThatWereSearched(t *testing.T) {
 		Damaged: &wire.RepoSet{Repos: wire.EncodeBitmap(roaring.BitmapOf(damaged))},
 	}
 	searched := func(view *wire.View, missing ...uint32) []string {
-		j := &job{Searcher: New(Config{Catalog: catalog}), begin: &wire.BeginResponse{View: view}, gaps: gaps{missing: roaring.BitmapOf(missing...)}}
+		j := &job{Searcher: New(Config{Catalog: catalog}), query: plainQuery(t), begin: &wire.BeginResponse{View: view}, gaps: gaps{missing: roaring.BitmapOf(missing...)}}
 		names, _, err := j.searchedRefs(t.Context())
 		require.NoError(t, err)
 		return names

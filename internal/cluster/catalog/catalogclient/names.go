@@ -137,7 +137,7 @@ func (c *Client) Describe(ctx context.Context, begin *wire.BeginResponse, ids []
 	}
 	resp, err := readForSearch(ctx, c, &c.reader, SearchHedge, wire.CatalogClient.Describe, &wire.DescribeRequest{
 		ContentEpoch: view.ContentEpoch, AccessEpoch: view.AccessEpoch, AccessHash: view.AccessHash,
-		Admin: view.Reader.GetAdmin(), User: begin.User, Repos: rest,
+		Admin: view.Reader.GetAdmin(), User: begin.User, Repos: rest, FirstPageEpoch: view.FirstPageEpoch,
 	})
 	if err != nil {
 		return nil, err
@@ -151,6 +151,9 @@ func accessCheck(view *wire.View) (func(*wire.RepoName) bool, error) {
 	callers := []*wire.Caller{view.Reader}
 	if view.Ranker != nil {
 		callers = append(callers, view.Ranker)
+	}
+	if view.FirstPageReader != nil {
+		callers = append(callers, view.FirstPageReader)
 	}
 	var readers []access.Reader
 	for _, caller := range callers {

@@ -96,12 +96,11 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		view.Names = append(view.Names, term.id)
 	}
 	s.addSelection(resp)
-	if req.AsksForLost && req.FirstPageEpoch >= content && req.FirstPageEpoch < s.access {
-		resp.LostNamed = s.hasLostNamed(v.newScope(who, content, req.FirstPageEpoch))
-	}
 	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), s.stale(at)
-	if resp.LostNamed {
-		resp.Absent = nil // The name was right when the export began.
+	if req.AsksForLost && req.FirstPageEpoch >= content && req.FirstPageEpoch < s.access {
+		if err := v.newScope(who, content, req.FirstPageEpoch).widen(resp, q); err != nil {
+			return nil, err
+		}
 	}
 	return resp, nil
 }
@@ -131,24 +130,19 @@ func (s *scope) addFirstPage(view *wire.View, who caller, epoch uint64) {
 	}
 }
 
-// hasLostNamed compares the scope with that of the first page. No shard can tell of such a loss, since none is asked about a lost name or ref.
-func (s *scope) hasLostNamed(first *scope) bool {
-	if s.choice != nil {
-		for id := range roaring.Values(s.choice.selected) {
-			if first.mayRead(id) && !s.mayRead(id) {
-				return true
-			}
+// widen has a later page ask the shards of its first, whose scope this is. A name that was found then doesn't count as absent.
+func (s *scope) widen(later *wire.BeginResponse, q *query.Query) error {
+	s.resolve(q)
+	if q.HasRefs() {
+		if err := s.chooseRefs(); err != nil {
+			return err
 		}
 	}
-	first.resolve(s.query)
-	for _, named := range first.terms {
-		for _, repo := range named.repos {
-			if !s.mayRead(repo) && first.namesAllow(repo, first.ownerOf(repo)) {
-				return true
-			}
-		}
-	}
-	return false
+	first := &wire.BeginResponse{View: &wire.View{}}
+	s.addSelection(first)
+	later.Scoped, later.Shards, later.Absent = first.Scoped, first.Shards, s.absent()
+	later.RefsUs += first.RefsUs
+	return nil
 }
 
 // addSelection says what the query's names select, and which shards have that.
@@ -186,10 +180,15 @@ func (v *View) Describe(req *wire.DescribeRequest) (*wire.DescribeResponse, erro
 	if !v.table.Has(req.AccessEpoch, req.AccessHash) {
 		return nil, errSnapshotExpired()
 	}
-	s := v.newScope(caller{admin: req.Admin, user: req.User}, req.ContentEpoch, req.AccessEpoch)
+	who := caller{admin: req.Admin, user: req.User}
+	s := v.newScope(who, req.ContentEpoch, req.AccessEpoch)
+	first := s
+	if req.FirstPageEpoch != 0 && req.FirstPageEpoch != req.AccessEpoch {
+		first = v.newScope(who, req.ContentEpoch, req.FirstPageEpoch)
+	}
 	resp := &wire.DescribeResponse{Head: v.meta.Epoch, Leader: v.meta.Leader}
 	for _, id := range req.Repos {
-		if repo := s.describe(id); repo != nil && !s.withholds(id) {
+		if repo := s.describe(id); repo != nil && !s.withholds(id) && first.mayRead(id) {
 			resp.Repos = append(resp.Repos, repo)
 		}
 	}

@@ -215,6 +215,10 @@ func (c *refChoice) selects(id uint32) bool {
 	}
 	// findParents leaves out those that only ref:HEAD or ref:* selects, and those whose names are still pending.
 	unlisted := candidate{id: id, parent: id, owner: c.ownerOf(id)}
+	// Shards search its files, whatever name it is about to get.
+	if c.allows(unlisted) && (!c.choosesByName() || c.briefRepo(id, c.content).GetIndexed() != nil) {
+		return true
+	}
 	if queue := c.backlog.byRepo[id]; len(queue) > 0 {
 		unlisted.ref = defaultRef(queue[len(queue)-1].Commit, nil)
 	} else if c.table.Word(id, now) == 0 { // Its pushes were dropped with it.

@@ -162,6 +162,16 @@ func TestLagAndDamageAreOnlyOfWhatIsSelected(t *testing.T) {
 	require.Empty(t, older.View.Refs.Selected)
 }
 
+func TestADefaultBranchIsBehindThoughItsNextNameIsLeftOut(t *testing.T) {
+	h := withRefs(t)
+	h.write(&wire.Batch{}, setPublic("o/plain"))
+	h.index(&wire.Commit{Id: "c1", Branch: "main"}, "o/plain")
+	h.write(&wire.Batch{}, h.prepare("o/plain", &wire.Commit{Id: "c2", Branch: "trunk"}))
+	begun, err := h.search(&wire.Credentials{User: "ann"}, "ref:* -ref:trunk", dawn.Add(time.Minute))
+	require.NoError(t, err)
+	require.Len(t, begun.Lag.Behind, 1)
+}
+
 func TestADefaultBranchThatIsLeftOutByItsNameIsNeverReportedAsBehind(t *testing.T) {
 	h := newHistory(t)
 	h.write(&wire.Batch{}, setPublic("o/r"), setPublic("o/plain"), setPublic("o/deleted"))
