@@ -156,6 +156,15 @@ The race detector crashed in `catalogclient`'s new tests, in six of six runs. `h
 
 We suspected the faster shard. But in one run side by side, its questions took 1,862 ms in all on d26cf91, and 1,794 on 9089ab5. The test is unchanged, and CI now runs it alone. It should come to count work, so that no clock can fail it.
 
+It now does, and runs beside the others again. On four busy cores it had failed once in six runs, and asked again dozens of times. It runs on a build whose round trips get 30 s, so it never asks again, and every first answer must be equal.
+What the clock used to check is counted: no search may do 150 ms of work, the uncharged included.
+
+## A week of reports
+
+The catalog's tests took 19 minutes under the race detector. One of them slept for a week of its fake clock, while its fake shard process went on reporting ten times a second. It now stops that first, and takes 10 s without the detector, where it took 134.
+
+`TestTheRosterOutgrowsOneRequest` is left out of that step. A profile shows nothing quadratic: each of its 201 writes looks up a thousand members, which takes 0.4 s under the detector, and on busy cores once outlasted a call to the catalog.
+
 ## An oracle that asked for a replaced checkpoint
 
 Seed 2 of `TestRandomHistoriesOfAStore` failed in 11 of 96 runs. Objects have random names, so a seed doesn't fix which one a copy lacks. The oracle required every held object, even the parts of a replaced checkpoint, which nothing needs and which the catalog excuses on purpose. It now leaves out those parts alone. A second model read the change, and had the files that are kept for healing named in it.

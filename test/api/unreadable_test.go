@@ -19,12 +19,13 @@ import (
 )
 
 // Repeating a term multiplies what each file costs, so that a few files decide whether a request is within its allowance.
-// With a timeout of 1 ms it gets no more than that, and the clock plays no part unless the machine stalls.
+// With a timeout of 1 ms it gets no more than that, and the clock plays no part.
 func TestPrivateRepositoriesChangeNoAnswer(t *testing.T) {
 	for _, nodes := range []string{"1", "2"} {
 		t.Run(nodes+" processes", func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, harness.Up(t, "--shards", "2", "--nodes", nodes, "--replicas", "1"))
+			c := harness.UpUnhurried(t, "--shards", "2", "--nodes", nodes, "--replicas", "1")
+			w := newWorld(t, c)
 			w.put("open", contract.Settings{Public: true})
 			open := files{}
 			for i := range 1500 {
@@ -46,6 +47,7 @@ func TestPrivateRepositoriesChangeNoAnswer(t *testing.T) {
 			}
 			w.push("secret", crowd)
 			requireSameAnswers(w, questions, before)
+			c.RequireWorkInTime()
 		})
 	}
 }
@@ -76,22 +78,15 @@ func probingQuestions(w *world, random *rand.Rand) (questions []question) {
 
 func firstAnswers(w *world, questions []question) (answers []string) {
 	for _, q := range questions {
-		answers = append(answers, string(q.answer(w, nil)))
+		answers = append(answers, string(q.ask(w)))
 	}
 	return answers
 }
 
 func requireSameAnswers(w *world, questions []question, before []string) {
 	for i, q := range questions {
-		require.Equal(w, before[i], string(q.answer(w, new(json.RawMessage(before[i])))), "%s %v", q.endpoint, q.fields)
+		require.Equal(w, before[i], string(q.ask(w)), "%s %v", q.endpoint, q.fields)
 	}
-}
-
-func (q question) answer(w *world, expected *json.RawMessage) json.RawMessage {
-	if q.endpoint == "export" {
-		return q.ask(w) // It has no timeout.
-	}
-	return harness.Unstalled(w, w.admin, expected, func() json.RawMessage { return q.ask(w) })
 }
 
 // ask leaves out what is different each time: snapshots, times, an estimate's random sample, and the order of an export.
