@@ -16,6 +16,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/base/terminal"
 )
 
@@ -34,7 +35,7 @@ var fixedTools = &mcp.ServerCapabilities{Tools: &mcp.ToolCapabilities{}}
 func New(c *client.Client, version string) *mcp.Server {
 	server := mcp.NewServer(&mcp.Implementation{Name: "spur", Title: "Spur code search", Version: version},
 		&mcp.ServerOptions{Instructions: instructions, Capabilities: fixedTools})
-	server.AddReceivingMiddleware(dropNulls)
+	server.AddReceivingMiddleware(catchPanics, dropNulls)
 	readOnly := &mcp.ToolAnnotations{ReadOnlyHint: true, IdempotentHint: true, OpenWorldHint: new(false)}
 	mcp.AddTool(server, &mcp.Tool{Name: "search", Description: searchDescription, Annotations: readOnly}, tools{c}.search)
 	mcp.AddTool(server, &mcp.Tool{Name: "read_file", Description: readDescription, Annotations: readOnly}, tools{c}.readFile)
@@ -45,6 +46,17 @@ func New(c *client.Client, version string) *mcp.Server {
 	mcp.AddTool(server, &mcp.Tool{Name: "list_refs", Description: listRefsDescription, Annotations: readOnly}, tools{c}.listRefs)
 	mcp.AddTool(server, &mcp.Tool{Name: "list_folder", Description: listFolderDescription, Annotations: readOnly}, tools{c}.listFolder)
 	return server
+}
+
+// catchPanics is needed because the SDK handles each message on a goroutine of its own.
+func catchPanics(next mcp.MethodHandler) mcp.MethodHandler {
+	return func(ctx context.Context, method string, req mcp.Request) (result mcp.Result, err error) {
+		err = panics.Catch(func() (err error) {
+			result, err = next(ctx, method, req)
+			return err
+		})
+		return result, err
+	}
 }
 
 // dropNulls takes an argument of null, which many models write for one that they don't need, as left out.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/panics"
 )
 
 // pack puts an *api.Error, even a wrapped one, in a status's details as JSON.
@@ -44,8 +45,13 @@ func unpack(err error) error {
 	return err
 }
 
+// sendUnaryError also keeps a panic to its call, since users' requests reach catalogs, shards and other gateways as such calls.
 func sendUnaryError(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	response, err := handler(ctx, request)
+	var response any
+	err := panics.Catch(func() (err error) {
+		response, err = handler(ctx, request)
+		return err
+	})
 	return response, pack(err)
 }
 

@@ -1,6 +1,6 @@
 // Package panics keeps a bug that one request's input reaches from ending the process.
 //
-// net/http does that for a handler's own goroutine, and locations.Guard for a shard's work. Any other
+// net/http and package rpc do that for a handler's own goroutine, and locations.Guard for a shard's work. Any other
 // goroutine that works on what a user sent goes through Catch.
 package panics
 

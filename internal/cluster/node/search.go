@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/index/disk"
@@ -56,7 +57,10 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 			run.Disk = &disk.Meter{Background: true}
 			run.Yield = sparingTheDisk(turn, run.Disk)
 		}
-		resp, err = work(engines, run)
+		err = panics.Catch(func() (err error) {
+			resp, err = work(engines, run)
+			return err
+		})
 		turn.End()
 		// The table forgets a snapshot's access once the horizon has passed it, so nothing that was read since can be trusted.
 		if err == nil && view.ContentEpoch < replicas[0].feed.table.Horizon() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard"
@@ -118,4 +119,19 @@ func TestNoRequestWaitsForAReplicaThatIsStillReplaying(t *testing.T) {
 			advance(t, r)
 		}
 	})
+}
+
+func TestAPanicInAScanFailsOnlyItsRequest(t *testing.T) {
+	h := newTestHost(t)
+	h.open.Store(newReplica(h, openWith(t, h, "word\n"), 0))
+	h.feed.hosted.Store(&map[uint32]*host{0: h})
+	req := &wire.SearchRequest{View: &wire.View{Query: "word", ContentEpoch: 1, AccessEpoch: 1, Reader: &wire.Caller{}}, Shards: []uint32{0}, Limit: 1}
+
+	_, err := evaluate(t.Context(), h.feed.Node, req.View, req.Shards, jobFor(req.View), func([]*shard.Shard, scan.Run) (*wire.SearchResponse, error) {
+		panic("a bug")
+	})
+	require.ErrorIs(t, err, panics.ErrCaught)
+	found, err := h.feed.Search(t.Context(), req)
+	require.NoError(t, err)
+	require.Len(t, found.List[0].Hits, 1)
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"runtime"
 	"runtime/debug"
 	"strings"
 	"unsafe"
@@ -30,19 +29,16 @@ func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: locations: %s", segment.ErrDamaged, fmt.Sprintf(format, args...))
 }
 
-// errFault marks a run-time error, which may or may not come from damage.
+// errFault marks a panic, which may or may not come from damage.
 var errFault = errors.New("fault")
 
 // Guard runs f, which reads runs or segments. It returns the damage that f meets, and any
-// run-time error, as an error. Pass that to Stack.Diagnose.
+// panic, as an error. Pass that to Stack.Diagnose.
 func Guard(f func() error) (err error) {
 	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case runtime.Error:
-			err = fmt.Errorf("%w: %w\n%s", errFault, cause, debug.Stack())
-		default:
-			panic(cause)
+		cause := recover()
+		if cause != nil {
+			err = fmt.Errorf("%w: %v\n%s", errFault, cause, debug.Stack())
 		}
 	}()
 	return segment.Guard(f)
