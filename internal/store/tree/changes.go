@@ -15,6 +15,8 @@ const (
 	spillBytes = 8 << 20
 	// entryBytes is what a loose entry takes beyond its path.
 	entryBytes = 64
+	// decodedBlockBytes is about the most that reading a run takes. All of them are read at once.
+	decodedBlockBytes = blockPathBytes + blockEntries*entryBytes
 
 	// smallRun is the size under which a run is always merged into the next
 	// change: about 1,300 files. Most trees are therefore one run and one read.
@@ -58,12 +60,17 @@ func (c *Changes) Add(entry Entry) error {
 	}
 	run := e.finish()
 	run.data = bytes.Clone(run.data) // Drops the spare capacity.
-	c.packed, c.packedBytes = append(c.packed, run), c.packedBytes+run.Size()
+	// It is only read from end to end. With long paths that pack well, those of its index would be most of its memory.
+	for i := range run.blocks {
+		run.blocks[i].last = nil
+	}
+	c.packed = append(c.packed, run)
+	c.packedBytes += run.Size() + cap(run.blocks)*blockRowBytes + decodedBlockBytes
 	c.loose, c.looseBytes = c.loose[:0], 0
 	return nil
 }
 
-// Size is about the memory that c takes.
+// Size is about the memory that c takes while it is read.
 func (c *Changes) Size() int { return c.packedBytes + c.looseBytes }
 
 func (c *Changes) sortLoose() error {

@@ -54,6 +54,9 @@ type block struct {
 	start, end int
 }
 
+// blockRowBytes is the memory of a block, without its path.
+const blockRowBytes = 40
+
 // encoder writes one run from entries that come in path order.
 type encoder struct {
 	run Encoded

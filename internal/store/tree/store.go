@@ -102,7 +102,6 @@ func (s *Store) Keep(run *Encoded, place *wire.Run) *wire.Run {
 }
 
 func (s *Store) keep(ref *wire.Run, block int, p *cachedPart) {
-	const blockRowBytes = 40
 	size := cap(p.data)
 	for _, b := range p.blocks {
 		size += blockRowBytes + len(b.last)
