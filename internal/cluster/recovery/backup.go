@@ -96,12 +96,12 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.From, err = withStandIns(ctx, config.From, id)
+	config.From, err = withStandIns(ctx, config.From, listing)
 	if err != nil {
 		return nil, err
 	}
 	c := newCopier(config, id)
-	if err := c.progress.load(ctx, &c.vouched); err != nil {
+	if err := c.progress.load(ctx, &c.resumed); err != nil {
 		return nil, err
 	}
 	if err := c.spoilt.load(ctx); err != nil {
@@ -187,12 +187,11 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if err != nil {
 		return err
 	}
-	parent, err := c.copyAll(ctx, h)
-	if err := errors.Join(err, c.spoilt.save(ctx)); err != nil {
-		return err
+	parent, err := c.copyAndGuard(ctx, h)
+	if errors.Is(err, errErased) {
+		parent, err = c.copyAndGuard(ctx, h)
 	}
-	// The second call, after the mark, is the one that misses no note. This one is for a run that is killed between the two.
-	if _, err := c.storeStandIns(ctx, h); err != nil {
+	if err != nil {
 		return err
 	}
 	if meta.Epoch == earlier.Newest().Last && c.copied.Load() == 0 && !c.Verify && c.targetHasCatalog(ctx, earlier) {
@@ -222,10 +221,24 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if err != nil {
 		return err
 	}
-	if err := c.prune(ctx, h, earlier, slices.AppendSeq(standIns, spare.Parts())); err != nil {
+	lastCopies, err := c.releaseStandIns(ctx, h, standIns)
+	if err != nil {
+		return err
+	}
+	if err := c.prune(ctx, h, earlier, slices.AppendSeq(append(standIns, lastCopies...), spare.Parts())); err != nil {
 		return err
 	}
 	return c.trimNotes(ctx, h)
+}
+
+// copyAndGuard is copyAll with stand-ins. Only those that are stored after the mark miss no note. These are for a run that is killed just then.
+func (c *copier) copyAndGuard(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
+	own, err = c.copyAll(ctx, h)
+	if err := errors.Join(err, c.spoilt.save(ctx)); err != nil {
+		return nil, err
+	}
+	_, err = c.storeStandIns(ctx, h)
+	return own, err
 }
 
 // dropSeeds removes those that an earlier run of a restore has left, since their state's objects are about to be pruned.
@@ -330,6 +343,7 @@ func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing,
 			return err
 		}
 	}
+	spared := setOf(keep)
 	deletes, ctx := errgroup.WithContext(ctx)
 	deletes.SetLimit(parallelCopies)
 	err = c.To.List(ctx, func(name string) error {
@@ -338,7 +352,7 @@ func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing,
 			dead = v.Collectable(name)
 			return nil
 		})
-		if dead && err == nil && !slices.Contains(keep, name) && !mayNeed(kept, name) {
+		if dead && err == nil && !spared.has(name) && !mayNeed(kept, name) {
 			c.removed.Add(1)
 			deletes.Go(func() error { return c.To.Delete(ctx, name) })
 		}

@@ -42,6 +42,7 @@ var errMoveOn = errors.New("some objects can't be had")
 type copier struct {
 	BackupConfig
 	cluster string
+	began   time.Time
 	// archive is the source's, and summary describes the state, that is being copied.
 	archive archive.Listing
 	summary BackupResult
@@ -54,19 +55,21 @@ type copier struct {
 	// listed is what the target had at its last listing.
 	listed objstore.Inventory
 	// marksAtListing are those that it had just before. reliedOn holds the good copies that the pass since then has found or made,
-	// and unanswered the objects whose write has failed: see overlap.go.
+	// and unanswered the objects with a write that may still be on its way: see overlap.go.
 	marksAtListing       archive.Listing
 	reliedOn, unanswered nameSet
-	// cutShort holds those of them that count as absent all the same. Only lackIn looks for any.
-	cutShort map[string]bool
+	// hollow holds the listed names that count as absent, since their bytes are cut short or erased.
+	hollow nameSet
 	// onlyLists is set by lackIn, which vouches for nothing, and so reads no copy.
 	onlyLists bool
+	// standIns count for their objects. Only lackIn is given any.
+	standIns standIns
 	// verifying is set for the first pass of a run with Verify.
 	verifying bool
 	spoilt    *spoilt
 	progress  *progress
-	// vouched holds what the last complete run needed, and checked what this one has read in the target: see vouched.go.
-	vouched, checked nameSet
+	// vouched holds what the last complete run needed, resumed what unfinished ones have read in the target, and checked what this one has: see vouched.go.
+	vouched, resumed, checked nameSet
 	// lacked holds what the source has lacked for any state so far.
 	lacked map[string]error
 	// lackedFiles holds the ids of the checkpoints' files among that.
@@ -85,7 +88,7 @@ type copier struct {
 
 func newCopier(config BackupConfig, cluster string) *copier {
 	return &copier{
-		BackupConfig: config, cluster: cluster, verifying: config.Verify, spoilt: &spoilt{target: config.To, cluster: cluster},
+		BackupConfig: config, cluster: cluster, began: time.Now(), verifying: config.Verify, spoilt: &spoilt{target: config.To, cluster: cluster},
 		progress: &progress{target: config.To, cluster: cluster, savedAt: time.Now()},
 		lacked:   map[string]error{}, salvaged: map[string]error{}, lackedFiles: map[string]bool{}, shardOf: map[string]uint32{},
 	}
@@ -102,14 +105,18 @@ func (c *copier) result() *BackupResult {
 	return &result
 }
 
-func (c *copier) targetHas(name string) bool { return c.listed.Has(name) && !c.cutShort[name] }
+func (c *copier) targetHas(name string) bool {
+	return c.listed.Has(name) && !c.hollow.has(name) || len(c.standIns.of(name)) > 0
+}
+
+func (c *copier) wasGoodBefore(name string) bool { return c.vouched.has(name) || c.resumed.has(name) }
 
 // trusts reports whether a copy that the target has needn't be read. It takes an object's name, or a file's id.
 func (c *copier) trusts(name string) bool {
 	if c.onlyLists {
 		return true
 	}
-	return !c.spoilt.has(name) && (c.checked.has(name) || c.vouched.has(name) && !c.verifying)
+	return !c.spoilt.has(name) && (c.checked.has(name) || c.wasGoodBefore(name) && !c.verifying)
 }
 
 // copyAll makes passes until a fresh listing of the target shows all that h needs. It
@@ -164,23 +171,27 @@ func (c *copier) listAndCopy(ctx context.Context, h *history) (own *wire.Checkpo
 
 // lackIn lists a store, and returns what a cluster that started from h would miss there.
 // That is what a restore into it would have to fetch, so it makes a pass from a source that has nothing.
-func (h *history) lackIn(ctx context.Context, store objstore.Store) (lack state.Lack, err error) {
+func (h *history) lackIn(ctx context.Context, store objstore.Store, spare standIns) (lack state.Lack, err error) {
 	c := newCopier(BackupConfig{From: emptySource{}, To: store, Restore: true}, h.Meta().Cluster.Id)
-	c.onlyLists = true
-	c.lacking, c.cutShort = map[string]error{}, map[string]bool{}
+	c.onlyLists, c.standIns = true, spare
+	c.lacking = map[string]error{}
 	c.listed, err = objstore.TakeInventory(ctx, store)
 	if err != nil {
 		return lack, err
 	}
 	err = h.Read(func(v *state.View) error {
-		maps.Insert(c.cutShort, v.ObjectsLackingIn(c.listed))
+		for name, isCutShort := range v.ObjectsLackingIn(c.listed) {
+			if isCutShort {
+				c.hollow.add(name)
+			}
+		}
 		if _, err := c.pass(ctx, v); err != nil {
 			return err
 		}
 		return c.forgive(ctx, v)
 	})
 	for _, what := range slices.Sorted(maps.Keys(c.lacking)) {
-		if c.cutShort[what] {
+		if c.hollow.has(what) {
 			what = "the end of " + what
 		}
 		lack.Add(what)
@@ -492,8 +503,12 @@ func (c *copier) copyObject(ctx context.Context, name string, check func([]byte)
 		return damage
 	}
 	// Each slice and run has its own checksum, so a cluster can use those that are still good.
-	if err := c.put(ctx, name, data); err != nil || damage == nil {
+	if err := c.put(ctx, name, data); err != nil {
 		return err
+	}
+	if damage == nil {
+		c.progress.add(name)
+		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -521,7 +536,6 @@ func (c *copier) noteCopied(name string, objects int, bytes int64) {
 	c.copied.Add(int64(objects))
 	c.copiedBytes.Add(bytes)
 	c.checked.add(name)
-	c.progress.add(name)
 	if c.spoilt.remove(name) && c.targetHas(name) {
 		c.replaced.Add(1)
 	}
@@ -537,11 +551,14 @@ func (c *copier) put(ctx context.Context, name string, data []byte) error {
 
 // putPart stores an object of what is copied. A write that fails may leave a name that is listed and can't be read, so the next run must check it.
 func (c *copier) putPart(ctx context.Context, what, name string, data []byte) error {
-	if c.vouched.has(what) || c.checked.has(what) {
+	if c.wasGoodBefore(what) || c.checked.has(what) {
 		if err := c.spoilt.noteAhead(ctx, what); err != nil {
 			return err
 		}
 	}
+	c.vouched.remove(name)
+	c.hollow.remove(name)
+	ctx = objstore.OnUnanswered(ctx, func() { c.unanswered.add(name) })
 	err := readingBack{c.To}.PutAs(ctx, name, data)
 	if err != nil {
 		c.spoilt.add(what)

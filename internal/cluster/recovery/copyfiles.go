@@ -96,6 +96,7 @@ func (c *copier) copyParts(ctx context.Context, file *wire.CheckpointFile) error
 	})
 	if err == nil {
 		c.noteCopied(file.ID(), len(file.Parts), int64(file.Size))
+		c.progress.add(file.ID())
 	}
 	return err
 }

@@ -68,7 +68,11 @@ func (s *source) wholeState(ctx context.Context) (*EarlierState, error) {
 		return nil, err
 	}
 	defer h.close()
-	lack, err := h.lackIn(ctx, s.store)
+	spare, err := listStandIns(ctx, s.store)
+	if err != nil {
+		return nil, err
+	}
+	lack, err := h.lackIn(ctx, s.store, spare)
 	if err != nil {
 		return nil, err
 	}

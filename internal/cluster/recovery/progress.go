@@ -35,7 +35,7 @@ func (p *progress) saveIfDue(ctx context.Context) error {
 	if len(p.unsaved) == 0 || time.Since(p.savedAt) < saveProgressEvery {
 		return nil
 	}
-	_, err := archive.Checked.Write(ctx, p.target, p.cluster, archive.RunNote{Names: p.unsaved})
+	_, err := archive.Checked.Write(ctx, p.target, p.cluster, p.unsaved)
 	p.unsaved, p.savedAt = nil, time.Now()
 	return err
 }

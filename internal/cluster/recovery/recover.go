@@ -135,7 +135,7 @@ func (r *Recovery) assess(ctx context.Context, s *source, disks []disk) (err err
 	if err != nil {
 		return err
 	}
-	lack, err := r.history.lackIn(ctx, r.store)
+	lack, err := r.history.lackIn(ctx, r.store, nil)
 	if lack.Count > 0 {
 		r.Loss += fmt.Sprintf("\nTHE STORE ISN'T WHOLE. It lacks %v.\n"+
 			"If it is a copy that wasn't finished, finish that first. Otherwise the cluster repairs what it can.", lack)

@@ -24,6 +24,14 @@ type nameSet struct {
 	hashes map[uint64]struct{}
 }
 
+func setOf(names []string) *nameSet {
+	set := &nameSet{}
+	for _, name := range names {
+		set.add(name)
+	}
+	return set
+}
+
 func (s *nameSet) add(name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -31,6 +39,12 @@ func (s *nameSet) add(name string) {
 		s.hashes = map[uint64]struct{}{}
 	}
 	s.hashes[xxhash.Sum64String(name)] = struct{}{}
+}
+
+func (s *nameSet) remove(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.hashes, xxhash.Sum64String(name))
 }
 
 func (s *nameSet) has(name string) bool {

@@ -3,7 +3,11 @@ package archive
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"strings"
+	"time"
 
+	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
 
@@ -17,20 +21,24 @@ const (
 	Checked RunNotes = "checked"
 )
 
-// RunNote is the content of one.
+// RunNote is one of them.
 type RunNote struct {
-	Names  []string `json:"names"`
-	TimeMs int64    `json:"time_ms,omitempty"`
+	Names []string
+	// Written is part of the note's name, so that no damage changes it.
+	Written time.Time
+	// Illegible says that its names can't be had.
+	Illegible bool
 }
 
 func (k RunNotes) label(cluster string) string { return cluster + "_" + string(k) }
 
 // Write stores a note, and returns its name.
-func (k RunNotes) Write(ctx context.Context, store objstore.Store, cluster string, note RunNote) (string, error) {
-	return writeNote(ctx, store, k.label(cluster), note)
+func (k RunNotes) Write(ctx context.Context, store objstore.Store, cluster string, names []string) (string, error) {
+	text := []byte(strings.Join(names, "\n"))
+	return store.Put(ctx, objstore.Archive, k.label(cluster), uint64(time.Now().UnixMilli()), frame.Seal(text, 0))
 }
 
-// ReadAll returns the notes by their names. One that is damaged, or was just deleted, is empty.
+// ReadAll returns the notes by their names.
 func (k RunNotes) ReadAll(ctx context.Context, store objstore.Store, cluster string) (map[string]RunNote, error) {
 	names, err := listNotes(ctx, store, k.label(cluster))
 	if err != nil {
@@ -38,12 +46,25 @@ func (k RunNotes) ReadAll(ctx context.Context, store objstore.Store, cluster str
 	}
 	notes := map[string]RunNote{}
 	for _, name := range names {
-		notes[name], err = readNote[RunNote](ctx, store, name)
-		if err != nil {
-			return nil, err
-		}
+		notes[name] = readRunNote(ctx, store, name)
 	}
-	return notes, nil
+	return notes, ctx.Err()
+}
+
+// readRunNote takes an absent note for an empty one. Either its run is done with it, or failed to store it.
+func readRunNote(ctx context.Context, store objstore.Store, name string) RunNote {
+	_, _, writtenMs, _ := objstore.ParseName(name)
+	note := RunNote{Written: time.UnixMilli(int64(writtenMs))}
+	text, err := store.Get(ctx, name, 0, -1)
+	if err == nil {
+		text, err = frame.Unseal(text)
+	}
+	if err != nil {
+		note.Illegible = !errors.Is(err, objstore.ErrNotFound)
+		return note
+	}
+	note.Names = strings.Fields(string(text))
+	return note
 }
 
 func writeNote(ctx context.Context, store objstore.Store, label string, note any) (name string, _ error) {

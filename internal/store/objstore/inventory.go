@@ -51,5 +51,8 @@ func (i Inventory) Has(name string) bool {
 	return found
 }
 
-// IsOfFolder reports whether the store is a folder.
-func (i Inventory) IsOfFolder() bool { return i.folder != nil }
+// IsFolder reports whether a store is one.
+func IsFolder(store Store) bool {
+	_, is := store.(*dirStore)
+	return is
+}

@@ -50,9 +50,21 @@ type Store interface {
 	// cluster. Its cost doesn't depend on the number of others.
 	ListArchive(ctx context.Context, each func(name string) error) error
 	// PutAs stores a copy of another store's object under the same name. On Garage
-	// an attempt that was cut off may erase a later one, so the caller must look
-	// for the object again before it relies on it.
+	// an attempt that was cut off may erase a later one, even after the call: see OnUnanswered.
 	PutAs(ctx context.Context, name string, data []byte) error
+}
+
+type unansweredKey struct{}
+
+// OnUnanswered has PutAs call tell for each failed attempt that may yet reach the store, also if a later one succeeds.
+func OnUnanswered(ctx context.Context, tell func()) context.Context {
+	return context.WithValue(ctx, unansweredKey{}, tell)
+}
+
+func tellUnanswered(ctx context.Context) {
+	if tell, ok := ctx.Value(unansweredKey{}).(func()); ok {
+		tell()
+	}
 }
 
 // Archive stands in place of a cluster's id in the names of the log's archive,

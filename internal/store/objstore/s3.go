@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/minio/minio-go/v7"
@@ -82,6 +83,9 @@ func (s *s3Store) PutAs(ctx context.Context, name string, data []byte) error {
 		}
 		err := s.write(a, name, u)
 		stored = err == nil
+		if !stored && !isThrottled(err) && !errors.Is(err, syscall.ECONNREFUSED) {
+			tellUnanswered(ctx)
+		}
 		return struct{}{}, err
 	})
 	return describe("put", name, err)

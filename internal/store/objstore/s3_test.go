@@ -160,6 +160,20 @@ func TestACancelledHedgeCannotEraseTheAnsweredPut(t *testing.T) {
 	require.Equal(t, "content", string(got))
 }
 
+func TestACopyTellsOfAnAttemptThatMayYetLand(t *testing.T) {
+	for status, mayLand := range map[int]bool{http.StatusGatewayTimeout: true, http.StatusTooManyRequests: false} {
+		s := newFakeS3(t, 1)
+		s.hosts[0].fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
+			s.hosts[0].fault.Store(nil)
+			refusing(status, "Failed")(w, r, healthy)
+		})))
+		var told atomic.Bool
+		ctx := objstore.OnUnanswered(t.Context(), func() { told.Store(true) })
+		require.NoError(t, s.store.PutAs(ctx, objstore.NewName("c", "bundle", 1), []byte("content")))
+		require.Equal(t, mayLand, told.Load(), status)
+	}
+}
+
 func TestAStoreThatIsSlowEverywhereGetsFewHedges(t *testing.T) {
 	t.Parallel()
 	const calls = 200
