@@ -82,7 +82,7 @@ type Status struct {
 	// Repairing counts the shards, and the catalog, whose copy in the object store is being written again.
 	Repairing int `json:"repairing"`
 	// Reindexing means that shards are indexing the definitions and words of what an earlier release stored, and have
-	// ReindexBytes of content to go. A shard is missing from answers until one of its replicas is done.
+	// ReindexBytes of content to go. The upgrade can't be finished until then. If it skipped a release, a shard is missing until one of its replicas is done.
 	Reindexing   bool  `json:"reindexing"`
 	ReindexBytes int64 `json:"reindex_bytes"`
 	// Replicas is how many each shard is to have.

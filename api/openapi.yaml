@@ -1327,7 +1327,7 @@ components:
         damaged_repos: {type: integer}
         damaged: {$ref: "#/components/schemas/Damaged"}
         repairing: {type: integer, description: "The shards, and the catalog, whose copy in the object store is being written again."}
-        reindexing: {type: boolean, description: "Shards are indexing the definitions in what an earlier release stored. Each is missing from answers until one of its replicas is done."}
+        reindexing: {type: boolean, description: "Shards are indexing the definitions in what an earlier release stored. The upgrade can't be finished until then. If it skipped a release, a shard may be missing until one of its replicas is done."}
         reindex_bytes: {type: integer, description: The content that they have yet to index.}
         replicas: {type: integer, description: How many each shard is to have.}
         outage: {type: boolean, description: Over half of the machines are down. Their replicas aren't rebuilt unless they are drained.}

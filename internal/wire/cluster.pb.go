@@ -4091,6 +4091,8 @@ type ReplicaReport struct {
 	Unreadable []*LostPush `protobuf:"bytes,20,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// Content that an earlier release indexed, and that has yet to be indexed again.
 	OutdatedBytes uint64 `protobuf:"varint,40,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
+	// It answers from that content meanwhile, as long as the upgrade isn't finished.
+	AnswersOutdated bool `protobuf:"varint,541,opt,name=answers_outdated,json=answersOutdated,proto3" json:"answers_outdated,omitempty"`
 	// Of the entries up to applied, the first with a deferred change of access that it has yet to rehearse, or zero.
 	Unrehearsed   uint64 `protobuf:"varint,45,opt,name=unrehearsed,proto3" json:"unrehearsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4209,6 +4211,13 @@ func (x *ReplicaReport) GetOutdatedBytes() uint64 {
 		return x.OutdatedBytes
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetAnswersOutdated() bool {
+	if x != nil {
+		return x.AnswersOutdated
+	}
+	return false
 }
 
 func (x *ReplicaReport) GetUnrehearsed() uint64 {
@@ -5505,7 +5514,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\r\n" +
 	"\v_free_bytesB\r\n" +
-	"\v_table_room\"\xbe\x04\n" +
+	"\v_table_room\"\xea\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
@@ -5521,7 +5530,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\x14 \x03(\v2\x0e.spur.LostPushR\n" +
 	"unreadable\x12%\n" +
-	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\x12 \n" +
+	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\x12*\n" +
+	"\x10answers_outdated\x18\x9d\x04 \x01(\bR\x0fanswersOutdated\x12 \n" +
 	"\vunrehearsed\x18- \x01(\x04R\vunrehearsed\x1aJ\n" +
 	"\vPushesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12%\n" +

@@ -3947,6 +3947,18 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AnswersOutdated {
+		i--
+		if m.AnswersOutdated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.FailsSplitCheckpoint {
 		i--
 		if m.FailsSplitCheckpoint {
@@ -6477,6 +6489,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unrehearsed))
 	}
 	if m.FailsSplitCheckpoint {
+		n += 3
+	}
+	if m.AnswersOutdated {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -16797,6 +16812,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FailsSplitCheckpoint = bool(v != 0)
+		case 541:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnswersOutdated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnswersOutdated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

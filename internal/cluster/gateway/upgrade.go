@@ -5,8 +5,10 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -76,6 +78,22 @@ func (s *Server) finishUpgrade(c *call) error {
 		return api.Errorf(api.CodeInvalidRequest, "Restart those with the new release, one machine at a time, and try again.",
 			"the upgrade can't be finished: %s", upgrade)
 	}
+	if now.OutdatedBytes > 0 && !s.reindexingEnds(ctx) {
+		return api.Errorf(api.CodeUnavailable, "Try again once `spur status` no longer says so.",
+			"the upgrade can't be finished while replicas are indexing definitions")
+	}
 	finish := &wire.Command_FinishUpgrade{FinishUpgrade: &wire.FinishUpgrade{Format: uint32(upgrade.Format)}}
 	return s.submit(c, &wire.Command{Kind: finish}, api.FinishedUpgrade{Format: upgrade.Format, Raised: true})
+}
+
+// reindexingEnds reports whether it does before ctx, as a small cluster's will.
+func (s *Server) reindexingEnds(ctx context.Context) bool {
+	const poll = 250 * time.Millisecond
+	for wait.Sleep(ctx, poll) {
+		now, err := s.cfg.Catalog.Status(ctx, &wire.Empty{})
+		if err == nil && now.OutdatedBytes == 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -331,6 +331,7 @@ func (r *replica) report() *wire.ReplicaReport {
 		Shard: r.number, Received: r.received.Load(), Pushes: pushes, UnderWayFrom: underWayFrom, Applied: applied,
 		FailsSplitCheckpoint: r.failsSplitCheckpoint.Load(),
 		Blobs:                stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.unreadable(),
-		OutdatedBytes: stats.OutdatedBytes, Unrehearsed: unrehearsed.Refiling,
+		OutdatedBytes: stats.OutdatedBytes, AnswersOutdated: stats.OutdatedBytes > 0 && !stats.Unsearchable,
+		Unrehearsed: unrehearsed.Refiling,
 	}
 }

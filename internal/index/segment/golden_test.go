@@ -55,7 +55,7 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 	}
 }
 
-// Earlier versions are read only to be indexed again.
+// Versions before 4 are read only to be indexed again.
 func TestSegmentsOfVersions2To4StillRead(t *testing.T) {
 	docs := goldenDocs()
 	defineSome(docs)
@@ -64,6 +64,12 @@ func TestSegmentsOfVersions2To4StillRead(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, s.Outdated())
 		requireDocs(t, s, docs)
+		require.Equal(t, strings.HasPrefix(name, "v4"), s.Searchable())
+		if s.Searchable() {
+			requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
+			require.NotZero(t, s.Candidates(HoldingWord("привет", true)).Estimate())
+			require.NotZero(t, s.Candidates(HoldingWord("ПРИВЕТ", false)).Estimate())
+		}
 		s.Release()
 	}
 }

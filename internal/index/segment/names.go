@@ -17,9 +17,9 @@ func requiring(literal grams.Literal) *clause {
 // HoldingWord finds the blocks that have a whole word.
 func HoldingWord(word string, exactCase bool) *Query {
 	if exactCase {
-		return &Query{root: requiring(grams.ForWord(word))}
+		return &Query{root: &clause{op: planner.Literal, literal: grams.ForWord(word), word: word}}
 	}
-	root := &clause{op: planner.Or}
+	root := &clause{op: planner.Or, word: word}
 	for _, spelling := range grams.ForSpellings(word) {
 		root.kids = append(root.kids, requiring(spelling))
 	}
@@ -31,7 +31,7 @@ func Defining(name string, exactCase bool) *Query {
 	return &Query{root: requiring(grams.ForDefinition(name, exactCase))}
 }
 
-// DefiningMajor is Defining for the major kinds. An Outdated segment lacks its lists.
+// DefiningMajor is Defining for the major kinds. Only a Searchable segment has its lists.
 func DefiningMajor(name string, exactCase bool) *Query {
 	return &Query{root: requiring(grams.ForMajorDefinition(name, exactCase))}
 }

@@ -47,6 +47,8 @@ type clause struct {
 	op      planner.Op
 	literal grams.Literal
 	kids    []*clause
+	// It stands for this text, or for this whole word, if either is set.
+	text, word string
 	// unusual marks the literal planner.Unusual. A filter ignores that branch of an Or, since it also has the usual spelling.
 	unusual bool
 	// These keep what leadsIn has found for a root.
@@ -82,7 +84,7 @@ func compile(plan *planner.Plan, sample grams.Sample) *clause {
 func compileLiteral(plan *planner.Plan, sample grams.Sample) *clause {
 	switch plan.Kind {
 	case planner.Folded, planner.Spaced: // A space and a tab have the same code.
-		return requiring(grams.ForLiteral(plan.Literal, sharesInText, sample))
+		return &clause{op: planner.Literal, literal: grams.ForLiteral(plan.Literal, sharesInText, sample), text: plan.Literal}
 	case planner.Word, planner.AnyCaseWord:
 		return HoldingWord(plan.Literal, plan.Kind == planner.Word).root
 	}

@@ -49,9 +49,10 @@ type Stats struct {
 	Segments, Runs                  int
 	// TableBytes stands for the memory that grows with its files, and that no cache can give back: see locations.Run.Price. It leaves out staged pushes.
 	TableBytes uint64
-	// OutdatedBytes is the content that has yet to be indexed again since an upgrade. Until it
-	// is zero, the replica answers no search.
+	// OutdatedBytes is the content that has yet to be indexed again since an upgrade. Unsearchable says
+	// that some is older than the release before, so the replica answers no search.
 	OutdatedBytes uint64
+	Unsearchable  bool
 	// Merging means that a merge is running, or is due once the shard has been quiet for a while.
 	Merging bool
 }
@@ -179,7 +180,8 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 	if err != nil {
 		return scan.Snapshot{}, err
 	}
-	if snap.outdated {
+	// Until the upgrade is finished, the definitions that the release before found are good enough.
+	if snap.stats.Unsearchable || snap.outdated && view.GetRanksByAllNames() {
 		snap.Release()
 		return scan.Snapshot{}, ErrEpoch
 	}

@@ -50,3 +50,14 @@ func TestAMisreadFileRanksAsItDidUntilTheUpgradeIsFinished(t *testing.T) {
 	req.View.RanksByAllNames = false
 	require.NotEqual(t, rank.ByDefinition, scan.ClassOf(w.search(req, admin).Hits[0].Key).Basis())
 }
+
+func TestVersion4AnswersUntilTheUpgradeIsFinished(t *testing.T) {
+	w := version4World(t)
+	w.openStored("testdata/v5-definitions")
+	require.NotZero(t, w.shards[0].Stats().OutdatedBytes)
+	for source, want := range map[string]int{`"unsigned mask"`: 1, `"{ return 2; }"`: 2, `"export ROOT"`: 1, `/int (last|flush)/`: 2} {
+		req := all(w.now(source))
+		req.View.RanksByAllNames = false
+		require.Len(t, w.search(req, admin).Hits, want, source)
+	}
+}

@@ -190,6 +190,7 @@ func newVersion(contents []content, runs []run) *version {
 		}
 		if c.Outdated() {
 			v.outdated = true
+			v.stats.Unsearchable = v.stats.Unsearchable || !c.Searchable()
 			v.stats.OutdatedBytes += uint64(c.RawBytes())
 		}
 	}

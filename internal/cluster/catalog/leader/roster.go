@@ -160,8 +160,8 @@ func (s *survey) replicaStanding(ofNode standing, replica *wire.ReplicaReport) s
 		return ofNode
 	case replica == nil || replica.Applied < min(s.stalled, s.meta.Visible):
 		return absent
-	case replica.OutdatedBytes > 0: // It is indexing what an earlier release stored.
-		return absent
+	case replica.OutdatedBytes > 0 && (!replica.AnswersOutdated || s.meta.Format >= release.ShardFormat):
+		return absent // It is indexing what an earlier release stored.
 	case replica.Applied < s.meta.Visible:
 		return lagging
 	}
