@@ -74,7 +74,7 @@ func (p *splitProgress) isNews(shards api.ShardStatus, now time.Time) bool {
 }
 
 var splitAdvice = map[string]string{
-	api.SplitAwaitsRepair:     "it waits until no repository is damaged and no checkpoint is being repaired",
+	api.SplitAwaitsRepair:     "it waits until no repository is damaged or has been for --snapshot-age, and no checkpoint is being repaired",
 	api.SplitAwaitsReplicas:   "it waits for a replica that is down or is being moved",
 	api.SplitAwaitsRoom:       "it waits for free space; add machines or disk",
 	api.SplitAwaitsRequests:   "it waits for an export or another long request to end",

@@ -61,7 +61,7 @@ export async function statusView({ signal }) {
 const number = (/** @type {number} */ n) => n.toLocaleString("en");
 
 const splitObstacles = {
-  repair: "It waits until no repository is damaged and no checkpoint is being repaired.",
+  repair: "It waits until no repository is damaged or has been for --snapshot-age, and no checkpoint is being repaired.",
   replicas: "It waits for a replica that is down or is being moved.",
   room: "It waits for free space. Add machines or disk.",
   requests: "It waits for an export or another long request to end.",

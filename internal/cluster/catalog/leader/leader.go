@@ -60,8 +60,6 @@ type Leader struct {
 	withoutRoom uint32
 	// splitObstacle is what kept the last plan from the next step of a split.
 	splitObstacle wire.SplitObstacle
-	// parentRepairBegan is when a split's parent was first seen to need repair, or zero.
-	parentRepairBegan time.Time
 }
 
 // mark records how far the log had come by some time, on this process's

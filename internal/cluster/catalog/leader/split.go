@@ -161,28 +161,28 @@ func (s *splitter) switchOver(parent uint32) bool {
 	return true
 }
 
-// parentRepairTime is how long a parent may need repair before it counts as stuck. After any loss it needs one for a moment, as its halves do.
-const parentRepairTime = 15 * time.Second
+// someParentIsStuck reports whether one that searches have left needs a repair, and each of its replicas says that it can't go on.
+// After any loss a parent needs one for a while, as its halves do. Parents retire in order, so one that is stuck lets those before it go too.
+func (s *splitter) someParentIsStuck() bool {
+	splits := s.meta.Cluster.GetSplits()
+	for parent := splits.GetRetired(); parent < splits.GetSwitched(); parent++ {
+		unreadable, unrestorable := s.agreed(s.view.GivenUp, parent)
+		if (len(unreadable) > 0 || unrestorable) && s.view.Renewal(&parent) != nil {
+			return true
+		}
+	}
+	return false
+}
 
-func (s *splitter) parentMayYetBeRepaired() bool {
-	if !s.view.SomeParentNeedsRepair() {
-		s.parentRepairBegan = time.Time{}
-		return false
-	}
-	if s.parentRepairBegan.IsZero() {
-		s.parentRepairBegan = s.now
-	}
-	return s.now.Sub(s.parentRepairBegan) < parentRepairTime
+func (s *splitter) mayLoseParent(half uint32) bool {
+	return s.view.IsSound(half) || s.view.MayLoseParent(half) && s.someParentIsStuck()
 }
 
 // retire needs the halves' replicas too. One of them has then read every push that only the parent's checkpoints have.
 func (s *splitter) retire(parent uint32) bool {
 	halves := s.meta.Cluster.Live().Halves(parent)
-	isRepairing := s.parentMayYetBeRepaired()
 	switch {
-	case isRepairing && (!s.view.IsSound(halves[0]) || !s.view.IsSound(halves[1])):
-		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
-	case !s.view.MayLoseParent(halves[0]) || !s.view.MayLoseParent(halves[1]):
+	case !s.mayLoseParent(halves[0]) || !s.mayLoseParent(halves[1]):
 		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
 	case s.lacksCheckpoint(halves[0]) || s.lacksCheckpoint(halves[1]):
 		return s.refuse(wire.SplitObstacle_AWAITS_CHECKPOINT)

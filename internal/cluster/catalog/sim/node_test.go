@@ -23,6 +23,8 @@ type node struct {
 	stuckShards []uint32
 	// onlySlow says that it is at work on those pushes, and not failing.
 	onlySlow bool
+	// givesUp has it report those pushes as unreadable.
+	givesUp bool
 	// lacksContent has it say so of every push that it has staged.
 	lacksContent bool
 	// outdatedBytes is what each replica reports as such.
@@ -94,6 +96,9 @@ func (n *node) advance(shard uint32) *wire.ReplicaReport {
 	for _, seq := range slices.Sorted(maps.Keys(known)) {
 		if _, done := r.staged[seq]; !done && mayStick && n.stuck(known[seq]) {
 			report.Pushes[seq] = wire.PushState_FAILING
+			if n.givesUp {
+				report.Unreadable = append(report.Unreadable, &wire.LostPush{Seq: seq, Repo: known[seq].Repo})
+			}
 			if n.onlySlow {
 				report.Pushes[seq] = wire.PushState_UNDER_WAY
 			}

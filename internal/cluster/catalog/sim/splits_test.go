@@ -305,6 +305,28 @@ func TestAParentIsNotRetiredWhileItMayHaveALastCopy(t *testing.T) {
 		foldRefuses(t, w)
 		w.grow()
 	})
+	t.Run("its halves are repaired before it, beside damage", func(t *testing.T) {
+		w := ready(t)
+		w.append(&wire.Batch{LostPushes: []*wire.LostPush{{Seq: 1, Repo: 1}}})
+		renew := &wire.RenewCheckpoints{Shards: []uint32{parent}, Through: w.meta().Epoch}
+		require.Empty(t, w.run(&wire.Command{Kind: &wire.Command_RenewCheckpoints{RenewCheckpoints: renew}}))
+		w.settle(2)
+		w.takeCheckpoints(firstHalf, secondHalf, firstHalf, secondHalf)
+		require.EqualValues(t, 1, w.status().Renewing)
+		stays(t, w, wire.SplitObstacle_AWAITS_REPAIR)
+
+		// It goes only once every replica of it says that it can't go on.
+		stick := func(n *node) {
+			n.stuck, n.stuckShards, n.givesUp = func(*wire.Push) bool { return true }, []uint32{parent}, true
+		}
+		stick(w.nodes[0])
+		w.push("o/b", files{"x": 6})
+		stays(t, w, wire.SplitObstacle_AWAITS_REPAIR)
+		stick(w.nodes[1])
+		w.push("o/c", files{"x": 6})
+		w.settle(60)
+		require.EqualValues(t, 1, w.splits().Retired)
+	})
 	t.Run("a half can't read a push", func(t *testing.T) {
 		w := ready(t)
 		w.nodes[0].stuck = func(*wire.Push) bool { return true }

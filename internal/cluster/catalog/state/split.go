@@ -42,14 +42,14 @@ func (v *View) MayRetire(shard uint32) bool {
 // Damage usually does. But a parent may be stuck for good on a loss that its halves are past, and would hold up
 // backups and the log's floor. From format 6 it goes then, and its halves inherit what may heal a repository.
 func (v *View) MayLoseParent(half uint32) bool {
-	if v.HasFormat(6) && v.SomeParentNeedsRepair() {
+	if v.HasFormat(6) && v.someParentNeedsRepair() {
 		return v.Renewal(&half) == nil
 	}
 	return v.IsSound(half)
 }
 
-// SomeParentNeedsRepair looks at all that searches have left, since parents retire in order.
-func (v *View) SomeParentNeedsRepair() bool {
+// someParentNeedsRepair looks at all that searches have left, since parents retire in order.
+func (v *View) someParentNeedsRepair() bool {
 	splits := v.meta.Cluster.GetSplits()
 	for parent := splits.GetRetired(); parent < splits.GetSwitched(); parent++ {
 		if v.Renewal(&parent) != nil {
