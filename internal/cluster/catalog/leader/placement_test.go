@@ -60,9 +60,12 @@ func (f *farm) round() (changed bool) {
 			if !f.building[name] {
 				reports[name].Replicas = append(reports[name].Replicas, &wire.ReplicaReport{Shard: p.Shard, Pushes: f.pushes})
 			}
-			machines[reports[name].Node.Machine] = true
+			if name != p.Leaving {
+				machine := reports[name].Node.Machine
+				require.False(f.t, machines[machine], "replicas of shard %d that are to stay share a machine", p.Shard)
+				machines[machine] = true
+			}
 		}
-		require.Len(f.t, machines, len(p.Nodes), "replicas of shard %d share a machine", p.Shard)
 	}
 	f.leader.roster.follow(f.layout)
 	for _, report := range reports {
