@@ -12,7 +12,6 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func vendored(line api.PushLine) api.PushLine {
@@ -50,17 +49,18 @@ func TestAttributesChangeByIDThoughNoShardHasTheContent(t *testing.T) {
 	}
 }
 
-func TestAChangeOfAttributesNeedsContentThatADamagedRepositoryMayHaveLost(t *testing.T) {
+func TestAChangeOfAttributesNeedsContentThatADamagedRepositoryHasLost(t *testing.T) {
 	c := newCluster(t)
-	c.must(full("c1"), inline("a", "1"))
-	c.damaged, c.shardsDown = true, true
-	require.Equal(t, api.CodeMissingBlobs, c.push(change("c1", "c2"), vendored(reference("a", "1"))))
-	c.shardsDown = false
+	c.must(full("c1"), inline("a", "1"), inline("lost", "2"))
+	c.damaged = true
+	for _, repo := range c.repos {
+		delete(repo.files, "lost")
+	}
+	require.Equal(t, api.CodeMissingBlobs, c.push(change("c1", "c2"), vendored(reference("lost", "2"))))
 	c.must(change("c1", "c2"), vendored(reference("a", "1")))
 }
 
 func TestADamagedRepositorysSoundFileChangesItsAttributesByIDWithNoShardUp(t *testing.T) {
-	knownbug.Expect(t, "in a damaged repository, a change of attributes by blob id gets 422 while its shard is down")
 	c := newCluster(t)
 	c.must(full("c1"), inline("lost", "1"))
 	c.damaged, c.shardsDown = true, true

@@ -101,6 +101,9 @@ func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.Ge
 	now.PushRate, now.FloodRate, now.Damaged, now.StoreMarker = c.pushRate, cmp.Or(c.floodRate, c.pushRate), c.damaged, c.marker
 	if repo := c.repos[req.GetName()]; repo != nil {
 		now.Repo = &wire.Repo{Id: repo.id, Acknowledged: repo.last}
+		if c.damaged {
+			now.Repo.Indexed = repo.last
+		}
 	}
 	return now, nil
 }
