@@ -1,7 +1,5 @@
 # A change of attributes needed searchable content
 
-This is mended, except in a damaged repository.
-
 **How it showed.** Found by a tester who checked the promises. A push changed only a file's attributes, and named by `blob` the content at that path. It got 422 `missing_blobs`
 just after the push that brought the content, 30 times of 30, and whenever the blob's shard was down. 688d9fc does the same.
 
@@ -27,13 +25,14 @@ Such a push is a remove and an add of one blob, so both go to one shard. It land
 
 So the content is as certain as that of a file which the push leaves alone. A token that can only push is still refused, whatever is stored.
 
-## The limit that stays
+## In a damaged repository
 
-In a damaged repository the tree may name content that is lost, and only a shard can say which. To accept the push would acknowledge a file that exists nowhere, where a 422
-brings the content that a refill needs. So the blob must still be searchable there, though it may be sound and its shard only down.
+There the tree may name content that is lost, and only a shard can say which. At first the blob had to be searchable, so a sound file got 422 while its shard was down.
+But such a push makes no file less certain than it was, and the repository stays withheld until a full push or a refill has checked every blob. So now it gets 422 only if all shards have answered, no push is pending, and the blob is absent.
+The cost is that a lost file isn't asked for while a shard is down.
 
 **Tests.** `TestAttributesChangeByIDThoughNoShardHasTheContent` and the others in `attributes_test.go` of `internal/cluster/ingest`, `internal/index/shard` and `test/repair`.
-`TestADamagedRepositorysSoundFileChangesItsAttributesByIDOnceItsShardAnswers` has the limit.
+`TestADamagedRepositorysSoundFileChangesItsAttributesByIDWithNoShardUp` has the damaged case.
 
 **Cost.** If the earlier push turns out to be lost, the client has no longer been made to send that file twice. Fingerprints collide more often, and the push then gets 503 and can be sent again:
 at 2 million files, about one push in 2 million for each distinct set of attributes in the tree. A shard that hangs still delays the push by its lookup, 3 seconds at most for each 16,384 blobs.

@@ -35,7 +35,9 @@ type ownStore struct {
 	unlogged atomic.Pointer[stampedObject]
 	// current is the last term in which its store was found not to be left behind.
 	current atomic.Uint64
-	seen    newestSeen
+	// readsCopy is set while it reads a store that may be a copy.
+	readsCopy atomic.Bool
+	seen      newestSeen
 	// archiving is the term in which the archiver may write to it. Only the archiver's goroutine uses it.
 	archiving uint64
 }

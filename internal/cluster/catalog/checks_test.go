@@ -13,7 +13,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // The times in these tests are on the virtual clock.
@@ -179,7 +178,6 @@ func TestALeaderThatLosesEtcdDuringASlowCheckDoesNotBlameTheStore(t *testing.T) 
 }
 
 func TestAPushDoesNotBlameASoundStoreWhileItsCopyIsRead(t *testing.T) {
-	knownbug.Expect(t, "while the leader reads a copied store, pushes are told that the store is too slow")
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
 		c.pinObjects()
@@ -191,6 +189,8 @@ func TestAPushDoesNotBlameASoundStoreWhileItsCopyIsRead(t *testing.T) {
 		c.store = c.copyOfStore()
 		c.storeDelay.Store(int64(200 * time.Millisecond))
 		only.start()
-		require.NotContains(t, fmt.Sprint(c.pushInto(c.store, "o/early")), "too slow")
+		refusal := c.pushInto(c.store, "o/early")
+		require.ErrorContains(t, refusal, "has read all of the copy")
+		require.NotContains(t, refusal.Error(), "too slow")
 	})
 }

@@ -136,6 +136,8 @@ func (r *replica) hasArchivedStamp(ctx context.Context, meta *wire.Meta) (bool, 
 // checkWhole lists and then reads the store, and returns errLeftBehind if it lacks a good copy of anything that the cluster holds.
 func (r *replica) checkWhole(ctx context.Context, own archive.Listing) error {
 	slog.Info("the object store may be a copy, so pushes wait until all of it has been read")
+	r.own.readsCopy.Store(true)
+	defer r.own.readsCopy.Store(false)
 	inventory, err := objstore.TakeInventory(ctx, r.Store)
 	if err != nil {
 		return err

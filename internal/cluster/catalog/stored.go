@@ -33,6 +33,11 @@ const (
 
 var errSlowStore = api.Errorf(wire.CodeSlowStore, "Try again later.", "the object store is too slow: the catalogs' leader has waited %v for it", storeSilence)
 
+// errReadingCopy has the code of the error that it replaces, which tells the caller whether to go on.
+func errReadingCopy(code string) error {
+	return api.Errorf(code, "Try again later.", "the object store has been moved, and the catalogs' leader takes no pushes until it has read all of the copy")
+}
+
 // FindObject implements wire.CatalogServer.
 func (s *Server) FindObject(ctx context.Context, req *wire.ObjectName) (*wire.Empty, error) {
 	r, err := s.replica()
@@ -54,6 +59,9 @@ func (r *replica) checkStored(ctx context.Context, cmd *wire.Command) error {
 	// A leader that can't write the log would renew its caller's time for ever, with one check after another.
 	if errors.Is(err, errStillChecking) && r.stale() {
 		return errNotLeader
+	}
+	if errors.Is(err, errStillChecking) && r.own.readsCopy.Load() {
+		return errReadingCopy(wire.CodeStillChecking)
 	}
 	return err
 }
@@ -116,6 +124,9 @@ func (r *replica) awaitOwnStore(ctx context.Context) error {
 	err := r.until(ctx, func() bool {
 		return !r.leads() || r.own.current.Load() == r.termStart.Load() && !r.awaitsArchive()
 	})
+	if err != nil && r.own.readsCopy.Load() {
+		return errReadingCopy(wire.CodeSlowStore)
+	}
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

@@ -84,7 +84,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		paths:      newPathWeight(before.Cluster.Slicing()),
 	}
 	p.growth, p.references.oldSizeBound = p.references.growth, last.GetSizeBound()
-	p.references.damaged = before.Damaged
+	p.references.lossesShow = before.Damaged && before.Repo.GetIndexed().GetNumber() == last.GetNumber()
 	if err := limits.CheckOrigin(header.Source, header.Origin); err != nil {
 		return nil, err
 	}

@@ -35,8 +35,8 @@ type references struct {
 	mayLookUp bool
 	// Without mayWait, so is one that the store may lack, since sending its content is quicker.
 	mayWait bool
-	// damaged says that the repository may have lost the content at any path.
-	damaged bool
+	// lossesShow says that the repository is damaged and has no push pending. So a blob of its tree that a shard lacks is lost, and is asked for.
+	lossesShow bool
 
 	growth *tableGrowth
 
@@ -95,7 +95,7 @@ func (r *references) note(ctx context.Context, f file, repeat bool) {
 		}
 	default:
 		r.chargeCopy(f)
-		r.need(ctx, named{id: f.Blob, atPath: f.sameBlob && r.mayLookUp && !r.damaged})
+		r.need(ctx, named{id: f.Blob, atPath: f.sameBlob && r.mayLookUp})
 	}
 }
 
@@ -139,12 +139,13 @@ func (r *references) lookUp(ctx context.Context) {
 		return
 	}
 	var found map[blob.ID]*wire.Found
+	allAnswered := false
 	if r.mayLookUp {
 		ids := make([]blob.ID, len(r.queue))
 		for i, n := range r.queue {
 			ids[i] = n.id
 		}
-		found, _ = r.blobs.Lookup(ctx, r.at, ids, false)
+		found, allAnswered = r.blobs.Lookup(ctx, r.at, ids, false)
 	}
 	for _, n := range r.queue {
 		blob, ok := found[n.id]
@@ -155,8 +156,9 @@ func (r *references) lookUp(ctx context.Context) {
 			continue
 		}
 		r.reuseEpoch = r.at.Epoch
+		isLost := r.lossesShow && allAnswered
 		switch {
-		case !ok && !n.atPath, blob.GetUnstored() && !r.mayWait:
+		case !ok && (!n.atPath || isLost), blob.GetUnstored() && !r.mayWait:
 			r.missing = append(r.missing, n.id.String())
 		case blob.GetUnstored():
 			r.unstored = append(r.unstored, n)

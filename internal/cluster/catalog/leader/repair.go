@@ -56,16 +56,30 @@ func (p *planner) keepers(shard uint32) []*node {
 	keep := make([]*node, 0, len(set.nodes))
 	for _, n := range set.nodes {
 		lacksSpace := !n.logged.Down && !p.hasRoom(n, 1) && p.mayNeedAnother(n, shard)
-		if !p.lost(n) && !n.logged.Draining && !lacksSpace && !p.isHopeless(n, shard) && !sharesMachine(n, keep) {
+		if !p.lost(n) && !n.logged.Draining && !lacksSpace && !p.isHopeless(n, shard) {
 			keep = append(keep, n)
 		}
 	}
-	keep = p.withinZones(set, keep)
+	keep = p.withinZones(set, set.oneToAMachine(keep))
 	for len(keep) > int(p.meta.Cluster.Replicas) {
 		i := set.surplus(keep)
 		keep = slices.Delete(keep, i, i+1)
 	}
 	return keep
+}
+
+// oneToAMachine keeps, of the replicas that share one, the first that isn't leaving.
+func (r replicaSet) oneToAMachine(nodes []*node) []*node {
+	if i := slices.Index(nodes, r.leaving); i >= 0 && sharesMachine(r.leaving, nodes[i+1:]) {
+		nodes = slices.Delete(nodes, i, i+1)
+	}
+	kept := nodes[:0]
+	for _, n := range nodes {
+		if !sharesMachine(n, kept) {
+			kept = append(kept, n)
+		}
+	}
+	return kept
 }
 
 // surplus returns the index of the one to go among too many replicas: the

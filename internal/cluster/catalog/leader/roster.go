@@ -282,14 +282,19 @@ func (s *survey) serving(shard uint32) []*node {
 // withoutCover returns those of a shard's serving nodes that can't be spared. A replica that
 // may be dropped at any moment is no cover: one that is draining, or either end of a sole replica's move.
 func (s *survey) withoutCover(serving []*node) []*node {
-	if len(serving) == 1 || s.meta.Cluster.GetReplicas() == 1 {
+	if onOneMachine(serving) || s.meta.Cluster.GetReplicas() == 1 {
 		return serving
 	}
 	staying := slices.DeleteFunc(slices.Clone(serving), func(n *node) bool { return n.logged.GetDraining() })
-	if len(staying) == 1 {
+	if onOneMachine(staying) {
 		return staying
 	}
 	return nil
+}
+
+// onOneMachine holds for two replicas while one moves within its machine.
+func onOneMachine(nodes []*node) bool {
+	return !slices.ContainsFunc(nodes, func(n *node) bool { return n.logged.GetMachine() != nodes[0].logged.GetMachine() })
 }
 
 func addShard(status *wire.ClusterStatus, serving []*wire.ReplicaReport) {

@@ -158,7 +158,7 @@ func (p *planner) donor(shard uint32, to *node) *node {
 // least, and then not the one that uploads. If the receiver is known, it is one whose place that may take, or nil if there is none.
 func (p *planner) replicaToDrop(shard uint32, to *node) (best *node) {
 	for _, n := range p.nodesOf(shard) {
-		if to != nil && !p.zoneAllows(to, shard, n) {
+		if to != nil && !p.staysApart(to, shard, n) {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(n.fullness(0), best.fullness(0)), p.neighbours(best, shard)-p.neighbours(n, shard)) >= 0 {
