@@ -16,7 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestACheckpointThatCannotBeReadKeepsNoShardMissing(t *testing.T) {
@@ -78,7 +80,7 @@ func TestDeletedContentLeavesThoughAnotherRepositoryStaysDamaged(t *testing.T) {
 }
 
 // requireASecretLeaves pushes a file, calls meanwhile once checkpoints have it, and deletes it.
-func (c *cluster) requireASecretLeaves(meanwhile func()) {
+func (c *cluster) requireASecretLeaves(meanwhile func(), beside ...contract.File) {
 	secret := files("secret", 1, 0)
 	id, _ := blob.Hash([]byte(secret[0].Content))
 	holders := func() []string {
@@ -88,7 +90,7 @@ func (c *cluster) requireASecretLeaves(meanwhile func()) {
 			return !bytes.Contains(data, id[:])
 		})
 	}
-	c.pushFull("o/secret", "1", secret)
+	c.pushFull("o/secret", "1", slices.Concat(secret, beside))
 	c.passFloor()
 	require.NotEmpty(c.t, holders())
 	meanwhile()
@@ -114,4 +116,45 @@ func TestWhatADamagedRepositoryNeedsStaysWhileOtherContentLeaves(t *testing.T) {
 	c.pushFull("o/other", "1", own)
 	c.restart(harness.Gateway) // So it tries to heal at once.
 	c.requireHealed(w)
+}
+
+func TestDeletedContentLeavesASegmentThatHasADamagedRepositorysLastCopy(t *testing.T) {
+	c := start(t, 1, 1, often)
+	shared, own := files("shared", 5, 0), files("own", 1, 0)
+	w := world{"o/lost": slices.Concat(shared, own)}
+	c.requireASecretLeaves(func() {
+		c.Await("the bundles to be collected", func(context.Context) error { return none(c.objects("bundle")) })
+		c.kill(harness.Shard)
+		c.remove(c.made("bundle", func() { c.pushFull("o/lost", "1", w["o/lost"]) })...)
+		bringBack := c.hide(c.copies(c.firstShardFiles(".seg")...)...)
+		c.restart(harness.Gateway)
+		c.wipe(c.Members(harness.Shard)...)
+		c.requireAll(w, "o/lost", "o/secret")
+		require.NoError(t, c.admin.DeleteRepo(t.Context(), "o/secret"))
+		bringBack()
+		c.awaitLog("fetched a segment that may have lost content", c.Members(harness.Shard)...)
+		c.pushFull("o/secret", "2", nil) // For the caller to delete.
+	}, shared...)
+
+	c.wipe(c.Members(harness.Shard)...)
+	w["o/other"] = own
+	c.pushFull("o/other", "1", own)
+	c.restart(harness.Gateway) // So it tries to heal at once.
+	c.requireHealed(w)
+}
+
+func TestADeletedRepositorysUnreadBundleLeavesThoughAnotherStaysDamaged(t *testing.T) {
+	knownbug.Expect(t, "a bundle that was given up stays while any repository is damaged")
+	c := start(t, 1, 1, often)
+	w := world{"o/lost": files("lost", 5, 0), "o/secret": files("secret", 1, 0)}
+	c.kill(harness.Shard)
+	c.remove(c.made("bundle", func() { c.pushFull("o/lost", "1", w["o/lost"]) })...)
+	bundles := c.made("bundle", func() { c.pushFull("o/secret", "1", w["o/secret"]) })
+	bringBack := c.hide(bundles...)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	c.requireAll(w, "o/lost", "o/secret")
+	require.NoError(t, c.admin.DeleteRepo(t.Context(), "o/secret"))
+	bringBack()
+	c.awaitCollected(bundles)
 }
