@@ -53,11 +53,11 @@ func TestAChangeOfAttributesNeedsContentThatADamagedRepositoryHasLost(t *testing
 	c := newCluster(t)
 	c.must(full("c1"), inline("a", "1"), inline("lost", "2"))
 	c.damaged = true
+	c.must(change("c1", "c2"), vendored(reference("a", "1")))
 	for _, repo := range c.repos {
 		delete(repo.files, "lost")
 	}
-	require.Equal(t, api.CodeMissingBlobs, c.push(change("c1", "c2"), vendored(reference("lost", "2"))))
-	c.must(change("c1", "c2"), vendored(reference("a", "1")))
+	require.Equal(t, api.CodeMissingBlobs, c.push(change("c2", "c3"), vendored(reference("lost", "2"))))
 }
 
 func TestADamagedRepositorysSoundFileChangesItsAttributesByIDWithNoShardUp(t *testing.T) {

@@ -57,15 +57,9 @@ func (u *usage) isBusy() bool { return u.restoring >= maxRestores }
 
 // mayTake reports whether a node may be given a replica of a shard, once it isn't busy. In a move, leaving is the node that gives it up.
 func (p *planner) mayTake(n *node, shard uint32, leaving *node) bool {
-	return p.staysApart(n, shard, leaving) && p.takesMore(n)
-}
-
-// staysApart is the part of mayTake that is about machines and zones. A process that is lost, or is giving the replica up, doesn't bar its machine's others.
-func (p *planner) staysApart(n *node, shard uint32, leaving *node) bool {
-	isRival := func(other *node) bool {
-		return other == n || other.disk == n.disk && other != leaving && !p.lost(other)
-	}
-	return !slices.ContainsFunc(p.nodesOf(shard), isRival) && p.zoneAllows(n, shard, leaving)
+	// A lost process doesn't bar its machine's others.
+	isRival := func(other *node) bool { return other.disk == n.disk && !p.lost(other) }
+	return !slices.ContainsFunc(p.nodesOf(shard), isRival) && p.zoneAllows(n, shard, leaving) && p.takesMore(n)
 }
 
 // takesMore reports whether a node may be given any replica. One that finishes nothing isn't waited for without end.

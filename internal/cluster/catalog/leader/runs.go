@@ -81,7 +81,33 @@ func (p *planner) balance() {
 		}
 	}
 	if len(p.changes) == 0 {
+		p.evenEachMachine()
+	}
+	if len(p.changes) == 0 {
 		p.joinRuns()
+	}
+}
+
+// evenEachMachine moves replicas between the processes of one machine. Nothing else can fill a process whose machine has every shard.
+func (p *planner) evenEachMachine() {
+	fullest := map[*disk]*node{}
+	for _, n := range p.open {
+		if other := fullest[n.disk]; other == nil || n.fullness(0) > other.fullness(0) {
+			fullest[n.disk] = n
+		}
+	}
+	for _, to := range p.hosts {
+		from := fullest[to.disk]
+		for _, shard := range slices.Backward(from.held) {
+			if len(p.changes) >= maxMoves || to.isBusy() || !p.takesMore(to) {
+				break
+			}
+			// One that is fuller only by its guests keeps its replicas.
+			evens := to.fullness(p.sizeOf(shard)) < from.fullness(-from.guests)
+			if evens && p.sets.At(shard).settled && p.zoneAllows(to, shard, from) {
+				p.move(shard, from, to)
+			}
+		}
 	}
 }
 
@@ -158,7 +184,7 @@ func (p *planner) donor(shard uint32, to *node) *node {
 // least, and then not the one that uploads. If the receiver is known, it is one whose place that may take, or nil if there is none.
 func (p *planner) replicaToDrop(shard uint32, to *node) (best *node) {
 	for _, n := range p.nodesOf(shard) {
-		if to != nil && !p.staysApart(to, shard, n) {
+		if to != nil && !p.zoneAllows(to, shard, n) {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(n.fullness(0), best.fullness(0)), p.neighbours(best, shard)-p.neighbours(n, shard)) >= 0 {

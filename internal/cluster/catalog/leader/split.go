@@ -132,7 +132,7 @@ func (s *splitter) shed(from *node, splitting uint32) {
 			continue
 		}
 		suits := func(n *node) bool {
-			return n.disk != from.disk && !n.isBusy() && s.mayTake(n, shard, from) && s.hasRoom(n, n.disk.incoming+1+splitRoom)
+			return !n.isBusy() && s.mayTake(n, shard, from) && s.hasRoom(n, n.disk.incoming+1+splitRoom)
 		}
 		if to := s.bestHost(shard, suits); to != nil {
 			s.move(shard, from, to)
