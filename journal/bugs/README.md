@@ -11,6 +11,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [An export that lost one repository left out others' copies of its files](export-lost-other-repositories-copies.md)
 - [An affordable query with late hits was refused](late-hits-were-refused.md)
 - [Guesses about a clone's past published forks, and refused own work](guesses-about-a-clones-past-published-forks.md)
+- [A segment with a last copy kept other repositories' deleted content](last-copy-kept-deleted-content.md)
 - [A store that had been moved was called too slow](moved-store-was-called-slow.md)
 - [New shard processes stayed empty](new-processes-stayed-empty.md)
 - [The upgrade from fed33ff0 made a sole replica's shard missing](upgrade-silenced-a-sole-replica.md)

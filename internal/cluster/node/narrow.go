@@ -21,8 +21,8 @@ import (
 //
 // Whatever could need more makes the hold whole again first: a start, a push that is given up, and a push to a damaged repository.
 //
-// A rescued or kept segment goes then too, if each of its needed blobs has been read back from the replica's own files. One
-// that can't be read stays, as does one with a last copy.
+// A rescued or kept segment goes then too. The replica first copies what is needed of it into its own
+// files, and reads that back. A segment that can't be read stays.
 
 // pausesPerNarrowing keeps the reading of trees to a twentieth of the time.
 const pausesPerNarrowing = 20
@@ -90,6 +90,13 @@ func (r *replica) narrow(ctx context.Context, log *wire.GetCheckpointsResponse, 
 	var paths []string
 	for _, file := range rescued {
 		paths = append(paths, filepath.Join(aside.Rescued(r.dir), file.Name()))
+	}
+	// An earlier narrowing may not hold what is about to be adopted.
+	defer r.engine.HoldBlobs(needed)()
+	if len(paths) > 0 {
+		if err := r.engine.Adopt(ctx, aside.Rescued(r.dir), needed); err != nil {
+			return err
+		}
 	}
 	needless, err := r.engine.NeedlessDonors(ctx, paths, needed)
 	if err != nil {

@@ -32,6 +32,31 @@ func (s *Shard) isHeld(id blob.ID) bool {
 	return s.holds > 0 || slices.ContainsFunc(s.blobHolds, func(hold *blobHold) bool { return hold.ids[id] })
 }
 
+// Adopt copies from a donor folder those of some blobs that the shard lacks. They have no location, so the caller must hold them.
+func (s *Shard) Adopt(ctx context.Context, donor string, needed map[blob.ID]bool) error {
+	return s.call(ctx, func(ctx context.Context) error {
+		snap, err := s.snapshot()
+		if err != nil {
+			return err
+		}
+		defer snap.Release()
+		var lacking []blob.ID
+		for id := range needed {
+			if _, _, stored := snap.Find(id); !stored {
+				lacking = append(lacking, id)
+			}
+		}
+		added := newContent{store: s.addContent}
+		err = readDonors(ctx, []string{donor}, readersOf(lacking), func(file *classifier) error {
+			return added.add(ctx, file.indexed(0), &file.textSpace)
+		})
+		if err != nil {
+			return err
+		}
+		return added.flush(ctx)
+	})
+}
+
 // NeedlessDonors returns the paths of those segments whose needed blobs can all be read from the shard's saved files.
 func (s *Shard) NeedlessDonors(ctx context.Context, paths []string, needed map[blob.ID]bool) (needless []string, _ error) {
 	if len(paths) == 0 {
