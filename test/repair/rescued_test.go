@@ -25,6 +25,10 @@ import (
 func (c *cluster) countSetAside(process *harness.Member, list []contract.File) int {
 	folders, err := filepath.Glob(filepath.Join(process.Dir, aside.Folder, "*"))
 	require.NoError(c.t, err)
+	return c.countIn(folders, list)
+}
+
+func (c *cluster) countIn(folders []string, list []contract.File) int {
 	var ids []blob.ID
 	for _, file := range list {
 		id, _ := blob.Hash([]byte(file.Content))
@@ -65,7 +69,13 @@ func TestWhatWasRescuedStaysUntilItHasHealedARepository(t *testing.T) {
 
 	c.requireAll(w, "o/damaged")
 	c.passFloor()
-	require.Equal(t, len(old), c.countSetAside(process, old))
+	c.Await("the replica to hold what was rescued in its own folder", func(context.Context) error {
+		if kept := c.countIn([]string{filepath.Join(process.Dir, "shard-0")}, old); kept < len(old) {
+			return fmt.Errorf("it has %d files", kept)
+		}
+		return nil
+	})
+	c.awaitSetAside(process, nil, deleted)
 
 	w["o/other"] = fresh
 	c.pushFull("o/other", "1", fresh)
