@@ -73,8 +73,6 @@ func (p *ports) forget(names []string) {
 	}
 }
 
-func (p *ports) moved(name string) bool { return p.last[name] != 0 && p.last[name] != p.taken[name] }
-
 func (p *ports) endpoint(name string) endpoint {
 	return endpoint{p.address(name), p.address(name), p.address(name + "-metrics")}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/spur-search/spur/internal/roles/supervisor"
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/store/etcd"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -136,12 +137,9 @@ func (u *up) supervise(ctx context.Context, f *family, ports *ports, lock *os.Fi
 	}
 }
 
-// lostPorts names the ports of a child that is down on which something else listens, and which it can leave.
+// lostPorts names the ports of a child that is down on which something else listens.
 func (u *up) lostPorts(ports *ports, child string) []string {
-	names := []string{child, child + "-metrics", child + "-http"}
-	if u.EtcdMembers == 1 {
-		names = append(names, child+"-peer")
-	}
+	names := []string{child, child + "-metrics", child + "-http", child + "-peer"}
 	return slices.DeleteFunc(names, func(name string) bool { return !ports.inUse(name) })
 }
 
@@ -203,15 +201,20 @@ func (u *up) plan(ports *ports) (*family, error) {
 
 func (u *up) planEtcd(f *family, ports *ports) error {
 	var members []string
+	peers := map[string]string{}
 	names := numbered("etcd", u.EtcdMembers)
 	for _, name := range names {
 		f.etcd = append(f.etcd, ports.address(name))
-		members = append(members, name+"="+ports.address(name+"-peer"))
-		if len(names) > 1 && ports.moved(name+"-peer") {
-			return errors.Join(ports.err, fmt.Errorf("port %d is taken, and %s can't move from it; stop what listens there", ports.last[name+"-peer"], name))
-		}
+		peers[name] = ports.address(name + "-peer")
+		members = append(members, name+"="+peers[name])
+	}
+	if ports.err != nil {
+		return ports.err
 	}
 	for _, name := range names {
+		if err := etcd.Readdress(filepath.Join(u.data, name), name, peers); err != nil {
+			return err
+		}
 		f.addEtcd(name, ports.endpoint(name), ports.address(name+"-peer"), members)
 	}
 	return nil

@@ -235,7 +235,9 @@ type Credentials struct {
 	// Where a caller without a token is. It gives no rights, and only tells such callers apart.
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	// The provider that has vouched for the user, if one has.
-	Issuer        string `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Issuer string `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	// Beside token_hash, the gateway's clock in Unix milliseconds. It gives no rights.
+	NowMs         int64 `protobuf:"varint,540,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *Credentials) GetIssuer() string {
 		return x.Issuer
 	}
 	return ""
+}
+
+func (x *Credentials) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
 }
 
 type IdentifyRequest struct {
@@ -5163,14 +5172,15 @@ const file_cluster_proto_rawDesc = "" +
 	"sync.proto\"\x1e\n" +
 	"\bRunBytes\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\a\n" +
-	"\x05Empty\"\x88\x01\n" +
+	"\x05Empty\"\xa0\x01\n" +
 	"\vCredentials\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
 	"\n" +
 	"token_hash\x18\x03 \x01(\fR\ttokenHash\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06issuer\x18\x05 \x01(\tR\x06issuer\"4\n" +
+	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x16\n" +
+	"\x06now_ms\x18\x9c\x04 \x01(\x03R\x05nowMs\"4\n" +
 	"\x0fIdentifyRequest\x12!\n" +
 	"\ftoken_hashes\x18\x01 \x03(\fR\vtokenHashes\"<\n" +
 	"\x10IdentifyResponse\x12(\n" +

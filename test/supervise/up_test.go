@@ -332,3 +332,35 @@ func TestResizeChangesTheReplicasAndOutlastsARestart(t *testing.T) {
 	require.Equal(t, harness.Output{}, spur("resize", "--replicas", "1", "--wait"))
 	awaitFound(t, c.URL, c.AdminToken, "needle")
 }
+
+func TestThreeEtcdMembersWhosePeerPortsAreTakenGetOthers(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "1", "--nodes", "1", "--etcd-members", "3")
+	push(t, c.URL, c.AdminToken, "before")
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	identity, err := os.ReadFile(filepath.Join(c.Dir, "etcd-0", "identity"))
+	require.NoError(t, err)
+	addresses := regexp.MustCompile(`127[\d.]+:\d+`).FindAllString(string(identity), -1)
+	require.Len(t, addresses, 3)
+	for _, address := range addresses {
+		if squatter, err := net.Listen("tcp", address); err == nil { // Otherwise it is taken already.
+			defer squatter.Close()
+		}
+	}
+	c.Start()
+	awaitFound(t, c.URL, c.AdminToken, "before")
+
+	// A member is still refilled by the others, and then makes a quorum with one of them.
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, "etcd-0")))
+	c.Start()
+	harness.Eventually(t, "the member to serve", func(context.Context) error {
+		conn, err := net.Dial("tcp", children(t, c.Dir)["etcd-0"].Addr)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+	c.Processes(harness.Etcd)[1].Kill(t)
+	push(t, c.URL, c.AdminToken, "after")
+}

@@ -5,6 +5,7 @@ package auth
 import (
 	"crypto/sha256"
 	"strings"
+	"time"
 
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -93,10 +94,10 @@ func (p Principal) Credentials() *wire.Credentials {
 	case !p.hasRow():
 		return &wire.Credentials{User: p.User, Issuer: p.Issuer}
 	case p.Role == Reader, p.Role == Unknown:
-		return &wire.Credentials{TokenHash: hash[:], User: p.User, Issuer: p.Issuer}
+		return &wire.Credentials{TokenHash: hash[:], User: p.User, Issuer: p.Issuer, NowMs: time.Now().UnixMilli()}
 	}
 	// A pusher's searches are all refused, and mustn't use up the share of a user of the same name.
-	return &wire.Credentials{TokenHash: hash[:]}
+	return &wire.Credentials{TokenHash: hash[:], NowMs: time.Now().UnixMilli()}
 }
 
 // Writes reports whether the principal may change anything. A session can only read, even the admin's.

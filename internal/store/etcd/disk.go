@@ -56,15 +56,23 @@ func readDisk(dir string, logger *slog.Logger) disk {
 	return d
 }
 
+// alone is the identity of a member that has no peers.
+const alone = "alone"
+
+func (c *Config) identity() string {
+	if len(c.Members) == 1 {
+		return alone
+	}
+	return fmt.Sprintf("%s of %s", c.Name, c.memberList())
+}
+
+func (c *Config) identityFile() string { return filepath.Join(c.Dir, "identity") }
+
 // claim records which member of which cluster the folder is for, and refuses
 // another's. etcd would go by the folder and ignore the flags, and so a member
 // started as if alone would vote unchecked.
 func claim(config *Config) error {
-	identity := "alone"
-	if len(config.Members) > 1 {
-		identity = fmt.Sprintf("%s of %s", config.Name, config.memberList())
-	}
-	path := filepath.Join(config.Dir, "identity")
+	identity, path := config.identity(), config.identityFile()
 	recorded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return durable.WriteFile(path, []byte(identity))

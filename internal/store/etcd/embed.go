@@ -73,6 +73,9 @@ func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
 	if err := m.disk.markStarting(); err != nil {
 		return nil, err
 	}
+	if err := m.storeAddresses(logger); err != nil {
+		return nil, err
+	}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,9 @@ import (
 // usualSkew is how far ahead a good clock may be.
 const usualSkew = time.Second
 
+// clocksDisagree is more than a request may take from a gateway to a catalog.
+const clocksDisagree = 10 * time.Minute
+
 // advanceClock ages the log by this entry.
 func (t *txn) advanceClock() {
 	t.meta.AgeUs += t.batch.ElapsedUs

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // writeAt is write, by a leader whose wall clock shows stamp, some time after the entry before. It moves the horizon.
@@ -95,4 +97,25 @@ func TestLagOutlivesARestartWhateverTheLeadersClockSaid(t *testing.T) {
 			require.Less(t, resp.Lag.Behind[0].Seconds, time.Hour.Seconds())
 		})
 	}
+}
+
+func TestATokenGets401OnlyIfTheGatewaysClockAgreesThatItHasExpired(t *testing.T) {
+	h, add := newHistory(t), addToken("hash", "ann")
+	expiry := dawn.Add(time.Hour)
+	add.GetAddToken().ExpiresMs = expiry.UnixMilli()
+	h.writeAt(dawn, 0, add)
+	for atGateway, code := range map[time.Time]string{dawn: api.CodeUnavailable, expiry.Add(-time.Minute): api.CodeUnauthenticated, expiry: api.CodeUnauthenticated} {
+		_, err := h.search(&wire.Credentials{TokenHash: []byte("hash"), NowMs: atGateway.UnixMilli()}, "needle", expiry)
+		require.True(t, api.HasCode(err, code), "%v at %v", err, atGateway)
+	}
+}
+
+func TestALiveTokenGetsNo401ThoughBothClocksAreAhead(t *testing.T) {
+	knownbug.Expect(t, "a live token gets 401 while the clocks of its gateway and its catalog are both ahead")
+	h, add := newHistory(t), addToken("hash", "ann")
+	add.GetAddToken().ExpiresMs = dawn.Add(time.Hour).UnixMilli()
+	h.writeAt(dawn, 0, add)
+	ahead := dawn.AddDate(0, 0, 1)
+	_, err := h.search(&wire.Credentials{TokenHash: []byte("hash"), NowMs: ahead.UnixMilli()}, "needle", ahead)
+	require.False(t, api.HasCode(err, api.CodeUnauthenticated))
 }

@@ -174,6 +174,10 @@ func (v *View) identify(c *wire.Credentials, at time.Time) (caller, error) {
 		return caller{admin: c.GetAdmin(), user: c.GetUser()}, v.checkAccount(c.GetUser(), c.GetIssuer(), at)
 	}
 	token := v.liveToken(c.TokenHash, at)
+	// If only this clock says that it has expired, another catalog may know better.
+	if token == nil && c.NowMs != 0 && v.liveToken(c.TokenHash, time.UnixMilli(c.NowMs).Add(clocksDisagree)) != nil {
+		return caller{}, api.Errorf(api.CodeUnavailable, "Set the machines' clocks.", "the token has expired by a catalog's clock, and not by the gateway's")
+	}
 	if token == nil {
 		return caller{}, ErrNoToken()
 	}

@@ -1,0 +1,16 @@
+# A catalog whose clock was ahead refused live tokens
+
+This is mended in part.
+
+**Found by** a model that compared [the journal](clock-wrong-for-hours.md) with the promise that a valid token never gets 401.
+
+**Cause.** One clock decided that a token had expired. A 401 also signs a browser out.
+
+**Fix.** A gateway sends its own time with a token. If by that the token has over 10 minutes left, the catalog answers 503, and the gateway asks another. No catalog honours a token that has expired by its own clock.
+
+**Test.** `TestATokenGets401OnlyIfTheGatewaysClockAgreesThatItHasExpired`. No real process ran with a wrong clock.
+
+**Cost.** 8 bytes in a request. A gateway whose clock is far behind gives 503 for an expired token.
+
+**What stays open.** If both clocks are ahead, as on one machine, a day's error and a day's sleep look the same: monotonic clocks stop in a sleep or an outage. To go by the log's age would honour an expired token after each, or give it 503 for as long as the outage had lasted.
+A push is judged in the log, by its leader's stamp, and every replica must come to the same result. `TestALiveTokenGetsNo401ThoughBothClocksAreAhead` is marked.

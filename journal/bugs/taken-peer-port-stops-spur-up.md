@@ -1,0 +1,12 @@
+# A taken peer port kept `spur up --etcd-members 3` from starting
+
+**Found by** a model that read [the fix for other ports](taken-port-stops-a-child.md), which had left it.
+
+**Cause.** etcd keeps its members' addresses in its database, and only a quorum can change them. After a full stop there is none until they can call each other.
+
+**Fix.** `spur up` has all three folders, and none is in use when it picks ports. So it notes the new addresses in each, and a member writes them into its database before etcd opens that. Ids, logs and votes stay as they were.
+A member that only dialled out was weighed before. The others would have gone on sending to the old port, whose likeliest holder is a copy of the same cluster.
+
+**Test.** `TestThreeEtcdMembersWhosePeerPortsAreTakenGetOthers` takes all three ports, and then has a member refilled.
+
+**Cost.** Such a member opens its database twice at each start.
