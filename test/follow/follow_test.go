@@ -6,7 +6,7 @@
 //
 //	go test -tags integration ./test/follow -v -clicks 3000 -repos DIR/OWNER/NAME,…
 //
-// Go and Python are judged at once. For C, Java and TypeScript, first have an oracle in testdata write DIR/OWNER/NAME.json.
+// Go and Python are judged at once. For other languages, first have an oracle in testdata write DIR/OWNER/NAME.json.
 package follow_test
 
 import (

@@ -31,6 +31,7 @@ func (c *commonRules) declare(s *source) {
 	c.imports(s)
 	imports := len(s.declarations)
 	c.declareOutline(s)
+	s.closures = findClosures(s)
 	reader := c.newVariableReader(s)
 	reader.walk(s.declarations[imports:], reader.read)
 }
@@ -151,6 +152,7 @@ func readBases(s *source, d *declaration, from int) {
 	i := from
 	for ; i < d.end && !s.isAny(i, '{', ';', nothing) && !s.closes(i); i = s.next(i) {
 		switch {
+		case s.grammar == symbols.Kotlin && (s.is(i, "@", "constructor") || s.is(i+1, "constructor") || s.kind(i-1) == '@'):
 		case s.beginsStatement(i) && !s.is(i, "extends", "implements", "with", ":", "include", "extend"):
 			d.body = i
 			return
@@ -197,9 +199,11 @@ func (*commonRules) specialValue(*resolver, *source, int) (value, bool) { return
 // key resolves Ruby's @name, an argument's name, and the name in "Cart { name: … }".
 func (c *commonRules) key(r *resolver, s *source, at int) ([]target, bool) {
 	switch brace := s.around(at); {
-	case c.assignmentsDeclare && isInstanceVariable(s, at):
+	case isInstanceVariable(s, at):
 		return preferring(r.member(r.self(s, at), use{name: s.spelling(at)}), func(t target) bool { return t.role == variable }), true
 	case s.grammar == symbols.Ruby && (s.isAfter(at, ":") || s.kind(at+1) == ':' && s.touches(at)), s.is(at-1, "goto"):
+		return nil, true
+	case s.grammar == symbols.Swift && s.kind(at-1) == '}' && s.kind(at+1) == ':': // the label of a second closure
 		return nil, true
 	case s.isCLike() && (s.is(at-1, "break", "continue") || s.kind(at+1) == ':' && s.isAny(at-1, ';', '}')): // a label
 		return nil, true
@@ -235,4 +239,6 @@ func (s *source) opensInitializer(brace int) bool {
 	return s.kind(brace) == '{' && s.closes(s.until(brace+1, func(i int) bool { return s.kind(i) == ';' }))
 }
 
-func isInstanceVariable(s *source, name int) bool { return s.isAfter(name, "@") }
+func isInstanceVariable(s *source, name int) bool {
+	return s.grammar == symbols.Ruby && s.isAfter(name, "@")
+}

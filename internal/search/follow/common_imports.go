@@ -211,6 +211,8 @@ func (*commonRules) inPackage(r *resolver, s *source, owner string, u use) []tar
 		if seen := best(found, func(t target) int { return r.reach(u, t) }); len(seen) > 0 {
 			r.leftOut = r.leftOut || ring < whole
 			r.doubtIf(s.grammar == symbols.Ruby && len(seen) < len(found)) // Any ancestor or module around the use may hide it.
+			isImported := func(t target) bool { return r.reach(u, t) > 0 && !slices.Contains(seen, t) }
+			r.doubtIf(s.grammar == symbols.Scala && slices.ContainsFunc(found, isImported)) // A wildcard hides its package's other files.
 			return seen
 		}
 		unproved = append(unproved, found...)

@@ -1,5 +1,7 @@
 package follow
 
+import "github.com/spur-search/spur/internal/search/symbols"
+
 // This file reads the variables that closures and patterns bind. If one were missed, its uses would lead to a namesake further out.
 
 // readClosure reads the parameters that begin some braces: Kotlin's "{ a, b ->", Scala's "{ a =>" and Swift's "{ [captures] a, b in".
@@ -36,14 +38,14 @@ func (v *variableReader) readGenerator(sign int) {
 		first = v.partner(first)
 	}
 	if generators := v.around(sign); v.is(generators-1, "for") {
-		v.declareBindings(first, sign, visibility{generators, first, v.endOfBody(v.next(generators))})
+		v.declareBindings(first, sign, visibility{first, v.endOfStatement(sign), v.endOfBody(v.next(generators))})
 	}
 }
 
 // declareBindings declares the names between two tokens, but for those of types, constants and calls.
 func (v *variableReader) declareBindings(first, end int, where visibility) {
 	for i := first; i < min(end, first+longestPattern); i++ {
-		if v.isBare(i) && !isCapitalized(v.spelling(i)) && !v.isMember(i+1) && !v.opens(i+1) {
+		if v.isBare(i) && !isCapitalized(v.spelling(i)) && !v.isMember(i+1) && !v.opens(i+1) && !v.isAfter(i, "`") {
 			v.declareVariable(i, where)
 		}
 	}
@@ -52,7 +54,31 @@ func (v *variableReader) declareBindings(first, end int, where visibility) {
 // endsArmPattern reports whether a group is the last of a pattern in Rust's match, as in "Some(a) if ready =>" and "Cart { a } =>".
 func (v *variableReader) endsArmPattern(opener int) bool {
 	after := v.partner(opener) + 1
-	return v.common.shadows && (v.kind(after) == arrow || v.is(after, "if") && !v.startsLine(after))
+	return v.grammar == symbols.Rust && (v.is(after, "=>") || v.is(after, "if") && !v.startsLine(after)) && !v.isInGuard(opener)
+}
+
+// isInGuard reports whether an if stands between a token and the start of its arm.
+func (s *source) isInGuard(at int) bool {
+	for i := at - 1; i > at-longestPattern && !s.isAny(i, '{', ';', arrow, nothing); i-- {
+		switch {
+		case s.is(i, "if"):
+			return true
+		case s.kind(i) == '}', s.kind(i) == ',' && s.kind(s.around(i)) == '{':
+			return false
+		}
+	}
+	return false
+}
+
+// endOfArm is given the token after its pattern.
+func (v *variableReader) endOfArm(from int) int {
+	sign := v.until(from, func(i int) bool { return v.is(i, "=>") })
+	if v.kind(sign) == arrow && v.kind(sign+1) == '{' {
+		return v.next(sign + 1)
+	}
+	return v.until(sign, func(i int) bool {
+		return i > sign && v.is(i, "=>") || v.kind(i) == ',' && (v.startsLine(i+1) || !v.startsLine(v.around(i)+1))
+	})
 }
 
 // unpacksValue reports whether a group is that of C#'s "var (a, b)" or C++'s "auto& [a, b]".

@@ -14,10 +14,14 @@ type variableReader struct {
 	open []*declaration
 	// declared has each token's declaration, or nil.
 	declared []*declaration
+	// Where assignments declare, variables has the declarations of each name so far, and openClosures those around the current token.
+	variables     map[string][]*declaration
+	openClosures  []closure
+	closuresBegun int
 }
 
 func (c *commonRules) newVariableReader(s *source) *variableReader {
-	v := &variableReader{source: s, common: c, declared: make([]*declaration, len(s.list))}
+	v := &variableReader{source: s, common: c, declared: make([]*declaration, len(s.list)), variables: map[string][]*declaration{}}
 	for _, d := range s.declarations {
 		v.declared[d.name] = d
 	}
@@ -43,6 +47,7 @@ func (v *variableReader) walk(outline []*declaration, read func(i int)) {
 			}
 			outline = outline[1:]
 		}
+		v.followClosures(i)
 		read(i)
 	}
 }
@@ -71,11 +76,11 @@ func (v *variableReader) read(i int) {
 		v.readCase(i)
 	case c.hasScalaPatterns && v.kind(i) == '<' && v.kind(i+1) == '-':
 		v.readGenerator(i)
-	case v.kind(i) == '|' && (v.isAny(i-1, '(', ',', '{', '=') || v.is(i-1, "do", "move")): // a closure of Rust or Ruby
+	case v.kind(i) == '|' && v.opensParameters(i):
 		end := v.until(i+1, func(j int) bool { return v.kind(j) == '|' || v.startsLine(j) })
-		v.declarePattern(i+1, end, visibility{i, i, v.endOfClosure(i, end)})
+		v.declarePattern(i+1, end, visibility{i, i, v.endOfClosure(end)})
 	case v.kind(i) != word:
-	case v.isMember(i) || c.assignmentsDeclare && isInstanceVariable(v.source, i):
+	case v.isMember(i) || isInstanceVariable(v.source, i):
 		v.readOwnMember(i)
 	case c.assignmentsDeclare && v.is(i, "use", "include", "prepend") && v.beginsStatement(i):
 		v.readMixins(i)
@@ -84,7 +89,7 @@ func (v *variableReader) read(i int) {
 	case v.is(i, "for") && !c.typesComeFirst:
 		v.readLoop(i)
 	case !v.isName(i):
-	case v.kind(i+1) == arrow && v.kind(i-1) == '{' && c.afterClosureParameters != "": // readClosure has judged it.
+	case v.kind(i+1) == arrow && c.afterClosureParameters != "" && (v.kind(i-1) == '{' || !c.hasScalaPatterns): // readClosure has judged it.
 	case v.kind(i+1) == arrow && v.mayBeginClosure(i) && !c.assignmentsDeclare && !isCapitalized(v.spelling(i)): // a => b
 		v.declareVariable(i, visibility{i, i, v.endOfBody(i + 1)})
 	case v.isLocalFunction(i):
@@ -102,19 +107,26 @@ func (v *variableReader) read(i int) {
 	}
 }
 
-// endOfClosure is given the two bars around the parameters of one in Rust or Ruby.
-func (v *variableReader) endOfClosure(first, second int) int {
-	switch {
-	case v.common.shadows:
-		return v.until(second, func(i int) bool { return v.kind(i) == ';' || v.kind(i) == ',' && v.isAny(i-1, '}', ')') })
-	case v.is(first-1, "do"):
-		indent := 0
-		if head := v.startOfLine(first); v.startsLine(head) {
-			indent = v.indentOf(head)
-		}
-		return v.until(second, func(i int) bool { return v.startsLine(i) && v.is(i, "end") && v.indentOf(i) <= indent })
+// opensParameters reports the first of the bars around those of a closure in Rust or Ruby.
+func (v *variableReader) opensParameters(bar int) bool {
+	if v.grammar == symbols.Rust {
+		return v.isAny(bar-1, '(', ',', '{', '=', ':', ';', '&', arrow) || v.is(bar-1, "move", "mut", "return", "async")
 	}
-	return v.blockAt(first).to
+	return v.innermostClosure().opener == bar-1
+}
+
+// endOfClosure is given the second of those bars.
+func (v *variableReader) endOfClosure(bar int) int {
+	if v.grammar == symbols.Ruby {
+		return v.innermostClosure().end
+	}
+	angle := none
+	return v.until(bar, func(i int) bool {
+		if v.kind(i) == '<' && v.touches(i-1) {
+			angle = max(angle, v.otherAngle(i))
+		}
+		return v.isAny(i, ';', ',') && i > angle
+	})
 }
 
 func (v *variableReader) mayBeginClosure(i int) bool {
@@ -167,7 +179,7 @@ func (v *variableReader) isInClassBody(i int) bool {
 
 // declareVariable declares a name once. Directly in a type it is a field.
 func (v *variableReader) declareVariable(name int, where visibility) *declaration {
-	if !v.isName(name) || v.declared[name] != nil || v.selves[string(v.bytes(name))] || v.common.shadows && isCapitalized(v.spelling(name)) {
+	if !v.isName(name) || v.declared[name] != nil || !v.mayNameVariable(name) {
 		return &declaration{}
 	}
 	var d *declaration
@@ -187,7 +199,27 @@ func (v *variableReader) declareVariable(name int, where visibility) *declaratio
 	}
 	v.declared[name] = d
 	v.common.describe(v.source, d)
+	if v.common.assignmentsDeclare {
+		v.variables[v.spelling(name)] = append(v.variables[v.spelling(name)], d)
+	}
 	return d
+}
+
+// mayNameVariable rules out the types and paths that stand where a variable could, as in "(Int) -> Cart" and "catch (Error)".
+func (v *variableReader) mayNameVariable(at int) bool {
+	name := v.spelling(at)
+	if v.selves[name] {
+		return false
+	}
+	switch v.grammar {
+	case symbols.Rust:
+		return !isCapitalized(name) && !v.isBefore(at, "::")
+	case symbols.PHP:
+		return name[0] == '$'
+	case symbols.Kotlin, symbols.Scala, symbols.Swift:
+		return !isCapitalized(name) || v.kind(at+1) == ':' || v.common.declarers[v.spelling(at-1)] && !v.isAny(at+1, '<', '?')
+	}
+	return true
 }
 
 func (v *variableReader) innermostClass() *declaration {
@@ -363,12 +395,18 @@ func (v *variableReader) blockAt(i int) visibility {
 
 // endOfBody returns the end of the first braces from a token on, or of the statement, the closure or the match's arm if it has none.
 func (v *variableReader) endOfBody(from int) int {
+	if v.kind(from) == arrow && v.grammar == symbols.Scala && v.kind(v.around(from)) == '(' {
+		return v.endOfParameter(from)
+	}
+	if v.grammar == symbols.Rust && v.is(from, "=>", "if") && !v.startsLine(from) {
+		return v.endOfArm(from)
+	}
 	if v.kind(from) == arrow && v.kind(from+1) != '{' && v.isCLike() && v.grammar != symbols.C {
 		return v.endOfExpression(from + 1)
 	}
 	for {
 		end := v.next(v.until(from, func(i int) bool {
-			endsArm := v.common.shadows && v.kind(i) == ',' && (v.startsLine(i+1) || v.is(from, "=>"))
+			endsArm := v.common.shadows && v.kind(i) == ',' && v.startsLine(i+1)
 			return v.isAny(i, '{', ';') || endsArm || !v.common.typesComeFirst && i > from && v.beginsStatement(i) && !v.followsCondition(i)
 		}))
 		if !v.is(end, "else") || !v.is(from, "if", "else") && !v.common.typesComeFirst {
@@ -401,8 +439,11 @@ func (v *variableReader) readDeclarer(keyword int) {
 		where.scope, where.from = keyword, v.until(end, func(i int) bool { return v.kind(i) == ';' })
 	case v.grammar == symbols.Swift && v.is(head, "case"):
 		where = visibility{head, end, v.until(head+1, func(i int) bool { return v.is(i, "case", "default") && v.startsLine(i) })}
-	case v.grammar != symbols.Scala && v.kind(end) == '=' && v.innermost() != nil && v.innermost().role == function: // Its value may use a namesake.
-		where.from = v.endOfExpression(end + 1)
+	case v.grammar != symbols.Scala && v.around(keyword) != none && !v.isInClassBody(keyword): // Its value may use a namesake.
+		sign := v.until(end, func(i int) bool { return v.isAny(i, '=', ';', '{') || v.beginsStatement(i) })
+		if v.kind(sign) == '=' {
+			where.from = v.endOfExpression(sign + 1)
+		}
 	}
 	v.declarePattern(keyword+1, end, where)
 }
@@ -429,9 +470,10 @@ const longestPattern = 128
 func (v *variableReader) declarePattern(first, end int, where visibility) {
 	for i := first; i < min(end, first+longestPattern); i++ {
 		isNested := v.around(i) >= first
-		isKey := isNested && v.kind(i+1) == ':'
+		hasKeys := isNested && v.family != onTheJVM
+		isKey := hasKeys && v.kind(i+1) == ':'
 		isTypeOrValue := v.kind(i-1) == '=' && i > first || v.isMember(i+1) || i+1 < end && v.opens(i+1)
-		if v.kind(i) == ':' && !isNested {
+		if v.kind(i) == ':' && !hasKeys {
 			i = v.until(i, func(j int) bool { return j >= end || v.kind(j) == ',' })
 		} else if v.kind(i) == word && !isKey && !isTypeOrValue {
 			v.declareVariable(i, where)
@@ -478,8 +520,10 @@ func (v *variableReader) nameBefore(opener int) int {
 func (v *variableReader) holdsParameters(opener int) bool {
 	name, after := v.nameBefore(opener), v.partner(opener)+1
 	switch d := v.innermost(); {
-	case v.kind(after) == arrow && !v.followsOperand(opener) && !v.is(name, "typeof"), v.endsArmPattern(opener):
-		return true
+	case v.grammar == symbols.Rust:
+		return v.endsArmPattern(opener) || v.is(name-1, "fn")
+	case v.kind(after) == arrow && !v.followsOperand(opener) && !v.is(name, "typeof"):
+		return v.grammar != symbols.Kotlin && (v.grammar != symbols.Swift || v.isAny(opener-1, '{', ']')) // Elsewhere, theirs are types.
 	case v.common.typesComeFirst:
 		return false
 	case d != nil && d.name == name, v.isBare(name) && v.is(name, "function", "fn", "fun", "catch") && v.keywords[v.spelling(name)], v.is(name-1, "function", "fn", "func", "fun", "def"):
@@ -507,20 +551,6 @@ func (v *variableReader) readMixins(keyword int) {
 		}
 		first = last + 2
 	}
-}
-
-// readAssignment declares a variable wherever it is given a value. The first of those is its definition.
-func (v *variableReader) readAssignment(name int) {
-	isField := v.isInClassBody(name) && v.text[v.at(name).start] == '$'
-	isOfLoop := v.is(name-1, "as") || v.kind(name-1) == arrow && v.is(name-3, "as", "rescue")
-	if v.kind(name+1) != '=' && !isField && !isOfLoop && !v.is(name-1, "local") {
-		return
-	}
-	where := v.everywhere()
-	if d := v.innermost(); d != nil {
-		where = visibility{d.name + 1, d.name, d.end}
-	}
-	v.declareVariable(name, where).isAlsoUse = !isField
 }
 
 // readOwnMember reads "this.name = value" and "@name = value".

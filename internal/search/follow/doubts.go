@@ -46,15 +46,25 @@ func (r *resolver) mayMeanAnother(u use, t target) bool {
 		return s.is(u.at-1, "case") || s.kind(u.at-1) == ',' && s.is(s.startOfLine(u.at), "case")
 	case symbols.Kotlin:
 		isMember := t.role != class && t.role != imported && (t.owner != "" || t.isAtTop())
-		return isMember && s.mayHaveOtherSelf(u.at) || s.mayMeanItsType(u, t)
+		return isMember && s.mayHaveOtherSelf(u.at) || s.mayMeanItsType(u, t) || s.mayMeanAnotherInKotlin(u, t) || r.mayCallOverload(u, t)
+	case symbols.Scala:
+		return s.isInfix(u.at) || s.leavesIndentation(u, t) || s.mayMeanItsType(u, t)
+	case symbols.JavaScript:
+		return s.mayMeanAnotherInJavaScript(u)
+	case symbols.Swift, symbols.CSharp:
+		return s.mayBeImplicit(u, t) || s.mayMeanItsType(u, t) || r.mayCallOverload(u, t)
+	case symbols.Rust:
+		return s.mayMeanAnotherInRust(u)
+	case symbols.Ruby:
+		return r.mayMeanAnotherInRuby(u, t)
 	case symbols.Python:
 		if t.owner != "" { // A comprehension doesn't see its class's names.
 			return s.around(u.at) != none && s.is(s.until(u.at, func(i int) bool { return s.is(i, "for") }), "for")
 		}
 		hasLaterStar := t.in == s && t.isAtTop() && t.role != imported && bytes.Contains(s.text[s.at(t.name).end:], []byte(" import *"))
 		return hasLaterStar && len(s.inPackage(r, s, "", u)) > 0
-	case symbols.Shell: // An argument may be any word.
-		return t.role == function && s.isAny(u.at-1, word, literal) && !s.startsLine(u.at) && !s.keywords[s.spelling(u.at-1)]
+	case symbols.Shell:
+		return s.mayMeanAnotherInShell(u, t)
 	}
 	return s.mayMeanItsType(u, t)
 }
@@ -111,11 +121,12 @@ func (s *source) looksBound(i int) bool {
 		return s.mayFollowType(i)
 	case symbols.CSharp:
 		endsPattern := s.closes(i-1) && !s.startsLine(i) && (s.isAny(i+1, '=', arrow) || s.kind(i-1) != ')' || s.is(i+1, "in"))
-		return s.mayFollowType(i) || endsPattern
+		return s.mayFollowType(i) || endsPattern || s.is(i-1, "into")
 	case symbols.Python:
 		return s.is(s.startOfLine(i), "case") && !s.isAny(i+1, '(', '=') && (s.startsLine(end) || s.is(end, "if") || s.kind(end) == '=')
 	case symbols.Rust:
-		return !isCapitalized(s.spelling(i)) && !s.isAny(i+1, '(', '!', ':') && (s.isAny(end, arrow, '@') || s.is(end, "if") && !s.startsLine(end))
+		return !isCapitalized(s.spelling(i)) && !s.isAny(i+1, '(', '!', ':') && !s.isInGuard(i) &&
+			(s.is(end, "=>", "@") || s.is(end, "if") && (!s.startsLine(end) || s.kind(end-1) != '}') || s.isAfter(i, "|") && s.isAny(i+1, '|', ','))
 	case symbols.Swift:
 		return s.is(i-1, "let", "var") || s.is(i-2, "set", "willSet", "didSet") || s.kind(s.around(i)) == '[' && s.kind(i+1) == '=' || s.mayBeParameter(i, s.is(end, "in"))
 	case symbols.Kotlin, symbols.Scala:

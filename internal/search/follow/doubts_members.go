@@ -16,13 +16,87 @@ func (r *resolver) mayMeanOtherMember(u use, of value, member target) bool {
 	s := u.in
 	switch {
 	case s.isAfter(u.at, "->"):
-		return !of.isWrapped && of.class != nil && bytes.Contains(target{of.in, of.class}.wholeText(), []byte("operator->"))
+		return of.overloads("operator->")
+	case s.grammar == symbols.Python && strings.HasPrefix(u.name, "__") && !strings.HasSuffix(u.name, "__"): // Each class has its own.
+		self := r.self(s, u.at)
+		return self.class == nil || self.in != member.in || self.class.name != member.parent
 	case of.isWrapped && !s.isAfter(u.at, "?."), s.grammar == symbols.Rust && s.isAfter(u.at, ".") && unwrappers[u.name]:
 		return true
 	case of.isOptional && s.is(u.at, "Value", "HasValue", "map", "flatMap"), s.grammar == symbols.Java && u.name == "length" && u.position != asCall:
 		return true // It may be an optional's own, or an array's.
 	}
-	return s.isNarrowed(u.at-1) || r.mayCallExtension(u, member)
+	return s.isNarrowed(u.at-1) || r.mayCallExtension(u, member) || r.mayCallOverload(u, member)
+}
+
+// overloads reports whether a class of C++ may give an operator a meaning of its own.
+func (v value) overloads(operator string) bool {
+	return !v.isWrapped && v.class != nil && bytes.Contains(target{v.in, v.class}.wholeText(), []byte(operator))
+}
+
+// mayGiveOther reports where it matters whether a name is called: a function that isn't, and an object that is.
+func (s *source) mayGiveOther(at int, t target, v value) bool {
+	isCalled := s.isBefore(at, "(")
+	switch {
+	case t.role == function:
+		return s.grammar == symbols.JavaScript && s.isMember(at+1) && s.kind(at) == word && !t.hasModifier("get")
+	case s.grammar == symbols.Go:
+		return isCalled && t.role == variable && v.class != nil && v.in.is(v.class.typed, "func")
+	}
+	isObject := t.role == variable && !s.is(at, "cls") || t.role == class && t.in.is(t.name-1, "object")
+	return isObject && isCalled && s.grammar != symbols.JavaScript
+}
+
+// hasDefault reports a parameter with no type, whose value is one of many that it may get.
+func (t target) hasDefault() bool {
+	s := t.in
+	return s.kind(s.around(t.name)) == '(' && s.isAny(t.name-1, '(', ',') && s.kind(t.name+1) == '=' && s.grammar != symbols.Go
+}
+
+// isVariadic reports "vararg a: A", "a: A*" and "a: A...", which hold many.
+func (t target) isVariadic() bool {
+	s := t.in
+	if t.role != variable || s.kind(t.name+1) != ':' || t.typed == none {
+		return false
+	}
+	return s.is(t.name-1, "vararg") || s.is(t.name-2, "vararg") || s.isAny(s.pastTypeArguments(s.lastPart(t.typed)), '*', '.')
+}
+
+// plainDecorators leave a function's result as it is.
+var plainDecorators = wordsOf("property cached_property staticmethod classmethod abstractmethod overload override final cache lru_cache")
+
+// isDecorated reports a function of Python that something may have replaced.
+func (t target) isDecorated() bool {
+	s := t.in
+	return s.grammar == symbols.Python && t.role == function &&
+		slices.ContainsFunc(s.decoratorsOf(s.startOfLine(t.name)), func(name string) bool { return !plainDecorators[name] })
+}
+
+// decoratorsOf returns their last names, given the first token of a def.
+func (s *source) decoratorsOf(first int) (names []string) {
+	for len(names) < mostNamesakes {
+		last := first - 1
+		if s.kind(last) == ')' {
+			last = s.partner(last) - 1
+		}
+		first = s.firstPart(last) - 1
+		if s.kind(first) != '@' || !s.startsLine(first) {
+			break
+		}
+		names = append(names, s.spelling(last))
+	}
+	return names
+}
+
+// isInUnnamedClass reports a token in the body of PHP's "new class".
+func (s *source) isInUnnamedClass(at int) bool {
+	for brace := range s.groupsAround(at) {
+		for i := brace - 1; i > brace-longestPattern && s.kind(brace) == '{' && !s.isAny(i, '{', '}', ';'); i-- {
+			if s.is(i, "class") && s.is(i-1, "new") {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // wholeText returns that of a type or a function.
@@ -61,7 +135,9 @@ func (r *resolver) onSameSide(u use, members []target) []target {
 	return preferring(members, fits)
 }
 
-func (t target) isStatic() bool { return t.hasModifier("static") || t.in.is(t.name-1, "self") }
+func (t target) isStatic() bool {
+	return t.hasModifier("static") || t.in.isMember(t.name) && t.in.grammar == symbols.Ruby || t.in.is(t.in.closureAround(t.name).opener, "class")
+}
 
 // isNarrowed reports whether the function around a variable tests its type, which may give it a subtype's members.
 func (s *source) isNarrowed(at int) bool {

@@ -17,14 +17,13 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/symbols"
-	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
 // A file of testdata holds source files, each after a line "-- owner/repository/path". In them, ‹a› stands before a name to
 // click, and «a» on the line that must be the first answer. That must be sure, and for ‹a?› it must not. ‹› has no answer.
-// For ‹a~›, it is enough that an answer which isn't sure offers that line.
-var mark = regexp.MustCompile(`‹(\w*)([?~]?)›|«(\w+)»`)
+// For ‹a~›, it is enough that an answer which isn't sure offers that line. ‹!› means nothing in the repository for certain, so no answer may be sure.
+var mark = regexp.MustCompile(`‹(\w*)([?~!]?)›|«(\w+)»`)
 
 type markedClick struct {
 	file   File
@@ -64,6 +63,10 @@ func (c *markedCode) check(t *testing.T) {
 	for _, click := range c.clicks {
 		answer := c.click(click.file, click.offset)
 		about := fmt.Sprintf("‹%s› at %s", click.label, placeOf(click.file, 1+strings.Count(string(c.texts[click.file][:click.offset]), "\n")))
+		if click.sign == "!" {
+			assert.False(t, answer.Sure, about)
+			continue
+		}
 		if click.label == "" {
 			assert.Empty(t, answer.Definitions, about)
 			continue
@@ -238,7 +241,6 @@ func BenchmarkWorstTexts(b *testing.B) {
 }
 
 func TestAPropertyOfAReturnedObjectIsOffered(t *testing.T) {
-	knownbug.Expect(t, "for some clicks, the right definition isn't offered at all")
 	parseMarks(t, `-- o/r/box.js
 export function makeBox() {
   return {
@@ -247,5 +249,8 @@ export function makeBox() {
 }
 -- o/r/use.js
 import { makeBox } from './box.js'
-makeBox().‹size~›size`).check(t)
+makeBox().‹size~›size
+const box = makeBox(), shelf = { sides: {
+  «left»left } }
+box.‹size?›size + shelf.sides.‹left?›left`).check(t)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/linguist"
+	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // click is what a guess knows of a name.
@@ -18,6 +19,8 @@ type click struct {
 	// from is the module that the name is known to be in, though it wasn't found there. importedBy is set if an import names it.
 	from       *module
 	importedBy *declaration
+	// keys are those of its name in the objects that its qualifier is made of, in JavaScript.
+	keys []Definition
 }
 
 // describe adds what a file's scopes say of the name at a token.
@@ -29,6 +32,9 @@ func (r *resolver) describe(c *click, s *source, at int) {
 		}
 		if s.closes(at - 1) { // as in cart().total
 			c.qualifier = s.spelling(s.partner(at-1) - 1)
+		}
+		if s.grammar == symbols.JavaScript {
+			c.keys = definitionsOf(r.keysBehind(s, at-1, c.name, 0))
 		}
 		return
 	}
@@ -95,7 +101,7 @@ func (r *resolver) guess(s *source, c click) (ranked []Definition, more bool) {
 	if c.from != nil {
 		return rankInModule(s, candidates, c), more
 	}
-	return rank(candidates, around, c), more
+	return append(c.keys, rank(candidates, around, c)...), more
 }
 
 // rankInModule puts first the candidates whose paths fit the name's module. A namesake in another module is right only if that

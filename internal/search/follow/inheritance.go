@@ -95,7 +95,7 @@ func (r *resolver) inTypesAround(u use, scope int) []target {
 		self, start := r.selfAround(s, at)
 		if start == none || start <= scope && !s.addsOverloads(u, self, scope) {
 			isOfOuterType := self.class != nil && scope == self.class.body
-			r.doubtIf(passedUnknown && isOfOuterType && !isCapitalized(u.name))
+			r.doubtIf(passedUnknown && (isOfOuterType || scope == wholeFile && (s.grammar != symbols.C || u.position == asCall)) && !isCapitalized(u.name))
 			return nil
 		}
 		found := slices.DeleteFunc(r.member(self, u), func(t target) bool {
@@ -105,7 +105,7 @@ func (r *resolver) inTypesAround(u use, scope int) []target {
 			r.doubtIf(passedUnknown && found[0].role != class)
 			return found
 		}
-		passedUnknown = passedUnknown || r.extendsUnknown(self)
+		passedUnknown = passedUnknown || r.mayHaveUnseen(self, u)
 		// An unknown type may have any member. Types are seldom among them.
 		r.doubtIf(self.class == nil && (s.grammar == symbols.C || u.position == asCall))
 		at = start
@@ -113,12 +113,26 @@ func (r *resolver) inTypesAround(u use, scope int) []target {
 	return nil
 }
 
-func (r *resolver) extendsUnknown(v value) bool {
-	if v.class == nil || len(v.class.bases) == 0 {
+// ofEveryClass are the methods that the JVM's classes have without a word.
+var ofEveryClass = wordsOf("clone equals finalize getClass hashCode notify notifyAll toString wait")
+
+// mayHaveUnseen reports whether a type may have a member that no file shows: a library's, or one that the compiler makes.
+func (r *resolver) mayHaveUnseen(v value, u use) bool {
+	if v.class == nil {
 		return false
 	}
-	first := v.class.bases[0]
-	return !v.in.is(v.in.firstPart(first)-1, "implements") && r.valueOf(v.in, first, 0).class == nil
+	s, isCall := v.in, u.position == asCall
+	isMade := ofEveryClass[u.name] || s.is(v.class.name-1, "record") || s.is(v.class.name-1, "enum") && u.in.is(u.at, "values", "valueOf", "name", "ordinal")
+	if isCall && s.family == onTheJVM && isMade {
+		return true
+	}
+	for i, base := range v.class.bases[:min(len(v.class.bases), filesPerName)] {
+		isInterface := i > 0 || s.is(s.firstPart(base)-1, "implements")
+		if (!isInterface || isCall && s.grammar != symbols.CSharp) && r.valueOf(s, base, 0).class == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // addsOverloads reports whether a call has found a method of a type, whose bases may have more of that name.

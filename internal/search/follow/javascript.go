@@ -284,3 +284,43 @@ func (s *source) rebindsThis(at int, class *declaration) bool {
 	}
 	return false
 }
+
+// keysBehind returns the keys of a name in the objects that are written in the declaration of an expression: a function's body,
+// or a variable's value. If there are none, it goes on to what that value, or the expression's qualifier, is made from.
+func (r *resolver) keysBehind(s *source, last int, name string, depth int) []target {
+	const deepest = 4
+	if s.kind(last) == ')' {
+		last = s.partner(last) - 1
+	}
+	if depth == deepest {
+		return nil
+	}
+	found := r.resolve(s, last)
+	if len(found) == 0 && s.isMember(last) {
+		return r.keysBehind(s, last-1, name, depth+1)
+	}
+	if len(found) == 0 {
+		return nil
+	}
+	t := found[0]
+	switch {
+	case t.name == none: // a whole module
+		return t.in.keysBetween(0, len(t.in.list), name)
+	case t.value == none:
+		return t.in.keysBetween(t.name, t.end, name)
+	}
+	end := t.in.endOfExpression(t.value)
+	if keys := t.in.keysBetween(t.name, end, name); len(keys) > 0 {
+		return keys
+	}
+	return r.keysBehind(t.in, end-1, name, depth+1)
+}
+
+func (s *source) keysBetween(first, end int, name string) (keys []target) {
+	for i := first; i < end && len(keys) < filesPerName; i++ {
+		if s.is(i, name) && s.kind(s.around(i)) == '{' && s.isAny(i-1, '{', ',') && s.isAny(i+1, ':', ',', '}', '(') {
+			keys = append(keys, target{s, newDeclaration(i, variable, visibility{scope: i})})
+		}
+	}
+	return keys
+}

@@ -165,7 +165,7 @@ func (r *resolver) parse(file File, text []byte) *source {
 	}
 	r.sources[file.fullName()], r.texts[file.fullName()] = s, text
 	r.leftOut = r.leftOut || s.isFull() || s.steps < 0
-	r.stepSize = max(r.stepSize, 1+len(s.declarations)/declarationsPerStep)
+	r.stepSize = max(r.stepSize, 1+(len(s.declarations)+len(s.closures))/declarationsPerStep)
 	return s
 }
 

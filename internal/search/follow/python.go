@@ -1,5 +1,7 @@
 package follow
 
+import "slices"
+
 // pythonRules are Python's. This file finds declarations, python_values.go reads types and expressions, and python_imports.go finds modules.
 type pythonRules struct{}
 
@@ -171,7 +173,7 @@ func (p *pythonReader) readFunction(first, name int) {
 		parameter := p.until(item, func(i int) bool { return p.kind(i) != '*' })
 		d := p.bind(parameter, variable)
 		switch {
-		case parameter == parameters+1 && outer != nil && outer.role == class && !p.is(first-1, "staticmethod"):
+		case parameter == parameters+1 && outer != nil && outer.role == class && !slices.Contains(p.decoratorsOf(first), "staticmethod"):
 			suite.self, suite.selfClass = p.spelling(parameter), outer.declaration
 			d.typed = outer.name
 		case p.kind(item+1) == ':':

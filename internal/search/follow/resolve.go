@@ -21,7 +21,7 @@ func (r *resolver) resolveNearFirst(s *source, at int) []target {
 func (r *resolver) resolve(s *source, at int) []target {
 	bound := r.bindings(s, at)
 	found := r.pastImports(bound)
-	if len(bound) > 0 && bound[0].role == imported && s.overloads && s.declaredAt(at) == nil {
+	if len(bound) > 0 && bound[0].role == imported && (s.overloads || s.grammar == symbols.Rust) && s.declaredAt(at) == nil {
 		u := s.useAt(at)
 		return r.fittingUse(u, u.admitted(found))
 	}
@@ -81,6 +81,8 @@ func (r *resolver) checkBuild(u use, targets []target) []target {
 	switch t := targets[0]; {
 	case u.in.grammar == symbols.CSharp && t.role != variable:
 		r.doubtIf(r.isConditional(t.in, t.name, u))
+	case u.in.grammar == symbols.Kotlin: // Each platform has its own.
+		r.doubtIf(t.hasModifier("expect", "actual"))
 	case u.in.grammar == symbols.C:
 		r.doubtIf(r.isConditional(t.in, t.name, u) || u.mayPassOver(t))
 	}
@@ -236,5 +238,23 @@ func (r *resolver) argument(s *source, at int) []target {
 	return firstFound(
 		func() []target { return parameterOf(r.member(made, use{name: s.constructor})) },
 		func() []target { return parameterOf(r.member(made, use{name: s.spelling(s.around(at) - 1)})) },
-		func() []target { return r.member(made, use{name: name}) })
+		func() []target { return r.constructorArgument(made, name) })
+}
+
+// constructorArgument finds a parameter of those constructors that the outline lacks, or else the field that is filled without one.
+func (r *resolver) constructorArgument(made value, name string) []target {
+	if made.class == nil {
+		return nil
+	}
+	s, class := made.in, made.class
+	parameters := s.named(name, func(d *declaration) bool {
+		list := s.around(d.name)
+		isOfConstructor := d.parent == class.name || s.is(list-1, "constructor", "init", "this") || s.is(list-2, "init")
+		return s.kind(list) == '(' && isOfConstructor && class.name < list && list < class.end
+	})
+	if len(parameters) > 0 {
+		return parameters
+	}
+	r.doubtIf(s.family == onTheJVM || s.grammar == symbols.Swift && (!s.is(class.name-1, "struct") || bytes.Contains(s.text, []byte("init("))))
+	return r.member(made, use{name: name})
 }

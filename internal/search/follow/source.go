@@ -27,6 +27,8 @@ type source struct {
 	functionBodies map[int]int
 	// namespaces has the outer ones first.
 	namespaces []namespace
+	// closures is set in Ruby and PHP.
+	closures []closure
 }
 
 // role says what a declaration declares.
@@ -148,11 +150,11 @@ func (s *source) declaredAt(i int) *declaration {
 
 // visible returns the declarations that a bare name has, in the innermost scope that has any.
 func (s *source) visible(u use) (found []target) {
-	body := s.enclosing(u.at)
+	body, closure := s.enclosing(u.at), s.closureAround(u.at)
 	for _, t := range u.admitted(s.named(u.name, func(d *declaration) bool { return d.from <= u.at && u.at < d.to && d.role != label })) {
 		switch {
 		case t.owner != "" && !t.isAlsoLocal && !s.impliesSelf && (body == nil || body.name != t.parent):
-		case s.isInIterable(t.declaration, u.at):
+		case s.isInIterable(t.declaration, u.at), s.hides(closure, t.declaration):
 		case s.closesScopes && t.role == variable && t.end == none && body != nil && (t.name < body.name || t.name >= body.end):
 		case len(found) == 0 || t.scope > found[0].scope:
 			found = append(found[:0], t)

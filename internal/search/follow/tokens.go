@@ -75,6 +75,9 @@ func readTokens(g symbols.Grammar, text []byte, count int) tokens {
 		for ; len(names) > 0 && names[0].start < t.start; names = names[1:] {
 			ts.addName(names[0])
 		}
+		if g == symbols.Scala && t.kind == arrow && text[t.start] == '-' { // It makes a pair.
+			t.kind = '-'
+		}
 		isPartOfName := t.start < ts.at(len(ts.list)-1).end // as in Ruby's save!
 		if t.kind != word && !isPartOfName {
 			ts.list = append(ts.list, t)
@@ -93,7 +96,7 @@ func readTokens(g symbols.Grammar, text []byte, count int) tokens {
 	for _, name := range names {
 		ts.addName(name)
 	}
-	ts.pairBrackets()
+	ts.pairBrackets(g)
 	return ts
 }
 
@@ -114,7 +117,7 @@ func (ts *tokens) addName(name token) {
 }
 
 // pairBrackets takes any closer for that of the last opener. One that is never closed lasts to the text's end.
-func (ts *tokens) pairBrackets() {
+func (ts *tokens) pairBrackets(g symbols.Grammar) {
 	open := int32(none)
 	for i := range ts.list {
 		t := &ts.list[i]
@@ -122,6 +125,8 @@ func (ts *tokens) pairBrackets() {
 		switch {
 		case ts.opens(i):
 			t.partner, open = int32(len(ts.list)), int32(i)
+		case g == symbols.Shell && t.kind == ')' && ts.kind(int(open)) != '(': // It ends a pattern of a case.
+			t.kind = ';'
 		case ts.closes(i) && open != none:
 			opener := &ts.list[open]
 			opener.partner = int32(i)

@@ -130,17 +130,35 @@ func (u use) admits(t target) bool {
 		if isMacro := s.isBefore(u.at, "!") && !s.isBefore(u.at, "!="); isMacro != t.isMacro {
 			return false
 		}
+		if s.isBefore(u.at, "::") && !s.isBefore(u.at, "::<") {
+			return isType
+		}
 		isField := t.role == variable && t.owner != "" && t.end == none
 		return !s.isMember(u.at) || isField == (s.isAfter(u.at, ".") && !isCall && !s.isBefore(u.at, "::"))
 	case symbols.PHP:
-		return u.name[0] == '$' || (t.role == function) == isCall
+		isVariable := u.name[0] == '$' || s.isAfter(u.at, "->") && !isCall
+		return isVariable == (t.in.bytes(t.name)[0] == '$') && (isVariable || (t.role == function) == isCall)
 	case symbols.Ruby:
-		return !s.isBefore(u.at, "(") || t.role != variable
+		return u.admitsInRuby(t)
 	case symbols.Shell:
 		isVariable := s.isAfter(u.at, "$") || s.isAfter(u.at, "${") || s.isAfter(u.at, "${#") || s.isBefore(u.at, "=")
 		return t.role == variable && (isVariable || !s.beginsStatement(u.at)) || t.role != variable && !isVariable
 	}
 	return true
+}
+
+func (u use) admitsInRuby(t target) bool {
+	s := u.in
+	if t.role != function {
+		takesArgument := s.kind(u.at) == word && !s.startsLine(u.at+1) && (s.isName(u.at+1) || s.kind(u.at+1) == literal)
+		return !isInstanceVariable(t.in, t.name) && !s.isBefore(u.at, "(") && !takesArgument
+	}
+	if isCapitalized(u.name) && !s.isAfter(u.at, ".") && u.position != asCall {
+		return false
+	}
+	isWriter := t.in.isBefore(t.name, "=") || t.hasModifier("attr_writer")
+	isAttribute := t.in.isAfter(t.name, ":") && !t.hasModifier("attr_reader", "attr_writer")
+	return isAttribute || isWriter == (s.isMember(u.at) && s.kind(u.at+1) == '=')
 }
 
 // admitted drops the targets that can't stand where the name does.
@@ -160,7 +178,8 @@ func (r *resolver) fittingUse(u use, targets []target) []target {
 	if u.position != asCall || u.in.kind(opener) != '(' {
 		return targets
 	}
-	takesLambda := u.in.grammar == symbols.Kotlin && u.in.kind(u.in.partner(opener)+1) == '{'
+	takesLambda := (u.in.grammar == symbols.Kotlin || u.in.grammar == symbols.Swift && !u.in.is(u.in.startOfStatement(u.at), "if", "for", "while", "switch")) &&
+		u.in.kind(u.in.partner(opener)+1) == '{'
 	arguments := u.in.countItems(opener) + count(takesLambda)
 	takesThem := func(t target) bool { return t.takes(arguments) }
 	r.doubtIf(!slices.ContainsFunc(targets, takesThem))
@@ -182,6 +201,9 @@ func (t target) takes(arguments int) bool {
 	for i := range t.in.onward(t.parameters() + 1) {
 		optional += count(t.in.kind(i) == '=' || t.in.is(i, "this") || t.in.is(i, "void") && t.in.kind(i+1) == ')')
 		isOpenEnded = isOpenEnded || t.in.kind(i) == '.' || t.in.is(i, "params", "vararg") && t.in.kind(i+1) == word
+	}
+	if t.in.family == onTheJVM && t.hasModifier("override") { // It inherits its default values.
+		optional = all
 	}
 	return arguments >= all-optional-count(isOpenEnded) && (arguments <= all || isOpenEnded)
 }

@@ -82,6 +82,7 @@ func (r *resolver) valueFrom(s *source, first, result int) value {
 	last := s.endOfValue(s, first)
 	v := r.valueOf(s, last, result)
 	r.doubtIf(v.in != nil && s.grammar != symbols.Go && !s.isOneOperand(first, last))
+	r.doubtIf(s.kind(first) == '*' && v.overloads("operator*"))
 	v.isWrapped = v.isWrapped && !s.is(first, "await")
 	return v
 }
@@ -118,6 +119,8 @@ func (r *resolver) valueOfName(s *source, at, result int) value {
 	v := r.valueOfAny(found, result)
 	switch rest := s.text[s.at(at).end:]; {
 	case v.in != nil:
+		r.doubtIf(s.mayGiveOther(at, found[0], v))
+	case len(found) > 0 && found[0].role == typeParameter:
 	case s.isMember(at) && unwrappers[name]:
 		v = r.valueOf(s, at-1, 0)
 		r.doubtIf(v.in != nil && !v.isWrapped && !s.is(at, "new", "clone", "await"))
@@ -175,8 +178,10 @@ func (r *resolver) valueOfTarget(t target, result int) value {
 	if v.in == nil && t.value != none {
 		v = r.valueFrom(s, t.value, max(result, int(t.result)))
 		hasOtherType := t.typed != none && !s.is(t.typed, "var", "auto", "Final", "ClassVar")
-		r.doubtIf(v.in != nil && (hasOtherType || s.isReassigned(t.declaration) || r.mayEnterOther(t, v)))
+		r.doubtIf(v.in != nil && (hasOtherType || t.hasDefault() || s.isReassigned(t.declaration) || r.mayEnterOther(t, v)))
 	}
+	r.doubtIf(v.in != nil && (t.isVariadic() || t.isDecorated()))
+	v.isWrapped = v.isWrapped || t.role == function && s.is(t.name-2, "async")
 	if !t.iterates {
 		return v
 	}
@@ -242,7 +247,7 @@ func (r *resolver) asContainer(v value) value {
 func (r *resolver) self(s *source, at int) value {
 	v, start := r.selfAround(s, at)
 	r.doubtIf(v.in != nil && (s.kind(start) == '{' || v.in == s && v.class != nil && s.rebindsThis(at, v.class)))
-	r.doubtIf(s.grammar == symbols.Kotlin && s.mayHaveOtherSelf(at))
+	r.doubtIf(s.grammar == symbols.Kotlin && s.mayHaveOtherSelf(at) || s.grammar == symbols.PHP && s.isInUnnamedClass(at))
 	return v
 }
 

@@ -1,6 +1,9 @@
 package symbols
 
-import "slices"
+import (
+	"regexp"
+	"slices"
+)
 
 // extent says how far a definition reaches, and what it lies in.
 type extent struct {
@@ -131,6 +134,9 @@ func (w *extentWalk) closeLast() {
 	w.extents[last.index].endLine = w.lines.lineAt(max(w.previous.end, w.heredocs.lastEnd, 1) - 1)
 }
 
+// kotlinConstructor matches the start of a primary one, which some styles put under its class.
+var kotlinConstructor = regexp.MustCompile(`^((@[\w.]+(\([^)]*\))?|public|internal|protected|private)\s+)*constructor\b`)
+
 // isPast reports whether a definition ended before the current token.
 func (w *extentWalk) isPast(d *openDefinition, here level) bool {
 	switch {
@@ -158,6 +164,10 @@ func (w *extentWalk) isPast(d *openDefinition, here level) bool {
 	case Go:
 		// Only after these does a newline end a statement.
 		return w.previous.kind == ';' || w.startsLine && isAnyOf(w.previous.kind, word, literal, ')', ']', '}')
+	case Kotlin:
+		if d.kind == Type && !d.hadBody && isDedented && kotlinConstructor.Match(w.text[w.start:min(len(w.text), w.start+maxName)]) {
+			return false
+		}
 	case JavaScript:
 		if w.isPastScriptBody(d) {
 			return true

@@ -133,10 +133,10 @@ func (r *nameReader) followsMemberSign() bool {
 	switch r.previous.kind {
 	case '.': // PHP joins strings with it, and several make a range or a spread.
 		return r.grammar != PHP && r.at(r.previous.start-1) != '.'
-	case scope: // Python and Go have it only in slices.
-		return r.grammar != Python && r.grammar != Go
-	case arrow:
-		return (r.grammar == C || r.grammar == PHP) && r.text[r.previous.start] == '-'
+	case scope: // Python and Go have it only in slices, and Scala builds lists with it.
+		return r.grammar != Python && r.grammar != Go && r.grammar != Scala
+	case arrow: // In PHP's $a->$b, $b is a variable.
+		return (r.grammar == C || r.grammar == PHP && r.text[r.start] != '$') && r.text[r.previous.start] == '-'
 	case '\\':
 		return r.grammar == PHP
 	case '#':

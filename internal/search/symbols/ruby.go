@@ -14,7 +14,7 @@ func findRuby(l *lexer) {
 		switch string(l.bytesOf(l.token)) {
 		case "def":
 			l.next()
-			if l.at(l.end) == '.' { // def self.name
+			if l.at(l.end) == '.' || l.hasAt(l.end, "::") { // def self.name
 				l.next()
 				l.next()
 			}
