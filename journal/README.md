@@ -180,6 +180,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 688d9fc cost a search and a push. **A record** |
 | [cost-of-the-fixes-since-fed33ff0](cost-of-the-fixes-since-fed33ff0.md) | What the fixes after fed33ff0 cost. **A record** |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how that was found. **A record** |
+| [contract-and-manual](contract-and-manual.md) | What became of the differences between the two. **A record** |
 | [lost-tests](lost-tests.md) | What became of the tests that an earlier release had, and of the checker's last leniencies. **A record** |
 | [beside-zoekt](beside-zoekt.md) | Where the goals beside Zoekt are missed, and why. **A record** |
 | [corpus-generator](corpus-generator.md) | How generated code is made to cost what real code does |

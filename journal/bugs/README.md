@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [An export said that it had lost what had no match](export-lost-what-had-no-match.md)
 - [The lag left out a default branch that was being renamed](lag-omitted-a-renamed-branch.md)
 - [Refs that weren't searched were listed as searched](unsearched-refs-were-called-clean.md)
 - [A catalog whose clock was ahead refused live tokens](clock-ahead-refused-live-tokens.md)

@@ -47,6 +47,20 @@ func TestAResumedExportOfALargeOwnerTellsOfItsLoss(t *testing.T) {
 	require.Empty(t, closing.Hint)
 }
 
+func TestAnExportLosesNothingWithAFileThatOnlyLooksLikeAMatch(t *testing.T) {
+	c := start(t)
+	c.pushNeedles("o/r", "user:ann", 3000)
+	for content, isPartial := range map[string]bool{"needle o/r !": false, "needle o/r ": true} {
+		body := []byte(`{"repo": "o/lost", "commit": "c1", "files": 500}`)
+		for i := range 500 {
+			body = fmt.Appendf(body, "\n"+`{"path": "%d", "content": "%s%d"}`, i, content, i)
+		}
+		c.ok(root, "POST push?wait=true", string(body))
+		closing := c.exportAround(root, `/needle \S+ [^!]+$/`, "", func() { c.ok(root, "DELETE repos/o/lost", "") })
+		require.Equal(t, isPartial, closing.Partial, content)
+	}
+}
+
 func TestAnExportNamesOnlyTheRefsThatItSearched(t *testing.T) {
 	c := start(t)
 	ann := c.token("ann")

@@ -53,10 +53,15 @@ func (m *matching) testAccess(at locations.Ref) locations.Verdict {
 	case m.who == reader && m.canRead(at), m.who == readerThen && m.ranksBy(at):
 		return locations.Accept
 	}
-	if m.view.Background && m.who == reader && m.isLost(at) && m.evalKnown(at, true, &m.uncharged) != query.No {
+	if m.view.Background && m.who == reader && m.isLost(at) && m.wouldMatch(at) {
 		m.work.LostLocations++
 	}
 	return locations.Reject
+}
+
+// wouldMatch is an exact test even where a bound was asked for, since no later test sees a location that the caller can't read.
+func (m *matching) wouldMatch(at locations.Ref) bool {
+	return m.matchingFor(reader, true).testQuery(at) == locations.Accept
 }
 
 func (m *matching) testQuery(at locations.Ref) locations.Verdict {
