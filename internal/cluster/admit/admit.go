@@ -26,6 +26,8 @@ const (
 	localBacklog = 60 * time.Millisecond
 	// backlog is how far ahead the cluster's cores may be booked with long steps.
 	backlog = time.Second
+	// While a crowd fills the cores, long steps get only a fifth of them. They then do crowdedBacklog in a quarter of a second.
+	crowdedBacklog = 50 * time.Millisecond
 	// contention is how long after a light caller's request the heavy ones keep to their window.
 	contention = time.Second
 )
@@ -55,7 +57,10 @@ type Queue struct {
 	// wide bounds heavy callers' steps in flight, and while light callers search, window bounds their brief ones.
 	wide, window limit
 	intake       intake
-	held         holdings
+	ramp         ramp
+	// turnedAway is when a search was last refused.
+	turnedAway time.Time
+	held       holdings
 	// holders are the tickets that have memory and a client.
 	holders map[*Ticket]struct{}
 	// accounts holds the callers who have something in flight, or did lately. lines is those who are waiting.
@@ -82,7 +87,7 @@ type sighting struct {
 // New returns an empty queue. Until shards report, it takes this machine for the cluster.
 func New() *Queue {
 	return &Queue{
-		policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{}, intake: newIntake(),
+		policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{}, intake: newIntake(), ramp: newRamp(),
 		wide: newWideLimit(), window: newWindow(), memory: Memory, reserved: searchMemory, holders: map[*Ticket]struct{}{},
 	}
 }
@@ -123,7 +128,7 @@ func (q *Queue) judge(a *account, need Need, now time.Time) step {
 		return step{Need: need, kind: memoryOnly}
 	}
 	heavy := q.isHeavy(a, now)
-	s := step{Need: need, kind: front}
+	s := step{Need: need, kind: front, arrived: now}
 	switch {
 	case need.Background && heavy:
 		s.kind = longBehind
@@ -154,7 +159,7 @@ func (q *Queue) isHeavy(a *account, now time.Time) bool {
 			}
 		}
 	}
-	return len(q.present) > q.policy.crowd() && q.policy.isCrowdedOut(caller, all, q.waiting.isOrdinary())
+	return q.hasCrowd() && q.policy.isCrowdedOut(caller, all, q.waiting.isOrdinary())
 }
 
 // countOpen adds one to a caller's open steps, or with a sign of -1 takes it out.
@@ -197,15 +202,31 @@ func (q *Queue) fits(a *account, s step, urgent bool, now time.Time) bool {
 	switch {
 	case q.lacksMemory(a, s, 0):
 		return false
-	case s.Begins && !q.intake.hasTurn(now):
+	case s.Begins && !q.intake.hasTurn(now), q.waitsForNews(s, urgent, now):
 		return false
 	case s.Local && !q.hasLocalPlace(a, s):
 		return false
-	case s.Background && a.held.longWork > time.Duration(q.policy.cores*float64(backlog))-q.held.longWork:
+	case s.Background && a.held.longWork > q.roomForLongWork(now)-q.held.longWork:
 		return false
 	default:
 		return !s.kind.isHeavy() || q.hasPlace(a, s.kind, urgent, now)
 	}
+}
+
+func (q *Queue) hasCrowd() bool { return len(q.present) > q.policy.crowd() }
+
+// isFilledByACrowd reports whether many callers' searches in front keep the shards' cores full.
+func (q *Queue) isFilledByACrowd(now time.Time) bool {
+	return q.hasCrowd() && q.frontWaits.isUsual(now)
+}
+
+// roomForLongWork returns how much of it may be in flight. More would use up its time in waiting on the shards.
+func (q *Queue) roomForLongWork(now time.Time) time.Duration {
+	ahead := backlog
+	if q.isFilledByACrowd(now) {
+		ahead = crowdedBacklog
+	}
+	return time.Duration(q.policy.cores * float64(ahead))
 }
 
 // lacksMemory reports whether a caller's step must wait for memory, even once some more has been freed.

@@ -47,9 +47,13 @@ type intake struct {
 	reported                time.Time
 
 	byGateways, byShards throttle
+	// lastRate is that at which searches began in the last step.
+	lastRate float64
 	// pushes give way first. No search is held back until they have.
 	pushes        pushCeiling
 	pushesGiveWay bool
+	// crowdFillsShards is Queue.isFilledByACrowd, as of the last arrival.
+	crowdFillsShards bool
 }
 
 func newIntake() intake {
@@ -71,6 +75,7 @@ func (q *Queue) CountGateways(gateways int) {
 	share := 1 / float64(max(1, gateways))
 	q.intake.byGateways.leastRate = min(leastOwnRate(), leastGatewaysRate*share)
 	q.intake.byShards.leastRate = leastClusterRate * share
+	q.ramp.gateways = gateways
 }
 
 func (in *intake) report(load Load, now time.Time) {
@@ -100,8 +105,13 @@ func (in *intake) limit() float64 { return min(in.byGateways.limit(), in.byShard
 // observe looks at the waits as a search arrives.
 func (in *intake) observe(now time.Time) {
 	if step, hasEnded := in.byGateways.observe(in.delay(), now); hasEnded {
+		in.lastRate = step.used
 		// Pushes take the shards' cores too, and give way at the same part of what is tolerated there.
 		atShards := time.Duration(float64(in.byShards.lastDelay) * float64(toleratedDelay) / float64(toleratedWait))
+		if in.crowdFillsShards {
+			atShards = max(atShards, toleratedDelay)
+		}
+		in.pushes.searchesAreMany = step.asked > min(in.byGateways.leastRate, in.byShards.leastRate)
 		in.pushesGiveWay = in.pushes.endStep(max(step.delay, atShards), step.lasted, in.limit() < step.asked, now)
 		in.byGateways.adjustUnless(in.pushesGiveWay, step, now)
 	}
@@ -114,12 +124,24 @@ func (in *intake) observe(now time.Time) {
 func (q *Queue) IsShedding() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.intake.byShards.turns != nil && q.intake.shardsWait(time.Now()) > toleratedWait
+	now := time.Now()
+	isThrottled := q.intake.byShards.turns != nil && q.intake.shardsWait(now) > toleratedWait
+	return isThrottled || q.isOverrun(now) && q.isFilledByACrowd(now)
+}
+
+// isOverrun reports whether a crowd wants more than the shards can do. Its size in front is bounded, so their waits may stay too short for the intake.
+func (q *Queue) isOverrun(now time.Time) bool {
+	return now.Sub(q.turnedAway) < contention && q.hasCrowd()
 }
 
 // shed refuses the searches that have waited longest for a turn, if too many wait. Their clients can then soon try again, or elsewhere.
 func (q *Queue) shed(now time.Time) {
-	if float64(q.waiting.steps) <= q.intake.limit()*longestLine.Seconds() {
+	perSecond := q.intake.limit()
+	// A flood of costly searches is left to wait, since its clients would only come back sooner.
+	if q.isOverrun(now) && q.waiting.isOrdinary() {
+		perSecond = min(perSecond, q.intake.lastRate)
+	}
+	if float64(q.waiting.steps) <= perSecond*longestLine.Seconds() {
 		return
 	}
 	var overdue []*waiter

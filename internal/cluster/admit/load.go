@@ -76,6 +76,8 @@ func (f *frequency) add(holds bool, now time.Time) {
 
 func (f *frequency) isUsual(now time.Time) bool { return f.at(now) > 0.5 }
 
+func (f *frequency) isFrequent(now time.Time) bool { return f.at(now) > 0.1 }
+
 // limit bounds heavy callers' steps in flight. It falls while work waits for cores, and otherwise rises. It changes with time
 // and not with the number of reports. So a burst of reports lowers it only a little,
 // and it recovers even while a slow network brings no answers.

@@ -13,11 +13,14 @@ const (
 	pushDelay = toleratedDelay / 2
 	// It must have lasted for lastingSteps. A garbage collection takes a lone core for up to two, and no ceiling would shorten that.
 	lastingSteps = 3
-	// Their ceiling falls in proportion to the delay, within these bounds. It takes six steps from all that a core can do to the least.
+	// Their ceiling falls in proportion to the delay, within these bounds, and twice as fast if that doesn't help. It takes six steps from all that a core can do to the least.
 	pushesGentlestFall, pushesSteepestFall, pushesRise = 0.9, 0.5, 1.2
 	// leastPushesPerCore a second take under a tenth of it. If searches wait even then, as when other processes
 	// have the machine's cores, holding more pushes back wouldn't help them.
 	leastPushesPerCore = 25
+	// But so many can tip cores that were nearly full. Before any search is refused, they fall to fewestPushesPerCore,
+	// at which the full cluster's gateways still take the peak.
+	fewestPushesPerCore = 8
 	// Those that had begun end within pushesEnd.
 	pushesEnd = 300 * time.Millisecond
 	// The ceiling is lifted when no step has ended for searchesGone.
@@ -39,6 +42,8 @@ type pushCeiling struct {
 	longSteps int
 	// lastMany is when a step last had pushes that could still give way.
 	lastMany time.Time
+	// searchesAreMany says that the intake could refuse some, and shardsAreFull that their later rounds wait for cores.
+	searchesAreMany, shardsAreFull bool
 }
 
 // AwaitPushTurn returns once searches leave room for a usual push, or for as much work of a large one.
@@ -64,7 +69,11 @@ func (p *pushCeiling) begin(now time.Time) *rate.Limiter {
 // endStep takes a step's median delay, and reports whether pushes have yet to give all the way that they can.
 // While searches are held back, a short delay is no sign of room for more pushes.
 func (p *pushCeiling) endStep(delay, lasted time.Duration, searchesWait bool, now time.Time) (givingWay bool) {
-	least := float64(leastPushesPerCore * runtime.GOMAXPROCS(0))
+	usualLeast := float64(leastPushesPerCore * runtime.GOMAXPROCS(0))
+	least := usualLeast
+	if p.searchesAreMany {
+		least = float64(fewestPushesPerCore * runtime.GOMAXPROCS(0))
+	}
 	used := float64(p.begun) / lasted.Seconds()
 	p.begun, p.lastStep = 0, now
 	// Under a ceiling a step may have fewer by chance, or because the process stood still.
@@ -79,12 +88,22 @@ func (p *pushCeiling) endStep(delay, lasted time.Duration, searchesWait bool, no
 	if delay <= pushDelay {
 		p.longSteps = 0
 	}
+	ample := unusedBy * max(used, usualLeast)
+	if p.searchesAreMany && p.shardsAreFull {
+		ample = unusedBy * usualLeast
+	}
 	switch {
 	case p.longSteps >= lastingSteps:
 		fall := max(pushesSteepestFall, min(pushesGentlestFall, float64(pushDelay)/float64(delay)))
+		if p.longSteps >= 2*lastingSteps {
+			fall *= fall
+		}
 		p.set(max(least, fall*ceiling), now)
+	case p.searchesAreMany && (p.turns == nil || ceiling >= ample):
+		// A flood can then only grow step by step. Shards must index all that it brings before a delay shows.
+		p.set(ample, now)
 	case p.longSteps > 0, searchesWait:
-	case ceiling > unusedBy*max(used, least):
+	case ceiling > ample:
 		p.turns = nil
 	case p.turns != nil:
 		p.set(pushesRise*ceiling, now)

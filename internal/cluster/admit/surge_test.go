@@ -3,13 +3,12 @@ package admit
 import (
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func requireAdmittedSearchesEndInTime(t *testing.T, perSecond int) {
@@ -24,7 +23,6 @@ func TestASurgeOfThreeTimesTheCapacityIsRefusedInTime(t *testing.T) {
 }
 
 func TestASurgeOfTenTimesTheCapacityIsRefusedInTime(t *testing.T) {
-	knownbug.Expect(t, "a steep surge's first searches are admitted, and fail only at their timeout")
 	requireAdmittedSearchesEndInTime(t, 10*capacity)
 }
 
@@ -53,7 +51,6 @@ func TestNoSearchIsHeldBackForPushesThatFillTheShardsCores(t *testing.T) {
 }
 
 func TestNoSearchIsHeldBackForPushesOnCoresThatWereNearlyFull(t *testing.T) {
-	knownbug.Expect(t, "on a gateway whose cores are nearly full, a flood of pushes gets searches refused")
 	_, heldBack := playPushes(func(_ time.Duration, lately int) time.Duration {
 		if lately > 1 {
 			return 5 * toleratedDelay
@@ -61,4 +58,44 @@ func TestNoSearchIsHeldBackForPushesOnCoresThatWereNearlyFull(t *testing.T) {
 		return time.Millisecond
 	})
 	require.Zero(t, heldBack)
+}
+
+func TestSlowAnswersAloneRefuseNoneOfASurgeThroughManyGateways(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newModelGateway(800 * time.Millisecond)
+		g.queue.CountGateways(20)
+		_, refusals := g.offer(t, "user", 2000, capacity/2, 3)
+		require.Empty(t, refusals)
+	})
+}
+
+func TestAFloodOfPushesGrowsStepByStepAndNotAtAllOnFullShards(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	pushesBySecond := func(behindWait time.Duration) (begun [4]int) {
+		synctest.Test(t, func(t *testing.T) {
+			q := New()
+			q.Watch(func() time.Duration { return 0 })
+			var searches sync.WaitGroup
+			defer searches.Wait()
+			searches.Go(func() {
+				for range 500 {
+					enter(t, q, user("ann"), Need{Work: time.Millisecond, Begins: true}).Leave()
+					q.Report(Load{Cores: 8, BehindWait: behindWait})
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+			time.Sleep(time.Second)
+			began := time.Now()
+			for time.Since(began) < 4*time.Second {
+				begun[time.Since(began)/time.Second]++
+				require.NoError(t, q.AwaitPushTurn(t.Context()))
+				time.Sleep(time.Millisecond)
+			}
+		})
+		return begun
+	}
+	onFreeCores, onFullCores := pushesBySecond(0), pushesBySecond(longWait)
+	require.Less(t, onFreeCores[0], 300)
+	require.Equal(t, 1000, onFreeCores[3])
+	require.InDelta(t, unusedBy*leastPushesPerCore, onFullCores[3], 5)
 }

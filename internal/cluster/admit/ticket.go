@@ -28,7 +28,8 @@ func (k kind) isHeavy() bool { return k == behind || k == longBehind }
 // step is a need, as the queue has judged it on arrival.
 type step struct {
 	Need
-	kind kind
+	kind    kind
+	arrived time.Time
 }
 
 // holdings is what is in flight, for one caller or for all.
@@ -124,6 +125,9 @@ func (t *Ticket) holdMemory(bytes int64) {
 
 // holdStep adds the ticket's step to what is in flight, or with a sign of -1 takes it out.
 func (t *Ticket) holdStep(sign int) {
+	if t.step.takesTheRamp() {
+		t.q.ramp.count(sign, time.Now())
+	}
 	for _, held := range []*holdings{&t.account.held, &t.q.held} {
 		held.steps[t.step.kind] += sign
 		if t.step.Background {

@@ -151,6 +151,8 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	now := time.Now()
 	q.mu.Lock()
 	if need.Begins && q.intake.delay != nil {
+		q.intake.crowdFillsShards = q.isFilledByACrowd(now)
+		q.intake.pushes.shardsAreFull = q.behindWaits.isFrequent(now)
 		q.intake.observe(now)
 	}
 	if need.Work > 0 {
@@ -159,6 +161,9 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	s := q.judge(t.account, need, now)
 	// What isn't in use is taken away, but for room to grow, so that a new flood finds the window narrow.
 	q.window.lowerTo(max(q.policy.window(), 3*q.held.steps[behind]), now)
+	if q.isOverrun(now) { // Otherwise the whole line would be let in at once, when the last light caller has joined the crowd.
+		q.wide.lowerTo(max(leastWide, 3*q.held.steps[behind]), now)
+	}
 	// A step that fits while others of its kind wait goes through dispatch, which may put those first.
 	fits := q.fits(t.account, s, false, now)
 	if fits && len(q.lines[s.kind]) == 0 {
@@ -195,6 +200,9 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 
 // refuse ends a step that hasn't begun.
 func (q *Queue) refuse(a *account, s step) error {
+	if s.Begins {
+		q.turnedAway = time.Now()
+	}
 	if s.Work > 0 {
 		q.countOpen(a, -1, time.Now())
 	}

@@ -1,0 +1,68 @@
+package admit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The few that stay in front keep the shards' wait under what the intake tolerates, so it sets no limit.
+func TestACrowdThatOverrunsOneCoreIsRefusedQuicklyAndNeverLetInAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perSecond, seconds, work = 2000, 6, 2 * time.Millisecond
+		q, shards := New(), &modelGateway{}
+		q.Watch(func() time.Duration { return 0 })
+		q.Report(Load{Cores: 8})
+		var mu sync.Mutex
+		var waits, refusals []time.Duration
+		search := func(caller Caller) {
+			began := time.Now()
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			defer cancel()
+			ticket, err := q.Enter(ctx, caller, Need{Work: work, Begins: true})
+			took, list := time.Since(began), &refusals
+			if err == nil {
+				took, list = shards.book(work), &waits
+				time.Sleep(took)
+				q.Report(Load{Cores: 8, FrontWait: took, BehindWait: work})
+				ticket.Leave()
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			*list = append(*list, took)
+		}
+		var searches sync.WaitGroup
+		for i := range perSecond * seconds {
+			searches.Go(func() { search(user(fmt.Sprint(i % 500))) })
+			time.Sleep(time.Second / perSecond)
+		}
+		searches.Wait()
+		slices.Sort(refusals)
+		require.Greater(t, time.Duration(len(waits))*work, seconds*time.Second*9/10, "the core is kept busy")
+		require.Less(t, refusals[len(refusals)/2], longestLine)
+		require.Less(t, slices.Max(waits), 900*time.Millisecond)
+	})
+}
+
+func TestLongStepsWaitHereOnlyWhileACrowdFillsTheCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		long := Need{Work: time.Second, Background: true}
+		overload(q)
+		enter(t, q, user("first"), long)
+		enter(t, q, user("second"), long)
+		for i := range leastCrowd - 1 {
+			enter(t, q, user(fmt.Sprint(i)), brief)
+		}
+		_, err := try(t, q, user("third"), long)
+		require.Error(t, err)
+		report(q, 0, time.Second)
+		enter(t, q, user("third"), long)
+	})
+}
