@@ -84,7 +84,6 @@ func TestAForksChangeToAFileThatHasMovedOnIsAGuess(t *testing.T) {
 }
 
 func TestPublicOpensNoChangedFileOfAPrivateFolderOnAGuess(t *testing.T) {
-	knownbug.Expect(t, "--public opens a private plain folder's changed files without --repo")
 	s, dir := pushedFolder(t)
 	dir.Write(files{"secret": "2"})
 	source, err := gitpush.Open(dir.Path)
@@ -92,6 +91,21 @@ func TestPublicOpensNoChangedFileOfAPrivateFolderOnAGuess(t *testing.T) {
 	_, err = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{Public: new(true)})
 	require.False(t, s.Repo("o/r").Public)
 	require.ErrorContains(t, err, "stays private")
+}
+
+func TestPublicOpensNoForksCommitOfAPrivateClone(t *testing.T) {
+	s, repo, fork := pushedClone(t)
+	fork.Commit(files{"secret": "2"})
+	w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Public: new(true)}}
+	w.CheckOut(fork)
+	_, err := w.try()
+	require.ErrorContains(t, err, "stays private")
+
+	w.Git("switch", "main")
+	w.Commit(files{"a": "2"})
+	_, err = w.try()
+	require.NoError(t, err)
+	require.True(t, s.Repo("o/r").Public)
 }
 
 func TestARevertIsFollowedThoughAPrunedBranchHadItsFile(t *testing.T) {

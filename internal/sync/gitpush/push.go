@@ -369,9 +369,9 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		return p.leave(ctx, repo)
 	case p.doubt != "" && IsShared(repo):
 		return Result{}, p.errGuess() // The server would say the same.
-	case p.doubt != "" && p.options.publishes() && !namesNoProject(repo.Origin.Remote) && repo.Origin.Remote != p.remoteNote:
+	case p.doubt != "" && p.options.publishes():
 		return Result{}, api.Errorf(api.CodeOtherSource, "To publish what is there now, add --repo "+repo.Name+".",
-			"%s stays private, since another folder or clone has taken the place of %s", repo.Name, p.source.Path)
+			"%s stays private, since %s %s", repo.Name, p.source.Path, p.doubt)
 	}
 	p.branchName = p.nameOfBranch(ctx, repo, commit)
 	if err := p.decideRefs(ctx, repo, commit); err != nil {
