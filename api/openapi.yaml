@@ -1006,6 +1006,7 @@ components:
       required: [repo, commit, files]
       properties:
         drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
+        keep_refs: {type: boolean, description: Keeps the repository's branches and tags although take_over changes its source.}
         repo: {type: string}
         branch: {type: string, description: "The default branch's name. Without it the name stays."}
         commit: {type: string}

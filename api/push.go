@@ -28,6 +28,8 @@ type PushHeader struct {
 	TakeOver bool    `json:"take_over,omitzero"`
 	// DropRefs deletes the repository's branches and tags in the same write, since they are of other code.
 	DropRefs bool `json:"drop_refs,omitzero"`
+	// KeepRefs goes with TakeOver, and keeps the branches and tags, since the same project has moved.
+	KeepRefs bool `json:"keep_refs,omitzero"`
 	// Guess says that the sender isn't sure that these files belong in this repository. The
 	// push is then refused with CodeHasReaders if the repository is public or has readers as it lands.
 	Guess bool `json:"guess,omitzero"`

@@ -10,7 +10,7 @@
 | A new code for full shards | `too_large` is promised there, so it gains `Retry-After` |
 | Ask the remote which commits it has | A push would need the network and a login. [It was later done](proving-a-commit.md), for pushes that would be refused |
 | Tell bare repositories by their birth too | A host that moves to a new disk would have every mirror refused. [It was later done](bugs/copies-of-a-fork-were-published.md), sparing those that arrive unchanged |
-| Keep refs through a move in one write | It needs a new field in the log. The files go first, and then the source with its refs. A failure in between leaves the same project's newer files under the old source, and the next push ends the move |
+| Keep refs through a move in one write | It needs a new field in the log. The files go first, and then the source with its refs. A failure in between leaves the same project's newer files under the old source, and the next push ends the move. [It was later done](bugs/a-move-with-refs-was-two-writes.md) |
 
 **What failed.** Asking for the reflog everywhere refused a work tree with no remote once its reflog had expired. One that has never fetched or been cloned now needs none. No cost was measured.
 

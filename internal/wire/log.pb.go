@@ -2815,6 +2815,7 @@ type Accept struct {
 	Guess    bool    `protobuf:"varint,161,opt,name=guess,proto3" json:"guess,omitempty"`
 	// From format 6.
 	DropRefs bool `protobuf:"varint,240,opt,name=drop_refs,json=dropRefs,proto3" json:"drop_refs,omitempty"`
+	KeepRefs bool `protobuf:"varint,241,opt,name=keep_refs,json=keepRefs,proto3" json:"keep_refs,omitempty"`
 	// The settings of the repository, which the push must then create. It has no name or source of its own.
 	Settings *SetRepo `protobuf:"bytes,220,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Its operations add every file, and shards first drop all that they have of the repository.
@@ -2951,6 +2952,13 @@ func (x *Accept) GetGuess() bool {
 func (x *Accept) GetDropRefs() bool {
 	if x != nil {
 		return x.DropRefs
+	}
+	return false
+}
+
+func (x *Accept) GetKeepRefs() bool {
+	if x != nil {
+		return x.KeepRefs
 	}
 	return false
 }
@@ -6827,7 +6835,7 @@ const file_log_proto_rawDesc = "" +
 	"\town_limit\x18@ \x01(\rR\bownLimit\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\x8b\x05\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\xa9\x05\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -6844,7 +6852,8 @@ const file_log_proto_rawDesc = "" +
 	"\ttake_over\x18\n" +
 	" \x01(\bR\btakeOver\x12\x15\n" +
 	"\x05guess\x18\xa1\x01 \x01(\bR\x05guess\x12\x1c\n" +
-	"\tdrop_refs\x18\xf0\x01 \x01(\bR\bdropRefs\x12*\n" +
+	"\tdrop_refs\x18\xf0\x01 \x01(\bR\bdropRefs\x12\x1c\n" +
+	"\tkeep_refs\x18\xf1\x01 \x01(\bR\bkeepRefs\x12*\n" +
 	"\bsettings\x18\xdc\x01 \x01(\v2\r.spur.SetRepoR\bsettings\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12\x1a\n" +
 	"\boccupied\x18( \x01(\fR\boccupied\x12\x16\n" +

@@ -2761,6 +2761,18 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.KeepRefs {
+		i--
+		if m.KeepRefs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.DropRefs {
 		i--
 		if m.DropRefs {
@@ -7337,6 +7349,9 @@ func (m *Accept) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DropRefs {
+		n += 3
+	}
+	if m.KeepRefs {
 		n += 3
 	}
 	if m.Growth != nil {
@@ -15785,6 +15800,26 @@ func (m *Accept) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DropRefs = bool(v != 0)
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepRefs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepRefs = bool(v != 0)
 		case 560:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Growth", wireType)

@@ -111,7 +111,8 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 func (p *push) newAccept() *wire.Accept {
 	accept := &wire.Accept{
 		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(), Commit: &wire.Commit{Id: p.header.Commit},
-		Source: p.header.Source, TakeOver: p.header.TakeOver, DropRefs: p.header.DropRefs, Guess: p.header.Guess, Settings: p.settings,
+		Source: p.header.Source, TakeOver: p.header.TakeOver, DropRefs: p.header.DropRefs, KeepRefs: p.header.KeepRefs,
+		Guess: p.header.Guess, Settings: p.settings,
 	}
 	if parent := p.before.Parent; parent != nil {
 		accept.Parent, accept.RefVersion = parent.Id, p.before.Repo.GetVersion()

@@ -15,8 +15,11 @@ func checkTarget(header *api.PushHeader) error {
 		return err
 	}
 	parent, ref := api.SplitLongName(header.Repo)
-	if ref != "" && (header.Branch != "" || header.TakeOver || header.DropRefs || header.Settings != nil) {
-		return api.Errorf(api.CodeInvalidRequest, "Send those with a push to "+parent+" itself.", `a push to a branch or tag takes no "branch", "take_over", "drop_refs" or "settings"`)
+	if ref != "" && (header.Branch != "" || header.TakeOver || header.DropRefs || header.KeepRefs || header.Settings != nil) {
+		return api.Errorf(api.CodeInvalidRequest, "Send those with a push to "+parent+" itself.", `a push to a branch or tag takes no "branch", "take_over", "drop_refs", "keep_refs" or "settings"`)
+	}
+	if header.KeepRefs && header.DropRefs {
+		return api.Errorf(api.CodeInvalidRequest, "Give one of them.", `"keep_refs" and "drop_refs" contradict each other`)
 	}
 	if header.Branch == "" {
 		return nil

@@ -475,20 +475,22 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 			return Result{}, err
 		}
 	}
-	// The server drops the refs of a repository that a push takes to another place.
-	movesWithRefs := p.keepsRefs && header.Origin.Place != repo.Origin.Place
-	if repo.Source == "" || (header.TakeOver && !movesWithRefs) {
-		return p.send(ctx, header, change, attributes)
+	if repo.Source == "" || header.TakeOver {
+		result, err := p.send(ctx, header, change, attributes)
+		if !header.KeepRefs || !api.HasCode(err, api.CodeInvalidRequest) {
+			return result, err
+		}
+		// A cluster takes keep_refs in a push only once its upgrade is finished.
+		header.TakeOver, header.KeepRefs = false, false
 	}
 	// The origin is a write of its own. Unlike take_over, that fails if another source has had the repository since it was checked.
-	if !header.Guess && !movesWithRefs {
+	if !header.Guess {
 		if err := p.recordOrigin(ctx, repo, *header.Origin); err != nil {
 			return Result{}, err
 		}
 		return p.send(ctx, header, change, attributes)
 	}
-	// A guess or a move goes first, so that it has changed nothing if it is refused.
-	header.TakeOver = false
+	// A guess goes first, so that it has changed nothing if it is refused.
 	after := *header.Origin
 	header.Origin = &repo.Origin
 	result, err := p.send(ctx, header, change, attributes)
@@ -504,6 +506,7 @@ func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
 		Repo: p.source.Name, Base: &repo.AcknowledgedCommit, Branch: p.branchName,
 		Origin: new(p.originAfter(repo, pushing)), TakeOver: p.source.TakeOver, Guess: p.doubt != "", Settings: p.settings,
 	}
+	header.KeepRefs = p.keepsRefs && header.TakeOver && header.Origin.Place != repo.Origin.Place
 	if len(p.dropped) > 0 {
 		// The files, the origin and the refs change in one write. A take-over from another place drops them by itself.
 		header.TakeOver = true

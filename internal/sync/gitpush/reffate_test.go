@@ -338,7 +338,6 @@ func TestAForksTagInAFreshCloneIsAGuess(t *testing.T) {
 }
 
 func TestAMoveThatKeepsRefsIsOneWrite(t *testing.T) {
-	knownbug.Expect(t, "a move that keeps refs writes the files first, and then the source")
 	w := newWithRefs(t)
 	w.Git("tag", "v1")
 	w.pushes(commits{"refs/tags/v1": w.first})
@@ -346,11 +345,15 @@ func TestAMoveThatKeepsRefsIsOneWrite(t *testing.T) {
 	w.Commit(files{"a": "2"})
 	require.NoError(t, os.Rename(w.Path, w.Path+"-moved"))
 	var wasHalfDone atomic.Bool
-	w.server.LoseNext("POST /api/v1/push", func() {
+	look := func() {
 		repo := w.server.Repo("o/r")
-		wasHalfDone.Store(repo.AcknowledgedCommit != w.first && repo.Source == before)
-	})
+		if (repo.AcknowledgedCommit == w.first) != (repo.Source == before) {
+			wasHalfDone.Store(true)
+		}
+	}
+	w.server.BeforeNextPush(look)
+	w.server.LoseNext("POST /api/v1/push", look)
 	push(t, w.server, "o/r", w.Path+"-moved")
 	require.Equal(t, commits{"refs/tags/v1": w.first}, w.server.Refs("o/r"))
-	require.False(t, wasHalfDone.Load(), "the new files stood under the old source")
+	require.False(t, wasHalfDone.Load(), "the files and the source changed apart")
 }

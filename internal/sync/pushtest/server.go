@@ -402,7 +402,8 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 			return nil, &api.Error{Code: api.CodeOtherSource, Message: "other source"}
 		}
 		if next.Source != "" && next.Source != origin.Place {
-			next.WebURL, next.Branch, next.refs = "", "", nil
+			next.WebURL, next.Branch = "", ""
+			header.DropRefs = !header.KeepRefs
 		}
 		next.Source, next.Origin = origin.Place, *origin
 	}

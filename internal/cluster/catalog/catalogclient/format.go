@@ -9,12 +9,12 @@ import (
 
 // checkIsUnderstood refuses a command of which a leader of an earlier release would carry out only a part.
 func (c *Client) checkIsUnderstood(ctx context.Context, cmd *wire.Command) error {
-	if !cmd.GetAccept().GetDropRefs() && !cmd.GetSetRepo().GetDropRefs() {
+	if !cmd.GetAccept().GetDropRefs() && !cmd.GetAccept().GetKeepRefs() && !cmd.GetSetRepo().GetDropRefs() {
 		return nil
 	}
 	status, err := c.Status(ctx, &wire.Empty{})
 	if err != nil {
 		return err
 	}
-	return state.CheckCanDropRefs(status.Format)
+	return state.CheckKnowsRefFate(status.Format)
 }

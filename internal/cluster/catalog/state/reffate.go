@@ -13,13 +13,13 @@ import (
 // refFateFormat is the first in which a command says what becomes of the refs.
 const refFateFormat = 6
 
-// CheckCanDropRefs refuses drop_refs in a cluster whose leader may not know it, and would then do the rest of the write.
-func CheckCanDropRefs(format uint32) error {
+// CheckKnowsRefFate refuses drop_refs, and a push's keep_refs, in a cluster whose leader may not know it, and would then do the rest of the write.
+func CheckKnowsRefFate(format uint32) error {
 	if format >= refFateFormat {
 		return nil
 	}
 	return api.Errorf(api.CodeInvalidRequest, "Run 'spur upgrade finish', or first remove each ref with 'spur repo delete'.",
-		"until its upgrade is finished, this cluster can't drop a repository's refs as its code is replaced")
+		"until its upgrade is finished, this cluster can't keep or drop a repository's refs as its code is replaced")
 }
 
 // CheckRefFate refuses a command that would leave a repository with refs that may be of other code.
@@ -43,9 +43,12 @@ func (v *View) checkSaysFate(repo *wire.Repo, c *wire.SetRepo) *api.Error {
 		"%s has branches or tags from %q", repo.Name, repo.Source)
 }
 
-// dropsRefs reports a push that says so, or that takes the repository over for another source.
+// dropsRefs reports a push that says so, or that takes the repository over for another source and doesn't keep them.
 func (v *View) dropsRefs(repo *wire.Repo, c *wire.Accept) bool {
-	return movesSource(repo, c) || (c.DropRefs && v.HasFormat(refFateFormat))
+	if !v.HasFormat(refFateFormat) {
+		return movesSource(repo, c)
+	}
+	return c.DropRefs || (movesSource(repo, c) && !c.KeepRefs)
 }
 
 // dropsRefsAgain reports a repeat of a push that has dropped the refs. Any that there are now came after it, and must stay.

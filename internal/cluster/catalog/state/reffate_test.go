@@ -58,3 +58,20 @@ func TestARepeatDropsNoRefThatCameAfterItsPush(t *testing.T) {
 	require.Empty(t, h.refusal(again))
 	require.EqualValues(t, 1, h.Meta().Refs)
 }
+
+func TestATakeOverKeepsTheRefsIfItSaysSo(t *testing.T) {
+	for _, repeats := range []bool{false, true} {
+		h := withRefs(t)
+		require.Empty(t, h.refusal(changeRepo(&wire.SetRepo{Name: "o/r", Source: new("old")})))
+		h.pushPending("o/r", "c2")
+		cmd := h.prepare("o/r", &wire.Commit{Id: "c3"})
+		move := cmd.GetAccept()
+		move.Source, move.TakeOver, move.KeepRefs = "new", true, true
+		if repeats {
+			move.Repeat, move.Commit.Id = true, "c2"
+		}
+		require.Empty(t, h.refusal(cmd))
+		require.Equal(t, "new", h.repo("o/r").Source)
+		require.EqualValues(t, 2, h.Meta().Refs)
+	}
+}
