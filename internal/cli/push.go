@@ -48,7 +48,7 @@ needs --repo, unless PATH shares history with its indexed commit.`,
 	cmd.Flags().StringVar(&p.repo, "repo", "", "push the one PATH as the repository `OWNER/NAME`, even if that came from another source")
 	p.refs.AddFlags(cmd.Flags())
 	// Both are off, since a push mostly proves which is right. Give one when a refusal asks for it. See journal/doubt-never-deletes.md.
-	cmd.Flags().BoolVar(&p.fate.KeepRefs, "keep-refs", false, "PATH is the same project as before, so keep the branches and tags that are indexed")
+	cmd.Flags().BoolVar(&p.fate.KeepRefs, "keep-refs", false, "PATH has the same projects as before, so keep their indexed branches and tags, and follow bare repositories that were copied")
 	cmd.Flags().BoolVar(&p.fate.DropRefs, "drop-refs", false, "PATH is another project now, so delete the indexed branches and tags as it lands")
 	cmd.MarkFlagsMutuallyExclusive("keep-refs", "drop-refs")
 	// It lets anyone search the code. It is off so that nothing is published by mistake. Turn it on for code that is public anyway. There is no
@@ -68,8 +68,8 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 	if err != nil {
 		return err
 	}
-	if p.fate != (api.RefFate{}) && len(found.Sources) > 1 {
-		return errors.New("--keep-refs and --drop-refs speak of one repository, so give its own PATH, or its name with --repo")
+	if p.fate.DropRefs && len(found.Sources) > 1 {
+		return errors.New("--drop-refs speaks of one repository, so give its own PATH, or its name with --repo")
 	}
 	notef(cmd.ErrOrStderr(), "%s", found.Notice(cmd.Context()))
 	var status error

@@ -12,6 +12,6 @@ At first a commit that concludes a conflict was traced by its author and time to
 
 Some inputs look alike. A squash whose fork has left no trace is like files that were typed here, and passes. A push by d26cf91 is like any program's, and counts as named.
 
-**Tests.** `TestRandomGitLosesNothingLeaksNothingAndHidesNothing`, `TestACopyOfAForksWorkIsAGuess`, `TestWhatOriginHadUnderAForksURLIsAGuess`, `TestACommitThatConcludesARebaseOfAForkIsAGuess`, `TestABareCopyIsTheSameOnlyIfItArrivesUnchanged`, `TestAHooksNamePublishesNoForksBranch` and `TestPublicOpensNothingThatHasTakenAPrivateFoldersPlace`.
+**Tests.** `TestRandomGitLosesNothingLeaksNothingAndHidesNothing`, `TestACopyOfAForksWorkIsAGuess`, `TestWhatOriginHadUnderAForksURLIsAGuess`, `TestACommitThatConcludesARebaseOfAForkIsAGuess`, `TestABareCopyIsTheSameOnlyIfTheUserSaysSo`, `TestAHooksNamePublishesNoForksBranch` and `TestPublicOpensNothingThatHasTakenAPrivateFoldersPlace`.
 
 **Cost.** In a clone that holds unproved commits, four more runs of git for each commit that `origin` lacks. A host that moves to another disk needs a push before its next commits.

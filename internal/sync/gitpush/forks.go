@@ -117,11 +117,16 @@ func (p *pusher) remoteNoteAfter(ctx context.Context, repo *api.Repo, commit str
 	if !keepsFiles || isNamed || !p.source.IsGit() {
 		return p.source.remoteNote(ctx)
 	}
-	// A host's repositories get new folders when it moves to another disk, and are the same if they arrive unchanged.
-	if p.source.isHosted(ctx) || (namesNoProject(noted) && p.source.whyOtherClone(ctx, repo) == "") {
+	if p.isMovedHost(ctx) || (namesNoProject(noted) && p.source.whyOtherClone(ctx, repo) == "") {
 		return p.source.remoteNote(ctx)
 	}
 	return noted, nil
+}
+
+// isMovedHost reports a host's repository that the user says is the same project. They all get new folders
+// when the host moves to another disk, and nothing else tells one of those from a fork in its place.
+func (p *pusher) isMovedHost(ctx context.Context) bool {
+	return p.options.KeepRefs && p.source.isHosted(ctx)
 }
 
 // whyOtherClone says why the source may be no clone of the project that repo came from. It returns "" if it is proved to be one.

@@ -39,6 +39,8 @@ func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) st
 		return "is a plain folder, which has no history to prove that it is the same"
 	case !clone.repo.Continues(ctx, commit, LastCommit(repo)):
 		return "has a HEAD that shares no history with its indexed commit"
+	case p.isMovedHost(ctx):
+		return ""
 	}
 	return p.source.whyFork(ctx, repo, commit, func() bool { return p.mayRefuseGuess(ctx) })
 }

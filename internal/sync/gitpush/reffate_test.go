@@ -91,7 +91,7 @@ func TestACommitWithoutEvidenceWaitsOnlyForItsOwnRemote(t *testing.T) {
 	}
 }
 
-func TestABareCopyIsTheSameOnlyIfItArrivesUnchanged(t *testing.T) {
+func TestABareCopyIsTheSameOnlyIfTheUserSaysSo(t *testing.T) {
 	s, work := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
 	path := filepath.Join(t.TempDir(), "o/r.git")
 	copyAfresh := func() {
@@ -108,6 +108,14 @@ func TestABareCopyIsTheSameOnlyIfItArrivesUnchanged(t *testing.T) {
 	copyAfresh()
 	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, path))
 	work.Commit(files{"a": "2"})
+	work.Git("push", path, "main")
+	require.Error(t, pushByHook(t, s, path), "a fork arrives at the indexed commit too")
+
+	source, err := gitpush.Open(path)
+	require.NoError(t, err)
+	_, err = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{RefFate: api.RefFate{KeepRefs: true}})
+	require.NoError(t, err)
+	work.Commit(nil)
 	work.Git("push", path, "main")
 	require.NoError(t, pushByHook(t, s, path))
 
