@@ -10,19 +10,26 @@ import (
 	"strings"
 )
 
-// AskRemote returns commits that a remote has in the history of its refs. They are the tips that it lists, and those of
-// fetched, the clone's last commits of its branches, that it has since built on. A relative URL starts at dir.
+// Listed is what a remote has.
+type Listed struct {
+	// Refs has the commit of each ref, by its whole name.
+	Refs map[string]string
+	// Earlier has those of the clone's fetched commits that are in the history of Refs.
+	Earlier []string
+}
+
+// AskRemote lists a remote. fetched has the clone's last commits of its branches. A relative URL starts at dir.
 //
 // It works in a scratch repository. So the clone stays as it is, and no program that the clone's settings name is run.
-func (r Repo) AskRemote(ctx context.Context, dir, url string, fetched map[string]string) ([]string, error) {
+func (r Repo) AskRemote(ctx context.Context, dir, url string, fetched map[string]string) (Listed, error) {
 	temporary, err := os.MkdirTemp("", "spur-ask-")
 	if err != nil {
-		return nil, err
+		return Listed{}, err
 	}
 	defer os.RemoveAll(temporary)
 	scratch := Repo{Dir: temporary, Protocols: "http:https:ssh:git:file", Config: []string{"gc.auto=0", "maintenance.auto=false"}}
 	if err := scratch.borrowFrom(ctx, r); err != nil {
-		return nil, err
+		return Listed{}, err
 	}
 	ask := func(args ...string) (string, error) {
 		cmd := scratch.Command(ctx, args...)
@@ -31,28 +38,27 @@ func (r Repo) AskRemote(ctx context.Context, dir, url string, fetched map[string
 	}
 	listed, err := ask("ls-remote", "--", url)
 	if err != nil {
-		return nil, err
+		return Listed{}, err
 	}
-	var tips, moved []string
-	for name, tip := range ParseRefs(listed) {
-		if strings.HasPrefix(name, "refs/remotes/") {
-			continue // Those are its own remotes'.
-		}
-		tips = append(tips, tip)
-		if fetched[name] != "" && fetched[name] != tip {
+	refs := ParseRefs(strings.ReplaceAll(listed, "^{}", "")) // A tag's commit follows the tag.
+	// Those under refs/remotes are its own remotes'.
+	maps.DeleteFunc(refs, func(name, _ string) bool { return strings.HasPrefix(name, "refs/remotes/") })
+	var moved []string
+	for name, commit := range fetched {
+		if refs[name] != "" && refs[name] != commit {
 			moved = append(moved, name)
 		}
 	}
 	if len(moved) == 0 {
-		return tips, nil
+		return Listed{Refs: refs}, nil
 	}
 	_, _ = ask(append([]string{"fetch", "--quiet", "--no-tags", "--", url}, moved...)...) // What doesn't come proves nothing.
 	commits := slices.Collect(maps.Values(fetched))
-	unlisted, err := scratch.AllBeyond(context.WithoutCancel(ctx), commits, tips)
+	unlisted, err := scratch.AllBeyond(context.WithoutCancel(ctx), commits, slices.Collect(maps.Values(refs)))
 	if err != nil {
-		return nil, err
+		return Listed{}, err
 	}
-	return append(tips, slices.DeleteFunc(commits, func(commit string) bool { return slices.Contains(unlisted, commit) })...), nil
+	return Listed{Refs: refs, Earlier: slices.DeleteFunc(commits, func(commit string) bool { return slices.Contains(unlisted, commit) })}, nil
 }
 
 // borrowFrom makes an empty repository that can read a clone's objects.

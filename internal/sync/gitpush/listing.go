@@ -23,25 +23,26 @@ type listing struct {
 	tracked []git.Ref
 	expires time.Time
 
-	tips []string
-	err  error
+	listed git.Listed
+	err    error
 }
 
-// of returns the tips of what the remote of the work tree at dir lists.
-func (l *listing) of(ctx context.Context, p *provenance, dir string) ([]string, error) {
-	name := p.urls.ownName()
-	if l.url == p.urls[name] && slices.Equal(l.tracked, p.tracked) && time.Now().Before(l.expires) {
-		return l.tips, l.err
+// askRemote returns what a clone's own remote lists.
+func (s *Source) askRemote(ctx context.Context, urls remotes, tracked []git.Ref) (git.Listed, error) {
+	l, name := &s.listing, urls.ownName()
+	if l.url == urls[name] && slices.Equal(l.tracked, tracked) && time.Now().Before(l.expires) {
+		return l.listed, l.err
 	}
 	fetched := map[string]string{}
-	for _, ref := range p.tracked {
+	for _, ref := range tracked {
 		if branch, isOwn := strings.CutPrefix(ref.Name, name+"/"); isOwn {
 			fetched[api.BranchPrefix+branch] = ref.Commit
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
-	*l = listing{url: p.urls[name], tracked: p.tracked, expires: time.Now().Add(listingLasts)}
-	l.tips, l.err = p.clone.AskRemote(ctx, dir, l.url, fetched)
-	return l.tips, l.err
+	*l = listing{url: urls[name], tracked: tracked, expires: time.Now().Add(listingLasts)}
+	clone, _ := s.folderClone()
+	l.listed, l.err = clone.AskRemote(ctx, s.Path, l.url, fetched)
+	return l.listed, l.err
 }

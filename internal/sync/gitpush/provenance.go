@@ -50,11 +50,11 @@ func (s *Source) whyForeign(ctx context.Context, commit, indexed string, matters
 	if len(p.urls) == 0 || !matters() {
 		return why
 	}
-	listed, err := s.listing.of(ctx, p, s.Path)
+	listed, err := s.askRemote(ctx, p.urls, p.tracked)
 	if err != nil {
 		return "has commits that may be a fork's, and its own remote can't be asked about them ('git fetch' settles those that it has)"
 	}
-	p.given = append(p.given, listed...)
+	p.given = slices.Concat(p.given, slices.Collect(maps.Values(listed.Refs)), listed.Earlier)
 	if p.proves(ctx, commit) {
 		return ""
 	}

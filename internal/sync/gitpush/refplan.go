@@ -20,7 +20,8 @@ type RefFacts struct {
 	// Default is the whole name of the source's default branch, or "" if that isn't known.
 	Default string
 	// Unseen are those of the server's refs that the source lacks, but can't be shown to have had, and so to have lost.
-	Unseen []string
+	// Each says whether it is stale, since the source's remote has moved or lost it.
+	Unseen map[string]bool
 	// Refused says why the server won't take a ref at a commit.
 	Refused map[git.Ref]string
 }
@@ -48,7 +49,10 @@ type LeftOutRef struct {
 	IsStale bool `json:"stale,omitzero"`
 }
 
-const whyUnseen = "this clone never had them, so they stay as they are"
+const (
+	whyUnseen   = "this clone never had them, so they stay as they are"
+	whyOutdated = "this clone never had them, and its remote has moved or lost them; check them out, or remove them with 'spur repo delete'"
+)
 
 var (
 	whyTooMany = fmt.Sprintf("a repository holds %d branches and tags; narrow the globs to choose others", api.MaxRefs)
@@ -97,6 +101,8 @@ func (f RefFacts) Plan() RefPlan {
 		case isKept[ref.Ref], !f.Selection.Has(ref.Ref):
 		case f.speaksOf(ref.Ref):
 			plan.Delete = append(plan.Delete, ref.Ref)
+		case f.Unseen[ref.Ref]:
+			plan.LeftOut = append(plan.LeftOut, LeftOutRef{Ref: ref.Ref, Reason: whyOutdated, IsStale: true})
 		default:
 			plan.LeftOut = append(plan.LeftOut, LeftOutRef{Ref: ref.Ref, Reason: whyUnseen})
 		}
@@ -106,7 +112,8 @@ func (f RefFacts) Plan() RefPlan {
 
 // speaksOf reports a selected ref that the source has, or is proved to have lost.
 func (f RefFacts) speaksOf(name string) bool {
-	return f.Selection.Has(name) && !slices.Contains(f.Unseen, name)
+	_, isUnseen := f.Unseen[name]
+	return f.Selection.Has(name) && !isUnseen
 }
 
 // lacking returns the server's selected refs that the source doesn't have.

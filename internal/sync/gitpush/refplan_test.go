@@ -65,7 +65,7 @@ func TestPlansForRefs(t *testing.T) {
 			RefFacts{AtSource: []git.Ref{devAt2}, OnServer: held(dev, "2"), Refused: map[git.Ref]string{devAt2: "no"}},
 			RefPlan{},
 		},
-		"never in a shallow clone": {RefFacts{OnServer: held(dev, "1"), Unseen: []string{dev}}, RefPlan{LeftOut: []LeftOutRef{{dev, whyUnseen, false}}}},
+		"never in a shallow clone": {RefFacts{OnServer: held(dev, "1"), Unseen: map[string]bool{dev: false}}, RefPlan{LeftOut: []LeftOutRef{{dev, whyUnseen, false}}}},
 		"names that the server refuses": {
 			RefFacts{AtSource: []git.Ref{{Name: long, Commit: "1"}, {Name: "refs/heads/caf\xe9", Commit: "1"}}},
 			RefPlan{LeftOut: []LeftOutRef{{long, whyBadName, false}, {"refs/heads/caf\uFFFD", whyBadName, false}}},

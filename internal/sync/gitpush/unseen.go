@@ -11,21 +11,36 @@ import (
 )
 
 // Unseen returns RefFacts.Unseen. A clone can have lost only a ref that it once had, or that it would have been given.
-func Unseen(ctx context.Context, clone git.Repo, facts RefFacts) (unseen []string, _ error) {
+func (s *Source) Unseen(ctx context.Context, facts RefFacts) (map[string]bool, error) {
 	lacking := facts.lacking()
 	if len(lacking) == 0 {
 		return nil, nil
 	}
+	clone, _ := s.folderClone() // Only a clone has refs.
 	given, err := readSupply(ctx, clone)
 	if err != nil {
 		return nil, err
 	}
+	unseen := map[string]bool{}
 	for _, ref := range lacking {
 		if given.mayOmit(ctx, ref) && !given.hasHad(ctx, ref) {
-			unseen = append(unseen, ref.Ref)
+			unseen[ref.Ref] = s.isOutdated(ctx, given, ref)
 		}
 	}
 	return unseen, nil
+}
+
+// isOutdated reports an indexed ref that the clone's own remote is seen to have moved or lost.
+func (s *Source) isOutdated(ctx context.Context, given supply, ref api.Ref) bool {
+	fetched := given.fetched(ref)
+	if fetched == ref.AcknowledgedCommit || len(given.urls) == 0 {
+		return false
+	}
+	listed, err := s.askRemote(ctx, given.urls, given.tracked)
+	if err != nil {
+		return fetched != ""
+	}
+	return listed.Refs[ref.Ref] != ref.AcknowledgedCommit
 }
 
 // isNarrow reports a clone that was made to lack part of its remote, or that isn't known to be whole.
@@ -37,6 +52,7 @@ func isNarrow(ctx context.Context, clone git.Repo) bool {
 // supply is what a clone's settings and reflogs say about the refs that its own remote has given it.
 type supply struct {
 	clone   git.Repo
+	urls    remotes
 	remote  string
 	tracked []git.Ref
 	moves   []git.Move
@@ -50,7 +66,10 @@ func readSupply(ctx context.Context, clone git.Repo) (supply, error) {
 	tracked, trackedErr := clone.Tracked(ctx)
 	moves, movesErr := clone.Moves(ctx)
 	fetched, fetchedErr := clone.LastFetched(ctx)
-	s := supply{clone: clone, remote: remotes(urls).ownName(), tracked: tracked, moves: moves, isBare: clone.IsBare(ctx), isShallow: clone.IsShallow(ctx)}
+	s := supply{
+		clone: clone, urls: urls, remote: remotes(urls).ownName(), tracked: tracked, moves: moves,
+		isBare: clone.IsBare(ctx), isShallow: clone.IsShallow(ctx),
+	}
 	refspecs := clone.RemoteSetting(ctx, s.remote, "fetch")
 	switch {
 	case slices.Contains(refspecs, "+refs/*:refs/*") && (!s.isShallow || fetched != nil):
@@ -84,14 +103,22 @@ func (s supply) hasOnlyNamedRefs() bool {
 
 // mayOmit reports a ref that the clone may lack though its remote has it.
 func (s supply) mayOmit(ctx context.Context, ref api.Ref) bool {
-	branch, isBranch := strings.CutPrefix(ref.Ref, api.BranchPrefix)
-	if !isBranch {
+	if !strings.HasPrefix(ref.Ref, api.BranchPrefix) {
 		// A clone of one branch is given only the tags in that branch's history.
 		return s.omitsTags || (s.omitsBranches && !s.clone.Holds(ctx, ref.AcknowledgedCommit))
 	}
 	// A work tree gets a fetched branch only by checking it out. A bare repository is the project itself, and tracks its backups.
-	isTracked := slices.ContainsFunc(s.tracked, func(other git.Ref) bool { return other.Name == s.remote+"/"+branch })
-	return s.omitsBranches || (isTracked && !s.isBare)
+	return s.omitsBranches || (s.fetched(ref) != "" && !s.isBare)
+}
+
+// fetched returns the commit at which the clone last saw a branch of its own remote, or "".
+func (s supply) fetched(ref api.Ref) string {
+	for _, tracked := range s.tracked {
+		if branch, isOwn := strings.CutPrefix(tracked.Name, s.remote+"/"); isOwn && api.BranchPrefix+branch == ref.Ref {
+			return tracked.Commit
+		}
+	}
+	return ""
 }
 
 func (s supply) hasHad(ctx context.Context, ref api.Ref) bool {

@@ -2,6 +2,7 @@ package gitpush_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,6 +82,31 @@ func TestACheckoutOfOriginsTipKeepsTheBranchsName(t *testing.T) {
 			repo.Git("checkout", tip)
 			push(t, s, "o/r", repo.Path)
 			require.Equal(t, "main", s.Repo("o/r").Branch)
+		})
+	}
+}
+
+func TestARefThatACloneLacksIsStaleOnceItsRemoteChangesIt(t *testing.T) {
+	for change, flag := range map[string]string{"branch -f release main": "--quiet", "branch -D release": "--depth=1", "tag -f v1 main": "--no-tags"} {
+		t.Run(change, func(t *testing.T) {
+			w := newWithRefs(t)
+			upstream, url, refs := releasedProject(t)
+			upstream.Git("tag", "--force", "--message=Annotated", "v1", "release")
+			cloneAfresh := func(flag string) {
+				require.NoError(t, os.RemoveAll(w.Path))
+				upstream.Git("clone", flag, url, w.Path)
+			}
+			cloneAfresh("--quiet")
+			w.Git("branch", "release", "origin/release")
+			w.pushes(refs)
+			cloneAfresh(flag)
+			w.pushes(refs)
+
+			upstream.Git(strings.Fields(change)...)
+			cloneAfresh(flag)
+			_, err := w.try()
+			require.ErrorContains(t, err, "keeps an older commit")
+			require.Equal(t, refs, w.server.Refs("o/r"))
 		})
 	}
 }

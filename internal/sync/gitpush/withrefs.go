@@ -89,8 +89,7 @@ func (p *pusher) pushRefs(ctx context.Context, pushed Result) (isSettled bool, e
 	if err != nil {
 		return false, fmt.Errorf("its default branch is pushed, and its other refs stay as they are: %w", err)
 	}
-	clone, _ := p.source.folderClone() // See pushesRefs.
-	facts.Unseen, err = Unseen(ctx, clone, facts)
+	facts.Unseen, err = p.source.Unseen(ctx, facts)
 	if err != nil {
 		return false, err
 	}

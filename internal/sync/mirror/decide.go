@@ -72,7 +72,7 @@ type fetched struct {
 	refs    []git.Ref
 	refsErr error
 	// unseen is gitpush.RefFacts.Unseen.
-	unseen []string
+	unseen map[string]bool
 }
 
 // tips returns the commits of the default branch and the refs, by the names under which they are fetched.

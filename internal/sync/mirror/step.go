@@ -290,9 +290,17 @@ func (s *step) fetch(ctx context.Context) fetched {
 	}
 	found := s.target.list(ctx, s.selection)
 	if found.err == nil && found.refsErr == nil && !s.selection.IsEmpty() {
-		found.unseen, found.refsErr = gitpush.Unseen(ctx, s.local(), gitpush.RefFacts{Selection: s.selection, OnServer: s.held.onServer, AtSource: found.refs})
+		found.unseen, found.refsErr = s.unseen(ctx, found.refs)
 	}
 	return found
+}
+
+func (s *step) unseen(ctx context.Context, atSource []git.Ref) (map[string]bool, error) {
+	local, err := gitpush.Open(s.target.path)
+	if err != nil {
+		return nil, err
+	}
+	return local.Unseen(ctx, gitpush.RefFacts{Selection: s.selection, OnServer: s.held.onServer, AtSource: atSource})
 }
 
 func (s *step) fetchRemote(ctx context.Context) fetched {
