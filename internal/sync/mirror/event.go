@@ -14,8 +14,8 @@ import (
 
 // event says that something happened to a repository, or to a group of them.
 type event struct {
-	// host has no port. prefix is where the host's paths begin, if it isn't served at its root.
-	host, prefix string
+	// port is empty if it is the usual one. prefix is where the host's paths begin, if it isn't served at its root.
+	host, port, prefix string
 	// path is the repository's, and from what that was before a rename.
 	path, from string
 	// id is the host's own, if it gives one.
@@ -142,6 +142,9 @@ func parseEvent(header http.Header, body []byte) (event, error) {
 	site := cmp.Or(p.Repository.HTMLURL, p.Repository.Links.HTML.Href, p.Project.WebURL, header.Get("X-Gitlab-Instance"))
 	if u, err := url.Parse(site); err == nil {
 		e.host = strings.ToLower(u.Hostname())
+		if u.Port() != usualPorts[u.Scheme] {
+			e.port = u.Port()
+		}
 		e.prefix = strings.Trim(strings.TrimSuffix(strings.ToLower(u.Path), strings.ToLower(e.path)), "/")
 	}
 	if header.Get("X-Gitlab-Token") != "" {
@@ -244,7 +247,7 @@ func (e event) note(t target, known *state, now int64) {
 		e.noteAlive(t, known)
 	}
 	if ownHost && e.id != "" {
-		news.ID = e.id
+		news.ID, news.Site = e.id, e.site()
 	}
 }
 
@@ -269,3 +272,20 @@ func (e event) noteAlive(t target, known *state) {
 }
 
 func (e event) isFrom(t target) bool { return e.host != "" && e.host == t.remote.host }
+
+// site tells apart the code hosts that share a name. Each gives out its own ids.
+func (e event) site() string { return e.port + "/" + e.prefix }
+
+// isFromSiteOf is isFrom for the very code host. An earlier event shows which that is better than the URL,
+// which may lead round a proxy, or be for ssh.
+func (e event) isFromSiteOf(t target) bool {
+	if !e.isFrom(t) {
+		return false
+	}
+	if site := t.record.get().News.Site; site != "" {
+		return site == e.site()
+	}
+	isWeb := strings.HasPrefix(t.remote.scheme, "http")
+	isUnder := e.prefix == "" || strings.HasPrefix(strings.ToLower(t.remote.path), e.prefix+"/")
+	return !isWeb || (t.remote.port == e.port && isUnder)
+}

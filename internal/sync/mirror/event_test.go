@@ -147,3 +147,14 @@ func TestALiveGitLabProjectMayBeCalledDeleted(t *testing.T) {
 		})
 	}
 }
+
+func TestAnotherHostUnderTheSameNameHasItsOwnIDs(t *testing.T) {
+	w, _, m := publicWorld(t)
+	w.tell(m, about("o/r", 1, ""))
+	for _, site := range []string{"http://127.0.0.1:1", "HOST/gitlab"} { // Neither is called.
+		w.tell(m, `{"repository": {"id": 1, "full_name": "lab/notes", "private": true, "html_url": "`+site+`/lab/notes"}}`)
+		require.True(t, w.isPublic("o/r"), site)
+	}
+	w.tell(m, `{"repository": {"id": 1, "full_name": "lab/notes", "private": true, "html_url": "HOST/lab/notes"}}`)
+	require.False(t, w.isPublic("o/r"), "its own host has renamed it")
+}

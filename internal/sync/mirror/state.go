@@ -65,6 +65,8 @@ const (
 type news struct {
 	// ID is the host's own id, which stays through renames.
 	ID string `json:"id,omitempty"`
+	// Site is the event.site of the last webhook that gave the id.
+	Site string `json:"site,omitempty"`
 	// MovedTo is its path since a rename. Its URL redirects only until another repository takes the old path.
 	MovedTo string `json:"moved_to,omitempty"`
 	Doubt   doubt  `json:"doubt,omitempty"`

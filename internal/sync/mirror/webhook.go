@@ -104,11 +104,13 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 	}
 	err = m.markVisibility(e)
 	targets := m.plan.Load().targets
-	// A host may go by several names. So its name rules a repository out only if another fits better.
-	ownHostOnly := slices.ContainsFunc(targets, func(t target) bool { return e.isFrom(t) && (e.isAt(t, e.path) || e.isAt(t, e.from)) })
+	// A host may go by several names and ports. So those rule a repository out only if another fits better.
+	hasPath := func(t target) bool { return e.isAt(t, e.path) || e.isAt(t, e.from) }
+	ownHostOnly := slices.ContainsFunc(targets, func(t target) bool { return hasPath(t) && e.isFrom(t) })
+	ownSiteOnly := slices.ContainsFunc(targets, func(t target) bool { return hasPath(t) && e.isFromSiteOf(t) })
 	for _, t := range targets {
-		atPath := (e.isAt(t, e.path) || e.isAt(t, e.from)) && (e.isFrom(t) || !ownHostOnly)
-		meant := atPath || (e.isFrom(t) && e.hasID(t.record.get()))
+		atPath := hasPath(t) && (e.isFrom(t) || !ownHostOnly) && (e.isFromSiteOf(t) || !ownSiteOnly)
+		meant := atPath || (e.isFromSiteOf(t) && e.hasID(t.record.get()))
 		if t.listed != nil && e.id != "" && e.id != t.listed.id() {
 			meant = false // It is about another repository, which has or had this one's path.
 		}
