@@ -108,3 +108,6 @@ func DecodePath(readable string, exact []byte) string {
 	}
 	return readable
 }
+
+// FolderCommit begins the commit that `spur push` gives a plain folder.
+const FolderCommit = "folder-"

@@ -10,8 +10,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Refs that weren't searched were listed as searched](unsearched-refs-were-called-clean.md)
 - [A catalog whose clock was ahead refused live tokens](clock-ahead-refused-live-tokens.md)
 - [A taken peer port kept `spur up --etcd-members 3` from starting](taken-peer-port-stops-spur-up.md)
+- [`branch:main` had no hint of default branches with no name](no-hint-of-unnamed-default-branches.md)
 - [A webhook hit another code host's repository](webhook-hit-another-hosts-repository.md)
-- [Lag omitted a default branch that was being renamed](lag-omitted-a-renamed-default-branch.md)
 - [Refs that a clone lacked looked fresh](refs-that-a-clone-lacked-looked-fresh.md)
 - [A bare fork that arrived at the indexed commit got the readers](bare-fork-at-the-indexed-commit.md)
 - [A move that kept refs was two writes](a-move-with-refs-was-two-writes.md)

@@ -67,6 +67,10 @@ func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice 
 	if facts.Empty && given.Hint == "" && j.gaps.missing.IsEmpty() {
 		given.Hint = j.whyUnsearched(ctx)
 	}
+	if repo := j.begin.UnnamedBranch; repo != "" {
+		given.Hint = strings.TrimSpace(given.Hint + " No push has named the default branch of some repositories, such as " + repo +
+			", so a branch's name leaves them out. ref:HEAD searches every default branch.")
+	}
 	return given
 }
 

@@ -17,8 +17,6 @@ const (
 	// lookAsideFor is plenty for a search of one repository's paths. A hint is worth no longer wait.
 	lookAsideFor = 2 * time.Second
 	modulesFile  = ".gitmodules"
-	// folderCommit begins the commit of a plain folder: see docs/formats/sync.md.
-	folderCommit = "folder-"
 )
 
 // wantedPath is a path in one repository, to which a query that found nothing is confined.
@@ -91,7 +89,7 @@ func (j *job) whyUnsearched(ctx context.Context) string {
 		return "That path is in a submodule, whose files aren't in this repository. Search the submodule's own."
 	case path != "":
 		return fmt.Sprintf("%q is a symbolic link or a file, and links aren't followed. Give the path that it leads to.", path)
-	case isHidden && strings.HasPrefix(j.firstFile(ctx, wanted.scope).Commit, folderCommit):
+	case isHidden && strings.HasPrefix(j.firstFile(ctx, wanted.scope).Commit, api.FolderCommit):
 		return "This repository came from a plain folder, whose hidden folders are left out. To index one, push its own path."
 	}
 	return ""

@@ -40,7 +40,7 @@ var errVanished = fmt.Errorf("%w, and is gone", errChanged)
 var errIgnored = errors.New("a .gitignore leaves it out")
 
 // folderPrefix begins the commit of a plain folder.
-const folderPrefix = "folder-"
+const folderPrefix = api.FolderCommit
 
 func isOfFolder(repo *api.Repo) bool { return strings.HasPrefix(repo.AcknowledgedCommit, folderPrefix) }
 

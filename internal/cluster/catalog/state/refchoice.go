@@ -34,6 +34,8 @@ type refChoice struct {
 	ofNamed []uint32
 	// found says, for each term, that it holds for something that the caller can still read.
 	found []bool
+	// hasNamedDefault says that a term has selected such a default branch by its name.
+	hasNamedDefault bool
 	// holds is consider's scratch space.
 	holds []query.Tri
 	// wantedBranches holds the verdicts of wantsBranch.
@@ -159,7 +161,10 @@ func (c *refChoice) consider(one candidate) {
 	c.chargeTerms(one.ref)
 	for i := range c.holds {
 		c.holds[i] = c.holdsFor(one, i)
-		c.found[i] = c.found[i] || c.holds[i] == query.Yes && c.mayKnow(one.id)
+		if c.holds[i] == query.Yes && c.mayKnow(one.id) {
+			c.found[i] = true
+			c.hasNamedDefault = c.hasNamedDefault || one.id == one.parent && asksByName(&c.query.Terms[i])
+		}
 	}
 	isAllowed := c.query.Eval(func(i int) query.Tri { return c.holds[i] }) != query.No
 	// A shard may try the terms on any default branch, so it must know the name of one that they rule out.

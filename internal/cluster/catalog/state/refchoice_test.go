@@ -233,7 +233,7 @@ func TestUnreadableRefsChangeNoAnswerAndNoCharge(t *testing.T) {
 		require.NoError(t, err)
 		c.resolve(q)
 		var met []uint32
-		for from, to := range c.branchRanges() {
+		for from, to := range c.readableRanges(tableBranch) {
 			for k := range v.between(from, to) {
 				_, _, repo := splitBranchKey(k)
 				met = append(met, repo)

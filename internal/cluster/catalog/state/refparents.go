@@ -29,7 +29,7 @@ func (c *refChoice) findParents() *roaring.Bitmap {
 	if !c.choosesByName() {
 		return parents
 	}
-	for from, to := range c.branchRanges() {
+	for from, to := range c.readableRanges(tableBranch) {
 		for from != nil {
 			if c.isTooMuch() {
 				return parents
@@ -40,19 +40,20 @@ func (c *refChoice) findParents() *roaring.Bitmap {
 	return parents
 }
 
-// branchRanges yields the ranges of tableBranch that the caller could read at the snapshot, of the owners that the query allows.
-func (c *refChoice) branchRanges() iter.Seq2[key, key] {
+// readableRanges yields the ranges of tableBranch or tableAudience that the caller could read at the snapshot, of the owners that the query allows.
+func (c *refChoice) readableRanges(table byte) iter.Seq2[key, key] {
+	rowsOf := func(audience access.Word) key { return in(table).id(audience.Audience()) }
 	return func(yield func(from, to key) bool) {
-		anyOwner, end := c.allowsOwner(noName), in(tableBranch).end()
+		anyOwner, end := c.allowsOwner(noName), in(table).end()
 		if anyOwner && c.then.Admin {
-			yield(in(tableBranch), end)
+			yield(in(table), end)
 			return
 		}
-		if anyOwner && !yield(branchesOf(access.Public(0, 0)), end) {
+		if anyOwner && !yield(rowsOf(access.Public(0, 0)), end) {
 			return
 		}
 		for audience := range c.otherAudiences(anyOwner) {
-			if prefix := branchesOf(audience); !yield(prefix, prefix.end()) {
+			if prefix := rowsOf(audience); !yield(prefix, prefix.end()) {
 				return
 			}
 		}

@@ -1,0 +1,80 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/search/query"
+)
+
+// unnamedSample bounds the look for default branches with no name, which no table lists. It is as many as a page of repositories.
+const unnamedSample = 1000
+
+// findUnnamed returns a repository that a query for default branches by name omits, since no push has named its own, or "".
+// It tries those that the query chooses from, and then the first others in scope. It counts only what the caller can read.
+func (c *refChoice) findUnnamed() string {
+	if !c.asksForDefaultsByName() {
+		return ""
+	}
+	tried := 0
+	for id := range c.reposInScope {
+		if !c.mayKnow(id) {
+			continue
+		}
+		if name := c.nameIfUnnamed(id); name != "" {
+			return name
+		}
+		tried++
+		if tried == unnamedSample {
+			break
+		}
+	}
+	return ""
+}
+
+// asksForDefaultsByName is false for ref:v1, which no one would take for a default branch.
+func (c *refChoice) asksForDefaultsByName() bool {
+	return c.hasNamedDefault || slices.ContainsFunc(c.query.Terms, func(term query.Term) bool {
+		return asksByName(&term) && (term.MatchesRef(api.BranchPrefix+"main") || term.MatchesRef(api.BranchPrefix+"master"))
+	})
+}
+
+func asksByName(term *query.Term) bool {
+	return term.Kind == query.Ref && term.Positive && !term.SelectsDefaults()
+}
+
+func (c *refChoice) reposInScope(yield func(uint32) bool) {
+	for id := range roaring.Values(c.parents) {
+		if !yield(id) {
+			return
+		}
+	}
+	for from, to := range c.readableRanges(tableAudience) {
+		c.work += cost.CatalogSeek
+		for k := range c.between(from, to) {
+			if !yield(readID(k[len(audienceKey(0)):])) {
+				return
+			}
+		}
+	}
+}
+
+func (c *refChoice) nameIfUnnamed(id uint32) string {
+	c.work += cost.CatalogStep
+	unnamed := candidate{id: id, parent: id, owner: c.ownerOf(id)}
+	if c.selected.Contains(id) || !c.namesAllow(id, unnamed.owner) || c.allows(unnamed) {
+		return ""
+	}
+	c.work += cost.CatalogRow
+	repo := c.briefRepo(id, c.content)
+	indexed := repo.GetIndexed()
+	// A plain folder has no branch to name.
+	if indexed == nil || indexed.Branch != "" || strings.HasPrefix(indexed.Id, api.FolderCommit) {
+		return ""
+	}
+	return repo.Name
+}
