@@ -278,7 +278,16 @@ func (h *history) settle() {
 	options := h.options
 	options.DropRefs = len(h.foreignFilesIndexed()) > 0
 	options.KeepRefs = !options.DropRefs
-	_, err := tryPush(h.t, h.server, "o/r", h.Path, options)
+	result, err := tryPush(h.t, h.server, "o/r", h.Path, options)
+	if err != nil && strings.Contains(err.Error(), "its remote has moved or lost them") {
+		for _, left := range result.LeftOut {
+			if left.IsStale {
+				require.NotContains(h.t, h.refs(), left.Ref)
+				require.NoError(h.t, h.server.Client.DeleteRepo(h.t.Context(), api.LongName("o/r", left.Ref)))
+			}
+		}
+		_, err = tryPush(h.t, h.server, "o/r", h.Path, options)
+	}
 	require.NoError(h.t, err)
 	h.isInStep = true
 }
