@@ -212,6 +212,27 @@ func (f *findings) update(change func()) {
 	change()
 }
 
+// shutOut takes some users from an owner's repositories, and from the groups that read those.
+func (f *findings) shutOut(owner string, isShutOut func(user int64) bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	isReader := map[string]bool{}
+	for _, grant := range f.Repos {
+		if own, _, _ := strings.Cut(grant.Path, "/"); !strings.EqualFold(own, owner) {
+			continue
+		}
+		grant.Users = slices.DeleteFunc(grant.Users, isShutOut)
+		for _, group := range grant.Groups {
+			isReader[group] = true
+		}
+	}
+	for group, members := range f.Groups {
+		if isReader[group] {
+			f.Groups[group] = slices.DeleteFunc(members, isShutOut)
+		}
+	}
+}
+
 // notePart takes the outcome of reading one group or repository, and returns an error if that ends the survey.
 func (f *findings) notePart(name string, err error) error {
 	switch {

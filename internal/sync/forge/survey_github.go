@@ -174,9 +174,10 @@ func (g gitHubSurveyor) listAccounts(ctx context.Context, anyOwner string, found
 
 func (g gitHubSurveyor) readOrg(ctx context.Context, owner string, subjects map[int64]string, found *findings) error {
 	org, _, err := get[struct {
-		ID             int64  `json:"id" need:"true"`
-		NodeID         string `json:"node_id" need:"true"`
-		BasePermission string `json:"default_repository_permission" need:"true"`
+		ID                int64  `json:"id" need:"true"`
+		NodeID            string `json:"node_id" need:"true"`
+		BasePermission    string `json:"default_repository_permission" need:"true"`
+		NeedsSecondFactor bool   `json:"two_factor_requirement_enabled"`
 	}](ctx, g.rest(owner), "orgs/"+url.PathEscape(owner))
 	if hasStatus(err, http.StatusNotFound) {
 		return found.fail(OwnerPart(owner), err)
@@ -221,6 +222,15 @@ func (g gitHubSurveyor) readOrg(ctx context.Context, owner string, subjects map[
 			grant := found.Repos[repo.Node.ID]
 			grant.Groups = append(grant.Groups, name)
 		}
+	}
+	if org.NeedsSecondFactor {
+		// They stay members, with no access. Outside collaborators are removed.
+		lacking, err := list[identified](ctx, g.rest(owner), "orgs/"+url.PathEscape(owner)+"/members?filter=2fa_disabled")
+		if err != nil {
+			return err
+		}
+		lacks := setOf(idsOf(lacking))
+		found.shutOut(owner, func(user int64) bool { return lacks[user] })
 	}
 	// These were asked for by GraphQL, whose word that a node has gone can't be a proxy's.
 	found.confirmGone("repo", nil)

@@ -24,6 +24,9 @@ const (
 	gitLabRate, gitLabGroupRate = 30, 6
 )
 
+// confirmationGraces says for how long an account works before its address is confirmed, by the setting. Any other asks for none.
+var confirmationGraces = map[string]time.Duration{"hard": 0, "soft": 3 * 24 * time.Hour}
+
 type gitLabSurveyor struct{ *Host }
 
 type gitLabIdentity struct {
@@ -41,6 +44,7 @@ func (d gitLabDate) hasCome() bool {
 type gitLabMember struct {
 	ID              int64          `json:"id" need:"true"`
 	State           string         `json:"state" need:"true"`
+	Locked          bool           `json:"locked"`
 	Level           int            `json:"access_level" need:"true"`
 	MembershipState string         `json:"membership_state"`
 	Expires         gitLabDate     `json:"expires_at"`
@@ -209,20 +213,7 @@ func (r *gitLabReading) dropBanned(ctx context.Context, top string) error {
 		return err
 	}
 	hasSeat := setOf(idsOf(billable))
-	isBanned := func(user int64) bool { return !hasSeat[user] }
-	groups := map[string]bool{}
-	for _, grant := range r.found.Repos {
-		if owner, _, _ := strings.Cut(grant.Path, "/"); !strings.EqualFold(owner, top) {
-			continue
-		}
-		grant.Users = slices.DeleteFunc(grant.Users, isBanned)
-		for _, group := range grant.Groups {
-			groups[group] = true
-		}
-	}
-	for group := range groups {
-		r.found.Groups[group] = slices.DeleteFunc(r.found.Groups[group], isBanned)
-	}
+	r.found.shutOut(top, func(user int64) bool { return !hasSeat[user] })
 	return nil
 }
 
@@ -231,21 +222,33 @@ func (p gitLabProject) hasNoCode() bool {
 }
 
 func (r *gitLabReading) readAccounts(ctx context.Context, self int64) error {
+	settings, _, err := get[struct {
+		Confirmation string `json:"email_confirmation_setting"`
+	}](ctx, r.api, "application/settings")
+	if err != nil {
+		return err
+	}
+	grace, needsConfirmation := confirmationGraces[settings.Confirmation]
 	users, err := list[struct {
 		ID         int64            `json:"id" need:"true"`
 		State      string           `json:"state" need:"true"`
 		External   bool             `json:"external" need:"true"`
+		Locked     bool             `json:"locked"`
+		Created    time.Time        `json:"created_at"`
+		Confirmed  *time.Time       `json:"confirmed_at"`
 		Identities []gitLabIdentity `json:"identities"`
 	}](ctx, r.api, "users?active=true&"+gitLabKeyset)
 	if err != nil {
 		return err
 	}
 	for _, user := range users {
-		if user.State != "active" {
+		isOverdue := needsConfirmation && user.Confirmed == nil && time.Since(user.Created) > grace
+		if user.State != "active" || isOverdue {
 			continue
 		}
+		// Any stranger's wrong passwords can lock an account for a while. So it loses its rights, but not its place or its tokens.
 		r.found.Accounts[user.ID] = r.subjectOf(user.Identities...)
-		if !user.External {
+		if !user.External && !user.Locked {
 			r.found.Groups[notExternal] = append(r.found.Groups[notExternal], user.ID)
 		}
 	}
@@ -269,7 +272,7 @@ func (r *gitLabReading) readMembers(ctx context.Context, path string) (ids []int
 	members, err := list[gitLabMember](ctx, r.api, path)
 	for _, member := range members {
 		readsCode := member.hasRole(gitLabReporter)
-		if readsCode {
+		if readsCode && !member.Locked {
 			ids = append(ids, member.ID)
 		}
 		if !r.isAdmin {

@@ -89,3 +89,33 @@ func TestAnAppGetsANewTokenOnceItsLastIsRefused(t *testing.T) {
 	_, err = org.List(t.Context())
 	require.NoError(t, err)
 }
+
+func TestAMemberWithoutADemandedSecondFactorReadsNothing(t *testing.T) {
+	for _, isDemanded := range []bool{false, true} {
+		m := &forgetest.GitHub{
+			Users:          []forgetest.GitHubUser{{Role: "ADMIN"}, {Role: "MEMBER", LacksSecondFactor: true, ManagesSecurity: true}, {Role: "MEMBER"}},
+			Teams:          []forgetest.GitHubTeam{{Members: []int64{2}, Repos: []int64{1}}},
+			Repos:          []forgetest.GitHubRepo{{Visibility: "PRIVATE", Collaborators: []int64{2}}},
+			BasePermission: "read", Scopes: "repo, admin:org", NeedsSecondFactor: isDemanded,
+		}
+		survey := mustSurvey(t, hostOf(t, m, nil, ""))
+		require.Equal(t, !isDemanded, survey.admits(2, 1))
+		require.True(t, survey.admits(3, 1))
+	}
+}
+
+func TestAnAccountThatGitLabBarsFromGitReadsNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		user         forgetest.GitLabUser
+		confirmation string
+		reads        bool
+	}{
+		"locked":                   {forgetest.GitLabUser{State: "active", IsLocked: true}, "off", false},
+		"unconfirmed":              {forgetest.GitLabUser{State: "active", IsUnconfirmed: true}, "hard", false},
+		"none is asked to confirm": {forgetest.GitLabUser{State: "active", IsUnconfirmed: true}, "off", true},
+	} {
+		m := twoGroups(map[int64]forgetest.Role{2: {Level: gitLabReporter}}, nil)
+		m.IsAdmin, m.Confirmation, m.Users[1], m.Projects[0].Visibility = true, test.confirmation, test.user, "internal"
+		require.Equal(t, test.reads, mustSurvey(t, hostOf(t, m, nil, "")).admits(2, 1), name)
+	}
+}

@@ -28,6 +28,8 @@ type GitHub struct {
 	Repos          []GitHubRepo
 	BasePermission string
 	Scopes         string
+	// NeedsSecondFactor shuts out the members who lack one.
+	NeedsSecondFactor bool
 	// AppKey checks the App's proofs, and AppPermissions are its installation's.
 	AppKey         *rsa.PublicKey
 	AppPermissions map[string]string
@@ -41,6 +43,7 @@ type GitHub struct {
 type GitHubUser struct {
 	Role                         string
 	IsSuspended, ManagesSecurity bool
+	LacksSecondFactor            bool
 	// IsGuest says that they are a guest collaborator of the enterprise, which the API doesn't show.
 	IsGuest bool
 }
@@ -86,7 +89,7 @@ func (g *GitHub) CanRead(user, repo int64) bool {
 	u, r := g.Users[user-1], g.Repos[repo-1]
 	isCollaborator := func(r GitHubRepo) bool { return slices.Contains(r.Collaborators, user) }
 	switch {
-	case u.IsSuspended:
+	case u.IsSuspended, g.NeedsSecondFactor && u.LacksSecondFactor && r.Visibility != "PUBLIC":
 		return false
 	case r.IsAdvisoryFork:
 		return u.Role == "ADMIN" || isCollaborator(r)
@@ -166,7 +169,15 @@ func (g *GitHub) serveREST(w http.ResponseWriter, r *http.Request, path string) 
 	case "user/memberships/orgs/acme":
 		reply(w, Object{"state": "active", "role": strings.ToLower(g.Users[0].Role)})
 	case "orgs/acme":
-		reply(w, Object{"id": 1, "node_id": "Organization:1", "default_repository_permission": nullable(g.BasePermission)})
+		reply(w, Object{
+			"id": 1, "node_id": "Organization:1", "default_repository_permission": nullable(g.BasePermission),
+			"two_factor_requirement_enabled": g.NeedsSecondFactor,
+		})
+	case "orgs/acme/members":
+		members := g.usersWho(func(u GitHubUser) bool {
+			return u.Role != "" && (u.LacksSecondFactor || r.FormValue("filter") != "2fa_disabled")
+		})
+		g.servePage(w, r, len(members), func(i int) Object { return Object{"id": members[i]} })
 	case "orgs/acme/organization-roles":
 		reply(w, Object{"total_count": 2, "roles": []Object{{"id": 138, "name": "security_manager", "base_role": "read"}, {"id": 139, "name": "auditor", "base_role": nil}}})
 	case "orgs/acme/organization-roles/138/users":

@@ -18,15 +18,18 @@ type GitLab struct {
 	IsAdmin bool
 	// LacksAdminMode says that Admin Mode is on, and that the token lacks its scope.
 	LacksAdminMode bool
-	Users          []GitLabUser
-	Groups         []GitLabGroup
-	Projects       []GitLabProject
+	// Confirmation is its setting for new addresses: "hard", "soft" or "off".
+	Confirmation string
+	Users        []GitLabUser
+	Groups       []GitLabGroup
+	Projects     []GitLabProject
 }
 
 // GitLabUser is an account.
 type GitLabUser struct {
-	State    string
-	External bool
+	State                   string
+	External                bool
+	IsLocked, IsUnconfirmed bool
 	// IsBanned says that acme has banned them, which changes none of their rows.
 	IsBanned bool
 }
@@ -93,7 +96,7 @@ func (r Role) level() int {
 // CanRead leaves out what Spur withholds: a public project from external users, and on GitLab.com from all but members.
 func (g *GitLab) CanRead(user, project int64) bool {
 	u, p := g.Users[user-1], g.Projects[project-1]
-	if u.State != "active" || u.IsBanned || p.CodeAccess == "disabled" {
+	if u.State != "active" || u.IsBanned || u.IsLocked || u.IsUnconfirmed && g.Confirmation != "off" || p.CodeAccess == "disabled" {
 		return false
 	}
 	level := p.Members[user].level()
@@ -137,7 +140,7 @@ func (g *GitLab) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case parts[0] == "application" && (!g.IsAdmin || g.LacksAdminMode):
 		refuse(w, http.StatusForbidden)
 	case parts[0] == "application":
-		reply(w, Object{})
+		reply(w, Object{"email_confirmation_setting": g.Confirmation})
 	case parts[0] == "groups":
 		g.serveGroup(w, r, number(strings.Replace(parts[1], "acme", "1", 1)), strings.Join(parts[2:], "/"))
 	case len(parts) == 3:
@@ -158,7 +161,10 @@ func (g *GitLab) serveTop(w http.ResponseWriter, r *http.Request, name string) {
 		g.serveKeyset(w, r, len(g.Projects), g.describeProject)
 	case name == "users":
 		g.serveKeyset(w, r, len(g.Users), func(i int) Object {
-			user := Object{"id": i + 1, "state": g.Users[i].State}
+			user := Object{"id": i + 1, "state": g.Users[i].State, "locked": g.Users[i].IsLocked, "created_at": created}
+			if g.IsAdmin && !g.Users[i].IsUnconfirmed {
+				user["confirmed_at"] = created
+			}
 			if g.IsAdmin {
 				user["external"], user["identities"] = g.Users[i].External, []Object{{"provider": "openid_connect", "extern_uid": fmt.Sprint("sub-", i+1)}}
 			}
@@ -226,6 +232,7 @@ func (g *GitLab) serveMembers(w http.ResponseWriter, r *http.Request, members ma
 func (g *GitLab) describeMember(id int64, role Role) Object {
 	member := Object{
 		"id": id, "state": g.Users[id-1].State, "access_level": role.Level, "expires_at": nullable(role.Expires), "membership_state": "active",
+		"locked": g.Users[id-1].IsLocked,
 	}
 	if role.Awaiting {
 		member["membership_state"] = "awaiting"
