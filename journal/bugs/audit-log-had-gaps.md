@@ -8,7 +8,7 @@
 
 **Fix.** They have lines, and that for settings comes first. A token is revoked if its request fails. A cookie at `/mcp` gets 401. An address gets a sixteenth of what strangers have left, and push tokens count apart.
 
-A rotation still starts the shares again, as it is the admin's way to let a caller back. Each new share is a part of what is then free, so rotated files on the same disk shrink it.
+A rotation still started the shares again, until [a later fix](a-rotation-gave-a-new-share.md).
 
 **Test.** `TestTakeOversAndChangesOfTheClusterAreAudited`, `TestARepositorysSettingsAreAuditedBeforeTheyAreSent`, `TestATokenThatWasRefusedForTheAuditLogDoesNotExist`, `TestACookieIsNoSignInAtMCP`, `TestFloodsShutOutNoOtherStrangerAndNoNamesake`.
 

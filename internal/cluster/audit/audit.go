@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // Entry is one line. It never holds a token, a cookie or any file's text.
@@ -75,6 +77,8 @@ type Log struct {
 	path   string
 	mu     sync.Mutex
 	shares shares
+	// measures keeps the shares up to date while nobody is near theirs.
+	measures rate.Sometimes
 	// torn says that a write stopped in the middle of a line.
 	torn bool
 	// failing says that the last write failed. It isn't under mu, which a stalled disk holds.
@@ -83,7 +87,7 @@ type Log struct {
 
 // Open creates the file if need be, and fails if it can't be written.
 func Open(path string) (*Log, error) {
-	log := &Log{path: path, shares: newShares()}
+	log := &Log{path: path, shares: newShares(), measures: rate.Sometimes{Interval: time.Second}}
 	log.FreeBytes = func() (int64, error) { return freeBytes(filepath.Dir(path)) }
 	file, err := log.open()
 	if err != nil {
@@ -125,7 +129,8 @@ func (l *Log) append(entry *Entry, line []byte) error {
 	if written > 0 {
 		l.torn = line[written-1] != '\n'
 	}
-	l.shares.follow(l.path)
+	l.shares.onDisk += int64(written)
+	l.measures.Do(func() { l.shares.measure(l.path) })
 	if !entry.Admin {
 		l.shares.add(Caller{entry.User, entry.Address, entry.Pushes}, written)
 	}

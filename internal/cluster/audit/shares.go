@@ -1,7 +1,10 @@
 package audit
 
 import (
+	"math"
 	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/spur-search/spur/internal/base/lru"
@@ -34,31 +37,59 @@ func (c Caller) key() Caller {
 	return c
 }
 
-// shares counts each caller's bytes in the present file, since the process began.
+// shares counts each caller's bytes in the log and its rotated files, since the process began.
+// When those files shrink, every count shrinks by the same part.
 type shares struct {
-	// file is the file as it was after the last line, or nil.
-	file      os.FileInfo
-	byCaller  *lru.Cache[Caller, int64]
-	anonymous int64
+	// onDisk is the size of the files, as far as is known.
+	onDisk int64
+	// decay sums the logarithms of the parts by which they have shrunk.
+	decay     float64
+	byCaller  *lru.Cache[Caller, count]
+	anonymous count
 }
 
-func newShares() shares { return shares{byCaller: lru.New[Caller, int64](countedCallersBytes)} }
+// count is a number of bytes, and the decay when it was that.
+type count struct{ bytes, decay float64 }
+
+func newShares() shares { return shares{byCaller: lru.New[Caller, count](countedCallersBytes)} }
+
+func (s *shares) now(c count) float64 { return c.bytes * math.Exp(s.decay-c.decay) }
 
 func (s *shares) add(who Caller, bytes int) {
-	taken, _ := s.byCaller.Get(who.key())
-	s.byCaller.Add(who.key(), taken+int64(bytes), len(who.User)+len(who.Address))
+	s.byCaller.Add(who.key(), count{s.of(who) + float64(bytes), s.decay}, len(who.User)+len(who.Address))
 	if who.User == "" {
-		s.anonymous += int64(bytes)
+		s.anonymous = count{s.now(s.anonymous) + float64(bytes), s.decay}
 	}
 }
 
-// follow starts the counts again if the file has been renamed away or cut short.
-func (s *shares) follow(path string) {
-	file, err := os.Stat(path)
-	if s.file != nil && (err != nil || !os.SameFile(file, s.file) || file.Size() < s.file.Size()) {
+// measure gives callers back what has left the log's folder.
+func (s *shares) measure(path string) {
+	size, err := sizeWithRotated(path)
+	switch {
+	case err != nil:
+		return // It can't be told, so nothing is given back.
+	case size == 0:
 		*s = newShares()
+	case size < s.onDisk:
+		s.decay += math.Log(float64(size) / float64(s.onDisk))
 	}
-	s.file = file
+	s.onDisk = size
+}
+
+// sizeWithRotated counts the files beside the log whose names begin as its own does, such as audit.log.2.gz or audit-monday.log.
+func sizeWithRotated(path string) (size int64, _ error) {
+	stem := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	entries, err := os.ReadDir(filepath.Dir(path))
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), stem) {
+			continue
+		}
+		file, err := os.Stat(filepath.Join(filepath.Dir(path), entry.Name()))
+		if err == nil && file.Mode().IsRegular() {
+			size += file.Size()
+		}
+	}
+	return size, err
 }
 
 // SharesTaken returns how many times their share of the disk a caller's lines have taken. Whoever has
@@ -66,27 +97,32 @@ func (s *shares) follow(path string) {
 func (l *Log) SharesTaken(who Caller) float64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	isAmongBusyStrangers := who.User == "" && l.shares.anonymous >= leastShare
+	isAmongBusyStrangers := who.User == "" && l.shares.now(l.shares.anonymous) >= leastShare
 	if l.shares.of(who) < leastShare && !isAmongBusyStrangers {
 		return 0
 	}
-	l.shares.follow(l.path)
 	free, err := l.FreeBytes()
 	if err != nil {
 		return 0 // The line's write will fail too, and say why.
 	}
-	taken := float64(l.shares.of(who))
-	if who.User != "" {
-		return taken / float64(max(leastShare, free/freeParts))
+	if l.shares.taken(who, float64(free)) >= 1 {
+		l.shares.measure(l.path)
 	}
-	alone := taken / float64(max(leastShare, (free-l.shares.anonymous)/strangersParts))
-	together := float64(l.shares.anonymous) / float64(max(leastShare, free))
-	return max(alone, together)
+	return l.shares.taken(who, float64(free))
 }
 
-func (s *shares) of(who Caller) int64 {
+func (s *shares) taken(who Caller, free float64) float64 {
+	if who.User != "" {
+		return s.of(who) / max(leastShare, free/freeParts)
+	}
+	anonymous := s.now(s.anonymous)
+	alone := s.of(who) / max(leastShare, (free-anonymous)/strangersParts)
+	return max(alone, anonymous/max(leastShare, free))
+}
+
+func (s *shares) of(who Caller) float64 {
 	taken, _ := s.byCaller.Get(who.key())
-	return taken
+	return s.now(taken)
 }
 
 func freeBytes(dir string) (int64, error) {

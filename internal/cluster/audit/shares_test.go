@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAnyNumberOfAddressesLeaveRoomForUsers(t *testing.T) {
@@ -55,7 +53,6 @@ func TestFloodsShutOutNoOtherStrangerAndNoNamesake(t *testing.T) {
 }
 
 func TestARotationThatFreesNoSpaceGivesNoNewShare(t *testing.T) {
-	knownbug.Expect(t, "rotating the audit log resets callers' shares of its disk")
 	log, err := Open(filepath.Join(t.TempDir(), "audit"))
 	require.NoError(t, err)
 	log.FreeBytes = func() (int64, error) { return 1 << 20, nil }
@@ -65,4 +62,6 @@ func TestARotationThatFreesNoSpaceGivesNoNewShare(t *testing.T) {
 	}
 	require.NoError(t, os.Rename(log.path, log.path+".1"))
 	require.GreaterOrEqual(t, log.SharesTaken(who), 1.0)
+	require.NoError(t, os.Truncate(log.path+".1", 1<<16)) // As if it were compressed to a quarter.
+	require.InDelta(t, 0.25, log.SharesTaken(who), 0.01)
 }

@@ -20,7 +20,7 @@ func (c *call) checkAuditShare() error {
 	if c.trail.log.SharesTaken(audit.Caller{User: c.who.User, Address: c.who.Address, Pushes: c.who.Role == auth.Pusher}) < allowed {
 		return nil
 	}
-	refusal := api.Errorf(api.CodeRateLimited, "Ask Spur's admin to rotate the audit log, or to free some of its disk.", "your requests have taken their share of the audit log")
+	refusal := api.Errorf(api.CodeRateLimited, "Ask Spur's admin to move old audit logs away, or to free some of their disk.", "your requests have taken their share of the audit log")
 	refusal.RetryAfter = time.Minute
 	return refusal
 }
