@@ -25,12 +25,16 @@ A tester of the store's fixes found two faults in that. Such a process objected 
 
 **What can't be told.** If each process that is up within those 3 seconds has an old or an empty disk too, then every disk in the running cluster is an old copy. That passes for a restart, until a newer one is back.
 With no shard process up, a revoked push token can push again, and no fix for that is possible. The cluster that was only restarted must take that same push, which is promised to need no shard, and the two clusters can't be told apart.
-Such a token can read nothing. Its pushes stay after the recovery. `TestARollbackOfAllButTheShardsDisksLetsNoRevokedTokenPush` is marked as a known bug.
+Such a token can read nothing. Its pushes stay after the recovery.
 
 That argument was checked again, for ways round it. The revocation is then on no running process's disk: gateways have none, and one that outlives the rollback need not be the one that is called.
 The push could be acknowledged and held back until a shard process has spoken. But shards learn of no tokens, so after an objection nobody can say which were revoked, and dropping all such pushes would lose acknowledged ones of good tokens.
 
-**Tests.** `TestARollbackOfAllButTheShardsDisksUndoesNoRevocation`, `TestACatalogThatStartsLetsOnlyTheAdminRead…`, `TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter` and `TestWhatAProcessHasSeenIsOnItsDiskAtOnce`.
+**Fix, for push tokens.** That argument covers only shard processes that stay down. At an ordinary start they are a moment behind the catalog, and a revoked token could push in that moment, or after an objection that the log had yet to take.
+Push tokens now wait for the same confirmation as readers, but for 3 seconds at most, and are refused after an objection. So with every shard down, a catalog that starts takes their pushes 3 seconds later.
+The rest is [proved impossible](../leaks-that-remain.md#a-rollback-of-every-disk), and is a stated limit. Its marked test, which no design could pass, is gone.
+
+**Tests.** `TestAPushTokenWaitsAMomentForAnObjectionAndObeysOne`, `TestARollbackOfAllButTheShardsDisksUndoesNoRevocation`, `TestACatalogThatStartsLetsOnlyTheAdminRead…`, `TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter` and `TestWhatAProcessHasSeenIsOnItsDiskAtOnce`.
 
 **Cost.** 10 bytes in each update, and one unsynced write of a sector for each tick that a shard process gets, where there was one a second.
 A catalog calls each shard process once when it starts. If one is dead, that catalog answers users 3 seconds later, and if all are, not until one is back. The other catalogs answer meanwhile.

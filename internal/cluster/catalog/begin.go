@@ -50,8 +50,8 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 	}
 	mayBeRolledBack := b.checkConfirmed(req.Credentials)
 	resp, err := b.answer(ctx)
-	// A push needs no shard to be up, and its token can read nothing.
-	if mayBeRolledBack != nil && len(resp.GetPushOwners()) == 0 {
+	mayPush := len(resp.GetPushOwners()) > 0 && b.trustsPushTokens()
+	if mayBeRolledBack != nil && !mayPush {
 		return nil, mayBeRolledBack
 	}
 	return resp, err

@@ -64,9 +64,16 @@ func (r *replica) checkConfirmed(who *wire.Credentials) error {
 	return errUnconfirmed
 }
 
+// trustsPushTokens is for a log that is yet to be confirmed. A push needs no shard, so it waits only as long as one that is starting takes to object.
+func (r *replica) trustsPushTokens() bool {
+	asked := r.askedAt.Load()
+	return asked != nil && time.Since(*asked) >= objectionTime && r.objections.Load() == 0
+}
+
 // confirmLog sets confirmed once all shard processes have confirmed the log, or one has and the others have had time to object.
 func (r *replica) confirmLog() {
 	lastComplaint := time.Now()
+	r.askedAt.Store(new(time.Now()))
 	for r.ctx.Err() == nil {
 		var layout *wire.Map
 		if err := r.read(func(v *state.View) error {
@@ -111,11 +118,15 @@ func (r *replica) awaitConfirmation(ctx context.Context, node *wire.Node) bool {
 	for {
 		verdict, err := r.DialTables(node.Address).CheckLog(ctx, &wire.Empty{})
 		if err == nil && !verdict.RolledBack {
+			if ctx == r.ctx {
+				r.objections.Add(-1)
+			}
 			return true
 		}
 		if err == nil && ctx != r.ctx {
 			slog.Error("only the admin can read from this catalog", "reason", errRolledBack, "process", node.Name)
 			ctx = r.ctx
+			r.objections.Add(1)
 		}
 		if !wait.Sleep(ctx, confirmPause) {
 			return false

@@ -110,3 +110,27 @@ func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadThei
 		})
 	})
 }
+
+func TestAPushTokenWaitsAMomentForAnObjectionAndObeysOne(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.join("only")
+		pusher := &wire.Credentials{TokenHash: []byte("pusher")}
+		c.submit(&wire.Command{Kind: &wire.Command_AddToken{AddToken: &wire.AddToken{
+			Hash: pusher.TokenHash, User: "ci", PushOwners: []string{"o"}, ExpiresMs: time.Now().Add(time.Hour).UnixMilli(),
+		}}})
+		begin := func() error {
+			_, err := c.members[0].server.Load().Begin(t.Context(), &wire.BeginRequest{Credentials: pusher})
+			return err
+		}
+		c.silent.Store("only", true)
+		require.NoError(t, c.restart())
+		require.Equal(t, errUnconfirmed, begin())
+		time.Sleep(2 * objectionTime)
+		require.NoError(t, begin())
+
+		c.objecting.Store("only", true)
+		c.silent.Clear()
+		time.Sleep(2 * confirmPause)
+		require.Equal(t, errUnconfirmed, begin())
+	})
+}
