@@ -5520,6 +5520,9 @@ type Meta struct {
 	// it is zero, and those up to audiences_through are.
 	AudiencesFrom    uint64 `protobuf:"varint,17,opt,name=audiences_from,json=audiencesFrom,proto3" json:"audiences_from,omitempty"`
 	AudiencesThrough uint32 `protobuf:"varint,18,opt,name=audiences_through,json=audiencesThrough,proto3" json:"audiences_through,omitempty"`
+	// From format 6 on: the same for the list of repositories by audience and name.
+	ListedFrom    uint64 `protobuf:"varint,191,opt,name=listed_from,json=listedFrom,proto3" json:"listed_from,omitempty"`
+	ListedThrough uint32 `protobuf:"varint,192,opt,name=listed_through,json=listedThrough,proto3" json:"listed_through,omitempty"`
 	// The first epoch after the latest recovery, or zero.
 	GenerationStart uint64 `protobuf:"varint,24,opt,name=generation_start,json=generationStart,proto3" json:"generation_start,omitempty"`
 	// As in the newest Batch.
@@ -5755,6 +5758,20 @@ func (x *Meta) GetAudiencesFrom() uint64 {
 func (x *Meta) GetAudiencesThrough() uint32 {
 	if x != nil {
 		return x.AudiencesThrough
+	}
+	return 0
+}
+
+func (x *Meta) GetListedFrom() uint64 {
+	if x != nil {
+		return x.ListedFrom
+	}
+	return 0
+}
+
+func (x *Meta) GetListedThrough() uint32 {
+	if x != nil {
+		return x.ListedThrough
 	}
 	return 0
 }
@@ -7085,7 +7102,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\x81\f\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xcb\f\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -7112,7 +7129,10 @@ const file_log_proto_rawDesc = "" +
 	"\fformat_start\x18\x13 \x01(\x04R\vformatStart\x12/\n" +
 	"\x13signed_cursors_from\x18\xb0\x04 \x01(\x04R\x11signedCursorsFrom\x12%\n" +
 	"\x0eaudiences_from\x18\x11 \x01(\x04R\raudiencesFrom\x12+\n" +
-	"\x11audiences_through\x18\x12 \x01(\rR\x10audiencesThrough\x12)\n" +
+	"\x11audiences_through\x18\x12 \x01(\rR\x10audiencesThrough\x12 \n" +
+	"\vlisted_from\x18\xbf\x01 \x01(\x04R\n" +
+	"listedFrom\x12&\n" +
+	"\x0elisted_through\x18\xc0\x01 \x01(\rR\rlistedThrough\x12)\n" +
 	"\x10generation_start\x18\x18 \x01(\x04R\x0fgenerationStart\x12\x16\n" +
 	"\x06closed\x18\x19 \x01(\bR\x06closed\x12\x1b\n" +
 	"\tlast_loss\x18\x1e \x01(\x04R\blastLoss\x12!\n" +

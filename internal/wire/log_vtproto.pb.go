@@ -5158,6 +5158,20 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ListedThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListedThrough))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.ListedFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListedFrom))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Permissions != nil {
 		size, err := m.Permissions.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8377,6 +8391,12 @@ func (m *Meta) SizeVT() (n int) {
 	if m.Permissions != nil {
 		l = m.Permissions.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ListedFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListedFrom))
+	}
+	if m.ListedThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListedThrough))
 	}
 	if m.Resigned {
 		n += 3
@@ -22209,6 +22229,44 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedFrom", wireType)
+			}
+			m.ListedFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListedFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 192:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedThrough", wireType)
+			}
+			m.ListedThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListedThrough |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Resigned", wireType)

@@ -98,6 +98,9 @@ func (s listing) find(req *wire.ListReadableRequest, wanted int) ([]*wire.Repo, 
 	if bytes.Compare(from, to) >= 0 {
 		return nil, nil
 	}
+	if req.Prefix == "" && s.isListedByName() {
+		return s.mergeLists(req.Owner, from, to, wanted), nil
+	}
 	if req.Prefix == "" || s.reader.Admin {
 		return s.readableBetween(req.Owner, from, to, wanted), nil
 	}
@@ -116,6 +119,7 @@ const listGrowth = 4
 const alwaysSorted = listGrowth * maxListed
 
 // readableBetween returns the first readable repositories whose names' keys are in a range: as many as are wanted, or more, or all.
+// It serves the admin, and others until an upgrade has listed all repositories by name.
 //
 // Sorting all of a caller's repositories is cheap if they are few, and walking all names is cheap if most are theirs.
 // It tries both with a growing budget, and so costs a few times the cheaper. Both give the same answer.

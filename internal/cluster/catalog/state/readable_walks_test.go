@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAShortPageWalksPastNoHiddenName(t *testing.T) {
@@ -15,7 +14,6 @@ func TestAShortPageWalksPastNoHiddenName(t *testing.T) {
 }
 
 func TestAReaderOfVeryManyRepositoriesWalksPastNoHiddenName(t *testing.T) {
-	knownbug.Expect(t, "a list's time tells of hidden names")
 	requireNoWalk(t, alwaysSorted+1)
 }
 

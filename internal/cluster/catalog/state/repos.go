@@ -159,7 +159,9 @@ func (t *txn) changeSettings(repo *wire.Repo, c *wire.SetRepo) {
 	if c.NewName != nil {
 		t.keepFormerName(repo, false)
 		t.setVersion(nameKey(repo.Name), nil)
+		t.setListed(repo.Name, access.Word(repo.Word), nil)
 		repo.Name = *c.NewName
+		t.setListed(repo.Name, access.Word(repo.Word), idBytes(repo.Id))
 		t.setVersion(nameKey(repo.Name), idBytes(repo.Id))
 	}
 	if c.UnlinkOldSource {

@@ -17,6 +17,7 @@ const (
 	tableRepo       = 'r' // versioned
 	tableName       = 'n' // versioned
 	tableAudience   = 'a' // versioned
+	tableListed     = '<' // versioned
 	tableRef        = 'X' // versioned
 	tableRefList    = '=' // versioned
 	tableBranch     = 'Z' // versioned

@@ -86,6 +86,9 @@ func (t *txn) fold(stored pebble.Reader) map[string]*wire.Result {
 			t.meta.ClassesFrom = t.meta.Epoch
 		}
 	}
+	if t.HasFormat(6) && t.meta.ListedFrom == 0 {
+		t.listEarlierRepos()
+	}
 	return t.run()
 }
 
