@@ -123,7 +123,9 @@ func TestAPushTokenWaitsAMomentForAnObjectionAndObeysOne(t *testing.T) {
 			return err
 		}
 		c.silent.Store("only", true)
-		require.NoError(t, c.restart())
+		require.NoError(t, c.members[0].stop())
+		c.members[0].start()
+		time.Sleep(objectionTime - confirmPause)
 		require.Equal(t, errUnconfirmed, begin())
 		time.Sleep(2 * objectionTime)
 		require.NoError(t, begin())

@@ -15,7 +15,8 @@ func TestOneCallerCannotFillTheAuditLogsDisk(t *testing.T) {
 		c := startAudited(t)
 		c.server.cfg.Audit.FreeBytes = func() (int64, error) {
 			text, _ := os.ReadFile(c.path) // It is absent just after a rotation.
-			return int64(disk - len(text)), nil
+			rotated, _ := os.ReadFile(c.path + ".1")
+			return int64(disk - len(text) - len(rotated)), nil
 		}
 		flooder, other := "", c.token("u1")
 		if user != "" {
@@ -36,6 +37,8 @@ func TestOneCallerCannotFillTheAuditLogsDisk(t *testing.T) {
 		require.Equal(t, "u1", c.entryOf(c.ok(other, "GET search?q=abc", "")).User)
 
 		require.NoError(t, os.Rename(c.path, c.path+".1"))
+		require.Equal(t, http.StatusTooManyRequests, c.call(flooder, "GET search?q=abc", "").StatusCode)
+		require.NoError(t, os.Remove(c.path+".1"))
 		c.ok(flooder, "GET search?q=abc", "")
 	}
 }
