@@ -306,3 +306,19 @@ func (w *world) nameOnce(name, path string) {
 	w.pass()
 	w.config = usual
 }
+
+func TestAForksOwnWebhooksDoNotVouchForIt(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	m := w.open()
+	require.NoError(t, m.Once())
+	w.spur.Share("o/r")
+	w.answerWith(http.NotFound)
+	require.Error(t, m.Once())
+	repo.Commit(files{"a": "secret"})
+	w.openHost()
+	for range 2 {
+		w.tell(m, `{"repository": {"id": 7, "full_name": "o/r", "html_url": "HOST/o/r"}}`)
+	}
+	require.Error(t, m.Once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}

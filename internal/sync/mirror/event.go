@@ -246,7 +246,8 @@ func (e event) note(t target, known *state, now int64) {
 	default:
 		e.noteAlive(t, known)
 	}
-	if ownHost && e.id != "" {
+	// An id that is first heard after an absence may be a fork's, and would vouch for its next event.
+	if ownHost && e.id != "" && (news.ID != "" || known.AbsentAt == "") {
 		news.ID, news.Site = e.id, e.site()
 	}
 }
