@@ -41,6 +41,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [People whom their host had shut out could still search](a-second-factor-was-not-copied.md)
 - [Rotating the audit log gave every caller a new share](a-rotation-gave-a-new-share.md)
 - [A fork's own webhooks vouched for it](a-forks-webhooks-vouched-for-it.md)
+- [Eleven broken repositories kept every newcomer out](broken-repositories-kept-newcomers-out.md)
 - [A second sync deleted what a live one had pushed](second-sync-deleted-what-another-pushed.md)
 - [A split waited for room although a large machine had been added](split-waits-for-room-beside-an-empty-machine.md)
 - [A panic in a call or a tool would have ended a catalog, a shard process or a gateway](a-panic-in-a-call-ended-the-process.md)

@@ -98,6 +98,23 @@ func TestARepositoryThatCannotBeFetchedKeepsOnlyItsEarlierReaders(t *testing.T) 
 	require.NotContains(t, c.s.run("repo", "show", "acme/api").Stdout, "host/earlier")
 }
 
+func TestManyRepositoriesThatCannotBeFetchedKeepNoNewcomerOut(t *testing.T) {
+	t.Parallel()
+	c := startCompany(t)
+	for i := range 11 {
+		c.addRepo(fmt.Sprint("acme/attic", i), false)
+	}
+	c.s.once()
+	c.intercept("attic", func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.Contains(r.URL.Path, ".git/") && failing(http.StatusInternalServerError)(w, r)
+	})
+	c.do("PUT "+c.team+"/members/cy", nil)
+	c.addUser("dee")
+	c.do("PUT "+c.team+"/members/dee", nil)
+	require.Contains(t, c.s.tryOnce().Stderr, "11 repositories get no new readers")
+	require.Equal(t, []string{"acme/api"}, c.s.found(c.s.tokenOf(c.people["dee"].id)))
+}
+
 // startOpenCompany adds acme/plans, which ann and bob read only because it is open to acme's members.
 func startOpenCompany(t *testing.T) *company {
 	c := startCompany(t)

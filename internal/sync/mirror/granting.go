@@ -12,8 +12,12 @@ import (
 	"github.com/spur-search/spur/api"
 )
 
-// maxFrozen tells a few broken repositories from a host that is failing. Each takes a copy of its teams.
-const maxFrozen = 10
+const (
+	// maxFrozen is how many repositories one pass freezes, since each takes a copy of its teams.
+	maxFrozen = 100
+	// fewBroken are frozen even if no other can be fetched. More are then taken for a host that is failing.
+	fewBroken = 10
+)
 
 // grant is a member of a team, or a reader of a repository. The team is written as a reader, and the repository as its id on the host.
 type grant struct{ to, who string }
@@ -144,8 +148,8 @@ func (g *granter) grant(ctx context.Context) error {
 	if len(failed) > 0 {
 		failures = fmt.Errorf("%d repositories get no new readers until they are in step, such as %s", len(failed), failed[0].Name)
 	}
-	if len(failed) > 0 && len(failed) <= maxFrozen {
-		failures = errors.Join(failures, forAll(failed, func(repo api.Repo) error { return g.freeze(ctx, &repo) }))
+	if obstacles := g.toFreeze(failed); len(obstacles) > 0 {
+		failures = errors.Join(failures, forAll(obstacles, func(repo api.Repo) error { return g.freeze(ctx, &repo) }))
 		if err := g.readRepos(ctx); err != nil {
 			return errors.Join(failures, err)
 		}
@@ -156,6 +160,22 @@ func (g *granter) grant(ctx context.Context) error {
 	}))
 	failures = errors.Join(failures, g.giveReaders(ctx))
 	return errors.Join(failures, g.join(ctx, api.RosterTeam, g.completeNewcomers(), oldest))
+}
+
+// toFreeze returns the next of some failing repositories that keep a team from growing.
+func (g *granter) toFreeze(failed []api.Repo) []api.Repo {
+	isInStep := func(repo api.Repo) bool {
+		last := g.checks.of(&repo)
+		return !last.tried.IsZero() && last.succeeded.Equal(last.tried)
+	}
+	if len(failed) > fewBroken && !slices.ContainsFunc(g.repos, isInStep) {
+		return nil
+	}
+	growing := g.growing()
+	obstacles := slices.DeleteFunc(slices.Clone(failed), func(repo api.Repo) bool {
+		return !slices.ContainsFunc(repo.Readers, func(reader string) bool { return growing[reader] })
+	})
+	return obstacles[:min(len(obstacles), maxFrozen)]
 }
 
 // oldestFetches returns, for each reader, when the last good fetch began of the repository of theirs that is furthest behind.
