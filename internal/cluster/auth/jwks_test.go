@@ -1,7 +1,10 @@
 package auth
 
 import (
+	"crypto/ed25519"
+	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"maps"
@@ -101,5 +104,22 @@ func TestANewKeyWorksAtOnceAndAWithdrawnOneStopsDespiteFailedFetches(t *testing.
 		host.down.Store(false)
 		time.Sleep(90 * time.Second)
 		require.Error(t, find())
+	})
+}
+
+func TestANewKeyUnderTheOldOnesIDWorksAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := &keyHost{}
+		host.body.Store(keyWith(""))
+		keys := followKeys(t.Context(), "https://keys.example", &http.Client{Transport: host}, slog.New(slog.DiscardHandler))
+		public, private, err := ed25519.GenerateKey(nil)
+		require.NoError(t, err)
+		host.body.Store(fmt.Sprintf(`{"keys": [{"kty": "OKP", "crv": "Ed25519", "kid": "k", "x": %q}]}`, base64.RawURLEncoding.EncodeToString(public)))
+		token := jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{"sub": "17", "exp": time.Now().Add(time.Hour).Unix()})
+		token.Header["kid"] = "k"
+		signed, err := token.SignedString(private)
+		require.NoError(t, err)
+		_, err = (&JWTVerifier{keys: keys, parser: jwt.NewParser(), userClaim: "sub"}).verify(t.Context(), signed)
+		require.NoError(t, err)
 	})
 }

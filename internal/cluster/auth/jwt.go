@@ -98,6 +98,10 @@ func (v *JWTVerifier) verify(ctx context.Context, text string) (*verifiedJWT, er
 	claims := jwt.MapClaims{}
 	findKey := func(token *jwt.Token) (any, error) { return v.keys.find(ctx, token) }
 	token, err := v.parser.ParseWithClaims(text, claims, findKey)
+	if errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+		v.keys.lookForNewKeys(ctx) // A new key may have the old one's id, or none.
+		token, err = v.parser.ParseWithClaims(text, claims, findKey)
+	}
 	if err != nil {
 		return nil, err
 	}
