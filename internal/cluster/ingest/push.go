@@ -148,7 +148,11 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 		return nil, err
 	}
 	if p.repeat {
-		if err := p.checkRepeat(commit.Digest); err != nil {
+		err := p.checkRepeat(commit.Digest)
+		if p.sender.Owners != nil && p.header.Files > 0 {
+			err = p.in.guesses.answer(acknowledgedPush{p.before.Repo.GetId(), p.last.GetNumber()}, err)
+		}
+		if err != nil {
 			return nil, err
 		}
 		// It is logged, so that no write that was abandoned before it can land after it.
