@@ -42,16 +42,10 @@ func Handler(spur http.Handler, version string) http.Handler {
 	}))
 }
 
-// guard refuses a request from another site's page, or with a bad token, as MCP asks: with
+// guard refuses a request with a bad token, as MCP asks: with
 // an HTTP status and before any message is read, so that a client knows to sign in again.
 func guard(c *client.Client, next http.Handler) http.Handler {
-	var origins http.CrossOriginProtection
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// The check lets every GET pass, and MCP makes no such exception.
-		if origins.Check(&http.Request{Method: http.MethodPost, Host: r.Host, URL: r.URL, Header: r.Header}) != nil {
-			refuse(w, api.Errorf(api.CodeForbidden, "Call /mcp from a program, which sends no Origin header.", "the request comes from another site"))
-			return
-		}
 		r = r.WithContext(context.WithValue(r.Context(), senderKey{}, &sender{Request: r}))
 		if err := cmp.Or(checkToken(c, r), checkBatch(r)); err != nil {
 			refuse(w, err)

@@ -11,4 +11,4 @@ An index by audience and name would need no limit, but it is a new table with a 
 
 **Tests.** `TestAGuessAmongManyReadableRepositoriesWalksNoNames` and `TestAListGoesOnOnlyFromAPlaceThatTheClusterGave`.
 
-**Cost.** Someone who can read over 10,000 repositories gets completions from the first 1,000 until they have typed the owner and its slash. A list's time still tells roughly how many hidden names lie between two readable ones, [to someone who can read over 4,000](../leaks-that-remain.md).
+**Cost.** Someone who can read over 10,000 repositories gets completions from the first 1,000 until they have typed the owner and its slash. A list's time still told how many hidden names lay between two readable ones, until [a later fix](a-long-list-timed-hidden-names.md).

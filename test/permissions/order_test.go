@@ -105,11 +105,10 @@ func TestManyRepositoriesThatCannotBeFetchedKeepNoNewcomerOut(t *testing.T) {
 		c.addRepo(fmt.Sprint("acme/attic", i), false)
 	}
 	c.s.once()
-	c.intercept("attic", func(w http.ResponseWriter, r *http.Request) bool {
-		return strings.Contains(r.URL.Path, ".git/") && failing(http.StatusInternalServerError)(w, r)
+	c.intercept("/info/refs", func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.Contains(r.URL.Path, "attic") && failing(http.StatusInternalServerError)(w, r)
 	})
-	c.do("PUT "+c.team+"/members/cy", nil)
-	c.addUser("dee")
+	c.addUsers("dee")
 	c.do("PUT "+c.team+"/members/dee", nil)
 	require.Contains(t, c.s.tryOnce().Stderr, "11 repositories get no new readers")
 	require.Equal(t, []string{"acme/api"}, c.s.found(c.s.tokenOf(c.people["dee"].id)))

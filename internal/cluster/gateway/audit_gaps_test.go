@@ -47,6 +47,14 @@ func TestACookieIsNoSignInAtMCP(t *testing.T) {
 	require.Empty(t, c.refused(api.CodeUnauthenticated, "", "POST /mcp", toolCallOf(1, `{"query": "abc"}`), headers...).Cookies())
 }
 
+func TestAnotherSitesCallOfMCPIsRefusedAndAudited(t *testing.T) {
+	c := startAudited(t)
+	for _, request := range []string{"POST /mcp", "GET /mcp"} {
+		answer := c.refused(api.CodeForbidden, c.token("u1"), request, "", "Origin", "http://other.example")
+		require.Equal(t, "u1", c.entryOf(answer).User)
+	}
+}
+
 // unreachable is a catalog that can be cut off.
 type unreachable struct {
 	Catalog

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"net/http"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/auth"
@@ -10,6 +12,10 @@ import (
 // authorize refuses a caller that the route isn't for.
 func (s *Server) authorize(c *call, route route) (err error) {
 	allowed, atMCP := route.who, route.load == toolCall
+	// MCP refuses every request from another site's page. The check alone would let a GET pass.
+	if atMCP && s.origins.Check(&http.Request{Method: http.MethodPost, Host: c.r.Host, URL: c.r.URL, Header: c.r.Header}) != nil {
+		return api.Errorf(api.CodeForbidden, "Call /mcp from a program, which sends no Origin header.", "the request comes from another site")
+	}
 	// A bearer token is never sent by a browser on its own. All else may be another site's doing.
 	if (allowed == open || c.who.Proof == auth.ByCookie) && s.origins.Check(c.r) != nil {
 		return api.Errorf(api.CodeForbidden, "Call the API from Spur's own page, or with a bearer token.", "the request comes from another site")

@@ -215,11 +215,12 @@ func checkNeeded(text []byte, shape reflect.Type) error {
 		var object map[string]json.RawMessage
 		_ = json.Unmarshal(text, &object) // What is no object, such as a time, has no fields.
 		for field := range shape.Fields() {
-			if _, isNeeded := field.Tag.Lookup("need"); !isNeeded {
+			need, isNeeded := field.Tag.Lookup("need")
+			if !isNeeded {
 				continue
 			}
 			name := field.Tag.Get("json")
-			if value := object[name]; value == nil || string(value) == "null" {
+			if value := object[name]; value == nil || (string(value) == "null" && need != "or null") {
 				return fmt.Errorf("the answer has no field %q; the token may lack the right to see it, or the host may be too old", name)
 			}
 			if err := checkNeeded(object[name], field.Type); err != nil {

@@ -232,7 +232,7 @@ func (r *gitLabReading) readAccounts(ctx context.Context, self int64) error {
 	users, err := list[struct {
 		ID         int64            `json:"id" need:"true"`
 		State      string           `json:"state" need:"true"`
-		External   bool             `json:"external" need:"true"`
+		External   bool             `json:"external" need:"or null"`
 		Locked     bool             `json:"locked"`
 		Created    time.Time        `json:"created_at"`
 		Confirmed  *time.Time       `json:"confirmed_at"`

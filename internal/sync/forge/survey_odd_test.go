@@ -5,6 +5,9 @@ import (
 	"crypto/rsa"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,4 +121,17 @@ func TestAnAccountThatGitLabBarsFromGitReadsNothing(t *testing.T) {
 		m.IsAdmin, m.Confirmation, m.Users[1], m.Projects[0].Visibility = true, test.confirmation, test.user, "internal"
 		require.Equal(t, test.reads, mustSurvey(t, hostOf(t, m, nil, "")).admits(2, 1), name)
 	}
+}
+
+func TestAGitLabUserWhoseExternalIsNullFailsNoSurvey(t *testing.T) {
+	m := twoGroups(map[int64]forgetest.Role{}, nil)
+	m.IsAdmin = true
+	m.Trouble = func(w http.ResponseWriter, r *http.Request) bool {
+		if !strings.HasSuffix(r.URL.Path, "/users") {
+			return false
+		}
+		fmt.Fprint(w, `[{"id": 1, "state": "active", "external": null}]`)
+		return true
+	}
+	require.Equal(t, []int64{1}, mustSurvey(t, hostOf(t, m, nil, "")).Groups[notExternal])
 }

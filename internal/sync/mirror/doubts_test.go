@@ -155,7 +155,10 @@ func TestAWebhookKeepsPrivateWhatNoPassHasListedYet(t *testing.T) {
 	w.config.Sources, w.config.Public = []string{w.host.Path}, true
 	m := w.open()
 	require.NoError(t, m.Once())
-	for _, said := range []string{`"O/Secret", "private": true`, `"o/opened", "private": true`, `"o/opened", "private": false`} {
+	for _, said := range []string{
+		`"O/Secret", "private": true`, `"o/secret", "private": false, "html_url": "https://other.example/o/secret"`,
+		`"o/opened", "private": true`, `"o/opened", "private": false`,
+	} {
 		body := `{"action": "created", "repository": {"full_name": ` + said + `}}`
 		require.Equal(t, http.StatusOK, deliver(m, body, "X-Gitea-Event", "repository", "X-Gitea-Signature", sign(secret, body)))
 	}

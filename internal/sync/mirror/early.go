@@ -11,7 +11,7 @@ import (
 )
 
 // Nothing but a webhook says that a repository in a folder is private, and that mostly comes before a pass has listed it, so
-// there is no record to keep it in. Each source that may have folders therefore keeps an empty file for each private path.
+// there is no record to keep it in. Each source that may have folders therefore keeps a file for each private path, with its host's name.
 const privateSuffix = ".private"
 
 func (s *source) privateMark(hostPath string) string {
@@ -27,12 +27,18 @@ func (m *Mirror) markVisibility(e event) (failures error) {
 		switch {
 		case s.org != nil, s.single:
 		case *e.private:
-			failures = errors.Join(failures, durable.WriteFile(s.privateMark(e.path), nil))
-		default:
+			failures = errors.Join(failures, durable.WriteFile(s.privateMark(e.path), []byte(e.host)))
+		case s.isMarkedBy(e):
 			failures = errors.Join(failures, os.RemoveAll(s.privateMark(e.path)))
 		}
 	}
 	return failures
+}
+
+// isMarkedBy reports a mark that the event's own host has caused. Another may have a public repository at the same path.
+func (s *source) isMarkedBy(e event) bool {
+	host, err := os.ReadFile(s.privateMark(e.path))
+	return err == nil && string(host) == e.host
 }
 
 // isMarkedPrivate reports a folder whose path ends as a private one does.
