@@ -114,6 +114,16 @@ func TestManyRepositoriesThatCannotBeFetchedKeepNoNewcomerOut(t *testing.T) {
 	require.Equal(t, []string{"acme/api"}, c.s.found(c.s.tokenOf(c.people["dee"].id)))
 }
 
+func TestARepositoryWhoseNewNameIsTakenGetsNewReaders(t *testing.T) {
+	t.Parallel()
+	c := startCompany(t)
+	require.NoError(t, c.s.admin.PutRepo(t.Context(), "acme/taken", api.RepoSettings{}))
+	c.do("PATCH /repos/acme/api", object{"name": "taken"})
+	c.do("PUT "+c.team+"/members/cy", nil)
+	require.Contains(t, c.s.tryOnce().Stderr, "keeps its name")
+	c.requireFinds("api", "api", "api web")
+}
+
 // startOpenCompany adds acme/plans, which ann and bob read only because it is open to acme's members.
 func startOpenCompany(t *testing.T) *company {
 	c := startCompany(t)

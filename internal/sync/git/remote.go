@@ -21,7 +21,7 @@ type Answer struct {
 
 // noRepository has the words in which git and its hosts deny having a repository. Only HTTP has a code for that.
 var noRepository = regexp.MustCompile(`(?i)does not appear to be a git repository|repository not (found|exported)|` +
-	`repository does not exist|cannot find repository|no such repository|project you were looking for could not be found`)
+	`repository does not exist|cannot find repository|no such repository|project you were looking for could not be found|denied by fallthru`)
 
 // IsAbsent reports the failure of a command whose remote answered, and said that it has no such repository.
 func IsAbsent(err error) bool {

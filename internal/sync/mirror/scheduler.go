@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"iter"
+	"strings"
 	"sync"
 )
 
@@ -20,6 +21,9 @@ type job struct {
 
 // hostsAtOnce is how many hosts' worth of polls may run, and of webhooks' jobs. So many must hang before they hold up another.
 const hostsAtOnce = 4
+
+// sshSlots keeps polls and webhooks together to the ten logins at once that sshd allows by default.
+const sshSlots = 5
 
 // scheduler runs one job at a time for each repository, so there is at most a
 // goroutine for each. Polls and webhooks have slots of their own: remotes that
@@ -69,7 +73,11 @@ func (s *scheduler) shareOf(host string) *share {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.hosts[host] == nil {
-		s.hosts[host] = &share{polls: make(chan struct{}, s.hostSlots), hooks: make(chan struct{}, s.hostSlots)}
+		slots := s.hostSlots
+		if strings.HasPrefix(host, "ssh ") {
+			slots = min(slots, sshSlots)
+		}
+		s.hosts[host] = &share{polls: make(chan struct{}, slots), hooks: make(chan struct{}, slots)}
 	}
 	return s.hosts[host]
 }

@@ -51,3 +51,10 @@ func TestAHostThatHangsHoldsUpNoOther(t *testing.T) {
 		require.Equal(t, []int64{2, 150}, []int64{hung.Load(), ran.Load()})
 	})
 }
+
+func TestAnSSHHostGetsNoMoreLoginsThanItAllowsByDefault(t *testing.T) {
+	r, err := parseRemote("git@git.example:acme/api.git")
+	require.NoError(t, err)
+	share := newScheduler(t.Context(), 32, nil).shareOf(r.service())
+	require.LessOrEqual(t, cap(share.polls)+cap(share.hooks), 10)
+}
