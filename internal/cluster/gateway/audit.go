@@ -93,7 +93,7 @@ const outcomeBegun = "begun"
 
 func (c *call) auditEntry(status int, outcome string) *audit.Entry {
 	entry := &audit.Entry{
-		Time: time.Now().UTC(), Request: c.id, Action: c.trail.action.name, Status: status, Outcome: outcome,
+		Time: time.Now().UTC(), Request: cmp.Or(c.outer, c).id, Action: c.trail.action.name, Status: status, Outcome: outcome,
 		User: c.who.User, Admin: c.who.Role == auth.Admin, Pushes: c.who.Role == auth.Pusher,
 		Address: c.who.Address, MCP: c.outer != nil, Detail: c.trail.Detail,
 	}

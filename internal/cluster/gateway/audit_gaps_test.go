@@ -55,6 +55,12 @@ func TestAnotherSitesCallOfMCPIsRefusedAndAudited(t *testing.T) {
 	}
 }
 
+func TestAToolCallsLineHasTheIDOfItsAnswer(t *testing.T) {
+	c := startAudited(t)
+	answer := c.ok("", "POST /mcp", toolCallOf(1, `{"query": "abc"}`), mcpHeaders...)
+	require.Equal(t, "abc", c.entryOf(answer).Query)
+}
+
 // unreachable is a catalog that can be cut off.
 type unreachable struct {
 	Catalog

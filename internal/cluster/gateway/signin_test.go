@@ -128,6 +128,12 @@ func TestNoCodeOrStateSignsInTwice(t *testing.T) {
 	}
 }
 
+func TestGiteasNonceMayBeAnotherTabs(t *testing.T) {
+	c, host := startWithProvider(t, auth.Gitea)
+	host.Claims = fields{"nonce": "another"}
+	c.signInAtProvider()
+}
+
 func TestAnIdentityTokenForAnotherPurposeSignsNoOneIn(t *testing.T) {
 	c, host := startWithProvider(t, auth.GitLab)
 	for _, claims := range []fields{
