@@ -47,6 +47,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A reader of many repositories could time hidden names](a-long-list-timed-hidden-names.md)
 - [A rename that had to wait kept new readers out](a-taken-name-kept-new-readers-out.md)
 - [Two faults of mirroring over a real sshd](mirroring-over-a-real-sshd.md)
+- [A cut download looked whole under TLS](a-cut-download-looked-whole-under-tls.md)
+- [Leads on access and mirroring](leads-on-access-and-mirroring.md)
 - [A second sync deleted what a live one had pushed](second-sync-deleted-what-another-pushed.md)
 - [A split waited for room although a large machine had been added](split-waits-for-room-beside-an-empty-machine.md)
 - [A panic in a call or a tool would have ended a catalog, a shard process or a gateway](a-panic-in-a-call-ended-the-process.md)

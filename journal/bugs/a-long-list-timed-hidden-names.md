@@ -11,4 +11,5 @@ Earlier repositories are entered by the log's first entries of that format, 4,09
 
 **Tests.** `TestAReaderOfVeryManyRepositoriesWalksPastNoHiddenName`. The stored log of format 6 covers the conversion.
 
-**Cost.** One more row for each repository, and a seek for each of the caller's reader lists on each page. COST
+**Cost.** One more row for each repository, and a seek for each of the caller's reader lists on each page.
+For a reader of 20,000 repositories on a busy machine, a page of 100 went from 1.6 to 0.7 ms if they share one list, and from 10 to 43 ms if each has its own.

@@ -123,3 +123,19 @@ func TestAnAnswerThatIsCutShortIsAnErrorToItsClient(t *testing.T) {
 		})
 	}
 }
+
+func TestALongTextGoesWithItsLengthOverHTTP10(t *testing.T) {
+	const line = "some line of text\n"
+	text := strings.Repeat(line, 300_000)
+	c := harness.Up(t, "--shards", "1", "--nodes", "1", "--replicas", "1")
+	push(t, c.Admin, contract.File{Path: "f", Content: text})
+	conn, err := net.Dial("tcp", strings.TrimPrefix(c.URL, "http://"))
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = fmt.Fprint(conn, "GET /api/v1/file?repo=o/a&path=f&start_line=2 HTTP/1.0\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+	resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	require.NoError(t, err)
+	defer resp.Body.Close()
+	require.EqualValues(t, len(text)-len(line), resp.ContentLength)
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -37,6 +38,8 @@ type view struct {
 	path string
 	// file is set once findFile has found it.
 	file tree.Entry
+	// length is that of the text to send, if it has been measured.
+	length int
 }
 
 // admitView waits for the caller's turn to read a tree. The request is charged at once, so that
@@ -160,7 +163,34 @@ func (s *Server) file(c *call) error {
 	if err != nil {
 		return err
 	}
-	err = s.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error {
+	err = s.sendText(c, v, text)
+	if errors.Is(err, errNeedsLength) {
+		err = s.sendWithLength(c, v, text)
+	}
+	return v.explainMissingShard(err)
+}
+
+// errNeedsLength is for a long text over HTTP/1.0, which has no chunks. Under TLS, nginx takes even a reset for the end of an answer with no length.
+var errNeedsLength = errors.New("the text must be measured first")
+
+func (s *Server) sendWithLength(c *call, v *view, text searcher.Text) error {
+	length := 0
+	err := s.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error {
+		length += len(piece.Text)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	v.length = length
+	return s.sendText(c, v, text)
+}
+
+func (s *Server) sendText(c *call, v *view, text searcher.Text) error {
+	return s.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error {
+		if piece.More && v.length == 0 && !c.r.ProtoAtLeast(1, 1) {
+			return errNeedsLength
+		}
 		if c.written {
 			if err := c.checkProof(); err != nil {
 				return err
@@ -171,7 +201,6 @@ func (s *Server) file(c *call) error {
 		}
 		return v.sendPiece(c, piece)
 	})
-	return v.explainMissingShard(err)
 }
 
 func (v *view) explainMissingShard(err error) error {
@@ -209,6 +238,9 @@ func (v *view) sendPiece(c *call, piece *wire.Found) error {
 		}
 		if !piece.More {
 			return c.send(http.StatusOK, textType, piece.Text)
+		}
+		if v.length > 0 {
+			header.Set("Content-Length", strconv.Itoa(v.length))
 		}
 	}
 	_, err := c.Write(piece.Text)

@@ -247,8 +247,12 @@ func (s *step) tryAccess(ctx context.Context, gitURL string) verdict {
 	if shown[head] == "" {
 		return verdict{access: forge.Login}
 	}
-	if err := s.checkSameCommits(ctx, shown); err != nil {
-		return verdict{err: err}
+	err = s.checkSameCommits(ctx, shown)
+	switch {
+	case errors.Is(err, errOtherCommit) && s.repo == nil:
+		return verdict{access: forge.Login}
+	case err != nil:
+		return verdict{err: err} // A cache for strangers may only be behind, so a public repository just waits.
 	}
 	hidden := map[string]bool{}
 	for _, ref := range s.fetched.refs {
@@ -258,6 +262,8 @@ func (s *step) tryAccess(ctx context.Context, gitURL string) verdict {
 	}
 	return verdict{access: forge.Anyone, hidden: hidden}
 }
+
+var errOtherCommit = errors.New("its host shows that commit only after a login")
 
 // checkSameCommits fails if a stranger is shown a ref at another commit than the login is. They also differ if
 // the ref has moved since the fetch, but then a second listing with the login shows that too.
@@ -270,7 +276,7 @@ func (s *step) checkSameCommits(ctx context.Context, shown map[string]string) er
 	again := s.target.list(ctx, s.selection)
 	for name, commit := range again.tips() {
 		if commit != "" && differing[name] == commit {
-			return fmt.Errorf("its host shows the newest commit of %s only after a login", name)
+			return fmt.Errorf("%s: %w", name, errOtherCommit)
 		}
 	}
 	return again.err

@@ -80,6 +80,11 @@ func TestThePublicGetsNoCommitThatOnlyALoginIsShown(t *testing.T) {
 			commitOn(repo, "dev", files{"a": "secret"})
 			require.Error(t, w.once())
 			require.Equal(t, before, w.spur.Refs("o/r"))
+
+			require.NoError(t, w.spur.Client.ForgetRepoAt(t.Context(), "o/r", w.spur.Repo("o/r").Version))
+			w.loseCache()
+			w.pass()
+			require.False(t, w.isPublic("o/r"))
 		})
 	}
 }

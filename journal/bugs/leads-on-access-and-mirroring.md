@@ -1,0 +1,26 @@
+# Leads on access and mirroring
+
+**Found by** models that tested sign-in, permissions and mirroring, and left these untried. Each was tried once, unless its row says that it was only read.
+
+| Lead | Result | Test |
+|---|---|---|
+| Two tabs sign in at Gitea at once | True on a real Gitea, which keeps one nonce for both: the first got 401. Spur now relies on PKCE there | `TestGiteasNonceMayBeAnotherTabs` |
+| An MCP call's audit line has another request id than its answer | True. It had the inner request's, and now has the outer one | `TestAToolCallsLineHasTheIDOfItsAnswer` |
+| Another site's call of `/mcp` has no audit line | True. The check has moved to the gateway | `TestAnotherSitesCallOfMCPIsRefusedAndAudited` |
+| A GitLab user whose `external` is null fails every pass | True by the code. Null now counts as false, and an absent field still fails | `TestAGitLabUserWhoseExternalIsNullFailsNoSurvey` |
+| Another host's webhook clears the mark of a private path | True by the code. The mark now names its host | `TestAWebhookKeepsPrivateWhatNoPassHasListedYet` |
+| Strangers see a ref at an older commit | [Fixed](a-listing-passed-for-a-fetch.md) | |
+| Two syncs with tokens of different reach | [Fixed](syncs-that-take-turns-deleted.md) | |
+| A fork at an absent URL's very commit | [Fixed](a-fork-arrived-at-the-indexed-commits.md) | |
+| `--once --repo` frees a list's URL after an absence | It does. That run owns the repository until the list's next commit | `TestAURLThatAloneWasAbsentNeedsTheUsersWordOnce` |
+| Spur gives less than Gitea just after a team's deletion | Not shown on a real Gitea, for a member of two teams | |
+| A reader who leaves the old team during a refiling is withheld | True in the catalog's state. They wait for the refiling as a new reader does, and the answer says so. Not changed | |
+| A second push with `drop_refs` at the same commit drops nothing | True, as the API's page says: it equals a retry. A `PATCH` drops them | |
+| An ssh mirror whose web URL has closed, and that the admin opens again, gets commits | True in `decide`. It is the admin's choice after a closing, as over https | |
+| `spur repo set --public` opens refs that the host hides | An earlier tester saw it last until the next good pass. The admin has asked for it | |
+| Rotating the cluster secret ends agents' client ids | Only read. The manual now says so | |
+| An App may need the organisation's `administration` to see the base permission | Only read, since it takes a real GitHub. A survey without that field fails, and names it | |
+
+Earlier fixes had ended the other leads: names that swap, gaps in the audit log, a cookie at `/mcp`, a restricted admin, a reset in a pass, suspended members, an App's refused token, and hidden refs after an outage.
+
+**Cost.** At Gitea, a sign-in has one check fewer. The calls of one MCP batch share an id.
