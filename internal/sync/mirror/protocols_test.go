@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/sync/mirror"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
@@ -163,7 +164,7 @@ func TestWebhooksOfAHostWhoseSSHHangsHoldUpNoOther(t *testing.T) {
 	// Each wait is well within the minute after which a hung listing is given up.
 	require.Eventually(t, func() bool {
 		hung, _ := os.ReadDir(started.Path)
-		return len(hung) == gitpush.Workers()
+		return len(hung) == mirror.SSHSlots
 	}, 25*time.Second, 10*time.Millisecond)
 	post(m, githubPush, "X-Gitlab-Token", secret)
 	require.Eventually(t, func() bool { return w.spur.Files("acme/api") != nil }, 25*time.Second, 10*time.Millisecond)
