@@ -1,6 +1,6 @@
 # Leads on access and mirroring
 
-**Found by** models that tested sign-in, permissions and mirroring, and left these untried. Each was tried once, unless its row says that it was only read.
+**Found by** models that tested sign-in, permissions and mirroring, and left these untried. Each was tried once, unless its row says that it was only read, or goes by the code.
 
 | Lead | Result | Test |
 |---|---|---|
@@ -9,6 +9,9 @@
 | Another site's call of `/mcp` has no audit line | True. The check has moved to the gateway | `TestAnotherSitesCallOfMCPIsRefusedAndAudited` |
 | A GitLab user whose `external` is null fails every pass | True by the code. Null now counts as false, and an absent field still fails | `TestAGitLabUserWhoseExternalIsNullFailsNoSurvey` |
 | Another host's webhook clears the mark of a private path | True by the code. The mark now names its host | `TestAWebhookKeepsPrivateWhatNoPassHasListedYet` |
+| A private repository's wiki is published from a folder | True by the code. Its repository's events now count for it | `TestAWikiIsAsPrivateAsItsRepository` |
+| One tag that can't be fetched stops a repository's grants | True by the code. One that was never indexed no longer does | `TestABadRefStopsNoNewOneAndCostsNoClone` |
+| An old event with a former repository's id marks the present one as replaced | Only read. It equals a fork's first event, and the outcome neither leaks nor deletes | |
 | Strangers see a ref at an older commit | [Fixed](a-listing-passed-for-a-fetch.md) | |
 | Two syncs with tokens of different reach | [Fixed](syncs-that-take-turns-deleted.md) | |
 | A fork at an absent URL's very commit | [Fixed](a-fork-arrived-at-the-indexed-commits.md) | |

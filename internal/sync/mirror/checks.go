@@ -48,7 +48,7 @@ func (c *checks) note(repo checkedRepo, began time.Time, err error) {
 	defer c.mu.Unlock()
 	last := c.byRepo[repo]
 	last.tried = began
-	if err == nil || errors.Is(err, errKeepsName) {
+	if err == nil || errors.Is(err, errRestInStep) {
 		last.succeeded = began
 	}
 	c.byRepo[repo] = last

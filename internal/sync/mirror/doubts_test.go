@@ -193,6 +193,7 @@ func TestABadRefStopsNoNewOneAndCostsNoClone(t *testing.T) {
 	require.Error(t, w.once())
 	require.Equal(t, commits{"refs/heads/dev": good}, w.spur.Refs("o/r"))
 	require.Contains(t, w.log(), "refs/heads/broken can't be fetched")
+	require.Contains(t, w.log(), "the rest is in step", "so it holds up no grant")
 	w.onlyClone()
 }
 
@@ -324,4 +325,19 @@ func TestAForksOwnWebhooksDoNotVouchForIt(t *testing.T) {
 	}
 	require.Error(t, m.Once())
 	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}
+
+func TestAWikiIsAsPrivateAsItsRepository(t *testing.T) {
+	w := newWorld(t)
+	w.repo("o/early.wiki", files{"a": "early"})
+	w.config.Sources, w.config.Public = []string{w.host.Path}, true
+	m := w.open()
+	require.NoError(t, m.Once())
+	for _, path := range []string{"o/early", "o/late"} {
+		w.tell(m, `{"repository": {"full_name": "`+path+`", "private": true}}`)
+	}
+	w.repo("o/late.wiki", files{"a": "late"})
+	require.NoError(t, m.Once())
+	require.False(t, w.isPublic("o/early.wiki"))
+	require.False(t, w.isPublic("o/late.wiki"))
 }

@@ -14,6 +14,9 @@ import (
 // there is no record to keep it in. Each source that may have folders therefore keeps a file for each private path, with its host's name.
 const privateSuffix = ".private"
 
+// wikiSuffix ends the path of a repository's wiki, which is as private as that is, and has no events of its own.
+const wikiSuffix = ".wiki"
+
 func (s *source) privateMark(hostPath string) string {
 	return filepath.Join(s.dir, hash(strings.ToLower(hostPath))+privateSuffix)
 }
@@ -46,7 +49,7 @@ func (t target) isMarkedPrivate() (bool, error) {
 	if t.localPath() == "" {
 		return false, nil
 	}
-	parts := strings.Split(t.hostPath(), "/")
+	parts := strings.Split(strings.TrimSuffix(t.hostPath(), wikiSuffix), "/")
 	for i := range parts {
 		_, err := os.Stat(t.from.privateMark(strings.Join(parts[i:], "/")))
 		if !errors.Is(err, fs.ErrNotExist) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
@@ -49,7 +50,11 @@ func (s *step) pushRefs(ctx context.Context, plan gitpush.RefPlan) error {
 func (s *step) applyRefs(ctx context.Context, plan gitpush.RefPlan) (gitpush.RefOutcome, error) {
 	var unfetched error
 	if s.target.path == "" {
+		indexed := s.countIndexed(plan.Push)
 		plan.Push, unfetched = s.fetchRefs(ctx, plan.Push)
+		if errors.Is(unfetched, errBadRef) && s.countIndexed(plan.Push) == indexed && len(s.outrun) == 0 {
+			unfetched = fmt.Errorf("%w; %w", unfetched, errRestInStep)
+		}
 	}
 	local, err := s.openLatest()
 	if err != nil {
@@ -60,6 +65,15 @@ func (s *step) applyRefs(ctx context.Context, plan gitpush.RefPlan) (gitpush.Ref
 		Options: gitpush.Options{Wait: s.config.Wait},
 	}.Apply(ctx, plan)
 	return outcome, cmp.Or(err, unfetched)
+}
+
+func (s *step) countIndexed(updates []gitpush.RefUpdate) (count int) {
+	for _, update := range updates {
+		if slices.ContainsFunc(s.held.onServer, func(ref api.Ref) bool { return ref.Ref == update.Name }) {
+			count++
+		}
+	}
+	return count
 }
 
 // reviewRefs lists the source again after a change, and returns what is left of that change's failure.

@@ -24,8 +24,8 @@ const (
 
 var (
 	errOvertaken = errors.New("webhooks keep changing what is known of it")
-	// errKeepsName ends a step that has brought all but the name in step.
-	errKeepsName = errors.New("keeps its name")
+	// errRestInStep marks a failure that leaves nothing indexed which the source has withdrawn. It holds up no grant.
+	errRestInStep = errors.New("the rest is in step")
 	// errBehind says that a step has succeeded, and that the source has moved on since.
 	errBehind = errors.New("its source has moved on")
 	// errOutrun says that the source moved on before a step had done its work.
@@ -369,7 +369,7 @@ func (s *step) change(ctx context.Context, a change) error {
 func (s *step) rename(ctx context.Context, a rename) error {
 	err := s.patch(ctx, api.RepoPatch{Name: &a.name, Origin: &a.origin})
 	if api.HasCode(err, api.CodeInvalidRequest) {
-		s.renameErr = fmt.Errorf("%s %w, and can't be renamed to %s: %w", s.name, errKeepsName, a.name, err)
+		s.renameErr = fmt.Errorf("%s keeps its name, and can't be renamed to %s: %w; %w", s.name, a.name, err, errRestInStep)
 		return nil
 	}
 	if err != nil {
