@@ -18,11 +18,14 @@ Garage answers a PUT before its last transaction is sure to outlast a cut on all
 | Acknowledge only once shards have saved the push | Pushes would fail while a shard is down |
 | Put the content in etcd | A push may have gigabytes |
 
+**Tried.** One Garage host with both fsyncs ran on an ext4 image. It was killed as soon as a PUT was answered, and started on what had reached the device. That lost 0 of 15 objects, 0 of 15 that were read back,
+and 0 of 15 that a second PUT followed. The medians were 17, 19 and 25 ms. Garage probably commits again, for its own tables, sooner than we could cut. So the second PUT costs half as much again, and no gain could be shown.
+
 So a push is as durable as the store's PUT. One that was undone is [damage](../docs/damage.md#when-data-is-lost), which answers name.
 
 ## Clocks that are wrong
 
-A token expires at a time of day. After all processes were down, a clock that is a day ahead and an outage of a day look the same. Taking the token would honour an expired one in the second case, so it is refused, and [never deleted](bugs/clock-wrong-for-hours.md).
+One wrong clock [no longer refuses a token's reads](bugs/clock-ahead-refused-live-tokens.md). After all processes were down, a clock that is a day ahead and an outage of a day look the same. So there the token is refused, and [never deleted](bugs/clock-wrong-for-hours.md).
 The age of lag is too low only by [time that no process measured](bugs/skewed-clock-hides-lag.md), for the same reason.
 
 ## Searches while the only disk is full
@@ -30,14 +33,19 @@ The age of lag is too low only by [time that no process measured](bugs/skewed-cl
 A search begins by asking etcd whether any revocation is newer than its catalog. etcd and Pebble both end when their logs can't be written, and `spur up` has one of each on one disk. Answering without them could serve a reader who was removed.
 A reserve that is freed on demand doesn't help, since whatever filled the disk takes that too. A tester saw searches return 3 seconds after room did. This wasn't attempted.
 
-## A taken peer port of `spur up --etcd-members 3`
-
-That port is part of the member's identity, which only a quorum can change, and after a full stop the members wait for each other. A member could listen elsewhere and only dial out. But the others would go on sending Raft's messages to
-the old port, and its likeliest holder is a copy of the same folder, with the same secret and ids. So the start is refused, and names the port. This wasn't built.
-
 ## Estimates after an uneven split
 
 Shards then differ twofold, and estimates of cost take them for equal. But the large ones have consecutive numbers, and a sample of 36 is spread evenly over the numbers. So it holds its share of the content to within 3%,
 at every step of a split and from every start (`TestASampleOfUnevenShardsHoldsItsShareOfTheContent`). Counts themselves come from all shards. Weights would gain nothing that could be seen.
 
-Changing the replicas to 3, 1 and 2 again can leave a search with 10 calls in place of 6. That costs only time.
+## Runs after a change of the replicas
+
+This one is open, and a design could end it. Each process builds four replicas at a time, so new ones are scattered. Balancing then joins no runs, since any single move makes the load uneven. No answer changes, but a search makes more calls.
+
+| On 12 simulated processes with 120 shards | Runs with 2, 3, 1 and 2 replicas |
+|---|---|
+| Today | 12, 43, 25, 47 |
+| Tried: drop the replica that continues no run | 12, 43, 12, 42. With 240 shards it gained nothing |
+| Tried: swap two replicas whenever that makes runs longer | It hadn't settled after 99 swaps, each of which copies two shards. Three tests of placement failed, one since lost machines no longer got their layout back |
+
+What is left to try is to deal the shards anew, and move towards that. It would copy most of the cluster. `TestChangesOfTheReplicasLeaveRunsWhole` is marked.

@@ -63,7 +63,7 @@ func printStatus(w io.Writer, s *api.Status) error {
 		table.row("outage", "over half of the machines are down, so nothing is rebuilt; start them, or `spur drain` those that are gone")
 	}
 	if s.Shards.WithoutRoom > 0 {
-		table.row("space", "no machine has room to rebuild "+english.Plural(s.Shards.WithoutRoom, "shard", "")+"; start those that are down, or add machines or disk")
+		table.row("space", "no machine has room to rebuild "+english.Plural(s.Shards.WithoutRoom, "shard", "")+"; start those that are down, check that they reach the store, or add machines or disk")
 	}
 	table.row("repositories", humanize.Comma(s.Repos))
 	if s.Refs > 0 {

@@ -165,7 +165,7 @@ func (f *storeFlags) createBeside(source storeFlags) error {
 // createAlone is create, for a folder that must hold nothing but a store.
 func (f *storeFlags) createAlone() error {
 	entries, _ := os.ReadDir(f.location) // If it is absent or unreadable, create says what is wrong.
-	if f.isFolder() && !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() == objstore.Archive }) {
+	if f.isFolder() && !slices.ContainsFunc(entries, f.isPartOfStore) {
 		for _, entry := range entries {
 			if name := entry.Name(); name != "tmp" && name != "lost+found" && !strings.HasPrefix(name, ".") {
 				return fmt.Errorf("%s holds %q, and no backup; give an empty folder", f.location, name)
@@ -173,6 +173,15 @@ func (f *storeFlags) createAlone() error {
 		}
 	}
 	return f.create()
+}
+
+// isPartOfStore reports whether an entry of the folder is an archive, or holds objects. The first release's stores have no archive.
+func (f *storeFlags) isPartOfStore(entry os.DirEntry) bool {
+	inside, _ := os.ReadDir(filepath.Join(f.location, entry.Name())) // A file has nothing inside.
+	return entry.Name() == objstore.Archive || slices.ContainsFunc(inside, func(file os.DirEntry) bool {
+		_, _, _, isObject := objstore.ParseName(file.Name())
+		return isObject
+	})
 }
 
 func repositories(n int) string { return english.Plural(n, "repository", "repositories") }

@@ -1,6 +1,6 @@
 # A backup that was cut off erased objects of a finished one
 
-**How it showed.** A model that read the code found it, and showed it on a mock. One run overtook another and exited with 0. The slower one's write of a bundle was then cut off, and the backup lacked that bundle. It wasn't tried on Garage itself.
+**How it showed.** A model that read the code found it, and showed it on a mock. One run overtook another and exited with 0. The slower one's write of a bundle was then cut off, and the backup lacked that bundle. Garage was [later seen to do so](stand-ins-were-lost-or-ignored.md).
 
 **Cause.** Runs that overlap write the same names. On Garage, a second write that is cut off can erase the first.
 

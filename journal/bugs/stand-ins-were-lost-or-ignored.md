@@ -11,8 +11,8 @@
 | An erased object that stayed listed failed every run for a week, and was then vouched for | Runs believed an unfinished run's check, from before the erasure | It is copied again, and a note goes only after its stand-ins are stored | `TestWhatAnUnfinishedBackupCheckedIsReadAgainIfAnotherMayEraseIt` |
 | A restore that went on didn't name a damaged bundle | It had noted the bundle as checked | It notes only good ones | `TestARestoreThatGoesOnStillNamesWhatItSalvaged` |
 
-**On Garage.** A proxy held back the first PUT of each of 200 bundles. After the run it sent each once, and closed the connection just as Garage had stored it. In 1,200 such writes, with and without fsync, one Garage host erased nothing. Three hosts weren't tried.
-So the bundles were then deleted by hand. The restore had 0 of 200 files before the fix, and all of them after it, from stand-ins.
+**On Garage.** A proxy held back the first PUT of each of 200 bundles. After the run it sent each once, and closed the connection just as Garage had stored it. On three hosts, Garage erased 7 of them, in each of two runs.
+fed33ff0's backup had exited with 0, and restored 193 of 200 files. This release's restored all, from stand-ins. A single host erased nothing in 1,200 such writes, which is why earlier tries had seen none.
 
 **A first fix** had each run read all that the notes name. Each run that was cut short then left the next one more to read, and `TestABackupThatIsCutShortAnywhereLeavesAWholeOne` never ended.
 
