@@ -350,17 +350,20 @@ func TestThreeEtcdMembersWhosePeerPortsAreTakenGetOthers(t *testing.T) {
 	c.Start()
 	awaitFound(t, c.URL, c.AdminToken, "before")
 
-	// A member is still refilled by the others, and then makes a quorum with one of them.
+	// A member that is refilled must learn the new addresses, though the log begins with the old ones.
+	for _, member := range []string{"etcd-0", "etcd-1", "etcd-2"} {
+		require.NoError(t, c.Stop(syscall.SIGTERM))
+		require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, member)))
+		c.Start()
+		harness.Eventually(t, "the member to serve", func(context.Context) error {
+			conn, err := net.Dial("tcp", children(t, c.Dir)[member].Addr)
+			if err != nil {
+				return err
+			}
+			return conn.Close()
+		})
+	}
 	require.NoError(t, c.Stop(syscall.SIGTERM))
-	require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, "etcd-0")))
 	c.Start()
-	harness.Eventually(t, "the member to serve", func(context.Context) error {
-		conn, err := net.Dial("tcp", children(t, c.Dir)["etcd-0"].Addr)
-		if err != nil {
-			return err
-		}
-		return conn.Close()
-	})
-	c.Processes(harness.Etcd)[1].Kill(t)
 	push(t, c.URL, c.AdminToken, "after")
 }

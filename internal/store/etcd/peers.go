@@ -64,10 +64,10 @@ func (m *member) peerHandler() http.Handler {
 		return server.handOver(r.Context(), m.Members[r.FormValue("for")])
 	}))
 	mux.Handle(catchUpPath, m.onceRunning(func(server *running, _ http.ResponseWriter, r *http.Request) error {
-		// This returns once this member has applied the write, and so all before it.
-		// A deletion goes through Raft even if it deletes nothing, and a full quota doesn't refuse it.
-		_, err := server.DeleteRange(r.Context(), &pb.DeleteRangeRequest{Key: []byte("/spur/rejoined")})
-		return err
+		if err := server.writeNothing(r.Context()); err != nil {
+			return err
+		}
+		return m.outgrowOldAddresses(r.Context(), server)
 	}))
 	mux.Handle(syncTimePath, m.onceRunning(func(_ *running, w http.ResponseWriter, _ *http.Request) error {
 		took, err := m.timeSync()
@@ -93,6 +93,13 @@ func (m *member) onceRunning(handle func(*running, http.ResponseWriter, *http.Re
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	}
+}
+
+// writeNothing returns once this member has applied a new write, and so all before it.
+// A deletion goes through Raft even if it deletes nothing, and a full quota doesn't refuse it.
+func (r *running) writeNothing(ctx context.Context) error {
+	_, err := r.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("/spur/rejoined")})
+	return err
 }
 
 // handOver makes the third member, which is neither this one nor the one at

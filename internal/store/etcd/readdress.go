@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -33,10 +34,26 @@ func Readdress(dir, name string, members map[string]string) error {
 
 func readdressedMarker(dir string) string { return filepath.Join(dir, "readdressed") }
 
+func (m *member) wasReaddressed() bool {
+	_, err := os.Stat(readdressedMarker(m.Dir))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// outgrowOldAddresses sees to it that an empty member is refilled from this one's database. Raft's log begins with the
+// old addresses, and is sent whole until etcd drops its first entry. That takes 100 entries, and the rest are to spare.
+func (m *member) outgrowOldAddresses(ctx context.Context, server *running) error {
+	const enoughEntries = 150
+	for m.wasReaddressed() && server.AppliedIndex() < enoughEntries {
+		if err := server.writeNothing(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // storeAddresses puts them in the database of a member that was readdressed, since etcd goes by that.
 func (m *member) storeAddresses(logger *zap.Logger) error {
-	_, err := os.Stat(readdressedMarker(m.Dir))
-	if errors.Is(err, fs.ErrNotExist) || m.disk.empty() {
+	if !m.wasReaddressed() || m.disk.empty() {
 		return nil
 	}
 	database := backend.NewDefaultBackend(logger, datadir.ToBackendFileName(m.Dir))
