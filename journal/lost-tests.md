@@ -20,3 +20,9 @@
 
 It excuses what `shards_missing` may hide, even of a push that was called searchable, and it doesn't bound that count from above. It knows nothing of the faults, and a shard may be lost at any time after an answer, so it can't do either soundly.
 The fault tests do know. `TestEveryReplicaOfSomeShardsIsDown` requires the exact count in every answer, and that a push which touches those shards isn't called searchable. `TestNoSingleFaultDuringAPushMakesAShardMissing` requires a count of zero.
+
+## Two leniencies that an audit named
+
+The tests of upgrades and moves passed any page that ended with `budget`. They now fail on one that had 5 s, as half of the load's searches do.
+
+The checker lets a repository that only a push has made be empty, or unknown, at a snapshot from just then. That stays. Its caller may read it now, any file or commit there still breaks a rule, and the manual has promised the empty answer since a release.

@@ -11,6 +11,9 @@ import (
 	"github.com/spur-search/spur/internal/lab/checker/oracle"
 )
 
+// ampleTimeoutMS is the longer of the timeouts that the load's searches have.
+const ampleTimeoutMS = 5000
+
 const (
 	// probeEvery is the resolution of the report's longest stall and longest wait.
 	probeEvery = 100 * time.Millisecond
@@ -95,7 +98,7 @@ func (c client) newSearch(names []string) search {
 		Limit:        oracle.Pick(c.Generator, 5, 20, 50, 1000),
 		MaxLines:     oracle.Pick(c.Generator, 2, 10, 1000),
 		MaxLocations: oracle.Pick(c.Generator, 1, 5, 1000, 1000),
-		TimeoutMS:    oracle.Pick(c.Generator, 1000, 5000),
+		TimeoutMS:    oracle.Pick(c.Generator, 1000, ampleTimeoutMS),
 	}}
 }
 

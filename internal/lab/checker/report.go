@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 	"unicode"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
 )
 
 const (
@@ -138,6 +140,10 @@ func (r *Report) tallySearch(h *history, s *search) {
 	for _, p := range s.answered() {
 		for _, reason := range p.Answer.Reasons {
 			count(r.Partial, reason, p.call)
+		}
+		// A busy machine can use up the load's shorter timeout, but none of its searches needs the longer.
+		if p.Answer.Has(contract.ReasonBudget) && s.Request.TimeoutMS >= ampleTimeoutMS {
+			count(r.Partial, "budget, with ample time", p.call)
 		}
 		if p.Answer.Lag.Repos > 0 {
 			r.Checked["lag report"]++
