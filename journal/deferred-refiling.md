@@ -42,3 +42,10 @@ A build that deferred every change, and slowed a quarter of the rehearsals, ran 
 - The lag's age was that of the oldest refiling of any repository.
 
 After those fixes, two runs of 100 s with 22 kills had 5,488 pushes and 17,719 pages. Their one violation was a lag reported for a repository with no commit, which only that build defers.
+
+## A removal that waits for its new rank
+
+A huge repository that turns private ranks as public until it is refiled. We built the fix that serves a change of stars: the answer waits for the refiling.
+With 50,000 files on one shard of a busy machine, the answer took 2.0 s in place of 12 ms, in one run each. Whoever can push a large tree could lengthen that, and with it a sync's next removal. That is worse than a wrong order, so we undid it.
+
+Ranking those files as private at once isn't built. Scans rely on no location ranking better than the tier that it is filed under.
