@@ -6,6 +6,8 @@
 
 **Fix.** Version 4 answers meanwhile, as a twin on fed33ff0 would. A query asks it only for the 6-grams and words that it has. `spur upgrade finish` waits for the indexing, since searches after it rely on the new definitions.
 
-**Test.** `TestVersion4AnswersUntilTheUpgradeIsFinished`, `TestSegmentsOfVersions2To4StillRead`, and `TestASoleReplicaAnswersWhileItIndexesAgain` with fed33ff0's binary.
+**What the first fix missed.** A model that tested it restarted the catalog. The new leader had no reports yet, which passed for the end of the indexing. Now a replica that hasn't reported is waited for.
+
+**Test.** `TestAReplicaThatHasNotReportedMayStillBeIndexing`, `TestVersion4AnswersUntilTheUpgradeIsFinished`, `TestSegmentsOfVersions2To4StillRead`, and `TestASoleReplicaAnswersWhileItIndexesAgain` with fed33ff0's binary.
 
 **Cost.** Such a query is prepared again for each old segment. What needs the new format begins later, also under `spur up`.

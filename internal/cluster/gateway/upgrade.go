@@ -78,12 +78,20 @@ func (s *Server) finishUpgrade(c *call) error {
 		return api.Errorf(api.CodeInvalidRequest, "Restart those with the new release, one machine at a time, and try again.",
 			"the upgrade can't be finished: %s", upgrade)
 	}
-	if now.OutdatedBytes > 0 && !s.reindexingEnds(ctx) {
-		return api.Errorf(api.CodeUnavailable, "Try again once `spur status` no longer says so.",
-			"the upgrade can't be finished while replicas are indexing definitions")
+	if mayBeReindexing(now) && !s.reindexingEnds(ctx) {
+		return api.Errorf(api.CodeUnavailable, "Try again once `spur status` shows all shards serving, and none indexing.",
+			"the upgrade can't be finished while replicas are starting, or indexing definitions")
 	}
 	finish := &wire.Command_FinishUpgrade{FinishUpgrade: &wire.FinishUpgrade{Format: uint32(upgrade.Format)}}
 	return s.submit(c, &wire.Command{Kind: finish}, api.FinishedUpgrade{Format: upgrade.Format, Raised: true})
+}
+
+// mayBeReindexing allows for a process that this leader hasn't heard yet, and for a shard whose replicas are still being opened.
+func mayBeReindexing(now *wire.ClusterStatus) bool {
+	someShardIsOut := int(now.Serving) < now.Cluster.Serving().Len()
+	return now.OutdatedBytes > 0 || slices.ContainsFunc(now.Nodes, func(n *wire.NodeStatus) bool {
+		return !n.Node.GetDown() && (n.Format == 0 || someShardIsOut && n.Serving < n.Shards)
+	})
 }
 
 // reindexingEnds reports whether it does before ctx, as a small cluster's will.
@@ -91,7 +99,7 @@ func (s *Server) reindexingEnds(ctx context.Context) bool {
 	const poll = 250 * time.Millisecond
 	for wait.Sleep(ctx, poll) {
 		now, err := s.cfg.Catalog.Status(ctx, &wire.Empty{})
-		if err == nil && now.OutdatedBytes == 0 {
+		if err == nil && !mayBeReindexing(now) {
 			return true
 		}
 	}
