@@ -4,8 +4,8 @@
 
 **Cause.** The gateway charged for the content in a line, and a line with `blob` has none.
 
-**Fix.** Each copy is charged by its blob's size, which comes from earlier in the push or from the shard's lookup. If neither knows it, the copy pays as the largest file that its repository has had, which each commit notes. A refusal that rests on such a guess is a 503. A change of attributes with no shard to ask still pays nothing for its text. A repository from an earlier release has no such note: there a blob's first sixteen new paths in a push are free, and the rest pay for 100 MiB. A model that tested it showed that this rule errs both ways. Sizes in the tree's entries would end that, at the cost of a new format. The first version asked for the content instead, and a model that tested it found that a copied folder then got 422 while shards were down.
+**Fix.** Each copy is charged by its blob's size, which comes from earlier in the push or from the shard's lookup. If neither knows it, the copy pays as the largest file that its repository has had, which each commit notes. If such a guess doesn't fit, the answer is `missing_blobs`, and the push lands once its client has sent that content, with no shard up. A change of attributes with no shard to ask still pays nothing for its text. A repository from an earlier release has no such note: there each copy pays for 100 MiB. For a while the first sixteen were free, and a refusal was a 503. A model that tested it went four times past the limit that way, and the 503 lasted as long as the outage. Sizes in the tree's entries wouldn't help, since old trees have none. The first version asked for the content even where there was room, and a model that tested it found that a copied folder then got 422 while shards were down.
 
-**Test.** `TestEveryCopyOfANamedBlobPaysForItsText`, `TestCopiesOfUnchangedFilesNeedNoShard`.
+**Test.** `TestEveryCopyOfANamedBlobPaysForItsText`, `TestCopiesOfUnchangedFilesNeedNoShard`, `TestCopiesInARepositoryOfAnEarlierReleasePayWithNoShardUp`, `TestCopiesWhoseGuessedSizeDoesNotFitLandWithTheirContentAndNoShard`.
 
-**Cost.** Four bytes of a gateway for each blob of a push, and a lookup for a copy of an unchanged file.
+**Cost.** Four bytes of a gateway for each blob of a push, and a lookup for a copy of an unchanged file. With a shard down, an old repository's push of thousands of copies is sent again with content. One whose guess just fits keeps that room from others until 5 s after it is published.

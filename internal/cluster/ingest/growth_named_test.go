@@ -9,7 +9,6 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestEveryCopyOfANamedBlobPaysForItsText(t *testing.T) {
@@ -66,11 +65,22 @@ func TestCopiesOfUnchangedFilesNeedNoShard(t *testing.T) {
 }
 
 func TestCopiesInARepositoryOfAnEarlierReleasePayWithNoShardUp(t *testing.T) {
-	knownbug.Expect(t, "with its shard down, a few copies of a large file in an old repository take no room")
 	large := strings.Repeat("a line\n", 100_000)
 	c := newCluster(t)
 	c.must(full("c1"), inline("large", large))
 	c.accepts[0].Commit.SizeBound, c.shardsDown = 0, true
 	c.must(full("c2"), reference("large", large), reference("same", large))
 	require.Greater(t, c.accepts[1].Growth.Total, limits.TableBytesOfText(len(large)))
+}
+
+func TestCopiesWhoseGuessedSizeDoesNotFitLandWithTheirContentAndNoShard(t *testing.T) {
+	var copies []api.PushLine
+	for i := range 100 {
+		copies = append(copies, reference(fmt.Sprint("copy", i), "small"))
+	}
+	c := newCluster(t)
+	c.must(full("c1"), inline("a", "small"))
+	c.accepts[0].Commit.SizeBound, c.shardsDown, c.room = 0, true, 1<<20
+	require.Equal(t, api.CodeMissingBlobs, c.push(full("c2"), append([]api.PushLine{reference("a", "small")}, copies...)...))
+	c.must(full("c2"), append([]api.PushLine{inline("a", "small")}, copies...)...)
 }

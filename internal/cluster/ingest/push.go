@@ -174,9 +174,8 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 	if p.out.packer != "" && api.HasCode(err, api.CodeUnavailable) {
 		p.in.packers.avoid(p.out.packer, err) // Its store may be a copy of the cluster's.
 	}
-	if api.HasCode(err, wire.CodeNoRoom) && len(p.references.unsized) > 0 {
-		return nil, api.Errorf(api.CodeUnavailable, "Nothing has changed. Try again once the last commit is searchable, or send the content.",
-			"the shards may lack the memory for this push's copies of files, and can't say now how large those are")
+	if api.HasCode(err, wire.CodeNoRoom) {
+		return nil, p.references.askForUnsized(err)
 	}
 	return landed, err
 }

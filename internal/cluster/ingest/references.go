@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -17,9 +18,6 @@ const lookupBatch = 16 << 10
 
 // storedPoll spaces a push's questions about content that the store may lack. A checkpoint takes a second or more.
 const storedPoll = 500 * time.Millisecond
-
-// mostUnsized new paths of a blob pay nothing for its text if nothing bounds its size. Its first path has paid, so that bounds what they add.
-const mostUnsized = 16
 
 // These stand for a blob's size until that is known.
 const (
@@ -170,12 +168,22 @@ func (r *references) lookUp(ctx context.Context) {
 // chargeUnsized pays for the blobs of the last commit whose size no shard could say.
 func (r *references) chargeUnsized() {
 	for id, waiting := range r.unsized {
-		if r.oldSizeBound != 0 {
-			r.growth.addText(id, int32(r.oldSizeBound), waiting.atNewPaths)
-		} else {
-			r.growth.addText(id, blob.MaxSize, max(0, waiting.atNewPaths-mostUnsized))
+		r.growth.addText(id, int32(cmp.Or(r.oldSizeBound, blob.MaxSize)), waiting.atNewPaths)
+	}
+}
+
+// askForUnsized takes a refusal for lack of room. If that may rest on a guess at sizes, it asks for the content, which tells them.
+func (r *references) askForUnsized(noRoom error) error {
+	var guessed []string
+	for id, waiting := range r.unsized {
+		if waiting.atNewPaths > 0 && len(guessed) < api.MaxBlobList {
+			guessed = append(guessed, id.String())
 		}
 	}
+	if len(guessed) == 0 {
+		return noRoom
+	}
+	return errMissingBlobs(guessed)
 }
 
 // sizeBoundAfter returns the SizeBound of the push's commit, given the last one, which may be nil.
@@ -217,9 +225,13 @@ func (r *references) refusal() error {
 	if len(r.missing) == 0 {
 		return nil
 	}
+	return errMissingBlobs(r.missing)
+}
+
+func errMissingBlobs(blobs []string) error {
 	refusal := api.Errorf(api.CodeMissingBlobs, "Send the push again, with the content of the listed blobs.",
-		"%d blobs are neither searchable nor given earlier in this push", len(r.missing))
-	refusal.Blobs = slices.Clip(r.missing)
+		"%d blobs are neither searchable nor given earlier in this push", len(blobs))
+	refusal.Blobs = slices.Clip(blobs)
 	return refusal
 }
 
