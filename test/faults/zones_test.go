@@ -116,6 +116,29 @@ func TestTheZoneWithBothLeadersIsKilledPausedAndCutOff(t *testing.T) {
 	tr.end()
 }
 
+// Answers must also stay complete after each zone's return, until the splits have ended.
+func TestEachZoneIsLostWhileShardsSplit(t *testing.T) {
+	tr := begin(t, 47401, threeZones())
+	emptied := zoneFault{"emptied", func(tr *trial, inside, _ []*harness.Member) func() {
+		toEach(inside, (*harness.Member).Kill)
+		for _, m := range inside {
+			if m.Role != harness.Gateway {
+				harness.ReplaceDir(t, m.Dir, t.TempDir())
+			}
+		}
+		return tr.StartAll
+	}}
+	tr.resize(2 * tr.status().Shards.Total)
+	gateways := tr.Members(harness.Gateway)
+	for i, f := range append(slices.Clone(zoneFaults), emptied) {
+		tr.losesZone(gateways[i%len(gateways)].Zone, f)
+	}
+	stop := tr.staysComplete()
+	harness.AwaitGrown(t, tr.admin)
+	stop()
+	tr.end()
+}
+
 // A cluster that began with no zones has twins in the same one, by chance.
 func TestReplicasLeaveAZoneThatHasBothOnceItIsNamed(t *testing.T) {
 	tr := begin(t, 91, paired(6))
