@@ -32,6 +32,32 @@ func TestOneOwnerLeavesRoomForTheFilesOfOthers(t *testing.T) {
 	harness.Eventually(t, "another owner's larger push is taken", func(context.Context) error { return push("other/r", 200) })
 }
 
+func TestAnOwnersDeletionsLeaveRoomForTheFilesOfOthers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, harness.Up(t, "--table-mib", "1", "--shards", "1", "--nodes", "1", "--replicas", "1"))
+	push := func(repo, commit string, count int) error {
+		return errorOf(w.admin.Push(t.Context(), contract.Push{Repo: repo, Commit: commit, Full: true, Wait: true, Files: numbered(count, repo).list()}))
+	}
+	awaitRefusal := func(count int) (filled []string) {
+		harness.Eventually(t, "the first owner is refused", func(context.Context) error {
+			repo := unique("greedy/r")
+			err := push(repo, "c1", count)
+			if err == nil {
+				filled = append(filled, repo)
+			} else if strings.Contains(err.Error(), "the shards lack the memory") {
+				return nil
+			}
+			return fmt.Errorf("the last push gave %v", err) //nolint:errorlint // It may be nil.
+		})
+		return filled
+	}
+	for _, repo := range append(awaitRefusal(1500), awaitRefusal(200)...) {
+		require.NoError(t, push(repo, "c2", 0))
+	}
+	awaitRefusal(1)
+	harness.Eventually(t, "another owner's push is taken", func(context.Context) error { return push("other/r", "c1", 200) })
+}
+
 func TestChangesOfSettingsLeaveRoomForTheFilesOfOthers(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "each change of a large repository's readers takes room for all of its files, with no limit")

@@ -102,8 +102,8 @@ type Node struct {
 	assignment atomic.Pointer[wire.Assignment]
 	assigned   wait.Signal
 	briefing   atomic.Pointer[wire.Briefing]
-	// roomForOthers is as in its reports.
-	roomForOthers atomic.Pointer[map[uint32]uint64]
+	// shares is up to a second old.
+	shares atomic.Pointer[tableShares]
 	// progress fires when a replica has something new to report.
 	progress wait.Signal
 	probe    sched.Probe
@@ -129,7 +129,7 @@ func New(config Config) *Node {
 	n.delivered = lru.New[wire.SliceKey, []byte](deliveredBytes)
 	n.used = lru.New[usedSlice, []byte](2 * feeder.RememberedSlices) // They aren't staged in the order in which they came.
 	n.hosted.Store(&map[uint32]*host{})
-	n.roomForOthers.Store(&map[uint32]uint64{})
+	n.shares.Store(&tableShares{})
 	return n
 }
 

@@ -85,8 +85,9 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 				report.Unbuilt = append(report.Unbuilt, h.number)
 			}
 		}
-		report.TableRoom, report.LargestTable = n.tableRoom()
-		report.TableRoomForOthers = *n.roomForOthers.Load()
+		shares := n.shares.Load()
+		report.TableRoom, report.LargestTable = n.tableRoom(shares.tombstones)
+		report.TableRoomForOthers = shares.forOthers
 		reportsSent.Inc()
 		if send(report) != nil {
 			return

@@ -2,11 +2,11 @@ package node
 
 import (
 	"context"
-	"maps"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/index/locations"
 )
 
 const (
@@ -16,32 +16,45 @@ const (
 	mostListedOwners = 64
 )
 
-// keepOwnersWeighed keeps roomForOthers up to date until ctx ends.
+// tableShares says whose rows fill the tables.
+type tableShares struct {
+	// tombstones is the bytes of those. Deleting is never refused, so they would let one owner use up the room that it has left to
+	// others. They therefore count only against the owners in forOthers. There is at most one for each row that has been paid for.
+	tombstones uint64
+	// forOthers is NodeReport.table_room_for_others.
+	forOthers map[uint32]uint64
+}
+
+// keepOwnersWeighed keeps shares up to date until ctx ends.
 func (n *Node) keepOwnersWeighed(ctx context.Context) {
 	for wait.Sleep(ctx, weighOwnersEvery) {
-		n.roomForOthers.Store(new(n.weighOwners()))
+		n.shares.Store(new(n.weighOwners()))
 	}
 }
 
-// weighOwners returns NodeReport.table_room_for_others. It saves the work while the tables are under half full.
-func (n *Node) weighOwners() map[uint32]uint64 {
+// weighOwners saves the work while the tables are under half full.
+func (n *Node) weighOwners() tableShares {
 	limit, replicas := n.tableLimit(), n.replicasTakingRoom()
 	var used uint64
 	for _, r := range replicas {
 		used += r.engine.Stats().TableBytes
 	}
 	if limit == 0 || used < limit/2 {
-		return nil
+		return tableShares{}
 	}
-	forOthers := map[uint32]uint64{}
+	held := map[uint32]uint64{}
 	for _, r := range replicas {
-		held, err := r.engine.TableBytesByOwner()
+		inReplica, err := r.engine.TableBytesByOwner()
 		r.retire(err)
-		for owner, bytes := range held {
-			forOthers[owner] += limits.TableBytesForOthers(bytes)
+		for owner, bytes := range inReplica {
+			held[owner] += bytes
 		}
 	}
-	least := limits.TableBytesForOthers(limit / mostListedOwners)
-	maps.DeleteFunc(forOthers, func(_ uint32, bytes uint64) bool { return bytes < least })
-	return forOthers
+	shares := tableShares{tombstones: held[locations.OwnerOfTombstones], forOthers: map[uint32]uint64{}}
+	for owner, bytes := range held {
+		if owner != locations.OwnerOfTombstones && bytes >= limit/mostListedOwners {
+			shares.forOthers[owner] = limits.TableBytesForOthers(bytes) + shares.tombstones
+		}
+	}
+	return shares
 }

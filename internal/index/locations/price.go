@@ -34,14 +34,21 @@ const (
 // Every other event pays for rows of its own, and the price is the same whatever content those have in common with any other.
 func (r *Run) Price() uint64 { return r.price }
 
+// OwnerOfTombstones is no real owner's id. A tombstone doesn't say whose file it ends.
+const OwnerOfTombstones = 0
+
 // PriceByOwner divides the price of the run's locations among their owners. The first call goes through all of them. The caller must not change the map.
 func (r *Run) PriceByOwner(ownerOf func(access.Word) uint32) map[uint32]uint64 {
 	if known := r.priceByOwner.Load(); known != nil {
 		return *known
 	}
 	prices := map[uint32]uint64{}
-	r.priceEvents(func(word access.Word, price int) { prices[ownerOf(word)] += uint64(price) })
-	delete(prices, 0) // Tombstones have none.
+	r.priceEvents(func(word access.Word, price int) {
+		owner := ownerOf(word)
+		if word == 0 || owner != OwnerOfTombstones {
+			prices[owner] += uint64(price)
+		}
+	})
 	r.priceByOwner.Store(&prices)
 	return prices
 }
