@@ -52,7 +52,7 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 			engines[i] = r.engine
 		}
 		turn := sched.Process.Begin(ctx, job)
-		run.Yield = turn.Yield
+		run.Yield, run.Rest = turn.Yield, turn.Rest
 		if view.Background {
 			run.Disk = &disk.Meter{Background: true}
 			run.Yield = sparingTheDisk(turn, run.Disk)
