@@ -69,6 +69,8 @@ type Searcher struct {
 	// ahead limits the calls of BeginAhead.
 	ahead *rate.Limiter
 	rooms []sourceRoom
+	// wideRefs has a byte for each of wideRefsAtOnce.
+	wideRefs *admit.Queue
 }
 
 // New returns a Searcher.
@@ -77,10 +79,11 @@ func New(config Config) *Searcher {
 		config.Signer = rpc.NewSigner(rpc.NewSecret())
 	}
 	return &Searcher{
-		Config:  config,
-		slowLog: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond),
-		ahead:   rate.NewLimiter(aheadPerSecond, aheadBurst),
-		rooms:   newSourceRooms(),
+		Config:   config,
+		slowLog:  rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond),
+		ahead:    rate.NewLimiter(aheadPerSecond, aheadBurst),
+		rooms:    newSourceRooms(),
+		wideRefs: admit.NewRoom(wideRefsAtOnce),
 	}
 }
 
@@ -118,7 +121,7 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 	if err != nil {
 		return nil, err
 	}
-	begun, err := s.beginInTurn(d, req)
+	begun, err := s.beginWithinRoom(d, req, q)
 	if err != nil {
 		d.charged += refsWork(nil, err)
 		return nil, err
