@@ -58,6 +58,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [One owner's deletions used up the room that it had left to others](deletions-used-up-the-room-of-others.md)
 - [The queues of a shard's scans had no bound](queues-of-scans-had-no-bound.md)
 - [Searches of all refs swamped the catalog](searches-of-all-refs-swamped-the-catalog.md)
+- [A push ignored `If-Match` and `If-None-Match`](a-push-ignored-if-match.md)
 - [An absent name was called too broad](an-absent-name-was-too-broad.md)
 - [An earlier release started a folder that had moved](earlier-release-starts-a-moved-folder.md)
 - [Clones misjudged which refs they had been given](clones-misjudged-what-they-were-given.md)

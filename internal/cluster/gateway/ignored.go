@@ -53,3 +53,13 @@ func (c *call) revisionHint(param string) string {
 	}
 	return fmt.Sprintf("Put the ref in the repository's name, as %s. In a query, write ref:%s. Only snapshot= chooses an earlier commit.", names, ref)
 }
+
+// refuseConditions is for a push, which would otherwise overwrite what its sender meant to guard.
+func (c *call) refuseConditions() error {
+	for _, name := range []string{"If-Match", "If-None-Match"} {
+		if c.r.Header.Get(name) != "" {
+			return api.Errorf(api.CodeInvalidRequest, `Give "base" in the first line: the last acknowledged commit, or "" for none.`, "a push takes no %s", name)
+		}
+	}
+	return nil
+}

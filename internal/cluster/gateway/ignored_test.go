@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
 )
 
 func TestAURLThatNamesARevisionIsRefused(t *testing.T) {
@@ -25,4 +27,12 @@ func TestAURLThatNamesARevisionIsRefused(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, status("DELETE /api/v1/repos/o/r?ref=v1;"))
 	require.Equal(t, http.StatusOK, status("GET /file?repo=o/r&path=go.mod&commit=c0"))
 	require.Equal(t, http.StatusOK, status("GET /api/v1/file?repo=o/r&path=go.mod&utm_source=mail"))
+}
+
+func TestAPushWithAConditionInItsHeadersIsRefused(t *testing.T) {
+	c := startWithoutShards(t)
+	const empty = `{"repo": "o/r", "commit": "c1", "full": true, "files": 0}` + "\n"
+	c.refused(api.CodeInvalidRequest, root, "POST push", empty, "If-Match", `"1"`)
+	c.refused(api.CodeInvalidRequest, root, "POST push", empty, "If-None-Match", "*")
+	c.ok(root, "POST push", empty)
 }
