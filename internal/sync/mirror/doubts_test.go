@@ -341,3 +341,21 @@ func TestAWikiIsAsPrivateAsItsRepository(t *testing.T) {
 	require.False(t, w.isPublic("o/early.wiki"))
 	require.False(t, w.isPublic("o/late.wiki"))
 }
+
+func TestAnOwnerThatIsRemovedWholeIsNoOutage(t *testing.T) {
+	w := newWorld(t)
+	names := []string{"o/a", "o/b", "o/c", "o/d", "o/e", "p/other"}
+	for _, name := range names {
+		w.repo(name, files{"a": name})
+	}
+	w.list(names...)
+	w.pass()
+	w.spur.Share("o/a")
+	require.NoError(t, os.Rename(w.host.Join("o"), w.home.Join("forks")))
+	require.Error(t, w.once())
+	require.NoError(t, os.Rename(w.home.Join("forks"), w.host.Join("o")))
+	w.pass()
+	pushtest.Folder(t, w.host.Join("o/a"), nil).Commit(files{"a": "secret"})
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "o/a"}, w.spur.Files("o/a"))
+}

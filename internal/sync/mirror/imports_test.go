@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -200,6 +201,25 @@ func TestOverlappingSyncsDeleteOnlyWhatBothHaveMissed(t *testing.T) {
 	takeTurns(one, one)
 	takeTurns(one, one)
 	require.Nil(t, g.spur.Files("o/sub/r0"), g.log())
+}
+
+func TestASyncWhoseFetchFailsHasNotMissedARepository(t *testing.T) {
+	g := newGroup(t, 2, "")
+	g.pass()
+	g.setIDs(map[string]int{"o/r1": 2})
+	takeTurns := func(listsFailure string) {
+		for range 2 {
+			require.NoError(t, g.spur.Client.ReportSync(t.Context(), "list", api.SyncReport{
+				Source: "/etc/urls", StaleAfterSeconds: 600, LastChecked: time.Now(),
+				Failing: []api.SyncFailure{{Repo: "o/r0", Error: listsFailure}},
+			}))
+			_ = g.once()
+		}
+	}
+	takeTurns("its host answers 502")
+	require.NotNil(t, g.spur.Files("o/r0"))
+	takeTurns("it is missing from its source: 404")
+	require.Nil(t, g.spur.Files("o/r0"))
 }
 
 func (g *group) mirrorWithWeakerToken() {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/git"
 )
 
 func (m *Mirror) pass() {
@@ -74,6 +75,9 @@ func (m *Mirror) syncJob(t target) job {
 			return nil
 		}
 		name := cmp.Or(t.record.get().Name, t.name)
+		if git.IsAbsent(err) && t.listed == nil {
+			err = fmt.Errorf("%w: %w", errMissing, err)
+		}
 		t.from.health.noteCheck(name, began, err)
 		return m.noteJob(t, name, began, err)
 	}}

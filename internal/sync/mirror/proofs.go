@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -54,26 +55,30 @@ func (s *step) wasCalled(ctx context.Context) (bool, error) {
 	return err == nil && now.ID == listed.ID, nil
 }
 
-// isOutage asks for a few of the target's neighbours.
+// isOutage asks for the target's neighbours, but for those that are known to be absent too. An owner may have been removed whole, so it asks a few of each.
 func (s *step) isOutage(ctx context.Context) bool {
-	// One of so many is likely to be left after an ordinary deletion. In an outage, each costs a request for every repository.
-	const enough = 3
-	asked := 0
+	const perOwner, inAll = 3, 100
+	isDenied, asked, askedOf := false, 0, map[string]int{}
 	for _, other := range s.plan.Load().targets {
 		isNeighbour := other.path == "" && other.remote.service() == s.target.remote.service() && other.remote.key() != s.target.remote.key()
-		known := other.record.get()
-		if !isNeighbour || known.Name == "" || known.WasGone {
+		if !isNeighbour {
 			continue
 		}
+		known, owner := other.record.get(), path.Dir(other.remote.path)
+		if known.Name == "" || known.WasGone {
+			continue
+		}
+		isDenied = true
+		if known.AbsentAt != "" || askedOf[owner] == perOwner || asked == inAll {
+			continue
+		}
+		asked++
+		askedOf[owner]++
 		if s.answers(ctx, other) {
 			return s.answers(ctx, s.target) // The outage may have just ended.
 		}
-		asked++
-		if asked == enough {
-			break
-		}
 	}
-	return asked > 0
+	return isDenied
 }
 
 func (s *step) answers(ctx context.Context, t target) bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +18,9 @@ const loginSuffix = ".login"
 
 // errMirroredElsewhere is no failure: another sync answers for the repository.
 var errMirroredElsewhere = errors.New("another sync mirrors it")
+
+// errMissing is how one sync's report tells another that it can't find a repository either.
+var errMissing = errors.New("it is missing from its source")
 
 // confirmNoOtherMirrors fails if another sync may still mirror a repository that this source has lost, since its token may see more.
 //
@@ -34,7 +38,7 @@ func (m *Mirror) confirmNoOtherMirrors(ctx context.Context, f facts) error {
 		}
 		if sync.Name == from.syncName() {
 			f.target.record.noteLoss(sync, repo.Name)
-		} else if m.mayMirror(sync, from, repo.Origin) {
+		} else if m.mayMirror(sync, from, repo) {
 			rivals = append(rivals, sync)
 		}
 	}
@@ -43,20 +47,40 @@ func (m *Mirror) confirmNoOtherMirrors(ctx context.Context, f facts) error {
 		if rival.Name == repo.Sync && repo.SyncError == "" {
 			return errMirroredElsewhere
 		}
-		if lost.IsZero() || !rival.LastChecked.After(lost) {
-			return fmt.Errorf("it stays until the sync of %s has missed it too; if that has ended, run 'spur mirror retire %s'", rival.Source, rival.Name)
+		if lost.IsZero() || !rival.LastChecked.After(lost) || couldNotTell(rival, repo.Name) {
+			return fmt.Errorf("%w, and stays until the sync of %s has missed it too; if that has ended, run 'spur mirror retire %s'",
+				errMissing, rival.Source, rival.Name)
 		}
 	}
 	return nil
 }
 
-// mayMirror reports a live sync of another process that may see more of an origin than a source does.
-func (m *Mirror) mayMirror(other api.Sync, from *source, origin api.Origin) bool {
+// couldNotTell reports a sync whose last pass failed for a repository in some other way than by missing it.
+func couldNotTell(other api.Sync, repo string) bool {
+	return other.Error != "" || slices.ContainsFunc(other.Failing, func(failure api.SyncFailure) bool {
+		return failure.Repo == repo && !strings.Contains(failure.Error, errMissing.Error())
+	})
+}
+
+// mayHave reports a sync whose source may include a repository.
+func mayHave(other api.Sync, repo *api.Repo) bool {
+	origin := repo.Origin
+	if other.Name == repo.Sync || other.Name == origin.Sync+origin.Runner {
+		return true
+	}
+	// Nothing tells what a list has. That matters for a repository that was public, since a weak token loses one that turns private.
+	if filepath.IsAbs(other.Source) {
+		return origin.HostID != "" && origin.Private == 0
+	}
+	folder, isOnHost := strings.CutSuffix(placeOf(strings.TrimSuffix(other.Source, ".git")+"/any"), "any")
+	return isOnHost && strings.HasPrefix(strings.ToLower(origin.Place)+"/", strings.ToLower(folder))
+}
+
+// mayMirror reports a live sync of another process that may see more of a repository than a source does.
+func (m *Mirror) mayMirror(other api.Sync, from *source, repo *api.Repo) bool {
 	isLive := time.Since(other.LastReport).Seconds() < other.StaleAfterSeconds
 	isOwn := slices.Contains(m.sourceIDs, hash(other.Source))
-	folder, isOnHost := strings.CutSuffix(placeOf(other.Source+"/any"), "any")
-	covers := isOnHost && strings.HasPrefix(strings.ToLower(origin.Place), strings.ToLower(folder))
-	if !isLive || isOwn || (!covers && other.Name != origin.Sync+origin.Runner) {
+	if !isLive || isOwn || !mayHave(other, repo) {
 		return false
 	}
 	login, err := os.ReadFile(m.config.dirOf(other.Source) + loginSuffix)
