@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // rolledBack is a fleet that runs on old copies of etcd, the catalog's disk and the store. Its shard process is
@@ -127,7 +128,14 @@ func (r *rolledBack) pushWithRevokedToken() error {
 		_, err := r.admin.Push(ctx, byAdmin)
 		return err
 	})
-	_, err := r.revokedPusher.Push(r.t.Context(), byRevoked)
+	var err error
+	harness.Eventually(r.t, "the cluster to judge push tokens", func(ctx context.Context) error {
+		_, err = r.revokedPusher.Push(ctx, byRevoked)
+		if contract.StatusOf(err) == http.StatusServiceUnavailable {
+			return err
+		}
+		return nil
+	})
 	return err
 }
 
@@ -136,4 +144,11 @@ func TestARollbackStopsTheClusterThoughPushesHaveFollowedIt(t *testing.T) {
 	r := rollBack(t)
 	_ = r.pushWithRevokedToken() // No disk that is up remembers the revocation.
 	r.requireStopsOnceTheShardIsBack()
+}
+
+// No disk that is up remembers the revocation, and a push is promised to need no shard.
+func TestARollbackOfAllButTheShardsDisksLetsNoRevokedTokenPush(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "after a rollback, a revoked token pushes until a shard process is back")
+	require.Error(t, rollBack(t).pushWithRevokedToken())
 }
