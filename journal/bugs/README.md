@@ -202,6 +202,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A count by repository of a widely shared file was never exact](a-shared-file-had-no-exact-count.md)
 - [Wrong clicks were sure where no compiler had judged them](wrong-clicks-where-no-compiler-had-judged.md)
 - [A returned object's key wasn't offered](a-returned-objects-key-was-not-offered.md)
+- [More odd literals hid uses, or made false ones](odd-literals-hid-uses.md)
+- [A click in an odd file took seconds](a-click-in-an-odd-file-took-seconds.md)
 - [Definitions that rested on an assumption were called sure](assumed-definitions-were-sure.md)
 - [A first fetch stored one repository's files under another's id](first-fetch-of-a-taken-path.md)
 - [A reused workspace published another project](a-reused-workspace-published-another-project.md)

@@ -6,8 +6,8 @@
 
 **Cause.** The index has no mark for what a push leaves out.
 
-**Fix.** If an empty query names a repository and a folder, a second search looks for that in `.gitmodules`, and for a file in its place. A mark in pushes would have left out all that is indexed already. Queries with no `repo:`, or with a regex for the path, get no hint.
+**Fix.** If an empty query names a folder, a second search of the same repositories looks for that in `.gitmodules`, and for a file in its place. A mark in pushes would have left out all that is indexed already. The first fix needed a `repo:`. Now the hint names the repository that it found. A regex for the path gets no hint, and for a hidden folder only the best-ranked repository in scope is looked at.
 
 **Tests.** `TestAnEmptyAnswerTellsOfFoldersThatAreNotSearched`.
 
-**Cost.** One more search of that repository after such an answer, or two for a hidden folder. It wasn't timed.
+**Cost.** One more search after such an answer, or two for a hidden folder. It wasn't timed.

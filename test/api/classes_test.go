@@ -34,10 +34,21 @@ func TestAnEmptyAnswerTellsOfFoldersThatAreNotSearched(t *testing.T) {
 			w.push("r", files{".gitmodules": "[submodule \"pay\"]\n\tpath = libs/pay\n\turl = ../pay.git\n"})
 			require.Contains(w, w.hintOfEmpty("invoice_total repo:@/r path:libs/pay/schema.sql"), "submodule")
 		},
+		"a submodule of a repository that isn't named": func(w *world) {
+			w.push("r", files{".gitmodules": "[submodule \"tax\"]\n\tpath = outside/tax\n"})
+			w.push("other", files{"a.txt": "a\n"})
+			for _, scope := range []string{"", "org:@", "(repo:@/other OR repo:@/r)", "-repo:@/other"} {
+				require.Contains(w, w.hintOfEmpty("invoice_total path:outside/tax/schema.sql "+scope), "/r, that path is in a submodule", scope)
+			}
+			for _, scope := range []string{"repo:@/other", "org:@ -repo:@/r"} {
+				require.Empty(w, w.hintOfEmpty("invoice_total path:outside/tax/schema.sql "+scope), scope)
+			}
+		},
 		"a plain folder's hidden folder": func(w *world) {
 			require.NoError(w, w.raw(http.MethodPost, "/api/v1/push?wait=true", `{"repo": "@/r", "commit": "folder-1", "full": true, "files": 1, "settings": {"public": true}}
 {"path": "a.txt", "content": "a"}`))
 			require.Contains(w, w.hintOfEmpty("checkout repo:@/r path:.github/**"), "hidden folders")
+			require.Contains(w, w.hintOfEmpty("checkout org:@ path:.github/**"), "hidden folders")
 		},
 		"none of them": func(w *world) {
 			w.push("r", files{".gitmodules": "[submodule \"pay\"]\n\tpath = libs/pay\n", "libs/payroll/a.sql": "a\n"})
@@ -48,6 +59,7 @@ func TestAnEmptyAnswerTellsOfFoldersThatAreNotSearched(t *testing.T) {
 		"a symbolic link": func(w *world) {
 			w.change("r", contract.File{Path: "current", Symlink: true})
 			require.Contains(w, w.hintOfEmpty("invoice_total repo:@/r path:current/schema.sql"), "symbolic link")
+			require.Contains(w, w.hintOfEmpty("invoice_total path:current/schema.sql"), "symbolic link")
 		},
 	})
 }

@@ -14,37 +14,64 @@ import (
 )
 
 const (
-	// lookAsideFor is plenty for a search of one repository's paths. A hint is worth no longer wait.
+	// lookAsideFor is plenty for a search of paths. A hint is worth no longer wait.
 	lookAsideFor = 2 * time.Second
 	modulesFile  = ".gitmodules"
 )
 
-// wantedPath is a path in one repository, to which a query that found nothing is confined.
+// wantedPath is a path to which a query that found nothing is confined.
 //
 // The index has no mark for a folder that a push left out, but the repository shows it: .gitmodules names a submodule, and
 // a symbolic link is a file where the folder should be. So the hint comes from another search, by the same caller at the same snapshot.
 type wantedPath struct {
-	// scope has the query's repo: and ref: terms.
+	// scope has the parts of the query that choose repositories and refs.
 	scope string
 	// parts are its whole names, and folders those of them that more follows.
 	parts, folders []string
 }
 
 func wantedPathOf(q *query.Query) (wanted wantedPath, ok bool) {
-	namesRepo := false
 	for i, term := range q.Terms {
-		if !q.Requires(func(other int) bool { return other == i }) {
-			continue
-		}
-		switch {
-		case term.Kind == query.Repo, term.Kind == query.Ref:
-			wanted.scope += term.String() + " "
-			namesRepo = namesRepo || term.Kind == query.Repo
-		case term.Kind == query.Path && len(wanted.folders) == 0:
+		if term.Kind == query.Path && len(wanted.folders) == 0 && q.Requires(func(other int) bool { return other == i }) {
 			wanted.parts, wanted.folders = term.Pattern.Parts()
 		}
 	}
-	return wanted, namesRepo && len(wanted.folders) > 0
+	wanted.scope = scopeOf(q, q.Root, false)
+	return wanted, len(wanted.folders) > 0
+}
+
+// scopeOf writes a query for the repositories and refs in which an expression, or its negation, may hold. It is "" for all.
+func scopeOf(q *query.Query, e *query.Expr, isNegated bool) string {
+	switch e.Op {
+	case query.Not:
+		return scopeOf(q, e.Kids[0], !isNegated)
+	case query.Leaf:
+		term := q.Terms[e.Term]
+		if term.Implied || !slices.Contains([]query.Kind{query.Repo, query.Org, query.Ref, query.Fork, query.Archived}, term.Kind) {
+			return ""
+		}
+		if isNegated {
+			return "NOT " + term.String()
+		}
+		return term.String()
+	}
+	var parts []string
+	needsAll := (e.Op == query.And) != isNegated
+	for _, kid := range e.Kids {
+		part := scopeOf(q, kid, isNegated)
+		if part != "" {
+			parts = append(parts, part)
+		} else if !needsAll {
+			return ""
+		}
+	}
+	switch {
+	case len(parts) < 2:
+		return strings.Join(parts, "")
+	case needsAll:
+		return "( " + strings.Join(parts, " ") + " )"
+	}
+	return "( " + strings.Join(parts, " OR ") + " )"
 }
 
 // anyStartOf is a regex for a path, and for each folder above it.
@@ -83,14 +110,17 @@ func (j *job) whyUnsearched(ctx context.Context) string {
 	}
 	submodule := fmt.Sprintf(`(path:/^\.gitmodules$/ content:/^\s*path\s*=\s*"?%s"?\s*$/)`, anyStartOf(wanted.parts))
 	isHidden := slices.ContainsFunc(wanted.folders, func(name string) bool { return strings.HasPrefix(name, ".") })
-	path := j.firstFile(ctx, fmt.Sprintf(`%s(%s OR path:/^%s$/)`, wanted.scope, submodule, anyStartOf(wanted.folders))).Path
+	found := j.firstFile(ctx, fmt.Sprintf(`%s (%s OR path:/^%s$/)`, wanted.scope, submodule, anyStartOf(wanted.folders)))
 	switch {
-	case path == modulesFile:
-		return "That path is in a submodule, whose files aren't in this repository. Search the submodule's own."
-	case path != "":
-		return fmt.Sprintf("%q is a symbolic link or a file, and links aren't followed. Give the path that it leads to.", path)
-	case isHidden && strings.HasPrefix(j.firstFile(ctx, wanted.scope).Commit, api.FolderCommit):
-		return "This repository came from a plain folder, whose hidden folders are left out. To index one, push its own path."
+	case found.Path == modulesFile:
+		return fmt.Sprintf("In %s, that path is in a submodule, whose files aren't in its parent. Search the submodule's own repository.", found.Repo)
+	case found.Path != "":
+		return fmt.Sprintf("In %s, %q is a symbolic link or a file, and links aren't followed. Give the path that it leads to.", found.Repo, found.Path)
+	case isHidden:
+		found = j.firstFile(ctx, wanted.scope+" path:/./")
+	}
+	if strings.HasPrefix(found.Commit, api.FolderCommit) {
+		return found.Repo + " came from a plain folder, whose hidden folders are left out. To index one, push its own path."
 	}
 	return ""
 }

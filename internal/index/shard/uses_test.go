@@ -11,7 +11,6 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestEachLocationUsesNamesByItsOwnLanguage(t *testing.T) {
@@ -82,7 +81,6 @@ func TestLexingIsChargedForReadableLanguagesOnly(t *testing.T) {
 }
 
 func TestAWidthAfterRustsZeroFlagIsAUse(t *testing.T) {
-	knownbug.Expect(t, "uses: misses Rust's {:0width$} if the file has that name nowhere else")
 	w := newWorld(t, 1)
 	w.push(1, map[string]string{"spaces.rs": `print!("{:width$}", 1);`, "zeros.rs": `print!("{:0width$}", 1);`})
 	require.ElementsMatch(t, []string{"1:spaces.rs", "1:zeros.rs"}, w.find("uses:width", admin))

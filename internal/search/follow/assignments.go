@@ -134,6 +134,7 @@ func (v *variableReader) readShellAssignment(name int) {
 func (s *source) startOfCommand(at int) int {
 	first := at
 	for at-first < longestPattern && !s.startsLine(first) && !s.isAny(first-1, ';', '&', '|', '{', '(') && !s.keywords[s.spelling(first-1)] {
+		s.steps--
 		first--
 		if s.closes(first) && s.partner(first) != none {
 			first = s.partner(first)

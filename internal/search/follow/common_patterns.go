@@ -45,6 +45,7 @@ func (v *variableReader) readGenerator(sign int) {
 // declareBindings declares the names between two tokens, but for those of types, constants and calls.
 func (v *variableReader) declareBindings(first, end int, where visibility) {
 	for i := first; i < min(end, first+longestPattern); i++ {
+		v.steps--
 		if v.isBare(i) && !isCapitalized(v.spelling(i)) && !v.isMember(i+1) && !v.opens(i+1) && !v.isAfter(i, "`") {
 			v.declareVariable(i, where)
 		}

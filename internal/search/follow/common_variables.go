@@ -47,6 +47,9 @@ func (v *variableReader) walk(outline []*declaration, read func(i int)) {
 			}
 			outline = outline[1:]
 		}
+		if v.steps < 0 {
+			return
+		}
 		v.followClosures(i)
 		read(i)
 	}
@@ -469,6 +472,7 @@ const longestPattern = 128
 // declarePattern declares the names between two tokens, but not keys, types and default values.
 func (v *variableReader) declarePattern(first, end int, where visibility) {
 	for i := first; i < min(end, first+longestPattern); i++ {
+		v.steps--
 		isNested := v.around(i) >= first
 		hasKeys := isNested && v.family != onTheJVM
 		isKey := hasKeys && v.kind(i+1) == ':'

@@ -226,6 +226,18 @@ func TestNoTextKeepsMoreMemoryThanItHolds(t *testing.T) {
 	}
 }
 
+func TestATextThatIsReadManyTimesOverRunsOutOfSteps(t *testing.T) {
+	for path, unit := range map[string]string{"a.swift": "let ", "a.kt": "var ", "a.scala": "val a ", "a.rs": "if let a "} {
+		code := newMemoryCode(t)
+		file := code.add("o/r/"+path, strings.Repeat(unit, 20_000))
+		s := newResolver(code, "o/r").parse(file, code.texts[file])
+		reached := 0
+		s.rules.(*commonRules).newVariableReader(s).walk(nil, func(int) { reached++ })
+		require.Negative(t, s.steps, path)
+		require.Zero(t, reached, path)
+	}
+}
+
 func BenchmarkWorstTexts(b *testing.B) {
 	for _, language := range []string{"Go", "Python", "TypeScript", "Java", "Rust", "Ruby"} {
 		for _, unit := range worstUnits {

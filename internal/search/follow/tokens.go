@@ -39,7 +39,7 @@ type token struct {
 type tokens struct {
 	text []byte
 	list []token
-	// steps is how often next may still be called. After that it leads out of the text, so no text takes more than linear time.
+	// steps is how many more tokens the loops over them may pass. After that, next leads out of the text, so no text takes more than linear time.
 	steps int
 }
 
@@ -328,6 +328,7 @@ func (ts *tokens) startOfLine(i int) int {
 // startOfStatement returns the first token of the statement that another is in, outside any parentheses.
 func (ts *tokens) startOfStatement(i int) int {
 	for range longestPattern {
+		ts.steps--
 		if ts.beginsStatement(i) && !ts.isAny(ts.around(i), '(', '[') {
 			break
 		}

@@ -32,12 +32,13 @@ func (p *parser) checkUsedName(t Token) error {
 	return nil
 }
 
-// usedNamePattern matches wherever a name may be used: as a whole word, in exact case.
+// usedNamePattern matches wherever a name may be used: as a whole word, in exact case. A 0 may precede it, as in Rust's {:0width$}.
 func usedNamePattern(name string) *Pattern {
 	p := literalPattern(name, true)
 	parts := []*syntax.Regexp{p.Regexp}
 	if syntax.IsWordChar(rune(name[0])) {
-		parts = slices.Insert(parts, 0, &syntax.Regexp{Op: syntax.OpWordBoundary})
+		zero := &syntax.Regexp{Op: syntax.OpQuest, Sub: []*syntax.Regexp{{Op: syntax.OpLiteral, Rune: []rune{'0'}}}}
+		parts = slices.Insert(parts, 0, &syntax.Regexp{Op: syntax.OpWordBoundary}, zero)
 	}
 	if syntax.IsWordChar(rune(name[len(name)-1])) {
 		parts = append(parts, &syntax.Regexp{Op: syntax.OpWordBoundary})

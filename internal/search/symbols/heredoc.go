@@ -1,44 +1,78 @@
 package symbols
 
-import "bytes"
+import (
+	"bytes"
+	"strings"
+)
 
 // heredocs are those that were opened on the current line. Their bodies begin on the next.
 type heredocs struct {
-	terminators [4][]byte
-	// isVerbatim marks those whose bodies hold no code.
-	isVerbatim [4]bool
-	count      int
+	open  [8]heredoc
+	count int
 	// lastEnd is the end of the last body that was passed.
 	lastEnd int
 }
 
+type heredoc struct {
+	terminator []byte
+	// isVerbatim says that its body holds no code.
+	isVerbatim, mayBeIndented bool
+}
+
 // openHeredoc reads the terminator that stands at i, bare or in quotes, and returns its end.
-func (l *lexer) openHeredoc(i int) int {
-	end := l.wordEnd(i)
-	quote := l.at(i)
-	if quote == '!' {
-		end = l.wordEnd(i + 1)
-	}
-	terminator := l.text[i:end]
-	if isAnyOf(quote, '"', '\'', '`') {
+func (l *lexer) openHeredoc(i int, mayBeIndented bool) int {
+	end, quote := l.wordEnd(i), l.at(i)
+	h := heredoc{terminator: l.text[i:end], isVerbatim: quote == '\'', mayBeIndented: mayBeIndented}
+	if l.grammar == Shell {
+		end = l.shellWordEnd(i)
+		h.terminator = l.text[i:end]
+		h.isVerbatim = bytes.ContainsAny(h.terminator, shellQuotes)
+	} else if isAnyOf(quote, '"', '\'', '`') {
 		end = l.pastString(i+1, quoting{closer: delimiter(quote), oneLine: true})
-		terminator = bytes.Trim(l.text[i:end], delimiter(quote))
+		h.terminator = bytes.Trim(l.text[i:end], delimiter(quote))
 	}
-	if len(terminator) > 0 && l.heredocs.count < len(l.heredocs.terminators) {
-		l.heredocs.terminators[l.heredocs.count] = terminator
-		l.heredocs.isVerbatim[l.heredocs.count] = quote == '\'' || l.grammar == Shell && (quote == '"' || l.at(i-1) == '\\')
+	if end > i && end-i <= maxName && l.heredocs.count < len(l.heredocs.open) {
+		l.heredocs.open[l.heredocs.count] = h
 		l.heredocs.count++
 	}
 	return end
 }
 
+// shellQuotes may stand anywhere in a shell's terminator, and are no part of it.
+const shellQuotes = `"'\`
+
+func (l *lexer) shellWordEnd(i int) int {
+	for l.at(i) > ' ' && !isAnyOf(l.text[i], ';', '&', '|', '<', '>', '(', ')', '`') {
+		i++
+		if quote := l.text[i-1]; quote == '"' || quote == '\'' {
+			i = l.pastString(i, quoting{closer: delimiter(quote), oneLine: true})
+		}
+	}
+	return i
+}
+
+// cutTerminator is bytes.CutPrefix for one as it was written.
+func (l *lexer) cutTerminator(line, terminator []byte) (rest []byte, found bool) {
+	for _, c := range terminator {
+		switch {
+		case l.grammar == Shell && strings.IndexByte(shellQuotes, c) >= 0:
+		case len(line) == 0 || line[0] != c:
+			return line, false
+		default:
+			line = line[1:]
+		}
+	}
+	return line, true
+}
+
 // pastHeredocs returns the end of the bodies that begin at i.
 func (l *lexer) pastHeredocs(i int) int {
-	for n, terminator := range l.heredocs.terminators[:l.heredocs.count] {
+	for _, h := range l.heredocs.open[:l.heredocs.count] {
 		body := i
 		for i < len(l.text) {
 			start, end := l.pastBlanks(i), l.lineEnd(i)
-			rest, found := bytes.CutPrefix(l.text[start:end], terminator)
+			rest, found := l.cutTerminator(l.text[start:end], h.terminator)
+			found = found && (h.mayBeIndented || start == i)
 			endsSubstitution := l.grammar == Shell && l.at(end-len(rest)) == ')'               // as in $(cat <<EOF ... EOF)
 			if found && (endsSubstitution || l.grammar == PHP && !l.isWordAt(end-len(rest))) { // Code goes on after the terminator.
 				i = end - len(rest)
@@ -49,7 +83,7 @@ func (l *lexer) pastHeredocs(i int) int {
 				break
 			}
 		}
-		if l.names != nil && !l.heredocs.isVerbatim[n] {
+		if l.names != nil && !h.isVerbatim {
 			l.names.readHeredoc(body, i)
 		}
 	}

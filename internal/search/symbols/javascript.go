@@ -378,6 +378,11 @@ func (l *lexer) beginsRegexStatement(slash int) bool {
 	if l.kind == '}' {
 		return isAnyOf(l.at(l.end), '\n', '\r')
 	}
+	return l.endsCondition()
+}
+
+// endsCondition reports whether the current token closes that of an if.
+func (l *lexer) endsCondition() bool {
 	const longestCondition = 200
 	open := 0
 	for i := l.start; l.kind == ')' && i >= max(0, l.start-longestCondition); i-- {

@@ -2,6 +2,7 @@ package symbols
 
 // An element of JSX is read as a group: its first < is a token of the kind (, and its last > one of the kind ). Between them are
 // the names in its tags, the code in its braces, and the elements within it. Its prose and its attributes' strings have no tokens.
+// Scala's XML is read alike, but the names in its tags are text too.
 
 // jsxMode says what the lexer is in.
 type jsxMode uint8
@@ -39,7 +40,10 @@ func (l *lexer) beginsElement(i int) bool {
 	name := l.text[i+1 : l.jsxNameEnd(i+1)]
 	after := i + 1 + len(name)
 	hasTypeParameters := l.at(after) == ',' || l.hasAt(after, " extends ") || l.hasAt(after, " = ") || string(name) == "const"
-	if l.classes[l.at(i+1)] != letter && l.at(i+1) != '>' || hasTypeParameters || !l.expectsOperand() {
+	if l.classes[l.at(i+1)] != letter && l.at(i+1) != '>' || hasTypeParameters {
+		return false
+	}
+	if l.grammar == Scala && !l.mayBeginXML(i) || l.grammar != Scala && !l.expectsOperand() && !l.endsCondition() {
 		return false
 	}
 	if l.jsx.open > 0 {
@@ -58,7 +62,7 @@ func (l *lexer) beginsElement(i int) bool {
 			lastTag = l.end - 1
 		}
 	}
-	endsInString := isAnyOf(l.at(l.end), '"', '\'', '`', '<')
+	endsInString := l.grammar != Scala && isAnyOf(l.at(l.end), '"', '\'', '`', '<')
 	isWhole := !l.jsx.isInElement() && !l.jsx.isBroken && !endsInString && l.hasAt(l.pastBlanks(lastTag+1), string(name))
 	if !isWhole {
 		l.jsx.wasted += l.end - i
@@ -94,6 +98,11 @@ func (l *lexer) nextInJSX() bool {
 
 func (l *lexer) jsxTokenAt(i int) (kind byte, end int) {
 	j, c := &l.jsx, l.text[i]
+	if l.grammar == Scala {
+		if end := l.pastXMLText(i); end > i {
+			return comment, end
+		}
+	}
 	switch {
 	case c == '{' && j.open < len(j.outer):
 		j.outer[j.open], j.mode = j.jsxPlace, inCode

@@ -83,10 +83,10 @@ const (
 
 var byteClasses = func() (all [Component + 1][256]byteClass) {
 	openers := [...]string{
-		C: "/#", CSharp: "/#", Go: "/`", Java: "/", Kotlin: "/`", Scala: "/`", Swift: "/`", JavaScript: "/`<",
+		C: "/#", CSharp: "/#", Go: "/`", Java: "/", Kotlin: "/`", Scala: "/`<", Swift: "/`", JavaScript: "/`<",
 		Python: "#", Ruby: "#/`%<?$=", PHP: "/#`<?", Rust: "/!", Shell: "#`<\\({", Component: "/`<",
 	}
-	letters := [...]string{C: "$", Java: "$", Scala: "$", JavaScript: "$", PHP: "$", Shell: "-:.+@/$", Component: "$"}
+	letters := [...]string{C: "$", Java: "$", Kotlin: "$", Scala: "$", JavaScript: "$", PHP: "$", Shell: "-:.+@/$", Component: "$"}
 	for g := range all {
 		set := func(class byteClass, members string) {
 			for _, c := range []byte(members) {
@@ -151,7 +151,7 @@ func (l *lexer) next() bool {
 			l.countBrace(kind)
 		case opener:
 			kind, end = l.openAt(i)
-			if kind == '<' && l.grammar == JavaScript && l.beginsElement(i) {
+			if kind == '<' && (l.grammar == JavaScript || l.grammar == Scala) && l.beginsElement(i) {
 				kind = '('
 				l.enterElement()
 			}
@@ -210,6 +210,16 @@ func (l *lexer) hasAt(i int, s string) bool {
 }
 
 func (l *lexer) isWordAt(i int) bool { return l.classes[l.at(i)] <= digit }
+
+// followsWord reports whether one of some whole words ends at an offset.
+func (l *lexer) followsWord(i int, words ...string) bool {
+	for _, word := range words {
+		if start := i - len(word); start >= 0 && l.hasAt(start, word) && !l.isWordAt(start-1) {
+			return true
+		}
+	}
+	return false
+}
 
 // past returns the offset after the next closer, or the text's end.
 func (l *lexer) past(i int, closer string) int {

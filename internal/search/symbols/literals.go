@@ -1,6 +1,9 @@
 package symbols
 
-import "strings"
+import (
+	"strings"
+	"unicode/utf8"
+)
 
 // openAt reads what begins at a byte of the class opener.
 func (l *lexer) openAt(i int) (kind byte, end int) {
@@ -23,6 +26,10 @@ func (l *lexer) openAt(i int) (kind byte, end int) {
 		return l.phpOpenerAt(i)
 	case Shell:
 		return l.shellOpenerAt(i)
+	case Scala:
+		if l.mayBeginXML(i) {
+			return l.scalaOpenerAt(i)
+		}
 	}
 	return l.text[i], i + 1
 }
@@ -171,7 +178,7 @@ func (l *lexer) pastDoubleQuoted(i int) int {
 			q.expands = pythonFields
 		}
 	case C:
-		if l.at(i-1) == 'R' && (!l.isWordAt(i-2) || strings.IndexByte("8uUL", l.at(i-2)) >= 0) {
+		if l.at(i-1) == 'R' && l.followsWord(i, "R", "u8R", "uR", "UR", "LR") {
 			return l.pastRawC(i)
 		}
 		q.oneLine, triple = true, false
@@ -186,7 +193,7 @@ func (l *lexer) pastDoubleQuoted(i int) int {
 		}
 	case Scala:
 		q.raw = triple
-		if l.isWordAt(i - 1) {
+		if l.isWordAt(i-1) && !l.followsWord(i, "case", "else", "return", "then", "yield") {
 			q.interpolation, q.expands = "${", dollarNames
 		}
 	case Swift:
@@ -253,7 +260,7 @@ func (l *lexer) pastSwiftRegex(slash int) int {
 		return l.pastString(slash+1, quoting{closer: "/" + strings.Repeat("#", hashes)})
 	}
 	before := slash - l.countBefore(slash, ' ')
-	expectsOperand := isAnyOf(l.at(before-1), '=', '(', '[', '{', ',', ':', '\n', '\t') || before >= len("return") && l.hasAt(before-len("return"), "return ")
+	expectsOperand := isAnyOf(l.at(before-1), '=', '(', '[', '{', ',', ':', '\n', '\t') || l.followsWord(before, "return", "try", "case", "in")
 	if !expectsOperand || isAnyOf(l.at(slash+1), ' ', '/', '*', ')', ',', '=') {
 		return slash
 	}
@@ -305,7 +312,8 @@ func (l *lexer) pastSingleQuoted(i int) int {
 			return l.wordEnd(i + 1)
 		}
 	case Rust, Scala:
-		if l.at(i+1) != '\\' && l.at(i+1) < 0x80 && l.at(i+2) != '\'' { // a lifetime, a label or a symbol
+		_, size := utf8.DecodeRune(l.text[i+1:])
+		if l.at(i+1) != '\\' && l.at(i+1+size) != '\'' { // a lifetime, a label or a symbol
 			return l.wordEnd(i + 1)
 		}
 	case Python:
@@ -318,7 +326,7 @@ func (l *lexer) pastSingleQuoted(i int) int {
 	case Ruby, PHP:
 		q.oneLine = false
 	case Shell:
-		q.oneLine, q.raw = false, l.at(i-1) != '$'
+		q.oneLine, q.raw = false, l.at(i-1) != '$' || l.at(i-2) == '\\'
 	}
 	return l.pastString(i+1, q)
 }
@@ -348,6 +356,7 @@ func (l *lexer) backquoteAt(i int) (kind byte, end int) {
 		if l.is("def") || l.kind == '.' || l.kind == ':' && l.end == i { // the method of that name
 			return '`', i + 1
 		}
+		q.interpolation = "#{"
 	case Kotlin, Scala, Swift:
 		end = l.pastString(i+1, quoting{closer: "`", raw: true, oneLine: true})
 		if end > i+2 && l.text[end-1] == '`' {
@@ -367,8 +376,7 @@ func (l *lexer) slashAt(i int) (kind byte, end int) {
 	switch {
 	case l.grammar == Ruby:
 		if l.rubyExpectsOperand(i) {
-			followsKeyword := l.is("if") || l.is("elsif") || l.is("unless") || l.is("when")
-			mayDivide := l.kind == word && l.at(i+1) != '\n' && !followsKeyword
+			mayDivide := l.kind == word && l.at(i+1) != '\n' && !l.precedesRubyOperand()
 			return literal, l.pastString(i+1, quoting{closer: "/", interpolation: "#{", oneLine: mayDivide, expands: rubyCode})
 		}
 	case l.at(i+1) == '/':
@@ -387,7 +395,7 @@ func (l *lexer) hashAt(i int) (kind byte, end int) {
 		return l.directiveAt(i)
 	case l.grammar == PHP && l.at(i+1) == '[': // an attribute
 		return '#', i + 1
-	case l.grammar == Shell && l.at(i-1) > ' ' && l.at(i-1) != ';' && !l.hasAt(i-1, ")# "): // $# or ${name#prefix}
+	case l.grammar == Shell && !l.beginsShellComment(i):
 		return '#', i + 1
 	}
 	return comment, l.pastLineComment(i)

@@ -11,6 +11,9 @@ func eachScript(l *lexer, read func(*lexer)) {
 			continue
 		}
 		start = l.pastTag(start)
+		if l.at(start-2) == '/' { // It has no contents.
+			continue
+		}
 		length := bytes.Index(whole[start:], []byte(closing))
 		if length < 0 {
 			length = len(whole) - start
@@ -40,8 +43,8 @@ func (l *lexer) pastScriptName(i int) int {
 // pastTag returns the offset after the > that ends a tag. An attribute may hold another.
 func (l *lexer) pastTag(i int) int {
 	for i < len(l.text) && l.text[i] != '>' {
-		if l.text[i] == '"' {
-			i = l.past(i+1, `"`)
+		if l.text[i] == '"' || l.text[i] == '\'' && l.at(i-1) == '=' {
+			i = l.past(i+1, delimiter(l.text[i]))
 		} else {
 			i++
 		}

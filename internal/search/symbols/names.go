@@ -51,8 +51,8 @@ func NameAt(g Grammar, text []byte, offset int) (Name, bool) {
 	return Name{}, false
 }
 
-// endOfRuby is the line after which a file of Ruby holds only data.
-const endOfRuby = "__END__"
+// After these, a file holds only data.
+const endOfRuby, endOfPHP = "__END__", "__halt_compiler"
 
 // nameReader turns tokens into names. The lexer shows it the tokens within strings too, which it otherwise passes over.
 type nameReader struct {
@@ -93,6 +93,9 @@ func (r *nameReader) readToken() {
 		r.readShellWord()
 	case r.kind == word && r.grammar == Ruby && r.at(r.start-1) == '\n' && r.is(endOfRuby):
 		r.stopped = true
+	case r.kind == word && r.grammar == PHP && r.is(endOfPHP):
+		r.stopped = true
+	case r.kind == word && r.grammar == C && r.isInHeaderName():
 	case r.kind == word && !r.isPartOfLiteral():
 		r.readWord()
 	case r.kind == literal && r.grammar == Ruby && r.text[r.start] == '$' && r.classes[r.at(r.start+1)] == letter: // a global
@@ -145,6 +148,17 @@ func (r *nameReader) followsMemberSign() bool {
 	return false
 }
 
+// isInHeaderName reports a word of "__has_include(<a/b.h>)" or "import <a>".
+func (r *nameReader) isInHeaderName() bool {
+	const longestPath = 64
+	start := r.start
+	for r.start-start < longestPath && (r.isWordAt(start-1) || isAnyOf(r.at(start-1), '/', '.', '-')) {
+		start--
+	}
+	before := r.text[:start]
+	return r.at(start-1) == '<' && (bytes.HasSuffix(before, []byte("__has_include(<")) || bytes.HasSuffix(before, []byte("import <")))
+}
+
 // hasRubySign reports whether a ? or a ! after the current word is the end of a method's name.
 func (r *nameReader) hasRubySign() bool {
 	isOperator := r.at(r.end+1) == '=' && !isAnyOf(r.at(r.end+2), '=', '~', '>') // a!=b
@@ -160,9 +174,6 @@ func (r *nameReader) isPartOfLiteral() bool {
 		return r.at(r.start-1) == '/' || r.at(r.previous.start) == '%'
 	}
 	if r.at(r.start-1) == '"' && (r.grammar == C && (r.is("s") || r.is("sv")) || r.grammar == CSharp && (r.is("u8") || r.is("U8"))) {
-		return true
-	}
-	if r.grammar == Ruby && r.at(r.start-1) == '\\' { // the character ?\t
 		return true
 	}
 	if r.previous.kind != '.' || r.previous.end != r.start || r.afterLast == r.previous.start || !r.isWordAt(r.start-2) {

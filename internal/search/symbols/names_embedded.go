@@ -117,16 +117,22 @@ func (r *nameReader) pastShellExpansion(i int) int {
 	return r.readVariable(i + 1)
 }
 
-// pastShellParameter reads the name and the subscript that begin ${#name[index]}.
+// pastShellParameter reads the name and the arithmetic that begin ${#name[index]} and ${name:offset}.
 func (r *nameReader) pastShellParameter(i int) int {
 	if isAnyOf(r.at(i), '#', '!') {
 		i++
 	}
 	i = r.readVariable(i)
-	if r.at(i) == '[' {
-		return r.readVariable(i + 1)
+	hasOffset := r.at(i) == ':' && !isAnyOf(r.at(i+1), '-', '=', '?', '+')
+	if r.at(i) != '[' && !hasOffset {
+		return i
 	}
-	return i
+	end := i + 1
+	for byteClasses[None][r.at(end)] <= digit || isAnyOf(r.at(end), ' ', '+', '-', '*', '/', '%', ':') {
+		end++
+	}
+	r.readArithmetic(i+1, end)
+	return end
 }
 
 func (r *nameReader) pastShellBackquotes(i int) int {
@@ -138,8 +144,13 @@ func (r *nameReader) pastShellBackquotes(i int) int {
 // readArithmetic reads the shell's ((a + $b)), where the signs that a word may otherwise hold are operators.
 func (r *nameReader) readArithmetic(i, end int) {
 	for ; i < end; i++ {
-		if byteClasses[None][r.text[i-1]] > digit {
-			i = r.readVariable(i)
+		switch {
+		case r.hasAt(i, "$(") && r.at(i+2) != '(':
+			closer := r.pastString(i+2, quoting{closer: ")", nests: '('}) - 1
+			r.readSpan(i+2, closer)
+			i = closer
+		case byteClasses[None][r.text[i-1]] > digit && (r.text[i-1] != '#' || r.at(i-2) == '{'): // not the digits of 16#ff
+			i = max(i, r.readVariable(i)-1)
 		}
 	}
 }

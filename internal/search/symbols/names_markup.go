@@ -30,7 +30,7 @@ func (r *nameReader) readComponent() {
 // isVue tells a component from Svelte's by the template at its top, and by what its script says, if it has one.
 func isVue(text []byte) bool {
 	has := func(part string) bool { return bytes.Contains(text, []byte(part)) }
-	hasTemplate := bytes.HasPrefix(text, []byte("<template")) || has("\n<template")
+	hasTemplate := bytes.HasPrefix(text, []byte("<template")) || has("\n<template") || has("</script><template")
 	return hasTemplate && (!has("<script") || has(" setup") || has("export default") || has("{{ "))
 }
 
@@ -41,6 +41,8 @@ func (m markupReader) readFrom(i int) {
 			i = m.past(i, "-->")
 		case m.hasAt(i, "<style") && m.jsxNameEnd(i+1) == i+len("<style"):
 			i = m.past(i, "</style")
+		case m.isVue && (m.hasAt(i, "\n<i18n") || m.hasAt(i, "\n<docs")): // the usual blocks of other tools
+			i = m.pastContents(i+2, m.text[i+2:m.jsxNameEnd(i+2)])
 		case m.text[i] == '<' && m.classes[m.at(i+1)] == letter:
 			i = m.pastElement(i + 1)
 		default:
@@ -73,9 +75,23 @@ func (m markupReader) pastElement(start int) int {
 			if isEmpty := m.at(i-2) == '/' || slices.Contains([]string{"br", "hr", "img", "input"}, string(name)); isEmpty {
 				return i
 			}
-			return m.past(i, "</"+string(name))
+			return m.pastContents(i, name)
 		default:
 			i = m.pastAttribute(i)
+		}
+	}
+	return i
+}
+
+// pastContents returns an offset within the tag that closes an element, which may hold others of its name.
+func (m markupReader) pastContents(i int, name []byte) int {
+	isNameAt := func(start int) bool { return bytes.Equal(m.text[start:m.jsxNameEnd(start)], name) }
+	for open := 1; open > 0 && i < len(m.text); {
+		i = m.past(i, "<")
+		if isNameAt(i) {
+			open++
+		} else if m.at(i) == '/' && isNameAt(i+1) {
+			open--
 		}
 	}
 	return i

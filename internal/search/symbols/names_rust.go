@@ -19,11 +19,12 @@ var formatMacros = map[string]int{
 // followFormats takes each token of Rust, and reads the names that a format string captures.
 func (r *nameReader) followFormats() {
 	if r.kind == '!' && isAnyOf(r.peek(), '(', '[', '{') && len(r.formats) < maxNesting {
-		name := r.start
+		end := r.start - r.countBefore(r.start, ' ')
+		name := end
 		for r.isWordAt(name - 1) {
 			name--
 		}
-		if arguments, formats := formatMacros[string(r.text[name:r.start])]; formats {
+		if arguments, formats := formatMacros[string(r.text[name:end])]; formats {
 			r.formats = append(r.formats, formatCall{arguments: arguments})
 			return
 		}

@@ -1,12 +1,12 @@
 package symbols
 
 import (
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/spur-search/spur/test/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 // In each text, a ^ stands before every x that is code. Any other x is text.
@@ -55,13 +55,17 @@ var oddCode = map[Grammar][]string{
 func TestUsesInOddCode(t *testing.T) {
 	for grammar, texts := range oddCode {
 		for _, marked := range texts {
-			text, want := withoutCarets(marked)
-			assert.Equal(t, want, startsOfUses(grammar, text, nil, "x"), marked)
-			for cut := range text {
-				checkInvariants(t, grammar, text[:cut:cut])
-				checkInvariants(t, grammar, text[cut:])
-			}
+			checkOddCode(t, grammar, marked)
 		}
+	}
+}
+
+func checkOddCode(t *testing.T, grammar Grammar, marked string) {
+	text, want := withoutCarets(marked)
+	assert.Equal(t, want, startsOfUses(grammar, text, nil, "x"), "%q", marked)
+	for cut := range text {
+		checkInvariants(t, grammar, text[:cut:cut])
+		checkInvariants(t, grammar, text[cut:])
 	}
 }
 
@@ -83,6 +87,17 @@ func TestADigitSeparatorHidesNoDefinition(t *testing.T) {
 }
 
 func TestTheTextOfScalasXMLIsNoUse(t *testing.T) {
-	knownbug.Expect(t, "uses: takes the text of Scala's XML literals for code")
 	assert.Empty(t, startsOfUses(Scala, []byte("val a = <p>Please Submit it</p>"), nil, "Submit"))
+}
+
+// In testdata/odd/uses.txt, each line after "== Language" is marked as those of oddCode are. ⏎ stands for a line's end.
+func TestUsesFollowTheSpecifications(t *testing.T) {
+	all, err := os.ReadFile("testdata/odd/uses.txt")
+	require.NoError(t, err)
+	for _, part := range strings.Split("\n"+string(all), "\n== ")[1:] {
+		lines := strings.Split(strings.TrimSpace(part), "\n")
+		for _, line := range lines[1:] {
+			checkOddCode(t, GrammarOf(lines[0]), strings.ReplaceAll(line, "⏎", "\n"))
+		}
+	}
 }

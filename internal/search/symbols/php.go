@@ -78,7 +78,7 @@ func (l *lexer) phpOpenerAt(i int) (kind byte, end int) {
 	case l.hasAt(i, "?>"):
 		return ';', l.pastHTML(i)
 	case l.hasAt(i, "<<<"):
-		return literal, l.openHeredoc(l.pastBlanks(i + 3))
+		return literal, l.openHeredoc(l.pastBlanks(i+3), true)
 	}
 	return l.text[i], i + 1
 }

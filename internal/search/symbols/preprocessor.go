@@ -15,13 +15,14 @@ func (l *lexer) directiveAt(hash int) (kind byte, end int) {
 	for l.classes[l.at(before)] == space && before >= 0 {
 		before--
 	}
-	if before >= 0 && l.text[before] != '\n' {
+	followsComment := l.at(before) == '/' && l.at(before-1) == '*' && l.hasAt(hash, "#include")
+	if before >= 0 && l.text[before] != '\n' && !followsComment {
 		return '#', hash + 1
 	}
 	start := l.pastBlanks(hash + 1)
 	end = l.wordEnd(start)
 	argument := l.pastBlanks(end)
-	isNever := l.at(argument) == '0' && !l.isWordAt(argument+1) && !l.hasAt(l.pastBlanks(argument+1), "||")
+	isNever := l.isNever(argument)
 	if l.names != nil {
 		if l.at(before-1) == '\\' { // In a macro's body, it makes a string of a parameter.
 			return '#', hash + 1
@@ -64,6 +65,17 @@ func (l *lexer) directiveAt(hash int) (kind byte, end int) {
 	return kind, l.directiveEnd(end)
 }
 
+// isNever reports whether a condition is 0 or (0), with no alternative.
+func (l *lexer) isNever(condition int) bool {
+	end := l.wordEnd(condition)
+	if l.hasAt(condition, "(0)") {
+		end = condition + len("(0)")
+	} else if l.at(condition) != '0' || end > condition+1 {
+		return false
+	}
+	return !isAnyOf(l.at(l.pastBlanks(end)), '|', '=', '!', '<', '>', '+', '?')
+}
+
 // directiveEnd returns the end of a directive, which backslashes and comments may continue over several lines.
 func (l *lexer) directiveEnd(i int) int {
 	for i < len(l.text) {
@@ -91,6 +103,10 @@ func (l *lexer) pastDisabled(i int) int {
 	open := 1
 	for i < len(l.text) {
 		i = l.past(i, "\n")
+		if start := l.pastBlanks(i); l.grammar == C && l.hasAt(start, "/*") {
+			i = l.pastBlockComment(start)
+			continue
+		}
 		hash := l.pastBlanks(i)
 		if l.at(hash) != '#' {
 			continue

@@ -1,6 +1,9 @@
 package symbols
 
-import "strings"
+import (
+	"bytes"
+	"strings"
+)
 
 func findRuby(l *lexer) {
 	for l.next() {
@@ -83,15 +86,58 @@ func (l *lexer) rubyExpectsOperand(i int) bool {
 		return true
 	}
 	switch l.kind {
-	case literal, ')', ']', '}', '.':
+	case ')': // as in "def pattern(a) /#{a}/ end"
+		line := l.text[max(0, i-maxName):i]
+		line = bytes.TrimLeft(line[bytes.LastIndexByte(line, '\n')+1:], " \t")
+		return l.end < i && bytes.HasPrefix(line, []byte("def ")) && bytes.Count(line, []byte(")")) == 1 && l.at(i+1) != ' '
+	case literal, ']', '}', '.':
 		return false
 	case ':':
 		return l.end < i || l.isWordAt(l.start-1) // not the symbol :/
 	case word:
 		// As Ruby does, read "name /x" as a call with a regex, and "name / x" as a division.
-		return l.end < i && !l.is("def") && (l.at(i+1) != ' ' && l.at(i+1) != '=' || l.is("when") || l.is("if"))
+		return l.end < i && !l.is("def") && (l.at(i+1) != ' ' && l.at(i+1) != '=' || l.precedesRubyOperand())
 	}
 	return true
+}
+
+func (l *lexer) precedesRubyOperand() bool {
+	return l.at(l.start-1) != '.' && l.followsWord(l.end, "if", "elsif", "unless", "when", "while", "until", "and", "or", "not", "return", "then", "else")
+}
+
+// pastRubyCharacter returns the end of the escape in ?\t, ?\' or ?\M-\C-a.
+func (l *lexer) pastRubyCharacter(i int) int {
+	for l.hasAt(i, `\M-`) || l.hasAt(i, `\C-`) {
+		i += len(`\M-`)
+	}
+	if l.at(i) == '\\' {
+		i++
+	}
+	return l.wordEnd(min(i+1, len(l.text)))
+}
+
+// opensRubyHeredoc tells one from a shift, given the offsets of its << and its terminator.
+func (l *lexer) opensRubyHeredoc(sign, name int) bool {
+	first := l.at(name)
+	isQuoted := isAnyOf(first, '"', '\'', '`')
+	switch {
+	case !isQuoted && l.classes[first] != letter:
+		return false
+	case name > sign+2, isAnyOf(l.kind, '=', '(', ','):
+		return true
+	case l.is("class"), !l.rubyExpectsOperand(sign) && l.kind != word:
+		return false
+	case l.kind != word:
+		return true
+	}
+	// After a name, it depends on whether that is a variable. A terminator that follows soon settles it.
+	const lookahead = 2048
+	terminator := name
+	if isQuoted {
+		terminator++
+	}
+	line := "\n" + string(l.text[terminator:l.wordEnd(terminator)]) + "\n"
+	return l.end < sign && (isQuoted || isUpper(first)) || bytes.Contains(l.text[name:min(len(l.text), name+lookahead)], []byte(line))
 }
 
 func (l *lexer) rubyOpenerAt(i int) (kind byte, end int) {
@@ -103,6 +149,8 @@ func (l *lexer) rubyOpenerAt(i int) (kind byte, end int) {
 		return l.operatorAt(i)
 	case c == '$' && next > ' ': // a global, such as $' or $/
 		return literal, l.wordEnd(i + 2)
+	case c == '?' && next == '\\' && l.at(i+2) > ' ' && !l.isWordAt(i-1):
+		return literal, l.pastRubyCharacter(i + 1)
 	case c == '?' && next > ' ' && !l.isWordAt(i-1) && !l.isWordAt(i+2) && l.rubyExpectsOperand(i): // a character, such as ?"
 		return literal, i + 2
 	case c == '%' && l.rubyExpectsOperand(i):
@@ -112,10 +160,8 @@ func (l *lexer) rubyOpenerAt(i int) (kind byte, end int) {
 		if l.at(name) == '~' || l.at(name) == '-' {
 			name++
 		}
-		first := l.at(name)
-		cannotShift := name > i+2 || isAnyOf(l.kind, '=', '(', ',')
-		if isUpper(first) || isAnyOf(first, '"', '\'', '`') || cannotShift && l.classes[first] == letter {
-			return literal, l.openHeredoc(name)
+		if l.opensRubyHeredoc(i, name) {
+			return literal, l.openHeredoc(name, name > i+2)
 		}
 		return c, i + 2
 	}
@@ -129,7 +175,7 @@ func (l *lexer) percentLiteralAt(i int) (kind byte, end int) {
 		open++
 	}
 	c := l.at(open)
-	if c <= ' ' || c == '=' || l.isWordAt(open) {
+	if c <= ' ' || c == '=' && l.kind != '=' && open == i+1 || l.isWordAt(open) {
 		return '%', i + 1
 	}
 	q := quoting{closer: delimiter(closingBracket(c))}
@@ -137,7 +183,7 @@ func (l *lexer) percentLiteralAt(i int) (kind byte, end int) {
 		q.nests = c
 	}
 	if strings.IndexByte("%QWIrx", l.text[open-1]) >= 0 {
-		q.expands = rubyCode
+		q.expands, q.interpolation = rubyCode, "#{"
 	}
 	return literal, l.pastString(open+1, q)
 }

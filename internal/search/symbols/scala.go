@@ -83,3 +83,34 @@ func (l *lexer) column() int {
 	}
 	return l.start - i
 }
+
+// mayBeginXML goes by what stands right before a <.
+func (l *lexer) mayBeginXML(i int) bool { return l.at(i-1) <= ' ' || isAnyOf(l.at(i-1), '(', '{', '>') }
+
+// scalaOpenerAt reads the literals of XML that are no elements.
+func (l *lexer) scalaOpenerAt(i int) (kind byte, end int) {
+	end = l.pastXMLText(i)
+	if end == i {
+		return l.text[i], i + 1
+	}
+	return literal, end
+}
+
+// pastXMLText returns the end of what is text in Scala's XML and wouldn't be in JSX, or else i.
+func (l *lexer) pastXMLText(i int) int {
+	switch {
+	case l.jsx.isInTag():
+		return l.jsxNameEnd(i)
+	case l.hasAt(i, "{{"), l.hasAt(i, "}}"), l.hasAt(i, "=>"):
+		return i + 2
+	case l.hasAt(i, "<!--"):
+		return l.past(i, "-->")
+	case l.hasAt(i, "<![CDATA["):
+		return l.past(i, "]]>")
+	case l.hasAt(i, "<xml:unparsed>"):
+		return l.past(i, "</xml:unparsed>")
+	case l.hasAt(i, "<?") && l.isWordAt(i+2):
+		return l.past(i, "?>")
+	}
+	return i
+}

@@ -143,8 +143,8 @@ func (l *lexer) shellOpenerAt(i int) (kind byte, end int) {
 		return literal, l.pastShellBraces(i + 1)
 	case l.text[i] == '{':
 		l.countBrace('{')
-	case l.hasAt(i, "(("), i >= 2 && l.hasAt(i-2, "$(("): // arithmetic, where << is a shift
-		end = l.pastString(i+1, quoting{closer: ")", nests: '(', oneLine: l.at(i-1) != '$' && l.at(i-2) != '$'})
+	case l.hasAt(i, "((") && l.isArithmetic(i+1), i >= 2 && l.hasAt(i-2, "$((") && l.isArithmetic(i): // There, << is a shift.
+		end = l.pastString(i+1, quoting{closer: ")", nests: '('})
 		if l.names != nil {
 			l.names.readArithmetic(i+1, end)
 		}
@@ -157,12 +157,42 @@ func (l *lexer) shellOpenerAt(i int) (kind byte, end int) {
 			name++
 		}
 		name = l.pastBlanks(name)
-		if l.at(name) == '\\' {
-			name++
-		}
-		if l.classes[l.at(name)] != digit && l.at(l.wordEnd(name)) != ']' { // not a shift
-			return literal, l.openHeredoc(name)
+		isShift := l.classes[l.at(name)] == digit && (name > i+2 || l.at(i-1) != ' ') || l.at(l.pastBlanks(l.wordEnd(name))) == ']' || l.at(name) == '='
+		if !isShift {
+			return literal, l.openHeredoc(name, l.at(i+2) == '-')
 		}
 	}
 	return l.text[i], i + 1
+}
+
+// isArithmetic is given the second of two parentheses. If they don't close together, they open subshells.
+func (l *lexer) isArithmetic(second int) bool {
+	const longest = 256
+	open := 0
+	for i := second; i < min(len(l.text), second+longest); i++ {
+		switch l.text[i] {
+		case '(':
+			open++
+		case ')':
+			open--
+		}
+		if open == 0 {
+			return l.at(i+1) == ')'
+		}
+	}
+	return true
+}
+
+// beginsShellComment reports whether a # begins a word. Zsh's patterns have (#i) and (a|#).
+func (l *lexer) beginsShellComment(hash int) bool {
+	switch before := l.at(hash - 1); before {
+	case ';', '&':
+		return true
+	case '(', ')', '|':
+		return l.at(hash+1) == ' '
+	case ' ':
+		return l.at(hash-2) != '\\'
+	default:
+		return before < ' '
+	}
 }

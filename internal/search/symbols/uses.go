@@ -33,8 +33,11 @@ func (u Uses) Each(from int, visit func(start, end int) (from int)) {
 		_, name := query.CutSign(wanted)
 		stops = append(stops, name)
 	}
-	if u.Grammar == Ruby {
+	switch u.Grammar {
+	case Ruby:
 		stops = append(stops, endOfRuby)
+	case PHP:
+		stops = append(stops, endOfPHP)
 	}
 	s := newSkimmer(u.Text, stops, u.Pace)
 	s.from = from
