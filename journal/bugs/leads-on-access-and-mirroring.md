@@ -4,7 +4,7 @@
 
 | Lead | Result | Test |
 |---|---|---|
-| Two tabs sign in at Gitea at once | True on a real Gitea, which keeps one nonce for both: the first got 401. Spur now relies on PKCE there | `TestGiteasNonceMayBeAnotherTabs` |
+| Two tabs sign in at Gitea at once | True on a real Gitea, which keeps one nonce for both: the first got 401. Relying on PKCE alone was tried, and undone: a tester showed that Gitea then lets a code with no challenge complete another sign-in. Still open | `TestGiteasNonceMayBeAnotherTabs` |
 | An MCP call's audit line has another request id than its answer | True. It had the inner request's, and now has the outer one | `TestAToolCallsLineHasTheIDOfItsAnswer` |
 | Another site's call of `/mcp` has no audit line | True. The check has moved to the gateway | `TestAnotherSitesCallOfMCPIsRefusedAndAudited` |
 | A GitLab user whose `external` is null fails every pass | True by the code. Null now counts as false, and an absent field still fails | `TestAGitLabUserWhoseExternalIsNullFailsNoSurvey` |
@@ -26,4 +26,4 @@
 
 Earlier fixes had ended the other leads: names that swap, gaps in the audit log, a cookie at `/mcp`, a restricted admin, a reset in a pass, suspended members, an App's refused token, and hidden refs after an outage.
 
-**Cost.** At Gitea, a sign-in has one check fewer. The calls of one MCP batch share an id.
+**Cost.** The calls of one MCP batch share an id.

@@ -128,8 +128,7 @@ func (o *openID) checkIdentity(identity *oidc.IDToken, nonce string) error {
 	}
 	_, notNumber := strconv.ParseUint(identity.Subject, 10, 64)
 	switch {
-	// Gitea keeps one nonce for all of a user's tabs. Its check of the verifier ties the code to this sign-in.
-	case identity.Nonce != nonce && o.cfg.Kind != Gitea:
+	case identity.Nonce != nonce:
 		return errors.New("the identity token is of another sign-in")
 	case claims.Party != "" && claims.Party != o.cfg.ClientID:
 		return errors.New("the identity token was issued to another client")

@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/auth/authtest"
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 const publicURL = "https://spur.example"
@@ -129,6 +130,7 @@ func TestNoCodeOrStateSignsInTwice(t *testing.T) {
 }
 
 func TestGiteasNonceMayBeAnotherTabs(t *testing.T) {
+	knownbug.Expect(t, "of two tabs that sign in at Gitea at once, one gets 401")
 	c, host := startWithProvider(t, auth.Gitea)
 	host.Claims = fields{"nonce": "another"}
 	c.signInAtProvider()
