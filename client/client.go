@@ -280,6 +280,8 @@ func (c *Client) refusal(resp *http.Response) error {
 		return answer.Error
 	case isLimited:
 		return api.Errorf(api.CodeRateLimited, "Try again shortly.", "%s answered %s", c.Server(), resp.Status)
+	case resp.StatusCode == http.StatusRequestEntityTooLarge:
+		return api.Errorf(api.CodeTooLarge, "Raise the limit on bodies in the proxy before Spur.", "%s answered %s", c.Server(), resp.Status)
 	case resp.StatusCode >= http.StatusInternalServerError:
 		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s answered %s", c.Server(), resp.Status)
 	}

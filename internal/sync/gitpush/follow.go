@@ -29,6 +29,8 @@ const (
 	retryEvery = 30 * time.Second
 	// compareEvery is how often the server is asked what it has. It may have lost data, or have had another push.
 	compareEvery = 30 * time.Second
+	// refsPerLook is how long one source's import of refs may keep the others waiting. The next look goes on with it.
+	refsPerLook = 10 * time.Second
 )
 
 // FollowConfig says what Follow keeps indexed.
@@ -144,7 +146,9 @@ func (f *follower) recallLeftOut(ctx context.Context, found Found) {
 
 func (f *follower) push(ctx context.Context, sources []*Source) {
 	changed := Found{Sources: sources}
-	changed.PushAll(ctx, f.Client, Options{Refs: f.Refs}, io.Discard, func(source *Source, result Result, err error) {
+	began := f.now()
+	options := Options{Refs: f.Refs, yields: func() bool { return f.now().Sub(began) >= refsPerLook }}
+	changed.PushAll(ctx, f.Client, options, io.Discard, func(source *Source, result Result, err error) {
 		if f.record(ctx, source, result, err) && result.Changed {
 			f.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files)
 		}
@@ -192,7 +196,7 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 				f.Log.Warn(line)
 			}
 		}
-		*state = followed{source: source, pushed: result.Commit, refs: result.listed, omissions: omissions}
+		*state = followed{source: source, pushed: result.Commit, refs: result.listed, comparesRefs: result.hasYielded, omissions: omissions}
 		return true
 	}
 	isRefusedGuess := api.HasCode(err, api.CodeHasReaders)

@@ -357,3 +357,27 @@ func TestACloneThatWasIgnoredBetweenTwoRunsIsStaleWhileItIsBehind(t *testing.T) 
 	look()
 	require.Empty(t, s.Repo("src/tool").Sync)
 }
+
+func TestAnImportOfTagsLetsOtherSourcesBeFollowed(t *testing.T) {
+	s, top := pushtest.NewServer(t), filepath.Join(t.TempDir(), "src")
+	tagged, other := pushtest.Init(t, filepath.Join(top, "tagged")), pushtest.Init(t, filepath.Join(top, "other"))
+	tagged.Commit(pushtest.Files{"a": "1"})
+	other.Commit(pushtest.Files{"b": "1"})
+	f := newFollower(t, s, top)
+	f.Refs = Selecting(t, "*", "*")
+	// Each push takes as long as a look may give to refs.
+	var pushes atomic.Int64
+	s.BeforePush = func() { pushes.Add(1) }
+	began := time.Now()
+	f.now = func() time.Time { return began.Add(time.Duration(pushes.Load()) * refsPerLook) }
+	for _, tag := range []string{"v1", "v2", "v3"} {
+		tagged.Git("tag", tag)
+	}
+	f.look(t.Context())
+	other.Commit(pushtest.Files{"b": "2"})
+	f.look(t.Context())
+	require.Equal(t, pushtest.Files{"b": "2"}, s.Files("src/other"))
+	require.Len(t, s.Refs("src/tagged"), 2)
+	f.look(t.Context())
+	require.Len(t, s.Refs("src/tagged"), 3)
+}

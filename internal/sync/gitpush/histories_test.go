@@ -1,11 +1,11 @@
 package gitpush_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,15 +27,21 @@ import (
 // it leaves different from the source. Refusing everything would do that, so ordinary work must also be followed.
 func TestRandomGitLosesNothingLeaksNothingAndHidesNothing(t *testing.T) {
 	tier.Integration(t)
-	const seeds, steps = 12, 80
-	for seed := range uint64(seeds) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
-			h := newHistory(t, seed)
-			for range steps {
-				h.step()
-			}
-		})
+	const steps = 80
+	for _, kind := range []struct {
+		name  string
+		seeds uint64
+		start func(*testing.T, func() bool) historyServer
+	}{{"model", 12, startModel}, {"cluster", 3, startCluster}} {
+		for seed := range kind.seeds {
+			t.Run(fmt.Sprint(kind.name, " seed ", seed), func(t *testing.T) {
+				t.Parallel()
+				h := newHistory(t, seed, kind.start)
+				for range steps {
+					h.step()
+				}
+			})
+		}
 	}
 }
 
@@ -49,7 +55,7 @@ type history struct {
 
 	t       *testing.T
 	random  *rand.Rand
-	server  *pushtest.Server
+	server  historyServer
 	options gitpush.Options
 	names   int
 	// hasEvidence says that the workspace is a whole clone of the project, with its remote and all its reflogs.
@@ -60,12 +66,12 @@ type history struct {
 	atRequest atomic.Pointer[func() bool]
 }
 
-func newHistory(t *testing.T, seed uint64) *history {
-	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), server: pushtest.NewServer(t), hasEvidence: true}
-	h.server.Loses = func(*http.Request) bool {
+func newHistory(t *testing.T, seed uint64, start func(*testing.T, func() bool) historyServer) *history {
+	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), hasEvidence: true}
+	h.server = start(t, func() bool {
 		loses := h.atRequest.Load()
 		return loses != nil && (*loses)()
-	}
+	})
 	h.options.Refs = gitpush.Selecting(t, "*", "*")
 	h.upstream = pushtest.Init(t, t.TempDir(), "--bare")
 	h.Dir = pushtest.Init(t, filepath.Join(t.TempDir(), "o/r"))
@@ -78,7 +84,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 	h.unrelated = pushtest.Init(t, t.TempDir())
 	h.unrelated.Commit(files{"project": "theirs", foreign + "root": "secret"})
 	h.pushAndCheck(true)
-	h.server.Share("o/r")
+	h.setReaders("user:ann")
 	return h
 }
 
@@ -224,18 +230,18 @@ var upsets = map[string]func(*history){
 		h.Git("switch", "--create", "main", head)
 	},
 	"grant or revoke": func(h *history) {
-		if len(h.server.Repo("o/r").Readers) == 0 {
-			h.server.Share("o/r")
+		if len(h.repo().Readers) == 0 {
+			h.setReaders("user:ann")
 		} else {
-			h.server.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+			h.setReaders()
 		}
 	},
 	"the server refuses refs": func(h *history) {
 		h.Commit(h.newFile("own-"))
 		h.Git("tag", "--force", "v0")
-		h.server.MaxRefFiles = 1
+		h.server.refuse(true)
 		h.pushAndCheck(false)
-		h.server.MaxRefFiles = 0
+		h.server.refuse(false)
 	},
 }
 
@@ -278,51 +284,70 @@ func (h *history) settle() {
 	options := h.options
 	options.DropRefs = len(h.foreignFilesIndexed()) > 0
 	options.KeepRefs = !options.DropRefs
-	result, err := tryPush(h.t, h.server, "o/r", h.Path, options)
+	result, err := h.pushByName(options)
 	if err != nil && strings.Contains(err.Error(), "its remote has moved or lost them") {
 		for _, left := range result.LeftOut {
 			if left.IsStale {
 				require.NotContains(h.t, h.refs(), left.Ref)
-				require.NoError(h.t, h.server.Client.DeleteRepo(h.t.Context(), api.LongName("o/r", left.Ref)))
+				require.NoError(h.t, h.server.admin.DeleteRepo(h.t.Context(), api.LongName("o/r", left.Ref)))
 			}
 		}
-		_, err = tryPush(h.t, h.server, "o/r", h.Path, options)
+		_, err = h.pushByName(options)
 	}
 	require.NoError(h.t, err)
 	h.isInStep = true
 }
 
-func (h *history) foreignFilesIndexed() (names []string) {
-	indexed := h.server.Files("o/r")
-	if indexed == nil {
-		return nil
+func (h *history) foreignFilesIndexed() []string {
+	return slices.DeleteFunc(h.server.paths(), func(name string) bool { return !strings.HasPrefix(name, foreign) })
+}
+
+// repo is zero until the first push.
+func (h *history) repo() api.Repo {
+	repo, err := gitpush.Lookup(h.t.Context(), h.server.admin, "o/r")
+	require.NoError(h.t, err)
+	return *cmp.Or(repo, &api.Repo{})
+}
+
+func (h *history) indexedRefs() commits {
+	refs, err := gitpush.ListRefs(h.t.Context(), h.server.admin, "o/r")
+	require.NoError(h.t, err)
+	indexed := commits{}
+	for _, ref := range refs {
+		indexed[ref.Ref] = ref.AcknowledgedCommit
 	}
-	for ref := range h.server.Refs("o/r") {
-		maps.Copy(indexed, h.server.Files(api.LongName("o/r", ref)))
-	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(indexed)), func(name string) bool { return !strings.HasPrefix(name, foreign) })
+	return indexed
+}
+
+func (h *history) setReaders(readers ...string) {
+	patch := api.RepoPatch{Readers: new(append([]string{}, readers...))}
+	require.NoError(h.t, h.server.admin.PatchRepo(h.t.Context(), "o/r", patch))
+}
+
+func (h *history) pushByName(options gitpush.Options) (gitpush.Result, error) {
+	source, err := gitpush.Open(h.Path)
+	require.NoError(h.t, err)
+	source.NameAs("o/r")
+	return gitpush.Push(h.t.Context(), h.server.pusher, source, options)
 }
 
 // push checks the two rules that hold however a push ends.
 func (h *history) push(ctx context.Context) (gitpush.Result, error) {
-	var refsBefore commits
-	var isShared bool
-	if h.server.Files("o/r") != nil {
-		refsBefore, isShared = h.server.Refs("o/r"), len(h.server.Repo("o/r").Readers) > 0
-	}
+	refsBefore, isShared := h.indexedRefs(), len(h.repo().Readers) > 0
 	// Readers who have been given the fork may see more of it.
 	isGuarded := isShared && len(h.foreignFilesIndexed()) == 0
 	source, err := gitpush.Open(h.Path)
 	require.NoError(h.t, err)
-	result, err := gitpush.Push(ctx, h.server.Client, source, h.options)
+	result, err := gitpush.Push(ctx, h.server.pusher, source, h.options)
 	h.t.Log("  push:", err)
 
 	if isGuarded {
 		require.Empty(h.t, h.foreignFilesIndexed(), "a reader has gained another project's file")
 	}
+	refsAfter, branch := h.indexedRefs(), h.repo().Branch
 	for ref := range h.refs() {
-		if refsBefore[ref] != "" && ref != api.BranchPrefix+h.server.Repo("o/r").Branch {
-			require.Contains(h.t, h.server.Refs("o/r"), ref, "the source still has it")
+		if refsBefore[ref] != "" && ref != api.BranchPrefix+branch {
+			require.Contains(h.t, refsAfter, ref, "the source still has it")
 		}
 	}
 	return result, err
@@ -354,7 +379,7 @@ func (h *history) pushAndCheck(mustFollow bool) {
 	if err != nil {
 		return
 	}
-	repo, atSource, indexed := h.server.Repo("o/r"), h.refs(), h.server.Refs("o/r")
+	repo, atSource, indexed := h.repo(), h.refs(), h.indexedRefs()
 	require.True(h.t, result.IsOf(h.Git("rev-list", "--max-count=1", "--ignore-missing", "HEAD", "--")))
 	require.Equal(h.t, result.Commit, repo.AcknowledgedCommit)
 	if result.IsOf("") {

@@ -114,6 +114,8 @@ type Options struct {
 
 	// places is shared by sources that are pushed together.
 	places places
+	// yields, if set, reports that the remaining refs should be left to a later push.
+	yields func() bool
 }
 
 func (o Options) publishes() bool { return o.Public != nil && *o.Public }
@@ -444,7 +446,8 @@ func (p *pusher) create(ctx context.Context, commit string) (_ Result, err error
 // leave records the source of a repository that has the commit already.
 func (p *pusher) leave(ctx context.Context, repo *api.Repo) (Result, error) {
 	commit := repo.AcknowledgedCommit
-	result := Result{Repo: p.source.Name, Commit: commit, Origin: p.originAfter(repo, false), Searchable: repo.IndexedCommit == commit}
+	result := Result{Repo: p.source.Name, Commit: commit, Origin: p.originAfter(repo, false)}
+	result.Searchable = repo.IndexedCommit == commit && repo.LagSeconds == 0
 	return result, p.recordOrigin(ctx, repo, result.Origin)
 }
 
@@ -568,13 +571,23 @@ const noCommit = "0000000000000000000000000000000000000000"
 
 // await returns once the commit, or one pushed after it, is searchable.
 func await(ctx context.Context, c *client.Client, name, commit string) error {
+	began := time.Now()
 	for pause := firstAwait; ; pause = min(2*pause, awaitEvery) {
 		repo, err := c.Repo(ctx, name)
-		if err != nil || repo.IndexedCommit == commit || repo.IndexedCommit == repo.AcknowledgedCommit {
+		if err != nil {
 			return err
+		}
+		isIndexed := repo.IndexedCommit == commit || repo.IndexedCommit == repo.AcknowledgedCommit
+		if isIndexed && !lagsSince(began, repo.LagSeconds) {
+			return nil
 		}
 		if !wait.Sleep(ctx, pause) {
 			return ctx.Err()
 		}
 	}
+}
+
+// lagsSince reports a lag that is of a push from before a time. Commits don't show that if they went there and back.
+func lagsSince(began time.Time, lagSeconds float64) bool {
+	return lagSeconds > time.Since(began).Seconds()
 }

@@ -24,6 +24,8 @@ type RefOutcome struct {
 	Unmatched []string `json:"-"`
 	// listed is RefFacts.AtSource, as last pushed.
 	listed []git.Ref
+	// hasYielded says that Options.yields has left some to a later push.
+	hasYielded bool
 }
 
 // RefPush carries out a RefPlan, once the default branch's push has shown that the repository is the source's.
@@ -77,6 +79,10 @@ func (r RefPush) Apply(ctx context.Context, plan RefPlan) (outcome RefOutcome, _
 	var failure error
 	uploads := uploadWaiter{client: r.Client}
 	for i, update := range plan.Push {
+		if len(outcome.PushedRefs) > 0 && r.Options.yields != nil && r.Options.yields() {
+			outcome.hasYielded = true
+			break
+		}
 		if len(outcome.PushedRefs) == 0 {
 			uploads.await(ctx, r.Default)
 		} else {
@@ -271,16 +277,18 @@ func (o *RefOutcome) deleteAll(ctx context.Context, c *client.Client, repo strin
 
 // AwaitRefs returns once each selected ref has been seen with its commit of now, or a later one, searchable.
 func AwaitRefs(ctx context.Context, c *client.Client, repo string, selection Selection) error {
+	began := time.Now()
 	first, err := ListRefs(ctx, c, repo)
 	awaited := map[string]string{}
 	for _, ref := range first {
-		if selection.Has(ref.Ref) && ref.IndexedCommit != ref.AcknowledgedCommit {
+		if selection.Has(ref.Ref) && (ref.IndexedCommit != ref.AcknowledgedCommit || ref.LagSeconds > 0) {
 			awaited[ref.Ref] = ref.AcknowledgedCommit
 		}
 	}
 	isBehind := func(ref api.Ref) bool {
 		commit, isAwaited := awaited[ref.Ref]
-		return isAwaited && ref.IndexedCommit != commit && ref.IndexedCommit != ref.AcknowledgedCommit
+		isIndexed := ref.IndexedCommit == commit || ref.IndexedCommit == ref.AcknowledgedCommit
+		return isAwaited && (!isIndexed || lagsSince(began, ref.LagSeconds))
 	}
 	refs := first
 	for err == nil && slices.ContainsFunc(refs, isBehind) {

@@ -67,7 +67,7 @@ func (p *pusher) pushWithRefs(ctx context.Context) (Result, error) {
 			}
 			result.Repo, result.Commit, result.Origin = again.Repo, again.Commit, again.Origin
 			result.Searchable = again.Searchable
-		case err != nil, isSettled:
+		case err != nil, isSettled, p.refs.hasYielded:
 			return result, err
 		}
 	}
@@ -97,7 +97,7 @@ func (p *pusher) pushRefs(ctx context.Context, pushed Result) (isSettled bool, e
 	outcome, err := RefPush{Client: p.client, Source: p.source, Default: pushed, Options: p.options, Memory: memory}.Apply(ctx, plan)
 	p.refs = RefOutcome{
 		PushedRefs: append(p.refs.PushedRefs, outcome.PushedRefs...), DeletedRefs: append(p.refs.DeletedRefs, outcome.DeletedRefs...),
-		LeftOut: outcome.LeftOut, Unmatched: facts.unmatched(), listed: facts.AtSource,
+		LeftOut: outcome.LeftOut, Unmatched: facts.unmatched(), listed: facts.AtSource, hasYielded: outcome.hasYielded,
 	}
 	return plan.IsEmpty(), err
 }
