@@ -9,7 +9,7 @@ The earlier code replayed the reflog to trace each amend, rebase and cherry-pick
 2. The project's URL has given it, or lists it now. Only two records name a URL: the clone's first entry and `FETCH_HEAD`. If they don't settle a push that would be refused, the remote is asked.
 3. It was written here. The reflog shows that, and a copy must have the author and time of a proved commit. No other remote may have had it.
 
-Git logs a squash or a patch like any commit. So one check of text remains: work that was written here may add no line that an unproved commit has added to the same files, unless the project has had that line.
+Git logs a squash or a patch like any commit. So one check of text remains: work that was written here may add no line that an unproved commit has added to the same files, also under an earlier name, unless the project has had that line.
 
 ## Options
 
@@ -36,14 +36,16 @@ A first trial took the next 100 commits as the unproved ones, and refused 42 of 
 |---|---|
 | A commit from a second work tree is merged, and that tree and its branch are removed | A fork's branch is fetched, merged and removed |
 | A commit is pulled, `origin` replaces it, and the clone fetches | A commit is pulled while `origin` points at the fork, and the clone fetches from the project |
+| A commit is pulled, and a later fetch fails since `origin` is away | The same, but `origin` pointed at the fork for the pull |
 
 To follow the left would publish the right, so both are refused. Nothing is deleted, and `--repo` or a push to `origin` ends it. Neither arises if the commit was indexed before its evidence went.
-`TestWorkFromARemovedWorkTreeIsFollowed` and `TestWorkWithNoForkAnywhereIsFollowed` stay marked for that.
+`TestWorkFromARemovedWorkTreeIsFollowed`, `TestWorkWithNoForkAnywhereIsFollowed` and `TestAPulledCommitIsFollowedAfterAFetchHasFailed` stay marked for that.
 
-**Text that a user commits as their own** is the third case, and there the choice is the reverse. Whoever retypes a fork's change, or pastes it from a file outside the clone, leaves just what they would by writing it. So does a squash once git has pruned the original. To refuse that is to refuse every new commit, which is the first option above. The manual says so.
+**Text that a user commits as their own** is the last case, and there the choice is the reverse. Whoever retypes a fork's change, or pastes it from a file outside the clone, leaves just what they would by writing it. So does a squash once git has pruned the original. To refuse that is to refuse every new commit, which is the first option above. The manual says so.
 
 ## Cost
 
 A push that would be refused now contacts the clone's remote, for at most 15 s. With no network or login, a commit of `origin` that neither record covers is refused until the next `git fetch`. That includes a fresh clone's tags that no branch reaches.
 A commit that `origin` lacks costs a listing of the clone's objects: 0.23 s for this project's 33,000.
-The code is hardly shorter, since asking the remote took the place of what was deleted.
+A fetch that fails empties `FETCH_HEAD`, which then looks as it does after a pull from a fork. And a squash from a removed work tree is now refused, like a fork's.
+The rules are fewer, but the code is longer, since asking the remote took more than what was deleted. [A tester found more](bugs/holes-in-the-proofs-of-a-commit.md) in its first version.

@@ -6,6 +6,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since fed33ff0
 
 - [`spur adopt-store` refused the first release's own folder](first-releases-store-was-not-adopted.md)
+- [The new proofs of a commit had holes](holes-in-the-proofs-of-a-commit.md)
 - [Leads on pushing and clients](leads-on-pushing.md)
 - [An export said that it had lost what had no match](export-lost-what-had-no-match.md)
 - [The lag left out a default branch that was being renamed](lag-omitted-a-renamed-branch.md)

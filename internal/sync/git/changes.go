@@ -9,89 +9,166 @@ import (
 	"unicode"
 )
 
-// PathsChangedBy returns the paths that some commits change. A merge changes none.
-func (r Repo) PathsChangedBy(ctx context.Context, commits []string) ([]string, error) {
-	listing, err := r.RunWithInput(ctx, linesOf("", commits), "diff-tree", "--stdin", "-r", "-z", "--root", "--no-renames", "--no-commit-id", "--name-only")
-	paths := strings.FieldsFunc(listing, func(c rune) bool { return c == 0 })
+// Change is what a commit leaves at a path. A merge changes only what differs from all its parents.
+type Change struct {
+	Commit, Path string
+	// Blob is "" for a file that is deleted or empty.
+	Blob  string
+	IsNew bool
+}
+
+// emptyBlobs are the ids of an empty file, by SHA-1 and by SHA-256.
+var emptyBlobs = []string{"e69de29bb2d1d6434b8b29ae775ad8c2e48c5391", "473a0f4c3be8a93681a267e3b1e9a7dcda1185436fe141f7749120a303721813"}
+
+func hasContent(blob string) bool {
+	return strings.Trim(blob, "0") != "" && !slices.Contains(emptyBlobs, blob)
+}
+
+// ChangesOf returns what some commits change. A partial clone may lack their folders. It then
+// compares a commit with base in place of its parent, or passes over it.
+func (r Repo) ChangesOf(ctx context.Context, commits []string, base string) (changes []Change) {
+	compare := func(input string) (string, error) {
+		return r.RunWithInput(ctx, input, "diff-tree", "--stdin", "-r", "-z", "-c", "--raw", "--root", "--no-renames")
+	}
+	listing, err := compare(linesOf("", commits))
+	switch {
+	case err == nil, ctx.Err() != nil:
+	case len(commits) > 1:
+		half := len(commits) / 2 // Git stops at the first that it can't read.
+		return append(r.ChangesOf(ctx, commits[:half], base), r.ChangesOf(ctx, commits[half:], base)...)
+	case len(commits) == 1:
+		listing, _ = compare(commits[0] + " " + base + "\n")
+	}
+	// Each commit's id is followed by ":MODES... OBJECTS... STATUS" and a path, for each file.
+	var commit string
+	var header []string
+	for field := range strings.SplitSeq(listing, "\x00") {
+		switch {
+		case len(header) > 2:
+			blob := header[len(header)-2]
+			if !hasContent(blob) {
+				blob = ""
+			}
+			changes = append(changes, Change{Commit: commit, Path: field, Blob: blob, IsNew: header[len(header)-1] == "A"})
+			header = nil
+		case strings.HasPrefix(field, ":"):
+			header = strings.Fields(field)
+		default:
+			commit = field
+		}
+	}
+	return changes
+}
+
+// WithoutMergesAndStashes leaves those out of some commits. A stash is a merge, of commits for the index and for untracked files.
+func (r Repo) WithoutMergesAndStashes(ctx context.Context, commits []string) ([]string, error) {
+	listing, err := r.RunWithInput(ctx, linesOf("", commits), "rev-list", "--stdin", "--no-walk", "--no-merges",
+		"--invert-grep", "--extended-regexp", "--grep=^(index|untracked files) on .*: [0-9a-f]+ ")
+	return strings.Fields(listing), err
+}
+
+// LinesAddedBy returns the lines that some changes add, and the ids of their files, which stand for binary ones.
+// Where a partial clone lacks an earlier version, all the lines of a file count.
+func (r Repo) LinesAddedBy(ctx context.Context, changes []Change) []string {
+	var commits, blobs []string
+	for _, change := range changes {
+		if change.Blob != "" {
+			commits, blobs = append(commits, change.Commit), append(blobs, change.Blob)
+		}
+	}
+	added := lineSet{}
+	err := r.addPatches(ctx, added, slices.Compact(commits), PathsOf(changes))
+	for _, blob := range blobs {
+		if err != nil && !added[blob] {
+			_ = r.Command(ctx, "cat-file", "blob", blob).eachLine(added.add) // What it has never had can't have been copied.
+		}
+		added[blob] = true
+	}
+	return slices.Collect(maps.Keys(added))
+}
+
+// PathsOf returns the paths of some changes, each once.
+func PathsOf(changes []Change) (paths []string) {
+	for _, change := range changes {
+		paths = append(paths, change.Path)
+	}
 	slices.Sort(paths)
-	return slices.Compact(paths), err
+	return slices.Compact(paths)
 }
 
-// LinesAddedBy returns the lines that some commits add to the paths: see addedLines. It passes over the commits
-// in which a stash keeps the index and untracked files, and those whose files a partial clone has never had.
-func (r Repo) LinesAddedBy(ctx context.Context, commits, paths []string) ([]string, error) {
-	touching, err := r.touching(ctx, commits, paths, "--no-walk", "--invert-grep", "--extended-regexp", "--grep=^(index|untracked files) on .*: [0-9a-f]+ ")
-	if err != nil {
-		return nil, err
-	}
-	lines, err := r.addedLines(ctx, touching, paths)
-	if err == nil {
-		return lines, nil
-	}
-	for _, commit := range touching {
-		more, _ := r.addedLines(ctx, []string{commit}, paths) // Git stops at the first absent file.
-		lines = append(lines, more...)
-	}
-	return lines, ctx.Err()
-}
-
-// LinesEverAdded returns the same for the whole history of some tips, as far back as git can read it.
+// LinesEverAdded is LinesAddedBy for the whole history of some paths, as far back as git can read it.
 func (r Repo) LinesEverAdded(ctx context.Context, tips, paths []string) []string {
-	touching, _ := r.touching(ctx, tips, paths, "--full-history")
-	lines, _ := r.addedLines(ctx, touching, paths)
-	return lines
-}
-
-// touching returns the commits that rev-list selects, if they change one of the paths.
-func (r Repo) touching(ctx context.Context, commits, paths []string, flags ...string) ([]string, error) {
-	input := linesOf("", commits)
+	input := linesOf("", tips)
 	// Git reads paths by the line. Without them it gives more commits, which costs only time.
 	if !strings.ContainsAny(strings.Join(paths, ""), "\r\n") {
 		input += "--\n" + strings.Join(paths, "\n") + "\n"
 	}
 	r.Env = []string{"GIT_LITERAL_PATHSPECS=1"}
-	listing, err := r.RunWithInput(ctx, input, append([]string{"rev-list", "--ignore-missing", "--stdin", "--no-merges"}, flags...)...)
-	return strings.Fields(listing), err
+	commits, _ := r.RunWithInput(ctx, input, "rev-list", "--ignore-missing", "--stdin", "--full-history")
+	added := lineSet{}
+	_ = r.addPatches(ctx, added, strings.Fields(commits), paths)
+	return slices.Collect(maps.Keys(added))
 }
+
+// lineSet holds the lines that have a letter or a digit, without outer space.
+type lineSet map[string]bool
+
+func (s lineSet) add(line string) {
+	if strings.ContainsFunc(line, IsLetterOrDigit) {
+		s[strings.TrimSpace(line)] = true
+	}
+}
+
+// IsLetterOrDigit reports a character that words are made of.
+func IsLetterOrDigit(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) }
 
 // pathsPerCommand keeps even long paths within a system's limit on arguments.
 const pathsPerCommand = 200
 
-// addedLines returns each added line that has a letter or a digit, once, without outer space. A binary file's id stands for its lines.
-func (r Repo) addedLines(ctx context.Context, commits, paths []string) (_ []string, err error) {
+func (r Repo) addPatches(ctx context.Context, added lineSet, commits, paths []string) (err error) {
 	r.Env = []string{"GIT_LITERAL_PATHSPECS=1"}
-	added := map[string]bool{}
-	var blob string
-	var isInHunk bool
+	var mark string // It has a plus for each parent, and is empty outside a hunk.
 	take := func(line string) {
 		switch {
 		case strings.HasPrefix(line, "index "):
 			_, after, _ := strings.Cut(line, "..")
-			blob, _, _ = strings.Cut(after, " ")
-			isInHunk = false
-		case strings.HasPrefix(line, "Binary files ") && strings.Trim(blob, "0") != "":
-			added[blob] = true
+			blob, _, _ := strings.Cut(after, " ")
+			if hasContent(blob) {
+				added[blob] = true
+			}
+			mark = ""
 		case strings.HasPrefix(line, "@@"):
-			isInHunk = true
-		case isInHunk && strings.HasPrefix(line, "+") && strings.ContainsFunc(line, isLetterOrDigit):
-			added[strings.TrimSpace(line[1:])] = true
+			signs, _, _ := strings.Cut(line, " ")
+			mark = strings.Repeat("+", len(signs)-1)
+		case mark != "" && strings.HasPrefix(line, mark):
+			added.add(line[len(mark):])
 		}
 	}
 	for some := range slices.Chunk(paths, pathsPerCommand) {
-		cmd := r.Command(ctx, append([]string{"diff-tree", "--stdin", "--patch", "--unified=0", "--full-index", "--root", "--no-renames", "--"}, some...)...)
+		cmd := r.Command(ctx, append([]string{"diff-tree", "--stdin", "--cc", "--unified=0", "--full-index", "--root", "--no-renames", "--"}, some...)...)
 		cmd.Stdin = strings.NewReader(linesOf("", commits))
 		err = cmp.Or(err, cmd.eachLine(take))
 	}
-	return slices.Collect(maps.Keys(added)), err
+	return err
 }
 
-func isLetterOrDigit(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) }
-
-// HasText reports whether some file of a commit is seen to contain a text of one line.
+// HasText reports whether a commit is seen to have a file that contains a text of one line.
 func (r Repo) HasText(ctx context.Context, commit, text string) bool {
 	if !IsID(commit) {
 		return false
 	}
 	_, err := r.RunWithInput(ctx, text, "grep", "--quiet", "--fixed-strings", "--no-recurse-submodules", "-f", "-", commit, "--")
 	return err == nil
+}
+
+// FilesOf returns the id of each of a commit's files, by its path.
+func (r Repo) FilesOf(ctx context.Context, commit string) (map[string]string, error) {
+	listing, err := r.Run(ctx, "ls-tree", "-r", "-z", "--full-tree", "--end-of-options", commit)
+	files := map[string]string{}
+	for entry := range strings.SplitSeq(listing, "\x00") {
+		if about, path, isFile := strings.Cut(entry, "\t"); isFile {
+			files[path] = about[strings.LastIndex(about, " ")+1:]
+		}
+	}
+	return files, err
 }

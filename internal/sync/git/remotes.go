@@ -23,6 +23,9 @@ func (r Repo) Remotes(ctx context.Context) (map[string]string, error) {
 	return urls, err
 }
 
+// ByID stands for the URL of a commit that was fetched by its id. Git notes that without asking, if it has the commit already.
+const ByID = ""
+
 // LastFetched returns the commits that the last `git fetch` brought, by the URL that it came from. It is nil if there has been none.
 func (r Repo) LastFetched(ctx context.Context) (map[string][]string, error) {
 	listing, err := r.readFile(ctx, "FETCH_HEAD")
@@ -37,7 +40,10 @@ func (r Repo) LastFetched(ctx context.Context) (map[string][]string, error) {
 			continue
 		}
 		url := fields[2]
-		if _, after, hasRef := strings.Cut(url, "' of "); hasRef {
+		switch name, after, hasRef := strings.Cut(url, "' of "); {
+		case strings.EqualFold(name, "'"+fields[0]):
+			url = ByID
+		case hasRef:
 			url = after
 		}
 		fetched[url] = append(fetched[url], fields[0])

@@ -145,6 +145,9 @@ func (f *follower) recallLeftOut(ctx context.Context, found Found) {
 }
 
 func (f *follower) push(ctx context.Context, sources []*Source) {
+	for _, source := range sources {
+		source.isFollowed = true
+	}
 	changed := Found{Sources: sources}
 	began := f.now()
 	options := Options{Refs: f.Refs, yields: func() bool { return f.now().Sub(began) >= refsPerLook }}

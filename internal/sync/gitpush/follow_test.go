@@ -5,10 +5,12 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -380,4 +382,33 @@ func TestAnImportOfTagsLetsOtherSourcesBeFollowed(t *testing.T) {
 	require.Len(t, s.Refs("src/tagged"), 2)
 	f.look(t.Context())
 	require.Len(t, s.Refs("src/tagged"), 3)
+}
+
+func TestALookDoesNotWaitForASilentOrigin(t *testing.T) {
+	s, upstream := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
+	upstream.Commit(pushtest.Files{"a": "1"})
+	var silence sync.RWMutex
+	backend := pushtest.Backend(t, upstream.Path)
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		silence.RLock()
+		defer silence.RUnlock()
+		backend.ServeHTTP(w, r)
+	}))
+	defer host.Close()
+	repo := pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), nil)
+	repo.Git("clone", host.URL+"/.git", ".")
+	f := newFollower(t, s, repo.Path)
+	s.Share("o/r")
+	upstream.Commit(pushtest.Files{"a": "2"})
+	repo.Git("fetch", "--no-write-fetch-head")
+	repo.Git("merge")
+
+	silence.Lock()
+	f.look(t.Context())
+	silence.Unlock()
+	asked := f.known[repo.Path].source.listing
+	require.ErrorIs(t, asked.taken.err, errStillAsking)
+	<-asked.done
+	f.look(t.Context())
+	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("o/r"))
 }

@@ -2,7 +2,8 @@ package gitpush
 
 import (
 	"context"
-	"slices"
+	"errors"
+	"maps"
 	"strings"
 	"time"
 
@@ -11,38 +12,87 @@ import (
 )
 
 const (
-	// askWithin bounds how long a remote that hangs holds up the other sources of `spur up`.
+	// askWithin bounds how long a remote that hangs holds up a push.
 	askWithin = 15 * time.Second
+	// followerWaits is enough for most remotes. A follower takes a slower answer at a later look, so that its other sources go on.
+	followerWaits = time.Second
 	// listingLasts keeps a follower, which tries a refused push again each second, from asking as often.
 	listingLasts = 5 * time.Minute
 )
 
-// listing remembers what a clone's own remote has answered, until the clone next fetches or pushes. The zero value is ready.
+var errStillAsking = errors.New("the remote hasn't answered yet")
+
+// listing is one question to a clone's own remote. Its answer holds until the clone next fetches or pushes.
 type listing struct {
 	url     string
-	tracked []git.Ref
-	expires time.Time
+	fetched map[string]string
+	began   time.Time
+	// answer may be read once done is closed.
+	done   chan struct{}
+	answer answer
+	// taken is what askRemote last returned.
+	taken answer
+}
 
+type answer struct {
 	listed git.Listed
 	err    error
 }
 
 // askRemote returns what a clone's own remote lists.
 func (s *Source) askRemote(ctx context.Context, urls remotes, tracked []git.Ref) (git.Listed, error) {
-	l, name := &s.listing, urls.ownName()
-	if l.url == urls[name] && slices.Equal(l.tracked, tracked) && time.Now().Before(l.expires) {
-		return l.listed, l.err
+	clone, _ := s.folderClone()
+	url, fetched := urls[urls.ownName()], fetchedAs(ctx, clone, urls.ownName(), tracked)
+	isSame := s.listing != nil && s.listing.url == url && maps.Equal(s.listing.fetched, fetched)
+	if !isSame || time.Since(s.listing.began) > listingLasts {
+		next := &listing{url: url, fetched: fetched, began: time.Now(), done: make(chan struct{}), taken: answer{err: errStillAsking}}
+		if isSame {
+			next.taken = s.listing.taken
+		}
+		s.listing = next
+		go next.ask(ctx, clone, s.Path)
 	}
+	var tooLate <-chan time.Time
+	if s.isFollowed {
+		tooLate = time.After(followerWaits - time.Since(s.listing.began))
+	}
+	select {
+	case <-s.listing.done:
+	case <-tooLate:
+	}
+	return s.listing.take()
+}
+
+func (l *listing) ask(ctx context.Context, clone git.Repo, dir string) {
+	defer close(l.done)
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	l.answer.listed, l.answer.err = clone.AskRemote(ctx, dir, l.url, l.fetched)
+}
+
+func (l *listing) take() (git.Listed, error) {
+	select {
+	case <-l.done:
+		l.taken = l.answer
+	default:
+	}
+	return l.taken.listed, l.taken.err
+}
+
+// lacksAnswer reports that the source was last judged without its remote's word, which may yet come.
+func (s *Source) lacksAnswer() bool { return s.listing != nil && s.listing.taken.err != nil }
+
+// fetchedAs returns the commits that may have come from a remote, by their whole names there, or by their ids.
+func fetchedAs(ctx context.Context, clone git.Repo, remote string, tracked []git.Ref) map[string]string {
 	fetched := map[string]string{}
 	for _, ref := range tracked {
-		if branch, isOwn := strings.CutPrefix(ref.Name, name+"/"); isOwn {
+		if branch, isOwn := strings.CutPrefix(ref.Name, remote+"/"); isOwn {
 			fetched[api.BranchPrefix+branch] = ref.Commit
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, askWithin)
-	defer cancel()
-	*l = listing{url: urls[name], tracked: tracked, expires: time.Now().Add(listingLasts)}
-	clone, _ := s.folderClone()
-	l.listed, l.err = clone.AskRemote(ctx, s.Path, l.url, fetched)
-	return l.listed, l.err
+	last, _ := clone.LastFetched(ctx) // What can't be read proves nothing.
+	for _, commit := range last[git.ByID] {
+		fetched[commit] = commit
+	}
+	return fetched
 }

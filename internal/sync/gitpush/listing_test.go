@@ -28,6 +28,8 @@ func TestWorkThatWasWrittenHereIsFollowedBesideAFork(t *testing.T) {
 		"a commit after a rebase was quit": `c b; c cc; GIT_SEQUENCE_EDITOR='sed -i.old 1s/pick/edit/' git rebase -i HEAD~2; git rebase --quit; c ddd`,
 		"a rebase with new dates":          `c b; c cc; git rebase --reset-author-date origin/main`,
 		"an amend with a new author":       `c b; git commit --amend --reset-author`,
+		"an amend with another's name":     `c b; git commit --amend --author='Bo <bo@example.com>' --date=2021-01-01T00:00:00Z`,
+		"a longer word":                    `echo secretary >a; c b`,
 		"a stash that was popped":          `echo staged >a; git add a; echo new >b; git stash -u; git stash pop; c cc`,
 		"a line that the project has":      `echo secret >a; c b; echo 2 >a; c cc; git push origin main:other; echo secret >a; c ddd`,
 	} {
@@ -43,11 +45,14 @@ func TestWorkThatWasWrittenHereIsFollowedBesideAFork(t *testing.T) {
 func TestAForksWorkIsAGuessHoweverItIsCopied(t *testing.T) {
 	const forget = "; git remote remove fork; git fetch; git gc --prune=now"
 	for name, script := range map[string]string{
-		"edited in every file":      `git merge --squash fork/main; echo "  secret!" >a; echo mine >fix; git rm -f logo; git commit -am x`,
-		"a binary file":             `git checkout fork/main -- logo; git commit -m x`,
-		"picked, and then pruned":   `git cherry-pick fork/main` + forget,
-		"rebased, and then pruned":  `c b; git rebase --onto main fork/main~ fork/main` + forget,
-		"amended into another file": `git cherry-pick fork/main; git mv fix moved; git rm logo; git commit --amend`,
+		"edited in every file":          `git merge --squash fork/main; echo "  secret!" >a; echo mine >fix; git rm -f logo; git commit -am x`,
+		"fetched from origin by its id": `id=$(git rev-parse fork/main); git fetch origin $id; git checkout $id`,
+		"into a renamed file":           `git mv a moved; c b; git push origin main:other; git merge --squash fork/main~; echo ' mine' >>moved; git commit -am x`,
+		"amended into a merge":          `git switch -c t; c b; git switch main; git merge --no-ff t; git merge --squash fork/main~; echo ' mine' >>a; git commit -a --amend`,
+		"a binary file":                 `git checkout fork/main -- logo; git commit -m x`,
+		"picked, and then pruned":       `git cherry-pick fork/main` + forget,
+		"rebased, and then pruned":      `c b; git rebase --onto main fork/main~ fork/main` + forget,
+		"amended into another file":     `git cherry-pick fork/main; git mv fix moved; git rm logo; git commit --amend`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, repo, _, fork := sharedClone(t)
@@ -74,16 +79,31 @@ func TestWhatOriginListsIsFollowed(t *testing.T) {
 	require.NotContains(t, repo.Git("cat-file", "--batch-all-objects", "--batch-check"), later, "the clone stays as it is")
 }
 
-func TestAPartialClonesOwnWorkIsFollowed(t *testing.T) {
+func TestAPartialCloneIsJudgedByWhatItHas(t *testing.T) {
+	for _, filter := range []string{"blob:none", "tree:0"} {
+		t.Run(filter, func(t *testing.T) {
+			s, repo, upstream, fork := sharedClone(t)
+			upstream.Git("config", "uploadpack.allowFilter", "true")
+			require.NoError(t, os.RemoveAll(repo.Path))
+			upstream.Git("clone", "--filter="+filter, "file://"+upstream.Path, repo.Path)
+			runScript(upstream, "git switch -c topic; seq 100 >a; c b; git switch main")
+			repo.Git("fetch")
+			upstream.Git("branch", "-D", "topic")
+			runScript(repo, "git fetch --prune; echo mine >a; c cc; git revert HEAD")
+			require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+
+			runScript(fork, "git config uploadpack.allowFilter true; echo more >>a; git commit -am more")
+			runScript(repo, "git -c url.file://"+fork.Path+".insteadOf=file://"+upstream.Path+" pull --no-rebase --squash; echo ' mine' >>a; git commit -am x; git fetch")
+			require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+		})
+	}
+}
+
+func TestACommitThatWasFetchedByItsIDIsFollowedThoughOriginHasMovedOn(t *testing.T) {
 	s, repo, upstream, _ := sharedClone(t)
-	runScript(upstream, "git config uploadpack.allowFilter true")
-	require.NoError(t, os.RemoveAll(repo.Path))
-	upstream.Git("clone", "--filter=blob:limit=100", "file://"+upstream.Path, repo.Path)
-	runScript(upstream, "git switch -c topic; seq 100 >a; c b; git switch main")
-	repo.Git("fetch")
-	upstream.Git("branch", "-D", "topic")
-	repo.Git("fetch", "--prune")
-	repo.Commit(files{"a": "mine"})
+	wanted := upstream.Commit(files{"a": "2"})
+	upstream.Commit(files{"a": "3"})
+	runScript(repo, "git fetch origin "+wanted+"; git checkout FETCH_HEAD")
 	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
 }
 
@@ -135,12 +155,17 @@ func TestAskingOriginRunsNothingThatTheCloneNames(t *testing.T) {
 func TestSomeOwnWorkLooksJustLikeAForks(t *testing.T) {
 	const start = `export GIT_COMMITTER_DATE=2020-02-01T00:00:00Z; unset GIT_DIR; rm -rf up w fork
 		git init -q -b main up; (cd up; c a); git clone -q up w; git clone -q up fork; cd w; `
-	const records = `; { git ls-remote origin; git for-each-ref; git cat-file --batch-all-objects --batch-check
+	const records = `; { git ls-remote origin || echo away; git for-each-ref; git cat-file --batch-all-objects --batch-check
 		cat .git/config .git/FETCH_HEAD; find .git/logs -type f | sort | xargs cat; } >../records`
 	for name, pair := range map[string][2]string{
 		"a removed work tree": {
 			`git worktree add -b f ../tree; (cd ../tree; c b); git merge f; git worktree remove ../tree; git branch -d f; git fetch`,
 			`(cd ../fork; c b); git fetch ../fork main:f; git merge f; git branch -d f; git fetch`,
+		},
+		"a fetch that has failed": {
+			`(cd ../up; c b); git pull; rm -rf ../up; git fetch || true`,
+			`(cd ../fork; c b); u=$(git remote get-url origin); git remote set-url origin ../fork; git pull; git remote set-url origin "$u"
+				rm -rf ../up; git fetch || true`,
 		},
 		"a commit that origin has replaced": {
 			`(cd ../up; c b); git pull; git -C ../up reset --hard HEAD~; git fetch`,

@@ -3,7 +3,6 @@ package gitpush
 import (
 	"context"
 	"errors"
-	"index/suffixarray"
 	"maps"
 	"math"
 	"slices"
@@ -96,7 +95,7 @@ func readProvenance(ctx context.Context, clone git.Repo, indexed string) (*prove
 
 func (p *provenance) noteFrom(url string, commits ...string) {
 	switch {
-	case url == ".": // That is the repository itself.
+	case url == git.ByID, url == ".": // The second is the repository itself.
 	case p.urls.isOwn(url):
 		p.given = append(p.given, commits...)
 	default:
@@ -127,8 +126,8 @@ func (p *provenance) proves(ctx context.Context, head string) bool {
 		return false
 	}
 	unproved = slices.DeleteFunc(unproved, func(commit string) bool { return isWritten[commit] })
-	repeats, err := p.repeatsText(ctx, added, unproved)
-	return err == nil && !repeats
+	repeats, err := p.repeatsText(ctx, head, added, unproved)
+	return err == nil && ctx.Err() == nil && !repeats
 }
 
 // writtenHere returns the commits that the reflogs show to have been made here, and that no other remote has had.
@@ -154,40 +153,20 @@ func (p *provenance) writtenHere(ctx context.Context) (map[string]bool, error) {
 	for _, commit := range given {
 		isProved[commit.Author] = true
 	}
+	authorOf := map[string]git.Authorship{}
+	for _, commit := range slices.Concat(made, given) {
+		authorOf[commit.ID] = commit.Author
+	}
+	// An amend may change those, but the reflog names its original.
+	for _, move := range slices.Backward(p.moves) {
+		original, isKnown := authorOf[move.Before]
+		if move.IsAmend() && isKnown && isProved[original] {
+			isProved[authorOf[move.Commit]] = true
+		}
+	}
 	isWritten := map[string]bool{}
 	for _, commit := range made {
 		isWritten[commit.ID] = isProved[commit.Author]
 	}
 	return isWritten, err
-}
-
-// repeatsText reports whether commits add a line that unproved ones have added to the same files, and that the project has never had.
-// Git logs a squash, a patch or a checkout of another commit's files as a commit like any other.
-func (p *provenance) repeatsText(ctx context.Context, commits, unproved []string) (bool, error) {
-	if len(unproved) == 0 {
-		return false, nil
-	}
-	paths, err := p.clone.PathsChangedBy(ctx, commits)
-	if err != nil || len(paths) == 0 {
-		return false, err
-	}
-	ours, oursErr := p.clone.LinesAddedBy(ctx, commits, paths)
-	theirs, theirsErr := p.clone.LinesAddedBy(ctx, unproved, paths)
-	if err := errors.Join(oursErr, theirsErr); err != nil {
-		return false, err
-	}
-	isInOurs := finderIn(ours)
-	repeated := slices.DeleteFunc(theirs, func(line string) bool { return !isInOurs(line) })
-	if len(repeated) == 0 {
-		return false, nil
-	}
-	repeated = slices.DeleteFunc(repeated, finderIn(p.clone.LinesEverAdded(ctx, p.given, paths)))
-	indexed := p.given[0]
-	return slices.ContainsFunc(repeated, func(line string) bool { return !p.clone.HasText(ctx, indexed, line) }), nil
-}
-
-// finderIn returns a test of whether any of the lines contains a text.
-func finderIn(lines []string) func(text string) bool {
-	index := suffixarray.New([]byte(strings.Join(lines, "\n")))
-	return func(text string) bool { return len(index.Lookup([]byte(text), 1)) > 0 }
 }

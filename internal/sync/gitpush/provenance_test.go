@@ -134,3 +134,13 @@ func TestWorkWithNoForkAnywhereIsFollowed(t *testing.T) {
 	repo.Git("fetch")
 	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
 }
+
+func TestAPulledCommitIsFollowedAfterAFetchHasFailed(t *testing.T) {
+	knownbug.Expect(t, "a failed fetch takes a pulled commit's proof, until origin can be reached")
+	s, repo, upstream, _ := sharedClone(t)
+	upstream.Commit(files{"a": "2"})
+	repo.Git("pull")
+	require.NoError(t, os.RemoveAll(upstream.Path))
+	runScript(repo, "git fetch || true")
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+}

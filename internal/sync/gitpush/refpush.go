@@ -158,7 +158,9 @@ func (r RefPush) update(ctx context.Context, update RefUpdate, waits bool, outco
 	default:
 		return err
 	}
-	r.Memory.noteRefusal(update.Ref, reason)
+	if reason != whyGuessed || !r.Source.lacksAnswer() {
+		r.Memory.noteRefusal(update.Ref, reason)
+	}
 	outcome.LeftOut = append(outcome.LeftOut, LeftOutRef{Ref: update.Name, Reason: reason, IsStale: update.Base != ""})
 	return nil
 }

@@ -31,7 +31,9 @@ type Source struct {
 	Branch    *git.Branch
 	tree      tree
 	refMemory RefMemory
-	listing   listing
+	listing   *listing
+	// isFollowed says that a push which is refused will be tried again soon.
+	isFollowed bool
 	// lastBranch is the whole name of the branch that its last push found it on, or "".
 	lastBranch string
 }

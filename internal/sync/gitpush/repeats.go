@@ -1,0 +1,68 @@
+package gitpush
+
+import (
+	"context"
+	"index/suffixarray"
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spur-search/spur/internal/sync/git"
+)
+
+// repeatsText reports whether head's new commits add a line that unproved ones have added, and that the project has never had.
+// Git logs a squash, a patch or a checkout of another commit's files as a commit like any other.
+//
+// Two people often add the same line somewhere, so it counts only from where git would carry it over: see mayReach.
+func (p *provenance) repeatsText(ctx context.Context, head string, commits, unproved []string) (bool, error) {
+	unproved, err := p.clone.WithoutMergesAndStashes(ctx, unproved)
+	if err != nil || len(unproved) == 0 {
+		return false, err
+	}
+	atHead, err := p.clone.FilesOf(ctx, head)
+	if err != nil {
+		return false, err
+	}
+	indexed := p.given[0]
+	ours := p.clone.ChangesOf(ctx, commits, indexed)
+	theirs := mayReach(p.clone.ChangesOf(ctx, unproved, indexed), ours, atHead)
+	isInOurs := finderIn(p.clone.LinesAddedBy(ctx, ours))
+	repeated := slices.DeleteFunc(p.clone.LinesAddedBy(ctx, theirs), func(line string) bool { return !isInOurs(line) })
+	if len(repeated) == 0 {
+		return false, nil
+	}
+	files, _ := p.clone.FilesOf(ctx, indexed) // What can't be read clears no line.
+	known := slices.AppendSeq(p.clone.LinesEverAdded(ctx, p.given, git.PathsOf(ours)), maps.Values(files))
+	repeated = slices.DeleteFunc(repeated, finderIn(known))
+	return slices.ContainsFunc(repeated, func(line string) bool { return !p.clone.HasText(ctx, indexed, line) }), nil
+}
+
+// mayReach keeps their changes to the files that we change, and to those that we may have renamed: we lack them, and they didn't create them.
+func mayReach(theirs, ours []git.Change, atHead map[string]string) []git.Change {
+	isChanged, isTheirs := map[string]bool{}, map[string]bool{}
+	for _, change := range ours {
+		isChanged[change.Path] = true
+	}
+	for _, change := range theirs {
+		isTheirs[change.Path] = isTheirs[change.Path] || change.IsNew
+	}
+	return slices.DeleteFunc(theirs, func(change git.Change) bool {
+		mayBeRenamed := atHead[change.Path] == "" && !isTheirs[change.Path]
+		return !isChanged[change.Path] && !mayBeRenamed
+	})
+}
+
+// finderIn returns a test of whether any of the lines contains a text, other than within a longer word.
+func finderIn(lines []string) func(text string) bool {
+	all := strings.Join(lines, "\n")
+	index := suffixarray.New([]byte(all))
+	splitsWord := func(at int) bool {
+		before, _ := utf8.DecodeLastRuneInString(all[:at])
+		after, _ := utf8.DecodeRuneInString(all[at:])
+		return git.IsLetterOrDigit(before) && git.IsLetterOrDigit(after)
+	}
+	return func(text string) bool {
+		return slices.ContainsFunc(index.Lookup([]byte(text), -1), func(at int) bool { return !splitsWord(at) && !splitsWord(at+len(text)) })
+	}
+}
