@@ -9,6 +9,7 @@ A member that only dialled out was weighed before. The others would have gone on
 
 **What the first fix broke.** A model that tested it refilled the members of a young cluster in turn. Each replayed Raft's log from its first entry, learnt the old addresses there, and in the end none could call another.
 Now the others first add empty entries, until etcd sends its database in place of the log. To log the new addresses instead would have had the member call the old ones meanwhile.
+It also killed a cluster in its first 2 seconds, when no database listed the members yet. A member now flushes that before it serves.
 
 **Test.** `TestThreeEtcdMembersWhosePeerPortsAreTakenGetOthers` takes all three ports, and then has each member refilled.
 

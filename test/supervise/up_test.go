@@ -337,7 +337,7 @@ func TestThreeEtcdMembersWhosePeerPortsAreTakenGetOthers(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--shards", "1", "--nodes", "1", "--etcd-members", "3")
 	push(t, c.URL, c.AdminToken, "before")
-	require.NoError(t, c.Stop(syscall.SIGTERM))
+	c.Crash() // Before etcd would flush its database by itself.
 	identity, err := os.ReadFile(filepath.Join(c.Dir, "etcd-0", "identity"))
 	require.NoError(t, err)
 	addresses := regexp.MustCompile(`127[\d.]+:\d+`).FindAllString(string(identity), -1)
@@ -351,10 +351,8 @@ func TestThreeEtcdMembersWhosePeerPortsAreTakenGetOthers(t *testing.T) {
 	awaitFound(t, c.URL, c.AdminToken, "before")
 
 	// A member that is refilled must learn the new addresses, though the log begins with the old ones.
-	for _, member := range []string{"etcd-0", "etcd-1", "etcd-2"} {
-		require.NoError(t, c.Stop(syscall.SIGTERM))
-		require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, member)))
-		c.Start()
+	members := []string{"etcd-0", "etcd-1", "etcd-2"}
+	awaitServing := func(member string) {
 		harness.Eventually(t, "the member to serve", func(context.Context) error {
 			conn, err := net.Dial("tcp", children(t, c.Dir)[member].Addr)
 			if err != nil {
@@ -363,7 +361,17 @@ func TestThreeEtcdMembersWhosePeerPortsAreTakenGetOthers(t *testing.T) {
 			return conn.Close()
 		})
 	}
+	for _, member := range members {
+		require.NoError(t, c.Stop(syscall.SIGTERM))
+		require.NoError(t, os.RemoveAll(filepath.Join(c.Dir, member)))
+		c.Start()
+		awaitServing(member)
+	}
 	require.NoError(t, c.Stop(syscall.SIGTERM))
 	c.Start()
+	for _, member := range members {
+		awaitServing(member)
+	}
+	c.Processes(harness.Etcd)[1].Kill(t)
 	push(t, c.URL, c.AdminToken, "after")
 }

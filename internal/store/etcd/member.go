@@ -137,6 +137,7 @@ func Run(ctx context.Context, config Config) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	server.KV().Commit() // So the database lists the members, for storeAddresses.
 	if err := m.disk.markStarted(); err != nil {
 		return err
 	}
