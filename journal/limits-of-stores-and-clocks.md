@@ -6,6 +6,8 @@ A model that read the manual's caveats listed each of these as a bug. This page 
 
 Take a snapshot, push, and start the only catalog on the snapshot. Or push, and let the store lose that push's objects. Every byte and stamp that a process can read is the same in both cases, so no rule can tell them apart.
 The choice is only whether both stop the cluster. Stopping [was built twice](bugs/snapshot-passes-for-the-store.md), and then one lost bundle was an outage for everyone. Going on withholds and names the repository, and `spur adopt-store` refuses such a copy beforehand.
+A third try dropped the condition on the archive, so that the last push alone decides. It did stop on such a snapshot, in `TestASnapshotThatLacksOnlyTheLastSecondCountsAsAStoreThatLostIt`, and so on any store that has lost two objects of one push. It wasn't kept.
+Going on loses nothing while the real store exists: [put its bundles into the snapshot](../docs/damage.md#healing), or send a full push.
 
 ## A power cut that undoes Garage's last write
 

@@ -1,0 +1,52 @@
+# The testers' leads on stores and growth
+
+Models that tested fed33ff0 left leads that they had seen once, had only read, or had no time for. Each was followed up, on real processes unless it says otherwise. Those without a link were run once, on little data.
+
+## Leads that were bugs
+
+| Lead | Outcome |
+|---|---|
+| New processes stay empty | [Fixed](bugs/new-processes-stayed-empty.md) |
+| A split waits for room beside an empty machine | [Fixed](bugs/split-waits-for-room-beside-an-empty-machine.md) |
+| An export loses its pin | [Fixed](bugs/export-loses-its-pin.md) |
+| A repaired bundle counts as needed again | [Fixed](bugs/split-makes-a-repaired-bundle-needed.md) |
+| Halves stay missing | [Fixed by reading](bugs/half-cut-from-a-seed-is-too-old.md). Their checkpoints were spoilt and their disks wiped: alone, with a bad seed, and with no bundles. On neither release were they missing for over 15 s |
+| `adopt-store` refuses 3d6f28c's folder | [Fixed](bugs/first-releases-store-was-not-adopted.md) |
+| 10,000 readers cost 1 MB a push | [Fixed](bugs/each-push-kept-its-readers-twice.md) |
+| An old hook drops the origin | [Fixed](bugs/an-old-hook-dropped-the-origin.md) |
+| Two renames have no sync | [Fixed](bugs/sync-records-not-synced.md) |
+| Several Garage hosts | They erase what one doesn't, which cost a backup 7 of 200 files. [Fixed](bugs/stand-ins-were-lost-or-ignored.md) |
+| The status blames space for a zone that is down | It says to start those machines. It also blamed space in a long outage of the store, and now names that too |
+| A split waits for `repair` after the healing | It went on 6 minutes later, which is `--snapshot-age`, as the manual says. The status now says so too |
+
+## Leads that didn't show
+
+| Lead | What was done | Result |
+|---|---|---|
+| A replay from floor 0 damages more than a salvage | The only checkpoint's locations were spoilt, with every bundle and the disk gone | All 4 repositories were withheld for 11 s, and then healed unasked |
+| A lease and a roster through a restore | A backup under a live lease | The lease had ended, so its user got 503. One off the roster got 401 |
+| `spur etcd move` is cut short | The leader's machine was killed 3 to 90 ms into it, 7 times, under load | The next run finished. None of 859 requests failed, and `verify` passed |
+| Power cuts with three etcd members | 6 cuts of an ext4 image under pushes | All 77 acknowledged pushes were there |
+| A disk that turns read-only | ext4 was aborted for 15 s | Requests failed, nothing panicked, and a remount brought all back |
+| An outage of the store outlasts `--rebuild-after` | 80 s against 10, with two of three machines wiped | Fully replicated a second after it ended |
+| A catalog grows to 6 GB while all shards are down | Three processes paused for 15 minutes, under 13,698 pushes | It peaked at 375 MB, and answers were whole 6 s after they woke |
+| Twins that each lack another lost bundle | Their test, 20 times on busy cores | It passed each time |
+
+With one replica, the receiver of a move may be stopped until it serves. The old replica stays until then, and [from then on its host is called needed](bugs/status-counted-a-replica-about-to-go.md). That wasn't run again.
+An endpoint on another bucket, while no right one answers, [can't be told from the last host](bugs/one-endpoint-serves-another-bucket.md). By reading, the leader's check of the marker guards checkpoints as it does pushes.
+
+## The manual's procedures, on `spur machine` with Garage
+
+Each ran once under a load that checks its answers. No request failed, no push was lost, and `verify` passed.
+
+- An upgrade from fed33ff0, back and forwards again; a new machine; a split; three replicas; a move of etcd; a drain; a restore; a moved store.
+- A backup in mid-upgrade, restored by each release.
+- A recovery in mid-split and between steps 2 and 3 of a move of etcd, while a machine with only shards ran on.
+- Zones given to six running machines, and one zone killed.
+- One of three Garage hosts lost, started empty, and replaced.
+
+`spur weigh` only refused, as the load was too brief. An existing etcd and two copies on one store weren't followed.
+
+## A lead that shows, and stays
+
+On a full disk, `spur up` first refused pushes and answered searches. Within seconds searches got 503 too, and they were back 1.5 s after room was. Nothing was lost. [Its only etcd and catalog can't write](limits-of-stores-and-clocks.md#searches-while-the-only-disk-is-full).
