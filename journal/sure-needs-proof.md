@@ -45,7 +45,31 @@ renames it by, a template where clang names the line that instantiates it, and t
 
 An earlier held-out round had 76 disputes among 18,962 sure answers, down from 224 among 18,543. It had Vue, Fastify, Commons Collections, Lua, Ninja and Markdig, which were then tuned on, and go-git and pytest.
 So each new set has shown a few new kinds, and a model that wrote inputs to break the rules found 31 more, which are mended too. **A reader of tokens can't rule out further ones.**
-Kotlin, Scala, Swift, Rust, Ruby, PHP and shell have only those written inputs, and no oracle.
+
+## Six more languages
+
+These had only written inputs at first. Their oracles found [many wrong answers](bugs/wrong-clicks-where-no-compiler-had-judged.md) in ten repositories, and four more kinds in a further six.
+A third set was then judged with no rule taken from it, at 2,000 clicks each. Each cell has fed33ff0, the rules above, and those after the two sets.
+
+| Repository | Sure | Sure, and disputed | Right one first |
+|---|---|---|---|
+| kotlinx.collections.immutable | 1,178 → 1,232 → 1,190 | 22 → 5 → 1 | 86.8% → 97.5% → 97.6% |
+| scopt (Scala) | 817 → 1,027 → 1,008 | 46 → 35 → 9 | 82.5% → 97.2% → 99.0% |
+| chrono (Rust) | 1,275 → 1,207 → 1,104 | 27 → 5 → 5 | 92.7% → 95.2% → 95.2% |
+| Asciidoctor (Ruby) | 1,372 → 1,260 → 1,248 | 50 → 10 → 0 | 74.0% → 95.4% → 96.6% |
+| CommonMark (PHP) | 1,594 → 1,607 → 1,605 | 11 → 5 → 1 | 97.8% → 98.9% → 99.1% |
+| Pi-hole (shell) | 1,080 → 992 → 1,050 | 7 → 22 → 21 | 83.6% → 81.9% → 85.2% |
+| All | 7,316 → 7,325 → 7,205 | 163 → 82 → 37 | |
+
+A model read one example of each disputed name. **Three were Spur's mistakes,** and are mended: a cast that begins a line of Kotlin, a property of PHP's `new class`, and the command in `"$(ip a)"` beside a local `ip`.
+In the others, Scala's index lacks a constructor's named parameters, the shell's oracle doesn't read a sourced file with no extension, and rust-analyzer names a trait's type where Spur names the impl's, or doesn't resolve a local.
+Swift's compiler is in neither Debian 12 nor conda-forge, so it has only written inputs.
+
+| Option | Outcome |
+|---|---|
+| End Ruby's blocks by indentation, as before | It can't end `do … end` on one line. Keywords are paired now |
+| Doubt every call in Kotlin that has a namesake anywhere | It failed an existing test of a plain call. Only extensions, and functions that a bare call might reach, count |
+| Judge Rust's `Cart { size }` | Most of the first 104 disputes. It is a field and a variable at once, so the oracle leaves it out |
 
 ## What went wrong on the way
 

@@ -20,6 +20,17 @@ The second column is of a prototype whose paths had all 6-grams too.
 
 **What remains.** A name whose 6-grams all occur in its common parts, such as `assert_parameters`, can still be refused. Longer grams would shrink that again, but only positions end it. `TestAPlainNameWithManyFalseCandidatesGetsAWholeAnswer` stays marked.
 
+**A further attempt.** A script counted what longer grams would do for 2,000 such names, in 41 MB of real repositories. It is a count, and no index was built.
+
+| Gram | False candidates, of the names that are so long | Lists | Postings |
+|---|---|---|---|
+| 6 | 53 | 2.6 million | 12.7 million |
+| 8 | 5 | 5.5 million | 16.1 million |
+| 12 | 0 | 11.7 million | 20.9 million |
+
+Shorter names still need the 6-grams, so 8-grams would more than double those postings. No length ends the fault: files that have a longer name without its first letter, and again without its last, have all its grams.
+A list of whole words can't end it either, since a literal also matches within longer words. That leaves positions, which are another index.
+
 **Test.** `TestCommonWordsThatStandApartAreNoCandidateForTheirName`.
 
 **Cost.** A fifth more disk, and slower indexing. The figures in docs/performance are from before this.

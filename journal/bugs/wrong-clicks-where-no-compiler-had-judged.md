@@ -13,6 +13,6 @@
 | A name had a meaning that no scope shows | An infix call, Swift's `error`, C#'s `value`, an inherited `toString`, Kotlin's overloads in other scopes | A doubt |
 | A function stood for its result, and a default for a type | `make.run`, `row(1).size`, a decorated function, `vararg` | A doubt |
 
-**Test.** `testdata/specifications.txt` in `internal/search/follow`.
+**Test.** `testdata/specifications.txt` and `testdata/binders.txt` in `internal/search/follow`.
 
 **Cost.** A call in Kotlin, or a constant in Ruby, may take one more search. [The figures](../sure-needs-proof.md).

@@ -110,6 +110,8 @@ func (v *variableReader) readAssignment(name int) {
 	switch {
 	case v.isInClassBody(name) && v.bytes(name)[0] == '$':
 		v.declareVariable(name, v.scopeOfNew(name))
+	case v.grammar == symbols.PHP && v.kind(v.around(name)) == '{' && v.is(v.startOfStatement(name), "public", "protected", "private"):
+		v.declareVariable(name, visibility{}) // a property of a class that has no name
 	case v.grammar == symbols.Shell:
 		v.readShellAssignment(name)
 	case v.kind(name+1) == '=', isOfLoop:

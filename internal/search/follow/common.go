@@ -203,7 +203,9 @@ func (c *commonRules) key(r *resolver, s *source, at int) ([]target, bool) {
 		return preferring(r.member(r.self(s, at), use{name: s.spelling(at)}), func(t target) bool { return t.role == variable }), true
 	case s.grammar == symbols.Ruby && (s.isAfter(at, ":") || s.kind(at+1) == ':' && s.touches(at)), s.is(at-1, "goto"):
 		return nil, true
-	case s.grammar == symbols.Swift && s.kind(at-1) == '}' && s.kind(at+1) == ':': // the label of a second closure
+	case s.grammar == symbols.Scala && s.kind(at) == word && s.isBefore(at, `"`): // a method of the string
+		return nil, true
+	case s.grammar == symbols.Swift && (s.kind(at-1) == '}' || s.isAfter(at, ":")) && s.isBefore(at, ":"): // a later closure's label, or a selector's
 		return nil, true
 	case s.isCLike() && (s.is(at-1, "break", "continue") || s.kind(at+1) == ':' && s.isAny(at-1, ';', '}')): // a label
 		return nil, true

@@ -105,6 +105,7 @@ func (v *variableReader) read(i int) {
 		v.declareVariable(i, v.blockAt(v.around(i)))
 	case c.assignmentsDeclare:
 		v.readAssignment(i)
+	case v.kind(v.around(i)) == '(' && v.kind(i+1) != ':': // an argument of a base's constructor
 	case !c.typesComeFirst && v.isInClassBody(i) && v.isAny(i+1, ':', '=', '?', '!') && (v.startsLine(i) || v.isAny(i-1, word, ')', '{', ',', ';')):
 		v.declareVariable(i, visibility{})
 	}
@@ -404,7 +405,7 @@ func (v *variableReader) endOfBody(from int) int {
 	if v.grammar == symbols.Rust && v.is(from, "=>", "if") && !v.startsLine(from) {
 		return v.endOfArm(from)
 	}
-	if v.kind(from) == arrow && v.kind(from+1) != '{' && v.isCLike() && v.grammar != symbols.C {
+	if v.kind(from) == arrow && v.kind(from+1) != '{' && (v.isCLike() && v.grammar != symbols.C || v.grammar == symbols.PHP) {
 		return v.endOfExpression(from + 1)
 	}
 	for {
@@ -431,9 +432,9 @@ func (v *variableReader) readDeclarer(keyword int) {
 	})
 	head := v.startOfStatement(keyword)
 	switch {
-	case v.is(keyword-1, "if", "while"), v.grammar == symbols.Swift && v.is(head, "if", "while") && v.endOfBraces(head) == v.endOfBraces(keyword):
+	case v.is(keyword-1, "if", "while", "catch"), v.grammar == symbols.Swift && v.is(head, "if", "while") && v.endOfBraces(head) == v.endOfBraces(keyword):
 		start := end
-		if !v.is(keyword-1, "if", "while") {
+		if !v.is(keyword-1, "if", "while", "catch") {
 			start = head
 		}
 		body := v.until(start, func(i int) bool { return v.kind(i) == '{' })
@@ -515,7 +516,7 @@ func (v *variableReader) nameBefore(opener int) int {
 			opener = v.partner(opener - 1)
 		}
 	}
-	if v.kind(opener-1) == '>' {
+	if v.kind(opener-1) == '>' && v.otherAngle(opener-1) != none {
 		return v.otherAngle(opener-1) - 1
 	}
 	return opener - 1
@@ -523,11 +524,12 @@ func (v *variableReader) nameBefore(opener int) int {
 
 func (v *variableReader) holdsParameters(opener int) bool {
 	name, after := v.nameBefore(opener), v.partner(opener)+1
+	mayBeType := v.grammar == symbols.Kotlin || v.grammar == symbols.Swift && !v.isAny(opener-1, '{', ']') // as in "(Int) -> Cart"
 	switch d := v.innermost(); {
 	case v.grammar == symbols.Rust:
 		return v.endsArmPattern(opener) || v.is(name-1, "fn")
-	case v.kind(after) == arrow && !v.followsOperand(opener) && !v.is(name, "typeof"):
-		return v.grammar != symbols.Kotlin && (v.grammar != symbols.Swift || v.isAny(opener-1, '{', ']')) // Elsewhere, theirs are types.
+	case v.kind(after) == arrow && !v.followsOperand(opener) && !v.is(name, "typeof") && !mayBeType:
+		return true
 	case v.common.typesComeFirst:
 		return false
 	case d != nil && d.name == name, v.isBare(name) && v.is(name, "function", "fn", "fun", "catch") && v.keywords[v.spelling(name)], v.is(name-1, "function", "fn", "func", "fun", "def"):
@@ -535,7 +537,7 @@ func (v *variableReader) holdsParameters(opener int) bool {
 	case v.grammar == symbols.Swift && v.isBare(name) && v.is(name, "init", "subscript"), v.grammar == symbols.Kotlin && v.is(name, "constructor"):
 		return true
 	}
-	return false
+	return v.kind(name) != word && (v.is(name-2, "func", "def") || v.is(name-3, "func", "def")) && !v.closes(name) // an operator
 }
 
 // readMixins reads PHP's "use A, B;" and Ruby's "include A" in a class.

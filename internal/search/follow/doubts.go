@@ -3,6 +3,7 @@ package follow
 import (
 	"bytes"
 	"regexp"
+	"slices"
 
 	"github.com/spur-search/spur/internal/search/symbols"
 )
@@ -34,6 +35,9 @@ func (r *resolver) checkScope(u use, found []target) (rivals []target) {
 		}
 		r.doubtIf(isLocal && s.is(s.startOfLine(i), "global"))
 	}
+	if len(found) > 0 && isShared(found[0].declaration) {
+		rivals = slices.Concat(rivals, s.extendedInScala(u), r.extendedInSwift(u, found[0]))
+	}
 	r.doubtIf(len(rivals) > 0 || len(found) > 0 && r.mayMeanAnother(u, found[0]))
 	return rivals
 }
@@ -46,7 +50,8 @@ func (r *resolver) mayMeanAnother(u use, t target) bool {
 		return s.is(u.at-1, "case") || s.kind(u.at-1) == ',' && s.is(s.startOfLine(u.at), "case")
 	case symbols.Kotlin:
 		isMember := t.role != class && t.role != imported && (t.owner != "" || t.isAtTop())
-		return isMember && s.mayHaveOtherSelf(u.at) || s.mayMeanItsType(u, t) || s.mayMeanAnotherInKotlin(u, t) || r.mayCallOverload(u, t)
+		return isMember && (s.mayHaveOtherSelf(u.at) || s.followsExtensionProperty(u.at)) ||
+			s.mayMeanItsType(u, t) || s.mayMeanAnotherInKotlin(u, t) || r.mayCallOverload(u, t)
 	case symbols.Scala:
 		return s.isInfix(u.at) || s.leavesIndentation(u, t) || s.mayMeanItsType(u, t)
 	case symbols.JavaScript:
@@ -54,7 +59,7 @@ func (r *resolver) mayMeanAnother(u use, t target) bool {
 	case symbols.Swift, symbols.CSharp:
 		return s.mayBeImplicit(u, t) || s.mayMeanItsType(u, t) || r.mayCallOverload(u, t)
 	case symbols.Rust:
-		return s.mayMeanAnotherInRust(u)
+		return s.mayMeanAnotherInRust(u) || s.hasNearerWildcard(u, t)
 	case symbols.Ruby:
 		return r.mayMeanAnotherInRuby(u, t)
 	case symbols.Python:

@@ -17,6 +17,68 @@ func (s *source) mayMeanAnotherInKotlin(u use, t target) bool {
 	return s.isInfix(u.at) || isLabel || u.name == "field" && isShared(t.declaration)
 }
 
+// followsExtensionProperty reports whether a token of Kotlin may be in an accessor of "val Cart.size".
+func (s *source) followsExtensionProperty(at int) bool {
+	for i := at - 1; i > at-longestPattern && !s.is(i, "fun", "class"); i-- {
+		receiver := i + 1
+		if s.kind(receiver) == '<' {
+			receiver = s.otherAngle(receiver) + 1
+		}
+		if s.is(i, "val", "var") && s.isMember(s.pastTypeArguments(receiver)) {
+			return true
+		}
+	}
+	return false
+}
+
+// extendedInScala returns the a of the last "extension (a: A)" before a use of that name.
+func (s *source) extendedInScala(u use) []target {
+	if s.grammar != symbols.Scala || !bytes.Contains(s.text, []byte("extension")) {
+		return nil
+	}
+	for i := u.at; i >= 0 && s.steps >= 0; i-- {
+		s.steps--
+		if !s.is(i, "extension") {
+			continue
+		}
+		name := s.until(i+1, func(j int) bool { return s.kind(j) != '[' }) + 1
+		if s.is(name, u.name) {
+			return []target{{s, newDeclaration(name, variable, visibility{scope: name})}}
+		}
+	}
+	return nil
+}
+
+// extendedInSwift returns what an extension's type has of a name that was found outside it. A library's type may have any.
+func (r *resolver) extendedInSwift(u use, t target) []target {
+	s, body := u.in, none
+	if s.grammar != symbols.Swift || !t.isAtTop() {
+		return nil
+	}
+	for opener := range s.groupsAround(u.at) {
+		body = opener
+	}
+	keyword := s.until(s.startOfStatement(body), func(i int) bool { return i >= body || s.is(i, "extension") })
+	if !s.is(keyword, "extension") {
+		return nil
+	}
+	extended := r.valueOf(s, s.lastPart(keyword+1), 0)
+	if extended.class == nil {
+		r.isDoubtful = true
+		return nil
+	}
+	isParameter := func(d *declaration) bool { return d.role == typeParameter && d.scope == extended.class.name+1 }
+	return append(extended.in.named(u.name, isParameter), r.member(extended, u)...)
+}
+
+// hasNearerWildcard reports a "use a::*" in some braces that hold a use, and not its target.
+func (s *source) hasNearerWildcard(u use, t target) bool {
+	return slices.ContainsFunc(s.wildcards, func(m *module) bool {
+		block := closure{s.around(m.at), s.endOfGroup(m.at)}
+		return block.opener != none && block.holds(u.at) && t.in == s && !block.holds(t.name) && !s.names(m, t.home())
+	})
+}
+
 // isInfix reports the b of "a b c", which is a method of a.
 func (s *source) isInfix(at int) bool {
 	endsCondition := s.is(s.partner(at-1)-1, "if", "for", "while")
@@ -166,9 +228,12 @@ func (r *resolver) mayMeanAnotherInRuby(u use, t target) bool {
 }
 
 var (
-	// beforeCommand matches the text before a word that a shell runs, and casePattern the text after one of a case's patterns.
+	// beforeCommand matches the text before a word that a shell runs.
 	beforeCommand = regexp.MustCompile("(^|[^\\\\]\n|[;&|{(`!)]|\\b(if|then|else|elif|do|while|until|time) )\\s*$")
-	casePattern   = regexp.MustCompile(`^( ?\| ?[\w*"'.-]+)* ?\)`)
+	// beforeVariable matches an expansion's sign, and the start of some arithmetic.
+	beforeVariable = regexp.MustCompile(`(\$(\{[#!]?)?|\$\{[#!]?\w+[\[:][^}]*|\(\(([^)]|\)[^)])*)$`)
+	// casePattern matches the text after one of a case's patterns.
+	casePattern = regexp.MustCompile(`^( ?\| ?[\w*"'.-]+)* ?\)`)
 )
 
 // mayMeanAnotherInShell reports a word that may be mere text, and a global that a caller's local may hide.
@@ -181,7 +246,7 @@ func (s *source) mayMeanAnotherInShell(u use, t target) bool {
 		isPattern := casePattern.Match(after) && !bytes.Contains(line, []byte("$("))
 		return !beforeCommand.Match(before) || isPattern || s.isAfter(s.around(u.at), "=")
 	}
-	isText := s.kind(u.at) == word && !s.isAfter(u.at, "$") && s.declaredAt(u.at) == nil && !s.is(s.startOfCommand(u.at), "export", "unset", "readonly")
+	isText := !beforeVariable.Match(before) && s.declaredAt(u.at) == nil && !s.is(s.startOfCommand(u.at), "export", "unset", "readonly")
 	isLocal := func(d *declaration) bool {
 		return !d.isAtTop() && s.is(s.startOfCommand(d.name), "local", "declare", "typeset")
 	}

@@ -22,6 +22,8 @@ func (r *resolver) mayMeanOtherMember(u use, of value, member target) bool {
 		return self.class == nil || self.in != member.in || self.class.name != member.parent
 	case of.isWrapped && !s.isAfter(u.at, "?."), s.grammar == symbols.Rust && s.isAfter(u.at, ".") && unwrappers[u.name]:
 		return true
+	case s.grammar == symbols.Rust && s.is(u.at, "from", "into", "try_from", "try_into"): // Every type has some from the library.
+		return true
 	case of.isOptional && s.is(u.at, "Value", "HasValue", "map", "flatMap"), s.grammar == symbols.Java && u.name == "length" && u.position != asCall:
 		return true // It may be an optional's own, or an array's.
 	}
@@ -39,6 +41,8 @@ func (s *source) mayGiveOther(at int, t target, v value) bool {
 	switch {
 	case t.role == function:
 		return s.grammar == symbols.JavaScript && s.isMember(at+1) && s.kind(at) == word && !t.hasModifier("get")
+	case s.grammar == symbols.Ruby: // A variable may hold the class itself.
+		return t.value != none && !isCapitalized(s.spelling(at)) && isCapitalized(t.in.spelling(t.in.endOfValue(t.in, t.value)))
 	case s.grammar == symbols.Go:
 		return isCalled && t.role == variable && v.class != nil && v.in.is(v.class.typed, "func")
 	}
@@ -122,17 +126,31 @@ func (r *resolver) onSameSide(u use, members []target) []target {
 	if s.grammar != symbols.JavaScript && s.grammar != symbols.Ruby || u.name == "new" || len(members) == 0 {
 		return members
 	}
-	wantsStatic := s.kind(u.at-1) != ')' && isCapitalized(s.spelling(u.at-1))
-	if !s.isMember(u.at) || s.selves[s.spelling(u.at-1)] || s.supers[s.spelling(u.at-1)] {
-		body := s.enclosing(u.at)
-		wantsStatic = body != nil && (target{s, body}.isStatic() || s.grammar == symbols.Ruby && body.role == class)
-	}
+	wantsStatic := u.wantsStatic()
 	fits := func(t target) bool {
 		hasSides := t.in.is(t.parent-1, "class") && (t.role == function || s.grammar == symbols.JavaScript)
 		return !hasSides || t.isStatic() == wantsStatic
 	}
 	r.doubtIf(!slices.ContainsFunc(members, fits))
 	return preferring(members, fits)
+}
+
+func (u use) wantsStatic() bool {
+	s := u.in
+	if s.isMember(u.at) && !s.selves[s.spelling(u.at-1)] && !s.supers[s.spelling(u.at-1)] {
+		return s.kind(u.at-1) != ')' && isCapitalized(s.spelling(u.at-1))
+	}
+	body := s.enclosing(u.at)
+	return body != nil && (target{s, body}.isStatic() || s.grammar == symbols.Ruby && body.role == class)
+}
+
+// mixesIntoOtherSide reports a module that Ruby's extend gives to a class, while a use wants an instance's method, or the reverse.
+func (s *source) mixesIntoOtherSide(base int, u use) bool {
+	keyword := s.firstPart(base) - 1
+	if s.grammar != symbols.Ruby || u.in == nil || isCapitalized(u.name) || !s.is(keyword, "extend", "include") {
+		return false
+	}
+	return s.is(keyword, "extend") != u.wantsStatic()
 }
 
 func (t target) isStatic() bool {

@@ -23,6 +23,7 @@ func (r *resolver) inherited(s *source, class *declaration, u use) (found []targ
 			hasUnknown = hasUnknown || base.class == nil
 			continue
 		}
+		r.doubtIf(s.grammar == symbols.PHP && offered[0].isPrivate() && s.is(s.firstPart(at)-1, "extends") || s.mixesIntoOtherSide(at, u))
 		isOwn := base.class != nil && offered[0].owner == base.in.spelling(base.class.name)
 		switch {
 		case len(found) == 0:
@@ -114,15 +115,20 @@ func (r *resolver) inTypesAround(u use, scope int) []target {
 }
 
 // ofEveryClass are the methods that the JVM's classes have without a word.
-var ofEveryClass = wordsOf("clone equals finalize getClass hashCode notify notifyAll toString wait")
+var ofEveryClass = wordsOf("clone copy equals finalize getClass hashCode notify notifyAll toString wait")
 
 // mayHaveUnseen reports whether a type may have a member that no file shows: a library's, or one that the compiler makes.
 func (r *resolver) mayHaveUnseen(v value, u use) bool {
 	if v.class == nil {
-		return false
+		return true
 	}
-	s, isCall := v.in, u.position == asCall
-	isMade := ofEveryClass[u.name] || s.is(v.class.name-1, "record") || s.is(v.class.name-1, "enum") && u.in.is(u.at, "values", "valueOf", "name", "ordinal")
+	s := v.in
+	isCall := u.position == asCall || !u.in.isCLike() // Elsewhere, an interface may give properties too.
+	if hasSelfType := s.grammar == symbols.Scala && s.kind(v.class.body+2) == ':' && s.kind(v.class.body) == '{'; hasSelfType {
+		return true
+	}
+	isMade := ofEveryClass[u.name] || s.is(v.class.name-1, "record") ||
+		target{s, v.class}.hasModifier("enum") && u.in.is(u.at, "entries", "values", "valueOf", "name", "ordinal")
 	if isCall && s.family == onTheJVM && isMade {
 		return true
 	}
@@ -151,6 +157,9 @@ func (s *source) anonymousBase(brace int) int {
 	}
 	if s.kind(last) == '>' {
 		last = s.otherAngle(last) - 1
+	}
+	if s.kind(last) == ']' && s.grammar == symbols.Scala {
+		last = s.partner(last) - 1
 	}
 	if before := s.firstPart(last) - 1; s.is(before, "new") || s.kind(before) == ':' && s.is(before-1, "object") {
 		return last

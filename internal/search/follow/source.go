@@ -173,11 +173,18 @@ func (s *source) isInIterable(d *declaration, at int) bool {
 	if d.role != variable || d.isAlsoUse || at < d.name || at > d.name+longestPattern || s.closesScopes {
 		return false
 	}
-	loop := d.name - 1
-	if !s.is(loop, "for") {
-		loop = s.around(d.name) - 1
+	isSign := func(i int) bool { return s.is(i, "in", ":", "=", ";") }
+	pattern := d.name
+	for s.kind(s.until(pattern, isSign)) == ')' && s.around(pattern) != none {
+		pattern = s.around(pattern)
 	}
-	sign := s.until(d.name, func(i int) bool { return s.is(i, "in", ":", "=", ";") })
+	loop, sign := pattern-1, s.until(pattern, isSign)
+	if !s.is(loop, "for") {
+		loop = s.around(pattern) - 1
+	}
+	if s.is(d.scope, "for") {
+		loop = d.scope
+	}
 	end := s.until(sign, func(i int) bool { return s.is(i, "{", "for", "if", ";") })
 	return s.is(loop, "for", "foreach") && s.is(sign, "in", ":") && sign < at && at < end
 }

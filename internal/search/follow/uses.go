@@ -190,7 +190,12 @@ func (r *resolver) fittingUse(u use, targets []target) []target {
 }
 
 // parameters returns the parenthesis after a function's name.
-func (t target) parameters() int { return t.in.pastTypeArguments(t.name) }
+func (t target) parameters() int {
+	if t.in.grammar == symbols.Scala && t.in.kind(t.name+1) == '[' {
+		return t.in.next(t.name + 1)
+	}
+	return t.in.pastTypeArguments(t.name)
+}
 
 // takes reports whether a target may be called with so many arguments.
 func (t target) takes(arguments int) bool {

@@ -60,7 +60,9 @@ func (r *resolver) valueOf(s *source, last, result int) value {
 		if s.followsOperand(opener) {
 			return r.valueOf(s, opener-1, result)
 		}
-		return r.valueFrom(s, opener+1, result)
+		v := r.valueFrom(s, opener+1, result)
+		r.doubtIf(v.in != nil && s.endOfValue(s, opener+1) != last-1)
+		return v
 	case ']':
 		if !s.followsOperand(opener) {
 			return value{}
@@ -146,7 +148,8 @@ func (r *resolver) valueOfAny(targets []target, result int) (first value) {
 		}
 		isNull := t.in.is(t.value, "None", "nil", "null")
 		differs = differs || !isNull && (v.in == nil || v.class != first.class || t.in.grammar == symbols.Go && v.module != first.module)
-		if isDeclared := t.role == variable && (t.typed != none || t.in.grammar == symbols.Go); isDeclared && v.in != nil {
+		keepsType := t.typed != none && (t.in.grammar != symbols.PHP || t.owner != "") || t.in.grammar == symbols.Go
+		if t.role == variable && keepsType && v.in != nil {
 			first, differs = v, targets[0].in != targets[len(targets)-1].in
 			break
 		}

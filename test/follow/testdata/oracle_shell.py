@@ -63,7 +63,7 @@ def walk(node, path, local):
 
 
 for script in sorted([*root.rglob("*.sh"), *root.rglob("*.bash")]):
-    parsed = subprocess.run(["shfmt", "--to-json"], input=script.read_bytes(), capture_output=True)
+    parsed = subprocess.run(["shfmt", "-ln", "bash", "--to-json"], input=script.read_bytes(), capture_output=True)
     if parsed.returncode == 0:
         walk(json.loads(parsed.stdout), str(script.relative_to(root)), None)
 json.dump([{"Path": path, "Line": name["Pos"]["Line"], "Offset": name["Pos"]["Col"] - 1,
