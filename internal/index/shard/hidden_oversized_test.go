@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestHiddenOversizedFilesAddLittleWorkToASearch(t *testing.T) {
@@ -39,6 +40,15 @@ func TestHiddenOversizedFilesAddLittleWorkToASearch(t *testing.T) {
 }
 
 func TestReadableOversizedFilesAddLittleWorkToASearch(t *testing.T) {
+	requireOversizedFilesAreNotEachTested(t, "needle")
+}
+
+func TestOversizedFilesAddLittleWorkToASearchThatExcludesAPath(t *testing.T) {
+	knownbug.Expect(t, "a search with a qualifier on files tests each oversized file")
+	requireOversizedFilesAreNotEachTested(t, "needle -path:vendor")
+}
+
+func requireOversizedFilesAreNotEachTested(t *testing.T, source string) {
 	const many = 20_000
 	w := newWorld(t, 1)
 	files := numbered(10, "needle")
@@ -46,9 +56,9 @@ func TestReadableOversizedFilesAddLittleWorkToASearch(t *testing.T) {
 		files[fmt.Sprintf("data/%d.sql", i)] = oversized
 	}
 	w.push(1, files)
-	found := w.search(&wire.SearchRequest{View: w.now("needle"), Limit: 50, CountOversized: true}, member())
+	found := w.search(&wire.SearchRequest{View: w.now(source), Limit: 50, CountOversized: true}, member())
 	require.EqualValues(t, many, found.Oversized[0])
-	require.Less(t, found.Work.IndexNs, uint64(many*cost.Seek/5))
+	require.Less(t, found.Work.IndexNs, uint64(many*cost.Test/2))
 }
 
 // A path: term has each file tested by itself.
