@@ -115,6 +115,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |
 | [answers-in-pieces](answers-in-pieces.md) | How large pages, exports and files take little memory |
 | [floods-and-worst-inputs](floods-and-worst-inputs.md) | How floods, slow clients and the worst inputs are tried on real processes, and what they showed |
+| [limits-on-real-processes](limits-on-real-processes.md) | What each path took at its limit, and what came of the testers' leads |
 | [overload-on-real-processes](overload-on-real-processes.md) | What surges and floods of pushes did to a small cluster, and which changes helped |
 | [one-door](one-door.md) | How every route is admitted, and how a slow client gives up its memory |
 | [processes](processes.md) | How processes trust each other, and are supervised |

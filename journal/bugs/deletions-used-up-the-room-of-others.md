@@ -10,4 +10,4 @@
 
 **Cost.** A second split on one process sees that much more room too.
 
-**Still open.** Public copies share their price only while they are public. Deleting very many of them can still take others' room, as [changes of settings](the-room-for-files-was-given-twice.md) can. That was only read.
+**Still open.** Public copies share their price only while they are public. Deleting very many of them can still take others' room, as [changes of settings](the-room-for-files-was-given-twice.md) can: after 43,000 were deleted, 6 of 6 pushes got 413. `TestDeletingPublicCopiesTakesNoRoomButForTombstones` is marked. Their true price would confirm a guess at deleted text. Forgiving all of it would let one owner after another fill the memory with large files that it then deletes. Neither was built.

@@ -8,4 +8,4 @@
 
 **Test.** `TestReadableOversizedFilesAddLittleWorkToASearch`, `TestOversizedFilesCountTheSameByRepositoryAsOneByOne`.
 
-**Cost.** Four bytes for each such file. A query with `path:`, `lang:` or a class of file still tests each one that its lists admit, as slowly as before, and behind brief searches.
+**Cost.** Four bytes for each such file. A query with `path:`, `lang:` or a class of file still tests each one that its lists admit, as slowly as before, and behind brief searches. `TestOversizedFilesAddLittleWorkToASearchThatExcludesAPath` is marked for that: an exact count must match each path.
