@@ -6,7 +6,7 @@
 
 **Cause.** A push that took a repository to another place always deleted its refs, so the client went round it.
 
-**Fix.** A push can say `keep_refs`, and the catalog changes the files and the source in one write. Until an upgrade is finished it refuses that field. The source then moves first, with its refs, as it does when a machine is renamed.
+**Fix.** A push can say `keep_refs`, and the catalog changes the files and the source in one write. Until an upgrade is finished it refuses that field. The source then moves first, with its refs, as it does when a machine is renamed. A gateway of fed33ff0 refuses both, and nothing changes.
 
 **Tests.** `TestAMoveThatKeepsRefsIsOneWrite` and `TestATakeOverKeepsTheRefsIfItSaysSo`.
 
