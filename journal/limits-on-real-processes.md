@@ -56,4 +56,4 @@ Six answers lacked shards, all from a gateway inside a fenced zone, at most 1.1 
 | The vector code ran only with AVX-512 | The tests of lists and matchers pass without it, and without AVX2 |
 | A new cluster's gateway logs that etcd has no quorum | Seen in one start of four. Not traced |
 | A heavy push has no bound on its wait in an import | Only read. Each step draws anew among those that are ready |
-| A count through owners that are all cut off isn't raced | Not tried |
+| A count through owners that are all cut off isn't raced | Not shown: with both owners cut from 48 processes, the spare gateway answered all of 146 counts |

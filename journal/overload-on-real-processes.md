@@ -13,7 +13,7 @@ So the runs below sent pairs of common words from 4,000 users, in an open loop. 
 
 | Searches a second | Before | After |
 |---|---|---|
-| 1,000 | From the second second on, 161 had `budget`, and 196 got their 429 after over 0.6 s | 16 and 18 |
+| 1,000 | From the second second on, 161 had `budget`, and 196 got their 429 after over 0.6 s | 16 and 18, before the last changes below |
 | 4,000 | A 429 took 480 ms. After three seconds, 410 had `budget` | 100 ms, and none |
 | 3,000 through 12 gateways, which shared two cores | In the first two seconds, 2,801 failed late, with `budget`, 503 or 429 | 898, and one after that |
 
