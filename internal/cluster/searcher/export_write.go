@@ -7,11 +7,14 @@ import (
 	"encoding/hex"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -79,20 +82,34 @@ func (e *export) describeReadable(ctx context.Context, files []*wire.File) (map[
 		return nil, err
 	}
 	locations = slices.DeleteFunc(locations, func(location *wire.Location) bool { return lost.Contains(location.Repo) })
-	names, err := e.describe(ctx, []*wire.File{{Locations: locations}})
+	names, err := patiently(ctx, e, func() (map[uint32]*wire.RepoName, error) {
+		return e.describe(ctx, []*wire.File{{Locations: locations}})
+	})
 	maps.DeleteFunc(names, func(repo uint32, _ *wire.RepoName) bool { return lost.Contains(repo) })
 	return names, err
 }
 
 // noteLost is lostRepos for repositories whose matches are about to be sent. So any that it returns makes the export partial.
 func (e *export) noteLost(ctx context.Context, repos *roaring.Bitmap) (*roaring.Bitmap, error) {
-	lost, err := e.lostRepos(ctx, repos)
+	lost, err := patiently(ctx, e, func() (*roaring.Bitmap, error) { return e.lostRepos(ctx, repos) })
 	if err == nil && !lost.IsEmpty() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		e.state.AccessLost = true
 	}
 	return lost, err
+}
+
+// patiently asks the catalog again during an outage, since a failure would cost the export all that it has done.
+func patiently[Answer any](ctx context.Context, e *export, ask func() (Answer, error)) (Answer, error) {
+	began := time.Now()
+	for {
+		answer, err := ask()
+		isLastTry := time.Since(began) >= exportCatalogTime || e.exportsEnd.Load()
+		if err == nil || rpc.IsFinal(err) || isLastTry || !wait.Sleep(ctx, pinRetry) {
+			return answer, err
+		}
+	}
 }
 
 // writeHit writes a line for each of a file's locations that no earlier request gave.
