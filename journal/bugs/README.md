@@ -53,6 +53,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Two faults of mirroring over a real sshd](mirroring-over-a-real-sshd.md)
 - [A cut download looked whole under TLS](a-cut-download-looked-whole-under-tls.md)
 - [Leads on access and mirroring](leads-on-access-and-mirroring.md)
+- [Replacing every catalog host stranded a gateway](new-catalog-hosts-stranded-a-gateway.md)
 - [A second sync deleted what a live one had pushed](second-sync-deleted-what-another-pushed.md)
 - [A split waited for room although a large machine had been added](split-waits-for-room-beside-an-empty-machine.md)
 - [A panic in a call or a tool would have ended a catalog, a shard process or a gateway](a-panic-in-a-call-ended-the-process.md)
