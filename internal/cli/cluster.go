@@ -63,7 +63,7 @@ func printStatus(w io.Writer, s *api.Status) error {
 		table.row("outage", "over half of the machines are down, so nothing is rebuilt; start them, or `spur drain` those that are gone")
 	}
 	if s.Shards.WithoutRoom > 0 {
-		table.row("space", "no machine has room to rebuild "+english.Plural(s.Shards.WithoutRoom, "shard", "")+"; start those that are down, check that they reach the store, or add machines or disk")
+		table.row("space", whyNoRoom(s))
 	}
 	table.row("repositories", humanize.Comma(s.Repos))
 	if s.Refs > 0 {
@@ -130,6 +130,22 @@ func printStatus(w io.Writer, s *api.Status) error {
 		table.row(m.Name, m.Machine, state, fmt.Sprintf("%d of %d", m.Serving, m.Shards), m.Address, cmp.Or(m.Version, "-"), cmp.Or(m.Zone, "-"), fmt.Sprint(m.Weight))
 	}
 	return table.flush()
+}
+
+// whyNoRoom explains Shards.WithoutRoom. A zone holds only its share, so free disks elsewhere may not help.
+func whyNoRoom(s *api.Status) string {
+	lack := "no machine has room to rebuild " + english.Plural(s.Shards.WithoutRoom, "shard", "")
+	var down []string
+	for _, m := range s.Machines {
+		if !m.Up && !m.Draining && !slices.Contains(down, m.Machine) {
+			down = append(down, m.Machine)
+		}
+	}
+	if len(down) == 0 || len(s.Zones) < 2 {
+		return lack + "; start those that are down, check that they reach the store, or add machines or disk"
+	}
+	return lack + ", on its disk and within its zone's share; start those that are down, such as " + down[0] +
+		", replace them in their zones, or `spur drain` those that are gone"
 }
 
 func printSlow(w io.Writer, searches []api.SlowQuery) error {
@@ -215,8 +231,15 @@ func drainCommand() *cobra.Command {
 		if err != nil || !*await {
 			return err
 		}
+		hasTold := false
 		return awaitStatus(cmd.Context(), c, func(status *api.Status) bool {
-			return !slices.ContainsFunc(status.Machines, func(m api.Machine) bool { return m.Machine == args[0] && m.Shards > 0 })
+			holdsShards := slices.ContainsFunc(status.Machines, func(m api.Machine) bool { return m.Machine == args[0] && m.Shards > 0 })
+			isStuck := holdsShards && status.Shards.WithoutRoom > 0
+			if isStuck && !hasTold {
+				cmd.PrintErrf("spur: a shard leaves only once it has all its other replicas, and %s\n", whyNoRoom(status))
+			}
+			hasTold = isStuck
+			return !holdsShards
 		})
 	})
 }

@@ -230,4 +230,5 @@ func (r *recovering) report(plan *recovery.Recovery) {
 		fmt.Fprintf(out, "%s\n\nRecovered %s. Have the code host send its recent pushes and changes of access again.\n", plan.Loss, repositories(int(plan.Repos)))
 	}
 	fmt.Fprintln(out, "Start the cluster as usual. On several machines, first run this on each one that has etcd or a catalog.")
+	fmt.Fprintln(out, "If it uses an existing etcd, first delete every key under /spur/ there, or the catalogs will refuse to start.")
 }

@@ -5,6 +5,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [A recovery on an existing etcd asked for another](recovery-looped-on-an-existing-etcd.md)
+- [A drain waited in silence for a zone that was down](drain-waited-for-a-zone-in-silence.md)
 - [A pause of the catalogs ended an export](export-ended-with-a-pause-of-the-catalogs.md)
 - [`spur adopt-store` refused the first release's own folder](first-releases-store-was-not-adopted.md)
 - [The new proofs of a commit had holes](holes-in-the-proofs-of-a-commit.md)

@@ -167,6 +167,16 @@ func TestAStoreOfTheFirstReleaseIsNotTakenForEmpty(t *testing.T) {
 	verify(t, c.Admin)
 }
 
+func TestRecoverSaysToEmptyAnExistingEtcd(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, small...)
+	push(t, c.Admin, "o/a", "one")
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	out := harness.Run(t, "", "recover", "--data", c.Dir, "--accept-loss")
+	require.Zero(t, out.ExitCode, out.Stderr)
+	require.Contains(t, out.Stdout, "delete every key under /spur/")
+}
+
 func TestRecoverLeavesARunningClusterAlone(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, small...)

@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+)
+
+func TestTheStatusNamesAZoneThatIsDownAndNotOnlySpace(t *testing.T) {
+	status := &api.Status{
+		Shards:   api.ShardStatus{Total: 6, WithoutRoom: 6},
+		Zones:    make([]api.Zone, 3),
+		Machines: []api.Machine{{Machine: "a1", Zone: "a"}, {Machine: "b1", Zone: "b", Up: true}},
+	}
+	var out strings.Builder
+	require.NoError(t, printStatus(&out, status))
+	require.Contains(t, out.String(), "its zone's share; start those that are down, such as a1,")
+	require.NotContains(t, out.String(), "add machines or disk")
+}
