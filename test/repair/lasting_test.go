@@ -145,8 +145,9 @@ func TestDeletedContentLeavesASegmentThatHasADamagedRepositorysLastCopy(t *testi
 }
 
 func TestADeletedRepositorysUnreadBundleLeavesThoughAnotherStaysDamaged(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "a bundle that was given up stays while any repository is damaged")
-	c := start(t, 1, 1, often)
+	c := launch(t, 1, 1, often)
 	w := world{"o/lost": files("lost", 5, 0), "o/secret": files("secret", 1, 0)}
 	c.kill(harness.Shard)
 	c.remove(c.made("bundle", func() { c.pushFull("o/lost", "1", w["o/lost"]) })...)
@@ -158,4 +159,18 @@ func TestADeletedRepositorysUnreadBundleLeavesThoughAnotherStaysDamaged(t *testi
 	require.NoError(t, c.admin.DeleteRepo(t.Context(), "o/secret"))
 	bringBack()
 	c.awaitCollected(bundles)
+}
+
+func TestAnIndexedPushOutlastsACrashThatLosesTheStore(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a crash that also loses the store loses the pushes that were indexed in its last 30 seconds")
+	c := launch(t, 1, 1, "--checkpoint-every=1h")
+	w := world{"o/recent": files("recent", 3, 0)}
+	bundles := c.made("bundle", func() { c.pushFull("o/recent", "1", w["o/recent"]) })
+	c.requireAll(w)
+	c.kill(harness.Shard)
+	c.remove(bundles...)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	c.requireAll(w)
 }

@@ -76,7 +76,13 @@ type Server struct {
 }
 
 // New returns a replica that refuses calls until Run has caught it up.
-func New(config Config) *Server { return &Server{config: config} }
+func New(config Config) *Server {
+	s := &Server{config: config}
+	if moving, mayMove := config.Log.(*log.Moving); mayMove {
+		moving.Recognizes = s.isOwnLog
+	}
+	return s
+}
 
 // Run follows the log until ctx ends. It restores a disk that is empty, too old or
 // damaged, and first sets aside one that is another history's. It stops with an error if

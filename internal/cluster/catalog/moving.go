@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -30,4 +32,34 @@ func (s *Server) MoveLog(ctx context.Context, _ *wire.Empty) (*wire.MoveLogRespo
 		return &wire.MoveLogResponse{Failure: err.Error()}, nil //nolint:nilerr // As an error, it would be tried again for an hour.
 	}
 	return &wire.MoveLogResponse{}, nil
+}
+
+// errTwoEtcds keeps a recovery from starting two logs. Other catalogs may have only the old etcd, or only the next, and this one can't tell which.
+var errTwoEtcds = errors.New("a recovery can't start while this catalog has a next etcd; give every machine the same one etcd, and no next one")
+
+// mayYetMove reports whether a log has a next etcd, and doesn't use it yet.
+func mayYetMove(l log.Log) bool {
+	moving, hasNext := l.(interface{ HasMoved() bool })
+	return hasNext && !moving.HasMoved()
+}
+
+// isOwnLog reports whether a log is of the cluster that the store holds, and not of one that was restored from its backup.
+func (s *Server) isOwnLog(ctx context.Context, l log.Log) bool {
+	raw, err := l.Anchor(ctx)
+	if err != nil {
+		return false
+	}
+	anchor, err := state.DecodeAnchor(raw)
+	if err != nil {
+		return false
+	}
+	cluster, clusterErr := clusterOf(ctx, l, anchor.List)
+	head, headErr := l.Head(ctx)
+	listing, listErr := archive.List(ctx, s.config.Store)
+	if errors.Join(clusterErr, headErr, listErr) != nil {
+		return false
+	}
+	archived := listing.Of(cluster).Newest().Last
+	apart := max(archived, head.Epoch) - min(archived, head.Epoch)
+	return archived > 0 && apart < wire.GenerationGap/2 // A recovery's epochs jump by the whole gap.
 }

@@ -81,6 +81,9 @@ func (s *Server) prepareLog(ctx context.Context) (founding bool, err error) {
 	if seed == nil {
 		return true, nil
 	}
+	if mayYetMove(l) {
+		return false, errTwoEtcds
+	}
 	anchor, err := state.EncodeAnchor(seed.Cluster, seed.Anchor...)
 	if err != nil {
 		return false, err

@@ -15,6 +15,9 @@ import (
 // lookLimit bounds a question to the next etcd while the present one gives no answer. A healthy read takes a hundredth of it.
 const lookLimit = 500 * time.Millisecond
 
+// recognizeLimit allows for a listing of a slow store.
+const recognizeLimit = 15 * time.Second
+
 // ErrNotEmpty refuses a move to an etcd that holds a log, or once did.
 var ErrNotEmpty = errors.New("the next etcd already holds a log")
 
@@ -39,6 +42,8 @@ var ErrNotEmpty = errors.New("the next etcd already holds a log")
 // old one's entries, which by then are only a beginning of the log, are never copied into it again.
 type Moving struct {
 	from, to *Etcd
+	// Recognizes, if set before the first call, tells this log from another that once moved to the same etcd. It is asked when no seal can be read.
+	Recognizes func(context.Context, Log) bool
 	// finishing admits one caller at a time to steps 4 and 5, which spares etcd their conflicts.
 	finishing *semaphore.Weighted
 	// arrived ends once this client uses the new etcd.
@@ -165,10 +170,16 @@ func (m *Moving) arrive(ctx context.Context) error {
 
 // lookAhead reports whether the log has arrived in the new etcd, for when the old one can't say: it may have been stopped or emptied since.
 func (m *Moving) lookAhead(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookLimit)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recognizeLimit)
 	defer cancel()
-	target, err := m.to.readTarget(ctx)
-	return err == nil && target.id != "" && target.hasHead && m.arrive(ctx) == nil
+	brief, cancelBrief := context.WithTimeout(ctx, lookLimit)
+	defer cancelBrief()
+	target, err := m.to.readTarget(brief)
+	if err != nil || target.id == "" || !target.hasHead {
+		return false
+	}
+	isOwn := m.Recognizes == nil || m.Recognizes(ctx, m.to)
+	return isOwn && m.arrive(ctx) == nil
 }
 
 // atCurrent makes a call to the etcd that holds the log.

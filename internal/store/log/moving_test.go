@@ -405,3 +405,18 @@ func TestALateWriteOfTheCopyChangesNothing(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, entries[4:], all)
 }
+
+func TestAnotherLogInTheNextEtcdIsNotTakenForThisOne(t *testing.T) {
+	from, to := newPlace(t), newPlace(t)
+	other := moving(newPlace(t), to)
+	_, err := other.Append(t.Context(), log.Position{}, []byte("other"), nil)
+	require.NoError(t, err)
+	require.NoError(t, other.Move(t.Context()))
+
+	own := moving(from, to)
+	own.Recognizes = func(context.Context, log.Log) bool { return false }
+	head, err := own.Head(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, head)
+	require.False(t, own.HasMoved())
+}
