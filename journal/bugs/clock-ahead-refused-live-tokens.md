@@ -8,6 +8,8 @@ This is mended in part.
 
 **Fix.** A gateway sends its own time with a token. If by that the token has over 10 minutes left, the catalog answers 503, and the gateway asks another. No catalog honours a token that has expired by its own clock.
 
+At first that time made a search which had begun ahead look like another request, so it asked the catalog twice (`TestTheGatewaysClockMakesNoSearchBeginAgain`).
+
 **Test.** `TestATokenGets401OnlyIfTheGatewaysClockAgreesThatItHasExpired`. No real process ran with a wrong clock.
 
 **Cost.** 8 bytes in a request. A gateway whose clock is far behind gives 503 for an expired token.

@@ -17,6 +17,7 @@ func (unmovedLog) HasMoved() bool { return false }
 
 func TestACatalogWithANextEtcdStartsNoRecovery(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
 		c.push("o/a", "1")
 		require.NoError(t, c.members[0].stop())
 		c.recoverBeside()
@@ -32,6 +33,7 @@ func TestACatalogWithANextEtcdStartsNoRecovery(t *testing.T) {
 
 func TestOnlyTheStoresOwnLogIsRecognizedInTheNextEtcd(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
 		c.push("o/a", "1")
 		time.Sleep(3 * archiveEvery)
 		original := New(Config{Store: c.store})

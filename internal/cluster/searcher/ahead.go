@@ -32,6 +32,7 @@ func (b *Begun) answers(req *wire.BeginRequest) bool {
 	named := proto.CloneOf(b.req)
 	if named.Credentials != nil {
 		named.Credentials.User = b.User
+		named.Credentials.NowMs = req.Credentials.GetNowMs() // It is the same caller, a moment later.
 	}
 	return proto.Equal(named, req) && time.Since(b.asked) < b.took+aheadLasts
 }

@@ -83,3 +83,11 @@ func TestOnlyAFewCheapFirstPagesBeginAhead(t *testing.T) {
 		require.Equal(t, aheadBurst, catalog.begins)
 	})
 }
+
+func TestTheGatewaysClockMakesNoSearchBeginAgain(t *testing.T) {
+	w := newWorld(4, 20)
+	catalog := &beginCounter{Catalog: w}
+	_, err := searchBegunAhead(t, catalog, w, time.Millisecond, &wire.Credentials{TokenHash: byToken.TokenHash, NowMs: 1})
+	require.NoError(t, err)
+	require.Equal(t, 1, catalog.begins)
+}
