@@ -175,6 +175,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [leaks-that-remain](leaks-that-remain.md) | Which small leaks no design can end, and why |
 | [audit-log](audit-log.md) | Why a read is recorded before its answer, and a change after it |
 | [limits-of-stores-and-clocks](limits-of-stores-and-clocks.md) | Why a young snapshot, a power cut, a wrong clock and a full disk still cost something |
+| [leads-on-answers](leads-on-answers.md) | What came of the testers' leads on hints, counts, uses and clicks |
 | [leads-on-stores-and-growth](leads-on-stores-and-growth.md) | What came of the testers' leads on backups, splits and disks |
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |

@@ -119,7 +119,7 @@ func (f *countFlags) countLines(cmd *cobra.Command, c *client.Client) error {
 	}
 	groups, covered := count.Largest(f.request.Limit, done)
 	if f.json {
-		err = printJSON(cmd.OutOrStdout(), linesAnswer{count.Total, groups, len(covered.Reasons) > 0, covered.Reasons, done.Snapshot})
+		err = printJSON(cmd.OutOrStdout(), linesAnswer{count.Total, groups, len(covered.Reasons) > 0, covered.Reasons, done.Snapshot, covered.Lag, covered.Stale})
 	} else {
 		err = printLines(cmd.OutOrStdout(), count.Total, groups)
 	}
@@ -138,6 +138,8 @@ type linesAnswer struct {
 	Partial        bool                `json:"partial"`
 	PartialReasons []string            `json:"partial_reasons"`
 	Snapshot       string              `json:"snapshot"`
+	Lag            api.Lag             `json:"lag"`
+	Stale          api.Stale           `json:"stale,omitzero"`
 }
 
 func printLines(out io.Writer, total present.LineTally, groups []present.LineTally) error {

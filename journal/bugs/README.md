@@ -213,6 +213,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A returned object's key wasn't offered](a-returned-objects-key-was-not-offered.md)
 - [More odd literals hid uses, or made false ones](odd-literals-hid-uses.md)
 - [A click in an odd file took seconds](a-click-in-an-odd-file-took-seconds.md)
+- [A path with a line break wasn't found](a-path-with-a-line-break-was-not-found.md)
+- [A count of lines had no lag in its JSON](a-count-of-lines-had-no-lag-in-json.md)
 - [Definitions that rested on an assumption were called sure](assumed-definitions-were-sure.md)
 - [A first fetch stored one repository's files under another's id](first-fetch-of-a-taken-path.md)
 - [A reused workspace published another project](a-reused-workspace-published-another-project.md)

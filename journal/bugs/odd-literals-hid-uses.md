@@ -1,6 +1,6 @@
 # More odd literals hid uses, or made false ones
 
-**Who found it.** Models that tested `uses:`, and then one that wrote 160 inputs from the languages' specifications, of which about 40 failed.
+**Who found it.** Models that tested `uses:`, and then one that wrote 162 inputs from the languages' specifications, of which about 40 failed.
 
 | Language | How it showed | Fix |
 |---|---|---|

@@ -13,6 +13,8 @@
 | A name had a meaning that no scope shows | An infix call, Swift's `error`, C#'s `value`, an inherited `toString`, Kotlin's overloads in other scopes | A doubt |
 | A function stood for its result, and a default for a type | `make.run`, `row(1).size`, a decorated function, `vararg` | A doubt |
 
+**What the first fix broke.** A model that tested it found that the guard of Scala's `for (x <- all if x > 1)` no longer saw its `x`, and that a shell's `declare -p a` passed for a declaration. Both are mended.
+
 **Test.** `testdata/specifications.txt` and `testdata/binders.txt` in `internal/search/follow`.
 
 **Cost.** A call in Kotlin, or a constant in Ruby, may take one more search. [The figures](../sure-needs-proof.md).

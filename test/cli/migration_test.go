@@ -36,6 +36,7 @@ func TestCountAndExportCallSites(t *testing.T) {
 	require.Equal(t, "2  o/a\n1  o/b\n3  (total)\n", u.must("count", "--by=repo", "-w", "open"))
 	require.Equal(t, "3 lines  3 files  o/a\n2 lines  1 file   o/b\n5 lines  4 files  (total)\n", u.must("count", "--lines", "--by=repo", "open"))
 	require.Contains(t, u.must("count", "--lines", "--json", "--by=org", "open"), `{"lines":5,"files":4,"groups":[{"name":"o","lines":5,"files":4}],"partial":false`)
+	require.Contains(t, u.must("count", "--lines", "--json", "open"), `"lag":{"repos":0`)
 	require.Equal(t, "o/a/a.go\n", u.must("search", "-lw", "open", "lang:go"))
 	require.Equal(t, 1, u.run("count", "absent").ExitCode)
 	require.Contains(t, u.run("count", "--by=size", "open").Stderr, "repo, org or language")

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/internal/search/symbols"
 )
@@ -123,13 +124,32 @@ func (v *variableReader) readShellAssignment(name int) {
 	command := v.startOfCommand(name)
 	switch {
 	case v.touches(name-1) && name != command: // a part of a value
-	case v.is(command, "local", "declare", "typeset") && name != command:
+	case v.isAny(name-1, '<', '>'), v.is(name-1, "-p"), v.hasOption(command, "fF"): // a file, a prompt or a function
+	case v.makesLocal(command) && name != command:
 		v.declareVariable(name, v.scopeOfNew(name)).isAlsoUse = true
 	case v.is(command, "read") && name != command:
 		v.assign(name)
-	case v.isBefore(name, "=") && (v.is(command, "export", "readonly") || name == command && !v.precedesCommand(name)):
+	case v.isBefore(name, "=") && (v.is(command, "export", "readonly", "declare", "typeset") || name == command && !v.precedesCommand(name)):
 		v.assign(name)
 	}
+}
+
+// makesLocal is given a command's first word. With -p it only prints, and with -g it makes a global.
+func (s *source) makesLocal(command int) bool {
+	return s.is(command, "local", "declare", "typeset") && !s.hasOption(command, "pg")
+}
+
+func (s *source) hasOption(command int, letters string) bool {
+	for i := range s.onward(command + 1) {
+		option := s.spelling(i)
+		if !strings.HasPrefix(option, "-") {
+			break
+		}
+		if strings.ContainsAny(option, letters) {
+			return true
+		}
+	}
+	return false
 }
 
 // startOfCommand returns the first word of the shell's command that a token is in.

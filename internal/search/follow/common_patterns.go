@@ -38,7 +38,9 @@ func (v *variableReader) readGenerator(sign int) {
 		first = v.partner(first)
 	}
 	if generators := v.around(sign); v.is(generators-1, "for") {
-		v.declareBindings(first, sign, visibility{first, v.endOfStatement(sign), v.endOfBody(v.next(generators))})
+		source := sign + 2
+		end := v.until(source, func(i int) bool { return i > source && (v.is(i, "if", ";") || v.beginsStatement(i)) })
+		v.declareBindings(first, sign, visibility{first, end, v.endOfBody(v.next(generators))})
 	}
 }
 

@@ -141,7 +141,7 @@ func (s *source) looksBound(i int) bool {
 		isInList := s.kind(end) == '=' && s.isAny(i+1, ',', ')', ']') && (s.around(i) == s.around(end) || s.startOfStatement(i) >= s.around(i)-1)
 		return isInList || s.isBefore(i, " ||=") || s.is(s.startOfLine(i), "rescue", "in", "global", "def") && !isCapitalized(s.spelling(i)) || s.is(s.around(i)-1, "->")
 	case symbols.Shell:
-		return s.is(s.startOfLine(i), "local", "declare", "typeset", "read") && !s.isAfter(i, "$")
+		return s.is(s.startOfLine(i), "local", "declare", "typeset", "read") && !s.isAfter(i, "$") && !s.is(i-1, "-p", "<", ">")
 	}
 	return false
 }

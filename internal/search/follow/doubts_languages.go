@@ -248,7 +248,7 @@ func (s *source) mayMeanAnotherInShell(u use, t target) bool {
 	}
 	isText := !beforeVariable.Match(before) && s.declaredAt(u.at) == nil && !s.is(s.startOfCommand(u.at), "export", "unset", "readonly")
 	isLocal := func(d *declaration) bool {
-		return !d.isAtTop() && s.is(s.startOfCommand(d.name), "local", "declare", "typeset")
+		return !d.isAtTop() && s.makesLocal(s.startOfCommand(d.name))
 	}
 	return isText || t.isAtTop() && s.enclosing(u.at) != nil && len(s.named(u.name, isLocal)) > 0
 }

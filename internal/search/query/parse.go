@@ -274,6 +274,7 @@ func (p *parser) patternTerm(kind Kind, t Token) (Term, error) {
 		pattern, err = globPattern(t.Value, p.exactCase)
 	default:
 		pattern = literalPattern(t.Value, p.exactCase)
+		pattern.Multiline = kind == Path && strings.Contains(t.Value, "\n")
 	}
 	if err != nil {
 		return Term{}, p.badRegex(t, err)
