@@ -44,3 +44,8 @@ A light pusher, with another token or only another owner, was never refused in a
 
 - **Refusing takes a core too.** With all roles on two cores, the gateway got 0.6 of one, and 4,000 requests a second waited up to 18 s to be read. With a core of its own it refused them in time. Likewise, an open loop of 3,000 pushes a second, which ignored `Retry-After`, got a quarter of the searches refused on a gateway with one nearly full core, though pushes were at their least.
 - **A surge's first second still has late failures.** Those searches were admitted when nothing was wrong, and their second rounds then found the cores full.
+
+## What isn't settled
+
+`spur-lab load` played the peak against five cores, which took under half of its pushes. With these changes, two runs of five had a spell in which some 215 searches failed. Before them, one of five had a spell with 20.
+Pushes fared alike, and at 100 pushes a second no search failed in either. So few runs on a shared machine can't tell chance from a fault. If it is one, the likeliest cause is that long rounds which wait in the gateway keep a brief crowd going.
