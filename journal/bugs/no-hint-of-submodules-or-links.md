@@ -11,3 +11,6 @@
 **Tests.** `TestAnEmptyAnswerTellsOfFoldersThatAreNotSearched`.
 
 **Cost.** One more search after such an answer, or two for a hidden folder. It wasn't timed.
+
+**A fault of that fix,** which a benchmark showed before any release had it: every empty answer with `path:src/` searched all paths for a submodule or a link called `src`. That tripled the p99 of searches, and would blame any stranger's submodule.
+Without `repo:`, there is now no such hint if a file in scope has the path.

@@ -44,6 +44,12 @@ func TestAnEmptyAnswerTellsOfFoldersThatAreNotSearched(t *testing.T) {
 				require.Empty(w, w.hintOfEmpty("invoice_total path:outside/tax/schema.sql "+scope), scope)
 			}
 		},
+		"a path that other repositories have": func(w *world) {
+			w.push("r", files{".gitmodules": "[submodule \"src\"]\n\tpath = src\n"})
+			w.push("other", files{"src/a.txt": "a\n"})
+			require.Empty(w, w.hintOfEmpty("invoice_total org:@ path:src/"))
+			require.Contains(w, w.hintOfEmpty("invoice_total repo:@/r path:src/"), "submodule")
+		},
 		"a plain folder's hidden folder": func(w *world) {
 			require.NoError(w, w.raw(http.MethodPost, "/api/v1/push?wait=true", `{"repo": "@/r", "commit": "folder-1", "full": true, "files": 1, "settings": {"public": true}}
 {"path": "a.txt", "content": "a"}`))

@@ -26,6 +26,8 @@ const (
 type wantedPath struct {
 	// scope has the parts of the query that choose repositories and refs.
 	scope string
+	// term is the path: term.
+	term string
 	// parts are its whole names, and folders those of them that more follows.
 	parts, folders []string
 }
@@ -33,6 +35,7 @@ type wantedPath struct {
 func wantedPathOf(q *query.Query) (wanted wantedPath, ok bool) {
 	for i, term := range q.Terms {
 		if term.Kind == query.Path && len(wanted.folders) == 0 && q.Requires(func(other int) bool { return other == i }) {
+			wanted.term = term.String()
 			wanted.parts, wanted.folders = term.Pattern.Parts()
 		}
 	}
@@ -106,6 +109,11 @@ func (j *job) firstFile(ctx context.Context, source string) follow.File {
 func (j *job) whyUnsearched(ctx context.Context) string {
 	wanted, ok := wantedPathOf(j.query)
 	if !ok {
+		return ""
+	}
+	// Among many repositories, some will have a submodule or a link by any common name. That is no likely cause if others have files there.
+	namesRepo := j.query.Requires(func(i int) bool { return j.query.Terms[i].Kind == query.Repo })
+	if !namesRepo && j.firstFile(ctx, wanted.scope+" "+wanted.term).Path != "" {
 		return ""
 	}
 	submodule := fmt.Sprintf(`(path:/^\.gitmodules$/ content:/^\s*path\s*=\s*"?%s"?\s*$/)`, anyStartOf(wanted.parts))
