@@ -14,3 +14,4 @@
 
 **A fault of that fix,** which a benchmark showed before any release had it: every empty answer with `path:src/` searched all paths for a submodule or a link called `src`. That tripled the p99 of searches, and would blame any stranger's submodule.
 Without `repo:`, there is now no such hint if a file in scope has the path.
+That check at first asked for a hint of its own, again and again until the time ran out. `TestTheSearchesForAHintGetNoHintsOfTheirOwn` counts the searches.

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/follow"
 	"github.com/spur-search/spur/internal/search/query"
@@ -98,7 +100,8 @@ func (j *job) firstFile(ctx context.Context, source string) follow.File {
 	j.drivenBy.leave() // Otherwise this search could wait for the job's own turn.
 	req := &api.SearchRequest{Query: source, Snapshot: FormatSnapshot(j.begin.Snapshot()), Limit: 1, MaxLines: 1, MaxLocations: 1, TimeoutMS: int(budgetMS(left))}
 	var found gatheredHits
-	_, err := j.searchFor(ctx, j.caller, req, &found, nil)
+	// As a part of another answer it gets no hint, which could take this same search again.
+	_, err := j.searchFor(ctx, j.caller, req, &found, &largerAnswer{missing: roaring.New()})
 	if err != nil || len(found.hits) == 0 {
 		return follow.File{}
 	}
