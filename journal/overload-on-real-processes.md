@@ -49,3 +49,8 @@ A light pusher, with another token or only another owner, was never refused in a
 
 `spur-lab load` played the peak against five cores, which took under half of its pushes. With these changes, two runs of five had a spell in which some 215 searches failed. Before them, one of five had a spell with 20.
 Pushes fared alike, and at 100 pushes a second no search failed in either. So few runs on a shared machine can't tell chance from a fault. If it is one, the likeliest cause is that long rounds which wait in the gateway keep a brief crowd going.
+
+## The lower least rate was undone
+
+The runs above let pushes fall to 8 a second for each core. A second model pointed out that a release has promised 25, so that is the least rate again, and two tests expect it as they did.
+The figures weren't taken again. Pushes at that rate can still tip cores that were nearly full.

@@ -8,4 +8,4 @@
 
 **Test.** `TestNoSearchIsHeldBackForPushesThatFillTheShardsCores`, `TestNoSearchIsHeldBackForPushesOnCoresThatWereNearlyFull`, `TestAFloodOfPushesGrowsStepByStepAndNotAtAllOnFullShards`.
 
-**Cost.** While searches overload the shards, pushes fall to 8 a second for each gateway core, and beside many pushes the shedding begins about a second later. On a busy cluster an import takes a second or two to reach its speed, and a flood of weak regexes holds it to 75 pushes a second for each gateway core.
+**Cost.** While searches overload the shards, pushes fall to 25 a second for each gateway core, and beside many pushes the shedding begins about a second later. On a busy cluster an import takes a second or two to reach its speed, and a flood of weak regexes holds it to 75 pushes a second for each gateway core.

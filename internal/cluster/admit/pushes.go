@@ -18,9 +18,6 @@ const (
 	// leastPushesPerCore a second take under a tenth of it. If searches wait even then, as when other processes
 	// have the machine's cores, holding more pushes back wouldn't help them.
 	leastPushesPerCore = 25
-	// But so many can tip cores that were nearly full. Before any search is refused, they fall to fewestPushesPerCore,
-	// at which the full cluster's gateways still take the peak.
-	fewestPushesPerCore = 8
 	// Those that had begun end within pushesEnd.
 	pushesEnd = 300 * time.Millisecond
 	// The ceiling is lifted when no step has ended for searchesGone.
@@ -69,11 +66,7 @@ func (p *pushCeiling) begin(now time.Time) *rate.Limiter {
 // endStep takes a step's median delay, and reports whether pushes have yet to give all the way that they can.
 // While searches are held back, a short delay is no sign of room for more pushes.
 func (p *pushCeiling) endStep(delay, lasted time.Duration, searchesWait bool, now time.Time) (givingWay bool) {
-	usualLeast := float64(leastPushesPerCore * runtime.GOMAXPROCS(0))
-	least := usualLeast
-	if p.searchesAreMany {
-		least = float64(fewestPushesPerCore * runtime.GOMAXPROCS(0))
-	}
+	least := float64(leastPushesPerCore * runtime.GOMAXPROCS(0))
 	used := float64(p.begun) / lasted.Seconds()
 	p.begun, p.lastStep = 0, now
 	// Under a ceiling a step may have fewer by chance, or because the process stood still.
@@ -88,9 +81,9 @@ func (p *pushCeiling) endStep(delay, lasted time.Duration, searchesWait bool, no
 	if delay <= pushDelay {
 		p.longSteps = 0
 	}
-	ample := unusedBy * max(used, usualLeast)
+	ample := unusedBy * max(used, least)
 	if p.searchesAreMany && p.shardsAreFull {
-		ample = unusedBy * usualLeast
+		ample = unusedBy * least
 	}
 	switch {
 	case p.longSteps >= lastingSteps:

@@ -62,7 +62,7 @@ func TestNoSearchIsHeldBackForPushesThatFillTheCores(t *testing.T) {
 
 func TestSearchesAreHeldBackOncePushesHaveGivenAllTheWay(t *testing.T) {
 	perSecond, heldBack := playPushes(func(time.Duration, int) time.Duration { return 2 * toleratedDelay })
-	require.InDelta(t, fewestPushesPerCore, perSecond, 1)
+	require.InDelta(t, leastPushesPerCore, perSecond, 1)
 	require.Greater(t, heldBack, 700*time.Millisecond, "pushes first get the time to give way, and to end")
 	require.LessOrEqual(t, heldBack, 1200*time.Millisecond)
 }
@@ -95,7 +95,7 @@ func TestPushesDoNotTakeTheRoomThatRefusedSearchesLeave(t *testing.T) {
 		return time.Millisecond
 	})
 	require.NotZero(t, heldBack)
-	require.InDelta(t, fewestPushesPerCore, perSecond, 1)
+	require.InDelta(t, leastPushesPerCore, perSecond, 1)
 }
 
 // The intake would refuse none of so few searches, so there is nothing to give way to.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func requireAdmittedSearchesEndInTime(t *testing.T, perSecond int) {
@@ -51,6 +53,7 @@ func TestNoSearchIsHeldBackForPushesThatFillTheShardsCores(t *testing.T) {
 }
 
 func TestNoSearchIsHeldBackForPushesOnCoresThatWereNearlyFull(t *testing.T) {
+	knownbug.Expect(t, "pushes at their least rate can tip cores that were nearly full")
 	_, heldBack := playPushes(func(_ time.Duration, lately int) time.Duration {
 		if lately > 1 {
 			return 5 * toleratedDelay
