@@ -44,6 +44,7 @@ const (
 	// ReasonDamaged means that repositories in scope have lost data, and are left out until a full push.
 	ReasonDamaged = "damaged"
 	// ReasonAccessLost means that an export left out matches of a repository that was deleted, or closed to the caller, while it ran.
+	// In a search, it means that earlier pages may have passed matches of a repository that the caller can read again.
 	ReasonAccessLost = "access_lost"
 )
 

@@ -19,7 +19,7 @@ var words = present.Words{
 		api.ReasonShardsMissing:  "partial answer: {missing} of {total} shards are missing, and so are their matches",
 		api.ReasonBudget:         "partial answer: the search stopped early",
 		api.ReasonDamaged:        "partial answer: {damaged}",
-		api.ReasonAccessLost:     "partial answer: a repository was deleted, or closed to you, while the export ran",
+		api.ReasonAccessLost:     "partial answer: a repository was deleted, or closed to you, while the results were read",
 		api.ReasonOversizedFiles: "partial answer: {oversized} over 100 MiB, searched by path only (or, for symbol: and uses:, over the limit on definitions)",
 	},
 	Unknown: "partial answer: {reason}",

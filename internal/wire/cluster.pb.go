@@ -495,8 +495,6 @@ type BeginRequest struct {
 	RankedAt uint64 `protobuf:"varint,131,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
 	// For a later page: the View's F at the first.
 	FirstPageEpoch uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
-	// With that, it asks for the shards of the first page, since only they can tell what the caller has lost.
-	AsksForLost bool `protobuf:"varint,551,opt,name=asks_for_lost,json=asksForLost,proto3" json:"asks_for_lost,omitempty"`
 	// Without snapshot, it asks for the newest one that has no Refiling. Only there are shards' locations exactly those of the catalog's rows.
 	BeforeRefilings bool `protobuf:"varint,232,opt,name=before_refilings,json=beforeRefilings,proto3" json:"before_refilings,omitempty"`
 	// The caller will have a provisional answer confirmed, before it shows anything that follows from it.
@@ -605,13 +603,6 @@ func (x *BeginRequest) GetFirstPageEpoch() uint64 {
 		return x.FirstPageEpoch
 	}
 	return 0
-}
-
-func (x *BeginRequest) GetAsksForLost() bool {
-	if x != nil {
-		return x.AsksForLost
-	}
-	return false
 }
 
 func (x *BeginRequest) GetBeforeRefilings() bool {
@@ -5199,7 +5190,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xdc\x04\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xb7\x04\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -5211,8 +5202,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\tnew_query\x18\x82\x01 \x01(\bR\bnewQuery\x12;\n" +
 	"\brepo_ids\x18\xd4\x02 \x03(\v2\x1f.spur.BeginRequest.RepoIdsEntryR\arepoIds\x12\x1c\n" +
 	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\x12)\n" +
-	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x12#\n" +
-	"\rasks_for_lost\x18\xa7\x04 \x01(\bR\vasksForLost\x12*\n" +
+	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x12*\n" +
 	"\x10before_refilings\x18\xe8\x01 \x01(\bR\x0fbeforeRefilings\x12,\n" +
 	"\x11takes_provisional\x18\xac\x02 \x01(\bR\x10takesProvisional\x12,\n" +
 	"\aconfirm\x18\xad\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\x1a:\n" +

@@ -358,18 +358,6 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AsksForLost {
-		i--
-		if m.AsksForLost {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x22
-		i--
-		dAtA[i] = 0xb8
-	}
 	if m.FirstPageEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstPageEpoch))
 		i--
@@ -5161,9 +5149,6 @@ func (m *BeginRequest) SizeVT() (n int) {
 	if m.FirstPageEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstPageEpoch))
 	}
-	if m.AsksForLost {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7974,26 +7959,6 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 551:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AsksForLost", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AsksForLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

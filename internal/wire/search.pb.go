@@ -93,6 +93,8 @@ type View struct {
 	FirstPageEpoch uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
 	// The same caller at F; absent when that is the same as reader. It has no lists_hash.
 	FirstPageReader *Caller `protobuf:"bytes,551,opt,name=first_page_reader,json=firstPageReader,proto3" json:"first_page_reader,omitempty"`
+	// Asks for Work.lost_repos. Only a caller who is known to have asked this query before the loss may learn that much.
+	NotesLost bool `protobuf:"varint,559,opt,name=notes_lost,json=notesLost,proto3" json:"notes_lost,omitempty"`
 	// A location gets only its own lines: a side of an OR gives them only where it holds, and a File may have parts.
 	// Set from format 6 on, since twins must answer alike, and an earlier gateway would lose the parts.
 	LinesByLocation bool `protobuf:"varint,552,opt,name=lines_by_location,json=linesByLocation,proto3" json:"lines_by_location,omitempty"`
@@ -203,6 +205,13 @@ func (x *View) GetFirstPageReader() *Caller {
 		return x.FirstPageReader
 	}
 	return nil
+}
+
+func (x *View) GetNotesLost() bool {
+	if x != nil {
+		return x.NotesLost
+	}
+	return false
 }
 
 func (x *View) GetLinesByLocation() bool {
@@ -1070,8 +1079,8 @@ type Work struct {
 	RemainingUs uint64 `protobuf:"varint,3,opt,name=remaining_us,json=remainingUs,proto3" json:"remaining_us,omitempty"`
 	// The part of that which may be a cost that ends, or one file that stands for many.
 	DoubtfulUs uint64 `protobuf:"varint,12,opt,name=doubtful_us,json=doubtfulUs,proto3" json:"doubtful_us,omitempty"`
-	// Tests of locations that may match, and that the caller has lost since the first page. Only an export's are counted.
-	LostLocations uint64 `protobuf:"varint,550,opt,name=lost_locations,json=lostLocations,proto3" json:"lost_locations,omitempty"`
+	// Repositories and refs that may match, and that were passed because the caller has lost them since the first page. See NoteLost.
+	LostRepos []uint32 `protobuf:"varint,550,rep,packed,name=lost_repos,json=lostRepos,proto3" json:"lost_repos,omitempty"`
 	// The work in the index, which lists everyone's files. It must never show to a caller, or decide a refusal.
 	IndexNs uint64 `protobuf:"varint,11,opt,name=index_ns,json=indexNs,proto3" json:"index_ns,omitempty"`
 	// The size of the shards asked. It scales the budget, and shows in no answer.
@@ -1175,11 +1184,11 @@ func (x *Work) GetDoubtfulUs() uint64 {
 	return 0
 }
 
-func (x *Work) GetLostLocations() uint64 {
+func (x *Work) GetLostRepos() []uint32 {
 	if x != nil {
-		return x.LostLocations
+		return x.LostRepos
 	}
-	return 0
+	return nil
 }
 
 func (x *Work) GetIndexNs() uint64 {
@@ -2673,13 +2682,15 @@ type Cursor struct {
 	Hash uint64 `protobuf:"fixed64,120,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The log's head at the first page.
 	RankedAt uint64 `protobuf:"varint,121,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
-	// The View's F, and a gateway's word that this query had it.
+	// The View's F, and a gateway's word that this query had it and got as far as after.
 	FirstPageEpoch     uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
 	FirstPageSignature []byte `protobuf:"bytes,551,opt,name=first_page_signature,json=firstPageSignature,proto3" json:"first_page_signature,omitempty"`
 	// The View's, at the first page.
 	RanksByAllNames bool `protobuf:"varint,553,opt,name=ranks_by_all_names,json=ranksByAllNames,proto3" json:"ranks_by_all_names,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The Work's, of earlier pages.
+	LostRepos     []uint32 `protobuf:"varint,554,rep,packed,name=lost_repos,json=lostRepos,proto3" json:"lost_repos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
@@ -2794,6 +2805,13 @@ func (x *Cursor) GetRanksByAllNames() bool {
 		return x.RanksByAllNames
 	}
 	return false
+}
+
+func (x *Cursor) GetLostRepos() []uint32 {
+	if x != nil {
+		return x.LostRepos
+	}
+	return nil
 }
 
 // ExportCursor is where an export goes on. Like Cursor, it carries no rights.
@@ -3058,7 +3076,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xf7\x05\n" +
+	"\fsearch.proto\x12\x04spur\"\x97\x06\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -3066,7 +3084,9 @@ const file_search_proto_rawDesc = "" +
 	"\x06reader\x18\x04 \x01(\v2\f.spur.CallerR\x06reader\x12$\n" +
 	"\x06ranker\x18\x05 \x01(\v2\f.spur.CallerR\x06ranker\x12)\n" +
 	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x129\n" +
-	"\x11first_page_reader\x18\xa7\x04 \x01(\v2\f.spur.CallerR\x0ffirstPageReader\x12+\n" +
+	"\x11first_page_reader\x18\xa7\x04 \x01(\v2\f.spur.CallerR\x0ffirstPageReader\x12\x1e\n" +
+	"\n" +
+	"notes_lost\x18\xaf\x04 \x01(\bR\tnotesLost\x12+\n" +
 	"\x11lines_by_location\x18\xa8\x04 \x01(\bR\x0flinesByLocation\x12,\n" +
 	"\x12ranks_by_all_names\x18\xa9\x04 \x01(\bR\x0franksByAllNames\x12\x14\n" +
 	"\x05names\x18\x06 \x03(\rR\x05names\x12\x12\n" +
@@ -3151,7 +3171,7 @@ const file_search_proto_rawDesc = "" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1e\n" +
 	"\x04file\x18\x02 \x01(\v2\n" +
-	".spur.FileR\x04file\"\xac\x03\n" +
+	".spur.FileR\x04file\"\xa4\x03\n" +
 	"\x04Work\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x01 \x01(\x04R\n" +
@@ -3168,8 +3188,9 @@ const file_search_proto_rawDesc = "" +
 	" \x01(\x04R\vanswerBytes\x12!\n" +
 	"\fremaining_us\x18\x03 \x01(\x04R\vremainingUs\x12\x1f\n" +
 	"\vdoubtful_us\x18\f \x01(\x04R\n" +
-	"doubtfulUs\x12&\n" +
-	"\x0elost_locations\x18\xa6\x04 \x01(\x04R\rlostLocations\x12\x19\n" +
+	"doubtfulUs\x12\x1e\n" +
+	"\n" +
+	"lost_repos\x18\xa6\x04 \x03(\rR\tlostRepos\x12\x19\n" +
 	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12#\n" +
 	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
 	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x85\x01\n" +
@@ -3316,7 +3337,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\x82\x03\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xa2\x03\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -3330,7 +3351,9 @@ const file_search_proto_rawDesc = "" +
 	"\tranked_at\x18y \x01(\x04R\brankedAt\x12)\n" +
 	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x121\n" +
 	"\x14first_page_signature\x18\xa7\x04 \x01(\fR\x12firstPageSignature\x12,\n" +
-	"\x12ranks_by_all_names\x18\xa9\x04 \x01(\bR\x0franksByAllNames\"\x85\x02\n" +
+	"\x12ranks_by_all_names\x18\xa9\x04 \x01(\bR\x0franksByAllNames\x12\x1e\n" +
+	"\n" +
+	"lost_repos\x18\xaa\x04 \x03(\rR\tlostRepos\"\x85\x02\n" +
 	"\fExportCursor\x12$\n" +
 	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +

@@ -91,7 +91,12 @@ func (p *page) answer() (resp *api.SearchResponse, err error) {
 			return nil, err
 		}
 	}
-	closing := p.closing(reason{api.ReasonLimit, more}, reason{api.ReasonLines, p.cutLines}, reason{api.ReasonLocations, p.cutLocations})
+	closing := p.closing(
+		reason{api.ReasonLimit, more},
+		reason{api.ReasonLines, p.cutLines},
+		reason{api.ReasonLocations, p.cutLocations},
+		reason{api.ReasonAccessLost, p.passedReadable},
+	)
 	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
 	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
 	resp.DamagedRepos, resp.Stale = closing.DamagedRepos, closing.Stale

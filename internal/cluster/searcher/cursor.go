@@ -100,18 +100,27 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	return nil
 }
 
-func (j *job) cursor(after []byte) (string, error) { return formatCursor(j.signedPosition(after)) }
+func (p *page) cursor(after []byte) (string, error) {
+	cursor := p.signedPosition(after)
+	cursor.LostRepos = p.work.LostRepos
+	return formatCursor(cursor)
+}
 
 func (j *job) signedPosition(after []byte) *wire.Cursor {
-	cursor := j.position(after)
-	cursor.FirstPageEpoch = cmp.Or(j.begin.View.FirstPageEpoch, cursor.Epoch)
-	cursor.FirstPageSignature = j.Signer.Sign(firstPage(j.begin.View.Query, cursor))
+	cursor, view := j.position(after), j.begin.View
+	beganAtSnapshot := view.AccessEpoch == view.ContentEpoch || view.NotesLost
+	if view.FirstPageEpoch == 0 && !beganAtSnapshot {
+		return cursor // Until an upgrade from format 5 is finished, a view doesn't say when a search of an older snapshot began.
+	}
+	cursor.FirstPageEpoch = cmp.Or(view.FirstPageEpoch, cursor.Epoch)
+	cursor.FirstPageSignature = j.Signer.Sign(firstPage(view.Query, cursor))
 	return cursor
 }
 
-// firstPage is the part of a search's cursor that is signed. Whoever could choose it could have a new query ranked by rights that they have lost.
+// firstPage is the part of a search's cursor that is signed. Whoever could choose it could have a new query ranked by rights that they have lost,
+// or learn from LostRepos at which keys the lost files are.
 func firstPage(query string, cursor *wire.Cursor) string {
-	return fmt.Sprintf("search for query %q at epoch %d, begun at epoch %d", query, cursor.Epoch, cursor.FirstPageEpoch)
+	return fmt.Sprintf("search for query %q at epoch %d, begun at epoch %d, after %x", query, cursor.Epoch, cursor.FirstPageEpoch, cursor.After)
 }
 
 // firstPageEpoch returns a cursor's, or 0 unless a gateway has signed it. The page is then ranked by the rights of now, as a first page is.

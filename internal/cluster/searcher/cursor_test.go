@@ -16,7 +16,8 @@ func TestACutOrMistypedCursorIsRefused(t *testing.T) {
 		begin:    &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c"}, View: &wire.View{Query: "word", ContentEpoch: 7}},
 		gaps:     gaps{missing: roaring.BitmapOf(3), outOfBudget: true},
 	}
-	cursor, err := j.cursor(make([]byte, wire.KeyLen))
+	p := &page{job: j, driver: new(driver)}
+	cursor, err := p.cursor(make([]byte, wire.KeyLen))
 	require.NoError(t, err)
 	parse := func(cursor string) error {
 		_, err := parseCursor(&api.SearchRequest{Query: "word", Cursor: cursor})
@@ -50,4 +51,22 @@ func TestACursorOfTooManyPlacesIsRefusedBeforeItIsDecoded(t *testing.T) {
 	allocations := testing.AllocsPerRun(1, func() { _, err = parseExportCursor(&api.ExportRequest{Query: "word", Cursor: cursor}) })
 	require.True(t, api.HasCode(err, api.CodeInvalidRequest))
 	require.Less(t, allocations, 1000.0)
+}
+
+// Shards tell the holder of such a cursor which of the repositories that they have lost may match.
+func TestACursorVouchesOnlyForAKnownFirstPageAndItsOwnKey(t *testing.T) {
+	s := New(Config{})
+	cursorAt := func(view *wire.View) *wire.Cursor {
+		view.Query, view.ContentEpoch = "word", 7
+		j := &job{Searcher: s, begin: &wire.BeginResponse{Cluster: new(wire.Cluster), View: view}, gaps: gaps{missing: roaring.New()}}
+		return j.signedPosition(make([]byte, wire.KeyLen))
+	}
+	require.EqualValues(t, 7, s.firstPageEpoch("word", cursorAt(&wire.View{AccessEpoch: 7})))
+	require.EqualValues(t, 7, s.firstPageEpoch("word", cursorAt(&wire.View{AccessEpoch: 9, NotesLost: true})))
+	require.EqualValues(t, 8, s.firstPageEpoch("word", cursorAt(&wire.View{AccessEpoch: 9, FirstPageEpoch: 8})))
+	require.Zero(t, s.firstPageEpoch("word", cursorAt(&wire.View{AccessEpoch: 9})), "a new query of an old snapshot, in format 5")
+
+	moved := cursorAt(&wire.View{AccessEpoch: 7})
+	moved.After[0]++
+	require.Zero(t, s.firstPageEpoch("word", moved))
 }

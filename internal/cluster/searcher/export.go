@@ -83,7 +83,7 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	memory := s.newDriver(ctx, 2*exportWait)
 	defer memory.leave()
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch}
-	begin.FirstPageEpoch, begin.AsksForLost = s.firstPageEpoch(req.Query, state.Search), true
+	begin.FirstPageEpoch = s.firstPageEpoch(req.Query, state.Search)
 	j, err := s.enterAt(memory, req.Snapshot, begin, admit.Need{Memory: exportMemory})
 	if err != nil {
 		return nil, err
@@ -261,7 +261,7 @@ func (e *export) account(resp *wire.SearchResponse, silent *roaring.Bitmap) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.gaps.missing.Or(silent)
-	e.state.AccessLost = e.state.AccessLost || resp.Work.GetLostLocations() > 0
+	e.state.AccessLost = e.state.AccessLost || len(resp.Work.GetLostRepos()) > 0
 	for _, files := range resp.Oversized {
 		e.gaps.oversized += int(files)
 	}

@@ -216,7 +216,7 @@ func (e *export) fetch(ctx context.Context, want *wire.Want) (*wire.File, error)
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.state.AccessLost = e.state.AccessLost || resp.Work.GetLostLocations() > 0
+	e.state.AccessLost = e.state.AccessLost || len(resp.Work.GetLostRepos()) > 0
 	if len(resp.Files) == 0 {
 		e.gaps.missing.Add(want.Shard)
 		return nil, ctx.Err()

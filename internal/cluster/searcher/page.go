@@ -36,6 +36,8 @@ type page struct {
 	pastAllowance bool
 	shardBudget   time.Duration
 	judgement
+	// passedReadable says that an earlier page may have passed matches which the caller couldn't read then, and can now.
+	passedReadable bool
 	// slowest is the call for hits that took longest.
 	slowest fanout.Wait
 }
@@ -92,6 +94,11 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 		return nil, err
 	}
 	if err := p.resume(cursor); err != nil {
+		return nil, err
+	}
+	p.work.NoteLost(cursor.LostRepos...)
+	p.passedReadable, err = p.hasRegained(ctx, cursor.LostRepos)
+	if err != nil {
 		return nil, err
 	}
 	out.CheckEachPiece(func() error { return p.checkStillReadable(ctx, &p.unsent) }, func() { p.unsent.And(&p.inResult) })

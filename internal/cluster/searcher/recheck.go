@@ -32,6 +32,16 @@ func (j *job) lostRepos(ctx context.Context, repos *roaring.Bitmap) (*roaring.Bi
 	return lost, nil
 }
 
+// hasRegained takes the repositories that earlier pages passed because their caller had lost them.
+// It reports whether any is readable again, or may be, since there were too many to list.
+func (j *job) hasRegained(ctx context.Context, passed []uint32) (bool, error) {
+	if len(passed) >= wire.MostLostRepos {
+		return true, nil
+	}
+	readable, err := j.describeIDs(ctx, passed)
+	return len(readable) > 0, err
+}
+
 // anyQuery has the catalog work out the caller's rights, and look up no names.
 const anyQuery = "any"
 

@@ -53,15 +53,16 @@ func (m *matching) testAccess(at locations.Ref) locations.Verdict {
 	case m.who == reader && m.canRead(at), m.who == readerThen && m.ranksBy(at):
 		return locations.Accept
 	}
-	if m.view.Background && m.who == reader && m.isLost(at) && m.wouldMatch(at) {
-		m.work.LostLocations++
+	if m.view.NotesLost && m.who == reader && m.isLost(at) && m.work.WouldNoteLost(at.Repo()) && m.wouldMatch(at) {
+		m.work.NoteLost(at.Repo())
 	}
 	return locations.Reject
 }
 
-// wouldMatch is an exact test even where a bound was asked for, since no later test sees a location that the caller can't read.
+// wouldMatch tests a location that the caller has lost, which no later test sees. An export has the time to read the file.
+// A page goes by the index, so that it is never cut short for files that it can't show.
 func (m *matching) wouldMatch(at locations.Ref) bool {
-	return m.matchingFor(reader, true).testQuery(at) == locations.Accept
+	return m.matchingFor(reader, m.view.Background).testQuery(at) == locations.Accept
 }
 
 func (m *matching) testQuery(at locations.Ref) locations.Verdict {

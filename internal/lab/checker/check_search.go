@@ -126,7 +126,7 @@ func (w *walk) form(p page) {
 		"limit doesn't go with a full page":      len(files) > w.limit || a.Has(contract.ReasonLimit) && !full,
 		"the page goes on long after it is full": a.Bytes > 2*contract.FullPageBytes+1<<20,
 		"locations is given and none were cut":   a.Has(contract.ReasonLocations) && !slices.ContainsFunc(files, atBound),
-		"access_lost is given and none was":      a.Has(contract.ReasonAccessLost) && !w.exportMayHaveLostAccess(),
+		"access_lost is given and none was":      a.Has(contract.ReasonAccessLost) && !w.mayHaveLostAccess(),
 		"budget comes with no hint":              a.Has(contract.ReasonBudget) && a.Hint == "",
 		"the closing line miscounts its files":   p.Export != nil && p.Export.Closing.Files != len(p.Export.Files),
 	} {
@@ -136,11 +136,8 @@ func (w *walk) form(p page) {
 	}
 }
 
-// exportMayHaveLostAccess reports whether some repository in its scope may have been readable for only a part of an export.
-func (w *walk) exportMayHaveLostAccess() bool {
-	if !w.Export {
-		return false
-	}
+// mayHaveLostAccess reports whether some repository in its scope may have been readable for only a part of a walk.
+func (w *walk) mayHaveLostAccess() bool {
 	return w.MayLoseData || slices.ContainsFunc(w.alive(w.whole), func(repo *repository) bool {
 		return slices.ContainsFunc(repo.names(w.whole), w.matcher.AdmitsSomeOf) && w.canRead(w.User, repo, w.whole) == possible
 	})

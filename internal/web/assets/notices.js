@@ -83,7 +83,7 @@ export function coverageNotices(answer, job, again) {
         "Part of the index is out of reach, so matches are missing. Those that were found are right. ", againButton()),
     stopped && notice("warning", `The ${job} stopped early`, "Some matches may be missing. ", hint, suggestionLink(suggestion)),
     gaps.includes("damaged") && damageNotice(answer.damaged ?? [], answer.damaged_repos),
-    gaps.includes("access_lost") && notice("warning", "A repository was left out", "It was deleted, or closed to you, while the export ran. ", againButton()),
+    gaps.includes("access_lost") && notice("warning", "A repository was left out", "It was deleted, or closed to you, while the results were read. ", againButton()),
     unknown.length > 0 && notice("warning", "Some matches may be missing", `The server gave this reason: ${unknown.join(", ")}. `, againButton()),
     !stopped && !!(hint || suggestion) && notice("info", "Hint", hint, suggestionLink(suggestion)),
     oversized > 0 && notice("info", `${count(oversized, "file is", "files are")} too large to search`, "A file over 100 MiB is found by its path only, and symbol: finds only the first 262,144 definitions of a file."),

@@ -97,7 +97,8 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	}
 	s.addSelection(resp)
 	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), s.stale(at)
-	if req.AsksForLost && req.FirstPageEpoch >= content && req.FirstPageEpoch < s.access {
+	if req.FirstPageEpoch >= content && req.FirstPageEpoch < s.access {
+		view.NotesLost = true
 		if err := v.newScope(who, content, req.FirstPageEpoch).widen(resp, q); err != nil {
 			return nil, err
 		}
@@ -130,7 +131,8 @@ func (s *scope) addFirstPage(view *wire.View, who caller, epoch uint64) {
 	}
 }
 
-// widen has a later page ask the shards of its first, whose scope this is. A name that was found then doesn't count as absent.
+// widen has a later page ask the shards of its first, whose scope this is, since only they can tell what the caller has lost.
+// A name that was found then doesn't count as absent.
 func (s *scope) widen(later *wire.BeginResponse, q *query.Query) error {
 	s.resolve(q)
 	if q.HasRefs() {
