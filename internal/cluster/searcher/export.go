@@ -38,8 +38,6 @@ const (
 	// Each worker holds the round that it writes and the next. An export waits up to exportWait for that memory.
 	exportMemory = exportWorkers * 2 * exportRoundBytes
 	exportWait   = 10 * time.Second
-	// exportCatalogTime is how long an outage of the catalogs an export waits out.
-	exportCatalogTime = time.Minute
 	// exportGrace is how long past the deadline the line that has begun may take.
 	exportGrace = 5 * time.Minute
 )

@@ -7,14 +7,11 @@ import (
 	"encoding/hex"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/base/wait"
-	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -98,18 +95,6 @@ func (e *export) noteLost(ctx context.Context, repos *roaring.Bitmap) (*roaring.
 		e.state.AccessLost = true
 	}
 	return lost, err
-}
-
-// patiently asks the catalog again during an outage, since a failure would cost the export all that it has done.
-func patiently[Answer any](ctx context.Context, e *export, ask func() (Answer, error)) (Answer, error) {
-	began := time.Now()
-	for {
-		answer, err := ask()
-		isLastTry := time.Since(began) >= exportCatalogTime || e.exportsEnd.Load()
-		if err == nil || rpc.IsFinal(err) || isLastTry || !wait.Sleep(ctx, pinRetry) {
-			return answer, err
-		}
-	}
 }
 
 // writeHit writes a line for each of a file's locations that no earlier request gave.

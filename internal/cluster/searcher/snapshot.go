@@ -8,9 +8,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/admit"
-	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -32,17 +30,9 @@ func (s *Searcher) pinSnapshot(ctx context.Context, epoch uint64, after time.Dur
 	}
 }
 
-// pinRetry spaces the attempts at a pin while no catalog leads.
-const pinRetry = 500 * time.Millisecond
-
 // holdPin tries until the pin is held or refused. Without it, a split may retire a shard that the answer still asks.
 func (s *Searcher) holdPin(ctx context.Context, pin *wire.PinRequest) {
-	for {
-		err := s.Catalog.HoldPin(ctx, pin)
-		if err == nil || rpc.IsFinal(err) || !wait.Sleep(ctx, pinRetry) {
-			return
-		}
-	}
+	_ = askThroughOutage(ctx, func() error { return s.Catalog.HoldPin(ctx, pin) }, func() bool { return true })
 }
 
 // FormatSnapshot names a point of the log for callers. It has the entry's hash, since a log that is rolled back gives its epochs anew.
