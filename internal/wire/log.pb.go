@@ -5567,8 +5567,10 @@ type Meta struct {
 	Resigned bool `protobuf:"varint,200,opt,name=resigned,proto3" json:"resigned,omitempty"`
 	// age_us when a Refiling last began with no other running.
 	RefilingSinceUs uint64 `protobuf:"varint,232,opt,name=refiling_since_us,json=refilingSinceUs,proto3" json:"refiling_since_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From format 6: by how many epochs its chores trail the snapshot horizon, which has jumped over a Refiling.
+	ChoresBehind  uint64 `protobuf:"varint,565,opt,name=chores_behind,json=choresBehind,proto3" json:"chores_behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
@@ -5926,6 +5928,13 @@ func (x *Meta) GetResigned() bool {
 func (x *Meta) GetRefilingSinceUs() uint64 {
 	if x != nil {
 		return x.RefilingSinceUs
+	}
+	return 0
+}
+
+func (x *Meta) GetChoresBehind() uint64 {
+	if x != nil {
+		return x.ChoresBehind
 	}
 	return 0
 }
@@ -7102,7 +7111,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xcb\f\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xf1\f\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -7158,7 +7167,8 @@ const file_log_proto_rawDesc = "" +
 	"\bbegan_ms\x18o \x01(\x03R\abeganMs\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12\x1b\n" +
 	"\bresigned\x18\xc8\x01 \x01(\bR\bresigned\x12+\n" +
-	"\x11refiling_since_us\x18\xe8\x01 \x01(\x04R\x0frefilingSinceUsJ\x06\b\xe7\x01\x10\xe8\x01\"\x93\x04\n" +
+	"\x11refiling_since_us\x18\xe8\x01 \x01(\x04R\x0frefilingSinceUs\x12$\n" +
+	"\rchores_behind\x18\xb5\x04 \x01(\x04R\fchoresBehindJ\x06\b\xe7\x01\x10\xe8\x01\"\x93\x04\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +

@@ -5132,6 +5132,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChoresBehind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChoresBehind))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.SignedCursorsFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedCursorsFrom))
 		i--
@@ -8406,6 +8413,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.SignedCursorsFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedCursorsFrom))
+	}
+	if m.ChoresBehind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChoresBehind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22321,6 +22331,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SignedCursorsFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 565:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChoresBehind", wireType)
+			}
+			m.ChoresBehind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChoresBehind |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

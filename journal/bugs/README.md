@@ -259,6 +259,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [One hung read froze a whole shard process](a-hung-read-froze-a-shard-process.md)
 - [One owner could use up the room for files](one-owner-used-up-the-room-for-files.md)
 - [One owner's backlog refused another's large push](a-backlog-refused-a-light-pusher.md)
+- [One refiling stopped the snapshot horizon for good](a-refiling-stopped-the-horizon.md)
 - [One search of a large file took half a gigabyte of a shard process](one-search-took-half-a-gigabyte.md)
 - [Pushes that filled the shards' cores got searches refused](pushes-did-not-give-way-on-shards.md)
 - [Pushes that had queued were published in one step](queued-pushes-were-published-in-one-step.md)

@@ -100,11 +100,11 @@ func (l *Leader) oldestExport() time.Duration {
 	return limits.ExportAge + api.MaxExportMS*time.Millisecond + l.config.SnapshotAge
 }
 
-// furthestStep returns how far the snapshot horizon may move in one entry.
+// furthestStep returns how far the snapshot horizon may move in one entry. It must cross a refiling in one step, however long that took.
 func (l *Leader) furthestStep() uint64 {
 	next := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].visible > l.snapshotHorizon })
 	if next == len(l.marks) {
 		return l.snapshotHorizon
 	}
-	return l.markBefore(l.marks[next].at.Add(longestStep), 0).visible
+	return max(l.markBefore(l.marks[next].at.Add(longestStep), 0).visible, l.nextHorizon)
 }

@@ -37,6 +37,8 @@ type Leader struct {
 	marks  []mark // oldest first
 	// snapshotHorizon is that of the last entry.
 	snapshotHorizon uint64
+	// nextHorizon is View.NextHorizon, as of the last decision.
+	nextHorizon uint64
 	// exports holds, by snapshot, when the log last told of an export's pin.
 	exports map[uint64]time.Time
 
@@ -121,6 +123,7 @@ func (l *Leader) TakeOffice(now time.Time) {
 func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent bool) {
 	meta := v.Meta()
 	l.roster.follow(v.Map())
+	l.nextHorizon = v.NextHorizon()
 	s := &survey{Leader: l, now: now, meta: meta, refilings: v.Refilings(), stalled: l.markBefore(now, stalledAfter).head}
 	s.findInSync()
 	batch = &wire.Batch{Publish: s.publishable(v.Pending()), RefileThrough: s.refileThrough(), Visible: s.visible(), Nodes: s.nodeChanges()}

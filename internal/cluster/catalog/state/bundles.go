@@ -30,7 +30,7 @@ func settledKey(epoch, seq uint64) key { return in(tableSettled).epoch(epoch).ep
 // moveBundleHorizon looks at the pushes that the log floor, or else the object horizon, has passed.
 func (t *txn) moveBundleHorizon() {
 	m := t.meta
-	wanted := max(m.LogFloor, min(m.ObjectHorizon, m.SnapshotHorizon))
+	wanted := max(m.LogFloor, min(m.ObjectHorizon, t.choresDone()))
 	horizon := t.reach(tableSettled, m.BundleHorizon, t.reach(tableUpdate, m.BundleHorizon, wanted))
 	if horizon > m.BundleHorizon {
 		t.thinUpdates(max(m.BundleHorizon, m.LogFloor), horizon)

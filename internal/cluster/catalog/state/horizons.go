@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// jumpFormat is the first in which the snapshot horizon may go ahead of its chores.
+const jumpFormat = 6
+
 // moveHorizons takes the leader's horizons as far as is safe, and does what falls due.
 func (t *txn) moveHorizons() {
 	t.moveObjectHorizon()
@@ -26,29 +29,43 @@ func (t *txn) moveObjectHorizon() {
 	t.meta.ObjectHorizon = max(t.meta.ObjectHorizon, min(t.batch.ObjectHorizon, t.meta.Epoch))
 }
 
-// moveSnapshotHorizon has the chores done that it passes, and reports whether it has moved.
+// moveSnapshotHorizon has the chores done that it passes, and reports whether it or they have moved.
+//
+// It never stops within a refiling: the Word that files stay under must keep its reader list, and be in the access table of a
+// replica that catches up. If a refiling spans more chores than an entry may do, the horizon jumps over it, and the chores follow.
 func (t *txn) moveSnapshotHorizon(do choreDoer) bool {
-	from := t.meta.SnapshotHorizon
+	from, done := t.meta.SnapshotHorizon, t.choresDone()
 	// The leader couldn't know of pushes accepted in this very entry, so the limit is applied here.
 	wanted := t.pushes.oldestReuseEpoch(min(t.batch.SnapshotHorizon, t.meta.Visible))
-	// The Word that files stay under must keep its reader list, and be in the access table of a replica that catches up.
-	horizon := t.refilings.lastWithNone(t.reach(tableAtHorizon, from, wanted))
-	if horizon <= from {
+	wanted = max(from, t.refilings.lastWithNone(wanted))
+	reached := t.reach(tableAtHorizon, done, wanted)
+	horizon := max(from, t.refilings.lastWithNone(reached))
+	if horizon == from && reached > from && t.HasFormat(jumpFormat) {
+		horizon = t.NextHorizon()
+	}
+	through := min(reached, horizon)
+	if through == done {
 		return false
 	}
-	t.meta.SnapshotHorizon = horizon
-	t.doChores(tableAtHorizon, from, horizon, do)
-	t.pushes.forget(horizon)
-	t.embargoes.ended = t.embargoes.endedAfter(horizon)
-	t.refilings.ended = t.refilings.endedAfter(horizon)
-	t.damage.healed = t.damage.healedAfter(horizon)
+	t.meta.SnapshotHorizon, t.meta.ChoresBehind = horizon, horizon-through
+	t.doChores(tableAtHorizon, done, through, do)
+	t.pushes.forget(through)
+	t.embargoes.ended = t.embargoes.endedAfter(through)
+	t.refilings.ended = t.refilings.endedAfter(through)
+	t.damage.healed = t.damage.healedAfter(through)
 	return true
 }
+
+// choresDone returns the epoch through which the snapshot horizon's chores are done. The other horizons wait for that.
+func (v *View) choresDone() uint64 { return v.meta.SnapshotHorizon - v.meta.ChoresBehind }
+
+// NextHorizon returns the first epoch to which refilings let the snapshot horizon move, or 0 if it must wait for one to end.
+func (v *View) NextHorizon() uint64 { return v.refilings.firstWithNone(v.meta.SnapshotHorizon + 1) }
 
 // moveLogFloor drops the updates that every shard's checkpoints include.
 func (t *txn) moveLogFloor() {
 	m := t.meta
-	floor := m.SnapshotHorizon
+	floor := t.choresDone()
 	for shard := range m.Cluster.Live().All() {
 		floor = min(floor, t.floors[shard])
 	}
@@ -67,7 +84,7 @@ func (t *txn) moveLogFloor() {
 
 // moveMembershipHorizon forgets who was in which team, as far as no snapshot and no embargo can ask.
 func (t *txn) moveMembershipHorizon() {
-	wanted := t.meta.SnapshotHorizon
+	wanted := t.choresDone()
 	for e := range t.embargoes.unendedAt(wanted) {
 		wanted = min(wanted, e.Began-1)
 	}

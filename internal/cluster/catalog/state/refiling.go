@@ -88,6 +88,21 @@ func (all refilings) lastWithNone(epoch uint64) uint64 {
 	return epoch
 }
 
+// firstWithNone returns the oldest epoch, from a given one on, at which none holds. It returns 0 if a running one is in the way.
+func (all refilings) firstWithNone(epoch uint64) uint64 {
+	next := epoch
+	for r := range all.at(epoch) {
+		if r.Ended == 0 {
+			return 0
+		}
+		next = max(next, r.Ended)
+	}
+	if next == epoch {
+		return epoch
+	}
+	return all.firstWithNone(next)
+}
+
 // Refilings returns those that have yet to end, by repository. The caller must not change them.
 func (v *View) Refilings() map[uint32]*wire.Refiling { return v.refilings.running }
 

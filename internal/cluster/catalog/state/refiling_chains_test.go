@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -60,4 +61,28 @@ func TestAHugeRepositoryThatTurnsPrivateRanksSoOnceThatIsAnswered(t *testing.T) 
 	h.write(&wire.Batch{}, removal)
 	ranksAsBefore := len(h.begin("ann", "needle", 0).View.Filed) > 0
 	require.False(t, h.isAnswered(removal) && ranksAsBefore)
+}
+
+func TestTheHorizonPassesARefilingThatSpansManyChores(t *testing.T) {
+	dir := t.TempDir()
+	h := openAt(t, dir)
+	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 1, Replicas: 1}})
+	h.withFiles(HugeFiles)
+	h.write(&wire.Batch{}, setReaders("o/r", "user:ann"))
+	for i := range extraChores {
+		h.write(&wire.Batch{}, setReaders("o/small", fmt.Sprint("user:", i)))
+	}
+	h.refile()
+	end, chores := h.Meta().Epoch, h.rowsIn(tablePastWord)
+	for range 20 {
+		h.write(&wire.Batch{SnapshotHorizon: end})
+		left := h.rowsIn(tablePastWord)
+		require.Less(t, chores-left, extraChores/2, "no entry does them all")
+		chores = left
+		require.NoError(t, h.Close())
+		h = openAt(t, dir)
+	}
+	require.Equal(t, end, h.Meta().SnapshotHorizon)
+	require.Zero(t, chores)
+	require.Zero(t, h.rowsIn(tableRefiling))
 }
