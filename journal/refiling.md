@@ -51,4 +51,3 @@ Three alternate runs on an idle machine, with 125,000 files a shard. The last tw
 ## What remains
 
 - The step was still linear, until it came to be [rehearsed](rehearsals.md). A core that holds about a million of one repository's files passes the leader's 4 s.
-- Each change adds an event for every location until the horizon passes. Nothing refuses a change of settings for want of memory.

@@ -22,6 +22,6 @@ So the limit is on a price, in which only public files share anything. [Blurring
 
 ## What remains
 
-- A large push counts twice for some seconds, once as promised and once as reported. Near the limit, others then get `unavailable` and try again.
+- Public files that [turn private](bugs/changes-of-settings-filled-the-tables.md#still-open-turning-private) take more room than they were admitted with.
 
-Three holes were closed later: [named blobs](bugs/named-blobs-passed-the-room-for-files.md), [one owner](bugs/one-owner-used-up-the-room-for-files.md), and [new leaders and shared machines](bugs/the-room-for-files-was-given-twice.md).
+These holes were closed later: [pushes that counted twice](bugs/a-flood-hid-the-room-of-others.md), [changes of settings](bugs/changes-of-settings-filled-the-tables.md), [named blobs](bugs/named-blobs-passed-the-room-for-files.md), [one owner](bugs/one-owner-used-up-the-room-for-files.md), and [new leaders and shared machines](bugs/the-room-for-files-was-given-twice.md).

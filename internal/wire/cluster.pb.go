@@ -3940,6 +3940,8 @@ type NodeReport struct {
 	TableRoom *uint64 `protobuf:"varint,230,opt,name=table_room,json=tableRoom,proto3,oneof" json:"table_room,omitempty"`
 	// By an owner's id, the part of table_room that it must leave to others. Owners that hold little aren't listed.
 	TableRoomForOthers map[uint32]uint64 `protobuf:"bytes,560,rep,name=table_room_for_others,json=tableRoomForOthers,proto3" json:"table_room_for_others,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The part of table_room that no refiling may take, since passing rows have it.
+	TableRoomPassing uint64 `protobuf:"varint,565,opt,name=table_room_passing,json=tableRoomPassing,proto3" json:"table_room_passing,omitempty"`
 	// The most that the tables of one of its replicas take.
 	LargestTable uint64 `protobuf:"varint,540,opt,name=largest_table,json=largestTable,proto3" json:"largest_table,omitempty"`
 	// The work that it has charged to searches lately, and the time that this took.
@@ -4049,6 +4051,13 @@ func (x *NodeReport) GetTableRoomForOthers() map[uint32]uint64 {
 		return x.TableRoomForOthers
 	}
 	return nil
+}
+
+func (x *NodeReport) GetTableRoomPassing() uint64 {
+	if x != nil {
+		return x.TableRoomPassing
+	}
+	return 0
 }
 
 func (x *NodeReport) GetLargestTable() uint64 {
@@ -5499,7 +5508,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\aFeeders\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
-	"standingIn\"\xf2\x04\n" +
+	"standingIn\"\xa1\x05\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -5514,7 +5523,8 @@ const file_cluster_proto_rawDesc = "" +
 	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12#\n" +
 	"\n" +
 	"table_room\x18\xe6\x01 \x01(\x04H\x01R\ttableRoom\x88\x01\x01\x12\\\n" +
-	"\x15table_room_for_others\x18\xb0\x04 \x03(\v2(.spur.NodeReport.TableRoomForOthersEntryR\x12tableRoomForOthers\x12$\n" +
+	"\x15table_room_for_others\x18\xb0\x04 \x03(\v2(.spur.NodeReport.TableRoomForOthersEntryR\x12tableRoomForOthers\x12-\n" +
+	"\x12table_room_passing\x18\xb5\x04 \x01(\x04R\x10tableRoomPassing\x12$\n" +
 	"\rlargest_table\x18\x9c\x04 \x01(\x04R\flargestTable\x12\x1d\n" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +

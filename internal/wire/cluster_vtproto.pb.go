@@ -3768,6 +3768,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TableRoomPassing != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableRoomPassing))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.TableRoomForOthers) > 0 {
 		for k := range m.TableRoomForOthers {
 			v := m.TableRoomForOthers[k]
@@ -6441,6 +6448,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.TableRoomPassing != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TableRoomPassing))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16456,6 +16466,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TableRoomForOthers[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 565:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableRoomPassing", wireType)
+			}
+			m.TableRoomPassing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableRoomPassing |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

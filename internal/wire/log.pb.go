@@ -1642,9 +1642,11 @@ func (x *Result) GetTokensEnded() uint32 {
 }
 
 type AwaitedPush struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Repo          uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
-	PushNumber    uint64                 `protobuf:"varint,2,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Repo       uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
+	PushNumber uint64                 `protobuf:"varint,2,opt,name=push_number,json=pushNumber,proto3" json:"push_number,omitempty"`
+	// It is a Refiling that won't end soon.
+	Postponed     bool `protobuf:"varint,565,opt,name=postponed,proto3" json:"postponed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1691,6 +1693,13 @@ func (x *AwaitedPush) GetPushNumber() uint64 {
 		return x.PushNumber
 	}
 	return 0
+}
+
+func (x *AwaitedPush) GetPostponed() bool {
+	if x != nil {
+		return x.Postponed
+	}
+	return false
 }
 
 // Refusal is an api.Error on its way between processes.
@@ -1781,10 +1790,12 @@ type SetRepo struct {
 	// Drops the links if source replaces another, as a push does.
 	UnlinkOldSource bool `protobuf:"varint,90,opt,name=unlink_old_source,json=unlinkOldSource,proto3" json:"unlink_old_source,omitempty"`
 	// From format 6: what becomes of the refs. If there are any, a change to another source needs one of these.
-	KeepRefs      bool `protobuf:"varint,240,opt,name=keep_refs,json=keepRefs,proto3" json:"keep_refs,omitempty"`
-	DropRefs      bool `protobuf:"varint,241,opt,name=drop_refs,json=dropRefs,proto3" json:"drop_refs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepRefs bool `protobuf:"varint,240,opt,name=keep_refs,json=keepRefs,proto3" json:"keep_refs,omitempty"`
+	DropRefs bool `protobuf:"varint,241,opt,name=drop_refs,json=dropRefs,proto3" json:"drop_refs,omitempty"`
+	// From format 6. The leader sets it if shards lack the room to refile the repository again now: how long that should wait.
+	PostponeRefilingUs uint64 `protobuf:"varint,565,opt,name=postpone_refiling_us,json=postponeRefilingUs,proto3" json:"postpone_refiling_us,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SetRepo) Reset() {
@@ -1913,6 +1924,13 @@ func (x *SetRepo) GetDropRefs() bool {
 		return x.DropRefs
 	}
 	return false
+}
+
+func (x *SetRepo) GetPostponeRefilingUs() uint64 {
+	if x != nil {
+		return x.PostponeRefilingUs
+	}
+	return 0
 }
 
 // Origin is what is known of a source besides its place. Its fields are those of api.Origin.
@@ -4997,7 +5015,12 @@ type Refiling struct {
 	// If it follows another at once: the epoch of the first change that filed lacks. began_age_us is of then too.
 	Since uint64 `protobuf:"varint,563,opt,name=since,proto3" json:"since,omitempty"`
 	// The last epoch at which something began to wait for it.
-	Awaited       uint64 `protobuf:"varint,564,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited uint64 `protobuf:"varint,564,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// Shards don't rehearse it yet, for want of room.
+	Postponed bool `protobuf:"varint,565,opt,name=postponed,proto3" json:"postponed,omitempty"`
+	// If it has been postponed: the Meta.age_us until which it may be, and that at which it was last resumed.
+	DueAgeUs      uint64 `protobuf:"varint,566,opt,name=due_age_us,json=dueAgeUs,proto3" json:"due_age_us,omitempty"`
+	ResumedAgeUs  uint64 `protobuf:"varint,567,opt,name=resumed_age_us,json=resumedAgeUs,proto3" json:"resumed_age_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5112,6 +5135,27 @@ func (x *Refiling) GetSince() uint64 {
 func (x *Refiling) GetAwaited() uint64 {
 	if x != nil {
 		return x.Awaited
+	}
+	return 0
+}
+
+func (x *Refiling) GetPostponed() bool {
+	if x != nil {
+		return x.Postponed
+	}
+	return false
+}
+
+func (x *Refiling) GetDueAgeUs() uint64 {
+	if x != nil {
+		return x.DueAgeUs
+	}
+	return 0
+}
+
+func (x *Refiling) GetResumedAgeUs() uint64 {
+	if x != nil {
+		return x.ResumedAgeUs
 	}
 	return 0
 }
@@ -6184,7 +6228,9 @@ type AccessChange struct {
 	// If not zero, shards keep the files under this Word until a later change without it: see Refiling.
 	StaysFiled uint32 `protobuf:"fixed32,3,opt,name=stays_filed,json=staysFiled,proto3" json:"stays_filed,omitempty"`
 	// If not zero, the later change will be to this Word first.
-	Goal          uint32 `protobuf:"fixed32,560,opt,name=goal,proto3" json:"goal,omitempty"`
+	Goal uint32 `protobuf:"fixed32,560,opt,name=goal,proto3" json:"goal,omitempty"`
+	// With stays_filed: shards rehearse nothing until another change without it.
+	Postponed     bool `protobuf:"varint,565,opt,name=postponed,proto3" json:"postponed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6245,6 +6291,13 @@ func (x *AccessChange) GetGoal() uint32 {
 		return x.Goal
 	}
 	return 0
+}
+
+func (x *AccessChange) GetPostponed() bool {
+	if x != nil {
+		return x.Postponed
+	}
+	return false
 }
 
 type ListOwner struct {
@@ -6754,16 +6807,17 @@ const file_log_proto_rawDesc = "" +
 	"\tovertaken\x18\x05 \x01(\bR\tovertaken\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12+\n" +
 	"\aawaited\x18n \x03(\v2\x11.spur.AwaitedPushR\aawaited\x12!\n" +
-	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEndedJ\x06\b\xe7\x01\x10\xe8\x01\"B\n" +
+	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEndedJ\x06\b\xe7\x01\x10\xe8\x01\"a\n" +
 	"\vAwaitedPush\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
-	"pushNumber\"e\n" +
+	"pushNumber\x12\x1d\n" +
+	"\tpostponed\x18\xb5\x04 \x01(\bR\tpostponed\"e\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04hint\x18\x03 \x01(\tR\x04hint\x12\x18\n" +
-	"\ano_room\x18\x9c\x04 \x01(\bR\x06noRoom\"\x89\x04\n" +
+	"\ano_room\x18\x9c\x04 \x01(\bR\x06noRoom\"\xbc\x04\n" +
 	"\aSetRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12\x1b\n" +
@@ -6778,7 +6832,8 @@ const file_log_proto_rawDesc = "" +
 	"\aweb_url\x18\x1e \x01(\tH\x06R\x06webUrl\x88\x01\x01\x12*\n" +
 	"\x11unlink_old_source\x18Z \x01(\bR\x0funlinkOldSource\x12\x1c\n" +
 	"\tkeep_refs\x18\xf0\x01 \x01(\bR\bkeepRefs\x12\x1c\n" +
-	"\tdrop_refs\x18\xf1\x01 \x01(\bR\bdropRefsB\t\n" +
+	"\tdrop_refs\x18\xf1\x01 \x01(\bR\bdropRefs\x121\n" +
+	"\x14postpone_refiling_us\x18\xb5\x04 \x01(\x04R\x12postponeRefilingUsB\t\n" +
 	"\a_publicB\b\n" +
 	"\x06_starsB\a\n" +
 	"\x05_forkB\v\n" +
@@ -7059,7 +7114,7 @@ const file_log_proto_rawDesc = "" +
 	"pushNumber\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\aR\x06before\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x04R\x05began\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\x04R\x05ended\"\xbd\x02\n" +
+	"\x05ended\x18\x05 \x01(\x04R\x05ended\"\xa2\x03\n" +
 	"\bRefiling\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05filed\x18\x02 \x01(\aR\x05filed\x12\x14\n" +
@@ -7073,7 +7128,11 @@ const file_log_proto_rawDesc = "" +
 	"\bdiverged\x18\xb1\x04 \x01(\x04R\bdiverged\x12'\n" +
 	"\x0fdiverged_age_us\x18\xb2\x04 \x01(\x04R\rdivergedAgeUs\x12\x15\n" +
 	"\x05since\x18\xb3\x04 \x01(\x04R\x05since\x12\x19\n" +
-	"\aawaited\x18\xb4\x04 \x01(\x04R\aawaited\"V\n" +
+	"\aawaited\x18\xb4\x04 \x01(\x04R\aawaited\x12\x1d\n" +
+	"\tpostponed\x18\xb5\x04 \x01(\bR\tpostponed\x12\x1d\n" +
+	"\n" +
+	"due_age_us\x18\xb6\x04 \x01(\x04R\bdueAgeUs\x12%\n" +
+	"\x0eresumed_age_us\x18\xb7\x04 \x01(\x04R\fresumedAgeUs\"V\n" +
 	"\n" +
 	"ReaderList\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x1e\n" +
@@ -7191,13 +7250,14 @@ const file_log_proto_rawDesc = "" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\"&\n" +
 	"\fUpdateParent\x12\x16\n" +
-	"\x06parent\x18\x03 \x01(\x06R\x06parent\"l\n" +
+	"\x06parent\x18\x03 \x01(\x06R\x06parent\"\x8b\x01\n" +
 	"\fAccessChange\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04word\x18\x02 \x01(\aR\x04word\x12\x1f\n" +
 	"\vstays_filed\x18\x03 \x01(\aR\n" +
 	"staysFiled\x12\x13\n" +
-	"\x04goal\x18\xb0\x04 \x01(\aR\x04goal\"5\n" +
+	"\x04goal\x18\xb0\x04 \x01(\aR\x04goal\x12\x1d\n" +
+	"\tpostponed\x18\xb5\x04 \x01(\bR\tpostponed\"5\n" +
 	"\tListOwner\x12\x12\n" +
 	"\x04list\x18\x01 \x01(\rR\x04list\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\"E\n" +

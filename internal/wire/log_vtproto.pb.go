@@ -1699,6 +1699,18 @@ func (m *AwaitedPush) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Postponed {
+		i--
+		if m.Postponed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.PushNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PushNumber))
 		i--
@@ -1807,6 +1819,13 @@ func (m *SetRepo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PostponeRefilingUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PostponeRefilingUs))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.DropRefs {
 		i--
@@ -4697,6 +4716,32 @@ func (m *Refiling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumedAgeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumedAgeUs))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.DueAgeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueAgeUs))
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Postponed {
+		i--
+		if m.Postponed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Awaited != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Awaited))
 		i--
@@ -5802,6 +5847,18 @@ func (m *AccessChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Postponed {
+		i--
+		if m.Postponed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Goal != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Goal))
@@ -6882,6 +6939,9 @@ func (m *AwaitedPush) SizeVT() (n int) {
 	if m.PushNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PushNumber))
 	}
+	if m.Postponed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6964,6 +7024,9 @@ func (m *SetRepo) SizeVT() (n int) {
 	}
 	if m.DropRefs {
 		n += 3
+	}
+	if m.PostponeRefilingUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PostponeRefilingUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8122,6 +8185,15 @@ func (m *Refiling) SizeVT() (n int) {
 	if m.Awaited != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Awaited))
 	}
+	if m.Postponed {
+		n += 3
+	}
+	if m.DueAgeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueAgeUs))
+	}
+	if m.ResumedAgeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumedAgeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8540,6 +8612,9 @@ func (m *AccessChange) SizeVT() (n int) {
 	}
 	if m.Goal != 0 {
 		n += 6
+	}
+	if m.Postponed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12611,6 +12686,26 @@ func (m *AwaitedPush) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 565:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Postponed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Postponed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13195,6 +13290,25 @@ func (m *SetRepo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DropRefs = bool(v != 0)
+		case 565:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PostponeRefilingUs", wireType)
+			}
+			m.PostponeRefilingUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PostponeRefilingUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20434,6 +20548,64 @@ func (m *Refiling) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 565:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Postponed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Postponed = bool(v != 0)
+		case 566:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DueAgeUs", wireType)
+			}
+			m.DueAgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DueAgeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 567:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedAgeUs", wireType)
+			}
+			m.ResumedAgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedAgeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23146,6 +23318,26 @@ func (m *AccessChange) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Goal = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 565:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Postponed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Postponed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -242,6 +242,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Up to d26cf91
 
+- [A flood at the limit hid the room that it had left to others](a-flood-hid-the-room-of-others.md)
 - [A gateway with no range stayed bypassed](a-spare-gateway-stayed-bypassed.md)
 - [A huge repository's refiling held up its rank, its new readers and its pushes](refilings-held-readers-pushes-and-ranks.md)
 - [A new leader published past the slower twin](a-new-leader-passed-the-slower-twin.md)
@@ -249,6 +250,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A push that named its blobs went 40 times past the room for files](named-blobs-passed-the-room-for-files.md)
 - [After a huge repository lost a star, a common word found nothing](a-lost-star-emptied-common-searches.md)
 - [An empty answer blamed files that were rare in its scope](a-wide-empty-answer-blamed-rare-files.md)
+- [Changes of settings filled the tables without bound](changes-of-settings-filled-the-tables.md)
 - [Deleting a slow push hung every replica of a shard](deleting-a-slow-push-hung-its-shard.md)
 - [Each push kept two copies of its repository's readers](each-push-kept-its-readers-twice.md)
 - [Hidden oversized files slowed everyone's searches](hidden-oversized-files-slowed-searches.md)

@@ -10,4 +10,14 @@
 
 **Cost.** A second split on one process sees that much more room too.
 
-**Still open.** Public copies share their price only while they are public. Deleting very many of them can still take others' room, as [changes of settings](the-room-for-files-was-given-twice.md) can: after 43,000 were deleted, 6 of 6 pushes got 413. `TestDeletingPublicCopiesTakesNoRoomButForTombstones` is marked. Their true price would confirm a guess at deleted text. Forgiving all of it would let one owner after another fill the memory with large files that it then deletes. Neither was built.
+## Public copies
+
+**How it showed.** After one owner had deleted 43,000 public copies, 6 of 6 pushes of another got 413.
+
+**Cause.** Copies shared their price only while they were public, lest a later guess at deleted text be cheaper. So deleting them raised their price. And all tombstones counted against every large owner.
+
+**Fix.** Copies share a price if they were public at the same time, since anyone could compare them then. A later guess shares with nothing that has gone. A tombstone counts against the owner of the row that it ends. All 6 pushes are now taken.
+
+**Test.** `TestDeletingPublicCopiesTakesNoRoomButForTombstones`, `TestRefiledRowsAndTombstonesArePassingRowsOfTheirOwner`. `TestTablesGrowAlikeWhetherOrNotAGuessIsStored` still holds.
+
+**Cost.** A process that is over half full looks up the earlier row of each new one, once.

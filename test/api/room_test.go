@@ -10,7 +10,6 @@ import (
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 	"github.com/stretchr/testify/require"
 )
 
@@ -60,7 +59,6 @@ func TestAnOwnersDeletionsLeaveRoomForTheFilesOfOthers(t *testing.T) {
 
 func TestChangesOfSettingsLeaveRoomForTheFilesOfOthers(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "each change of a large repository's readers takes room for all of its files, with no limit")
 	w := newWorld(t, harness.Up(t, "--table-mib", "1", "--shards", "1", "--nodes", "1", "--replicas", "1"))
 	w.put("r", contract.Settings{})
 	w.push("r", numbered(1000, "text"))
@@ -68,4 +66,27 @@ func TestChangesOfSettingsLeaveRoomForTheFilesOfOthers(t *testing.T) {
 		w.patch("r", contract.Patch{"readers": []string{fmt.Sprint("user:u", i)}})
 	}
 	require.NoError(t, errorOf(w.admin.Push(t.Context(), contract.Push{Repo: "other/r", Commit: "c", Full: true, Files: numbered(1, "other").list()})))
+}
+
+func TestAStreamOfChangesOfReadersTakesBoundedRoomAndEachRemovalHolds(t *testing.T) {
+	t.Parallel()
+	const limit = 1 << 20
+	w := newWorld(t, harness.Up(t, "--table-mib", "1", "--shards", "1", "--nodes", "1", "--replicas", "1", "--snapshot-age", "5s"))
+	w.create("r")
+	w.push("r", numbered(1000, "text"))
+	w.pushWord()
+	for i := range 30 {
+		w.patch("r", contract.Patch{"readers": []string{"user:" + w.owner, fmt.Sprint("user:u", i)}})
+	}
+	w.reads(true)
+	w.patch("r", contract.Patch{"readers": []string{"user:last"}})
+	w.reads(false)
+
+	last := w.signIn("last")
+	harness.Eventually(t, "the new reader is let in", func(ctx context.Context) error {
+		used, err := w.cluster.Processes("shard")[0].Metric(ctx, "spur_shard_table_bytes")
+		require.NoError(t, err)
+		require.Less(t, used, 2.0*limit)
+		return errorOf(last.File(ctx, w.name("r"), "f", ""))
+	})
 }

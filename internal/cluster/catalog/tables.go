@@ -45,36 +45,70 @@ type tableRoom struct {
 	inherited map[uint64]*promise
 	// promised is the sum of the promises. least is the least room of any process for any owner, and for each shard of any.
 	promised, least growth
-	reviewed        time.Time
+	// reserved sums the promises' reserves, by owner.
+	reserved map[string]growth
+	// admitted is the sum of all promises that were ever made.
+	admitted  growth
+	refilings recentRefilings
+	reviewed  time.Time
 }
 
 // growth is bytes of tables: on all shards together, and on any one.
 type growth struct{ total, perShard uint64 }
 
-// roomFor returns what a push needs: its own growth, and what its owner must then leave to others.
-func roomFor(g *wire.TableGrowth) growth {
+// claim is what a push asks for.
+type claim struct {
+	// owner is empty if it isn't known. A new one has the ownerID 0.
+	owner   string
+	ownerID uint32
+	// reserve is what its owner must leave to others because of growth.
+	growth, reserve growth
+}
+
+func claimOf(g *wire.TableGrowth) claim {
 	own := growth{g.GetTotal(), g.GetPerShard()}
-	return own.plus(growth{limits.TableBytesForOthers(own.total), limits.TableBytesForOthers(own.perShard)})
+	return claim{growth: own, reserve: growth{limits.TableBytesForOthers(own.total), limits.TableBytesForOthers(own.perShard)}}
 }
 
 func (g growth) plus(other growth) growth {
 	return growth{g.total + other.total, g.perShard + other.perShard}
 }
 
+func (g growth) minus(other growth) growth {
+	return growth{g.total - other.total, g.perShard - other.perShard}
+}
+
 // fitsIn needs only one bound to hold. A small push is bounded best by its total, and a large one by its share.
 func (g growth) fitsIn(room growth) bool { return g.total <= room.total || g.perShard <= room.perShard }
 
 type processRoom struct {
-	bytes uint64
-	// forOthers is by owner.
-	forOthers map[uint32]uint64
-	shards    []uint32
-	heard     time.Time
+	// bytes, passing and forOthers are as in its last report.
+	bytes, passing uint64
+	forOthers      map[uint32]uint64
+	shards         []uint32
+	heard          time.Time
+	// assured is what was sure to be left, as of that report, once every promise is kept. admitted is tableRoom.admitted as of then.
+	assured  uint64
+	admitted growth
 }
+
+// takes bounds the process's part of some growth.
+func (p processRoom) takes(g growth) uint64 { return min(g.total, g.perShard*uint64(len(p.shards))) }
+
+// unpromised returns room that a process is sure to have left once every promise is kept.
+//
+// For some seconds a push is both promised and in the reports. Counted twice, one owner's pushes would hide the
+// room that it has left to others. So what was assured earlier, less all that has been promised since, counts if it is more.
+func (t *tableRoom) unpromised(p processRoom) uint64 {
+	since := t.admitted.minus(p.admitted)
+	return max(remainder(p.bytes, p.takes(t.promised)), remainder(p.assured, p.takes(since)))
+}
+
+func remainder(room, taken uint64) uint64 { return room - min(room, taken) }
 
 // less returns the room beside some bytes that must stay free.
 func (p processRoom) less(free uint64) growth {
-	bytes := p.bytes - min(p.bytes, free)
+	bytes := remainder(p.bytes, free)
 	return growth{bytes, bytes / uint64(len(p.shards))}
 }
 
@@ -88,7 +122,7 @@ func (t *tableRoom) lowerLeast(p processRoom) {
 }
 
 type promise struct {
-	growth
+	claim
 	// submits counts the calls that wait for its command.
 	submits int
 	// repo and number name the push, if it is known to have landed.
@@ -105,35 +139,40 @@ func (t *tableRoom) note(now time.Time, report *wire.NodeReport) {
 		delete(t.processes, report.Node.Name)
 		return
 	}
-	shards := t.processes[report.Node.Name].shards[:0]
+	earlier := t.processes[report.Node.Name]
+	assured := min(*report.TableRoom, t.unpromised(earlier))
+	shards := earlier.shards[:0]
 	for _, replica := range report.Replicas {
 		shards = append(shards, replica.Shard)
 	}
 	if t.processes == nil {
 		t.processes = map[string]processRoom{}
 	}
-	p := processRoom{*report.TableRoom, report.TableRoomForOthers, shards, now}
+	p := processRoom{*report.TableRoom, report.TableRoomPassing, report.TableRoomForOthers, shards, now, assured, t.admitted}
 	t.processes[report.Node.Name] = p
 	t.lowerLeast(p)
 }
 
 // admit promises a command its growth, unless it refuses it. The caller must then call settle. A retry of a command gets no second promise.
-func (t *tableRoom) admit(now time.Time, id []byte, owner uint32, wanted growth, touched func() *roaring.Bitmap) *wire.Refusal {
+func (t *tableRoom) admit(now time.Time, id []byte, c claim, touched func() *roaring.Bitmap) *wire.Refusal {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p := t.promises[string(id)]; p != nil {
 		p.submits++
 		return nil
 	}
-	if all := t.promised.plus(wanted); !all.fitsIn(t.least) {
+	alone := c.growth.plus(c.reserve)
+	wanted := alone.plus(t.reserved[c.owner])
+	if !t.promised.plus(wanted).fitsIn(t.least) {
 		shards := touched()
-		if !t.hasRoom(owner, wanted, shards) {
+		reported := func(p processRoom) uint64 { return p.bytes }
+		if !t.hasRoom(c.ownerID, alone, shards, reported) {
 			return &wire.Refusal{
 				Code: wire.CodeNoRoom, Message: "the shards lack the memory to keep track of more files of this owner",
 				Hint: "Nothing has changed. Push fewer files, or ask the admin to delete repositories or add memory. A push that only deletes files is always taken.",
 			}
 		}
-		if !t.hasRoom(owner, all, shards) {
+		if !t.hasRoom(c.ownerID, wanted, shards, t.unpromised) {
 			return &wire.Refusal{
 				Code: api.CodeUnavailable, Message: "the shards may lack the memory for this push's files, beside those that they are indexing",
 				Hint: "Nothing has changed. Try again in a minute.",
@@ -143,14 +182,23 @@ func (t *tableRoom) admit(now time.Time, id []byte, owner uint32, wanted growth,
 	if t.promises == nil {
 		t.promises = map[string]*promise{}
 	}
-	t.promises[string(id)] = &promise{growth: wanted, submits: 1, lastPending: now}
-	t.promised = t.promised.plus(wanted)
+	t.promises[string(id)] = &promise{claim: c, submits: 1, lastPending: now}
+	t.admitted = t.admitted.plus(c.growth)
+	t.count(c)
 	return nil
 }
 
-func (t *tableRoom) hasRoom(owner uint32, wanted growth, touched *roaring.Bitmap) bool {
+// count adds a promise to the sums.
+func (t *tableRoom) count(c claim) {
+	if t.reserved == nil {
+		t.reserved = map[string]growth{}
+	}
+	t.promised, t.reserved[c.owner] = t.promised.plus(c.growth), t.reserved[c.owner].plus(c.reserve)
+}
+
+func (t *tableRoom) hasRoom(owner uint32, wanted growth, touched *roaring.Bitmap, roomOf func(processRoom) uint64) bool {
 	for _, p := range t.processes {
-		if !wanted.fitsIn(p.less(p.forOthers[owner])) && slices.ContainsFunc(p.shards, touched.Contains) {
+		if p.takes(wanted)+p.forOthers[owner] > roomOf(p) && slices.ContainsFunc(p.shards, touched.Contains) {
 			return false
 		}
 	}
@@ -183,7 +231,7 @@ func (t *tableRoom) isDue(now time.Time) bool {
 func (t *tableRoom) review(now time.Time, pending map[uint32][]*state.Pending) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.promised = growth{}
+	t.promised, t.reserved = growth{}, nil
 	for id, p := range t.promises {
 		isItsPush := func(push *state.Pending) bool { return push.Commit.Number == p.number }
 		if p.submits > 0 || slices.ContainsFunc(pending[p.repo], isItsPush) {
@@ -193,9 +241,10 @@ func (t *tableRoom) review(now time.Time, pending map[uint32][]*state.Pending) {
 			delete(t.promises, id)
 			continue
 		}
-		t.promised = t.promised.plus(p.growth)
+		t.count(p.claim)
 	}
 	t.reviewInherited(now, pending)
+	t.refilings.forgetBefore(now.Add(-reportedAfter))
 	maps.DeleteFunc(t.processes, func(_ string, p processRoom) bool { return now.Sub(p.heard) >= forgetTablesAfter })
 	t.least = growth{math.MaxUint64, math.MaxUint64}
 	for _, p := range t.processes {
@@ -218,9 +267,14 @@ func (t *tableRoom) reviewInherited(now time.Time, pending map[uint32][]*state.P
 	}
 	for repo, queue := range pending {
 		for _, push := range queue {
-			if !admitted[pushName{repo, push.Commit.Number}] {
-				t.inherited[push.Push.Seq] = &promise{growth: roomFor(push.Growth), repo: repo, number: push.Commit.Number, lastPending: now}
+			if admitted[pushName{repo, push.Commit.Number}] {
+				continue
 			}
+			p := &promise{claim: claimOf(push.Growth), repo: repo, number: push.Commit.Number, lastPending: now}
+			if t.inherited[push.Push.Seq] == nil {
+				t.admitted = t.admitted.plus(p.growth)
+			}
+			t.inherited[push.Push.Seq] = p
 		}
 	}
 	for seq, p := range t.inherited {
@@ -229,7 +283,7 @@ func (t *tableRoom) reviewInherited(now time.Time, pending map[uint32][]*state.P
 			delete(t.inherited, seq)
 			continue
 		}
-		t.promised = t.promised.plus(p.growth)
+		t.count(p.claim)
 	}
 }
 
@@ -260,18 +314,23 @@ func (r *replica) reviewTables(now time.Time) {
 
 // submitWithinTables queues a command, unless it is a push that shards have no room for.
 func (r *replica) submitWithinTables(ctx context.Context, cmd *wire.Command) (result *wire.Result, err error) {
-	wanted := roomFor(cmd.Growth)
+	if change := cmd.GetSetRepo(); change != nil {
+		if err := r.postponeWithoutRoom(change); err != nil {
+			return nil, err
+		}
+	}
+	wanted := claimOf(cmd.Growth)
 	cmd.Growth = nil
-	if wanted.total == 0 {
+	if wanted.growth.total == 0 {
 		return r.queue.submit(ctx, cmd)
 	}
-	if wanted.perShard > smallGrowth {
+	if wanted.growth.perShard > smallGrowth {
 		r.awaitReports(ctx)
 	}
 	r.reviewTables(time.Now())
-	var owner uint32
+	wanted.owner = state.OwnerOf(cmd.GetAccept().GetName())
 	err = r.read(func(v *state.View) error {
-		owner = v.IDOfOwnerOf(cmd.GetAccept().GetName())
+		wanted.ownerID = v.IDOfOwnerOf(cmd.GetAccept().GetName())
 		return nil
 	})
 	if err != nil {
@@ -281,7 +340,7 @@ func (r *replica) submitWithinTables(ctx context.Context, cmd *wire.Command) (re
 		sliced, _ := wire.DecodeBitmap(cmd.GetAccept().GetShards()) // The fold refuses a push if this fails.
 		return r.state.Meta().Cluster.Live().Overlapping(sliced)
 	}
-	if refusal := r.tables.admit(time.Now(), cmd.Id, owner, wanted, touched); refusal != nil {
+	if refusal := r.tables.admit(time.Now(), cmd.Id, wanted, touched); refusal != nil {
 		if landed, err := r.earlierResult(cmd.Id); err == nil { // An earlier leader took it.
 			return landed, nil
 		}

@@ -1,11 +1,14 @@
 package catalog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -27,4 +30,41 @@ func TestOnlyALargeOwnerIsKeptFromTheLastRoom(t *testing.T) {
 	require.Equal(t, wire.CodeNoRoom, p.ask("large", growth{101, 101}, 0))
 	p.owner = 8
 	require.Empty(t, p.ask("other", growth{1000, 1000}, 0))
+}
+
+func TestPushesThatAreBothPromisedAndReportedLeaveOthersTheirRoom(t *testing.T) {
+	var p twoProcesses
+	p.report(1000, 1000)
+	require.Empty(t, p.ask("flood", growth{800, 800}, 0))
+	p.report(200, 1000)
+	require.Empty(t, p.ask("light", growth{150, 150}, 0))
+	p.report(200, 1000)
+	require.Equal(t, api.CodeUnavailable, p.ask("one too many", growth{100, 100}, 0))
+}
+
+func TestAnOwnersPendingPushesLeaveRoomForOthers(t *testing.T) {
+	var p twoProcesses
+	p.report(900, 900)
+	isTaken := func(owner string, number int) bool {
+		c := claimOf(&wire.TableGrowth{Total: 80, PerShard: 80})
+		c.owner = owner
+		return p.admit(p.now, fmt.Append(nil, owner, number), c, func() *roaring.Bitmap { return roaring.BitmapOf(0) }) == nil
+	}
+	for i := range 11 {
+		require.Equal(t, i < 10, isTaken("flood", i))
+	}
+	require.True(t, isTaken("light", 0))
+}
+
+func TestOnlyARepeatedRefilingThatLacksRoomIsPostponed(t *testing.T) {
+	var p twoProcesses
+	p.report(400_000, 400_000)
+	admits := func(repo uint32, changedLately bool) bool {
+		return p.admitRefiling(p.now, state.Refiled{Repo: repo, Files: 1000, ChangedLately: changedLately}, 4)
+	}
+	require.Equal(t, []bool{true, true, false}, []bool{admits(1, false), admits(1, false), admits(1, false)})
+	require.False(t, admits(2, true))
+	require.True(t, admits(3, false))
+	p.review(p.now.Add(2*reportedAfter), nil)
+	require.True(t, admits(1, true))
 }

@@ -32,7 +32,7 @@ func (p *twoProcesses) report(first, second uint64) {
 
 // ask returns the code of the refusal, if there is one.
 func (p *twoProcesses) ask(id string, wanted growth, shards ...uint32) string {
-	return p.admit(p.now, []byte(id), p.owner, wanted, func() *roaring.Bitmap { return roaring.BitmapOf(shards...) }).GetCode()
+	return p.admit(p.now, []byte(id), claim{ownerID: p.owner, growth: wanted}, func() *roaring.Bitmap { return roaring.BitmapOf(shards...) }).GetCode()
 }
 
 func TestAPushIsRefusedOnlyForAProcessThatItTouches(t *testing.T) {

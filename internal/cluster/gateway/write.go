@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -87,6 +88,9 @@ func (s *Server) changeAfter(c *call, command *wire.Command, prepare func(contex
 func (s *Server) newReadersStillWait(c *call, result *wire.Result) (pending bool) {
 	c.endTurn()
 	pushes := result.Awaited
+	if slices.ContainsFunc(pushes, (*wire.AwaitedPush).GetPostponed) {
+		return true // The change may be a removal too, which mustn't be slowed for nothing.
+	}
 	if result.PushNumber != 0 {
 		pushes = append(pushes, &wire.AwaitedPush{Repo: result.Repo, PushNumber: result.PushNumber})
 	}

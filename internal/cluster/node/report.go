@@ -86,8 +86,8 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 			}
 		}
 		shares := n.shares.Load()
-		report.TableRoom, report.LargestTable = n.tableRoom(shares.tombstones)
-		report.TableRoomForOthers = shares.forOthers
+		report.TableRoom, report.LargestTable = n.tableRoom(shares.lasting)
+		report.TableRoomForOthers, report.TableRoomPassing = shares.forOthers, shares.passing
 		reportsSent.Inc()
 		if send(report) != nil {
 			return

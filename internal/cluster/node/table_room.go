@@ -54,8 +54,8 @@ func (n *Node) replicasTakingRoom() (replicas []*replica) {
 	return replicas
 }
 
-// tableRoom returns NodeReport.table_room and largest_table. It takes tableShares.tombstones.
-func (n *Node) tableRoom(tombstones uint64) (room *uint64, largest uint64) {
+// tableRoom returns NodeReport.table_room and largest_table. It takes tableShares.lasting.
+func (n *Node) tableRoom(lasting uint64) (room *uint64, largest uint64) {
 	var used uint64
 	for _, r := range n.replicasTakingRoom() {
 		bytes := r.engine.Stats().TableBytes
@@ -67,5 +67,5 @@ func (n *Node) tableRoom(tombstones uint64) (room *uint64, largest uint64) {
 	if limit == 0 {
 		return nil, largest
 	}
-	return new(blurredRoom(limit, used-min(used, tombstones))), largest
+	return new(blurredRoom(limit, lasting)), largest
 }

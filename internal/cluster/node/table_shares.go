@@ -17,10 +17,15 @@ const (
 )
 
 // tableShares says whose rows fill the tables.
+//
+// Neither a deletion nor a change of settings is ever refused, so their passing rows would let one owner use up the room that it
+// has left to others. They therefore count only against their own owner's pushes. There is at most one tombstone for each row
+// that has been paid for, and the leader postpones refilings to bound the rest.
 type tableShares struct {
-	// tombstones is the bytes of those. Deleting is never refused, so they would let one owner use up the room that it has left to
-	// others. They therefore count only against the owners in forOthers. There is at most one for each row that has been paid for.
-	tombstones uint64
+	// lasting is the bytes of the rows that aren't passing.
+	lasting uint64
+	// passing is NodeReport.table_room_passing. It leaves out the listed owner with the most, which could otherwise hold up everyone's refilings.
+	passing uint64
 	// forOthers is NodeReport.table_room_for_others.
 	forOthers map[uint32]uint64
 }
@@ -40,21 +45,29 @@ func (n *Node) weighOwners() tableShares {
 		used += r.engine.Stats().TableBytes
 	}
 	if limit == 0 || used < limit/2 {
-		return tableShares{}
+		return tableShares{lasting: used}
 	}
-	held := map[uint32]uint64{}
+	held := locations.Holdings{}
 	for _, r := range replicas {
 		inReplica, err := r.engine.TableBytesByOwner()
 		r.retire(err)
-		for owner, bytes := range inReplica {
-			held[owner] += bytes
+		held.Add(inReplica)
+	}
+	return sharesOf(held, limit)
+}
+
+func sharesOf(held locations.Holdings, limit uint64) tableShares {
+	shares := tableShares{forOthers: map[uint32]uint64{}}
+	var mostPassing uint64
+	for owner, own := range held {
+		shares.lasting += own.Files
+		shares.passing += own.Passing
+		// No owner has the id 0, but the leader looks a new one up by it.
+		if owner != 0 && own.Files+own.Passing >= limit/mostListedOwners {
+			shares.forOthers[owner] = limits.TableBytesForOthers(own.Files) + own.Passing
+			mostPassing = max(mostPassing, own.Passing)
 		}
 	}
-	shares := tableShares{tombstones: held[locations.OwnerOfTombstones], forOthers: map[uint32]uint64{}}
-	for owner, bytes := range held {
-		if owner != locations.OwnerOfTombstones && bytes >= limit/mostListedOwners {
-			shares.forOthers[owner] = limits.TableBytesForOthers(bytes) + shares.tombstones
-		}
-	}
+	shares.passing -= mostPassing
 	return shares
 }

@@ -1,9 +1,9 @@
 package locations
 
 import (
+	"cmp"
 	"math/bits"
-
-	"github.com/spur-search/spur/internal/index/access"
+	"slices"
 )
 
 // SizeClass says roughly how much text a blob has: at most 2 KiB, doubled so many times.
@@ -30,61 +30,96 @@ const (
 // Price returns the bytes that the run counts for against a process's limit: the memory of its tables, and of its blobs' rows in segments.
 //
 // A pusher can measure the sum of the prices, by which pushes are refused. Copies share their rows, so the true memory would
-// tell whether a guess at a private file is stored. So only locations that are public at the end of the run share a price.
+// tell whether a guess at a private file is stored. So only locations that were public together, for anyone to compare, share a price.
 // Every other event pays for rows of its own, and the price is the same whatever content those have in common with any other.
 func (r *Run) Price() uint64 { return r.price }
-
-// OwnerOfTombstones is no real owner's id. A tombstone doesn't say whose file it ends.
-const OwnerOfTombstones = 0
-
-// PriceByOwner divides the price of the run's locations among their owners. The first call goes through all of them. The caller must not change the map.
-func (r *Run) PriceByOwner(ownerOf func(access.Word) uint32) map[uint32]uint64 {
-	if known := r.priceByOwner.Load(); known != nil {
-		return *known
-	}
-	prices := map[uint32]uint64{}
-	r.priceEvents(func(word access.Word, price int) {
-		owner := ownerOf(word)
-		if word == 0 || owner != OwnerOfTombstones {
-			prices[owner] += uint64(price)
-		}
-	})
-	r.priceByOwner.Store(&prices)
-	return prices
-}
 
 // addUpPrice takes tables that may be damaged.
 func (r *Run) addUpPrice() uint64 {
 	// The other kinds have few rows, and those would tell of languages and extensions.
 	sum := int(r.firstKeyRows[byLanguage]) * sizeOf[keyRow]()
-	r.priceEvents(func(_ access.Word, price int) { sum += price })
+	r.priceEvents(func(_, price int) { sum += price })
 	return uint64(sum)
 }
 
-func (r *Run) priceEvents(pay func(word access.Word, price int)) {
-	var newest eventRow
-	// These are the last whose rows have been paid for by a public location.
-	paidGroup, paidBlob := -1, -1
+// priceEvents may name an event several times.
+func (r *Run) priceEvents(pay func(event, price int)) {
+	ofGroup, ofBlob := sharedRows{pay: pay}, sharedRows{pay: pay}
 	for n, e := range r.events {
 		if int(e.group) >= len(r.groups)-1 {
 			continue
 		}
-		if n == 0 || e.group != newest.group || e.repo != newest.repo {
-			newest = e
+		group := &r.groups[e.group]
+		groupPrice, blobPrice := groupBytes+r.pathPrice(e.group), e.contentPrice(group.size())
+		if !e.word.IsPublic() {
+			pay(n, e.price()+groupPrice+blobPrice)
+			continue
 		}
-		group, shares := &r.groups[e.group], e.word.IsPublic() && newest.word.IsPublic()
-		price := e.price()
-		if !shares || paidGroup != int(e.group) {
-			price += groupBytes + r.pathPrice(e.group)
+		public := Period{e.epoch, Forever}
+		if n > 0 && r.events[n-1].isAtLocationOf(e) {
+			public.Until = r.events[n-1].epoch
 		}
-		if !shares || paidBlob != int(group.blob) {
-			price += e.contentPrice(group.size())
-		}
-		if shares {
-			paidGroup, paidBlob = int(e.group), int(group.blob)
-		}
-		pay(e.word, price)
+		pay(n, e.price())
+		ofGroup.add(e.group, sharers{public, n, groupPrice})
+		ofBlob.add(group.blob, sharers{public, n, blobPrice})
 	}
+	ofGroup.settle()
+	ofBlob.settle()
+}
+
+func (e eventRow) isAtLocationOf(other eventRow) bool {
+	return e.group == other.group && e.repo == other.repo
+}
+
+// sharers are events of which one or another was public all through a period. The first to be so pays for the rows of all.
+type sharers struct {
+	Period
+	payer, price int
+}
+
+// join takes in others, and reports true, if their periods meet.
+func (s *sharers) join(others sharers) bool {
+	if others.Since > s.Until || s.Since > others.Until {
+		return false
+	}
+	if others.Since < s.Since {
+		s.Since, s.payer = others.Since, others.payer
+	}
+	s.Until, s.price = max(s.Until, others.Until), max(s.price, others.price)
+	return true
+}
+
+// sharedRows gathers the public events of one group or blob after another, and has its rows paid for.
+type sharedRows struct {
+	pay func(event, price int)
+	row uint32
+	all []sharers
+}
+
+func (s *sharedRows) add(row uint32, event sharers) {
+	if row != s.row {
+		s.settle()
+		s.row = row
+	}
+	if len(s.all) == 0 || !s.all[len(s.all)-1].join(event) {
+		s.all = append(s.all, event)
+	}
+}
+
+func (s *sharedRows) settle() {
+	if len(s.all) == 0 {
+		return
+	}
+	slices.SortFunc(s.all, func(a, b sharers) int { return cmp.Compare(a.Since, b.Since) })
+	current := s.all[0]
+	for _, next := range s.all[1:] {
+		if !current.join(next) {
+			s.pay(current.payer, current.price)
+			current = next
+		}
+	}
+	s.pay(current.payer, current.price)
+	s.all = s.all[:0]
 }
 
 func (e eventRow) price() int {

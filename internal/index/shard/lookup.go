@@ -96,19 +96,15 @@ func (s *Shard) Digest(req *wire.DigestRequest) (digests []*wire.RepoDigest, err
 }
 
 // TableBytesByOwner divides Stats.TableBytes among the owners of the locations.
-func (s *Shard) TableBytesByOwner() (map[uint32]uint64, error) {
+func (s *Shard) TableBytesByOwner() (locations.Holdings, error) {
 	snap, err := s.snapshot()
 	if err != nil {
 		return nil, err
 	}
 	defer snap.Release()
-	held := map[uint32]uint64{}
+	var held locations.Holdings
 	err = locations.Guard(func() error {
-		for _, r := range snap.stack {
-			for owner, price := range r.PriceByOwner(s.table.Owner) {
-				held[owner] += price
-			}
-		}
+		held = snap.stack.Holdings()
 		return nil
 	})
 	return held, snap.stack.Diagnose(err)

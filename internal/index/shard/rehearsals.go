@@ -79,7 +79,7 @@ func (s *Shard) noteChains(changes []*wire.AccessChange) {
 		switch {
 		case !a.IsDeferred():
 			delete(s.chained, a.Repo)
-		case i > 0 && changes[i-1].Repo == a.Repo && !changes[i-1].IsDeferred():
+		case a.Postponed, i > 0 && changes[i-1].Repo == a.Repo && !changes[i-1].IsDeferred():
 			if s.chained == nil {
 				s.chained = map[uint32]locations.Filing{}
 			}
@@ -148,7 +148,7 @@ func (s *Shard) planRehearsals(step Step, pushedTo []uint32) {
 	changes := s.changesOfGoals(step.Access)
 	for _, a := range changes {
 		delete(deferred, a.Repo)
-		if a.IsDeferred() {
+		if a.IsDeferred() && !a.Postponed {
 			deferred[a.Repo] = s.filingOf(cmp.Or(a.Goal, a.Word), segment.Undated)
 		}
 	}

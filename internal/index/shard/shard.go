@@ -102,7 +102,7 @@ type Shard struct {
 	copied     time.Time // when a merge of segments last began
 	lastSearch time.Time // as of the last look at searched
 	auditDue   bool      // blobs may have lost their last location
-	// chained has the filing that a repository's files keep, if its refiling follows another at once. Its pushes go before that refiling.
+	// chained has the filing that a repository's files keep, if its refiling follows another at once or is postponed. Its pushes go before that refiling.
 	chained map[uint32]locations.Filing
 	// demotionsDue says that many docs may rank worse than their segments know. refiled counts towards that.
 	demotionsDue bool

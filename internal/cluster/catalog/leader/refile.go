@@ -16,7 +16,7 @@ func (s *survey) refileThrough() (through uint64) {
 		}
 	}
 	for _, r := range s.refilings {
-		if r.Changed <= ready {
+		if r.Changed <= ready && !r.Postponed {
 			through = max(through, r.Changed)
 		}
 	}

@@ -108,21 +108,37 @@ func (v *View) Refilings() map[uint32]*wire.Refiling { return v.refilings.runnin
 
 // changeWords calls change, which may give some repositories or refs other Words. It defers their refiling if they are huge together.
 func (t *txn) changeWords(repos []*wire.Repo, change func()) {
-	before, files := map[uint32]uint32{}, uint64(0)
+	t.changeWordsPostponing(0, repos, change)
+}
+
+// changeWordsPostponing is changeWords for a refiling that should wait so many microseconds, or none.
+func (t *txn) changeWordsPostponing(waitUs uint64, repos []*wire.Repo, change func()) {
+	before, files := map[uint32]uint32{}, filesToRefile(repos)
 	for _, repo := range repos {
 		before[repo.Id] = repo.Word
-		// A pending push counts, since shards have staged it under the old Word.
-		files += max(treeEntries(repo.Indexed), treeEntries(repo.Acknowledged))
 	}
 	first := len(t.update.Access)
 	change()
 	isHuge := t.isRehearsed && files >= HugeFiles*uint64(t.meta.Cluster.Serving().Len())
+	var due uint64
+	if waitUs > 0 && t.HasFormat(postponeFormat) && t.isWorthPostponing(files, len(repos)) {
+		due = t.dueAfter(waitUs)
+	}
 	deferred := slices.DeleteFunc(slices.Clone(t.update.Access[first:]), func(c *wire.AccessChange) bool {
-		return before[c.Repo] == 0 || !isHuge && t.refilings.running[c.Repo] == nil
+		isPostponed := due != 0 && mayStayFiled(before[c.Repo], c.Word)
+		return before[c.Repo] == 0 || !isHuge && !isPostponed && t.refilings.running[c.Repo] == nil
 	})
 	if len(deferred) > 0 {
-		t.beginRefilings(deferred, before)
+		t.beginRefilings(deferred, before, due)
 	}
+}
+
+// filesToRefile counts a pending push too, since shards have staged it under the old Word.
+func filesToRefile(repos []*wire.Repo) (files uint64) {
+	for _, repo := range repos {
+		files += max(treeEntries(repo.Indexed), treeEntries(repo.Acknowledged))
+	}
+	return files
 }
 
 func treeEntries(commit *wire.Commit) (entries uint64) {
@@ -133,7 +149,8 @@ func treeEntries(commit *wire.Commit) (entries uint64) {
 }
 
 // beginRefilings marks some of the entry's changes as deferred. One whose repository is being refiled already joins that.
-func (t *txn) beginRefilings(changes []*wire.AccessChange, before map[uint32]uint32) {
+// due is the log's age until which they should be postponed, or 0.
+func (t *txn) beginRefilings(changes []*wire.AccessChange, before map[uint32]uint32, due uint64) {
 	if len(t.refilings.running) == 0 {
 		t.meta.RefilingSinceUs = t.meta.AgeUs
 	}
@@ -141,14 +158,20 @@ func (t *txn) beginRefilings(changes []*wire.AccessChange, before map[uint32]uin
 	isAwaited := t.HasFormat(chainFormat) && slices.ContainsFunc(changes, t.isRefilingAwaited)
 	for _, c := range changes {
 		row := &wire.Refiling{Repo: c.Repo, Filed: before[c.Repo], Word: c.Word, Began: t.meta.Epoch, BeganAgeUs: t.meta.AgeUs, Changed: t.meta.Epoch}
+		row.DueAgeUs = due
 		if earlier := t.refilings.running[c.Repo]; earlier != nil {
 			row.Filed, row.Began, row.BeganAgeUs = earlier.Filed, earlier.Began, earlier.BeganAgeUs
 			row.Since, row.Awaited = earlier.Since, earlier.Awaited
-			if isAwaited {
+			row.DueAgeUs, row.ResumedAgeUs = cmp.Or(earlier.DueAgeUs, due), earlier.ResumedAgeUs
+			if isAwaited && row.DueAgeUs == 0 {
 				t.keepGoal(row, earlier)
 			}
 		}
-		c.StaysFiled, c.Goal = row.Filed, row.Goal
+		row.Postponed = t.meta.AgeUs < row.DueAgeUs && mayStayFiled(row.Filed, row.Word)
+		if t.refilings.running[c.Repo].GetPostponed() && !row.Postponed {
+			row.ResumedAgeUs = t.meta.AgeUs
+		}
+		c.StaysFiled, c.Goal, c.Postponed = row.Filed, row.Goal, row.Postponed
 		t.put(refilingKey(row), row)
 		t.refilings.running[c.Repo] = row
 	}
@@ -185,11 +208,14 @@ func (t *txn) endRefilings() {
 	if len(t.refilings.running) == 0 {
 		return
 	}
+	// Only a recovery vouches for its own entry, and it leaves none running.
+	isRecovery := t.batch.RefileThrough >= t.meta.Epoch
 	running := maps.Clone(t.refilings.running)
 	for _, repo := range slices.Sorted(maps.Keys(running)) {
 		r := running[repo]
 		isOverdue := t.isOverdue(r)
-		if r.Changed > t.batch.RefileThrough && !isOverdue {
+		isReady := !r.Postponed && r.Changed <= t.batch.RefileThrough
+		if !isReady && !isOverdue && !isRecovery {
 			continue
 		}
 		delete(running, repo)
@@ -197,14 +223,14 @@ func (t *txn) endRefilings() {
 		t.put(refilingKey(ended), ended)
 		t.later(tableAtHorizon, choreDelete, refilingKey(ended))
 		t.refilings.ended = append(t.refilings.ended, ended)
-		// Only a recovery vouches for its own entry, and it leaves none running.
-		if r.Goal == 0 || isOverdue || t.batch.RefileThrough >= t.meta.Epoch || r.Goal == r.Word {
+		if r.Goal == 0 || isOverdue || isRecovery || r.Goal == r.Word {
 			t.update.Access = append(t.update.Access, &wire.AccessChange{Repo: repo, Word: r.Word})
 		} else {
 			running[repo] = t.followRefiling(r)
 		}
 	}
 	t.refilings.running = running
+	t.resumeRefilings()
 }
 
 // isOverdue reports whether a refiling must end unrehearsed, so that neither a stuck replica nor a stream of changes holds pushes and the horizon back.
@@ -213,7 +239,8 @@ func (t *txn) isOverdue(r *wire.Refiling) bool {
 	if !t.HasFormat(chainFormat) {
 		return unbroken >= limits.RefilingTime
 	}
-	return t.timeSince(r.BeganAgeUs) >= limits.RefilingTime || unbroken >= longestUnbroken
+	isLate := !r.Postponed && t.timeSince(max(r.BeganAgeUs, r.ResumedAgeUs)) >= limits.RefilingTime
+	return isLate || unbroken >= longestUnbroken
 }
 
 // followRefiling has shards take the step to a goal that was kept, and returns the refiling for the changes since.
@@ -235,15 +262,17 @@ func (p *Pending) WaitsFor(r *wire.Refiling) bool {
 		return false
 	}
 	hasWaitedForAnother := r.Since != 0 && p.AcceptedEpoch <= r.Began
-	return !hasWaitedForAnother || p.Replaces || !areFiledAlike(r.Filed, r.Word)
+	mayGoFirst := hasWaitedForAnother || r.Postponed
+	return !mayGoFirst || p.Replaces || !areFiledAlike(r.Filed, r.Word)
 }
 
 // fileWithTheRest has shards file a push that this entry publishes like its repository's other files, and rehearse their refiling again.
-func (t *txn) fileWithTheRest(repo uint32) {
-	t.changeRefiling(repo, func(r *wire.Refiling) {
-		r.Changed, r.Goal = t.meta.Epoch, 0
-		t.update.Access = append(t.update.Access, &wire.AccessChange{Repo: repo, Word: r.Word, StaysFiled: r.Filed})
-	})
+func (t *txn) fileWithTheRest(repo uint32) { t.changeRefiling(repo, t.restate) }
+
+// restate tells shards of a running refiling anew, which ends any rehearsal of it that they have.
+func (t *txn) restate(r *wire.Refiling) {
+	r.Changed, r.Goal = t.meta.Epoch, 0
+	t.update.Access = append(t.update.Access, &wire.AccessChange{Repo: r.Repo, Word: r.Word, StaysFiled: r.Filed, Postponed: r.Postponed})
 }
 
 // changeRefiling does nothing unless the repository has one running.
@@ -284,7 +313,7 @@ func (t *txn) appendRefiling(awaited []*wire.AwaitedPush, repo uint32) []*wire.A
 	if t.HasFormat(chainFormat) {
 		t.changeRefiling(repo, func(r *wire.Refiling) { r.Awaited = t.meta.Epoch })
 	}
-	return append(awaited, &wire.AwaitedPush{Repo: repo})
+	return append(awaited, &wire.AwaitedPush{Repo: repo, Postponed: t.refilings.running[repo].Postponed})
 }
 
 // refilingsInto returns the refilings that the readers of some lists wait for.

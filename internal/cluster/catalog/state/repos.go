@@ -117,7 +117,7 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 		repo.WebUrl = ""
 	}
 	t.changeSettings(repo, c)
-	t.changeWords(append(refs, repo), func() {
+	t.changeWordsPostponing(c.PostponeRefilingUs, append(refs, repo), func() {
 		t.setWord(repo, t.wordOf(repo))
 		t.putRepo(repo)
 		t.passOn(repo, refs)

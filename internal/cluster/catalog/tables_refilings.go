@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// The catalog knows only how many files a repository has. Reports soon make up for a poor guess at the rest.
+const usualPathBytes, usualContentBytes = 48, 2048
+
+// recentRefilings are the changes of settings whose rows the reports may still lack.
+type recentRefilings struct {
+	all   []admittedRefiling // oldest first
+	sum   growth
+	repos map[uint32]int
+}
+
+type admittedRefiling struct {
+	repo   uint32
+	growth growth
+	at     time.Time
+}
+
+func (r *recentRefilings) add(next admittedRefiling) {
+	if r.repos == nil {
+		r.repos = map[uint32]int{}
+	}
+	r.all, r.sum = append(r.all, next), r.sum.plus(next.growth)
+	r.repos[next.repo]++
+}
+
+func (r *recentRefilings) forgetBefore(limit time.Time) {
+	for len(r.all) > 0 && r.all[0].at.Before(limit) {
+		oldest := r.all[0]
+		r.all, r.sum = r.all[1:], r.sum.minus(oldest.growth)
+		r.repos[oldest.repo]--
+		if r.repos[oldest.repo] == 0 {
+			delete(r.repos, oldest.repo)
+		}
+	}
+}
+
+// admitRefiling reports whether a change's files should get their new rows now. A repository's first change since
+// the snapshot horizon always does, so on a full cluster too only a stream of changes has to wait.
+func (t *tableRoom) admitRefiling(now time.Time, refiled state.Refiled, shards uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	bytes := refiled.Files * limits.TableBytesToAdd(usualPathBytes, usualContentBytes)
+	own := growth{bytes, bytes/shards + 1}
+	isRepeated := refiled.ChangedLately || t.refilings.repos[refiled.Repo] > 0
+	if isRepeated && !t.hasRoomToRefile(refiled.Owner, t.refilings.sum.plus(own)) {
+		return false
+	}
+	t.refilings.add(admittedRefiling{refiled.Repo, own, now})
+	return true
+}
+
+func (t *tableRoom) hasRoomToRefile(owner uint32, wanted growth) bool {
+	for _, p := range t.processes {
+		if p.takes(wanted)+p.passing+p.forOthers[owner] > t.unpromised(p) {
+			return false
+		}
+	}
+	return true
+}
+
+// postponeWithoutRoom marks a change whose refiling must wait until earlier ones' rows have expired.
+func (r *replica) postponeWithoutRoom(change *wire.SetRepo) error {
+	return r.read(func(v *state.View) error {
+		refiled := v.RefiledBy(change)
+		if refiled.Files > 0 && !r.tables.admitRefiling(time.Now(), refiled, uint64(v.Meta().Cluster.Serving().Len())) {
+			change.PostponeRefilingUs = uint64(r.SnapshotAge.Microseconds())
+		}
+		return nil
+	})
+}
