@@ -35,11 +35,15 @@ A counter outside the cluster could tell, but it would be one more disk that can
 ## A fork that takes a URL unseen
 
 Take two hosts. On one, someone pushes a commit to a repository. On the other, a fork with that same commit replaces it. Git's protocol names refs and objects, and no repository, so both give every request the same bytes.
-A sync must follow the first, and so follows the second. Only something outside git can tell them apart.
+A sync must follow the first, and so follows the second. Only something outside the history can tell them apart.
+We first took that for every fork, and it isn't: [many leave a sign](bugs/a-fork-left-signs-that-went-unread.md). It holds where the original had no pull request's ref, or the fork has half as many, and no pass saw a redirect or an absence.
 
 | Option | Verdict |
 |---|---|
 | The id in an organisation's listing, or in a webhook | Built. Either stops the fork |
+| A redirect that ends, lost refs of pull requests, or a folder's birth | Built |
+| Lost refs of GitLab's merge requests | Not built. GitLab removes those by itself once they are closed, so a quiet project would be refused |
+| Lost branches or tags | Not built. Owners delete those in bulk, and many forks copy them all |
 | Ask each URL's host for an id | Not built. It means guessing the host's kind, and sending git's login to an API. It does nothing for ssh or a plain git server, and whoever has such a token can name the organisation |
 | Ask for `--repo` at each new commit | That is no mirror |
 

@@ -8,7 +8,7 @@
 
 **Fix.** A pass that finds a URL absent asks for others of that host: up to three of each owner, since a tester showed that three in all could be of one removed owner. If all are denied, the host is down, and an unchanged return still ends the doubt. Otherwise it lasts until the user has named the repository.
 
-**What no fix can tell.** A fork that takes the URL between two passes, or while its whole host is down, leaves no sign. See [leaks that remain](../leaks-that-remain.md#a-fork-that-takes-a-url-unseen).
+**What no fix can tell.** A fork that takes the URL between two passes, or while its whole host is down, may leave no sign. See [leaks that remain](../leaks-that-remain.md#a-fork-that-takes-a-url-unseen).
 
 **Tests.** `TestAForkThatFirstArrivesAtTheIndexedCommitsGetsNoReaders` and `TestAURLThatAloneWasAbsentNeedsTheUsersWordOnce`. The test of an outage now lists two URLs: with one, it had the fork's very inputs.
 

@@ -37,9 +37,15 @@ func IsAbsent(err error) bool {
 // Retry-After in a form that a program can rely on, so they are read from its trace, and put in the Error.
 // The trace goes through a pipe, and none of it is stored or shown.
 func (r Repo) RunRemote(ctx context.Context, args ...string) (string, error) {
+	out, _, err := r.RunRedirected(ctx, args...)
+	return out, err
+}
+
+// RunRedirected is RunRemote that also returns the URL to which the remote has sent git, without a login, or "".
+func (r Repo) RunRedirected(ctx context.Context, args ...string) (out, redirect string, err error) {
 	trace, tracer, err := os.Pipe()
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	defer trace.Close()
 	last := make(chan Answer, 1)
@@ -48,14 +54,16 @@ func (r Repo) RunRemote(ctx context.Context, args ...string) (string, error) {
 	cmd := r.Command(ctx, args...)
 	cmd.ExtraFiles = []*os.File{tracer}
 	cmd.Env = append(cmd.Env, "GIT_TRACE_CURL=3", "GIT_TRACE_CURL_NO_DATA=1", "LANGUAGE=en")
-	out, err := cmd.text()
+	out, err = cmd.text()
 	_ = tracer.Close() // Only git has written to it.
 	if failure, isGits := errors.AsType[*Error](err); isGits {
 		// A credential cache or a shared ssh connection that git has started keeps the pipe open.
 		_ = trace.SetReadDeadline(time.Now().Add(exitGrace))
 		failure.Answer = <-last
 	}
-	return out, err
+	_, redirect, _ = strings.Cut(cmd.stderr.String(), "warning: redirecting to ")
+	redirect, _, _ = strings.Cut(redirect, "\n")
+	return out, redirect, err
 }
 
 // lastAnswer reads a trace to its end.

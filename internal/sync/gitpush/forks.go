@@ -103,6 +103,15 @@ func noteOfClone(ctx context.Context, clone git.Repo) string {
 	return noteOfFolder(common)
 }
 
+// NotesOfClone returns what tells a git repository from a fork in its place: its folder's birth, and its own remote. Each is "" if it has none.
+func NotesOfClone(ctx context.Context, clone git.Repo) (birth, remote string) {
+	urls, _ := clone.Remotes(ctx) // What can't be read proves nothing.
+	if len(urls) > 0 {
+		remote = remotes(urls).note()
+	}
+	return noteOfClone(ctx, clone), remote
+}
+
 // namesNoProject reports the notes that tell nothing: none at all, or that there was no remote.
 func namesNoProject(note string) bool { return note == "" || note == remotes{}.note() }
 

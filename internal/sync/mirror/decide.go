@@ -73,6 +73,7 @@ type fetched struct {
 	refsErr error
 	// unseen is gitpush.RefFacts.Unseen.
 	unseen map[string]bool
+	signs  signs
 }
 
 // tips returns the commits of the default branch and the refs, by the names under which they are fetched.
@@ -138,6 +139,8 @@ const (
 	wasCalled
 	// isOutage says that its host denies having other mirrored repositories too, and admits to none.
 	isOutage
+	// hasMovedOn says that the URL to which its own redirected now leads where its own does, as after a second rename.
+	hasMovedOn
 )
 
 // Writes.
@@ -192,7 +195,7 @@ var (
 	mirroring = []rule{
 		rememberPush, followRename, followGates, readServersRefs, fetchSource, noteAbsence, obeyDeletion, tryAsStranger, endOutage,
 		noteOutage, requireFetch, confirmListing, awaitRemovals, confirmFetch, requireOwnOrigin, requireSameRepository, requireUnchangedReturn,
-		requireCheck, pushCommit, copyListing, followRefs,
+		requireSameSigns, requireCheck, pushCommit, copyListing, followRefs,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
 	renaming = []rule{followRename}

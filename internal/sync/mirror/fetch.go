@@ -86,7 +86,12 @@ func (c clone) update(ctx context.Context, selection gitpush.Selection) fetched 
 	if !selection.IsEmpty() && c.goBack(ctx, branch, theirs.head, depth) == nil {
 		return theirs
 	}
-	return fetched{head: head, branch: theirs.branch, refsErr: errOutrun}
+	// Nor do the earlier signs cover that commit.
+	later := c.list(ctx, gitpush.Selection{})
+	if later.err != nil {
+		return later
+	}
+	return fetched{head: head, branch: theirs.branch, refsErr: errOutrun, signs: later.signs}
 }
 
 // goBack puts one of the clone's refs at a commit that the remote has listed, after a fetch by name has brought a later one.
@@ -124,14 +129,15 @@ func (c clone) moveTo(ctx context.Context, ref, commit string) error {
 func (c clone) list(ctx context.Context, selection gitpush.Selection) (found fetched) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	args := []string{"ls-remote", "--symref", "--", c.url, "HEAD", "refs/heads/*"}
+	args := []string{"ls-remote", "--symref", "--", c.url, "HEAD", "refs/heads/*", "refs/pull/*/head"}
 	if selection.HasTags() {
 		args = append(args, "refs/tags/*")
 	}
-	listing, err := c.RunRemote(ctx, args...)
+	listing, redirect, err := c.RunRedirected(ctx, args...)
 	if err != nil {
 		return fetched{err: err}
 	}
+	found.signs = c.signsIn(ctx, listing, redirect)
 	found.branch, found.head, found.err = c.headIn(ctx, listing)
 	if found.err != nil || selection.IsEmpty() {
 		return found

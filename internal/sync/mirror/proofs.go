@@ -26,6 +26,8 @@ func (s *step) check(ctx context.Context, p proof) (bool, error) {
 		return s.wasCalled(ctx)
 	case isOutage:
 		return s.isOutage(ctx), ctx.Err()
+	case hasMovedOn:
+		return s.hasMovedOn(ctx), ctx.Err()
 	case mayTake:
 		return s.id.Check(ctx, s.config.Client, s.repo) == nil, nil
 	}

@@ -47,11 +47,19 @@ func requireUnchangedReturn(f *facts) action {
 	if isUnchanged && (isHarmless || !f.known.WasGone) {
 		f.known.AbsentAt, f.known.WasGone = "", false
 	}
-	if isUnchanged || isHarmless {
+	if f.known.AbsentAt == "" || isHarmless {
+		return nil
+	}
+	return f.refuseAsFork("its remote was absent, and now has other commits")
+}
+
+// refuseAsFork lets a step go on only if that changes nothing.
+func (f *facts) refuseAsFork(why string) action {
+	if f.bringsNothingNew() || (f.fetched.head == "" && gitpush.IsBlank(f.repo)) {
 		return nil
 	}
 	return finish{api.Errorf(api.CodeHasReaders, "If it is the same repository, run 'spur sync --once --repo "+f.name+" URL', with any --branch and --tag.",
-		"its remote was absent, and now has other commits, so it may be a fork")}
+		"%s, so it may be a fork", why)}
 }
 
 func (f *facts) needsNoProofOfReturn() bool {

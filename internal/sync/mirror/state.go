@@ -30,6 +30,9 @@ type state struct {
 	AbsentAt string `json:"absent_at,omitempty"`
 	// WasGone says that no outage of its host explained that.
 	WasGone bool `json:"was_gone,omitzero"`
+	// Signs are those of the repository that was pushed. UnlikeAt is the commit that the server had when they ceased to match.
+	Signs    signs  `json:"signs,omitzero"`
+	UnlikeAt string `json:"unlike_at,omitempty"`
 	// Replaces is the place that its line in the list had before.
 	Replaces string `json:"replaces,omitempty"`
 	// ListedAs is the name that its path in an organisation last gave it.

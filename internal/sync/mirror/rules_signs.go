@@ -1,0 +1,94 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"regexp"
+	"strings"
+
+	"github.com/spur-search/spur/internal/sync/gitpush"
+)
+
+// signs are what a URL shows of its repository besides the history, which a fork shares. No push or rename changes them so that they
+// cease to match, and a fork that takes the URL mostly does. They come with the listing of the refs, and cost no request.
+type signs struct {
+	// Redirect is the URL to which the host sends git, as it does after a rename, until another repository takes the old path.
+	Redirect string `json:"redirect,omitempty"`
+	// Pulls counts the refs of its pull requests. GitHub and Gitea keep those for good, and give a fork none.
+	Pulls int `json:"pulls,omitzero"`
+	// Birth and Remote are gitpush.NotesOfClone, for a URL on this machine.
+	Birth  string `json:"birth,omitempty"`
+	Remote string `json:"remote,omitempty"`
+}
+
+var pullRef = regexp.MustCompile(`(?m)\trefs/pull/\d+/head$`)
+
+func (c clone) signsIn(ctx context.Context, listing, redirect string) signs {
+	found := signs{Redirect: redirect, Pulls: len(pullRef.FindAllStringIndex(listing, -1))}
+	if local, ok := c.onThisMachine(); ok {
+		found.Birth, found.Remote = gitpush.NotesOfClone(ctx, local)
+	}
+	return found
+}
+
+// requireSameSigns keeps state.Signs. While they differ, readers get nothing new and lose nothing. That ends when the
+// signs match again, or the user has pushed another commit. A listing's ids make it needless.
+func requireSameSigns(f *facts) action {
+	if f.target.path != "" || f.target.listed != nil || f.pushed != nil {
+		return nil
+	}
+	if !f.needsNoProofOfReturn() {
+		last := gitpush.LastCommit(f.repo)
+		isSettled := f.known.UnlikeAt != "" && f.known.UnlikeAt != last
+		why, question := f.whyUnlike()
+		switch {
+		case question != nil:
+			return question
+		case why != "" && !isSettled:
+			f.known.UnlikeAt = last
+			return f.refuseAsFork(why)
+		}
+	}
+	f.known.Signs, f.known.UnlikeAt = f.fetched.signs, ""
+	return nil
+}
+
+// whyUnlike says how the signs differ from those of the repository that was pushed. It returns "" if they match.
+func (f *facts) whyUnlike() (string, action) {
+	was, now := f.known.Signs, f.fetched.signs
+	// The server has the new folder's note once the user has said that the host has moved.
+	isSameFolder := was.Birth == "" || now.Birth == was.Birth || (now.Birth != "" && now.Birth == f.repo.Origin.Remote)
+	if !isSameFolder && (now.Remote == "" || now.Remote != was.Remote) {
+		return "another folder has taken its path", nil
+	}
+	// A host's admin can delete one here and there.
+	if 2*now.Pulls < was.Pulls {
+		return "its remote lacks most of the pull requests that it had", nil
+	}
+	showsRedirects := strings.HasPrefix(f.target.remote.scheme, "http")
+	if was.Redirect == "" || was.Redirect == now.Redirect || !showsRedirects {
+		return "", nil
+	}
+	isSame, question := f.prove(proof{claim: hasMovedOn})
+	if isSame || question != nil {
+		return "", question
+	}
+	return "its URL no longer leads to the repository that was at " + was.Redirect, nil
+}
+
+// hasMovedOn asks for the repository where it last was. The login goes along only if that is on the same host. A failure proves nothing.
+func (s *step) hasMovedOn(ctx context.Context) bool {
+	earlier, now := s.known.Signs.Redirect, cmp.Or(s.fetched.signs.Redirect, s.target.remote.url)
+	if isSamePlace(earlier, now) {
+		return true
+	}
+	remote := s.target.clone(ctx)
+	remote.url = earlier
+	return isSamePlace(remote.list(ctx, gitpush.Selection{}).signs.Redirect, now)
+}
+
+func isSamePlace(a, b string) bool {
+	first, firstErr := parseRemote(a)
+	second, secondErr := parseRemote(b)
+	return firstErr == nil && secondErr == nil && strings.EqualFold(first.key(), second.key())
+}

@@ -1,0 +1,137 @@
+package mirror_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/sync/pushtest"
+)
+
+// rename moves a repository from the first of its former paths. As on a code host, each of those leads to it until another takes that.
+func (w *world) rename(to string, former ...string) pushtest.Dir {
+	require.NoError(w.t, os.Rename(w.host.Join(former[0]), w.host.Join(to)))
+	w.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+		for _, from := range former {
+			_, err := os.Stat(w.host.Join(from))
+			rest, isUnder := strings.CutPrefix(r.RequestURI, "/"+from+"/")
+			if isUnder && err != nil {
+				http.Redirect(rw, r, "/"+to+"/"+rest, http.StatusMovedPermanently)
+				return
+			}
+		}
+		w.backend.ServeHTTP(rw, r)
+	})
+	return pushtest.Folder(w.t, w.host.Join(to), nil)
+}
+
+func TestAForkAtARenamedRepositorysOldURLGetsNoReaders(t *testing.T) {
+	for name, isDeleted := range map[string]bool{"the original stays": false, "the original is deleted": true} {
+		t.Run(name, func(t *testing.T) {
+			w, atOldPath := mirroredWithBranch(t)
+			w.pass()
+			w.spur.Share("o/r")
+			original := w.rename("o/moved", "o/r")
+			w.pass()
+			original.Git("clone", ".", atOldPath.Path)
+			if isDeleted {
+				require.NoError(t, os.RemoveAll(original.Path))
+			}
+			require.Error(t, w.once())
+			require.Len(t, w.spur.Refs("o/r"), 1, "the fork lacks the branch")
+			w.requireRefusedUntilNamed(atOldPath)
+		})
+	}
+}
+
+func (w *world) requireRefusedUntilNamed(fork pushtest.Dir) {
+	before := w.spur.Files("o/r")
+	fork.Commit(files{"a": "secret"})
+	for range 2 {
+		require.Error(w.t, w.once())
+		require.Equal(w.t, before, w.spur.Files("o/r"))
+	}
+	require.Contains(w.t, w.spur.Repo("o/r").SyncError, "may be a fork")
+	w.nameOnce("o/r", "o/r")
+	fork.Commit(files{"a": "named"})
+	w.syncsTo("o/r", files{"a": "named"})
+}
+
+func TestAURLIsFollowedThroughRenamesAndBack(t *testing.T) {
+	w, _ := mirroredWithBranch(t)
+	w.pass()
+	w.spur.Share("o/r")
+	former := []string{"o/r"}
+	for _, path := range []string{"o/second", "o/third", "o/r"} {
+		w.rename(path, former...).Commit(files{"a": path})
+		w.syncsTo("o/r", files{"a": path})
+		former = append([]string{path}, former...)
+	}
+}
+
+func TestAForkThatLacksThePullRequestsGetsNoReaders(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	for number := 1; number <= 4; number++ {
+		repo.Git("update-ref", fmt.Sprintf("refs/pull/%d/head", number), "main")
+	}
+	w.pass()
+	w.spur.Share("o/r")
+	repo.Commit(files{"a": "2"})
+	repo.Git("update-ref", "refs/pull/1/head", "main")
+	repo.Git("update-ref", "-d", "refs/pull/4/head")
+	w.syncsTo("o/r", files{"a": "2"})
+
+	require.NoError(t, os.Rename(repo.Path, w.home.Join("original")))
+	w.home.Git("clone", "original", repo.Path)
+	repo.Git("update-ref", "refs/pull/1/head", "main")
+	w.requireRefusedUntilNamed(repo)
+}
+
+func TestACopyInAListedFoldersPlaceGetsNoReaders(t *testing.T) {
+	w := newWorld(t)
+	work := pushtest.Init(t, t.TempDir())
+	hosted := w.repo("o/r", nil, "--bare")
+	publish := func(text string) {
+		work.Commit(files{"a": text})
+		work.Git("push", hosted.Path, "main")
+	}
+	publish("1")
+	w.home.Write(files{"urls": "file://" + hosted.Path})
+	w.pass()
+	w.spur.Share("o/r")
+
+	require.NoError(t, os.Rename(hosted.Path, w.home.Join("original")))
+	w.repo("o/r", nil, "--bare")
+	publish("secret")
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+
+	// The user says that the host has only moved to another disk.
+	source, err := gitpush.Open(hosted.Path)
+	require.NoError(t, err)
+	_, err = gitpush.Push(t.Context(), w.spur.Client, source, gitpush.Options{RefFate: api.RefFate{KeepRefs: true}})
+	require.NoError(t, err)
+	publish("2")
+	w.syncsTo("o/r", files{"a": "2"})
+
+	hosted.Git("remote", "add", "backup", t.TempDir())
+	publish("3")
+	w.syncsTo("o/r", files{"a": "3"})
+}
+
+func TestAForkAtAnAbsentURLDeletesNoRef(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.pass()
+	w.spur.Share("o/r")
+	require.NoError(t, os.Rename(repo.Path, w.home.Join("original")))
+	require.Error(t, w.once())
+	w.home.Git("clone", "original", repo.Path)
+	require.Error(t, w.once())
+	require.Len(t, w.spur.Refs("o/r"), 1)
+}
