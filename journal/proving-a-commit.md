@@ -38,6 +38,8 @@ A first trial took the next 100 commits as the unproved ones, and refused 42 of 
 | A commit is pulled, `origin` replaces it, and the clone fetches | A commit is pulled while `origin` points at the fork, and the clone fetches from the project |
 | A commit is pulled, and a later fetch fails since `origin` is away | The same, but `origin` pointed at the fork for the pull |
 
+Two ways out were tried in that test, and both fail. A clone with no `FETCH_HEAD` hasn't only its own commits, since a fork can push into it. And an old date on `.git/config` doesn't show that `origin` stayed put, since `insteadOf` can come from any other setting.
+
 To follow the left would publish the right, so both are refused. Nothing is deleted, and `--repo` or a push to `origin` ends it. Neither arises if the commit was indexed before its evidence went.
 `TestWorkFromARemovedWorkTreeIsFollowed`, `TestWorkWithNoForkAnywhereIsFollowed` and `TestAPulledCommitIsFollowedAfterAFetchHasFailed` stay marked for that.
 

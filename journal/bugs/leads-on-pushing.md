@@ -10,7 +10,7 @@
 | An old hook's write drops a repository's whole origin | Fixed earlier, in the catalog alone. The real d26cf91 has now pushed to a synced repository: it exits with 2, and the origin stays | `TestAnOldHookDropsNoOrigin` |
 | Emptying a blank repository leaves its refs | Not any more, by reading | |
 | MCP doesn't tell of lag on a page with a cursor | Fixed earlier | |
-| A commit that went only to a private fork is published, if that was by a push URL or its remote has been removed | So it is, by reading. It was written in the project's clone, and [counts as its own](../proving-a-commit.md) from then on: `spur up` publishes it before any `git push` | |
+| A commit that went only to a private fork is published, if its remote has been removed | So it is, by reading. It was written in the project's clone, and [counts as its own](../proving-a-commit.md) from then on: `spur up` publishes it before any `git push` | |
 | JGit may leave an empty `packed-refs`, which passes for damage | Not run, since Debian's `jgit` doesn't start. A crash leaves the same file, so to trust it would delete refs. The error says to remove it | |
 | ssh remotes | A stand-in for ssh that hung held a push for 15 s, and the push was refused. No real ssh server was tried | |
 

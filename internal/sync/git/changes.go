@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -60,11 +61,19 @@ func (r Repo) ChangesOf(ctx context.Context, commits []string, base string) (cha
 	return changes
 }
 
-// WithoutMergesAndStashes leaves those out of some commits. A stash is a merge, of commits for the index and for untracked files.
-func (r Repo) WithoutMergesAndStashes(ctx context.Context, commits []string) ([]string, error) {
-	listing, err := r.RunWithInput(ctx, linesOf("", commits), "rev-list", "--stdin", "--no-walk", "--no-merges",
-		"--invert-grep", "--extended-regexp", "--grep=^(index|untracked files) on .*: [0-9a-f]+ ")
-	return strings.Fields(listing), err
+// stashes matches the parents and the subject of a stash. That is a merge, of commits for the index and for untracked files.
+var stashes = regexp.MustCompile(`^(\w+ [\w ]+\t(WIP on|On) [^:]+: |\w*\t(index|untracked files) on .*: [0-9a-f]+ )`)
+
+// WithoutStashes leaves those out of some commits.
+func (r Repo) WithoutStashes(ctx context.Context, commits []string) (kept []string, _ error) {
+	listing, err := r.RunWithInput(ctx, linesOf("", commits), "rev-list", "--stdin", "--no-walk", "--format=%H%x00%P%x09%s")
+	for line := range strings.SplitSeq(listing, "\n") {
+		commit, about, isDescribed := strings.Cut(line, "\x00")
+		if isDescribed && !stashes.MatchString(about) {
+			kept = append(kept, commit)
+		}
+	}
+	return kept, err
 }
 
 // LinesAddedBy returns the lines that some changes add, and the ids of their files, which stand for binary ones.
@@ -140,12 +149,14 @@ func (r Repo) addPatches(ctx context.Context, added lineSet, commits, paths []st
 		case strings.HasPrefix(line, "@@"):
 			signs, _, _ := strings.Cut(line, " ")
 			mark = strings.Repeat("+", len(signs)-1)
+		case strings.Contains(line, "\x00"):
+			mark = "" // It is binary by its content. Git's own word on that would follow the attributes.
 		case mark != "" && strings.HasPrefix(line, mark):
 			added.add(line[len(mark):])
 		}
 	}
 	for some := range slices.Chunk(paths, pathsPerCommand) {
-		cmd := r.Command(ctx, append([]string{"diff-tree", "--stdin", "--cc", "--unified=0", "--full-index", "--root", "--no-renames", "--"}, some...)...)
+		cmd := r.Command(ctx, append([]string{"diff-tree", "--stdin", "--cc", "--text", "--unified=0", "--full-index", "--root", "--no-renames", "--"}, some...)...)
 		cmd.Stdin = strings.NewReader(linesOf("", commits))
 		err = cmp.Or(err, cmd.eachLine(take))
 	}

@@ -3,7 +3,6 @@ package git
 import (
 	"context"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -29,7 +28,7 @@ func (r Repo) Moves(ctx context.Context) ([]Move, error) {
 		}
 		move := Move{Commit: fields[1]}
 		move.Ref, _, _ = strings.Cut(fields[0], "@{")
-		move.Action, move.Detail, _ = strings.Cut(fields[2], ": ")
+		move.Action, move.Detail, _ = strings.Cut(strings.TrimSuffix(fields[2], ":"), ": ") // A commit's message may be empty.
 		if later, exists := lastOf[move.Ref]; exists {
 			moves[later].Before = move.Commit
 		}
@@ -55,13 +54,17 @@ const (
 var (
 	writes = regexp.MustCompile(`^(commit( \((initial|merge)\))?|revert|am)$`)
 	copies = regexp.MustCompile(`^(cherry-pick|commit \((amend|cherry-pick)\)|(rebase|pull).* \((pick|reword|edit|squash|fixup|continue|merge)\))$`)
+	// Some versions of git log a rebase's merge as a continuation of the step before it.
+	rebaseMerges = regexp.MustCompile(`^(rebase|pull).* \((reset|label)\): '[^']*': `)
 )
 
 // Way tells that by the reflog's message.
 func (m Move) Way() Way {
 	switch {
-	case writes.MatchString(m.Action), strings.HasPrefix(m.Detail, "Merge made by"):
+	case writes.MatchString(m.Action), strings.HasPrefix(m.Detail, "Merge made by"), m.Detail == "In-index merge":
 		return Written
+	case rebaseMerges.MatchString(m.Action + ": " + m.Detail):
+		return Copied
 	case copies.MatchString(m.Action) && m.Detail != "fast-forward":
 		return Copied
 	}
@@ -96,11 +99,5 @@ func (m Move) Visits(branch string) bool {
 	return m.Action == "checkout" && (from == branch || to == branch)
 }
 
-// Fetch returns the remote and the refs that were named to the fetch or pull which made a move. A flag's value may be among them.
-func (m Move) Fetch() (operands []string, isFetch bool) {
-	verb, rest, _ := strings.Cut(m.Action, " ")
-	if verb != "fetch" && verb != "pull" {
-		return nil, false
-	}
-	return slices.DeleteFunc(strings.Fields(rest), func(word string) bool { return strings.HasPrefix(word, "-") }), true
-}
+// IsPush reports a move of a remote's branch that `git push` has made.
+func (m Move) IsPush() bool { return m.Action == "update by push" }

@@ -23,6 +23,15 @@ func (r Repo) Remotes(ctx context.Context) (map[string]string, error) {
 	return urls, err
 }
 
+// PushURLs returns those to which a remote is pushed.
+func (r Repo) PushURLs(ctx context.Context, remote string) []string {
+	listing, err := r.Run(ctx, "remote", "get-url", "--push", "--all", "--", remote)
+	if err != nil {
+		return nil // There is no such remote.
+	}
+	return strings.Split(listing, "\n")
+}
+
 // ByID stands for the URL of a commit that was fetched by its id. Git notes that without asking, if it has the commit already.
 const ByID = ""
 

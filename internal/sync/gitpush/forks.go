@@ -36,6 +36,11 @@ func (r remotes) own() string { return placeOfURL(r[r.ownName()]) }
 
 func (r remotes) isOwn(remote string) bool { return placeOfURL(remote) == r.own() }
 
+// hasOwnName reports a URL with the owner and name of the own remote. A host's ssh may have another address and prefix than its web server.
+func (r remotes) hasOwnName(remote string) bool {
+	return shortName(placeOfURL(remote)) == shortName(r.own())
+}
+
 // of returns the URL of the remote that a name such as origin/main belongs to, or "". A remote's own name may hold a slash.
 func (r remotes) of(branch string) string {
 	for name := path.Dir(branch); name != "."; name = path.Dir(name) {

@@ -285,7 +285,7 @@ func (h *history) settle() {
 	options.DropRefs = len(h.foreignFilesIndexed()) > 0
 	options.KeepRefs = !options.DropRefs
 	result, err := h.pushByName(options)
-	if err != nil && strings.Contains(err.Error(), "its remote has moved or lost them") {
+	if err != nil && strings.Contains(err.Error(), "its remote has moved them") {
 		for _, left := range result.LeftOut {
 			if left.IsStale {
 				require.NotContains(h.t, h.refs(), left.Ref)

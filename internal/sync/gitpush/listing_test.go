@@ -29,9 +29,17 @@ func TestWorkThatWasWrittenHereIsFollowedBesideAFork(t *testing.T) {
 		"a rebase with new dates":          `c b; c cc; git rebase --reset-author-date origin/main`,
 		"an amend with a new author":       `c b; git commit --amend --reset-author`,
 		"an amend with another's name":     `c b; git commit --amend --author='Bo <bo@example.com>' --date=2021-01-01T00:00:00Z`,
-		"a longer word":                    `echo secretary >a; c b`,
-		"a stash that was popped":          `echo staged >a; git add a; echo new >b; git stash -u; git stash pop; c cc`,
-		"a line that the project has":      `echo secret >a; c b; echo 2 >a; c cc; git push origin main:other; echo secret >a; c ddd`,
+		"a rebase that keeps merges": `git switch -c t; c b; git switch main; git merge --no-ff t; git switch -c u origin/main; c cc
+			git switch main; git rebase --rebase-merges u`,
+		"another's commit with a new date": `echo x >b; git add b; git commit -m b --author='Bo <bo@example.com>' --date=2021-01-01T00:00:00Z
+			git rebase --reset-author-date origin/main`,
+		"an empty message": `echo x >b; git add b; git commit --allow-empty-message -m ''`,
+		"another strategy": `git switch -c t; c b; git switch main; c cc; git merge -s resolve t`,
+		"a push by another protocol": `u=$(git remote get-url origin); c b; git push origin main:other; git commit --amend -m x; git push -f origin main:other
+			git remote set-url --push origin "ssh://git@localhost:2222$u"`,
+		"a longer word":               `echo secretary >a; c b`,
+		"a stash that was popped":     `echo staged >a; git add a; echo new >b; git stash -u; git stash pop; c cc`,
+		"a line that the project has": `echo secret >a; c b; echo 2 >a; c cc; git push origin main:other; echo secret >a; c ddd`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, repo, _, fork := sharedClone(t)
@@ -59,6 +67,33 @@ func TestAForksWorkIsAGuessHoweverItIsCopied(t *testing.T) {
 			runScript(fork, `printf 'x\0y' >logo; c fix`)
 			repo.Git("remote", "add", "--fetch", "fork", fork.Path)
 			runScript(repo, script)
+			require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+		})
+	}
+}
+
+func TestAForksTextIsAGuessWhereverGitCarriesIt(t *testing.T) {
+	const squash = "; git merge --squash fork/side || git add -A; git commit -m x"
+	for name, scripts := range map[string]struct{ before, fork, clone string }{
+		"into a renamed folder": {`mkdir lib; seq 50 >lib/f; c b`, `echo hidden >lib/new; c cc; git rm cc; git commit --amend`, `git mv lib src; c ddd` + squash},
+		"a file with no diffs":  {`echo 'f -diff' >.gitattributes; seq 50 >f; c b`, `echo hidden >>f; git commit -am s`, `(echo top; seq 50) >f; c ddd` + squash},
+		"from a merge": {
+			`c b`, `git switch -c t; c cc; git switch side; git merge --no-ff --no-commit t; echo hidden >>b; git commit -am s`,
+			`git checkout fork/side -- b; git commit -m x`,
+		},
+		"a file that was put back": {
+			`seq 50 >f; c b`, `git rm f; git commit -m d; git revert HEAD; echo hidden >>f; git commit -am s`, `git mv f g; c ddd; git push origin main:other; git fetch` + squash,
+		},
+		"pushed only to the fork": {`c b`, `true`, `c cc; git remote set-url --push origin "$(git remote get-url fork)"; git push origin main:private`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, repo, upstream, fork := sharedClone(t)
+			runScript(upstream, scripts.before)
+			runScript(fork, "git fetch; git switch -c side origin/main; "+scripts.fork)
+			repo.Git("pull")
+			require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+			repo.Git("remote", "add", "--fetch", "fork", fork.Path)
+			runScript(repo, scripts.clone)
 			require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
 		})
 	}
@@ -156,11 +191,19 @@ func TestSomeOwnWorkLooksJustLikeAForks(t *testing.T) {
 	const start = `export GIT_COMMITTER_DATE=2020-02-01T00:00:00Z; unset GIT_DIR; rm -rf up w fork
 		git init -q -b main up; (cd up; c a); git clone -q up w; git clone -q up fork; cd w; `
 	const records = `; { git ls-remote origin || echo away; git for-each-ref; git cat-file --batch-all-objects --batch-check
-		cat .git/config .git/FETCH_HEAD; find .git/logs -type f | sort | xargs cat; } >../records`
+		cat .git/config .git/FETCH_HEAD || true; find .git/logs -type f | sort | xargs cat; } >../records`
 	for name, pair := range map[string][2]string{
 		"a removed work tree": {
 			`git worktree add -b f ../tree; (cd ../tree; c b); git merge f; git worktree remove ../tree; git branch -d f; git fetch`,
 			`(cd ../fork; c b); git fetch ../fork main:f; git merge f; git branch -d f; git fetch`,
+		},
+		"a removed work tree, in a clone that has never fetched": {
+			`git worktree add -b f ../tree; (cd ../tree; c b); git merge f; git worktree remove ../tree; git branch -d f`,
+			`(cd ../fork; c b; git push ../w main:f); git merge f; git branch -d f`,
+		},
+		"a replaced commit, with settings that were never written": {
+			`(cd ../up; c b); git pull; git -C ../up reset --hard HEAD~; git fetch`,
+			`(cd ../fork; c b); git -c url.../fork.insteadOf="$(git remote get-url origin)" pull; git fetch`,
 		},
 		"a fetch that has failed": {
 			`(cd ../up; c b); git pull; rm -rf ../up; git fetch || true`,

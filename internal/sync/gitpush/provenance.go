@@ -74,6 +74,7 @@ func readProvenance(ctx context.Context, clone git.Repo, indexed string) (*prove
 	}
 	var clonedFrom string
 	hasMoved := map[string]bool{}
+	pushesToFork := !slices.ContainsFunc(clone.PushURLs(ctx, p.urls.ownName()), p.urls.hasOwnName)
 	for _, move := range moves {
 		if move.Action == "clone" {
 			clonedFrom = clone.ExpandURL(ctx, strings.TrimPrefix(move.Detail, "from "))
@@ -81,6 +82,9 @@ func readProvenance(ctx context.Context, clone git.Repo, indexed string) (*prove
 		}
 		hasMoved[strings.TrimPrefix(move.Ref, "remotes/")] = true
 		p.noteIfOthers(move.Ref, move.Commit)
+		if move.IsPush() && pushesToFork {
+			p.elsewhere = append(p.elsewhere, move.Commit)
+		}
 	}
 	for _, ref := range tracked {
 		p.noteIfOthers(ref.Name, ref.Commit)
@@ -143,8 +147,14 @@ func (p *provenance) writtenHere(ctx context.Context) (map[string]bool, error) {
 		return nil, err
 	}
 	isProved, earliest := map[git.Authorship]bool{}, int64(math.MaxInt64)
+	hasWritten := map[string]bool{}
 	for _, commit := range made {
-		if ways[commit.ID] == git.Written || commit.Author == commit.Committer {
+		hasWritten[commit.Author.Email] = hasWritten[commit.Author.Email] || ways[commit.ID] == git.Written
+	}
+	for _, commit := range made {
+		isOwnAuthor := commit.Author.Email == commit.Committer.Email || hasWritten[commit.Author.Email]
+		isRedated := commit.Author.Time == commit.Committer.Time
+		if ways[commit.ID] == git.Written || (isOwnAuthor && isRedated) {
 			isProved[commit.Author] = true
 		}
 		earliest = min(earliest, commit.Author.Time)

@@ -19,8 +19,8 @@ type RefFacts struct {
 	AtSource []git.Ref
 	// Default is the whole name of the source's default branch, or "" if that isn't known.
 	Default string
-	// Unseen are those of the server's refs that the source lacks, but can't be shown to have had, and so to have lost.
-	// Each says whether it is stale, since the source's remote has moved or lost it.
+	// Unseen are those of the server's refs that the source lacks, but can't be shown to have lost.
+	// Each says whether it is stale, since the source's remote has moved it or may have lost it.
 	Unseen map[string]bool
 	// Refused says why the server won't take a ref at a commit.
 	Refused map[git.Ref]string
@@ -50,8 +50,8 @@ type LeftOutRef struct {
 }
 
 const (
-	whyUnseen   = "this clone never had them, so they stay as they are"
-	whyOutdated = "this clone never had them, and its remote has moved or lost them; check them out, or remove them with 'spur repo delete'"
+	whyUnseen   = "this clone may never have had them, so they stay as they are"
+	whyOutdated = "this clone lacks them, and its remote has moved them or can't be asked; check them out, or remove them with 'spur repo delete'"
 )
 
 var (

@@ -4,6 +4,7 @@ import (
 	"context"
 	"index/suffixarray"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -16,7 +17,7 @@ import (
 //
 // Two people often add the same line somewhere, so it counts only from where git would carry it over: see mayReach.
 func (p *provenance) repeatsText(ctx context.Context, head string, commits, unproved []string) (bool, error) {
-	unproved, err := p.clone.WithoutMergesAndStashes(ctx, unproved)
+	unproved, err := p.clone.WithoutStashes(ctx, unproved)
 	if err != nil || len(unproved) == 0 {
 		return false, err
 	}
@@ -38,17 +39,24 @@ func (p *provenance) repeatsText(ctx context.Context, head string, commits, unpr
 	return slices.ContainsFunc(repeated, func(line string) bool { return !p.clone.HasText(ctx, indexed, line) }), nil
 }
 
-// mayReach keeps their changes to the files that we change, and to those that we may have renamed: we lack them, and they didn't create them.
+// mayReach keeps their changes to the files that we change, and to those that we may have renamed, since we lack them.
+// Git moves a file that only they have had just with its folder, so it keeps its base name.
 func mayReach(theirs, ours []git.Change, atHead map[string]string) []git.Change {
-	isChanged, isTheirs := map[string]bool{}, map[string]bool{}
+	isChanged, isNewName := map[string]bool{}, map[string]bool{}
 	for _, change := range ours {
 		isChanged[change.Path] = true
+		if change.IsNew {
+			isNewName[path.Base(change.Path)] = true
+		}
 	}
+	wasCreated, wasDeleted := map[string]bool{}, map[string]bool{}
 	for _, change := range theirs {
-		isTheirs[change.Path] = isTheirs[change.Path] || change.IsNew
+		wasCreated[change.Path] = wasCreated[change.Path] || change.IsNew
+		wasDeleted[change.Path] = wasDeleted[change.Path] || change.Blob == ""
 	}
 	return slices.DeleteFunc(theirs, func(change git.Change) bool {
-		mayBeRenamed := atHead[change.Path] == "" && !isTheirs[change.Path]
+		isOnlyTheirs := wasCreated[change.Path] && !wasDeleted[change.Path]
+		mayBeRenamed := atHead[change.Path] == "" && (!isOnlyTheirs || isNewName[path.Base(change.Path)])
 		return !isChanged[change.Path] && !mayBeRenamed
 	})
 }

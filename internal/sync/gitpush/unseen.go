@@ -10,125 +10,77 @@ import (
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
-// Unseen returns RefFacts.Unseen. A clone can have lost only a ref that it once had, or that it would have been given.
+// Unseen returns RefFacts.Unseen.
+//
+// That a clone lacks an indexed ref doesn't show that it has lost it: the ref may have come from an earlier clone at
+// its path. So the ref goes only if the clone is proved to have had it, or its own remote answers that it has none.
 func (s *Source) Unseen(ctx context.Context, facts RefFacts) (map[string]bool, error) {
 	lacking := facts.lacking()
-	if len(lacking) == 0 {
+	clone, _ := s.folderClone() // Only a clone has refs.
+	if len(lacking) == 0 || isProjectItself(ctx, clone) {
 		return nil, nil
 	}
-	clone, _ := s.folderClone() // Only a clone has refs.
-	given, err := readSupply(ctx, clone)
-	if err != nil {
+	urls, urlsErr := clone.Remotes(ctx)
+	tracked, trackedErr := clone.Tracked(ctx)
+	moves, movesErr := clone.Moves(ctx)
+	if err := errors.Join(urlsErr, trackedErr, movesErr); err != nil {
 		return nil, err
 	}
+	fetched := fetchedAs(ctx, clone, remotes(urls).ownName(), tracked)
+	isBare, isWhole := clone.IsBare(ctx), !isNarrow(ctx, clone)
 	unseen := map[string]bool{}
 	for _, ref := range lacking {
-		if given.mayOmit(ctx, ref) && !given.hasHad(ctx, ref) {
-			unseen[ref.Ref] = s.isOutdated(ctx, given, ref)
+		if isInReflog(moves, ref) || (isBare && isLeftOver(ctx, clone, ref.AcknowledgedCommit)) {
+			continue
+		}
+		if fetched[ref.Ref] == ref.AcknowledgedCommit || len(urls) == 0 {
+			unseen[ref.Ref] = false
+			continue
+		}
+		listed, err := s.askRemote(ctx, urls, tracked)
+		switch {
+		// Git reads a proxy's bare "200 OK" as an empty listing.
+		case err != nil, len(listed.Refs) == 0:
+			unseen[ref.Ref] = isWhole || fetched[ref.Ref] != ""
+		case listed.Refs[ref.Ref] != "":
+			unseen[ref.Ref] = listed.Refs[ref.Ref] != ref.AcknowledgedCommit
 		}
 	}
 	return unseen, nil
 }
 
-// isOutdated reports an indexed ref that the clone's own remote is seen to have moved or lost.
-func (s *Source) isOutdated(ctx context.Context, given supply, ref api.Ref) bool {
-	fetched := given.fetched(ref)
-	if fetched == ref.AcknowledgedCommit || len(given.urls) == 0 {
+// isProjectItself reports a whole repository that has no remote, or that is bare, as a host keeps them. Its remotes are then backups.
+func isProjectItself(ctx context.Context, clone git.Repo) bool {
+	return (clone.IsBare(ctx) || !hasRemote(ctx, clone)) && !isNarrow(ctx, clone)
+}
+
+// isNarrow reports a clone that was made to lack part of its remote, or whose settings can't be read.
+func isNarrow(ctx context.Context, clone git.Repo) bool {
+	urls, err := clone.Remotes(ctx)
+	if err != nil || clone.IsShallow(ctx) {
+		return true
+	}
+	remote := remotes(urls).ownName()
+	refspecs := clone.RemoteSetting(ctx, remote, "fetch")
+	if slices.Contains(refspecs, "+refs/*:refs/*") {
 		return false
 	}
-	listed, err := s.askRemote(ctx, given.urls, given.tracked)
-	if err != nil {
-		return fetched != ""
-	}
-	return listed.Refs[ref.Ref] != ref.AcknowledgedCommit
+	omitsBranches := len(refspecs) > 0 && !strings.Contains(strings.Join(refspecs, " "), "*")
+	return omitsBranches || slices.Contains(clone.RemoteSetting(ctx, remote, "tagopt"), "--no-tags")
 }
 
-// isNarrow reports a clone that was made to lack part of its remote, or that isn't known to be whole.
-func isNarrow(ctx context.Context, clone git.Repo) bool {
-	given, err := readSupply(ctx, clone)
-	return err != nil || given.isShallow || given.omitsBranches || given.omitsTags
-}
-
-// supply is what a clone's settings and reflogs say about the refs that its own remote has given it.
-type supply struct {
-	clone   git.Repo
-	urls    remotes
-	remote  string
-	tracked []git.Ref
-	moves   []git.Move
-
-	isBare, isShallow        bool
-	omitsBranches, omitsTags bool
-}
-
-func readSupply(ctx context.Context, clone git.Repo) (supply, error) {
-	urls, urlsErr := clone.Remotes(ctx)
-	tracked, trackedErr := clone.Tracked(ctx)
-	moves, movesErr := clone.Moves(ctx)
-	fetched, fetchedErr := clone.LastFetched(ctx)
-	s := supply{
-		clone: clone, urls: urls, remote: remotes(urls).ownName(), tracked: tracked, moves: moves,
-		isBare: clone.IsBare(ctx), isShallow: clone.IsShallow(ctx),
-	}
-	refspecs := clone.RemoteSetting(ctx, s.remote, "fetch")
-	switch {
-	case slices.Contains(refspecs, "+refs/*:refs/*") && (!s.isShallow || fetched != nil):
-		// A mirror gets every ref, though a shallow one may start with one branch.
-	case s.isShallow, s.hasOnlyNamedRefs():
-		s.omitsBranches, s.omitsTags = true, true
-	default:
-		s.omitsBranches = len(refspecs) > 0 && !strings.Contains(strings.Join(refspecs, " "), "*")
-		s.omitsTags = slices.Contains(clone.RemoteSetting(ctx, s.remote, "tagopt"), "--no-tags")
-	}
-	return s, errors.Join(urlsErr, trackedErr, movesErr, fetchedErr)
-}
-
-// hasOnlyNamedRefs reports a repository that began empty, and whose every fetch has named the refs that it wanted.
-func (s supply) hasOnlyNamedRefs() bool {
-	hasBegun := false
-	for _, move := range s.moves {
-		operands, isFetch := move.Fetch()
-		switch {
-		case move.Action == "clone", move.Action == "commit (initial)":
-			return false
-		case !isFetch || !strings.HasPrefix(move.Ref, s.remote+"/"):
-		case len(operands) == 0 || operands[len(operands)-1] == s.remote:
-			return false
-		case strings.HasPrefix(move.Detail, "storing "):
-			hasBegun = true
-		}
-	}
-	return hasBegun
-}
-
-// mayOmit reports a ref that the clone may lack though its remote has it.
-func (s supply) mayOmit(ctx context.Context, ref api.Ref) bool {
-	if !strings.HasPrefix(ref.Ref, api.BranchPrefix) {
-		// A clone of one branch is given only the tags in that branch's history.
-		return s.omitsTags || (s.omitsBranches && !s.clone.Holds(ctx, ref.AcknowledgedCommit))
-	}
-	// A work tree gets a fetched branch only by checking it out. A bare repository is the project itself, and tracks its backups.
-	return s.omitsBranches || (s.fetched(ref) != "" && !s.isBare)
-}
-
-// fetched returns the commit at which the clone last saw a branch of its own remote, or "".
-func (s supply) fetched(ref api.Ref) string {
-	for _, tracked := range s.tracked {
-		if branch, isOwn := strings.CutPrefix(tracked.Name, s.remote+"/"); isOwn && api.BranchPrefix+branch == ref.Ref {
-			return tracked.Commit
-		}
-	}
-	return ""
-}
-
-func (s supply) hasHad(ctx context.Context, ref api.Ref) bool {
-	if s.isBare && s.isShallow && git.IsID(ref.AcknowledgedCommit) {
-		// It has no reflog, but only a ref can have brought it a commit outside HEAD's history.
-		head, headErr := s.clone.Head(ctx)
-		added, err := s.clone.Beyond(ctx, ref.AcknowledgedCommit, []string{head})
-		return headErr == nil && err == nil && len(added) > 0
-	}
-	return slices.ContainsFunc(s.moves, func(move git.Move) bool {
+// isInReflog reports a branch that was checked out in the clone, or a ref whose commit was made there.
+func isInReflog(moves []git.Move, ref api.Ref) bool {
+	return slices.ContainsFunc(moves, func(move git.Move) bool {
 		return move.Visits(strings.TrimPrefix(ref.Ref, api.BranchPrefix)) || (move.Commit == ref.AcknowledgedCommit && move.Way() != 0)
 	})
+}
+
+// isLeftOver reports a commit that a repository holds, and that none of its refs reaches. That stands in for a bare one's reflog.
+func isLeftOver(ctx context.Context, clone git.Repo, commit string) bool {
+	if !git.IsID(commit) {
+		return false
+	}
+	unreached, err := clone.Run(ctx, "rev-list", "--max-count=1", commit, "--not", "--all", "--")
+	return err == nil && unreached != ""
 }

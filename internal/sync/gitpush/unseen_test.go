@@ -73,6 +73,48 @@ func TestNoKindOfCloneDeletesRefsThatItWasNotGiven(t *testing.T) {
 	}
 }
 
+func TestARefThatItsRemoteListsOutlastsAnyCloneThatLacksIt(t *testing.T) {
+	for name, script := range map[string]string{
+		"an older clone":       `mv "$w.old" "$w"`,
+		"a narrow refspec":     `git init -b main "$w"; cd "$w"; git remote add -t 'ma*' origin $url; git fetch; git checkout main`,
+		"a fetch by its URL":   `git init -b main "$w"; cd "$w"; git remote add origin $url; git pull $url main`,
+		"a fetch of no tags":   `git init -b main "$w"; cd "$w"; git remote add origin $url; git fetch --no-tags; git checkout main`,
+		"an unshallowed clone": `git clone --depth=1 $url "$w"; cd "$w"; git fetch --unshallow; git remote set-branches origin '*'`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWithRefs(t)
+			upstream := pushtest.Init(t, t.TempDir())
+			names := "unset GIT_DIR; url=file://" + upstream.Path + " w=" + w.Path + `; rm -rf "$w"; `
+			runScript(upstream, names+`c a; git clone $url "$w.old"; git switch -c release; c b; git tag v1; git switch main
+				git clone $url "$w"; git -C "$w" branch release origin/release`)
+			tip := upstream.Git("rev-parse", "v1")
+			refs := commits{"refs/heads/release": tip, "refs/tags/v1": tip}
+			w.pushes(refs)
+			runScript(upstream, names+script)
+			require.Len(t, w.pushes(refs).LeftOut, 2)
+		})
+	}
+}
+
+func TestARefStaysAndIsStaleWhileNothingShowsThatItIsLost(t *testing.T) {
+	w := newWithRefs(t)
+	upstream, url, refs := releasedProject(t)
+	require.NoError(t, os.RemoveAll(w.Path))
+	upstream.Git("clone", url, w.Path)
+	delete(refs, "refs/heads/release")
+	w.pushes(refs)
+	w.Git("tag", "--delete", "v1")
+	upstream.Git("tag", "--delete", "v1")
+
+	require.NoError(t, os.Rename(upstream.Join(".git"), upstream.Join("away")))
+	_, err := w.try()
+	require.ErrorContains(t, err, "keeps an older commit")
+	require.Equal(t, refs, w.server.Refs("o/r"))
+
+	require.NoError(t, os.Rename(upstream.Join("away"), upstream.Join(".git")))
+	w.pushes(commits{})
+}
+
 func TestACheckoutOfOriginsTipKeepsTheBranchsName(t *testing.T) {
 	for _, flag := range []string{"--quiet", "--depth=1"} {
 		t.Run(flag, func(t *testing.T) {
