@@ -129,7 +129,7 @@ func TestACheckoutOfOriginsTipKeepsTheBranchsName(t *testing.T) {
 }
 
 func TestARefThatACloneLacksIsStaleOnceItsRemoteChangesIt(t *testing.T) {
-	for change, flag := range map[string]string{"branch -f release main": "--quiet", "branch -D release": "--depth=1", "tag -f v1 main": "--no-tags"} {
+	for change, flag := range map[string]string{"branch -f release main": "--quiet", "branch -f release main~": "--depth=1", "tag -f v1 main": "--no-tags"} {
 		t.Run(change, func(t *testing.T) {
 			w := newWithRefs(t)
 			upstream, url, refs := releasedProject(t)
@@ -151,4 +151,18 @@ func TestARefThatACloneLacksIsStaleOnceItsRemoteChangesIt(t *testing.T) {
 			require.Equal(t, refs, w.server.Refs("o/r"))
 		})
 	}
+}
+
+func TestARefGoesOnceNeitherAShallowCloneNorItsRemoteHasIt(t *testing.T) {
+	w := newWithRefs(t)
+	upstream, url, refs := releasedProject(t)
+	require.NoError(t, os.RemoveAll(w.Path))
+	upstream.Git("clone", url, w.Path)
+	w.Git("branch", "release", "origin/release")
+	w.pushes(refs)
+	upstream.Git("branch", "-D", "release")
+	require.NoError(t, os.RemoveAll(w.Path))
+	upstream.Git("clone", "--depth=1", url, w.Path)
+	delete(refs, "refs/heads/release")
+	w.pushes(refs)
 }
