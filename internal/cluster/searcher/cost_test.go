@@ -207,13 +207,18 @@ func TestNewTokensOfOneUserAreOneCallerFromTheirFirstRequests(t *testing.T) {
 // deceptive is a world whose shards find nothing, and take six times the work that they expect at their allowance.
 type deceptive struct {
 	*world
-	asked map[uint32]bool
+	// allowed has the sum of each shard's budgets past its allowance.
+	allowed map[uint32]time.Duration
+	sample  []uint32
 }
 
 func (d *deceptive) Search(_ context.Context, req *wire.SearchRequest, _ fanout.Patience) (*fanout.Found, fanout.Verdict) {
 	const begun, expected, whole = 200 * time.Microsecond, 4 * time.Millisecond, 24 * time.Millisecond
+	if d.sample == nil {
+		d.sample = req.Shards
+	}
 	for _, shard := range req.Shards {
-		d.asked[shard] = true
+		d.allowed[shard] += microseconds(req.FurtherUs)
 	}
 	shards := uint64(len(req.Shards))
 	scan := &wire.SearchResponse{Answered: req.Shards, OutOfBudget: req.FurtherUs == 0}
@@ -227,12 +232,18 @@ func (d *deceptive) Search(_ context.Context, req *wire.SearchRequest, _ fanout.
 func TestAnEstimateFromLittleWorkDoesNotSendASearchToAllShards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The first estimate is 8.4 s of the 10 that the caller may have, and the truth 48.
-		shards, queue := &deceptive{newWorld(2000, 0), map[uint32]bool{}}, admit.New()
+		shards, queue := &deceptive{world: newWorld(2000, 0), allowed: map[uint32]time.Duration{}}, admit.New()
 		queue.Report(admit.Load{Cores: 2})
 		request := &api.SearchRequest{Query: `/\w{9}\d{9}/`, Limit: 50, TimeoutMS: 10_000}
 		_, err := New(Config{Catalog: shards, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, &blobList{})
 		require.True(t, api.HasCode(err, api.CodeTooBroad), "not refused: %v", err)
-		require.Len(t, shards.asked, sampleShards)
+		require.Len(t, shards.sample, sampleShards)
+		const partOfAThird = 10*time.Second/3/2000 + time.Microsecond
+		for shard, allowed := range shards.allowed {
+			if !slices.Contains(shards.sample, shard) {
+				require.LessOrEqual(t, allowed, partOfAThird, "shard %d", shard)
+			}
+		}
 	})
 }
 
