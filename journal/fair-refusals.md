@@ -31,8 +31,7 @@ On a cluster of up to a few hundred shards, a refusal takes up to a third of the
 ## What remains
 
 - A cheap page can be refused that lacks only a few hits, if the cluster is [too busy](bugs/refusals-followed-the-clock.md) to reach them in time.
-- A sample of shards can miss a page's hits if there are no others: 4 times in 10 with 51 hits on 2,000 shards, and once in 20 with 166. `TestAPageWhoseHitsTheSampleOfShardsMissesIsNotRefused` shows it.
-  Only reading the other shards could tell. At full size that would take 47 core-seconds for each hopeless regex, in place of 2.5, on every shard, which is the starvation that the brief warns of. These figures are worked out, not measured.
+- A sample of shards [can miss a page's hits](bugs/a-sample-of-shards-missed-the-hits.md). Its refusal stands if the cluster is too busy to ask the others.
 - Work that isn't charged is never refused. It ends at the deadline, with `budget`.
 
 ## Going further before a refusal

@@ -75,6 +75,9 @@ const (
 	lateTrial = 1.0 / 8
 )
 
+// SurelyAnswered returns the part of a limit under which a page isn't refused.
+func SurelyAnswered(limit time.Duration) time.Duration { return scale(limit, surelyAnswered) }
+
 // trial returns the work that shows that the hits are too rare, if they come at random.
 func (p Progress) trial(limit time.Duration) time.Duration {
 	return scale(limit, min(longestTrial, max(leastTrial, optimistic(p.Hits)/float64(max(1, p.Wanted-p.Hits)))))

@@ -15,12 +15,6 @@ import (
 )
 
 const (
-	// sampleShards is under 2% of 2,000 shards. Up to fewShards, asking all is cheaper than an extra round.
-	sampleShards = 36
-	fewShards    = 64
-	// The sample goes on while its estimate is over mostExtrapolation times its work so far. One that
-	// rests on the beginning of a file or two can be several times too low.
-	mostExtrapolation = 256
 	// briefRound is how long a brief round takes on the caller's share of the cores.
 	briefRound = 25 * time.Millisecond
 	// An estimate of farOver times the limit needs no trial. A silent shard may have left no time for one.
@@ -29,57 +23,6 @@ const (
 
 	narrowing = "Add a longer literal that every match must contain, or narrow it with repo:, org:, path: or lang:."
 )
-
-// sample returns shards that are spread over the cluster, from a starting point that varies between searches.
-func (j *job) sample() []uint32 {
-	view := j.begin.View
-	seed := view.User + view.ContentEpoch*7919 + uint64(len(view.Query))*104729 // Any primes would do.
-	first := int(seed % uint64(len(j.shards)))
-	shards := make([]uint32, min(sampleShards, len(j.shards)))
-	for i := range shards {
-		shards[i] = j.shards[(first+i*len(j.shards)/len(shards))%len(j.shards)]
-	}
-	return shards
-}
-
-// trySample begins the search on a few shards. Placement by hash makes them a fair sample,
-// so they tell whether the page is affordable, and by which key it is full.
-func (p *page) trySample() error {
-	var todo []*shardScan
-	for _, shard := range p.sample() {
-		s := p.scanOf(shard)
-		if !s.done {
-			todo = append(todo, s)
-		}
-	}
-	quota := int(fanout.Quota(uint32(p.limit+1), sampleShards, len(p.shards)))
-	for len(todo) > 0 && !p.late() {
-		req := p.nextRequest(todo)
-		req.Limit = uint32(max(1, quota-len(p.hits)))
-		found, err := p.round(inSample, req)
-		if err != nil {
-			return err
-		}
-		if len(p.hits) >= quota {
-			p.cutOff = p.hits[quota-1].Key
-		}
-		asked, bound := len(todo), p.bound()
-		todo = slices.DeleteFunc(todo, func(s *shardScan) bool { return !s.stopped || !s.fallsShortOf(bound) })
-		// If at most half have stopped at the allowance, those hold some huge file, and the query itself is cheap.
-		if !p.pastAllowance && 2*len(todo) <= asked {
-			return nil
-		}
-		progress := p.progress(found)
-		surelyAffordable := progress.Likely() <= min(p.affordable(), mostExtrapolation*progress.Spent)
-		if len(todo) == 0 || surelyAffordable {
-			return p.admitNextRound(progress, len(p.unfinished()))
-		}
-		if err := p.admitNextRound(progress, len(todo)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // judgement is what a page remembers of its rounds, to judge its cost.
 type judgement struct {

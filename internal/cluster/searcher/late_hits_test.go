@@ -13,7 +13,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAPageWhoseHitsComeAfterHalfOfTheLimitIsNotRefused(t *testing.T) {
@@ -62,13 +61,34 @@ func (u *unsampled) Search(ctx context.Context, req *wire.SearchRequest, patienc
 }
 
 func TestAPageWhoseHitsTheSampleOfShardsMissesIsNotRefused(t *testing.T) {
-	knownbug.Expect(t, "an affordable query is refused if a wide cluster's sample of shards has none of its hits")
-	var err error
 	synctest.Test(t, func(t *testing.T) {
-		shards, queue := &unsampled{haystack: haystack{newWorld(2000, 60)}}, admit.New()
-		queue.Report(admit.Load{Cores: 4000})
-		request := &api.SearchRequest{Query: `/\w{9}\d{9}/`, Limit: 50, TimeoutMS: 1000}
-		_, err = New(Config{Catalog: shards, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, new(blobList))
+		shards := &unsampled{haystack: haystack{newWorld(2000, 60)}}
+		out, err := askWide(t, shards, shards)
+		require.NoError(t, err)
+		require.Len(t, out.results, 50)
 	})
-	require.NoError(t, err)
+}
+
+// askWide searches 2,000 shards on 4,000 cores, where the limit is 62.5 s.
+func askWide(t *testing.T, shards fanout.Shards, catalog Catalog) (*blobList, error) {
+	queue, out := admit.New(), new(blobList)
+	queue.Report(admit.Load{Cores: 4000})
+	request := &api.SearchRequest{Query: `/\w{9}\d{9}/`, Limit: 50, TimeoutMS: 1000}
+	_, err := New(Config{Catalog: catalog, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, out)
+	return out, err
+}
+
+func TestAWideRefusalReadsEachShardToAThirdOfTheLimitAndTakesLittleMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 62500 * time.Millisecond
+		shards := newFruitless(2000, 20*time.Second)
+		_, err := askWide(t, shards, shards)
+		require.True(t, api.HasCode(err, api.CodeTooBroad), "%v", err)
+		var spent time.Duration
+		for shard, left := range shards.left {
+			require.GreaterOrEqual(t, shards.each-left, limit/3/2000, "shard %d", shard)
+			spent += shards.each - left
+		}
+		require.Less(t, spent, limit*2/5)
+	})
 }

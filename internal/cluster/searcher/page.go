@@ -160,7 +160,9 @@ func needOfPage(req *api.SearchRequest) admit.Need {
 // gather finds the page's hits, or refuses its query.
 func (p *page) gather() error {
 	if len(p.shards) > fewShards && !LooksSelective(p.query) {
-		if err := p.trySample(); err != nil {
+		err := p.trySample()
+		isRefuted := api.HasCode(err, api.CodeTooBroad) && p.othersRefuteSample()
+		if err != nil && !isRefuted {
 			return p.refuseIfHopeless(err)
 		}
 	}
