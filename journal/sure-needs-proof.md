@@ -71,6 +71,37 @@ Swift's compiler is in neither Debian 12 nor conda-forge, so it has only written
 | Doubt every call in Kotlin that has a namesake anywhere | It failed an existing test of a plain call. Only extensions, and functions that a bare call might reach, count |
 | Judge Rust's `Cart { size }` | Most of the first 104 disputes. It is a field and a variable at once, so the oracle leaves it out |
 
+## Doubt by default
+
+Each tester still found binders that no list had. So `operands.go` lists the places of an expression instead, and a value's name anywhere else, in braces that hold the use, ends the proof.
+
+| Option | Outcome |
+|---|---|
+| Add the two reported forms to the lists | Not enough: 26 more of 36 written inputs failed |
+| Doubt every use with a closure between it and its variable | Not built. That is much of Kotlin, Ruby and JavaScript |
+| **Doubt each namesake that isn't plainly a use** | Chosen. Its first form doubted 3% to 24% of all uses, by language. After tuning on ten repositories it doubts 1% to 2% |
+
+The known declarations served to test it: it should take none of them for a use. It took 12 of 44,000 outside TypeScript, and 65 of 5,600 there, before the last rules were added.
+Ten new repositories were then judged, at 2,000 clicks each, with the files in memory. Each cell has the rules before and after.
+
+| Repository | Sure | Sure, and disputed | Right one first |
+|---|---|---|---|
+| Click (Python) | 1,940 → 1,940 | 0 → 0 | 100.0% |
+| Immer (TypeScript) | 1,494 → 1,464 | 0 → 0 | 89.7% |
+| JavaPoet | 1,224 → 1,224 | 0 → 0 | 93.4% |
+| Moshi (Kotlin) | 1,245 → 1,242 | 0 → 0 | 95.3% |
+| scala-swing | 548 → 535 | 1 → 1 | 96.0% |
+| Dapper (C#) | 1,133 → 1,125 | 0 → 0 | 91.7% |
+| zlib | 1,432 → 1,411 | 26 → 26 | 87.1% |
+| serde_json | 1,134 → 1,131 | 1 → 1 | 94.6% |
+| Rake | 1,390 → 1,329 | 11 → 11 | 97.8% |
+| Symfony Console | 1,618 → 1,618 | 24 → 24 | 98.6% |
+| All | 13,158 → 13,019 | 63 → 63 | The same in each |
+
+So real code seldom hides a name in an unknown way, and the new default changed no dispute there. A model read one example of each disputed name, and of the first twelve in zlib.
+**Rake's 11 and scala-swing's one were Spur's mistakes,** of three kinds, and were mended afterwards. In the others Spur looked right, and the oracle had no definition in the repository.
+The default doesn't guard against a known declaration whose scope is misjudged, a type's unknown binder, or a macro. Python and shell don't have it.
+
 ## What went wrong on the way
 
 - Java's oracle took a name in an annotation for its declaration, and counted characters for bytes. TypeScript's judged imports that it couldn't resolve. C's told a struct from its `typedef` of the same name. All were mended before both held-out rounds.

@@ -220,6 +220,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A click in an odd file took seconds](a-click-in-an-odd-file-took-seconds.md)
 - [A path with a line break wasn't found](a-path-with-a-line-break-was-not-found.md)
 - [A count of lines had no lag in its JSON](a-count-of-lines-had-no-lag-in-json.md)
+- [A click passed over a binder that no reader knew](unknown-binders-were-passed-over.md)
 - [Definitions that rested on an assumption were called sure](assumed-definitions-were-sure.md)
 - [A first fetch stored one repository's files under another's id](first-fetch-of-a-taken-path.md)
 - [A reused workspace published another project](a-reused-workspace-published-another-project.md)

@@ -20,7 +20,7 @@ func findClosures(s *source) (closures []closure) {
 	var open []int // For each keyword that awaits its end, this has its place among the closures, or none.
 	for i := range s.list {
 		switch {
-		case s.grammar == symbols.PHP && s.is(i, "function") && s.kind(i+1) == '(':
+		case s.grammar == symbols.PHP && s.beginsClosure(i, "function"):
 			body := s.until(i, func(j int) bool { return s.isAny(j, '{', ';') })
 			closures = append(closures, closure{i, s.next(body)})
 		case s.grammar != symbols.Ruby:
@@ -40,6 +40,15 @@ func findClosures(s *source) (closures []closure) {
 		}
 	}
 	return closures
+}
+
+// beginsClosure reports PHP's "function (" and "fn &(", whose keywords may be in any case.
+func (s *source) beginsClosure(i int, keyword string) bool {
+	return s.isBare(i) && strings.EqualFold(s.spelling(i), keyword) && s.kind(s.parametersAfter(i)) == '('
+}
+
+func (s *source) parametersAfter(keyword int) int {
+	return keyword + 1 + count(s.kind(keyword+1) == '&')
 }
 
 // isRubyKeyword rules out the symbols, keys, variables and methods that are spelled as one.
@@ -79,7 +88,7 @@ func (s *source) hides(c closure, d *declaration) bool {
 	if s.grammar != symbols.PHP || d.name > c.opener || s.bytes(d.name)[0] != '$' {
 		return false
 	}
-	keyword := s.next(c.opener + 1)
+	keyword := s.next(s.parametersAfter(c.opener))
 	if !s.is(keyword, "use") {
 		return true
 	}

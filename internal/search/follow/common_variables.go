@@ -420,8 +420,8 @@ func (v *variableReader) endOfBody(from int) int {
 	}
 }
 
-func (v *variableReader) followsCondition(i int) bool {
-	return v.kind(i-1) == ')' && v.is(v.partner(i-1)-1, "if", "for", "while") || v.is(i-1, "else")
+func (s *source) followsCondition(i int) bool {
+	return s.kind(i-1) == ')' && s.is(s.partner(i-1)-1, "if", "for", "while") || s.is(i-1, "else")
 }
 
 // readDeclarer reads "let a", "let mut a", "let {a, b: c}" and "let Some(a)".
@@ -524,20 +524,28 @@ func (v *variableReader) nameBefore(opener int) int {
 
 func (v *variableReader) holdsParameters(opener int) bool {
 	name, after := v.nameBefore(opener), v.partner(opener)+1
+	keyword := name - count(v.kind(name) == '&')
 	mayBeType := v.grammar == symbols.Kotlin || v.grammar == symbols.Swift && !v.isAny(opener-1, '{', ']') // as in "(Int) -> Cart"
 	switch d := v.innermost(); {
 	case v.grammar == symbols.Rust:
 		return v.endsArmPattern(opener) || v.is(name-1, "fn")
+	case v.grammar == symbols.PHP && (v.beginsClosure(keyword, "function") || v.beginsClosure(keyword, "fn")):
+		return true
 	case v.kind(after) == arrow && !v.followsOperand(opener) && !v.is(name, "typeof") && !mayBeType:
 		return true
-	case v.common.typesComeFirst:
+	case v.common.typesComeFirst, v.grammar == symbols.Ruby && v.startsLine(opener):
 		return false
-	case d != nil && d.name == name, v.isBare(name) && v.is(name, "function", "fn", "fun", "catch") && v.keywords[v.spelling(name)], v.is(name-1, "function", "fn", "func", "fun", "def"):
+	case d != nil && d.name == name, v.isKeyword(name, "function", "fun", "catch"), v.isKeyword(name-1, "function", "func", "fun", "def"):
 		return true
 	case v.grammar == symbols.Swift && v.isBare(name) && v.is(name, "init", "subscript"), v.grammar == symbols.Kotlin && v.is(name, "constructor"):
 		return true
 	}
-	return v.kind(name) != word && (v.is(name-2, "func", "def") || v.is(name-3, "func", "def")) && !v.closes(name) // an operator
+	return v.kind(name) != word && (v.isKeyword(name-2, "func", "def") || v.isKeyword(name-3, "func", "def")) && !v.closes(name) // an operator
+}
+
+// isKeyword reports one of some words, unless it is an ordinary name in this language.
+func (s *source) isKeyword(i int, spellings ...string) bool {
+	return s.isBare(i) && s.is(i, spellings...) && s.keywords[s.spelling(i)]
 }
 
 // readMixins reads PHP's "use A, B;" and Ruby's "include A" in a class.

@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // The readers know the usual ways to declare a name, and not all. So what the scopes give is checked against
-// the tokens between it and the use. This file has those checks.
+// the tokens between it and the use. Any of those that spells the name is a doubt, unless it is a known declaration or plainly a use.
 
 // checkScope notes a doubt if something nearer than what was found may give a bare name its meaning. It returns such places.
 func (r *resolver) checkScope(u use, found []target) (rivals []target) {
@@ -24,13 +25,14 @@ func (r *resolver) checkScope(u use, found []target) (rivals []target) {
 	} else if body := s.outermostFunction(u.at); body != nil {
 		from = body.body
 	}
+	isValue := len(found) > 0 && found[0].namesValue()
 	// Within a string, a comprehension binds its name after the use.
 	last := max(u.at, s.until(u.at, func(i int) bool { return s.kind(i) != embedded })-1)
 	for i := last; i >= from && len(rivals) < filesPerName && s.steps >= 0; i-- {
 		if !s.is(i, u.name) || s.isMember(i) || len(found) > 0 && found[0].in == s && found[0].name == i {
 			continue
 		}
-		if s.mayBind(i, u.at) {
+		if s.mayBind(i, u.at) || isValue && s.isUnexplained(i, u.at) {
 			rivals = append(rivals, target{s, newDeclaration(i, variable, visibility{scope: i})})
 		}
 		r.doubtIf(isLocal && s.is(s.startOfLine(i), "global"))
@@ -38,8 +40,69 @@ func (r *resolver) checkScope(u use, found []target) (rivals []target) {
 	if len(found) > 0 && isShared(found[0].declaration) {
 		rivals = slices.Concat(rivals, s.extendedInScala(u), r.extendedInSwift(u, found[0]))
 	}
-	r.doubtIf(len(rivals) > 0 || len(found) > 0 && r.mayMeanAnother(u, found[0]))
+	r.doubtIf(len(rivals) > 0 || len(found) > 0 && (found[0].mayBeMisread() || r.mayMeanAnother(u, found[0])))
 	return rivals
+}
+
+// namesValue rules out types, whose uses needn't be in expressions.
+func (t target) namesValue() bool {
+	return t.role == variable && !t.isMacro || (t.role == function || t.role == imported) && !isCapitalized(t.in.spelling(t.name))
+}
+
+// isUnexplained reports a token whose braces hold a later one, and which is neither a known declaration nor plainly a use.
+func (s *source) isUnexplained(i, used int) bool {
+	if !s.checksOperands() || s.kind(i) != word || s.isMember(i+1) {
+		return false
+	}
+	at := s.unprovedAt(i)
+	if at == none || used > s.endOfBraces(at) {
+		return false
+	}
+	s.steps -= len(s.declarations) / stepsPerToken
+	return s.declaredAt(i) == nil
+}
+
+// mayBeMisread reports a variable that a reader took to be declared where its name is plainly used. One of the two is wrong.
+func (t target) mayBeMisread() bool {
+	isLocal := t.role == variable && !t.isAlsoUse && t.owner == "" && t.end == none
+	return isLocal && t.in.checksOperands() && t.in.unprovedAt(t.name) == none
+}
+
+// checksOperands leaves out Go, whose reader knows every declaration, and the languages in which a block is no scope.
+func (s *source) checksOperands() bool {
+	return s.grammar != symbols.Go && s.grammar != symbols.Python && s.grammar != symbols.PHP && s.grammar != symbols.Shell
+}
+
+// blocksOfPHP are the words before the braces that share their variables with the code around them.
+var blocksOfPHP = wordsOf("catch declare do else elseif finally for foreach if match switch try while")
+
+// crossesUnknownBraces reports whether some braces of PHP that hold a use, and not its variable, are neither such a block nor a known function's.
+func (s *source) crossesUnknownBraces(u use, t target) bool {
+	if t.in != s || u.name[0] != '$' {
+		return false
+	}
+	for brace := range s.groupsAround(u.at) {
+		if brace < t.name {
+			break
+		}
+		if s.kind(brace) != '{' || blocksOfPHP[strings.ToLower(s.spelling(s.headOf(brace)))] {
+			continue
+		}
+		isOwn := s.kind(s.around(t.name)) == '(' && s.until(s.around(t.name), func(i int) bool { return s.kind(i) == '{' }) == brace
+		s.steps -= len(s.closures) / stepsPerToken
+		if !isOwn && s.closureAround(brace).end != s.next(brace) {
+			return true
+		}
+	}
+	return false
+}
+
+// headOf returns the token before a body, or before the parentheses that lead up to it.
+func (s *source) headOf(body int) int {
+	if s.kind(body-1) == ')' {
+		return s.partner(body-1) - 1
+	}
+	return body - 1
 }
 
 // mayMeanAnother reports the places where a language looks a bare name up by other rules than those of its scopes.
@@ -68,6 +131,8 @@ func (r *resolver) mayMeanAnother(u use, t target) bool {
 		}
 		hasLaterStar := t.in == s && t.isAtTop() && t.role != imported && bytes.Contains(s.text[s.at(t.name).end:], []byte(" import *"))
 		return hasLaterStar && len(s.inPackage(r, s, "", u)) > 0
+	case symbols.PHP:
+		return s.crossesUnknownBraces(u, t)
 	case symbols.Shell:
 		return s.mayMeanAnotherInShell(u, t)
 	}
@@ -211,10 +276,7 @@ var plainScopes = wordsOf("if else for while do when try catch finally init get 
 func (s *source) mayHaveOtherSelf(at int) bool {
 	body := s.enclosing(at)
 	for brace := range s.groupsAround(at) {
-		before := brace - 1
-		if s.kind(before) == ')' {
-			before = s.partner(before) - 1
-		}
+		before := s.headOf(brace)
 		isOwnBody := body != nil && s.around(brace) <= s.around(body.name)
 		if s.kind(brace) == '{' && !isOwnBody && s.kind(before) != arrow && !plainScopes[s.spelling(before)] {
 			return true
@@ -224,7 +286,11 @@ func (s *source) mayHaveOtherSelf(at int) bool {
 }
 
 // mayMeanItsType reports C#'s "Color.Red" beside a property "Color Color", and a call beside a variable that has a method's name.
+// So it does a function that is named for a type, where it isn't called.
 func (s *source) mayMeanItsType(u use, t target) bool {
+	if t.role == function && s.family == onTheJVM && looksLikeType(u.name) && t.owner != u.name {
+		return !s.opens(s.pastTypeArguments(u.at)) || s.is(u.at-1, "new", "extends", "with", ":")
+	}
 	if t.role != variable || !s.overloads {
 		return false
 	}

@@ -219,11 +219,7 @@ func (r *resolver) mayMeanAnotherInRuby(u use, t target) bool {
 		if !c.holds(u.at) || s.is(c.opener, "class") {
 			return false
 		}
-		method := c.opener - 1
-		if s.kind(method) == ')' {
-			method = s.partner(method) - 1
-		}
-		return changesSelf[s.spelling(method)] || body != nil && body.role == class
+		return changesSelf[s.spelling(s.headOf(c.opener))] || body != nil && body.role == class
 	})
 }
 

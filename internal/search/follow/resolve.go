@@ -39,6 +39,7 @@ func (r *resolver) bindings(s *source, at int) []target {
 	case !d.isAlsoUse:
 		// In C's "cache_t cache ALIGNED = 0", the last name may be a macro.
 		r.doubtIf(s.grammar == symbols.C && d.role == variable && len(s.named(name, func(d *declaration) bool { return d.isMacro })) > 0)
+		r.doubtIf(target{s, d}.mayBeMisread())
 		return []target{{s, d}}
 	case d.from > at: // Go's "a, err :=" may use an earlier err of the same scope.
 		return s.named(name, func(other *declaration) bool { return other.scope == d.scope && other.name <= at })
