@@ -3,45 +3,61 @@ package locations
 import (
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/internal/index/access"
 )
 
-// leastBunch locations take about as long to count as one takes to test.
-const leastBunch = 32
+const (
+	// leastBunch locations take about as long to count as one takes to test.
+	leastBunch = 32
+	// LargestBunch paths are matched in under a millisecond, so a request that must stop loses little of that work.
+	LargestBunch = 4096
+)
 
 // UnbunchedOversized names the list of the oversized files that are in none of OversizedBunches. It isn't stored.
 var UnbunchedOversized = ListName{kind: IsOversized, id: 1}
 
+// Bunch is some of a run's oversized files, live or not, which differ in nothing that a query or a right can test but their paths.
+type Bunch struct {
+	List List
+	// Set has the same positions.
+	Set *roaring.Bitmap
+}
+
 // oversizedFiles divides a run's list of those. Every search of content must count them, and one push may bring millions.
 type oversizedFiles struct {
-	bunches []List
+	bunches []Bunch
 	rest    List
 }
 
-// OversizedBunches returns long lists of oversized files, live or not. Those of one list have the same repository, word and owner,
-// so one of them tells who can read them all. The first call reads all of their positions.
-func (r *Run) OversizedBunches() []List { return r.divideOversized().bunches }
+// OversizedBunches returns what the caller must not change. The first call reads all oversized positions.
+func (r *Run) OversizedBunches() []Bunch { return r.divideOversized().bunches }
 
 func (r *Run) divideOversized() oversizedFiles {
 	if known := r.oversized.Load(); known != nil {
 		return *known
 	}
-	type filing struct {
+	type properties struct {
 		repo, owner uint32
 		word        access.Word
+		flags       Flags
+		language    string
 	}
-	alike := map[filing]List{}
+	alike := map[properties]List{}
 	for _, position := range r.With(IsOversized, 0) {
 		at := r.At(position)
-		key := filing{at.Repo(), at.Owner(), at.Word()}
+		key := properties{at.Repo(), at.Owner(), at.Word(), at.Flags(), at.Language()}
 		alike[key] = append(alike[key], position)
 	}
 	var files oversizedFiles
-	for _, list := range alike {
-		if len(list) >= leastBunch {
-			files.bunches = append(files.bunches, list)
-		} else {
-			files.rest = append(files.rest, list...)
+	for _, all := range alike {
+		for list := range slices.Chunk(all, LargestBunch) {
+			if len(list) >= leastBunch {
+				files.bunches = append(files.bunches, Bunch{list, roaring.BitmapOf(list...)})
+			} else {
+				files.rest = append(files.rest, list...)
+			}
 		}
 	}
 	slices.Sort(files.rest)

@@ -2,12 +2,10 @@ package scan
 
 import (
 	"math"
-	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/search/query"
 )
 
 // countOversized counts, by shard, the locations in scope that are too large to be searched whole.
@@ -27,33 +25,10 @@ func (r *request) countOversized() (counts map[uint32]uint32) {
 	return counts
 }
 
-func (s *shardView) oversizedInScope() (count uint32) {
-	if slices.ContainsFunc(s.Terms, tellsFilesApart) {
-		count = s.countInScope(locations.IsOversized, locations.ListOf(locations.IsOversized, 0), math.MaxUint32)
-	} else {
-		count = s.countInScope(locations.IsOversized, locations.UnbunchedOversized, math.MaxUint32) + s.bunchedInScope()
-	}
+func (s *shardView) oversizedInScope() uint32 {
+	count := s.countInScope(locations.IsOversized, locations.UnbunchedOversized, math.MaxUint32) + s.bunchedInScope()
 	if s.readsCode() {
 		count += s.crowdedInScope()
-	}
-	return count
-}
-
-// tellsFilesApart reports whether a term may rule out some of a repository's oversized files, and not others.
-func tellsFilesApart(t query.Term) bool { return !readsContent(t.Kind) && !readsRepo(t.Kind) }
-
-// bunchedInScope counts the oversized files of repositories that have many, with one test for each repository.
-func (s *shardView) bunchedInScope() (count uint32) {
-	for i, run := range s.Stack {
-		var inScope []locations.List
-		for _, bunch := range run.OversizedBunches() {
-			if s.spend(costOfTest) && s.inScope(run.At(bunch[0])) {
-				inScope = append(inScope, bunch)
-			}
-		}
-		if len(inScope) > 0 {
-			count += s.Sights.lives[i].CountAt(run, s.view.ContentEpoch, inScope, &s.scratch)
-		}
 	}
 	return count
 }

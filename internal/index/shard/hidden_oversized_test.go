@@ -11,7 +11,6 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestHiddenOversizedFilesAddLittleWorkToASearch(t *testing.T) {
@@ -44,34 +43,61 @@ func TestReadableOversizedFilesAddLittleWorkToASearch(t *testing.T) {
 }
 
 func TestOversizedFilesAddLittleWorkToASearchThatExcludesAPath(t *testing.T) {
-	knownbug.Expect(t, "a search with a qualifier on files tests each oversized file")
 	requireOversizedFilesAreNotEachTested(t, "needle -path:vendor")
 }
 
-func requireOversizedFilesAreNotEachTested(t *testing.T, source string) {
-	const many = 20_000
+func TestOversizedFilesAddLittleWorkToASearchByLanguageOrClass(t *testing.T) {
+	for _, source := range []string{"needle lang:sql", "needle -lang:go", "needle -is:test"} {
+		requireOversizedFilesAreNotEachTested(t, source)
+	}
+}
+
+func TestOversizedPathsAreMatchedOnceForAllQueriesWithATerm(t *testing.T) {
+	w := withManyOversized(t)
+	w.countOversized("other path:data/")
+	for source, want := range map[string]int{"needle path:data/": manyOversized, "needle -path:data/": 0} {
+		found := w.countOversized(source)
+		require.EqualValues(t, want, found.Oversized[0])
+		require.Less(t, found.Work.IndexNs, uint64(manyOversized*cost.Test/2))
+	}
+	require.EqualValues(t, manyOversized, w.countOversized("needle path:DATA/").Oversized[0])
+	require.Zero(t, w.countOversized("needle path:DATA/ case:yes").Oversized[0])
+}
+
+const manyOversized = 20_000
+
+func withManyOversized(t *testing.T) *world {
 	w := newWorld(t, 1)
 	files := numbered(10, "needle")
-	for i := range many {
+	for i := range manyOversized {
 		files[fmt.Sprintf("data/%d.sql", i)] = oversized
 	}
 	w.push(1, files)
-	found := w.search(&wire.SearchRequest{View: w.now(source), Limit: 50, CountOversized: true}, member())
-	require.EqualValues(t, many, found.Oversized[0])
-	require.Less(t, found.Work.IndexNs, uint64(many*cost.Test/2))
+	return w
 }
 
-// A path: term has each file tested by itself.
+func (w *world) countOversized(source string) *wire.SearchResponse {
+	return w.search(&wire.SearchRequest{View: w.now(source), Limit: 50, CountOversized: true}, member())
+}
+
+func requireOversizedFilesAreNotEachTested(t *testing.T, source string) {
+	found := withManyOversized(t).countOversized(source)
+	require.EqualValues(t, manyOversized, found.Oversized[0])
+	require.Less(t, found.Work.IndexNs, uint64(manyOversized*cost.Test/2))
+}
+
+// The model tests each file by itself.
 func TestOversizedFilesCountTheSameByRepositoryAsOneByOne(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	w := newWorld(t, 1)
 	everything := access.Reader{Admin: true}
-	for step := range 40 {
+	for step := range 20 {
 		repo := 1 + random.Uint32N(3)
 		w.setWord(repo, []access.Word{access.Public(1, 0), access.Private(1), access.Private(2)}[random.IntN(3)])
 		files := map[string]string{}
-		for range 1 << random.IntN(9) {
-			files[fmt.Sprint("data/", random.IntN(200))] = []string{oversized, oversized, "needle\n"}[random.IntN(3)]
+		for range 1 << (step % 13) {
+			form := []string{"data/%d.sql", "data/%d.go", "vendor/%d.go", "src/data%d_test.go"}[random.IntN(4)]
+			files[fmt.Sprintf(form, random.IntN(800))] = []string{oversized, oversized, "needle\n"}[random.IntN(3)]
 		}
 		w.push(repo, files)
 		if step%7 == 0 {
@@ -79,10 +105,13 @@ func TestOversizedFilesCountTheSameByRepositoryAsOneByOne(t *testing.T) {
 		}
 		for _, run := range []scan.Run{member(), member(1), {Reader: everything, Ranker: everything}} {
 			for _, epoch := range []uint64{w.epoch(), 1 + random.Uint64N(w.epoch())} {
-				count := func(source string) uint32 {
-					return w.search(&wire.SearchRequest{View: view(source, epoch, w.epoch()), Limit: 1, CountOversized: true}, run).Oversized[0]
+				for _, source := range []string{
+					"needle", "needle path:data", "needle -path:*.go", "needle -path:/77", "needle lang:go -is:test", "needle OR path:vendor",
+					"needle (path:vendor OR repo:o/2 OR -path:/1.*sql/)", "needle NOT (path:src/ OR (is:vendored path:12))", "needle NOT (other path:data)",
+				} {
+					req := &wire.SearchRequest{View: view(source, epoch, w.epoch()), Limit: 1, CountOversized: true}
+					require.Equal(t, w.ask(req.View).oversized(run), w.search(req, run).Oversized[0], "%s at step %d, epoch %d", source, step, epoch)
 				}
-				require.Equal(t, count("needle NOT path:absent"), count("needle"), "step %d, epoch %d", step, epoch)
 			}
 		}
 	}
