@@ -1,7 +1,21 @@
 package mirror
 
+import (
+	"context"
+	"time"
+)
+
 // AwaitJobs waits for the work that webhooks have started.
 func (m *Mirror) AwaitJobs() { _ = m.jobs.wait() }
 
 // SSHSlots is how many webhooks' jobs an ssh host gets at once.
 const SSHSlots = sshSlots
+
+// BeginPass starts a pass's jobs, and doesn't wait for them.
+func (m *Mirror) BeginPass() { m.pass() }
+
+// ReportCheck tells the server that a repository has just been found in step.
+func (m *Mirror) ReportCheck(ctx context.Context, repo string) error {
+	m.sources[0].health.noteCheck(repo, time.Now(), nil)
+	return m.report(ctx)
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/sync/mirror"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -220,6 +221,48 @@ func TestASyncWhoseFetchFailsHasNotMissedARepository(t *testing.T) {
 	require.NotNil(t, g.spur.Files("o/r0"))
 	takeTurns("it is missing from its source: 404")
 	require.Nil(t, g.spur.Files("o/r0"))
+}
+
+func TestASyncThatIsStillFetchingHasNotMissedARepository(t *testing.T) {
+	for name, weakPassesFirst := range map[string]int{"it began before the loss": 0, "it began after the loss": 1} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 2, "")
+			both, one := map[string]int{"o/sub/r0": 1, "o/sub/r1": 2}, map[string]int{"o/sub/r1": 2}
+			strong := g.config
+			strong.Data = t.TempDir()
+			g.home.Write(files{"token": "a-token-that-sees-less"})
+			g.mirrorWith("/o/sub", g.home.Join("token"))
+			g.setIDs(both)
+			g.pass()
+			weakPasses := func(count int) {
+				g.setIDs(one)
+				for range count {
+					_ = g.once()
+				}
+				g.setIDs(both)
+			}
+			m, err := mirror.Open(t.Context(), strong)
+			require.NoError(t, err)
+			defer m.Close()
+			g.setIDs(one)
+			require.NoError(t, m.Once())
+			weakPasses(weakPassesFirst)
+
+			host := *g.serve.Load()
+			g.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+				if strings.Contains(r.URL.Path, "/r0.git/") {
+					<-r.Context().Done()
+					return
+				}
+				host.ServeHTTP(rw, r)
+			})
+			m.BeginPass()
+			weakPasses(1)
+			require.NoError(t, m.ReportCheck(t.Context(), "o/sub/r1"))
+			weakPasses(2)
+			require.Equal(t, files{"a": "own"}, g.spur.Files("o/sub/r0"))
+		})
+	}
 }
 
 func (g *group) mirrorWithWeakerToken() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spur-search/spur/api"
@@ -29,6 +30,7 @@ func (m *Mirror) planOffline(listed []target) error {
 
 // planWithServer makes a plan from the server's list too. Its error says that nothing may be deleted.
 func (m *Mirror) planWithServer(ctx context.Context, listed []target) error {
+	began := time.Now()
 	matched := newMatching(m.sources, listed, m.records.snapshot())
 	seen := &secrets{byCommit: map[string]string{}, moved: map[string]string{}}
 	// perFolder counts the repositories that came from each organisation or subgroup.
@@ -64,7 +66,7 @@ func (m *Mirror) planWithServer(ctx context.Context, listed []target) error {
 	m.adoptRunners(matched.runners)
 	m.warnOfLeftovers(matched, perFolder)
 	err := m.adopt(matched, seen)
-	m.beginReports(matched)
+	m.beginReports(matched, began)
 	return err
 }
 
@@ -148,7 +150,7 @@ func (m *Mirror) saveMatch(p *pair) error {
 }
 
 // beginReports tells each source's health which repositories it answers for in this pass.
-func (m *Mirror) beginReports(matched *matching) {
+func (m *Mirror) beginReports(matched *matching, began time.Time) {
 	wanted, held := map[*source]map[string]*api.Repo{}, map[string][]string{}
 	for _, from := range m.sources {
 		wanted[from] = map[string]*api.Repo{}
@@ -163,6 +165,16 @@ func (m *Mirror) beginReports(matched *matching) {
 		held[repo.Sync] = append(held[repo.Sync], repo.Name)
 	}
 	for _, from := range m.sources {
-		from.health.begin(from.syncName(), wanted[from], held[from.syncName()])
+		from.health.begin(from.syncName(), wanted[from], held[from.syncName()], heldByOthers(matched, from, began))
 	}
+}
+
+func heldByOthers(matched *matching, from *source, began time.Time) map[string]*awaited {
+	others := map[string]*awaited{}
+	for _, p := range matched.listed {
+		if p.from == from && p.repo != nil && p.repo.Sync != "" && p.repo.Sync != from.syncName() {
+			others[p.name] = &awaited{since: began, isMissed: strings.Contains(p.repo.SyncError, errMissing.Error())}
+		}
+	}
+	return others
 }

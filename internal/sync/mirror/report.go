@@ -43,11 +43,20 @@ type check struct {
 	failure string
 	// isHeld says that the server holds this source to the repository, and shouldBeHeld that it is this source's.
 	isHeld, shouldBeHeld bool
+	// awaited is set from its listing to its check, while another sync holds it.
+	awaited *awaited
+}
+
+// awaited keeps another sync from taking a check that is still to come for a miss. See confirmNoOtherMirrors.
+type awaited struct {
+	// since is no later than the reading of isMissed, which says that the other sync has lost the repository.
+	since    time.Time
+	isMissed bool
 }
 
 // begin starts a pass. wanted has the repositories of the source by name, with nil for
-// those that the server lacks, and held names all that the server holds the source to.
-func (h *health) begin(name string, wanted map[string]*api.Repo, held []string) {
+// those that the server lacks, and held names all that the server holds the source to. others has those that it lists, and another sync holds.
+func (h *health) begin(name string, wanted map[string]*api.Repo, held []string, others map[string]*awaited) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	checks := map[string]*check{}
@@ -56,7 +65,7 @@ func (h *health) begin(name string, wanted map[string]*api.Repo, held []string) 
 	}
 	for repo, onServer := range wanted {
 		c := cmp.Or(h.checks[strings.ToLower(repo)], &check{repo: repo})
-		c.isHeld, c.shouldBeHeld = false, false
+		c.isHeld, c.shouldBeHeld, c.awaited = false, false, others[repo]
 		if onServer != nil {
 			// Another sync's repository is taken only by a check that passes.
 			c.isHeld, c.shouldBeHeld = onServer.Sync == name, onServer.Sync == name || onServer.Sync == ""
@@ -82,7 +91,7 @@ func (h *health) noteCheck(repo string, began time.Time, err error) {
 		h.checks = map[string]*check{}
 	}
 	c := cmp.Or(h.checks[strings.ToLower(repo)], &check{repo: repo})
-	c.failure = brief(err)
+	c.failure, c.awaited = brief(err), nil
 	if err == nil {
 		c.passed, c.shouldBeHeld = began, true
 	}
@@ -139,12 +148,16 @@ func summarise(checks []check, overdueBefore time.Time) *api.SyncReport {
 	slices.SortFunc(checks, func(a, b check) int { return cmp.Or(a.passed.Compare(b.passed), cmp.Compare(a.repo, b.repo)) })
 	report := &api.SyncReport{}
 	var rest []time.Time
+	var awaitedSince time.Time
 	for _, c := range checks {
-		isException := c.failure != "" || (c.shouldBeHeld && c.passed.Before(overdueBefore))
+		isException := c.failure != "" || (c.shouldBeHeld && c.passed.Before(overdueBefore)) || (c.awaited != nil && c.awaited.isMissed)
 		if isException && len(report.Failing) < api.MaxSyncList {
 			report.Failing = append(report.Failing, api.SyncFailure{Repo: c.repo, LastChecked: c.passed, Error: c.failure})
 		} else if c.shouldBeHeld {
 			rest = append(rest, c.passed)
+		}
+		if c.awaited != nil {
+			awaitedSince = c.awaited.since
 		}
 		switch {
 		case len(report.Add)+len(report.Remove) == api.MaxSyncList:
@@ -156,6 +169,9 @@ func summarise(checks []check, overdueBefore time.Time) *api.SyncReport {
 	}
 	if len(rest) > 0 {
 		report.LastChecked = rest[0]
+	}
+	if !awaitedSince.IsZero() && awaitedSince.Before(report.LastChecked) {
+		report.LastChecked = awaitedSince
 	}
 	return report
 }

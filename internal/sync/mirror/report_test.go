@@ -14,7 +14,7 @@ import (
 func TestAReportIsBoundedAndMakesNothingLookFresher(t *testing.T) {
 	const repos = 2*api.MaxSyncList + 1
 	var h health
-	h.begin("ours", nil, nil)
+	h.begin("ours", nil, nil, nil)
 	second := func(n int) time.Time { return time.Unix(int64(n), 0) }
 	for i := range repos {
 		h.noteCheck(fmt.Sprint("o/", i), second(i), nil)

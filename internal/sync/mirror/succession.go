@@ -55,11 +55,17 @@ func (m *Mirror) confirmNoOtherMirrors(ctx context.Context, f facts) error {
 	return nil
 }
 
-// couldNotTell reports a sync whose last pass failed for a repository in some other way than by missing it.
+// couldNotTell reports a sync that has yet to check a repository, or has failed in some other way than by missing it.
 func couldNotTell(other api.Sync, repo string) bool {
-	return other.Error != "" || slices.ContainsFunc(other.Failing, func(failure api.SyncFailure) bool {
-		return failure.Repo == repo && !strings.Contains(failure.Error, errMissing.Error())
-	})
+	if other.Error != "" {
+		return true
+	}
+	for _, failure := range other.Failing {
+		if failure.Repo == repo {
+			return !strings.Contains(failure.Error, errMissing.Error())
+		}
+	}
+	return len(other.Failing) >= api.MaxSyncList // The list may have been cut.
 }
 
 // mayHave reports a sync whose source may include a repository.
