@@ -726,6 +726,8 @@ type BeginResponse struct {
 	RefsUs uint64 `protobuf:"varint,31,opt,name=refs_us,json=refsUs,proto3" json:"refs_us,omitempty"`
 	// A readable repository that the query omits, since no push has named its default branch.
 	UnnamedBranch string `protobuf:"bytes,240,opt,name=unnamed_branch,json=unnamedBranch,proto3" json:"unnamed_branch,omitempty"`
+	// There were too many other repositories to tell whether there is one.
+	ManyOtherBranches bool `protobuf:"varint,241,opt,name=many_other_branches,json=manyOtherBranches,proto3" json:"many_other_branches,omitempty"`
 	// The cluster's format.
 	Format      uint32       `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	Provisional *Provisional `protobuf:"bytes,300,opt,name=provisional,proto3" json:"provisional,omitempty"`
@@ -910,6 +912,13 @@ func (x *BeginResponse) GetUnnamedBranch() string {
 		return x.UnnamedBranch
 	}
 	return ""
+}
+
+func (x *BeginResponse) GetManyOtherBranches() bool {
+	if x != nil {
+		return x.ManyOtherBranches
+	}
+	return false
 }
 
 func (x *BeginResponse) GetFormat() uint32 {
@@ -5221,7 +5230,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
-	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xf3\x05\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xa4\x06\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -5247,7 +5256,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\vpush_owners\x18\x1e \x03(\tR\n" +
 	"pushOwners\x12\x17\n" +
 	"\arefs_us\x18\x1f \x01(\x04R\x06refsUs\x12&\n" +
-	"\x0eunnamed_branch\x18\xf0\x01 \x01(\tR\runnamedBranch\x12\x17\n" +
+	"\x0eunnamed_branch\x18\xf0\x01 \x01(\tR\runnamedBranch\x12/\n" +
+	"\x13many_other_branches\x18\xf1\x01 \x01(\bR\x11manyOtherBranches\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x124\n" +
 	"\vprovisional\x18\xac\x02 \x01(\v2\x11.spur.ProvisionalR\vprovisional\x12\x1b\n" +
 	"\bconfirms\x18\xad\x02 \x01(\bR\bconfirms\"W\n" +

@@ -588,6 +588,18 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.ManyOtherBranches {
+		i--
+		if m.ManyOtherBranches {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.UnnamedBranch) > 0 {
 		i -= len(m.UnnamedBranch)
 		copy(dAtA[i:], m.UnnamedBranch)
@@ -5279,6 +5291,9 @@ func (m *BeginResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ManyOtherBranches {
+		n += 3
+	}
 	if m.Provisional != nil {
 		l = m.Provisional.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -8832,6 +8847,26 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnnamedBranch = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 241:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManyOtherBranches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ManyOtherBranches = bool(v != 0)
 		case 300:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)

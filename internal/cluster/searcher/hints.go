@@ -71,6 +71,9 @@ func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice 
 		given.Hint = strings.TrimSpace(given.Hint + " No push has named the default branch of some repositories, such as " + repo +
 			", so a branch's name leaves them out. ref:HEAD searches every default branch.")
 	}
+	if j.begin.ManyOtherBranches {
+		given.Hint = strings.TrimSpace(given.Hint + " A branch's name leaves out the default branches that have another, or that no push has named. ref:HEAD searches them all.")
+	}
 	return given
 }
 

@@ -152,7 +152,7 @@ func (s *scope) addSelection(resp *wire.BeginResponse) {
 	var shards *roaring.Bitmap
 	if c := s.choice; c != nil {
 		resp.View.Refs, resp.Named, shards = c.encode(), c.named(), c.shards()
-		resp.UnnamedBranch = c.findUnnamed()
+		resp.UnnamedBranch, resp.ManyOtherBranches = c.findUnnamed()
 		resp.RefsUs = uint64(c.work.Microseconds())
 	} else {
 		resp.Named, shards = s.named(), s.shards(s.query.Root)

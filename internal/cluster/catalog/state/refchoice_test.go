@@ -353,3 +353,18 @@ func BenchmarkChangeOfAccessWithRefs(b *testing.B) {
 		h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch}, setReaders("o/0", fmt.Sprint("user:", i)))
 	}
 }
+
+func TestADefaultBranchWithNoNameIsToldOfPastManyOthers(t *testing.T) {
+	h := withRefs(t)
+	for i := range 2000 {
+		name := fmt.Sprint("many/r", i)
+		h.write(&wire.Batch{}, setPublic(name))
+		h.index(&wire.Commit{Id: "c1", Branch: "main"}, name)
+	}
+	require.False(t, h.begin("ann", "org:many branch:main", 0).ManyOtherBranches)
+	h.write(&wire.Batch{}, setPublic("many/unnamed"))
+	h.index(&wire.Commit{Id: "c1"}, "many/unnamed")
+	require.Equal(t, "many/unnamed", h.begin("ann", "org:many branch:main", 0).UnnamedBranch)
+	require.True(t, h.begin("ann", "org:many branch:master", 0).ManyOtherBranches)
+	require.False(t, h.begin("ann", "org:many (branch:master OR ref:HEAD)", 0).ManyOtherBranches)
+}

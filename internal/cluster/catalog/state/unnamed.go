@@ -11,29 +11,29 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 )
 
-// unnamedSample bounds the look for default branches with no name, which no table lists. It is as many as a page of repositories.
-const unnamedSample = 1000
+// mostUnnamedWork bounds the look for default branches with no name, which no table lists.
+// It passes all that a query can select, and reads about a thousand others.
+const mostUnnamedWork = 2*api.MaxRefsInScope*cost.CatalogStep + 1000*cost.CatalogRow
 
 // findUnnamed returns a repository that a query for default branches by name omits, since no push has named its own, or "".
-// It tries those that the query chooses from, and then the first others in scope. It counts only what the caller can read.
-func (c *refChoice) findUnnamed() string {
+// It tries those that the query chooses from, and then others in scope until it gives up. It counts only what the caller can read.
+func (c *refChoice) findUnnamed() (name string, gaveUp bool) {
 	if !c.asksForDefaultsByName() {
-		return ""
+		return "", false
 	}
-	tried := 0
+	limit := c.work + mostUnnamedWork
 	for id := range c.reposInScope {
 		if !c.mayKnow(id) {
 			continue
 		}
-		if name := c.nameIfUnnamed(id); name != "" {
-			return name
+		if c.work > limit {
+			return "", !c.hasOtherDefaults()
 		}
-		tried++
-		if tried == unnamedSample {
-			break
+		if name := c.nameIfUnnamed(id); name != "" {
+			return name, false
 		}
 	}
-	return ""
+	return "", false
 }
 
 // asksForDefaultsByName is false for ref:v1, which no one would take for a default branch.
