@@ -164,17 +164,22 @@ func countsReportGaps(w *world) {
 	require.NotEmpty(w, w.count(api.CountRequest{Query: "repo:@/r repo:@/other"}).Hint)
 }
 
-func TestCountsOfCostlyFiles(t *testing.T) {
+func costlyCount() api.CountRequest {
+	return api.CountRequest{Query: "org:@ " + slowerRegexes(), By: api.ByLanguage}
+}
+
+// withCostlyFiles also returns a user who can read none of those, and their costlyCount from before the files came.
+func withCostlyFiles(t *testing.T, binary string) (w, outsider *world, before *api.CountResponse) {
 	t.Parallel()
 	cluster := harness.NewCluster(t)
+	cluster.Binary = binary
 	cluster.Env = []string{"GOMAXPROCS=2"} // A caller's share is then one core, on any machine.
 	cluster.Start("--shards", "80", "--nodes", "2", "--replicas", "1", "--restart-after", "1h")
-	w := newWorld(t, cluster)
-	outsider := w.as(w.signIn("outsider"))
+	w = newWorld(t, cluster)
+	outsider = w.as(w.signIn("outsider"))
 	w.push("own", files{"a.txt": "xy\n", "b.go": "xy\n\n"})
 	w.put("own", contract.Settings{Readers: []string{"user:outsider"}})
-	request := api.CountRequest{Query: "org:@ " + slowerRegexes(), By: api.ByLanguage}
-	before := outsider.count(request)
+	before = outsider.count(costlyCount())
 	require.True(t, before.Exact)
 	require.EqualValues(t, 2, before.Files)
 
@@ -183,7 +188,12 @@ func TestCountsOfCostlyFiles(t *testing.T) {
 	w.put("secret", contract.Settings{})
 	w.push("secret", copies(2000, "py", "xy\n"))
 	w.change("secret", contract.File{Path: "huge.txt", Oversized: true})
+	return w, outsider, before
+}
 
+func TestCountsOfCostlyFiles(t *testing.T) {
+	w, outsider, before := withCostlyFiles(t, harness.Binary(t))
+	request := costlyCount()
 	t.Run("unreadable files change nothing", func(t *testing.T) {
 		outsider.T = t
 		after := outsider.count(request)
@@ -193,7 +203,7 @@ func TestCountsOfCostlyFiles(t *testing.T) {
 	})
 	t.Run("the shortest timeout hides nothing", func(t *testing.T) {
 		outsider.T = t
-		hurriedCountsAreHonest(outsider, before)
+		hurriedCount(outsider, before)
 	})
 	t.Run("an estimate holds though one file has most copies", func(t *testing.T) {
 		w.T = t
@@ -201,29 +211,30 @@ func TestCountsOfCostlyFiles(t *testing.T) {
 	})
 }
 
-// On a stalled machine, a timeout of 1 ms can make shards miss, or leave only an estimate. Each answer says so, or is
-// the whole one, and one must be whole.
-func hurriedCountsAreHonest(w *world, whole *api.CountResponse) {
-	ask := func() (counted *api.CountResponse) {
-		harness.Eventually(w, "the caller's share to allow a count", func(context.Context) (err error) {
-			counted, err = w.tryCount(api.CountRequest{Query: "org:@ " + slowRegex, By: api.ByLanguage, TimeoutMS: 1})
-			require.True(w, err == nil || api.HasCode(err, api.CodeRateLimited), err)
-			return err
-		})
-		counted.Snapshot, counted.Stats = whole.Snapshot, whole.Stats
-		switch {
-		case counted.Shards.Missing > 0:
-			require.True(w, counted.Partial)
-			require.Contains(w, counted.PartialReasons, api.ReasonShardsMissing)
-		case counted.Exact:
-			require.Equal(w, whole, counted)
-		}
-		return counted
-	}
-	require.Equal(w, whole, harness.Unstalled(w, w.admin, &whole, ask))
+func TestTheShortestTimeoutLeavesACheapCountWhole(t *testing.T) {
+	_, outsider, whole := withCostlyFiles(t, harness.UnhurriedBinary(t))
+	require.Equal(t, whole, hurriedCount(outsider, whole))
 	// Only a search reports its work.
-	w.search("org:@ " + slowRegex)
-	harness.RequireLittleWork(w, w.admin, 5*time.Millisecond)
+	outsider.search("org:@ " + slowRegex)
+	harness.RequireLittleWork(t, outsider.admin, 5*time.Millisecond)
+}
+
+// hurriedCount has a timeout of 1 ms. On a stalled machine that can make shards miss, or leave only an estimate. The answer must say so, or be the whole one.
+func hurriedCount(w *world, whole *api.CountResponse) (counted *api.CountResponse) {
+	harness.Eventually(w, "the caller's share to allow a count", func(context.Context) (err error) {
+		counted, err = w.tryCount(api.CountRequest{Query: "org:@ " + slowRegex, By: api.ByLanguage, TimeoutMS: 1})
+		require.True(w, err == nil || api.HasCode(err, api.CodeRateLimited), err)
+		return err
+	})
+	counted.Snapshot, counted.Stats = whole.Snapshot, whole.Stats
+	switch {
+	case counted.Shards.Missing > 0:
+		require.True(w, counted.Partial)
+		require.Contains(w, counted.PartialReasons, api.ReasonShardsMissing)
+	case counted.Exact:
+		require.Equal(w, whole, counted)
+	}
+	return counted
 }
 
 // Nearly all matches are copies of one file, in one shard. A sample of shards or of blobs would be far out.

@@ -31,7 +31,12 @@ const (
 
 // up starts a cluster that takes itself to have so many cores.
 func up(t *testing.T, cores int, args ...string) *harness.Cluster {
+	return upFrom(t, harness.Binary(t), cores, args...)
+}
+
+func upFrom(t *testing.T, binary string, cores int, args ...string) *harness.Cluster {
 	c := harness.NewCluster(t)
+	c.Binary = binary
 	c.Env = []string{fmt.Sprint("GOMAXPROCS=", cores)}
 	c.Start(append([]string{"--nodes", "2", "--replicas", "1"}, args...)...)
 	return c

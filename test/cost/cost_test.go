@@ -94,29 +94,27 @@ func TestAPathRegexIsChargedForItsWork(t *testing.T) {
 
 func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
 	// There are so many private candidates that passing over them would outlast the timeout of 1 ms.
-	c, random := up(t, 2, "--shards", "8"), rand.New(rand.NewPCG(7, 8))
+	c, random := upFrom(t, harness.UnhurriedBinary(t), 2, "--shards", "8"), rand.New(rand.NewPCG(7, 8))
 	push(t, c.Admin, "open/repo", true, 60_000, func(i int) contract.File {
 		return contract.File{Path: fmt.Sprint("open/", i), Content: fmt.Sprintln("hello", i)}
 	})
 	awaitIndexed(t, c.Admin)
 	queries := []string{"secretword", `/secret\w+/`, "path:hidden", `path:/hid+en.*go$/`, "NOT hello lang:go", "absentword"}
-	ask := func(query string, expected *map[string]any) map[string]any {
-		return harness.Unstalled(t, c.Admin, expected, func() map[string]any {
-			answer := get[map[string]any](t, c.Admin.As(""), "search", url.Values{"q": {query}, "timeout_ms": {"1"}})
-			require.Len(t, answer["stats"], 1, "only took_ms")
-			delete(answer, "stats")
-			delete(answer, "snapshot")
-			return answer
-		})
+	ask := func(query string) map[string]any {
+		answer := get[map[string]any](t, c.Admin.As(""), "search", url.Values{"q": {query}, "timeout_ms": {"1"}})
+		require.Len(t, answer["stats"], 1, "only took_ms")
+		delete(answer, "stats")
+		delete(answer, "snapshot")
+		return answer
 	}
 	before := map[string]map[string]any{}
 	for _, query := range queries {
-		before[query] = ask(query, nil)
+		before[query] = ask(query)
 	}
 	requireSameAnswers := func() {
 		for query, expected := range before {
 			for range 5 {
-				require.Equal(t, expected, ask(query, &expected), query)
+				require.Equal(t, expected, ask(query), query)
 			}
 		}
 	}
@@ -127,11 +125,11 @@ func TestPrivateCodeChangesNoAnswerOrStats(t *testing.T) {
 	awaitIndexed(t, c.Admin)
 	requireSameAnswers()
 	harness.RequireLittleWork(t, c.Admin, 5*time.Millisecond)
-	// Work that isn't counted could pass for a stall above. But it would slow every answer, and a stall only some.
+	// Work that isn't counted would slow every answer, and a stall only some.
 	for query, expected := range before {
 		harness.Eventually(t, "a quick answer to "+query, func(context.Context) error {
 			began := time.Now()
-			require.Equal(t, expected, ask(query, &expected), query)
+			require.Equal(t, expected, ask(query), query)
 			if took := time.Since(began); took > 20*time.Millisecond {
 				return fmt.Errorf("it took %v", took)
 			}

@@ -7,14 +7,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// UpUnhurried is Up for a spur whose round trips get half a minute, however short a request's timeout is.
-// So only counted work cuts a search short, even on a busy machine. Call RequireWorkInTime to check what the clock would have.
-func UpUnhurried(t testing.TB, args ...string) *Cluster {
+// UnhurriedBinary returns the path of a spur whose round trips get half a minute, however short a request's timeout is.
+// So only counted work cuts a search short, even on a busy machine. Call RequireWorkInTime or RequireLittleWork to check what the clock would have.
+func UnhurriedBinary(t testing.TB) string {
 	t.Helper()
 	path, err := buildUnhurried()
 	require.NoError(t, err)
+	return path
+}
+
+// UpUnhurried is Up with UnhurriedBinary.
+func UpUnhurried(t testing.TB, args ...string) *Cluster {
+	t.Helper()
 	c := NewCluster(t)
-	c.Binary = path
+	c.Binary = UnhurriedBinary(t)
 	c.Start(args...)
 	return c
 }

@@ -8,8 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"reflect"
-	"regexp"
 	"runtime"
 	"testing"
 	"time"
@@ -48,33 +46,6 @@ const leastWork = 200 * time.Millisecond
 
 // StalledTries bounds how often a test asks for an answer that a stalled machine may have changed. The last one stands.
 const StalledTries = 5
-
-// cutShort matches what an answer says when the clock has ended its work.
-var cutShort = regexp.MustCompile(`"budget"|"shards_missing"|"exact":false`)
-
-// Unstalled returns an answer that a stalled machine hasn't changed: one that came before the clock could stop a
-// shard, or else the expected one. So it asks again only after an answer that was both late and unexpected.
-// Even then, the answer must say that it was cut short, and the work that searches have counted must show that the machine was slow.
-// Where nothing is expected yet, expected is nil.
-func Unstalled[Answer any](t testing.TB, admin *contract.Client, expected *Answer, ask func() Answer) (answer Answer) {
-	t.Helper()
-	for range StalledTries {
-		began := time.Now()
-		answer = ask()
-		took := time.Since(began)
-		if took < leastWork || reflect.DeepEqual(expected, &answer) {
-			break
-		}
-		t.Logf("asking again: after %v the answer was %+v", took, answer)
-		if expected != nil {
-			text, err := json.Marshal(answer)
-			require.NoError(t, err)
-			require.Regexp(t, cutShort, string(text), "the clock doesn't explain the difference from %+v", *expected)
-		}
-		RequireLittleWork(t, admin, leastWork*3/4)
-	}
-	return answer
-}
 
 // RequireLittleWork requires that none of the cluster's slowest searches has counted so much work, uncharged work included.
 func RequireLittleWork(t testing.TB, admin *contract.Client, limit time.Duration) {
