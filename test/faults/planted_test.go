@@ -158,12 +158,7 @@ func (tr *trial) catches(pushes int64, then func(), bugs ...*planting) {
 		b.load = startLoad(tr.T, checker.Config{Gateways: gateways, AdminToken: tr.AdminToken, Record: b.record, Seed: 61})
 	}
 	for _, b := range bugs {
-		tr.Await("enough pushes for "+b.name, func(context.Context) error {
-			if done, _ := b.load.Progress(); done < pushes {
-				return errors.New("too few")
-			}
-			return nil
-		})
+		tr.awaitPushes(b, pushes)
 	}
 	then()
 	for _, b := range bugs {
@@ -173,6 +168,19 @@ func (tr *trial) catches(pushes int64, then func(), bugs ...*planting) {
 		assert.True(tr, named, "%s breaks none of %v: %s", b.name, b.rules, report)
 	}
 	tr.end()
+}
+
+// awaitPushes waits for a few at a time, so that it gives up only on a load that has stopped, and not on a slow machine.
+func (tr *trial) awaitPushes(b *planting, pushes int64) {
+	const few = 20
+	for wanted := int64(few); wanted <= pushes; wanted += few {
+		tr.Await("enough pushes for "+b.name, func(context.Context) error {
+			if done, _ := b.load.Progress(); done < wanted {
+				return errors.New("too few")
+			}
+			return nil
+		})
+	}
 }
 
 // beginStarvable also returns a function that keeps pushes from being indexed until their lag is due.
