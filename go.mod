@@ -4,7 +4,6 @@ go 1.26.8
 
 require (
 	code.gitea.io/sdk/gitea v0.25.1
-	github.com/MicahParks/keyfunc/v3 v3.9.2
 	github.com/RoaringBitmap/roaring/v2 v2.30.0
 	github.com/agnivade/levenshtein v1.2.2
 	github.com/cenkalti/backoff/v5 v5.0.3

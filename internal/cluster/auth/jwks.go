@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/MicahParks/jwkset"
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
@@ -52,7 +51,7 @@ type keySet struct {
 }
 
 type fetchedKeys struct {
-	keyfunc.Keyfunc
+	published []jwkset.JWK
 	// byFingerprint holds the same keys, for sessions to name.
 	byFingerprint map[string]any
 	at            time.Time
@@ -60,6 +59,8 @@ type fetchedKeys struct {
 
 // errStaleKeys means that a key is neither known to be published nor known not to be.
 var errStaleKeys = errors.New("the code host's keys can't be fetched")
+
+var errUnknownKey = errors.New("the code host publishes no key with its id and algorithm")
 
 // followKeys fetches the keys now, and again at intervals until ctx ends.
 func followKeys(ctx context.Context, url string, client *http.Client, log *slog.Logger) *keySet {
@@ -73,17 +74,22 @@ func followKeys(ctx context.Context, url string, client *http.Client, log *slog.
 	return k
 }
 
-// find returns the key that a token names. If it has none, it looks whether the host has added one.
-func (k *keySet) find(ctx context.Context, token *jwt.Token) (any, error) {
-	if key, err := k.lookUp(token); err == nil {
-		return key, nil
+// parse checks a JWT. If no known key has signed it, it looks whether the host has added one, which may have an old one's id, or none.
+func (k *keySet) parse(ctx context.Context, parser *jwt.Parser, text string) (*jwt.Token, error) {
+	token, err := parser.Parse(text, k.lookUp)
+	if !lacksKey(err) {
+		return token, err
 	}
 	k.lookForNewKeys(ctx)
-	key, err := k.lookUp(token)
-	if err != nil && k.failing.Load() {
+	token, err = parser.Parse(text, k.lookUp)
+	if lacksKey(err) && k.failing.Load() {
 		return nil, errStaleKeys
 	}
-	return key, err
+	return token, err
+}
+
+func lacksKey(err error) bool {
+	return errors.Is(err, errStaleKeys) || errors.Is(err, errUnknownKey) || errors.Is(err, jwt.ErrTokenSignatureInvalid)
 }
 
 // lookForNewKeys waits for a fetch that begins after this call, since an earlier one may have missed a new key. Callers share each fetch.
@@ -111,12 +117,25 @@ func (k *keySet) fresh() *fetchedKeys {
 	return keys
 }
 
+// lookUp returns all keys that a token may mean. Several may have one id, as while the host replaces one.
 func (k *keySet) lookUp(token *jwt.Token) (any, error) {
 	keys := k.fresh()
 	if keys == nil {
 		return nil, errStaleKeys
 	}
-	return keys.Keyfunc.Keyfunc(token)
+	id, hasID := token.Header["kid"]
+	var meant jwt.VerificationKeySet
+	for _, key := range keys.published {
+		fields := key.Marshal()
+		fitsMethod := fields.ALG == "" || fields.ALG.String() == token.Method.Alg()
+		if fitsMethod && (!hasID || id == fields.KID) {
+			meant.Keys = append(meant.Keys, key.Key())
+		}
+	}
+	if len(meant.Keys) == 0 {
+		return nil, errUnknownKey
+	}
+	return meant, nil
 }
 
 // signerOf returns the fingerprint of the key that signed a verified token, or "" if it has just been withdrawn.
@@ -190,13 +209,12 @@ func (k *keySet) fetch(ctx context.Context) (*fetchedKeys, error) {
 	if set.Keys == nil {
 		return nil, errors.New(`the answer has no "keys"`)
 	}
-	return k.usable(ctx, set.Keys)
+	return k.usable(set.Keys), nil
 }
 
 // usable returns those of the published keys that can check a signature.
-func (k *keySet) usable(ctx context.Context, published []json.RawMessage) (keys *fetchedKeys, err error) {
-	keys = &fetchedKeys{byFingerprint: map[string]any{}}
-	storage := jwkset.NewMemoryStorage()
+func (k *keySet) usable(published []json.RawMessage) *fetchedKeys {
+	keys := &fetchedKeys{byFingerprint: map[string]any{}}
 	add := func(raw json.RawMessage) error {
 		var fields jwkset.JWKMarshal
 		if err := json.Unmarshal(raw, &fields); err != nil {
@@ -214,15 +232,15 @@ func (k *keySet) usable(ctx context.Context, published []json.RawMessage) (keys 
 		}
 		fingerprint := sha256.Sum256(encoded)
 		keys.byFingerprint[hex.EncodeToString(fingerprint[:])] = key.Key()
-		return storage.KeyWrite(ctx, key)
+		keys.published = append(keys.published, key)
+		return nil
 	}
 	for i, raw := range published {
 		if err := add(raw); err != nil {
 			k.log.Warn("skipping a key of the JWKS", "number", i+1, "error", err)
 		}
 	}
-	keys.Keyfunc, err = keyfunc.New(keyfunc.Options{Storage: storage})
-	return keys, err
+	return keys
 }
 
 // forSignatures is false for a key that the host has published for another use, such as encryption.

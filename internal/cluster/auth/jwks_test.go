@@ -26,9 +26,29 @@ type keyHost struct {
 	body atomic.Value
 }
 
+// keyOf returns the same key for the same letter.
+func keyOf(letter string) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed([]byte(strings.Repeat(letter, ed25519.SeedSize)))
+}
+
+func jwkOf(letter, fields string) string {
+	public := base64.RawURLEncoding.EncodeToString(keyOf(letter).Public().(ed25519.PublicKey))
+	return `{"kty": "OKP", "crv": "Ed25519", "kid": "k", "x": "` + public + `"` + fields + `}`
+}
+
 // keyWith returns a JWKS of one key, which has these further fields.
-func keyWith(fields string) string {
-	return `{"keys": [{"kty": "OKP", "crv": "Ed25519", "kid": "k", "x": "` + strings.Repeat("A", 43) + `"` + fields + `}]}`
+func keyWith(fields string) string { return `{"keys": [` + jwkOf("a", fields) + `]}` }
+
+// checkSignedBy checks a JWT that a letter's key has signed. id may be empty.
+func checkSignedBy(t *testing.T, keys *keySet, letter, id string) error {
+	token := jwt.New(jwt.SigningMethodEdDSA)
+	if id != "" {
+		token.Header["kid"] = id
+	}
+	signed, err := token.SignedString(keyOf(letter))
+	require.NoError(t, err)
+	_, err = keys.parse(t.Context(), jwt.NewParser(), signed)
+	return err
 }
 
 func (h *keyHost) RoundTrip(*http.Request) (*http.Response, error) {
@@ -46,8 +66,7 @@ func TestKeysOutlastAShortOutageOnly(t *testing.T) {
 		keys := followKeys(t.Context(), "https://keys.example", &http.Client{Transport: host}, slog.New(slog.DiscardHandler))
 		findAfter := func(pause time.Duration) error {
 			time.Sleep(pause)
-			_, err := keys.find(t.Context(), &jwt.Token{Header: map[string]any{"kid": "k", "alg": "EdDSA"}})
-			return err
+			return checkSignedBy(t, keys, "a", "k")
 		}
 		host.down.Store(true)
 		require.NoError(t, findAfter(keysLife-time.Second))
@@ -71,7 +90,7 @@ func TestWhichAnswersWithdrawAKey(t *testing.T) {
 			fingerprints := slices.Collect(maps.Keys(keys.fresh().byFingerprint))
 			host.body.Store(answer)
 			time.Sleep(keysEvery + time.Second)
-			_, err := keys.find(t.Context(), &jwt.Token{Header: map[string]any{"kid": "k", "alg": "EdDSA"}})
+			err := checkSignedBy(t, keys, "a", "k")
 			require.Equal(t, kept, err == nil, answer)
 			held, err := keys.holds(t.Context(), fingerprints[0])
 			require.NoError(t, err)
@@ -91,8 +110,7 @@ func TestANewKeyWorksAtOnceAndAWithdrawnOneStopsDespiteFailedFetches(t *testing.
 		host.body.Store(`{"keys": []}`)
 		keys := followKeys(t.Context(), "https://keys.example", &http.Client{Transport: host}, slog.New(slog.DiscardHandler))
 		find := func() error {
-			_, err := keys.find(t.Context(), &jwt.Token{Header: map[string]any{"kid": "k", "alg": "EdDSA"}})
-			return err
+			return checkSignedBy(t, keys, "a", "k")
 		}
 		require.Error(t, find())
 		host.body.Store(keyWith(""))
@@ -121,5 +139,22 @@ func TestANewKeyUnderTheOldOnesIDWorksAtOnce(t *testing.T) {
 		require.NoError(t, err)
 		_, err = (&JWTVerifier{keys: keys, parser: jwt.NewParser(), userClaim: "sub"}).verify(t.Context(), signed)
 		require.NoError(t, err)
+	})
+}
+
+func TestNoPublishedKeysJWTIsCalledWrong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := &keyHost{}
+		publish := func(keys ...string) { host.body.Store(`{"keys": [` + strings.Join(keys, ",") + `]}`) }
+		publish()
+		keys := followKeys(t.Context(), "https://keys.example", &http.Client{Transport: host}, slog.New(slog.DiscardHandler))
+		publish(jwkOf("a", ""))
+		require.NoError(t, checkSignedBy(t, keys, "a", ""), "the first key, and a JWT that names none")
+		publish(jwkOf("b", `, "alg": "ES256"`), jwkOf("a", ""), jwkOf("b", ""), jwkOf("c", `, "alg": "ES256"`))
+		require.NoError(t, checkSignedBy(t, keys, "b", "k"), "keys that share an id")
+		require.ErrorIs(t, checkSignedBy(t, keys, "c", "k"), jwt.ErrTokenSignatureInvalid)
+		require.ErrorIs(t, checkSignedBy(t, keys, "a", "other"), errUnknownKey)
+		host.down.Store(true)
+		require.ErrorIs(t, checkSignedBy(t, keys, "d", "k"), errStaleKeys)
 	})
 }

@@ -95,16 +95,11 @@ type verifiedJWT struct {
 }
 
 func (v *JWTVerifier) verify(ctx context.Context, text string) (*verifiedJWT, error) {
-	claims := jwt.MapClaims{}
-	findKey := func(token *jwt.Token) (any, error) { return v.keys.find(ctx, token) }
-	token, err := v.parser.ParseWithClaims(text, claims, findKey)
-	if errors.Is(err, jwt.ErrTokenSignatureInvalid) {
-		v.keys.lookForNewKeys(ctx) // A new key may have the old one's id, or none.
-		token, err = v.parser.ParseWithClaims(text, claims, findKey)
-	}
+	token, err := v.keys.parse(ctx, v.parser, text)
 	if err != nil {
 		return nil, err
 	}
+	claims := token.Claims.(jwt.MapClaims)
 	if err := checkPurpose(token.Header, claims); err != nil {
 		return nil, err
 	}
