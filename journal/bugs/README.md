@@ -158,6 +158,9 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Outages showed internal addresses](outages-showed-addresses.md)
 - [The audit log had gaps](audit-log-had-gaps.md)
 - [A sync waited after a reset, and kept a refused token](sync-waited-for-nothing.md)
+- [A full audit disk was blamed on the callers](a-full-audit-disk-was-blamed-on-callers.md)
+- [A known caller's refusals filled the audit disk](refusals-filled-the-audit-disk.md)
+- [Valid JWTs got 401 if keys shared an id](keys-that-share-an-id.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

@@ -17,7 +17,7 @@ const (
 	// All callers without a token together may take as much as stays free, and each address one part
 	// in strangersParts of what is left of that. So it takes about a hundred floods to shut out the rest.
 	strangersParts = 16
-	// leastShare is a few lines. It spares most requests a look at the disk, and on a full disk they learn of that.
+	// leastShare is a few lines. It spares most requests a look at the disk.
 	leastShare = 32 << 10
 	// countedCallersBytes holds the counts of some 100,000 callers. Those who have been silent longest are forgotten.
 	countedCallersBytes = 16 << 20
@@ -102,8 +102,8 @@ func (l *Log) SharesTaken(who Caller) float64 {
 		return 0
 	}
 	free, err := l.FreeBytes()
-	if err != nil {
-		return 0 // The line's write will fail too, and say why.
+	if err != nil || free < leastShare {
+		return 0 // No room is left to keep for others. A line's write will fail, and say why.
 	}
 	if l.shares.taken(who, float64(free)) >= 1 {
 		l.shares.measure(l.path)

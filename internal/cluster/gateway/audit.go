@@ -115,7 +115,7 @@ func shorten(entry *audit.Entry, characters int) {
 const strangersBurst, strangersText = 1000, 255
 
 // strangersLines bounds the lines of requests that are no known caller's, and that read and changed nothing. Anyone can send
-// those, even where a sign-in is required, and a full disk would stop everyone's reads.
+// those, even where a sign-in is required, and a full disk would stop everyone's reads. A caller past their share counts as unknown.
 type strangersLines struct {
 	limiter *rate.Limiter
 	skipped atomic.Int64
@@ -169,8 +169,8 @@ func (s *Server) recordEnd(c *call, route route, outcome string, err error) {
 	}
 	entry := c.auditEntry(status, outcome)
 	entry.Action = cmp.Or(entry.Action, route.pattern)
-	byStranger := entry.User == "" && !entry.Admin && !c.trail.begun && !c.changed
-	if byStranger {
+	byStranger, didNothing := entry.User == "" && !entry.Admin, !c.trail.begun && !c.changed
+	if didNothing && (byStranger || c.isPastAuditShare()) {
 		admitted := s.strangers.admit(entry)
 		if !admitted {
 			return
