@@ -65,7 +65,7 @@ it keeps its last listing. That alone would be wrong: a listing that skipped a r
 
 **A repository with no source went to whoever held its commit.** That can leak: a private fork, pushed before its original, became
 public. A public repository now needs `--public`, `--repo` or sync's own mark, once. A repository that its host calls a fork adopts nothing by its commits.
-A private one with readers is still adopted, by a fork too, since refusing would stop every pushing job at the upgrade.
+A private one with readers is still adopted, by a fork too, since refusing would stop every pushing job at the upgrade. That ended later: it now takes [its very name](bugs/a-short-name-gave-a-copy-readers.md), from the user or the host.
 
 **A repository that leaves its list is emptied if it has settings.** That gives no wrong answer: it has no files, and its name shows only to those who could read it.
 It stays. For an organisation only readers count as settings, or one star would keep a deleted repository for ever.

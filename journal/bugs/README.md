@@ -161,6 +161,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A full audit disk was blamed on the callers](a-full-audit-disk-was-blamed-on-callers.md)
 - [A known caller's refusals filled the audit disk](refusals-filled-the-audit-disk.md)
 - [Valid JWTs got 401 if keys shared an id](keys-that-share-an-id.md)
+- [A listed project got another's readers by its short name](a-short-name-gave-a-copy-readers.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

@@ -219,6 +219,17 @@ func TestAListedForkDoesNotAdoptARepositoryWithNoSource(t *testing.T) {
 	o.finds(o.AdminToken, "forkword")
 }
 
+func TestAListedProjectGetsNoReadersByItsShortName(t *testing.T) {
+	t.Parallel()
+	host, o := newMockHost(newUser(t).site(t), "gitlab")
+	host.create("bank/web", "openword", false)
+	o.must("push", "--repo=bank/web", host.folder("bank/web"))
+	require.NoError(t, o.admin.PatchRepo(t.Context(), "bank/web", api.RepoPatch{Source: new(""), Readers: &[]string{"user:ann"}}))
+	host.commit("bank/web", "copyword")
+	o.fails("may have readers")
+	o.finds(o.AdminToken, "copyword")
+}
+
 func TestAListingThatGoesWrongDeletesNothing(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"github", "gitlab"} {

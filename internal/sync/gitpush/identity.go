@@ -34,8 +34,8 @@ type Identity struct {
 	Replaces string
 	// Adopt says that the repository is this source's if it has no source.
 	Adopt bool
-	// NoFork says that the user or its host has given it this name, so holding the repository's commit is proof enough.
-	NoFork bool
+	// GivenName is the name that the user or its host has given it, if any. For that repository alone, holding its commit is proof enough.
+	GivenName string
 
 	// hasNamesake is set by Locate if one of its names has a plain folder from its path on another machine, which it isn't proved to be.
 	hasNamesake bool

@@ -3,6 +3,7 @@ package gitpush
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 )
@@ -79,7 +80,7 @@ func (p *pusher) mayAdopt(ctx context.Context, repo *api.Repo) (bool, error) {
 		return true, nil
 	case repo.Public:
 		return p.options.CreatePublic, nil
-	case p.source.NoFork:
+	case strings.EqualFold(p.source.GivenName, repo.Name):
 		return true, nil
 	}
 	hasReaders, err := p.mayHaveReaders(ctx, repo)

@@ -157,7 +157,12 @@ func (t target) identity(s state) gitpush.Identity {
 		Name: cmp.Or(s.Name, t.name), Origin: t.place(),
 		Holds: t.holds(), Peers: t.peers, ShortNames: t.shortNames(),
 		TakeOver: t.takeOver && t.from.mayTakeOver.Load(), Adopt: s.Standing == sourceless,
-		NoFork: t.named || t.listed != nil,
+	}
+	switch {
+	case t.named:
+		id.GivenName = t.name
+	case t.listed != nil:
+		id.GivenName = t.listed.name
 	}
 	if t.repo != nil && t.repo.Origin.Place == s.Replaces {
 		id.Replaces = s.Replaces
