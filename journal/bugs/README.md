@@ -162,6 +162,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A known caller's refusals filled the audit disk](refusals-filled-the-audit-disk.md)
 - [Valid JWTs got 401 if keys shared an id](keys-that-share-an-id.md)
 - [A listed project got another's readers by its short name](a-short-name-gave-a-copy-readers.md)
+- [Each search read all its user's teams](many-teams-slowed-each-search.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

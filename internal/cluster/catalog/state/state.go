@@ -34,13 +34,14 @@ var (
 // State is the catalog at one position of the log. It is safe for concurrent use,
 // but Apply has one caller at a time.
 type State struct {
-	fs      vfs.FS
-	db      *pebble.DB
-	damaged atomic.Bool
-	table   *access.Table
-	lists   *listCache
-	mirrors *mirrors
-	newest  atomic.Pointer[edition]
+	fs        vfs.FS
+	db        *pebble.DB
+	damaged   atomic.Bool
+	table     *access.Table
+	lists     *listCache
+	teamCache *teamCache
+	mirrors   *mirrors
+	newest    atomic.Pointer[edition]
 
 	// open is held for reading by all who use the database.
 	open   sync.RWMutex
@@ -100,6 +101,7 @@ func (s *State) load() error {
 	if err != nil {
 		return err
 	}
+	s.teamCache = newTeamCache(meta.Epoch)
 	s.loadAccess(r, meta)
 	s.loadMirrors(r)
 	s.loadFloors(r)
@@ -184,6 +186,7 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 	s.table.Apply(t.update)
 	s.mirrors.apply(t.mirrorEdits, t.update.Access)
 	s.lists.apply(entry.Epoch, t.listEdits)
+	s.teamCache.apply(entry.Epoch, t.known)
 	s.issue(t.moment)
 	return results, nil
 }

@@ -60,8 +60,8 @@ func (v *View) ListTeams(req *wire.ListTeamsRequest) *wire.ListTeamsResponse {
 	return resp
 }
 
-// teams returns the principals of a user's teams at an epoch, and the newest epoch that changed them.
-func (v *View) teams(user string, epoch uint64) (teams []string, changed uint64) {
+// readTeams is View.teams without the cache.
+func (v *View) readTeams(user string, epoch uint64) (teams []string, changed uint64) {
 	prefix := in(tableMembership).text(user)
 	for k, stamped := range v.between(prefix, prefix.end()) {
 		roster := v.roster(withoutEnd(k[len(prefix):]))

@@ -92,6 +92,8 @@ type View struct {
 	mirrors *mirrors
 	// memo is shared by the readers of an edition. A txn has none.
 	memo *lagMemo
+	// teamCache is nil in a txn, which reads its own writes.
+	teamCache *teamCache
 }
 
 // Meta returns the position and counters. The caller must not change them.
@@ -116,7 +118,7 @@ func (s *State) Read(f func(*View) error) error {
 	}
 	e := s.acquire()
 	defer e.release()
-	v := &View{moment: e.moment, rows: rows{from: e.rows}, table: s.table, lists: s.lists, mirrors: s.mirrors, memo: &e.memo}
+	v := &View{moment: e.moment, rows: rows{from: e.rows}, table: s.table, lists: s.lists, mirrors: s.mirrors, memo: &e.memo, teamCache: s.teamCache}
 	err := f(v)
 	if v.err != nil {
 		s.damaged.Store(true)
