@@ -28,8 +28,16 @@ So the guesses are [bounded](bugs/a-push-token-guessed-without-end.md) instead. 
 
 ## A rollback of every disk
 
-[The bug's page](bugs/rollback-stays-hidden.md) has the attempts. If no running process has a byte from after the revocation, the cluster equals one that was only restarted, and must answer alike.
-Refusing push tokens until a shard speaks was built, and broke the promise that pushes need no shard. They now wait 3 seconds, and any longer wait would only move the moment. Not letting an empty disk vouch would lock all users out whenever the shards' caches are lost in a restart, and nothing could then end the wait but an admin's guess.
+[The bug's page](bugs/rollback-stays-hidden.md) has the attempts, and [a later one](bugs/revoked-tokens-pushed-to-a-copy.md) the fix for copied files. In each case that is left, all that runs can read is the same as in a harmless case, where a promise demands an answer.
+
+| After a rollback | It equals | Which is promised |
+|---|---|---|
+| The store keeps its stamps, as a disk's snapshot does, and no shard process with a newer disk is up | A restart with those processes down | A push needs no shard, and searches go on without some |
+| The store is a copy, and so are all shards' disks | A stopped cluster that was copied to new disks | Such copies pass for a restart, and a valid token never gets 401 |
+| The store is a copy, and all shards' disks are empty | The same, without the caches | An empty disk heals with no one's help |
+| The store is a copy, and the only newer disks are in one zone that is down | A moved store, and one lost zone | One lost machine or zone stops no search |
+
+Refusing push tokens in the first case was built, and a tester showed the broken promise. In the second and third, nothing would ever end a wait.
 A counter outside the cluster could tell, but it would be one more disk that can be put back, and that every start must reach. Ending all tokens at each full restart would break the promise that a valid token never gets 401.
 
 ## A fork that takes a URL unseen

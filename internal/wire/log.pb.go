@@ -323,9 +323,11 @@ type StoreMarker struct {
 	// The log's newest epoch when they were stored.
 	Begun uint64 `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
 	// For each of them, the store's own record of when it was stored, which a copy of the store doesn't keep.
-	Stamps        []int64 `protobuf:"fixed64,4,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stamps []int64 `protobuf:"fixed64,4,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
+	// The store is a copy, and the shard processes have yet to confirm that it is no old one. Since format 6.
+	OnUnconfirmedCopy bool `protobuf:"varint,5,opt,name=on_unconfirmed_copy,json=onUnconfirmedCopy,proto3" json:"on_unconfirmed_copy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StoreMarker) Reset() {
@@ -384,6 +386,13 @@ func (x *StoreMarker) GetStamps() []int64 {
 		return x.Stamps
 	}
 	return nil
+}
+
+func (x *StoreMarker) GetOnUnconfirmedCopy() bool {
+	if x != nil {
+		return x.OnUnconfirmedCopy
+	}
+	return false
 }
 
 // Generation continues a history after a recovery, at an epoch that the lost entries can't have reached.
@@ -6692,12 +6701,13 @@ const file_log_proto_rawDesc = "" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12%\n" +
 	"\x06splits\x18\xd2\x01 \x01(\v2\f.spur.SplitsR\x06splits\x12\x19\n" +
 	"\aresigns\x18\xc8\x01 \x01(\bR\aresignsB\x0e\n" +
-	"\f_floor_limit\"c\n" +
+	"\f_floor_limit\"\x93\x01\n" +
 	"\vStoreMarker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06copies\x18\x02 \x03(\tR\x06copies\x12\x14\n" +
 	"\x05begun\x18\x03 \x01(\x04R\x05begun\x12\x16\n" +
-	"\x06stamps\x18\x04 \x03(\x10R\x06stamps\"\xa5\x01\n" +
+	"\x06stamps\x18\x04 \x03(\x10R\x06stamps\x12.\n" +
+	"\x13on_unconfirmed_copy\x18\x05 \x01(\bR\x11onUnconfirmedCopy\"\xa5\x01\n" +
 	"\n" +
 	"Generation\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12/\n" +

@@ -393,6 +393,16 @@ func (m *StoreMarker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnUnconfirmedCopy {
+		i--
+		if m.OnUnconfirmedCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Stamps) > 0 {
 		for iNdEx := len(m.Stamps) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -6345,6 +6355,9 @@ func (m *StoreMarker) SizeVT() (n int) {
 	if len(m.Stamps) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Stamps)*8)) + len(m.Stamps)*8
 	}
+	if m.OnUnconfirmedCopy {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9825,6 +9838,26 @@ func (m *StoreMarker) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stamps", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnUnconfirmedCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnUnconfirmedCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,7 +32,7 @@ The push could be acknowledged and held back until a shard process has spoken. B
 
 **Fix, for push tokens.** That argument covers only shard processes that stay down. At an ordinary start they are a moment behind the catalog, and a revoked token could push in that moment, or after an objection that the log had yet to take.
 Push tokens now wait for the same confirmation as readers, but for 3 seconds at most, and are refused after an objection. So with every shard down, a catalog that starts takes their pushes 3 seconds later.
-The rest is [proved impossible](../leaks-that-remain.md#a-rollback-of-every-disk), and `TestARollbackOfAllButTheShardsDisksLetsNoRevokedTokenPush` stays marked.
+A store that was copied [shows that](revoked-tokens-pushed-to-a-copy.md), and there they have since waited without limit.
 
 **Tests.** `TestAPushTokenWaitsAMomentForAnObjectionAndObeysOne`, `TestARollbackOfAllButTheShardsDisksUndoesNoRevocation`, `TestACatalogThatStartsLetsOnlyTheAdminRead…`, `TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter` and `TestWhatAProcessHasSeenIsOnItsDiskAtOnce`.
 

@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,7 +34,22 @@ type rolledBack struct {
 	oldNote []byte
 }
 
-func rollBack(t *testing.T) *rolledBack {
+func rollBack(t *testing.T) *rolledBack { return rollBackWith(t, harness.ReplaceDir) }
+
+// removeNewer rolls a store back as a snapshot of its disk does: the objects that stay keep their stamps.
+func removeNewer(t testing.TB, store, old string) {
+	objects, err := filepath.Glob(filepath.Join(store, "*", "*"))
+	require.NoError(t, err)
+	for _, object := range objects {
+		if _, err := os.Stat(old + strings.TrimPrefix(object, store)); err != nil {
+			require.NoError(t, os.RemoveAll(object))
+		}
+	}
+	out, err := exec.Command("cp", "--archive", "--update", old+"/.", store).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+}
+
+func rollBackWith(t *testing.T, putStoreBack func(t testing.TB, store, old string)) *rolledBack {
 	r := &rolledBack{movable: newMovable(t)}
 	r.catalog, r.shard = r.Members(harness.Catalog)[0], r.Members(harness.Shard)[0]
 	etcd, oldStore := r.Members(harness.Etcd)[0], filepath.Join(t.TempDir(), "store")
@@ -59,8 +77,9 @@ func rollBack(t *testing.T) *rolledBack {
 	r.lost, err = r.catalog.Metric(t.Context(), `spur_catalog_epoch{mark="head"}`)
 	require.NoError(t, err)
 	each([]*harness.Member{r.catalog, etcd}, (*harness.Member).Kill)
-	for dir, old := range oldDisks {
-		harness.ReplaceDir(t, dir, old)
+	putStoreBack(t, r.store, oldStore)
+	for _, dir := range []string{r.catalog.Dir, etcd.Dir} {
+		harness.ReplaceDir(t, dir, oldDisks[dir])
 	}
 	each([]*harness.Member{etcd, r.catalog}, (*harness.Member).Start)
 	return r
@@ -128,27 +147,33 @@ func (r *rolledBack) pushWithRevokedToken() error {
 		_, err := r.admin.Push(ctx, byAdmin)
 		return err
 	})
-	var err error
-	harness.Eventually(r.t, "the cluster to judge push tokens", func(ctx context.Context) error {
-		_, err = r.revokedPusher.Push(ctx, byRevoked)
-		if contract.StatusOf(err) == http.StatusServiceUnavailable {
+	// That is twice as long as a push token waits after a plain restart.
+	deadline := time.Now().Add(6 * time.Second)
+	for {
+		isLastTry := time.Now().After(deadline)
+		_, err := r.revokedPusher.Push(r.t.Context(), byRevoked)
+		if isLastTry || contract.StatusOf(err) != http.StatusServiceUnavailable {
 			return err
 		}
-		return nil
-	})
-	return err
+		time.Sleep(100 * time.Millisecond)
+	}
 }
 
 func TestARollbackStopsTheClusterThoughPushesHaveFollowedIt(t *testing.T) {
 	t.Parallel()
-	r := rollBack(t)
+	r := rollBackWith(t, removeNewer)
 	_ = r.pushWithRevokedToken() // No disk that is up remembers the revocation.
 	r.requireStopsOnceTheShardIsBack()
 }
 
-// No disk that is up remembers the revocation, and a push is promised to need no shard.
 func TestARollbackOfAllButTheShardsDisksLetsNoRevokedTokenPush(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "after a rollback, a revoked token pushes until a shard process is back")
 	require.Error(t, rollBack(t).pushWithRevokedToken())
+}
+
+// All that is up is as after a plain restart, and a push is promised to need no shard.
+func TestARollbackToSnapshotsOfTheDisksLetsNoRevokedTokenPush(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "after a rollback that leaves no sign of a copy, a revoked token pushes until a shard process is back")
+	require.Error(t, rollBackWith(t, removeNewer).pushWithRevokedToken())
 }

@@ -50,7 +50,7 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 	}
 	mayBeRolledBack := b.checkConfirmed(req.Credentials)
 	resp, err := b.answer(ctx)
-	mayPush := len(resp.GetPushOwners()) > 0 && b.trustsPushTokens()
+	mayPush := len(resp.GetPushOwners()) > 0 && b.hearing.Load().trustsPushTokens()
 	if mayBeRolledBack != nil && !mayPush {
 		return nil, mayBeRolledBack
 	}

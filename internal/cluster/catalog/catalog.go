@@ -190,9 +190,8 @@ type replica struct {
 	lastBackup atomic.Int64
 	// confirmed is set once the shard processes have had their chance to report a rollback.
 	confirmed atomic.Bool
-	// askedAt is when they were first asked, or nil. objections counts those that have said that the log was rolled back.
-	askedAt    atomic.Pointer[time.Time]
-	objections atomic.Int32
+	// hearing is nil until they are first asked.
+	hearing atomic.Pointer[hearing]
 	// founding says that the log and the store were both found empty, so a cluster may be begun.
 	founding bool
 

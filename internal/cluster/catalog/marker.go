@@ -92,6 +92,8 @@ func (r *replica) markStore(ctx context.Context, term uint64, check func() error
 	if err != nil {
 		return err
 	}
+	// The new stamps would hide the copy from a catalog that starts later.
+	marker.OnUnconfirmedCopy = meta.Format >= 6 && !r.confirmed.Load() && r.isOnUnconfirmedCopy(ctx)
 	if err := check(); err != nil {
 		return err
 	}
@@ -140,7 +142,7 @@ func lostOnlyMarker(own archive.Listing, marker *wire.StoreMarker, kept []*wire.
 	return own.Reach(kept) > marker.Begun
 }
 
-// keepMarker replaces a marker that has lost one copy, and deletes those that no process can still be looking for.
+// keepMarker replaces a marker that has lost one copy or whose doubt is over, and deletes those that no process can still be looking for.
 func (r *replica) keepMarker() {
 	r.every(min(markerEvery, r.CheckpointEvery), "archive", func(ctx context.Context) error {
 		term, own, meta := r.termStart.Load(), r.ownMarker(), r.state.Meta()
@@ -155,7 +157,8 @@ func (r *replica) keepMarker() {
 		if err != nil {
 			return err
 		}
-		if !archive.HasEveryCopy(ctx, r.Store, own) {
+		isOutdated := own.OnUnconfirmedCopy && r.confirmed.Load()
+		if isOutdated || !archive.HasEveryCopy(ctx, r.Store, own) {
 			return r.markStore(ctx, term, func() error { return r.proveStore(ctx) })
 		}
 		// A note of adoption goes at once, or every copy that is made from now on would count as adopted too.

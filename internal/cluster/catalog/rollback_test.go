@@ -114,14 +114,7 @@ func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadThei
 func TestAPushTokenWaitsAMomentForAnObjectionAndObeysOne(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.join("only")
-		pusher := &wire.Credentials{TokenHash: []byte("pusher")}
-		c.submit(&wire.Command{Kind: &wire.Command_AddToken{AddToken: &wire.AddToken{
-			Hash: pusher.TokenHash, User: "ci", PushOwners: []string{"o"}, ExpiresMs: time.Now().Add(time.Hour).UnixMilli(),
-		}}})
-		begin := func() error {
-			_, err := c.members[0].server.Load().Begin(t.Context(), &wire.BeginRequest{Credentials: pusher})
-			return err
-		}
+		begin := c.newPusher()
 		c.silent.Store("only", true)
 		require.NoError(t, c.members[0].stop())
 		c.members[0].start()
@@ -135,4 +128,63 @@ func TestAPushTokenWaitsAMomentForAnObjectionAndObeysOne(t *testing.T) {
 		time.Sleep(2 * confirmPause)
 		require.Equal(t, errUnconfirmed, begin())
 	})
+}
+
+// newPusher returns the call with which a gateway checks a new push token.
+func (c *cluster) newPusher() (begin func() error) {
+	pusher := &wire.Credentials{TokenHash: []byte("pusher")}
+	c.submit(&wire.Command{Kind: &wire.Command_AddToken{AddToken: &wire.AddToken{
+		Hash: pusher.TokenHash, User: "ci", PushOwners: []string{"o"}, ExpiresMs: time.Now().Add(time.Hour).UnixMilli(),
+	}}})
+	return func() error {
+		_, err := c.members[0].server.Load().Begin(c.t.Context(), &wire.BeginRequest{Credentials: pusher})
+		return err
+	}
+}
+
+func TestOnACopyOfTheStoreTokensWaitForAllMachinesButOne(t *testing.T) {
+	for name, endWait := range map[string]func(*cluster){
+		"a second returns": func(c *cluster) { c.silent.Delete("second") },
+		"a second is drained": func(c *cluster) {
+			c.submit(&wire.Command{Kind: &wire.Command_Drain{Drain: &wire.Drain{Machine: "second", Draining: true}}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				all := []string{"first", "second", "third"}
+				c.join(all...)
+				push := c.newPusher()
+				read := func() error { return c.members[0].refusals(&wire.Credentials{User: "ada"})[0] }
+				restartWithNoShard := func() {
+					for _, name := range all {
+						c.silent.Store(name, true)
+					}
+					c.members[0].start()
+					time.Sleep(2 * markerEvery)
+				}
+				time.Sleep(5 * archiveEvery)
+				require.NoError(t, c.members[0].stop())
+				c.store = c.copyOfStore()
+				restartWithNoShard()
+				require.Equal(t, errUnconfirmed, push())
+				require.NoError(t, c.pushInto(c.store, "o/by-the-admin"))
+
+				require.NoError(t, c.members[0].stop())
+				restartWithNoShard()
+				require.Equal(t, errUnconfirmed, push(), "the copy now has a marker of its own")
+				c.silent.Delete("first")
+				time.Sleep(time.Minute)
+				require.Equal(t, []error{errUnconfirmed, errUnconfirmed}, []error{push(), read()})
+
+				endWait(c)
+				time.Sleep(3 * confirmPause)
+				require.Equal(t, []error{nil, nil}, []error{push(), read()})
+
+				time.Sleep(2 * markerEvery)
+				require.NoError(t, c.members[0].stop())
+				restartWithNoShard()
+				require.NoError(t, push(), "a push needs no shard again")
+			})
+		})
+	}
 }
