@@ -59,6 +59,8 @@ type Error struct {
 	Blobs []string `json:"blobs,omitempty"`
 	// NotIndexed comes with CodeUnavailable. It says that nothing has failed: the repository has no commit yet that the caller may see.
 	NotIndexed bool `json:"not_indexed,omitzero"`
+	// BeginAgain comes with CodeUnauthenticated. It says that the provider has mixed a sign-in up with another, so a new one should work.
+	BeginAgain bool `json:"begin_again,omitzero"`
 	// RetryAfter is how long to wait before trying again, if the server has said. It travels as the header Retry-After.
 	RetryAfter time.Duration `json:"-"`
 }

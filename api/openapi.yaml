@@ -729,6 +729,7 @@ components:
                  snapshot_expired, changed, too_large, too_broad, too_many_refs, missing_blobs, rate_limited, unavailable]
         message: {type: string, minLength: 1}
         hint: {type: string, minLength: 1, description: What to do next.}
+        begin_again: {type: boolean, description: "With unauthenticated: the provider has mixed this sign-in up with another, so a new one should work."}
         not_indexed: {type: boolean, description: "With unavailable: nothing has failed, but the repository has no commit yet that the caller may see."}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         blobs: {type: array, items: {$ref: "#/components/schemas/BlobID"}}

@@ -47,6 +47,7 @@ declare namespace API {
     message: string;
     hint: string;
     suggestion?: string;
+    begin_again?: boolean;
   }
 
   /** What a page of results and an export's closing line both say of how complete they are. */

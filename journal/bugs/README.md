@@ -164,6 +164,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A listed project got another's readers by its short name](a-short-name-gave-a-copy-readers.md)
 - [Each search read all its user's teams](many-teams-slowed-each-search.md)
 - [A revoked token pushed 3 seconds after old files were put back](revoked-tokens-pushed-to-a-copy.md)
+- [Of two tabs that signed in at Gitea, one failed](two-tabs-at-gitea.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

@@ -4,7 +4,7 @@
 
 | Lead | Result | Test |
 |---|---|---|
-| Two tabs sign in at Gitea at once | True on a real Gitea, which keeps one nonce for both: the first got 401. Relying on PKCE alone was tried, and undone: a tester showed that Gitea then lets a code with no challenge complete another sign-in. Still open | `TestGiteasNonceMayBeAnotherTabs` |
+| Two tabs sign in at Gitea at once | True on a real Gitea, which keeps one nonce for both: the first got 401. Relying on PKCE alone was tried, and undone: a tester showed that Gitea then lets a code with no challenge complete another sign-in. [Fixed another way](two-tabs-at-gitea.md) | `TestSignInThroughARealGitea` |
 | An MCP call's audit line has another request id than its answer | True. It had the inner request's, and now has the outer one | `TestAToolCallsLineHasTheIDOfItsAnswer` |
 | Another site's call of `/mcp` has no audit line | True. The check has moved to the gateway | `TestAnotherSitesCallOfMCPIsRefusedAndAudited` |
 | A GitLab user whose `external` is null fails every pass | True by the code. Null now counts as false, and an absent field still fails | `TestAGitLabUserWhoseExternalIsNullFailsNoSurvey` |

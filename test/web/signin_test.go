@@ -84,6 +84,20 @@ func TestSignInThroughARealGitea(t *testing.T) {
 	b.expectTexts(".user", "lovelace")
 	b.expectTexts("mark", "classified")
 
+	t.Log("A sign-in whose nonce another tab's has replaced at Gitea begins again.")
+	b.click("#account button")
+	b.expectCount(".provider", 1)
+	b.eval(`(async () => {
+		const begin = async () => (await fetch("/api/v1/session/start", {method: "POST"})).json();
+		const [own, other] = [await begin(), await begin()];
+		sessionStorage.setItem("pending-sign-in", JSON.stringify({pending: own.pending, destination: {afterSignIn: "/?q=classified"}}));
+		const url = new URL(own.url);
+		url.searchParams.set("nonce", new URL(other.url).searchParams.get("nonce"));
+		setTimeout(() => location.assign(url));
+	})()`)
+	b.expectTexts(".user", "lovelace")
+	b.expectTexts("mark", "classified")
+
 	t.Log("Leaving the roster ends the session.")
 	changeTeam(t, c, "host/accounts", "remove", "host:2")
 	b.reload()
@@ -155,4 +169,18 @@ func TestNoLinkSignsAVictimInOrLeadsElsewhere(t *testing.T) {
 		b.expectTexts(".user", "ada")
 		b.expect("location.href", c.URL+"/")
 	}
+}
+
+func TestAProviderThatAlwaysGivesAnotherNonceIsNotVisitedForEver(t *testing.T) {
+	chromium(t)
+	c := harness.NewCluster(t)
+	host := authtest.NewHost(t, auth.Gitea, c.URL)
+	host.Claims = map[string]any{"nonce": "another"}
+	startWithProvider(t, c, auth.Gitea, host.URL, authtest.ClientID, authtest.ClientSecret)
+	enrol(t, c, "host:"+host.ID)
+	b := newTab(t, c.URL)
+	b.open("/signin")
+	b.click(".provider")
+	b.expectSays("main", "didn't prove who you are")
+	b.expectCount(".user", 0)
 }

@@ -118,6 +118,9 @@ func (o *openID) account(ctx context.Context, token *oauth2.Token, nonce string)
 	return account{id: identity.Subject, name: names.name()}, nil
 }
 
+// errOtherNonce needs no attack: Gitea keeps only the last nonce of each user, so one tab's sign-in spoils another's.
+var errOtherNonce = errors.New("the identity token is of another sign-in")
+
 // checkIdentity makes the checks that the library leaves to its caller.
 func (o *openID) checkIdentity(identity *oidc.IDToken, nonce string) error {
 	var claims struct {
@@ -129,7 +132,7 @@ func (o *openID) checkIdentity(identity *oidc.IDToken, nonce string) error {
 	_, notNumber := strconv.ParseUint(identity.Subject, 10, 64)
 	switch {
 	case identity.Nonce != nonce:
-		return errors.New("the identity token is of another sign-in")
+		return errOtherNonce
 	case claims.Party != "" && claims.Party != o.cfg.ClientID:
 		return errors.New("the identity token was issued to another client")
 	case identity.Subject == "":

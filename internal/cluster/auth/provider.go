@@ -202,7 +202,9 @@ func (p *Provider) redeem(ctx context.Context, code string, begun pending) (acco
 	found, err := p.protocol.account(ctx, token, begun.Nonce)
 	if err != nil {
 		p.log.Warn("the sign-in provider's answer is refused", "error", fmt.Sprintf("%.300s", err))
-		return account{}, api.Errorf(api.CodeUnauthenticated, "Sign in again. If that fails too, the gateway's log has the cause.", "%s didn't prove who you are", p.title)
+		refusal := api.Errorf(api.CodeUnauthenticated, "Sign in again. If that fails too, the gateway's log has the cause.", "%s didn't prove who you are", p.title)
+		refusal.BeginAgain = errors.Is(err, errOtherNonce)
+		return account{}, refusal
 	}
 	return found, nil
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/auth/authtest"
 	"github.com/spur-search/spur/internal/rpc"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 const publicURL = "https://spur.example"
@@ -129,11 +128,14 @@ func TestNoCodeOrStateSignsInTwice(t *testing.T) {
 	}
 }
 
-func TestGiteasNonceMayBeAnotherTabs(t *testing.T) {
-	knownbug.Expect(t, "of two tabs that sign in at Gitea at once, one gets 401")
+func TestAnotherTabsNonceSignsNoOneInAndAsksForANewSignIn(t *testing.T) {
 	c, host := startWithProvider(t, auth.Gitea)
-	host.Claims = fields{"nonce": "another"}
-	c.signInAtProvider()
+	for claim, beginsAgain := range map[string]bool{"nonce": true, "aud": false} {
+		host.Claims = fields{claim: "another"}
+		answer := c.call("", "POST session", jsonOf(c.visitProvider()))
+		require.Equal(t, http.StatusUnauthorized, answer.StatusCode)
+		require.Equal(t, beginsAgain, strings.Contains(string(answer.body), `"begin_again":true`))
+	}
 }
 
 func TestAnIdentityTokenForAnotherPurposeSignsNoOneIn(t *testing.T) {

@@ -6,12 +6,13 @@ export class Refusal extends Error {
    * @param {API.Error} error
    * @param {Headers} [headers]
    */
-  constructor({ code, message, hint, suggestion }, headers) {
+  constructor({ code, message, hint, suggestion, begin_again }, headers) {
     super(message);
     this.headers = headers;
     this.code = code;
     this.hint = hint;
     this.suggestion = suggestion;
+    this.beginAgain = begin_again;
   }
 }
 

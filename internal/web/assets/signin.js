@@ -1,5 +1,5 @@
 // The ways to sign in: a pasted token, a link that holds one, and a visit to the provider.
-import { request } from "./api.js";
+import { Refusal, request } from "./api.js";
 import { button, fill, h, submitButton } from "./dom.js";
 import { notice, refusalNotice } from "./notices.js";
 import { askSession, signIn } from "./session.js";
@@ -13,6 +13,9 @@ import { askSession, signIn } from "./session.js";
 
 // Under this key, sessionStorage has the Destination and the server's sealed text while the user is at the provider. No other tab sees it.
 const pendingKey = "pending-sign-in";
+
+// Of tabs that sign in at Gitea at once, only the last succeeds. The others begin again, until they have made so many tries.
+const maxTries = 4;
 
 /** @type {HTMLElement | undefined} */
 let providerFailure;
@@ -58,9 +61,17 @@ async function leaveForProvider(offer, destination) {
     location.assign(offer.public_url + (path === "/" ? "/signin" : path));
     return;
   }
+  await beginSignIn(destination, 1);
+}
+
+/**
+ * @param {Destination} destination
+ * @param {number} tries counts this one too
+ */
+async function beginSignIn(destination, tries) {
   /** @type {API.SignInStart} */
   const { url, pending } = JSON.parse((await request("/api/v1/session/start", { method: "POST" })).body);
-  sessionStorage.setItem(pendingKey, JSON.stringify({ pending, destination }));
+  sessionStorage.setItem(pendingKey, JSON.stringify({ pending, destination, tries }));
   location.assign(url);
 }
 
@@ -74,8 +85,8 @@ const failureNotice = (error, retry) => refusalNotice(error, { title: "Signing i
 export async function returnFromProvider() {
   if (location.pathname !== "/signin/callback") return;
   const params = new URLSearchParams(location.search);
-  /** @type {{pending?: string, destination?: Destination}} */
-  const { pending, destination = {} } = JSON.parse(sessionStorage.getItem(pendingKey) ?? "{}");
+  /** @type {{pending?: string, destination?: Destination, tries?: number}} */
+  const { pending, destination = {}, tries = 1 } = JSON.parse(sessionStorage.getItem(pendingKey) ?? "{}");
   sessionStorage.removeItem(pendingKey);
   history.replaceState(destination, "", "/signin");
   // Anyone can write a link to this page, so none of its words are shown.
@@ -87,6 +98,10 @@ export async function returnFromProvider() {
     const name = await signIn({ pending, code: params.get("code") ?? "", state: params.get("state") ?? "" });
     history.replaceState(null, "", placeFor(destination, name));
   } catch (error) {
+    if (error instanceof Refusal && error.beginAgain && tries < maxTries) {
+      await beginSignIn(destination, tries + 1).catch((failure) => (providerFailure = failureNotice(failure)));
+      return;
+    }
     providerFailure = failureNotice(error);
   }
 }
