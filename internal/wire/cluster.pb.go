@@ -409,7 +409,7 @@ type TokenOwner struct {
 	Live   bool   `protobuf:"varint,1,opt,name=live,proto3" json:"live,omitempty"`
 	User   string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	Pushes bool   `protobuf:"varint,3,opt,name=pushes,proto3" json:"pushes,omitempty"`
-	// It isn't live in a log that may be an old copy, and so may lack it.
+	// It isn't live, but the log may be an old copy that lacks it, or only the catalog's clock has ended it. Begin can tell.
 	Unsure        bool `protobuf:"varint,4,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

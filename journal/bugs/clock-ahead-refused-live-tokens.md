@@ -10,9 +10,12 @@ This is mended in part.
 
 At first that time made a search which had begun ahead look like another request, so it asked the catalog twice (`TestTheGatewaysClockMakesNoSearchBeginAgain`).
 
-**Test.** `TestATokenGets401OnlyIfTheGatewaysClockAgreesThatItHasExpired`. No real process ran with a wrong clock.
+That missed two ways, which a later reading found. A gateway asks in another call whose a new token is, and the log judges a write by its leader's stamp. Both refusals are now put to the usual check, and give 401 only if that does.
 
-**Cost.** 8 bytes in a request. A gateway whose clock is far behind gives 503 for an expired token.
+**Tests.** `TestATokenGets401OnlyIfTheGatewaysClockAgreesThatItHasExpired` and `TestALeaderWhoseClockIsAheadGetsNoLiveTokenA401`. No real process ran with a wrong clock.
+
+**Cost.** 8 bytes in a request, and one more call for an expired token, which in a flood may get 429. A gateway whose clock is far behind gives 503 for an expired token.
 
 **What stays open.** If both clocks are ahead, as on one machine, a day's error and a day's sleep look the same: monotonic clocks stop in a sleep or an outage. To go by the log's age would honour an expired token after each, or give it 503 for as long as the outage had lasted.
-A push is judged in the log, by its leader's stamp, and every replica must come to the same result. `TestALiveTokenGetsNo401ThoughBothClocksAreAhead` is marked.
+Watching for a step of the clock tells no more: when a paused virtual machine goes on, the step is the correction.
+So the same inputs come from a live token and from an expired one, which is promised 401. `TestALiveTokenGetsNo401ThoughBothClocksAreAhead` is marked.

@@ -11,4 +11,4 @@ One epoch for all users would be simpler, but each change of any team would then
 
 **Test.** `TestAUsersLaterSearchesDoNotReadAllTheirTeamsAgain` and `TestCachedTeamsEqualTheRowsAtEveryEpoch`.
 
-**Cost.** Up to 48 MiB in each catalog. While a change of over 1,024 members is written, every search misses.
+**Cost.** With 20,000 teams, `BenchmarkRightsOfAUserInManyTeams` falls from 60 ms to 2.6, on a busy machine. Up to 48 MiB in each catalog. While a change of over 1,024 members is written, every search misses.

@@ -3,9 +3,11 @@ package caller
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -29,7 +31,7 @@ func Write(ctx context.Context, catalog Catalog, command *wire.Command, prepare 
 	since, history := command.UnchangedSince, command.History
 	for {
 		if since == 0 {
-			begun, err := catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{TokenHash: command.ByToken}})
+			begun, err := begin(ctx, catalog, command)
 			if err != nil {
 				return nil, err
 			}
@@ -45,9 +47,19 @@ func Write(ctx context.Context, catalog Catalog, command *wire.Command, prepare 
 		attempt := proto.CloneOf(command)
 		attempt.UnchangedSince, attempt.History = since, history
 		result, err := catalog.Submit(ctx, attempt)
+		if api.HasCode(err, api.CodeUnauthenticated) {
+			// The log judges a token by its leader's clock alone.
+			_, err := begin(ctx, catalog, command)
+			return nil, cmp.Or[error](err, api.Errorf(api.CodeUnavailable, "Set the machines' clocks.", "the token has expired only by the leading catalog's clock"))
+		}
 		if !result.GetOvertaken() {
 			return result, err
 		}
 		since = 0
 	}
+}
+
+// begin reads the newest epoch, and checks the command's token.
+func begin(ctx context.Context, catalog Catalog, command *wire.Command) (*wire.BeginResponse, error) {
+	return catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{TokenHash: command.ByToken, NowMs: time.Now().UnixMilli()}})
 }

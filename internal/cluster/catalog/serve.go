@@ -102,7 +102,7 @@ func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire
 		resp := v.Identify(req, time.Now())
 		// A log that was rolled back lacks good tokens.
 		for _, owner := range resp.Owners {
-			owner.Unsure = !owner.Live && !confirmed
+			owner.Unsure = owner.Unsure || !owner.Live && !confirmed
 		}
 		return resp, nil
 	})

@@ -148,7 +148,7 @@ func (s *Server) learnToken(c *call, route route) error {
 	ctx, cancel := context.WithTimeout(c.r.Context(), searcher.CatalogTime(timeout))
 	defer cancel()
 	if begun := s.beginAhead(ctx, c, route); begun != nil {
-		c.who = s.auth.Learn(c.who, &wire.TokenOwner{User: begun.User, Pushes: len(begun.PushOwners) > 0})
+		c.who = s.auth.Learn(c.who, ownerIn(begun.BeginResponse))
 		c.r = c.r.WithContext(searcher.WithBegun(c.r.Context(), begun))
 		return nil
 	}
@@ -158,7 +158,10 @@ func (s *Server) learnToken(c *call, route route) error {
 	}
 	if !owner.Live {
 		deadline, _ := ctx.Deadline()
-		return s.refuseToken(c, owner, time.Until(deadline))
+		owner, err = s.refuseUnlessLive(c, owner, time.Until(deadline))
+	}
+	if err != nil {
+		return err
 	}
 	c.who = s.auth.Learn(c.who, owner)
 	return nil
@@ -178,24 +181,30 @@ func (s *Server) beginAhead(ctx context.Context, c *call, route route) *searcher
 	return begun
 }
 
-// refuseToken takes a turn, which slows a flood. One that gets none is still told that its token is wrong, since no retry would mend that.
+// refuseUnlessLive takes a turn, which slows a flood. One that gets none is still told that its token is wrong, since no retry would mend that.
 //
-// A catalog whose log may be an old copy can't say so. The usual check then gives the refusal, from another catalog or as 503.
-func (s *Server) refuseToken(c *call, owner *wire.TokenOwner, catalogTime time.Duration) error {
+// A catalog can't say so if its log may be an old copy, or its clock ahead. The usual check then decides, at another catalog or as 503.
+func (s *Server) refuseUnlessLive(c *call, owner *wire.TokenOwner, catalogTime time.Duration) (*wire.TokenOwner, error) {
 	c.account = admit.RefusedTokens(c.who.Address)
 	noTurn := s.takeTurn(c, cost.Request)
 	if !owner.Unsure {
-		return state.ErrNoToken()
+		return nil, state.ErrNoToken()
 	}
 	if noTurn != nil {
-		return noTurn
+		return nil, noTurn
 	}
 	ctx, cancel := context.WithTimeout(c.r.Context(), catalogTime)
 	defer cancel()
-	if _, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.who.Credentials()}); err != nil {
-		return err
+	begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.who.Credentials()})
+	if err != nil {
+		return nil, err
 	}
-	return state.ErrNoToken()
+	c.endTurn()
+	return ownerIn(begun), nil
+}
+
+func ownerIn(begun *wire.BeginResponse) *wire.TokenOwner {
+	return &wire.TokenOwner{Live: true, User: begun.User, Pushes: len(begun.PushOwners) > 0}
 }
 
 // timeout returns that of a search or a count, and doorPatience for any other request. It reads a body only if that needs no room.

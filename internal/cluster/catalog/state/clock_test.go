@@ -108,6 +108,10 @@ func TestATokenGets401OnlyIfTheGatewaysClockAgreesThatItHasExpired(t *testing.T)
 		_, err := h.search(&wire.Credentials{TokenHash: []byte("hash"), NowMs: atGateway.UnixMilli()}, "needle", expiry)
 		require.True(t, api.HasCode(err, code), "%v at %v", err, atGateway)
 	}
+	h.view(func(v *View) {
+		owners := v.Identify(&wire.IdentifyRequest{TokenHashes: [][]byte{[]byte("hash"), []byte("made up")}}, expiry).Owners
+		require.Equal(t, []bool{false, true, false}, []bool{owners[0].Live, owners[0].Unsure, owners[1].Unsure})
+	})
 }
 
 func TestALiveTokenGetsNo401ThoughBothClocksAreAhead(t *testing.T) {

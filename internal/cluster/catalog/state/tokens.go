@@ -163,7 +163,9 @@ func (v *View) Identify(req *wire.IdentifyRequest, at time.Time) *wire.IdentifyR
 	resp := &wire.IdentifyResponse{}
 	for _, hash := range req.TokenHashes {
 		token := v.liveToken(hash, at)
-		resp.Owners = append(resp.Owners, &wire.TokenOwner{Live: token != nil, User: token.GetUser(), Pushes: len(token.GetPushOwners()) > 0})
+		owner := &wire.TokenOwner{Live: token != nil, User: token.GetUser(), Pushes: len(token.GetPushOwners()) > 0}
+		owner.Unsure = token == nil && v.liveToken(hash, time.UnixMilli(0)) != nil // Only this clock has ended it.
+		resp.Owners = append(resp.Owners, owner)
 	}
 	return resp
 }
