@@ -165,6 +165,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Each search read all its user's teams](many-teams-slowed-each-search.md)
 - [A revoked token pushed 3 seconds after old files were put back](revoked-tokens-pushed-to-a-copy.md)
 - [Of two tabs that signed in at Gitea, one failed](two-tabs-at-gitea.md)
+- [A grant was answered before its reader could search the branches](a-grant-was-answered-before-its-refs.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

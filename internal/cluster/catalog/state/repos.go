@@ -122,8 +122,14 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 		t.putRepo(repo)
 		t.passOn(repo, refs)
 	})
-	if isGrant || !isRemoval && t.ranksAsBefore(repo.Id) {
-		result.Awaited = t.appendRefiling(result.Awaited, repo.Id)
+	refiled := []*wire.Repo{repo}
+	if t.HasFormat(chainFormat) {
+		refiled = append(refiled, refs...) // Theirs may end later.
+	}
+	for _, each := range refiled {
+		if isGrant || !isRemoval && t.ranksAsBefore(each.Id) {
+			result.Awaited = t.appendRefiling(result.Awaited, each.Id)
+		}
 	}
 	return nil
 }
