@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -82,22 +81,4 @@ func (w *rightOfWay) submit(ctx context.Context, cmd *wire.Command, send func(co
 		w.end(name, w.claimOn(name))
 	}
 	return result, err
-}
-
-// submitUnlessForged queues a command, unless its token may not give a repository that origin.
-func (r *replica) submitUnlessForged(ctx context.Context, cmd *wire.Command) (refused *wire.Result, _ error) {
-	if len(cmd.ByToken) == 0 {
-		return r.submitWithinTables(ctx, cmd)
-	}
-	err := r.read(func(v *state.View) error {
-		// The retry of a command that has landed gets that result.
-		if why := v.CheckTokenOrigin(cmd); why != nil && v.ResultOf(cmd.Id) == nil {
-			refused = &wire.Result{Refusal: &wire.Refusal{Code: why.Code, Message: why.Message, Hint: why.Hint}}
-		}
-		return nil
-	})
-	if err != nil || refused != nil {
-		return refused, err
-	}
-	return r.submitWithinTables(ctx, cmd)
 }

@@ -48,9 +48,9 @@ var actions = map[string]action{
 	"POST /api/v1/tokens":                {"create_token", true},
 	"POST /api/v1/me/tokens":             {"create_token", true},
 	"POST /oauth/token":                  {"create_token", true},
-	"DELETE /api/v1/me/tokens":           {"revoke_tokens", false},
+	"DELETE /api/v1/me/tokens":           revokeTokens,
 	"DELETE /api/v1/session":             {"sign_out", false},
-	"DELETE /api/v1/tokens":              {"revoke_tokens", false},
+	"DELETE /api/v1/tokens":              revokeTokens,
 	"PUT /api/v1/repos/{name...}":        {"set_repo", false},
 	"PATCH /api/v1/repos/{name...}":      {"set_repo", false},
 	"DELETE /api/v1/repos/{name...}":     {"delete_repo", false},
@@ -66,7 +66,8 @@ var actions = map[string]action{
 }
 
 var (
-	showRepo = action{"show_repo", true}
+	showRepo     = action{"show_repo", true}
+	revokeTokens = action{"revoke_tokens", false}
 	// takeOver is a push that may replace a repository's source.
 	takeOver = action{"take_over", false}
 )
@@ -198,13 +199,15 @@ func (s *Server) takeTokenBack(c *call) {
 	}
 }
 
+// auditedReaders spells stored readers as the API does.
+func auditedReaders(stored []string) []string {
+	return replaceReader(slices.Clone(stored), state.SignedIn, api.SignedIn)
+}
+
 // noteAccess returns a step for writeAfter, which notes who reads a repository before and after a change.
 func (s *Server) noteAccess(c *call, set *wire.SetRepo) func(context.Context) error {
 	if c.trail.log == nil {
 		return context.Context.Err
-	}
-	readersOf := func(stored []string) []string {
-		return replaceReader(slices.Clone(stored), state.SignedIn, api.SignedIn)
 	}
 	c.trail.NewName = set.GetNewName()
 	return func(ctx context.Context) error {
@@ -212,7 +215,7 @@ func (s *Server) noteAccess(c *call, set *wire.SetRepo) func(context.Context) er
 		if err != nil {
 			return err
 		}
-		access := audit.Access{Public: found.Repo.GetPublic(), Readers: readersOf(found.Repo.GetReaders())}
+		access := audit.Access{Public: found.Repo.GetPublic(), Readers: auditedReaders(found.Repo.GetReaders())}
 		c.trail.Before = nil
 		if found.Repo != nil {
 			c.trail.Before = new(access)
@@ -221,7 +224,7 @@ func (s *Server) noteAccess(c *call, set *wire.SetRepo) func(context.Context) er
 			access.Public = *set.Public
 		}
 		if set.Readers != nil {
-			access.Readers = readersOf(set.Readers.Principals)
+			access.Readers = auditedReaders(set.Readers.Principals)
 		}
 		c.trail.After = &access
 		return nil

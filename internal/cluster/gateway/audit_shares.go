@@ -19,7 +19,7 @@ func (c *call) isPastAuditShare() bool {
 // checkAuditShare refuses such a caller. A 429 has no line, and reads nothing.
 // They can still end a token, since the share may have been taken by whoever stole that.
 func (c *call) checkAuditShare() error {
-	if c.trail.action.name == "revoke_tokens" || !c.isPastAuditShare() {
+	if c.trail.action == revokeTokens || !c.isPastAuditShare() {
 		return nil
 	}
 	refusal := api.Errorf(api.CodeRateLimited, "Ask Spur's admin to move old audit logs away, or to free some of their disk.", "your requests have taken their share of the audit log")

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"path"
 	"strings"
 	"sync"
 	"time"
@@ -14,9 +13,6 @@ import (
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/auth"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
-	"github.com/spur-search/spur/internal/cluster/searcher"
-	"github.com/spur-search/spur/internal/wire"
 )
 
 // Every request passes the door in this file before its handler runs. The door learns whose request it is, reads its body
@@ -113,118 +109,6 @@ func editWork(params url.Values) (work time.Duration) {
 		work += parses * cost.Parse(params.Get(name))
 	}
 	return work
-}
-
-// recognize sets c.who, and the account that the request's work belongs to.
-func (s *Server) recognize(c *call, route route) (err error) {
-	c.who.Address = addressOf(c.r, s.cfg.TrustedProxies)
-	if route.who != open {
-		c.who, err = s.auth.Resolve(c.r, c.who.Address)
-		if err != nil {
-			return err
-		}
-	}
-	if c.who.Role == auth.Unknown {
-		if err := s.learnToken(c, route); err != nil {
-			return err
-		}
-	}
-	c.checkProof = func() error { return s.auth.Recheck(c.r, c.who) }
-	c.lobby = s.lobby
-	c.answerHasRoom = route.load == listing || route.load == wholeTeam || route.load == toolCall
-	c.account, c.room = accountOf(c.who), s.readersRoom
-	if c.account.Writes() {
-		c.room = s.writersRoom
-	}
-	return nil
-}
-
-// learnToken asks the catalog whose token this is.
-func (s *Server) learnToken(c *call, route route) error {
-	timeout, err := c.timeout(route)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(c.r.Context(), searcher.CatalogTime(timeout))
-	defer cancel()
-	if begun := s.beginAhead(ctx, c, route); begun != nil {
-		c.who = s.auth.Learn(c.who, ownerIn(begun.BeginResponse))
-		c.r = c.r.WithContext(searcher.WithBegun(c.r.Context(), begun))
-		return nil
-	}
-	owner, err := s.newTokens.ownerOf(ctx, c.who.Token[:])
-	if err != nil {
-		return err
-	}
-	if !owner.Live {
-		deadline, _ := ctx.Deadline()
-		owner, err = s.refuseUnlessLive(c, owner, time.Until(deadline))
-	}
-	if err != nil {
-		return err
-	}
-	c.who = s.auth.Learn(c.who, owner)
-	return nil
-}
-
-// beginAhead makes a search's own call to the catalog, which also says whose its token is. It returns nil for any
-// other request, and after any failure: the usual checks then give the refusal, in their order.
-func (s *Server) beginAhead(ctx context.Context, c *call, route route) *searcher.Begun {
-	if path.Base(route.pattern) != "search" || !c.read {
-		return nil
-	}
-	req, err := searchRequest(c)
-	if err != nil {
-		return nil
-	}
-	begun, _ := s.cfg.Searcher.BeginAhead(ctx, c.who.Credentials(), req)
-	return begun
-}
-
-// refuseUnlessLive takes a turn, which slows a flood. One that gets none is still told that its token is wrong, since no retry would mend that.
-//
-// A catalog can't say so if its log may be an old copy, or its clock ahead. The usual check then decides, at another catalog or as 503.
-func (s *Server) refuseUnlessLive(c *call, owner *wire.TokenOwner, catalogTime time.Duration) (*wire.TokenOwner, error) {
-	c.account = admit.RefusedTokens(c.who.Address)
-	noTurn := s.takeTurn(c, cost.Request)
-	if !owner.Unsure {
-		return nil, state.ErrNoToken()
-	}
-	if noTurn != nil {
-		return nil, noTurn
-	}
-	ctx, cancel := context.WithTimeout(c.r.Context(), catalogTime)
-	defer cancel()
-	begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.who.Credentials()})
-	if err != nil {
-		return nil, err
-	}
-	c.endTurn()
-	return ownerIn(begun), nil
-}
-
-func ownerIn(begun *wire.BeginResponse) *wire.TokenOwner {
-	return &wire.TokenOwner{Live: true, User: begun.User, Pushes: len(begun.PushOwners) > 0}
-}
-
-// timeout returns that of a search or a count, and doorPatience for any other request. It reads a body only if that needs no room.
-func (c *call) timeout(route route) (time.Duration, error) {
-	name := path.Base(route.pattern)
-	if name != "search" && name != "count" || c.r.ContentLength < 0 || c.r.ContentLength >= freeBodyBytes {
-		return doorPatience, nil
-	}
-	if err := c.readBody(route); err != nil {
-		return 0, err
-	}
-	// A request that is wrong is refused later, since a wrong token comes first.
-	if name == "search" {
-		if req, err := searchRequest(c); err == nil {
-			return time.Duration(req.TimeoutMS) * time.Millisecond, nil
-		}
-	} else if req, err := countRequest(c); err == nil {
-		return time.Duration(req.TimeoutMS) * time.Millisecond, nil
-	}
-	return doorPatience, nil
 }
 
 // takeTurn waits until the request may do some work in the gateway and the catalog. The turn ends when its answer begins.

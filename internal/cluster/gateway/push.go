@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
@@ -57,7 +56,7 @@ func (c *call) firstSettings(header *api.PushHeader) (*wire.SetRepo, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.trail.After = &audit.Access{Public: given.Public, Readers: replaceReader(slices.Clone(set.Readers.Principals), state.SignedIn, api.SignedIn)}
+	c.trail.After = &audit.Access{Public: given.Public, Readers: auditedReaders(set.Readers.Principals)}
 	return set, nil
 }
 

@@ -46,11 +46,3 @@ func (g gitHubSurveyor) readInternalReaders(ctx context.Context, owner string, m
 	}
 	return readers, nil
 }
-
-func setOf(ids []int64) map[int64]bool {
-	set := make(map[int64]bool, len(ids))
-	for _, id := range ids {
-		set[id] = true
-	}
-	return set
-}

@@ -82,6 +82,26 @@ func (t *txn) checkOrigin(cmd *wire.Command) *api.Error {
 	return t.checkHostID(cmd)
 }
 
+// checkHostID is all that format 5 has of CheckTokenOrigin.
+func (t *txn) checkHostID(cmd *wire.Command) *api.Error {
+	var claim sourced
+	var repo *wire.Repo
+	switch set, accept := cmd.GetSetRepo(), cmd.GetAccept(); {
+	case t.meta.Permissions == nil || len(cmd.ByToken) == 0:
+		return nil
+	case set.GetOrigin().GetHostId() != "":
+		claim, repo = set, t.repoNamed(set.Name)
+	case accept.GetOrigin().GetHostId() != "":
+		claim, repo = accept, t.repoNamed(accept.Name)
+	default:
+		return nil
+	}
+	if !OriginOf(repo).HasSameID(OriginOf(claim)) {
+		return api.Errorf(api.CodeForbidden, "Leave host_id as it is, or use the admin token.", "this token can't give a repository an id on the code host")
+	}
+	return nil
+}
+
 // acceptAndConfirm accepts a push, and notes if the admin has named the repository's source by it. Nothing else
 // tells a sync that has lost its records that no token wrote that source.
 func (t *txn) acceptAndConfirm(cmd *wire.Command, result *wire.Result) *api.Error {
