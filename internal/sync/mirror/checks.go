@@ -173,6 +173,8 @@ func (m *Mirror) fetchAgain(ctx context.Context, repos []api.Repo) {
 		jobs.Go(func() error {
 			t, isListed := m.plan.Load().targetOf[targets[key]]
 			switch {
+			case !isListed && m.isEmpty(ctx, &repo):
+				m.checks.note(key, asked, nil) // A grant opens nothing.
 			case !isListed:
 				m.checks.note(key, asked, errNotMirrored)
 			case ctx.Err() == nil:
@@ -183,4 +185,13 @@ func (m *Mirror) fetchAgain(ctx context.Context, repos []api.Repo) {
 		})
 	}
 	_ = jobs.Wait() // Each outcome is in the checks.
+}
+
+// isEmpty reports whether one of the server's repositories is known to have no file, in any ref.
+func (m *Mirror) isEmpty(ctx context.Context, repo *api.Repo) bool {
+	if !gitpush.IsBlank(repo) {
+		return false
+	}
+	refs, err := gitpush.ListRefs(ctx, m.config.Client, repo.Name)
+	return err == nil && len(refs) == 0
 }
