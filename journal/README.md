@@ -173,6 +173,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [reviewing-sign-in](reviewing-sign-in.md) | What a second reading of sign-in, granted tokens and the audit log tried, found and left |
 | [copying-permissions](copying-permissions.md) | How a host's groups become teams, why a lease counts from a pass's beginning, and what a pass costs |
 | [leaks-that-remain](leaks-that-remain.md) | Which small leaks no design can end, and why |
+| [leads-on-leaks](leads-on-leaks.md) | What suspected leaks showed on real processes |
 | [audit-log](audit-log.md) | Why a read is recorded before its answer, and a change after it |
 | [limits-of-stores-and-clocks](limits-of-stores-and-clocks.md) | Why a young snapshot, a power cut, a wrong clock and a full disk still cost something |
 | [leads-on-answers](leads-on-answers.md) | What came of the testers' leads on hints, counts, uses and clicks |

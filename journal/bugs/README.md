@@ -166,6 +166,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A revoked token pushed 3 seconds after old files were put back](revoked-tokens-pushed-to-a-copy.md)
 - [Of two tabs that signed in at Gitea, one failed](two-tabs-at-gitea.md)
 - [A grant was answered before its reader could search the branches](a-grant-was-answered-before-its-refs.md)
+- [A late webhook let a private folder be published](a-late-webhook-opened-a-folder.md)
+- [Projects that awaited deletion failed each pass of permissions](emptied-projects-failed-each-pass.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

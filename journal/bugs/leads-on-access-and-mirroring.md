@@ -8,7 +8,7 @@
 | An MCP call's audit line has another request id than its answer | True. It had the inner request's, and now has the outer one | `TestAToolCallsLineHasTheIDOfItsAnswer` |
 | Another site's call of `/mcp` has no audit line | True. The check has moved to the gateway | `TestAnotherSitesCallOfMCPIsRefusedAndAudited` |
 | A GitLab user whose `external` is null fails every pass | True by the code. Null now counts as false, and an absent field still fails | `TestAGitLabUserWhoseExternalIsNullFailsNoSurvey` |
-| Another host's webhook clears the mark of a private path | True by the code. The mark now names its host | `TestAWebhookKeepsPrivateWhatNoPassHasListedYet` |
+| Another host's webhook clears the mark of a private path | True by the code. [No event clears it](a-late-webhook-opened-a-folder.md) now | `TestAWebhookKeepsPrivateWhatNoPassHasListedYet` |
 | A private repository's wiki is published from a folder | True by the code. Its repository's events now count for it | `TestAWikiIsAsPrivateAsItsRepository` |
 | One tag that can't be fetched stops a repository's grants | True by the code. One that was never indexed no longer does | `TestABadRefStopsNoNewOneAndCostsNoClone` |
 | An old event with a former repository's id marks the present one as replaced | Only read. It equals a fork's first event, and the outcome neither leaks nor deletes | |

@@ -11,7 +11,7 @@ import (
 )
 
 // Nothing but a webhook says that a repository in a folder is private, and that mostly comes before a pass has listed it, so
-// there is no record to keep it in. Each source that may have folders therefore keeps a file for each private path, with its host's name.
+// there is no record to keep it in. Each source that may have folders therefore keeps a file for each private path.
 const privateSuffix = ".private"
 
 // wikiSuffix ends the path of a repository's wiki, which is as private as that is, and has no events of its own.
@@ -21,27 +21,18 @@ func (s *source) privateMark(hostPath string) string {
 	return filepath.Join(s.dir, hash(strings.ToLower(hostPath))+privateSuffix)
 }
 
-// markVisibility saves what an event says of its path, whether or not a repository has been found there.
-func (m *Mirror) markVisibility(e event) (failures error) {
-	if e.private == nil {
+// markPrivate saves an event's word that its path is private, whether or not a repository has been found there.
+// No event takes that back, since one that calls the path public may be older.
+func (m *Mirror) markPrivate(e event) (failures error) {
+	if e.private == nil || !*e.private {
 		return nil
 	}
 	for _, s := range m.sources {
-		switch {
-		case s.org != nil, s.single:
-		case *e.private:
-			failures = errors.Join(failures, durable.WriteFile(s.privateMark(e.path), []byte(e.host)))
-		case s.isMarkedBy(e):
-			failures = errors.Join(failures, os.RemoveAll(s.privateMark(e.path)))
+		if s.org == nil && !s.single {
+			failures = errors.Join(failures, durable.WriteFile(s.privateMark(e.path), nil))
 		}
 	}
 	return failures
-}
-
-// isMarkedBy reports a mark that the event's own host has caused. Another may have a public repository at the same path.
-func (s *source) isMarkedBy(e event) bool {
-	host, err := os.ReadFile(s.privateMark(e.path))
-	return err == nil && string(host) == e.host
 }
 
 // isMarkedPrivate reports a folder whose path ends as a private one does.

@@ -102,7 +102,7 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 	if e.created || e.deleted || e.from != "" {
 		m.listSoon()
 	}
-	err = m.markVisibility(e)
+	err = m.markPrivate(e)
 	targets := m.plan.Load().targets
 	// A host may go by several names and ports. So those rule a repository out only if another fits better.
 	hasPath := func(t target) bool { return e.isAt(t, e.path) || e.isAt(t, e.from) }
