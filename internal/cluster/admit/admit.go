@@ -202,7 +202,7 @@ func (q *Queue) fits(a *account, s step, urgent bool, now time.Time) bool {
 	switch {
 	case q.lacksMemory(a, s, 0):
 		return false
-	case s.Begins && !q.intake.hasTurn(now), q.waitsForNews(s, urgent, now):
+	case s.Begins && !q.intake.hasTurn(now), q.waitsAtRamp(s, urgent, now):
 		return false
 	case s.Local && !q.hasLocalPlace(a, s):
 		return false

@@ -37,6 +37,9 @@ func (q *Queue) Report(load Load) {
 	q.wide.report(load.BehindWait, now)
 	q.window.report(load.BehindWait, now)
 	q.intake.report(load, now)
+	if load.FrontWait >= longWait {
+		q.ramp.waited = now
+	}
 	q.frontWaits.add(load.FrontWait >= longWait, now)
 	q.behindWaits.add(load.BehindWait >= longWait, now)
 }
@@ -119,12 +122,13 @@ func growth(over, doubling time.Duration) float64 {
 	return math.Exp2(float64(over) / float64(doubling))
 }
 
-// report takes how long work has just waited for a core. If no other report follows, it holds for half of a halving.
+// report takes how long work has just waited for a core. If no other report follows, it holds for half of a halving,
+// or for as long as that queue needs to drain. Among many gateways, each gets few reports.
 func (l *limit) report(wait time.Duration, now time.Time) {
 	l.at(now)
 	l.fallingUntil = now
 	if wait >= l.tolerated {
-		l.fallingUntil = now.Add(l.halving / 2)
+		l.fallingUntil = now.Add(min(max(l.halving/2, wait), reportLasts))
 	}
 }
 

@@ -7,6 +7,8 @@ const (
 	freePlaces, leastPlaces = 96, 4
 	// Shards that a surge has overloaded say so within newsWait.
 	newsWait = 200 * time.Millisecond
+	// Full shards get no more searches at once than end in fullFlight. The slowest take about three times the mean.
+	fullFlight = 200 * time.Millisecond
 )
 
 // ramp bounds how fast the number of a gateway's searches in front can grow.
@@ -21,9 +23,15 @@ type ramp struct {
 	// open counts the searches whose first step is in flight in front, and openTime sums their seconds.
 	open     int
 	openTime fading
+	// ended counts those steps as they end.
+	ended fading
+	// waited is when the median shard process last reported a long wait for its cores.
+	waited time.Time
 }
 
-func newRamp() ramp { return ramp{gateways: 1, openTime: fading{memory: pressureMemory}} }
+func newRamp() ramp {
+	return ramp{gateways: 1, openTime: fading{memory: pressureMemory}, ended: fading{memory: pressureMemory}}
+}
 
 func (s step) takesTheRamp() bool { return s.Begins && s.kind == front }
 
@@ -31,21 +39,38 @@ func (s step) takesTheRamp() bool { return s.Begins && s.kind == front }
 func (r *ramp) count(sign int, now time.Time) {
 	r.openTime.at(now, float64(r.open))
 	r.open += sign
-}
-
-func (r *ramp) hasPlace(now time.Time) bool {
-	if r.gateways <= 1 { // It sees the whole crowd.
-		return true
+	if sign < 0 {
+		r.ended.sum = r.ended.at(now, 0) + 1
 	}
-	usual := r.openTime.at(now, float64(r.open)) / pressureMemory.Seconds()
-	return r.open < max(leastPlaces, freePlaces/r.gateways) || float64(r.open) < surgeFactor*usual
 }
 
-// waitsForNews reports whether the ramp holds a step back.
-func (q *Queue) waitsForNews(s step, urgent bool, now time.Time) bool {
-	if !s.takesTheRamp() || q.ramp.hasPlace(now) {
+func (r *ramp) hasFreePlace() bool { return r.open < max(leastPlaces, freePlaces/max(1, r.gateways)) }
+
+func (r *ramp) isSurging(now time.Time) bool {
+	if r.gateways <= 1 { // It sees the whole crowd.
 		return false
 	}
+	usual := r.openTime.at(now, float64(r.open)) / pressureMemory.Seconds()
+	return float64(r.open) >= surgeFactor*usual
+}
+
+// waitsAtRamp reports whether the ramp holds a step back. If it would hold one in front, heavy callers keep only a few places.
+func (q *Queue) waitsAtRamp(s step, urgent bool, now time.Time) bool {
+	isBound := s.takesTheRamp() || s.Begins && s.kind == behind && q.held.steps[behind] >= leastPlaces
+	switch {
+	case !isBound || q.ramp.hasFreePlace():
+		return false
+	case q.shardsAreFull(now):
+		return float64(q.ramp.open) >= q.ramp.ended.at(now, 0)*float64(fullFlight)/float64(pressureMemory)
+	}
 	hasWaited := urgent || now.Sub(s.arrived) >= newsWait
-	return !hasWaited || q.intake.shardsWait(now) > toleratedWait
+	return !hasWaited && q.ramp.isSurging(now)
+}
+
+// shardsAreFull needs only one long wait in a surge, when a gateway has had few reports.
+func (q *Queue) shardsAreFull(now time.Time) bool {
+	if now.Sub(q.ramp.waited) < 2*newsWait && q.ramp.isSurging(now) {
+		return true
+	}
+	return q.frontWaits.isUsual(now) || q.intake.shardsWait(now) > toleratedWait
 }
