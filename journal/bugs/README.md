@@ -264,6 +264,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A new leader published past the slower twin](a-new-leader-passed-the-slower-twin.md)
 - [A panic in a push's work would have ended the gateway](a-panic-in-a-push-ended-the-gateway.md)
 - [A push that named its blobs went 40 times past the room for files](named-blobs-passed-the-room-for-files.md)
+- [A zone that took no calls made shards missing](a-walled-zone-left-healthy-replicas-behind.md)
 - [After a huge repository lost a star, a common word found nothing](a-lost-star-emptied-common-searches.md)
 - [An empty answer blamed files that were rare in its scope](a-wide-empty-answer-blamed-rare-files.md)
 - [Changes of settings filled the tables without bound](changes-of-settings-filled-the-tables.md)

@@ -12,6 +12,8 @@ const (
 	// twinGrace is how long a push or an epoch that one replica has reached waits
 	// for the other, which would otherwise stop serving until it caught up.
 	twinGrace = 500 * time.Millisecond
+	// A silent replica gets silentTwinGrace, in which it can give up two feeders, after 0.8 s each.
+	silentTwinGrace = 1900 * time.Millisecond
 	// A twin that is still at work on a push gets longer: slowTwinGrace, or slowTwinFactor times what the first
 	// replica took if that is more. One that is slower yet is given up, or it would set the pace of all pushes.
 	slowTwinGrace  = 30 * time.Second
@@ -246,8 +248,10 @@ func (s *survey) visible() uint64 {
 //
 // When a zone is lost, its replica's last report may be an entry ahead of the survivor's, whose gateway was in that zone
 // too. Both are then silent for a while, and making that entry visible would stop the only one that can answer.
+// If the zone only takes no calls, its replica goes on reporting. So a silent one is given the time to find another gateway.
 func (s *survey) survivable(shard uint32) uint64 {
 	reachedByAll, vouchedFor := s.meta.Epoch, uint64(0)
+	hadItsChance := s.meta.Epoch
 	nodes := s.roster.placed.At(shard)
 	for _, n := range nodes {
 		replica := n.replicas[shard]
@@ -256,6 +260,7 @@ func (s *survey) survivable(shard uint32) uint64 {
 			reachedByAll = min(reachedByAll, s.meta.Visible)
 		case s.replicaStanding(n.standing, replica) != absent && replica.Applied >= s.meta.Visible:
 			reachedByAll = min(reachedByAll, replica.Applied)
+			hadItsChance = min(hadItsChance, s.markBefore(n.heard, twinGrace).head)
 		}
 	}
 	for _, n := range nodes {
@@ -264,5 +269,6 @@ func (s *survey) survivable(shard uint32) uint64 {
 			vouchedFor = max(vouchedFor, min(applied, s.markBefore(n.heard, twinGrace).head))
 		}
 	}
-	return max(reachedByAll, vouchedFor)
+	hadItsChance = max(hadItsChance, s.markBefore(s.now, silentTwinGrace).head)
+	return max(reachedByAll, min(vouchedFor, hadItsChance))
 }

@@ -88,3 +88,20 @@ func TestANewLeaderHearsBothTwinsBeforeItPublishesALargePush(t *testing.T) {
 	require.Len(t, s.publishable(pending), 1)
 	require.True(t, s.HasHeardAll())
 }
+
+func TestAReplicaThatHasLostItsFeederIsNotLeftBehindForATwinThatReports(t *testing.T) {
+	s := surveyOfTwins(t)
+	walled, unfed := s.roster.placed.At(0)[0], s.roster.placed.At(0)[1]
+	s.meta.Epoch, s.meta.Visible = 11, 10
+	walled.replicas[0].Applied, unfed.replicas[0].Applied = 11, 10
+	written := s.now
+	s.marks = []mark{{at: written, head: 11}}
+	for silence := time.Duration(0); silence < 1700*time.Millisecond; silence += 50 * time.Millisecond {
+		s.now = written.Add(silence)
+		walled.heard = s.now
+		s.findInSync()
+		require.EqualValues(t, 10, s.visible(), silence)
+	}
+	unfed.heard = s.now
+	require.EqualValues(t, 11, s.visible(), "one that is heard, and is just slow, isn't waited for")
+}
