@@ -271,6 +271,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Deleting a slow push hung every replica of a shard](deleting-a-slow-push-hung-its-shard.md)
 - [Each push kept two copies of its repository's readers](each-push-kept-its-readers-twice.md)
 - [Hidden oversized files slowed everyone's searches](hidden-oversized-files-slowed-searches.md)
+- [In a surge's first seconds, hundreds of searches failed late](a-surges-first-seconds-failed-late.md)
 - [In an overload, searches ended with `budget`](an-overload-gave-budget.md)
 - [Losing a zone made healthy shard processes count as down](a-lost-zone-starved-the-others.md)
 - [One bad line of a push took seventeen times its size](one-bad-line-took-gigabytes.md)

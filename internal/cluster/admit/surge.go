@@ -16,6 +16,8 @@ const (
 // Shards report their waits only with their answers. By then a steep surge through many gateways has sent them seconds of work, though
 // no gateway has seen a crowd. So searches past twice the usual number wait, until the intake knows what to do about them.
 //
+// The reported wait is only a part of what a search meets on a full core. So there, the searches in flight are kept to what soon ends.
+//
 // Slow answers alone refuse nobody, as they may come from the network or from code that the caller can't read. Unless the shards report
 // long waits for their cores, a search goes on after newsWait.
 type ramp struct {

@@ -52,6 +52,7 @@ func (q *Queue) dispatch() {
 
 // next returns the waiter to admit, or nil. That is the one of the least rank. But while the queue is short,
 // a step that has waited long goes first and past the window, so that fairness alone refuses nobody.
+// Beside a crowd that fills the cores, it would only run out of time on the shards.
 func (q *Queue) next(now time.Time) (next *waiter) {
 	least, mayHurry := math.Inf(1), q.waiting.work <= q.policy.shortQueue() && !q.isFilledByACrowd(now)
 	for k := range kindCount {
