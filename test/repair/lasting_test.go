@@ -162,9 +162,7 @@ func TestADeletedRepositorysUnreadBundleLeavesThoughAnotherStaysDamaged(t *testi
 }
 
 func TestAnIndexedPushOutlastsACrashThatLosesTheStore(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a crash that also loses the store loses the pushes that were indexed in its last 30 seconds")
-	c := launch(t, 1, 1, "--checkpoint-every=1h")
+	c := start(t, 1, 1, "--checkpoint-every=1h")
 	w := world{"o/recent": files("recent", 3, 0)}
 	bundles := c.made("bundle", func() { c.pushFull("o/recent", "1", w["o/recent"]) })
 	c.requireAll(w)

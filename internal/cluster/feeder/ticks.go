@@ -18,8 +18,8 @@ const (
 	// A tick carries up to tickBytes of slices, from bundles that have none larger than smallSlice.
 	// A process asks for any other slice itself, when it has the memory.
 	smallSlice, tickBytes = 512 << 10, 2 << 20
-	// RememberedSlices is the bytes of a stream's last slices that aren't sent again. In an import that is two seconds of a wide cluster's.
-	RememberedSlices = 1 << 20
+	// rememberedSlices is the bytes of a stream's last slices that aren't sent again. In an import that is two seconds of a wide cluster's.
+	rememberedSlices = 1 << 20
 	// slicesWait is how long a tick waits for its slices. A gateway that is slow to give them then delays only its own pushes.
 	slicesWait = 50 * time.Millisecond
 )
@@ -40,7 +40,7 @@ func (f *Feeder) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServ
 	done := f.demand.open(req.Shards)
 	defer done()
 	process := &follower{Feeder: f, stream: stream, shards: roaring.BitmapOf(req.Shards...), after: req.After}
-	process.sent = lru.New[wire.SliceKey, struct{}](RememberedSlices)
+	process.sent = lru.New[wire.SliceKey, struct{}](rememberedSlices)
 	ticks := rate.NewLimiter(rate.Every(f.tick()), topology.TickBurst)
 	for {
 		if err := ticks.Wait(stream.Context()); err != nil {

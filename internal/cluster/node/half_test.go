@@ -25,7 +25,7 @@ func newQuarter(t *testing.T) *replica {
 	engine, err := shard.Open(h.dir, f.table)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
-	return newReplica(h, engine, 0)
+	return replicaOf(t, h, engine, 0)
 }
 
 func TestAReplicaTakesOnlyItsOwnFilesFromAnAncestorsSlice(t *testing.T) {

@@ -107,7 +107,11 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse, isNew bool) error {
 	if err := engine.Warm(h.ctx); err != nil {
 		return err
 	}
-	r := newReplica(h, engine, kept.Head)
+	sliceLog, err := openSliceLog(h.dir, kept.Head)
+	if err != nil {
+		return err
+	}
+	r := newReplica(h, engine, sliceLog, kept.Head)
 	r.lastLoss.Store(kept.LastLoss)
 	r.unstored.Store(kept.Renewal.GetUnstored())
 	if kept.Renewal != nil || kept.SplitWaits {

@@ -28,7 +28,6 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/base/workers"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
-	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/rpc"
@@ -77,13 +76,9 @@ type Node struct {
 	Config
 	feeders *feeders
 	prover  *storeproof.Prover
-	// delivered holds the slices that came with the log, until they are staged. used holds those that were
-	// staged last, since the pushes that share a bundle come in several entries, and a feeder sends their slice once.
+	// delivered holds the slices that came with the log, until they are staged.
 	delivered *lru.Cache[wire.SliceKey, []byte]
-	used      *lru.Cache[usedSlice, []byte]
-	// replicasOpened gives each replica its serial number.
-	replicasOpened atomic.Uint64
-	readers        *readerCache
+	readers   *readerCache
 	// workers stage, apply and merge for all replicas.
 	workers *workers.Pool
 	// Small pushes have a lane of their own, so they never queue behind a large one.
@@ -127,7 +122,6 @@ func New(config Config) *Node {
 	n.probe.WhenCalm = calmProbeEvery
 	n.prover = storeproof.New(config.Store)
 	n.delivered = lru.New[wire.SliceKey, []byte](deliveredBytes)
-	n.used = lru.New[usedSlice, []byte](2 * feeder.RememberedSlices) // They aren't staged in the order in which they came.
 	n.hosted.Store(&map[uint32]*host{})
 	n.shares.Store(&tableShares{})
 	return n

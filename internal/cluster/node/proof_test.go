@@ -24,7 +24,7 @@ func TestAReplicaAnswersOnlyForTheHistoryThatItHasProved(t *testing.T) {
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = engine.Close() })
 		require.NoError(t, engine.Apply(shard.Step{Position: shard.Position{Cluster: "cluster", Epoch: 5, Hash: folderHash}}))
-		h.open.Store(newReplica(h, engine, 0))
+		h.open.Store(replicaOf(t, h, engine, 0))
 		n.hosted.Store(&map[uint32]*host{0: h})
 		return n, h.open.Load()
 	}

@@ -22,9 +22,8 @@ const maxBacklog = 512
 // ahead of them, and each is applied once the pushes that it publishes are staged.
 type replica struct {
 	*host
-	// serial tells it from every other replica that its process has opened.
-	serial uint64
-	engine *shard.Shard
+	engine   *shard.Shard
+	sliceLog *sliceLog
 	// ctx ends when the replica is retired, and fail retires it.
 	ctx   context.Context
 	fail  context.CancelCauseFunc
@@ -75,9 +74,8 @@ type step struct {
 	needs []*staging
 }
 
-func newReplica(h *host, engine *shard.Shard, head uint64) *replica {
-	r := &replica{host: h, engine: engine, firstHead: head, pending: map[uint64]*staging{}, unstaged: map[uint64]*staging{}}
-	r.serial = h.feed.replicasOpened.Add(1)
+func newReplica(h *host, engine *shard.Shard, sliceLog *sliceLog, head uint64) *replica {
+	r := &replica{host: h, engine: engine, sliceLog: sliceLog, firstHead: head, pending: map[uint64]*staging{}, unstaged: map[uint64]*staging{}}
 	r.renewals, r.obstacles = make(chan struct{}, 1), map[*obstacle]bool{}
 	r.ctx, r.fail = context.WithCancelCause(h.ctx)
 	r.lastUpload = newUploadMark(time.Now(), 0, h.feed.CheckpointEvery)
@@ -89,7 +87,7 @@ func newReplica(h *host, engine *shard.Shard, head uint64) *replica {
 	r.applied.Store(at.Epoch)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.stage(engine.Pending())
+	r.stage(engine.Pending(), at.Epoch)
 	return r
 }
 
@@ -146,7 +144,7 @@ func (r *replica) receive(u update) {
 			next.Accepted = append(next.Accepted, push)
 		}
 	}
-	r.stage(next.Accepted)
+	r.stage(next.Accepted, u.Epoch)
 	for _, change := range u.Access {
 		if change.Word == 0 {
 			r.abandon(change.Repo)

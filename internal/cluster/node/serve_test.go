@@ -32,7 +32,7 @@ func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
 			engine, err := shard.Open(h.dir, f.table)
 			require.NoError(t, err)
 			defer engine.Close()
-			h.open.Store(newReplica(h, engine, 0))
+			h.open.Store(replicaOf(t, h, engine, 0))
 			advance(t, h.open.Load())
 			hosted[number] = h
 		}
@@ -62,7 +62,7 @@ func TestAReplicaRefusesAnUpdateThatIsKeptForOtherShards(t *testing.T) {
 	engine, err := shard.Open(h.dir, f.table)
 	require.NoError(t, err)
 	defer engine.Close()
-	r := newReplica(h, engine, 0)
+	r := replicaOf(t, h, engine, 0)
 	r.receive(update{Update: &wire.Update{Epoch: 1, OnlyFor: []uint32{0, 1}}})
 	r.receive(update{Update: &wire.Update{Epoch: 2, OnlyFor: []uint32{0}}})
 	require.EqualValues(t, 1, r.received.Load())
@@ -90,7 +90,7 @@ func (e *expiring) Answers(content, access uint64) bool {
 func TestAScanThatTheHorizonOvertakesGivesNothing(t *testing.T) {
 	h := newTestHost(t)
 	engine := openWith(t, h, "needle\n")
-	h.open.Store(newReplica(h, engine, 0))
+	h.open.Store(replicaOf(t, h, engine, 0))
 	h.feed.hosted.Store(&map[uint32]*host{0: h})
 	req := &wire.SearchRequest{View: &wire.View{Query: "needle", ContentEpoch: 1, AccessEpoch: 1, Reader: &wire.Caller{}}, Limit: 1}
 
@@ -111,7 +111,7 @@ func TestNoRequestWaitsForAReplicaThatIsStillReplaying(t *testing.T) {
 		require.NoError(t, err)
 		defer engine.Close()
 		const head = 1
-		r := newReplica(h, engine, head)
+		r := replicaOf(t, h, engine, head)
 		for _, wait := range []time.Duration{0, catchUpWait} {
 			began := time.Now()
 			require.False(t, r.reach(t.Context(), head+1, began))
@@ -123,7 +123,7 @@ func TestNoRequestWaitsForAReplicaThatIsStillReplaying(t *testing.T) {
 
 func TestAPanicInAScanFailsOnlyItsRequest(t *testing.T) {
 	h := newTestHost(t)
-	h.open.Store(newReplica(h, openWith(t, h, "word\n"), 0))
+	h.open.Store(replicaOf(t, h, openWith(t, h, "word\n"), 0))
 	h.feed.hosted.Store(&map[uint32]*host{0: h})
 	req := &wire.SearchRequest{View: &wire.View{Query: "word", ContentEpoch: 1, AccessEpoch: 1, Reader: &wire.Caller{}}, Shards: []uint32{0}, Limit: 1}
 
@@ -134,4 +134,8 @@ func TestAPanicInAScanFailsOnlyItsRequest(t *testing.T) {
 	found, err := h.feed.Search(t.Context(), req)
 	require.NoError(t, err)
 	require.Len(t, found.List[0].Hits, 1)
+}
+
+func replicaOf(t *testing.T, h *host, engine *shard.Shard, head uint64) *replica {
+	return newReplica(h, engine, sliceLogAt(t, t.TempDir(), head), head)
 }

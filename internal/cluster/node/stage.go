@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -39,6 +40,8 @@ type staging struct {
 	push *wire.Push
 	// slice is the shard under which its bundles have the replica's part.
 	slice uint32
+	// acceptedBy is an epoch by which the log had accepted it.
+	acceptedBy uint64
 	// mayBeOnDisk says that the folder may have staged it before the replica was opened.
 	mayBeOnDisk bool
 	// ctx ends when it is staged, or abandoned because its repository was deleted.
@@ -64,13 +67,6 @@ type share struct {
 
 func (s share) key() wire.SliceKey { return wire.SliceKey{Object: s.ref.Object, Shard: s.slice} }
 
-// usedSlice names a slice that one replica has staged. One that replaces it starts
-// from what is stored, as it would after a restart, and so finds out if a bundle is lost.
-type usedSlice struct {
-	wire.SliceKey
-	replica uint64
-}
-
 // weight is what a share takes of the lane for large pushes: its bytes, or if they are few, a core's part of the lane.
 func (s share) weight(cores float64) int64 {
 	bytes := cmp.Or(s.ref.LargestSlice, s.push.Bytes/uint64(len(s.push.Bundles)))
@@ -78,7 +74,7 @@ func (s share) weight(cores float64) int64 {
 }
 
 // stage starts staging pushes. Small ones that share a bundle share its fetch. The caller holds mu.
-func (r *replica) stage(pushes []*wire.Push) {
+func (r *replica) stage(pushes []*wire.Push, acceptedBy uint64) {
 	if len(pushes) == 0 {
 		return
 	}
@@ -86,7 +82,7 @@ func (r *replica) stage(pushes []*wire.Push) {
 	aging := sched.WithUrgency(r.ctx, func() float64 { return float64(time.Since(received)-calmAge) / float64(urgentAge-calmAge) })
 	small := map[string][]share{}
 	for _, push := range pushes {
-		s := &staging{push: push, slice: r.sliceOf(push), mayBeOnDisk: r.received.Load() <= r.firstHead, done: make(chan struct{})}
+		s := &staging{push: push, slice: r.sliceOf(push), acceptedBy: acceptedBy, mayBeOnDisk: r.received.Load() <= r.firstHead, done: make(chan struct{})}
 		s.ctx, s.cancel = context.WithCancel(aging)
 		s.left.Store(int32(len(push.Bundles)))
 		r.pending[push.Seq], r.unstaged[push.Seq] = s, s
@@ -174,6 +170,8 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 
 func (r *replica) endShare(s *staging, pushIsStaged bool) {
 	if pushIsStaged {
+		// From here on the push may be searched. A disk that takes no writes doesn't hold it up, as it has the store's copy.
+		r.attempt("save", r.sliceLog.sync)
 		r.engine.FinishStaging(s.push)
 		r.offerRehearsals()
 		r.finish(s)
@@ -245,7 +243,7 @@ func (n *Node) keepSlices(stored []*wire.StoredSlice) {
 	}
 }
 
-// fetch returns this shard's slice of a bundle.
+// fetch returns this shard's slice of a bundle, and adds it to the slice log.
 func (r *replica) fetch(ctx context.Context, part share, attempt int, timeout time.Duration) (*wire.Slice, error) {
 	data, err := r.fetchStored(ctx, part, attempt, timeout)
 	isOnlyBundle := len(part.push.Bundles) == 1
@@ -255,22 +253,27 @@ func (r *replica) fetch(ctx context.Context, part share, attempt int, timeout ti
 	case len(data) == 0 && isOnlyBundle:
 		return nil, fmt.Errorf("bundle %s lacks a slice that its push names: %w", part.ref.Object, errUnreadable)
 	case len(data) == 0:
+		r.logSlice(part, nil)
 		return &wire.Slice{}, nil
 	}
 	slice, err := bundle.DecodeSlice(part.ref, data)
-	if err == nil && isOnlyBundle {
-		r.feed.used.Add(usedSlice{part.key(), r.serial}, data, len(data))
+	if err == nil {
+		r.logSlice(part, data)
 	}
 	r.feed.delivered.Take(part.key()) // Only now, so that another push of the bundle finds it in one or the other.
 	return slice, err
 }
 
+func (r *replica) logSlice(part share, data []byte) {
+	r.attempt("save", func() error { return r.sliceLog.add(part.key(), data, part.acceptedBy) })
+}
+
 // fetchStored returns that slice as it is stored. Unless the process has it, each attempt asks the next feeder.
 func (r *replica) fetchStored(ctx context.Context, part share, attempt int, timeout time.Duration) ([]byte, error) {
-	if data, ok := r.feed.delivered.Get(part.key()); ok {
+	if data, ok := r.sliceLog.read(part.key(), frame.Salt(part.ref.Salt)); ok {
 		return data, nil
 	}
-	if data, ok := r.feed.used.Get(usedSlice{part.key(), r.serial}); ok {
+	if data, ok := r.feed.delivered.Get(part.key()); ok {
 		return data, nil
 	}
 	slicesFetched.Inc()

@@ -19,7 +19,7 @@ func TestAPushIsReportedUnreadableOnlyAfterFailingLongBesideAStoreThatWorks(t *t
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newTestHost(t)
-			r := newReplica(h, openWith(t, h, "needle\n"), 0)
+			r := replicaOf(t, h, openWith(t, h, "needle\n"), 0)
 			o := &obstacle{pushes: []*staging{{push: &wire.Push{Seq: 2}}}}
 			r.noteRead(o, "bundle", test.failure)
 			now := o.since

@@ -205,7 +205,7 @@ func (m saveMark) isRecent(now time.Time, epoch uint64, turn time.Duration) bool
 
 func (r *replica) saveIfDue(last *saveMark, now time.Time) error {
 	epoch := r.applied.Load()
-	if last.isRecent(now, epoch, r.feed.CheckpointEvery) && r.engine.SavedParts() {
+	if last.isRecent(now, epoch, r.feed.CheckpointEvery) && r.engine.SavedParts() && r.sliceLog.isEmpty() {
 		return nil
 	}
 	r.retire(r.engine.JoinFresh(r.ctx)) // Any other failure only makes more files.
@@ -217,11 +217,14 @@ func (r *replica) saveIfDue(last *saveMark, now time.Time) error {
 }
 
 func (r *replica) save(ctx context.Context) error {
+	epoch := r.applied.Load()
+	pending := r.engine.Pending() // In this order, any other push of that epoch is over before the save.
 	saved, err := r.engine.Save(ctx)
-	if err == nil {
-		saved.Release()
+	if err != nil {
+		return err
 	}
-	return err
+	saved.Release()
+	return r.sliceLog.trim(epoch, pending)
 }
 
 func (r *replica) saveOnExit() {
