@@ -3881,7 +3881,9 @@ type Feeders struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// The log is full, so every catalog stands in for the leader, and needs the reports.
-	StandingIn    bool `protobuf:"varint,2,opt,name=standing_in,json=standingIn,proto3" json:"standing_in,omitempty"`
+	StandingIn bool `protobuf:"varint,2,opt,name=standing_in,json=standingIn,proto3" json:"standing_in,omitempty"`
+	// The catalogs that it has lately heard from, and itself.
+	Catalogs      []string `protobuf:"bytes,640,rep,name=catalogs,proto3" json:"catalogs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3928,6 +3930,13 @@ func (x *Feeders) GetStandingIn() bool {
 		return x.StandingIn
 	}
 	return false
+}
+
+func (x *Feeders) GetCatalogs() []string {
+	if x != nil {
+		return x.Catalogs
+	}
+	return nil
 }
 
 type NodeReport struct {
@@ -5514,11 +5523,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\aReports\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12(\n" +
-	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"H\n" +
+	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"e\n" +
 	"\aFeeders\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
-	"standingIn\"\xa1\x05\n" +
+	"standingIn\x12\x1b\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xa1\x05\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +

@@ -93,7 +93,7 @@ type CatalogClient interface {
 	Pace(ctx context.Context, in *PaceRequest, opts ...grpc.CallOption) (*PaceResponse, error)
 	// RepairTree checks a repository's tree, rebuilds it from the shards if it is bad, and returns its commit.
 	RepairTree(ctx context.Context, in *RepairTreeRequest, opts ...grpc.CallOption) (*Commit, error)
-	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is.
+	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is. It also tells the leader that the caller runs.
 	ClaimScrub(ctx context.Context, in *Scrubber, opts ...grpc.CallOption) (*Scrubber, error)
 	// FindObject fails unless the leader's store has an object.
 	FindObject(ctx context.Context, in *ObjectName, opts ...grpc.CallOption) (*Empty, error)
@@ -491,7 +491,7 @@ type CatalogServer interface {
 	Pace(context.Context, *PaceRequest) (*PaceResponse, error)
 	// RepairTree checks a repository's tree, rebuilds it from the shards if it is bad, and returns its commit.
 	RepairTree(context.Context, *RepairTreeRequest) (*Commit, error)
-	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is.
+	// ClaimScrub returns the catalog that scrubs the object store, which is the caller if no other is. It also tells the leader that the caller runs.
 	ClaimScrub(context.Context, *Scrubber) (*Scrubber, error)
 	// FindObject fails unless the leader's store has an object.
 	FindObject(context.Context, *ObjectName) (*Empty, error)

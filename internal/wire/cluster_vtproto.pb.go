@@ -3728,6 +3728,17 @@ func (m *Feeders) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Catalogs) > 0 {
+		for iNdEx := len(m.Catalogs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Catalogs[iNdEx])
+			copy(dAtA[i:], m.Catalogs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Catalogs[iNdEx])))
+			i--
+			dAtA[i] = 0x28
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.StandingIn {
 		i--
 		if m.StandingIn {
@@ -6393,6 +6404,12 @@ func (m *Feeders) SizeVT() (n int) {
 	}
 	if m.StandingIn {
 		n += 2
+	}
+	if len(m.Catalogs) > 0 {
+		for _, s := range m.Catalogs {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15951,6 +15968,38 @@ func (m *Feeders) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StandingIn = bool(v != 0)
+		case 640:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Catalogs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Catalogs = append(m.Catalogs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -445,7 +445,9 @@ type Briefing struct {
 	// How many shard processes there are, which sets the tick.
 	Processes uint32 `protobuf:"varint,5,opt,name=processes,proto3" json:"processes,omitempty"`
 	// How many of them are up on this one's machine.
-	OnMachine     uint32 `protobuf:"varint,560,opt,name=on_machine,json=onMachine,proto3" json:"on_machine,omitempty"`
+	OnMachine uint32 `protobuf:"varint,560,opt,name=on_machine,json=onMachine,proto3" json:"on_machine,omitempty"`
+	// The catalogs that run, sorted.
+	Catalogs      []string `protobuf:"bytes,640,rep,name=catalogs,proto3" json:"catalogs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +524,13 @@ func (x *Briefing) GetOnMachine() uint32 {
 	return 0
 }
 
+func (x *Briefing) GetCatalogs() []string {
+	if x != nil {
+		return x.Catalogs
+	}
+	return nil
+}
+
 var File_feeder_proto protoreflect.FileDescriptor
 
 const file_feeder_proto_rawDesc = "" +
@@ -550,7 +559,7 @@ const file_feeder_proto_rawDesc = "" +
 	"\rSliceResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
 	"\adamaged\x18\x02 \x01(\bR\adamaged\x12\x12\n" +
-	"\x04busy\x18\x03 \x01(\bR\x04busy\"\xd4\x01\n" +
+	"\x04busy\x18\x03 \x01(\bR\x04busy\"\xf1\x01\n" +
 	"\bBriefing\x120\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x10.spur.AssignmentR\n" +
@@ -560,7 +569,8 @@ const file_feeder_proto_rawDesc = "" +
 	"\ftable_source\x18\x04 \x01(\tR\vtableSource\x12\x1c\n" +
 	"\tprocesses\x18\x05 \x01(\rR\tprocesses\x12\x1e\n" +
 	"\n" +
-	"on_machine\x18\xb0\x04 \x01(\rR\tonMachine2\xf4\x01\n" +
+	"on_machine\x18\xb0\x04 \x01(\rR\tonMachine\x12\x1b\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs2\xf4\x01\n" +
 	"\x06Feeder\x12+\n" +
 	"\x06Follow\x12\x13.spur.FollowRequest\x1a\n" +
 	".spur.Tick0\x01\x124\n" +

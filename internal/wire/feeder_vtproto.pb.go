@@ -434,6 +434,17 @@ func (m *Briefing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Catalogs) > 0 {
+		for iNdEx := len(m.Catalogs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Catalogs[iNdEx])
+			copy(dAtA[i:], m.Catalogs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Catalogs[iNdEx])))
+			i--
+			dAtA[i] = 0x28
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.OnMachine != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnMachine))
 		i--
@@ -641,6 +652,12 @@ func (m *Briefing) SizeVT() (n int) {
 	}
 	if m.OnMachine != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OnMachine))
+	}
+	if len(m.Catalogs) > 0 {
+		for _, s := range m.Catalogs {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1614,6 +1631,38 @@ func (m *Briefing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 640:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Catalogs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Catalogs = append(m.Catalogs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

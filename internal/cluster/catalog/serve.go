@@ -302,7 +302,7 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 	if req.Feeder != "" {
 		r.sought.note(time.Now())
 	}
-	feeders := &wire.Feeders{StandingIn: r.standsIn()}
+	feeders := &wire.Feeders{StandingIn: r.standsIn(), Catalogs: r.scrubClaim.running()}
 	_, err = s.tellLeader(func(l *leader.Leader) {
 		now := time.Now()
 		feeders.Addresses = l.Feeders(now, req.Feeder)

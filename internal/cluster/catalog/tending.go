@@ -2,6 +2,9 @@ package catalog
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,6 +31,16 @@ type scrubClaim struct {
 	mu      sync.Mutex
 	holder  string
 	renewed time.Time
+	// claimants has, by address, when each catalog last asked. All keep asking, so it tells which ones run.
+	claimants map[string]time.Time
+}
+
+// running returns the addresses of the catalogs that have asked lately.
+func (c *scrubClaim) running() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.claimants, func(_ string, at time.Time) bool { return time.Since(at) > claimLife })
+	return slices.Collect(maps.Keys(c.claimants))
 }
 
 // ClaimScrub implements wire.CatalogServer.
@@ -46,6 +59,8 @@ func (r *replica) grantClaim(req *wire.Scrubber) *wire.Scrubber {
 	claim := &r.scrubClaim
 	claim.mu.Lock()
 	defer claim.mu.Unlock()
+	address, _, _ := strings.Cut(req.Name, nameSeparator)
+	claim.claimants[address] = time.Now()
 	if claim.holder == req.Name || claim.holder == r.name || time.Since(claim.renewed) > claimLife {
 		claim.holder, claim.renewed = req.Name, time.Now()
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestWritesReachALeaderThatTheClientsListLacks(t *testing.T) {
@@ -29,7 +28,6 @@ func TestWritesReachALeaderThatTheClientsListLacks(t *testing.T) {
 }
 
 func TestAClientOutlivesEveryCatalogOnItsList(t *testing.T) {
-	knownbug.Expect(t, "a process whose --catalog-hosts names only catalogs that have stopped finds no other")
 	run(t, 2, func(t *testing.T, c *cluster) {
 		_, follows := c.roles()
 		c.Client = catalogclient.NewDialing([]string{follows.address}, 0, c.dial)
@@ -38,5 +36,26 @@ func TestAClientOutlivesEveryCatalogOnItsList(t *testing.T) {
 		defer follows.pause(false)
 		_, err := c.GetRepo(t.Context(), &wire.GetRepoRequest{Credentials: admin, Name: "o/first"})
 		require.NoError(t, err)
+	})
+}
+
+func TestAClientLearnsOfAFollowerBeforeItsOnlyCatalogStops(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		leads, follows := c.roles()
+		c.Client = catalogclient.NewDialing([]string{leads.address}, 0, c.dial)
+		learn := func() []string {
+			answer, err := c.Report(t.Context(), &wire.Reports{Feeder: "gateway"})
+			require.NoError(t, err)
+			return c.Learn(answer.Catalogs)
+		}
+		time.Sleep(claimLife)
+		require.Len(t, learn(), 2)
+		require.Len(t, c.Health(t.Context()), 2)
+
+		leads.pause(true)
+		defer leads.pause(false)
+		c.set(&wire.SetRepo{Name: "o/first"})
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, []string{follows.address}, learn())
 	})
 }

@@ -63,7 +63,9 @@ type Feeder struct {
 	topology atomic.Pointer[topology.Topology]
 	// feeders lists the addresses of all feeders. It is nil until the leader has first answered.
 	feeders atomic.Pointer[[]string]
-	// briefingChanged fires when topology or feeders has changed.
+	// catalogs lists the addresses of those that run. It is set before feeders.
+	catalogs atomic.Pointer[[]string]
+	// briefingChanged fires when topology, feeders or catalogs has changed.
 	briefingChanged wait.Signal
 }
 

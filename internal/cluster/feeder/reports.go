@@ -67,6 +67,7 @@ func (f *Feeder) forwardReports(ctx context.Context) {
 		noteFailure(ctx, "report", err)
 		if err == nil {
 			f.reports.forwarded.mark()
+			f.noteCatalogs(answer.Catalogs)
 			f.noteFeeders(listed, answer.Addresses)
 		}
 		limiter.SetLimit(rate.Every(forwardEvery(f.tick(), len(listed))))
@@ -100,13 +101,25 @@ func (f *Feeder) noteFeeders(listed map[string]time.Time, addresses []string) {
 	}
 }
 
+func (f *Feeder) noteCatalogs(addresses []string) {
+	catalogs := f.config.Catalog.Learn(addresses)
+	known := f.catalogs.Swap(&catalogs)
+	if known == nil || !slices.Equal(*known, catalogs) {
+		f.briefingChanged.Fire()
+	}
+}
+
 // briefing returns what to tell a process, or nil if that isn't known yet.
 func (f *Feeder) briefing(name string) *wire.Briefing {
 	layout, feeders := f.topology.Load(), f.feeders.Load()
 	if layout == nil || feeders == nil {
 		return nil
 	}
-	return layout.Briefing(name, *feeders)
+	briefing := layout.Briefing(name, *feeders)
+	if briefing != nil {
+		briefing.Catalogs = *f.catalogs.Load()
+	}
+	return briefing
 }
 
 // Brief implements wire.FeederServer. It takes a process's reports, and sends its briefing whenever that changes.

@@ -58,6 +58,7 @@ func (n *Node) accept(b *wire.Briefing) error {
 	}
 	n.briefing.Store(b)
 	n.feeders.settle(b.Feeders)
+	n.Catalog.Learn(b.Catalogs)
 	if b.Assignment != nil {
 		n.assignment.Store(b.Assignment)
 		n.assigned.Fire()

@@ -47,7 +47,8 @@ const (
 // Client calls whichever catalog replica answers, and finds the leader for calls
 // that need it. Its errors are *api.Error. It is safe for concurrent use.
 type Client struct {
-	replicas []wire.CatalogClient
+	// known has the catalogs that it was given, and then those that it has learnt of.
+	known atomic.Pointer[[]wire.CatalogClient]
 	// The replicas that last served a Begin, and any other read.
 	beginReplica, reader atomic.Int32
 	leader               *leadership
@@ -70,10 +71,19 @@ func New(pool *rpc.Pool, addrs []string) *Client {
 
 // NewFromStubs returns a client for these replicas. Its reads begin at replicas[first].
 func NewFromStubs(replicas []wire.CatalogClient, first int) *Client {
-	c := &Client{replicas: replicas, leader: newLeadership(), seeks: rate.NewLimiter(rate.Every(SeekEvery), 1), names: newNames()}
+	c := &Client{leader: newLeadership(), seeks: rate.NewLimiter(rate.Every(SeekEvery), 1), names: newNames()}
 	c.beginReplica.Store(int32(first))
 	c.reader.Store(int32(first))
+	c.known.Store(&replicas)
 	return c
+}
+
+func (c *Client) replicas() []wire.CatalogClient { return *c.known.Load() }
+
+// replica takes any number, since the list may have shrunk since one was chosen.
+func (c *Client) replica(number int) wire.CatalogClient {
+	replicas := c.replicas()
+	return replicas[number%len(replicas)]
 }
 
 type method[Req, Resp any] func(wire.CatalogClient, context.Context, Req, ...grpc.CallOption) (Resp, error)
@@ -96,11 +106,11 @@ func call[Req, Resp any](ctx context.Context, c *Client, favourite *atomic.Int32
 }
 
 func try[Req, Resp any](ctx context.Context, c *Client, policy hedge.Policy, m method[Req, Resp], req Req) (Resp, error) {
-	return tryEach(ctx, c, policy, func(ctx context.Context, i int) (Resp, error) { return m(c.replicas[i], ctx, req) })
+	return tryEach(ctx, c, policy, func(ctx context.Context, i int) (Resp, error) { return m(c.replica(i), ctx, req) })
 }
 
 func tryEach[Resp any](ctx context.Context, c *Client, policy hedge.Policy, attempt func(ctx context.Context, replica int) (Resp, error)) (Resp, error) {
-	policy.Peers, policy.Pause, policy.Final = len(c.replicas), retryPause, rpc.IsFinal
+	policy.Peers, policy.Pause, policy.Final = len(c.replicas()), retryPause, rpc.IsFinal
 	resp, err := hedge.Call(ctx, policy, attempt)
 	if !rpc.IsFinal(err) {
 		return resp, rpc.Unavailable("no catalog answered: %v", err)
@@ -112,7 +122,8 @@ func tryEach[Resp any](ctx context.Context, c *Client, policy hedge.Policy, atte
 // to a follower, to leave the leader the CPU for that. It finds the leader with an empty Pin, which only
 // the leader answers. That runs in the background, so that no search waits for a dead leader.
 func (c *Client) seekLeader(ctx context.Context) {
-	if len(c.replicas) == 1 || !c.seeks.Allow() {
+	count := len(c.replicas())
+	if count == 1 || !c.seeks.Allow() {
 		return
 	}
 	go func() {
@@ -121,7 +132,7 @@ func (c *Client) seekLeader(ctx context.Context) {
 			return
 		}
 		leader := c.leader.favourite.Load()
-		follower := (int(leader) + 1 + rand.IntN(len(c.replicas)-1)) % len(c.replicas)
+		follower := (int(leader) + 1 + rand.IntN(count-1)) % count
 		c.beginReplica.Store(leader)
 		c.reader.CompareAndSwap(leader, int32(follower))
 	}()
@@ -228,7 +239,7 @@ func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Feeders, 
 
 // reportToAll waits for no answer, since a catalog that is paused must not hold up the next report.
 func (c *Client) reportToAll(ctx context.Context, req *wire.Reports) {
-	for _, replica := range c.replicas {
+	for _, replica := range c.replicas() {
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, leaderHedge)
 			defer cancel()
@@ -303,11 +314,11 @@ func (c *Client) AccessTable(ctx context.Context) (*access.Table, error) {
 	// deadline would only add to that, so a replica is given up only when it sends nothing.
 	const silence = 5 * time.Second
 	var failure error
-	first := rand.IntN(len(c.replicas))
-	for turn := range c.replicas {
+	first := rand.IntN(len(c.replicas()))
+	for turn := range c.replicas() {
 		table := access.NewTable()
 		failure = rpc.Listen(ctx, silence, func(ctx context.Context) (grpc.ServerStreamingClient[wire.AccessPage], error) {
-			return c.replicas[(first+turn)%len(c.replicas)].GetAccess(ctx, &wire.GetAccessRequest{})
+			return c.replica(first+turn).GetAccess(ctx, &wire.GetAccessRequest{})
 		}, func(page *wire.AccessPage) error {
 			table.Load(page)
 			return nil
@@ -326,7 +337,7 @@ func (c *Client) Follow(ctx context.Context, after uint64, each func([]*wire.Upd
 	for turn := int(c.reader.Load()); ; turn++ {
 		var stop error
 		err := rpc.Listen(ctx, streamSilence, func(ctx context.Context) (grpc.ServerStreamingClient[wire.Updates], error) {
-			return c.replicas[turn%len(c.replicas)].Follow(ctx, &wire.FollowRequest{After: after})
+			return c.replica(turn).Follow(ctx, &wire.FollowRequest{After: after})
 		}, func(updates *wire.Updates) error {
 			for _, update := range updates.List {
 				after = update.Epoch

@@ -1,6 +1,7 @@
 package catalogclient
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -16,9 +17,10 @@ const healthTimeout = 1500 * time.Millisecond
 func (c *Client) Health(ctx context.Context) []*wire.CatalogHealth {
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
-	answers := make([]*wire.CatalogHealth, len(c.replicas))
+	replicas := c.replicas()
+	answers := make([]*wire.CatalogHealth, len(replicas))
 	var calls sync.WaitGroup
-	for i, replica := range c.replicas {
+	for i, replica := range replicas {
 		calls.Go(func() {
 			answer, err := replica.Health(ctx, &wire.Empty{})
 			if err == nil {
@@ -27,5 +29,8 @@ func (c *Client) Health(ctx context.Context) []*wire.CatalogHealth {
 		})
 	}
 	calls.Wait()
-	return slices.DeleteFunc(answers, func(answer *wire.CatalogHealth) bool { return answer == nil })
+	answers = slices.DeleteFunc(answers, func(answer *wire.CatalogHealth) bool { return answer == nil })
+	// One that was listed under another name has answered twice.
+	slices.SortFunc(answers, func(a, b *wire.CatalogHealth) int { return cmp.Compare(a.Address, b.Address) })
+	return slices.CompactFunc(answers, func(a, b *wire.CatalogHealth) bool { return a.Address == b.Address })
 }

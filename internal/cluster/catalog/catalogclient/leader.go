@@ -64,7 +64,7 @@ func askLeaderWithin[Req, Resp any](ctx context.Context, c *Client, limit time.D
 		if !c.leader.mayAsk(replica) {
 			return none, *failure.Load()
 		}
-		resp, err := m(c.replicas[replica], ctx, req)
+		resp, err := m(c.replica(replica), ctx, req)
 		if !rpc.IsFinal(err) && ctx.Err() == nil {
 			failure.Store(&err)
 			if replica == int(c.leader.favourite.Load()) {

@@ -2,10 +2,12 @@ package catalogclient
 
 import (
 	"context"
+	"maps"
 	"net"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -14,24 +16,29 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// unlisted finds a leader that a client wasn't told of. While an operator changes the list of
-// catalogs, one machine at a time, any of them may lead, and the log has its address.
+// forgetAfter is far longer than a new leader takes to hear from the other catalogs.
+const forgetAfter = time.Minute
+
+// unlisted knows the catalogs that a client wasn't given. While an operator changes the list, one machine at a time,
+// any of them may lead, and all that are listed may stop. The log has the leader's address, and the leader knows the rest.
 type unlisted struct {
 	listed []string
 	dial   func(address string) wire.CatalogClient
 	looks  *rate.Limiter
-	// leader is nil while a listed catalog leads.
-	leader atomic.Pointer[wire.CatalogClient]
+
+	mu sync.Mutex
+	// leader is empty while a listed catalog leads.
+	leader string
+	// running has when each catalog was last said to run.
+	running map[string]time.Time
+	// dialed has the addresses of Client.known.
+	dialed []string
 }
 
-// NewDialing returns a client for the catalogs at addrs, which also dials a leader that isn't among them.
+// NewDialing returns a client for the catalogs at addrs, which also dials those that it learns of.
 func NewDialing(addrs []string, first int, dial func(address string) wire.CatalogClient) *Client {
-	var replicas []wire.CatalogClient
-	for _, addr := range addrs {
-		replicas = append(replicas, dial(addr))
-	}
-	c := NewFromStubs(replicas, first)
-	c.unlisted = &unlisted{listed: addrs, dial: dial, looks: rate.NewLimiter(rate.Every(SeekEvery), 1)}
+	c := NewFromStubs(dialAll(addrs, dial), first)
+	c.unlisted = &unlisted{listed: addrs, dial: dial, looks: rate.NewLimiter(rate.Every(SeekEvery), 1), running: map[string]time.Time{}, dialed: addrs}
 	return c
 }
 
@@ -45,8 +52,8 @@ func orUnlisted[Req, Resp any](c *Client, m method[Req, Resp]) method[Req, Resp]
 		if c.unlisted.looks.Allow() {
 			go c.lookUpLeader(context.WithoutCancel(ctx))
 		}
-		if leader := c.unlisted.leader.Load(); leader != nil {
-			return m(*leader, ctx, req, options...)
+		if leader := c.unlisted.leaderAddress(); leader != "" {
+			return m(c.unlisted.dial(leader), ctx, req, options...)
 		}
 		return resp, err
 	}
@@ -61,8 +68,54 @@ func (c *Client) lookUpLeader(ctx context.Context) {
 	address, _, _ := strings.Cut(begun.Leader, wire.LeaderSeparator)
 	// A recovery's entries name no address.
 	if _, _, err := net.SplitHostPort(address); err != nil || slices.Contains(c.unlisted.listed, address) {
-		c.unlisted.leader.Store(nil)
-		return
+		address = ""
 	}
-	c.unlisted.leader.Store(new(c.unlisted.dial(address)))
+	c.unlisted.mu.Lock()
+	defer c.unlisted.mu.Unlock()
+	c.unlisted.leader = address
+	c.redial()
+}
+
+func (u *unlisted) leaderAddress() string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.leader
+}
+
+// Learn takes the addresses of catalogs that run. It returns all that it was told of lately, sorted.
+func (c *Client) Learn(addresses []string) []string {
+	u := c.unlisted
+	if u == nil {
+		return nil
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, address := range addresses {
+		u.running[address] = time.Now()
+	}
+	maps.DeleteFunc(u.running, func(_ string, at time.Time) bool { return time.Since(at) > forgetAfter })
+	c.redial()
+	return slices.Sorted(maps.Keys(u.running))
+}
+
+// redial brings known up to date. The caller holds unlisted.mu.
+func (c *Client) redial() {
+	u := c.unlisted
+	addresses := slices.Clone(u.listed)
+	for _, address := range append(slices.Sorted(maps.Keys(u.running)), u.leader) {
+		if address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	if !slices.Equal(addresses, u.dialed) {
+		u.dialed = addresses
+		c.known.Store(new(dialAll(addresses, u.dial)))
+	}
+}
+
+func dialAll(addresses []string, dial func(address string) wire.CatalogClient) (replicas []wire.CatalogClient) {
+	for _, address := range addresses {
+		replicas = append(replicas, dial(address))
+	}
+	return replicas
 }
