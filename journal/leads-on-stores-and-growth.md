@@ -8,6 +8,7 @@ Models that tested fed33ff0 left leads that they had seen once, had only read, o
 |---|---|
 | New processes stay empty | [Fixed](bugs/new-processes-stayed-empty.md) |
 | A split waits for room beside an empty machine | [Fixed](bugs/split-waits-for-room-beside-an-empty-machine.md) |
+| Searches get 503 while the only disk is full | [Fixed](bugs/full-disk-stopped-searches.md) |
 | An export loses its pin | [Fixed](bugs/export-loses-its-pin.md) |
 | A repaired bundle counts as needed again | [Fixed](bugs/split-makes-a-repaired-bundle-needed.md) |
 | Halves stay missing | [Fixed by reading](bugs/half-cut-from-a-seed-is-too-old.md). Their checkpoints were spoilt and their disks wiped: alone, with a bad seed, and with no bundles. On neither release were they missing for over 15 s |
@@ -46,7 +47,3 @@ Each ran once under a load that checks its answers. No request failed, no push w
 - One of three Garage hosts lost, started empty, and replaced.
 
 `spur weigh` only refused, as the load was too brief. An existing etcd and two copies on one store weren't followed.
-
-## A lead that shows, and stays
-
-On a full disk, `spur up` first refused pushes and answered searches. Within seconds searches got 503 too, and they were back 1.5 s after room was. Nothing was lost. [Its only etcd and catalog can't write](limits-of-stores-and-clocks.md#searches-while-the-only-disk-is-full).

@@ -30,11 +30,6 @@ So a push is as durable as the store's PUT. One that was undone is [damage](../d
 One wrong clock [no longer refuses a token's reads](bugs/clock-ahead-refused-live-tokens.md). After all processes were down, a clock that is a day ahead and an outage of a day look the same. So there the token is refused, and [never deleted](bugs/clock-wrong-for-hours.md).
 The age of lag is too low only by [time that no process measured](bugs/skewed-clock-hides-lag.md), for the same reason.
 
-## Searches while the only disk is full
-
-A search begins by asking etcd whether any revocation is newer than its catalog. etcd and Pebble both end when their logs can't be written, and `spur up` has one of each on one disk. Answering without them could serve a reader who was removed.
-A reserve that is freed on demand doesn't help, since whatever filled the disk takes that too. A tester saw searches return 3 seconds after room did. This wasn't attempted.
-
 ## Estimates after an uneven split
 
 Shards then differ twofold, and estimates of cost take them for equal. But the large ones have consecutive numbers, and a sample of 36 is spread evenly over the numbers. So it holds its share of the content to within 3%,

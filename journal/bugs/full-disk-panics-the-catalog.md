@@ -7,6 +7,6 @@
 **Fix.** Those files are written through Pebble's own hook for a full disk. The process says that the disk is full and exits, so another catalog takes the lead. At its next start it waits for room.
 Tables and snapshots are left out, since a failed write of one is tried again, and a catalog that only lacks room to compact can still answer.
 
-**Not done.** Holding the write until there is room would keep the process alive. But it would go on leading until its memory table was full, and the hook tries only once more.
+**Later.** Ending the only catalog stopped searches, so such a write [now waits for room](full-disk-stopped-searches.md).
 
 **Tests.** `TestAFullDiskEndsTheProcessWithItsReasonAndNoPanic` and `TestADiskThatFillsAtAnyWriteOfAnOpenIsNotTakenForDamage`. On a real disk of 250 MB that was filled three times, no process panicked, and writes were back within 2 seconds of there being room.

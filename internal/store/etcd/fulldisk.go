@@ -23,10 +23,14 @@ type exitIfDiskIsFull struct{ exit zapcore.CheckWriteHook }
 func (h exitIfDiskIsFull) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 	for _, field := range fields {
 		cause, _ := field.Interface.(error)
-		if errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) {
+		if isFullDisk(cause) {
 			h.exit.OnWrite(entry, fields)
 			return
 		}
 	}
 	zapcore.WriteThenPanic.OnWrite(entry, fields)
+}
+
+func isFullDisk(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

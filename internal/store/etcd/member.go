@@ -180,7 +180,7 @@ func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer
 	if err != nil {
 		return err
 	}
-	clients := m.newClientServer(server, nil)
+	clients := m.newClientServer(server, m.guardRoom(server))
 	defer clients.Stop()
 	wire.RegisterWitnessServer(clients, witness)
 	failed := make(chan error, 1)

@@ -5,46 +5,112 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 )
 
-// fullDiskGuard ends the process, and says why, if a full disk fails a write that Pebble can't do without.
+// roomPause spaces the attempts at a write that a full disk refuses.
+const roomPause = 100 * time.Millisecond
+
+// fullDiskGuard has the writes that Pebble can't do without wait while the disk is full.
 //
 // Pebble tries a table again later, and a snapshot just fails, so those are left alone. But it has no way on from a failed write to its log or
-// its manifest: it panics, on any goroutine and with its locks held, so the database can't even be closed. Ending the process loses
-// nothing, since etcd has every entry. Another catalog takes the lead, and this one waits at its next start until there is room.
+// its manifest: it panics, on any goroutine and with its locks held. A write that waits is only a stalled disk, on which reads go on.
+//
+// A failed sync can't be repeated, since the kernel may have dropped the data. That ends the process, as does a disk that is still
+// full when the database is closed. Nothing is lost, since etcd has every entry, and the next start waits until there is room.
 type fullDiskGuard struct {
 	vfs.FS
-	dir     string
-	guarded vfs.FS
+	dir      string
+	warnings rate.Sometimes
 	// opened is set once the database is open. Until then a full disk is an error like any other, and sets met.
-	opened, met atomic.Bool
+	opened, met, closing atomic.Bool
 }
 
 func newFullDiskGuard(fs vfs.FS, dir string) *fullDiskGuard {
-	g := &fullDiskGuard{FS: fs, dir: filepath.Clean(dir)}
-	g.guarded = vfs.OnDiskFull(fs, func() {
-		g.met.Store(true)
-		if g.opened.Load() {
-			slog.Error("the disk of the catalog's database is full, so this process stops; make room, and start it again", "folder", dir)
-			os.Exit(2)
-		}
-	})
-	return g
+	return &fullDiskGuard{FS: fs, dir: filepath.Clean(dir), warnings: rate.Sometimes{Interval: time.Minute}}
 }
 
-func (g *fullDiskGuard) fsOf(name string) vfs.FS {
-	if filepath.Dir(name) == g.dir && filepath.Ext(name) != ".sst" {
-		return g.guarded
+// isFull reports whether an error is that of a full disk, met by an open database.
+func (g *fullDiskGuard) isFull(err error) bool {
+	if !vfs.IsNoSpaceError(err) {
+		return false
 	}
-	return g.FS
+	g.met.Store(true)
+	return g.opened.Load()
+}
+
+// untilRoom repeats an attempt for as long as the disk is full.
+func (g *fullDiskGuard) untilRoom(attempt func() error) error {
+	for {
+		if err := attempt(); !g.isFull(err) {
+			return err
+		}
+		if g.closing.Load() {
+			g.exit()
+		}
+		g.warnings.Do(func() {
+			slog.Error("the disk of the catalog's database is full, so its writes wait for room", "folder", g.dir)
+		})
+		time.Sleep(roomPause)
+	}
+}
+
+func (g *fullDiskGuard) exit() {
+	slog.Error("the disk of the catalog's database is full, so this process stops; make room, and start it again", "folder", g.dir)
+	os.Exit(2)
 }
 
 func (g *fullDiskGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.fsOf(name).Create(name, category)
+	return g.guard(name, func() (vfs.File, error) { return g.FS.Create(name, category) })
 }
 
 func (g *fullDiskGuard) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.fsOf(name).ReuseForWrite(old, name, category)
+	return g.guard(name, func() (vfs.File, error) { return g.FS.ReuseForWrite(old, name, category) })
+}
+
+func (g *fullDiskGuard) guard(name string, create func() (vfs.File, error)) (vfs.File, error) {
+	if filepath.Dir(name) != g.dir || filepath.Ext(name) == ".sst" {
+		return create()
+	}
+	file := &patientFile{guard: g}
+	err := g.untilRoom(func() (err error) {
+		file.File, err = create()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+type patientFile struct {
+	vfs.File
+	guard *fullDiskGuard
+}
+
+func (f *patientFile) Write(data []byte) (written int, err error) {
+	err = f.guard.untilRoom(func() error {
+		n, err := f.File.Write(data[written:])
+		written += n
+		return err
+	})
+	return written, err
+}
+
+func (f *patientFile) Sync() error     { return f.exitIfFull(f.File.Sync()) }
+func (f *patientFile) SyncData() error { return f.exitIfFull(f.File.SyncData()) }
+
+func (f *patientFile) SyncTo(length int64) (bool, error) {
+	isWhole, err := f.File.SyncTo(length)
+	return isWhole, f.exitIfFull(err)
+}
+
+func (f *patientFile) exitIfFull(err error) error {
+	if f.guard.isFull(err) {
+		f.guard.exit()
+	}
+	return err
 }

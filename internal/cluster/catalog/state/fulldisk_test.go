@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -22,7 +23,7 @@ func TestAFullDiskEndsTheProcessWithItsReasonAndNoPanic(t *testing.T) {
 		s, err := Open(fillingDisk(vfs.Default, full.Load), dir)
 		require.NoError(t, err)
 		full.Store(true)
-		require.NoError(t, s.Sync())
+		require.NoError(t, s.Close())
 		return
 	}
 	dir := filepath.Join(t.TempDir(), "db")
@@ -35,6 +36,22 @@ func TestAFullDiskEndsTheProcessWithItsReasonAndNoPanic(t *testing.T) {
 
 	s, err := Open(vfs.Default, dir)
 	require.NoError(t, err, "the database outlasts it")
+	require.NoError(t, s.Close())
+}
+
+func TestWritesWaitForRoomWhileReadsGoOn(t *testing.T) {
+	var full atomic.Bool
+	refused := make(chan struct{})
+	noteRefusal := sync.OnceValue(func() bool { close(refused); return true })
+	s, err := Open(fillingDisk(vfs.NewMem(), func() bool { return full.Load() && noteRefusal() }), "db")
+	require.NoError(t, err)
+	full.Store(true)
+	synced := make(chan error)
+	go func() { synced <- s.Sync() }()
+	<-refused
+	require.NoError(t, s.Read(func(*View) error { return nil }))
+	full.Store(false)
+	require.NoError(t, <-synced)
 	require.NoError(t, s.Close())
 }
 

@@ -49,7 +49,7 @@ func (s *State) copyTo(dir string) (epoch uint64, files []string, err error) {
 
 // proveCopy shows that a copy of the database has no hole in its history, and returns its epoch.
 func (s *State) proveCopy(dir string) (uint64, error) {
-	copied, err := openPebble(dir, &pebble.Options{FS: s.fs, ReadOnly: true, Logger: quiet{}, EventListener: s.listener()})
+	copied, err := openPebble(newFullDiskGuard(s.fs, dir), &pebble.Options{ReadOnly: true, Logger: quiet{}, EventListener: s.listener()})
 	if err != nil {
 		return 0, err
 	}

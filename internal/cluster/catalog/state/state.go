@@ -35,6 +35,7 @@ var (
 // but Apply has one caller at a time.
 type State struct {
 	fs        vfs.FS
+	guard     *fullDiskGuard
 	db        *pebble.DB
 	damaged   atomic.Bool
 	table     *access.Table
@@ -55,10 +56,10 @@ type State struct {
 // Open opens or creates the database in dir. Unless it can show that the database
 // is whole, it fails: with ErrDamaged if the fault is in the files themselves.
 func Open(fs vfs.FS, dir string) (*State, error) {
-	s := &State{fs: fs, table: access.NewTable(), lists: newListCache(), pushes: newPushes(), floors: map[uint32]uint64{}}
+	s := &State{fs: fs, guard: newFullDiskGuard(fs, dir), table: access.NewTable(), lists: newListCache(), pushes: newPushes(), floors: map[uint32]uint64{}}
 	s.mirrors = newMirrors(s.table)
 	var err error
-	if s.db, err = openPebble(dir, s.options()); err != nil {
+	if s.db, err = openPebble(s.guard, s.options()); err != nil {
 		return nil, err
 	}
 	if err := s.load(); err != nil {
@@ -115,6 +116,7 @@ func (s *State) load() error {
 
 // Close waits for readers, and closes the database.
 func (s *State) Close() error {
+	s.guard.closing.Store(true)
 	s.open.Lock()
 	defer s.open.Unlock()
 	if s.closed {

@@ -75,8 +75,7 @@ var notDamage = []syscall.Errno{
 }
 
 // openPebble tells a database that is damaged from one that can't be opened just now.
-func openPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) {
-	guard := newFullDiskGuard(options.FS, dir)
+func openPebble(guard *fullDiskGuard, options *pebble.Options) (db *pebble.DB, err error) {
 	options.FS = guard
 	defer func() {
 		// Pebble asserts some of what a damaged file can make false.
@@ -84,10 +83,10 @@ func openPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) 
 			err = fmt.Errorf("%w: %v", ErrDamaged, failure)
 		}
 		if err != nil && guard.met.Load() {
-			err = fmt.Errorf("open %s: %w", dir, syscall.ENOSPC)
+			err = fmt.Errorf("open %s: %w", guard.dir, syscall.ENOSPC)
 		}
 	}()
-	db, err = pebble.Open(dir, options)
+	db, err = pebble.Open(guard.dir, options)
 	guard.opened.Store(err == nil)
 	if err == nil || slices.ContainsFunc(notDamage, func(errno syscall.Errno) bool { return errors.Is(err, errno) }) {
 		return db, err

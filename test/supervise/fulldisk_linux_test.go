@@ -1,0 +1,89 @@
+//go:build integration
+
+package supervise_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/test/harness"
+)
+
+// smallDisk returns the folder of a file system that the test may fill. That takes a mount namespace,
+// so the first call runs the test again in one, and returns "".
+func smallDisk(t *testing.T) string {
+	const diskVariable = "SPUR_TEST_SMALL_DISK"
+	if dir := os.Getenv(diskVariable); dir != "" {
+		return dir
+	}
+	dir := t.TempDir()
+	withDisk := func(command ...string) *exec.Cmd {
+		mounting := []string{"--map-root-user", "--mount", "sh", "-c", `mount -t tmpfs -o size=192m none "$0" && exec "$@"`, dir}
+		return exec.CommandContext(t.Context(), "unshare", append(mounting, command...)...)
+	}
+	if said, err := withDisk("true").CombinedOutput(); err != nil {
+		t.Skipf("this system allows no private mounts: %v: %s", err, said)
+	}
+	again := withDisk(os.Args[0], "-test.run", "^"+t.Name()+"$")
+	again.Env = append(os.Environ(), diskVariable+"="+dir, "SPUR_TEST_BINARY="+harness.Binary(t))
+	said, err := again.CombinedOutput()
+	require.NoError(t, err, "%s", said)
+	return ""
+}
+
+func TestSearchesGoOnWhileTheOnlyDiskIsFull(t *testing.T) {
+	t.Parallel()
+	disk := smallDisk(t)
+	if disk == "" {
+		return
+	}
+	c := harness.NewCluster(t)
+	c.Dir = filepath.Join(disk, "data")
+	c.Start("--checkpoint-every=2s")
+	pushOf := func(number int) contract.Push {
+		file := contract.File{Path: "a.txt", Content: fmt.Sprintln("needle", number)}
+		return contract.Push{Repo: fmt.Sprint("o/r", number), Commit: "1", Full: true, Files: []contract.File{file}}
+	}
+	harness.PushSearchable(t, c.Admin, pushOf(1))
+	before := c.Processes()
+
+	filler, err := os.Create(filepath.Join(disk, "filler"))
+	require.NoError(t, err)
+	defer filler.Close()
+	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(100 * time.Millisecond) {
+		fill(t, filler) // It takes whatever the cluster frees, too.
+		page, err := c.Admin.Search(t.Context(), contract.Search{Query: "needle"})
+		require.NoError(t, err)
+		require.True(t, len(page.Results) == 1 || page.Partial)
+	}
+	awaitFound(t, c.URL, c.AdminToken, "needle")
+	for _, p := range before {
+		require.True(t, p.Alive(), p.Name)
+	}
+
+	require.NoError(t, filler.Truncate(0))
+	harness.Eventually(t, "a push", func(ctx context.Context) error {
+		_, err := c.Admin.Push(ctx, pushOf(2))
+		return err
+	})
+	awaitFound(t, c.URL, c.AdminToken, `"needle 2"`)
+}
+
+func fill(t *testing.T, file *os.File) {
+	block := make([]byte, 1<<20)
+	for {
+		if _, err := file.Write(block); err != nil {
+			require.ErrorIs(t, err, syscall.ENOSPC)
+			return
+		}
+	}
+}
