@@ -948,6 +948,7 @@ type Command struct {
 	//	*Command_ResetPermissions
 	//	*Command_SetShape
 	//	*Command_SetSpeeds
+	//	*Command_ReplaceKept
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If set: the command is overtaken if what it writes was written after this
 	// epoch, which was the newest while its caller was still waiting for it.
@@ -1222,6 +1223,15 @@ func (x *Command) GetSetSpeeds() *SetSpeeds {
 	return nil
 }
 
+func (x *Command) GetReplaceKept() *ReplaceKept {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReplaceKept); ok {
+			return x.ReplaceKept
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
@@ -1381,6 +1391,10 @@ type Command_SetSpeeds struct {
 	SetSpeeds *SetSpeeds `protobuf:"bytes,210,opt,name=set_speeds,json=setSpeeds,proto3,oneof"`
 }
 
+type Command_ReplaceKept struct {
+	ReplaceKept *ReplaceKept `protobuf:"bytes,640,opt,name=replace_kept,json=replaceKept,proto3,oneof"`
+}
+
 func (*Command_SetRepo) isCommand_Kind() {}
 
 func (*Command_DeleteRepo) isCommand_Kind() {}
@@ -1426,6 +1440,8 @@ func (*Command_ResetPermissions) isCommand_Kind() {}
 func (*Command_SetShape) isCommand_Kind() {}
 
 func (*Command_SetSpeeds) isCommand_Kind() {}
+
+func (*Command_ReplaceKept) isCommand_Kind() {}
 
 // TableGrowth bounds the bytes that a push adds to shards' tables: on all together, and on any one.
 type TableGrowth struct {
@@ -3834,6 +3850,69 @@ func (x *ReportLostEntry) GetWriter() uint64 {
 	return 0
 }
 
+// ReplaceKept lets go of a bundle that is held only for refills. It is from format 6.
+type ReplaceKept struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bundle string                 `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	// It has those of the bundle's blobs that the trees of damaged repositories name. It is absent if they name none.
+	Rest *BundleRef `protobuf:"bytes,2,opt,name=rest,proto3" json:"rest,omitempty"`
+	// An epoch from before those trees were read, at which the snapshot horizon had passed every loss and healing.
+	QuietAt       uint64 `protobuf:"varint,3,opt,name=quiet_at,json=quietAt,proto3" json:"quiet_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplaceKept) Reset() {
+	*x = ReplaceKept{}
+	mi := &file_log_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplaceKept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplaceKept) ProtoMessage() {}
+
+func (x *ReplaceKept) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplaceKept.ProtoReflect.Descriptor instead.
+func (*ReplaceKept) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ReplaceKept) GetBundle() string {
+	if x != nil {
+		return x.Bundle
+	}
+	return ""
+}
+
+func (x *ReplaceKept) GetRest() *BundleRef {
+	if x != nil {
+		return x.Rest
+	}
+	return nil
+}
+
+func (x *ReplaceKept) GetQuietAt() uint64 {
+	if x != nil {
+		return x.QuietAt
+	}
+	return 0
+}
+
 // ForgetGarbage takes objects off the list of garbage: they were deleted, or are held again.
 type ForgetGarbage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3844,7 +3923,7 @@ type ForgetGarbage struct {
 
 func (x *ForgetGarbage) Reset() {
 	*x = ForgetGarbage{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +3935,7 @@ func (x *ForgetGarbage) String() string {
 func (*ForgetGarbage) ProtoMessage() {}
 
 func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +3948,7 @@ func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
 func (*ForgetGarbage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ForgetGarbage) GetObjects() []string {
@@ -3896,7 +3975,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3908,7 +3987,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3921,7 +4000,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -3969,7 +4048,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3981,7 +4060,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3994,7 +4073,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -4045,7 +4124,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4136,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4149,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -4111,7 +4190,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4202,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4215,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -4193,7 +4272,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4284,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4297,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -4267,7 +4346,7 @@ type SetShape struct {
 
 func (x *SetShape) Reset() {
 	*x = SetShape{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4358,7 @@ func (x *SetShape) String() string {
 func (*SetShape) ProtoMessage() {}
 
 func (x *SetShape) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4371,7 @@ func (x *SetShape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetShape.ProtoReflect.Descriptor instead.
 func (*SetShape) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetShape) GetReplicas() uint32 {
@@ -4319,7 +4398,7 @@ type SetSpeeds struct {
 
 func (x *SetSpeeds) Reset() {
 	*x = SetSpeeds{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4410,7 @@ func (x *SetSpeeds) String() string {
 func (*SetSpeeds) ProtoMessage() {}
 
 func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4423,7 @@ func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSpeeds.ProtoReflect.Descriptor instead.
 func (*SetSpeeds) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetSpeeds) GetByMachine() map[string]float32 {
@@ -4364,7 +4443,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4376,7 +4455,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4389,7 +4468,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Drain) GetMachine() string {
@@ -4428,7 +4507,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4440,7 +4519,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4453,7 +4532,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Node) GetName() string {
@@ -4533,7 +4612,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +4624,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +4637,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -4602,7 +4681,7 @@ type StandIn struct {
 
 func (x *StandIn) Reset() {
 	*x = StandIn{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4614,7 +4693,7 @@ func (x *StandIn) String() string {
 func (*StandIn) ProtoMessage() {}
 
 func (x *StandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4627,7 +4706,7 @@ func (x *StandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandIn.ProtoReflect.Descriptor instead.
 func (*StandIn) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StandIn) GetNode() string {
@@ -4665,7 +4744,7 @@ type RefTotals struct {
 
 func (x *RefTotals) Reset() {
 	*x = RefTotals{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4677,7 +4756,7 @@ func (x *RefTotals) String() string {
 func (*RefTotals) ProtoMessage() {}
 
 func (x *RefTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4690,7 +4769,7 @@ func (x *RefTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefTotals.ProtoReflect.Descriptor instead.
 func (*RefTotals) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RefTotals) GetRefs() uint32 {
@@ -4755,7 +4834,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4767,7 +4846,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4780,7 +4859,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -4940,7 +5019,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4952,7 +5031,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4965,7 +5044,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -5036,7 +5115,7 @@ type Refiling struct {
 
 func (x *Refiling) Reset() {
 	*x = Refiling{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5048,7 +5127,7 @@ func (x *Refiling) String() string {
 func (*Refiling) ProtoMessage() {}
 
 func (x *Refiling) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5061,7 +5140,7 @@ func (x *Refiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refiling.ProtoReflect.Descriptor instead.
 func (*Refiling) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Refiling) GetRepo() uint32 {
@@ -5182,7 +5261,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5194,7 +5273,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5207,7 +5286,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -5246,7 +5325,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5258,7 +5337,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5271,7 +5350,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -5325,7 +5404,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5337,7 +5416,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5350,7 +5429,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -5441,7 +5520,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5453,7 +5532,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5466,7 +5545,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{56}
+	return file_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -5628,7 +5707,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5640,7 +5719,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5653,7 +5732,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{57}
+	return file_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -6030,7 +6109,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6042,7 +6121,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6055,7 +6134,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{58}
+	return file_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -6195,7 +6274,7 @@ type UpdateParent struct {
 
 func (x *UpdateParent) Reset() {
 	*x = UpdateParent{}
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6207,7 +6286,7 @@ func (x *UpdateParent) String() string {
 func (*UpdateParent) ProtoMessage() {}
 
 func (x *UpdateParent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6220,7 +6299,7 @@ func (x *UpdateParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateParent.ProtoReflect.Descriptor instead.
 func (*UpdateParent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{59}
+	return file_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *UpdateParent) GetParent() uint64 {
@@ -6246,7 +6325,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6258,7 +6337,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6271,7 +6350,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{60}
+	return file_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -6319,7 +6398,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6331,7 +6410,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6344,7 +6423,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{61}
+	return file_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -6373,7 +6452,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6385,7 +6464,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6398,7 +6477,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{62}
+	return file_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -6433,7 +6512,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6445,7 +6524,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6458,7 +6537,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{63}
+	return file_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -6513,7 +6592,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6525,7 +6604,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6538,7 +6617,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{64}
+	return file_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Blob) GetId() []byte {
@@ -6565,7 +6644,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6577,7 +6656,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6590,7 +6669,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{65}
+	return file_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *FinishUpgrade) GetFormat() uint32 {
@@ -6612,7 +6691,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6624,7 +6703,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6637,7 +6716,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{66}
+	return file_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Release) GetVersion() string {
@@ -6754,7 +6833,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Growth\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x19\n" +
 	"\basked_ms\x18\x02 \x01(\x03R\aaskedMs\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"\xcb\f\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"\x84\r\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -6788,7 +6867,8 @@ const file_log_proto_rawDesc = "" +
 	"\x11reset_permissions\x18\x9a\x01 \x01(\v2\x16.spur.ResetPermissionsH\x00R\x10resetPermissions\x12-\n" +
 	"\tset_shape\x18\r \x01(\v2\x0e.spur.SetShapeH\x00R\bsetShape\x121\n" +
 	"\n" +
-	"set_speeds\x18\xd2\x01 \x01(\v2\x0f.spur.SetSpeedsH\x00R\tsetSpeeds\x12'\n" +
+	"set_speeds\x18\xd2\x01 \x01(\v2\x0f.spur.SetSpeedsH\x00R\tsetSpeeds\x127\n" +
+	"\freplace_kept\x18\x80\x05 \x01(\v2\x11.spur.ReplaceKeptH\x00R\vreplaceKept\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
 	"\bby_token\x18< \x01(\fR\abyToken\x12\x18\n" +
@@ -7028,7 +7108,11 @@ const file_log_proto_rawDesc = "" +
 	"\x0fReportLostEntry\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
-	"\x06writer\x18\x03 \x01(\x06R\x06writer\")\n" +
+	"\x06writer\x18\x03 \x01(\x06R\x06writer\"e\n" +
+	"\vReplaceKept\x12\x16\n" +
+	"\x06bundle\x18\x01 \x01(\tR\x06bundle\x12#\n" +
+	"\x04rest\x18\x02 \x01(\v2\x0f.spur.BundleRefR\x04rest\x12\x19\n" +
+	"\bquiet_at\x18\x03 \x01(\x04R\aquietAt\")\n" +
 	"\rForgetGarbage\x12\x18\n" +
 	"\aobjects\x18\x01 \x03(\tR\aobjects\"\x87\x01\n" +
 	"\x10RenewCheckpoints\x12\x16\n" +
@@ -7305,7 +7389,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -7344,51 +7428,52 @@ var file_log_proto_goTypes = []any{
 	(*Checkpoints)(nil),      // 34: spur.Checkpoints
 	(*CommitCheckpoint)(nil), // 35: spur.CommitCheckpoint
 	(*ReportLostEntry)(nil),  // 36: spur.ReportLostEntry
-	(*ForgetGarbage)(nil),    // 37: spur.ForgetGarbage
-	(*RenewCheckpoints)(nil), // 38: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 39: spur.Renewal
-	(*LostPush)(nil),         // 40: spur.LostPush
-	(*MarkShardRepos)(nil),   // 41: spur.MarkShardRepos
-	(*Damage)(nil),           // 42: spur.Damage
-	(*SetShape)(nil),         // 43: spur.SetShape
-	(*SetSpeeds)(nil),        // 44: spur.SetSpeeds
-	(*Drain)(nil),            // 45: spur.Drain
-	(*Node)(nil),             // 46: spur.Node
-	(*Placement)(nil),        // 47: spur.Placement
-	(*StandIn)(nil),          // 48: spur.StandIn
-	(*RefTotals)(nil),        // 49: spur.RefTotals
-	(*Repo)(nil),             // 50: spur.Repo
-	(*Embargo)(nil),          // 51: spur.Embargo
-	(*Refiling)(nil),         // 52: spur.Refiling
-	(*ReaderList)(nil),       // 53: spur.ReaderList
-	(*Hold)(nil),             // 54: spur.Hold
-	(*Push)(nil),             // 55: spur.Push
-	(*PushRow)(nil),          // 56: spur.PushRow
-	(*Meta)(nil),             // 57: spur.Meta
-	(*Update)(nil),           // 58: spur.Update
-	(*UpdateParent)(nil),     // 59: spur.UpdateParent
-	(*AccessChange)(nil),     // 60: spur.AccessChange
-	(*ListOwner)(nil),        // 61: spur.ListOwner
-	(*Slice)(nil),            // 62: spur.Slice
-	(*Op)(nil),               // 63: spur.Op
-	(*Blob)(nil),             // 64: spur.Blob
-	(*FinishUpgrade)(nil),    // 65: spur.FinishUpgrade
-	(*Release)(nil),          // 66: spur.Release
-	nil,                      // 67: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 68: spur.ReportSync
-	(*RetireSync)(nil),       // 69: spur.RetireSync
-	(*BeginPass)(nil),        // 70: spur.BeginPass
-	(*FinishPass)(nil),       // 71: spur.FinishPass
-	(*ResetPermissions)(nil), // 72: spur.ResetPermissions
-	(*Permissions)(nil),      // 73: spur.Permissions
+	(*ReplaceKept)(nil),      // 37: spur.ReplaceKept
+	(*ForgetGarbage)(nil),    // 38: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 39: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 40: spur.Renewal
+	(*LostPush)(nil),         // 41: spur.LostPush
+	(*MarkShardRepos)(nil),   // 42: spur.MarkShardRepos
+	(*Damage)(nil),           // 43: spur.Damage
+	(*SetShape)(nil),         // 44: spur.SetShape
+	(*SetSpeeds)(nil),        // 45: spur.SetSpeeds
+	(*Drain)(nil),            // 46: spur.Drain
+	(*Node)(nil),             // 47: spur.Node
+	(*Placement)(nil),        // 48: spur.Placement
+	(*StandIn)(nil),          // 49: spur.StandIn
+	(*RefTotals)(nil),        // 50: spur.RefTotals
+	(*Repo)(nil),             // 51: spur.Repo
+	(*Embargo)(nil),          // 52: spur.Embargo
+	(*Refiling)(nil),         // 53: spur.Refiling
+	(*ReaderList)(nil),       // 54: spur.ReaderList
+	(*Hold)(nil),             // 55: spur.Hold
+	(*Push)(nil),             // 56: spur.Push
+	(*PushRow)(nil),          // 57: spur.PushRow
+	(*Meta)(nil),             // 58: spur.Meta
+	(*Update)(nil),           // 59: spur.Update
+	(*UpdateParent)(nil),     // 60: spur.UpdateParent
+	(*AccessChange)(nil),     // 61: spur.AccessChange
+	(*ListOwner)(nil),        // 62: spur.ListOwner
+	(*Slice)(nil),            // 63: spur.Slice
+	(*Op)(nil),               // 64: spur.Op
+	(*Blob)(nil),             // 65: spur.Blob
+	(*FinishUpgrade)(nil),    // 66: spur.FinishUpgrade
+	(*Release)(nil),          // 67: spur.Release
+	nil,                      // 68: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 69: spur.ReportSync
+	(*RetireSync)(nil),       // 70: spur.RetireSync
+	(*BeginPass)(nil),        // 71: spur.BeginPass
+	(*FinishPass)(nil),       // 72: spur.FinishPass
+	(*ResetPermissions)(nil), // 73: spur.ResetPermissions
+	(*Permissions)(nil),      // 74: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	9,  // 1: spur.Batch.commands:type_name -> spur.Command
-	46, // 2: spur.Batch.nodes:type_name -> spur.Node
-	47, // 3: spur.Batch.placements:type_name -> spur.Placement
+	47, // 2: spur.Batch.nodes:type_name -> spur.Node
+	48, // 3: spur.Batch.placements:type_name -> spur.Placement
 	2,  // 4: spur.Batch.generation:type_name -> spur.Generation
-	40, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	41, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
 	1,  // 6: spur.Batch.store_marker:type_name -> spur.StoreMarker
 	7,  // 7: spur.Batch.splits:type_name -> spur.Splits
 	4,  // 8: spur.Generation.superseded:type_name -> spur.WriterEnd
@@ -7404,63 +7489,65 @@ var file_log_proto_depIdxs = []int32{
 	27, // 18: spur.Command.accept:type_name -> spur.Accept
 	31, // 19: spur.Command.move_tree:type_name -> spur.MoveTree
 	35, // 20: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	45, // 21: spur.Command.drain:type_name -> spur.Drain
+	46, // 21: spur.Command.drain:type_name -> spur.Drain
 	24, // 22: spur.Command.change_team:type_name -> spur.ChangeTeam
 	21, // 23: spur.Command.draft_team:type_name -> spur.DraftTeam
-	38, // 24: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	41, // 25: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	37, // 26: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	39, // 24: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	42, // 25: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	38, // 26: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
 	36, // 27: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	68, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
-	69, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
-	65, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	70, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
-	71, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
-	72, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
-	43, // 34: spur.Command.set_shape:type_name -> spur.SetShape
-	44, // 35: spur.Command.set_speeds:type_name -> spur.SetSpeeds
-	11, // 36: spur.Command.precondition:type_name -> spur.Precondition
-	10, // 37: spur.Command.growth:type_name -> spur.TableGrowth
-	14, // 38: spur.Result.refusal:type_name -> spur.Refusal
-	13, // 39: spur.Result.awaited:type_name -> spur.AwaitedPush
-	17, // 40: spur.SetRepo.readers:type_name -> spur.Readers
-	16, // 41: spur.SetRepo.origin:type_name -> spur.Origin
-	16, // 42: spur.FormerName.origin:type_name -> spur.Origin
-	23, // 43: spur.Roster.draft:type_name -> spur.RosterDraft
-	28, // 44: spur.Accept.commit:type_name -> spur.Commit
-	30, // 45: spur.Accept.bundles:type_name -> spur.BundleRef
-	16, // 46: spur.Accept.origin:type_name -> spur.Origin
-	15, // 47: spur.Accept.settings:type_name -> spur.SetRepo
-	10, // 48: spur.Accept.growth:type_name -> spur.TableGrowth
-	29, // 49: spur.Commit.tree:type_name -> spur.Run
-	29, // 50: spur.MoveTree.tree:type_name -> spur.Run
-	33, // 51: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	32, // 52: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	33, // 53: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	32, // 54: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	67, // 55: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	48, // 56: spur.Placement.stand_ins:type_name -> spur.StandIn
-	28, // 57: spur.Repo.acknowledged:type_name -> spur.Commit
-	28, // 58: spur.Repo.indexed:type_name -> spur.Commit
-	16, // 59: spur.Repo.origin:type_name -> spur.Origin
-	30, // 60: spur.Push.bundles:type_name -> spur.BundleRef
-	55, // 61: spur.PushRow.push:type_name -> spur.Push
-	28, // 62: spur.PushRow.commit:type_name -> spur.Commit
-	10, // 63: spur.PushRow.growth:type_name -> spur.TableGrowth
-	6,  // 64: spur.Meta.cluster:type_name -> spur.Cluster
-	73, // 65: spur.Meta.permissions:type_name -> spur.Permissions
-	3,  // 66: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 67: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	61, // 68: spur.Update.lists:type_name -> spur.ListOwner
-	60, // 69: spur.Update.access:type_name -> spur.AccessChange
-	55, // 70: spur.Update.accepted:type_name -> spur.Push
-	63, // 71: spur.Slice.ops:type_name -> spur.Op
-	64, // 72: spur.Slice.blobs:type_name -> spur.Blob
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	69, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
+	70, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
+	66, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	71, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
+	72, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
+	73, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	44, // 34: spur.Command.set_shape:type_name -> spur.SetShape
+	45, // 35: spur.Command.set_speeds:type_name -> spur.SetSpeeds
+	37, // 36: spur.Command.replace_kept:type_name -> spur.ReplaceKept
+	11, // 37: spur.Command.precondition:type_name -> spur.Precondition
+	10, // 38: spur.Command.growth:type_name -> spur.TableGrowth
+	14, // 39: spur.Result.refusal:type_name -> spur.Refusal
+	13, // 40: spur.Result.awaited:type_name -> spur.AwaitedPush
+	17, // 41: spur.SetRepo.readers:type_name -> spur.Readers
+	16, // 42: spur.SetRepo.origin:type_name -> spur.Origin
+	16, // 43: spur.FormerName.origin:type_name -> spur.Origin
+	23, // 44: spur.Roster.draft:type_name -> spur.RosterDraft
+	28, // 45: spur.Accept.commit:type_name -> spur.Commit
+	30, // 46: spur.Accept.bundles:type_name -> spur.BundleRef
+	16, // 47: spur.Accept.origin:type_name -> spur.Origin
+	15, // 48: spur.Accept.settings:type_name -> spur.SetRepo
+	10, // 49: spur.Accept.growth:type_name -> spur.TableGrowth
+	29, // 50: spur.Commit.tree:type_name -> spur.Run
+	29, // 51: spur.MoveTree.tree:type_name -> spur.Run
+	33, // 52: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	32, // 53: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	33, // 54: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	32, // 55: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	30, // 56: spur.ReplaceKept.rest:type_name -> spur.BundleRef
+	68, // 57: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	49, // 58: spur.Placement.stand_ins:type_name -> spur.StandIn
+	28, // 59: spur.Repo.acknowledged:type_name -> spur.Commit
+	28, // 60: spur.Repo.indexed:type_name -> spur.Commit
+	16, // 61: spur.Repo.origin:type_name -> spur.Origin
+	30, // 62: spur.Push.bundles:type_name -> spur.BundleRef
+	56, // 63: spur.PushRow.push:type_name -> spur.Push
+	28, // 64: spur.PushRow.commit:type_name -> spur.Commit
+	10, // 65: spur.PushRow.growth:type_name -> spur.TableGrowth
+	6,  // 66: spur.Meta.cluster:type_name -> spur.Cluster
+	74, // 67: spur.Meta.permissions:type_name -> spur.Permissions
+	3,  // 68: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 69: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	62, // 70: spur.Update.lists:type_name -> spur.ListOwner
+	61, // 71: spur.Update.access:type_name -> spur.AccessChange
+	56, // 72: spur.Update.accepted:type_name -> spur.Push
+	64, // 73: spur.Slice.ops:type_name -> spur.Op
+	65, // 74: spur.Slice.blobs:type_name -> spur.Blob
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7495,6 +7582,7 @@ func file_log_proto_init() {
 		(*Command_ResetPermissions)(nil),
 		(*Command_SetShape)(nil),
 		(*Command_SetSpeeds)(nil),
+		(*Command_ReplaceKept)(nil),
 	}
 	file_log_proto_msgTypes[15].OneofWrappers = []any{}
 	file_log_proto_msgTypes[35].OneofWrappers = []any{}
@@ -7504,7 +7592,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

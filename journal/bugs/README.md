@@ -9,6 +9,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A sync deleted what another was still fetching](a-sync-deleted-what-another-was-fetching.md)
 - [A walk said nothing of the files that it had passed while its reader was out](a-walk-was-silent-after-access-returned.md)
 - [A fork at a mirror's URL left signs that went unread](a-fork-left-signs-that-went-unread.md)
+- [A bundle that could be read again kept deleted content](readable-bundle-kept-deleted-content.md)
 - [A full disk stopped the searches of `spur up`](full-disk-stopped-searches.md)
 - [A recovery on an existing etcd asked for another](recovery-looped-on-an-existing-etcd.md)
 - [A drain waited in silence for a zone that was down](drain-waited-for-a-zone-in-silence.md)

@@ -1,6 +1,6 @@
 # One damaged repository keeps deleted content
 
-This is mended for the shards' disks. For bundles it is open: a fix was built, and undone because it lost content.
+This is mended for the shards' disks. For bundles a fix was built, and undone because it lost content. [A later one](readable-bundle-kept-deleted-content.md) covers those that can be read.
 
 **Found by** reading [the fix that keeps given-up bundles for every refill](a-fork-never-healed-after-an-outage-of-bundles.md), of which it was the cost.
 

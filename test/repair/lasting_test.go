@@ -18,7 +18,6 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestACheckpointThatCannotBeReadKeepsNoShardMissing(t *testing.T) {
@@ -145,9 +144,7 @@ func TestDeletedContentLeavesASegmentThatHasADamagedRepositorysLastCopy(t *testi
 }
 
 func TestADeletedRepositorysUnreadBundleLeavesThoughAnotherStaysDamaged(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a bundle that was given up stays while any repository is damaged")
-	c := launch(t, 1, 1, often)
+	c := start(t, 1, 1, often)
 	w := world{"o/lost": files("lost", 5, 0), "o/secret": files("secret", 1, 0)}
 	c.kill(harness.Shard)
 	c.remove(c.made("bundle", func() { c.pushFull("o/lost", "1", w["o/lost"]) })...)
@@ -159,6 +156,28 @@ func TestADeletedRepositorysUnreadBundleLeavesThoughAnotherStaysDamaged(t *testi
 	require.NoError(t, c.admin.DeleteRepo(t.Context(), "o/secret"))
 	bringBack()
 	c.awaitCollected(bundles)
+}
+
+func TestDeletedContentLeavesABundleThatHasADamagedRepositorysLastCopy(t *testing.T) {
+	c := start(t, 1, 1, often)
+	shared, own := files("shared", 5, 0), files("own", 1, 0)
+	w := world{"o/lost": slices.Concat(shared, own), "o/secret": slices.Concat(shared, files("secret", 1, 0))}
+	c.kill(harness.Shard)
+	c.remove(c.made("bundle", func() { c.pushFull("o/lost", "1", w["o/lost"]) })...)
+	bundles := c.made("bundle", func() { c.pushFull("o/secret", "1", w["o/secret"]) })
+	bringBack := c.hide(bundles...)
+	c.restart(harness.Gateway)
+	c.StartAll()
+	c.requireAll(w, "o/lost", "o/secret")
+	require.NoError(t, c.admin.DeleteRepo(t.Context(), "o/secret"))
+	delete(w, "o/secret")
+	bringBack()
+	c.awaitCollected(bundles)
+
+	w["o/other"] = own
+	c.pushFull("o/other", "1", own)
+	c.restart(harness.Gateway) // So it tries to heal at once.
+	c.requireHealed(w)
 }
 
 func TestAnIndexedPushOutlastsACrashThatLosesTheStore(t *testing.T) {

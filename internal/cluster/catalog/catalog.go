@@ -233,7 +233,7 @@ func (s *Server) runReplica(running context.Context) error {
 	loops.Go(r.follow)
 	loops.Go(r.checkStoreAtStart)
 	if r.awaitAdmission() && r.hasShape() {
-		for _, loop := range []func(){r.lead, r.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.tendStore} {
+		for _, loop := range []func(){r.lead, r.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.siftKept, r.tendStore} {
 			loops.Go(loop)
 		}
 	}

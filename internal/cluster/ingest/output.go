@@ -266,7 +266,7 @@ func (in *Ingester) storeBundle(ctx context.Context, cluster string, begun uint6
 	var data []byte
 	var ref *wire.BundleRef
 	in.budget.cores.use(isLarge, func() { data, ref = shared.Encode() })
-	name, err := in.cfg.Store.Put(ctx, cluster, "bundle", begun, data)
+	name, err := in.cfg.Store.Put(ctx, cluster, bundle.Kind, begun, data)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,9 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// Kind is that of bundles in the object store.
+const Kind = "bundle"
+
 // magic opens a bundle. Its last byte is the format's version.
 const magic = "SPURBDL\x01"
 

@@ -173,6 +173,45 @@ func TestABundleIsKeptForEveryDamagedRepositoryWhicheverItCameWith(t *testing.T)
 	}
 }
 
+func replaceKept(lost *wire.LostPush, rest *wire.BundleRef, quietAt uint64) *wire.Command {
+	return &wire.Command{Kind: &wire.Command_ReplaceKept{ReplaceKept: &wire.ReplaceKept{Bundle: lost.Bundles[0], Rest: rest, QuietAt: quietAt}}}
+}
+
+func TestAKeptBundleIsReplacedOnlyOnceAllDamageIsKnown(t *testing.T) {
+	h := newHistory(t)
+	quietSince := func(earlier uint64) (epoch uint64) {
+		h.view(func(v *View) { epoch = v.DamageQuietSince(earlier) })
+		return epoch
+	}
+	h.write(&wire.Batch{}, setPublic("o/upstream"), setPublic("o/fork"))
+	upstream, fork := h.pushBundle("o/upstream", &wire.Commit{Id: "c1"}), h.pushBundle("o/fork", &wire.Commit{Id: "c1"})
+	h.write(&wire.Batch{Publish: []uint64{upstream.Seq, fork.Seq}, LostPushes: []*wire.LostPush{upstream}})
+	require.Zero(t, quietSince(0))
+	h.forgetThePast()
+	quiet := quietSince(0)
+	require.NotZero(t, quiet)
+	require.NotEmpty(t, h.refusal(replaceKept(upstream, nil, quiet)), "a shard may have yet to apply the fork")
+
+	h.write(&wire.Batch{LostPushes: []*wire.LostPush{fork}})
+	h.passFloor()
+	require.NotEmpty(t, h.refusal(replaceKept(upstream, nil, quiet)), "the fork's tree wasn't read")
+
+	quiet = quietSince(quiet)
+	h.passFloor()
+	rest := &wire.BundleRef{Object: "rest", Salt: 9}
+	require.Empty(t, h.refusal(replaceKept(upstream, rest, quiet)))
+	require.Empty(t, h.refusal(replaceKept(upstream, &wire.BundleRef{Object: "a repeat"}, quiet)))
+	require.Empty(t, h.refusal(replaceKept(fork, nil, quiet)))
+	h.passFloor()
+	h.view(func(v *View) {
+		kept := v.keptBundles(fork.Repo)
+		require.Len(t, kept, 1)
+		require.Equal(t, rest.String(), kept[0].String())
+		require.True(t, v.held(rest.Object))
+		require.False(t, v.held(upstream.Bundles[0]) || v.held(fork.Bundles[0]))
+	})
+}
+
 func TestAShardIsHealingUntilTheHorizonPassesTheEndOfItsDamage(t *testing.T) {
 	h := newHistory(t)
 	healing := func(shard uint32) (is bool) {

@@ -32,6 +32,18 @@ func useNewestFormat(h *history) {
 	replace.GetAccept().DropRefs = true
 	replace.GetAccept().Growth = &wire.TableGrowth{Total: 600, PerShard: 300}
 	require.Empty(h.t, h.refusal(replace))
+	replaceKeptBundle(h)
+}
+
+func replaceKeptBundle(h *history) {
+	h.write(&wire.Batch{}, setPublic("six/lost"))
+	lost := h.pushBundle("six/lost", &wire.Commit{Id: "c1"})
+	h.write(&wire.Batch{Publish: []uint64{lost.Seq}, LostPushes: []*wire.LostPush{lost}})
+	h.forgetThePast()
+	quiet := h.Meta().Epoch
+	require.NotEmpty(h.t, h.refusal(replaceKept(lost, nil, quiet)))
+	h.passFloor()
+	require.Empty(h.t, h.refusal(replaceKept(lost, &wire.BundleRef{Object: "rest", Salt: 9}, quiet)))
 }
 
 // Two releases fold one log during an upgrade, and only the fixtures show that a later one still folds it as this one does.

@@ -5,11 +5,14 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // A bundle that shards went on without may be given by the store again. Any repository may have named its content by id,
-// so it is offered to every refill, and held until none is damaged. Its rows are under the repositories that it came with.
+// so it is offered to every refill, and held until none is damaged or replaceKept ends that. Its rows are under the repositories that it came with.
 
 func keptKey(repo uint32, bundle string) key { return in(tableKept).id(repo).raw([]byte(bundle)) }
 
@@ -28,9 +31,13 @@ func (v *View) unkept(push *wire.LostPush) (bundles []string) {
 func (t *txn) keepLost(push *wire.LostPush) {
 	for _, bundle := range t.unkept(push) {
 		salt, _ := t.BundleSalt(bundle)
-		t.set(keptKey(push.Repo, bundle), nil)
-		t.hold(keptHold(push.Repo, bundle), &wire.Hold{Salt: uint32(salt)})
+		t.keep(push.Repo, bundle, uint32(salt))
 	}
+}
+
+func (t *txn) keep(repo uint32, bundle string, salt uint32) {
+	t.set(keptKey(repo, bundle), nil)
+	t.hold(keptHold(repo, bundle), &wire.Hold{Salt: salt})
 }
 
 // noRepo stands for the repositories of a kept bundle whose pushes' rows don't name them.
@@ -93,9 +100,68 @@ func (t *txn) releaseKept() {
 		return // The end of that damage brings it back.
 	}
 	for repo, bundle := range t.allKept() {
-		t.delete(keptKey(repo, bundle))
-		t.later(tableAtHorizon, choreRelease, keptHold(repo, bundle))
+		t.unkeep(repo, bundle)
 	}
+}
+
+func (t *txn) unkeep(repo uint32, bundle string) {
+	t.delete(keptKey(repo, bundle))
+	t.later(tableAtHorizon, choreRelease, keptHold(repo, bundle))
+}
+
+// DamageQuietSince returns a wire.ReplaceKept's quiet_at, or zero if there is none yet. It keeps to its earlier result while that holds.
+func (v *View) DamageQuietSince(earlier uint64) uint64 {
+	switch {
+	case v.hasRecentDamage():
+		return 0
+	case earlier > v.meta.LastLoss:
+		return earlier
+	}
+	return v.meta.Epoch
+}
+
+// knowsAllDamage reports whether every repository that may need a kept bundle is marked as damaged, and has been since quietAt.
+// The reasons are those of releaseKeptLater.
+func (v *View) knowsAllDamage(quietAt uint64) bool {
+	return v.meta.LastLoss < quietAt && quietAt <= v.meta.LogFloor && !v.hasRecentDamage()
+}
+
+// Siftable returns the bundles that a wire.ReplaceKept may name now, and the trees of the damaged repositories.
+func (v *View) Siftable(quietAt uint64) (kept []*wire.BundleRef, trees [][]*wire.Run) {
+	if !v.HasFormat(6) || v.damage.current.IsEmpty() || !v.knowsAllDamage(quietAt) {
+		return nil, nil
+	}
+	kept = slices.DeleteFunc(v.keptBundles(noRepo), func(ref *wire.BundleRef) bool { return !v.IsOnlyKeptForRefill(ref.Object) })
+	if len(kept) == 0 {
+		return nil, nil
+	}
+	for repo := range roaring.Values(v.damage.current) {
+		trees = append(trees, v.Repo(repo, now).GetAcknowledged().GetTree())
+	}
+	return kept, trees
+}
+
+func (t *txn) replaceKept(c *wire.ReplaceKept) *api.Error {
+	switch {
+	case !t.HasFormat(6):
+		return errUnknownCommand()
+	case !t.knowsAllDamage(c.QuietAt), c.Rest != nil && t.Collectable(c.Rest.Object):
+		return errStale("sifting of a bundle")
+	}
+	for hold := range t.under(holdsOn(c.Bundle)) {
+		if len(hold) == 0 {
+			continue // That one is for shards.
+		}
+		repo := readID(hold)
+		if _, kept := t.bytes(keptKey(repo, c.Bundle)); !kept {
+			continue
+		}
+		t.unkeep(repo, c.Bundle)
+		if c.Rest != nil {
+			t.keep(repo, c.Rest.Object, c.Rest.Salt)
+		}
+	}
+	return nil
 }
 
 func (v *View) isEmpty(table byte) bool { return v.holdsOnly(in(table), in(table).end()) }

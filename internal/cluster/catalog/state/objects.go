@@ -45,6 +45,9 @@ func objectsOf(cmd *wire.Command) (objects []string) {
 	for _, ref := range cmd.GetAccept().GetBundles() {
 		objects = append(objects, ref.Object)
 	}
+	if rest := cmd.GetReplaceKept().GetRest(); rest != nil {
+		objects = append(objects, rest.Object)
+	}
 	for _, run := range slices.Concat(cmd.GetAccept().GetCommit().GetTree(), cmd.GetMoveTree().GetTree()) {
 		objects = append(objects, run.Object)
 	}

@@ -187,6 +187,8 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		t.renewCheckpoints(kind.RenewCheckpoints)
 	case *wire.Command_MarkShardRepos:
 		return t.markShardRepos(kind.MarkShardRepos, result)
+	case *wire.Command_ReplaceKept:
+		return t.replaceKept(kind.ReplaceKept)
 	case *wire.Command_ForgetGarbage:
 		t.forgetGarbage(kind.ForgetGarbage)
 	case *wire.Command_ReportLostEntry:
@@ -209,9 +211,13 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	case *wire.Command_Drain:
 		return t.drain(kind.Drain)
 	default:
-		return api.Errorf(api.CodeInvalidRequest, "Upgrade the catalogs first.", "unknown command")
+		return errUnknownCommand()
 	}
 	return nil
+}
+
+func errUnknownCommand() *api.Error {
+	return api.Errorf(api.CodeInvalidRequest, "Upgrade the catalogs first.", "unknown command")
 }
 
 // setVersion writes a versioned row. An empty value deletes it.
