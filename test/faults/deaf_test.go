@@ -45,7 +45,7 @@ func TestALeaderThatNoGatewayReachesGivesWay(t *testing.T) {
 func TestAGatewayThatAloneIsCutOffFromTheLeaderStillWrites(t *testing.T) {
 	t.Parallel()
 	fleet := harness.NewFleet(t, harness.Shape{
-		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 2, harness.Shard: 2}, Shards: 4, Replicas: 2,
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 3, harness.Shard: 2}, Shards: 4, Replicas: 2,
 	})
 	gateway, leader := fleet.Members(harness.Gateway)[0], fleet.Leader(harness.Catalog)
 	harness.PushSearchable(t, gateway.Admin, spread("a/r", "before", 40))
