@@ -63,7 +63,7 @@ type Batch struct {
 	FloorLimit *uint64 `protobuf:"varint,50,opt,name=floor_limit,json=floorLimit,proto3,oneof" json:"floor_limit,omitempty"`
 	// The snapshots whose pins exports have renewed since the last entry, so that a later leader knows of them.
 	ExportPins []uint64 `protobuf:"varint,60,rep,packed,name=export_pins,json=exportPins,proto3" json:"export_pins,omitempty"`
-	// No gateway has reached this leader for seconds. A catalog that they do reach takes over.
+	// For seconds, half or more of the gateways, or most machines, have not reached this leader. A catalog that gateways keep calling takes over.
 	Deaf bool `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	// This leader can't copy the log to the store, or can't checkpoint. A catalog whose store works takes over.
 	Ailing bool `protobuf:"varint,140,opt,name=ailing,proto3" json:"ailing,omitempty"`

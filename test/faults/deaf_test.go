@@ -42,6 +42,20 @@ func TestALeaderThatNoGatewayReachesGivesWay(t *testing.T) {
 	require.Len(t, page.Results, 40)
 }
 
+func TestALeaderThatOnlyItsOwnHostsGatewayReachesGivesWay(t *testing.T) {
+	t.Parallel()
+	fleet := harness.NewFleet(t, harness.Shape{
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 2, harness.Shard: 1}, Shards: 1, Replicas: 1,
+	})
+	outside, leader := fleet.Members(harness.Gateway)[1], fleet.Leader(harness.Catalog)
+	fleet.BlockCalls(fleet.Follower(harness.Catalog).Name, leader.Name)
+	fleet.BlockCalls(outside.Name, leader.Name)
+	harness.Eventually(t, "a push to land", func(ctx context.Context) error {
+		_, err := outside.Admin.Push(ctx, spread("b/r", "after", 4))
+		return err
+	})
+}
+
 func TestAGatewayThatAloneIsCutOffFromTheLeaderStillWrites(t *testing.T) {
 	t.Parallel()
 	fleet := harness.NewFleet(t, harness.Shape{

@@ -56,6 +56,8 @@ type Leader struct {
 	waits                   map[uint64]pushWait // by push
 	steps                   steps
 	lastPlan                time.Time
+	// mostFeeders is the most gateways that it has heard at one time.
+	mostFeeders int
 	// lastOutage is when over half of the machines were last seen to be down.
 	lastOutage time.Time
 	// withoutRoom counts the shards for which the last plan found no process to build a replica on.
@@ -112,7 +114,7 @@ func (l *Leader) TakeOffice(now time.Time) {
 	l.since, l.roster = now, roster{nodes: map[string]*node{}}
 	l.feeders, l.lastFed, l.listeningSince = map[string]time.Time{}, now, now
 	l.pins, l.waits = map[pin]time.Time{}, nil
-	l.unlogged, l.steps = nil, steps{}
+	l.unlogged, l.steps, l.mostFeeders = nil, steps{}, 0
 	// Any of them may have reached its deadline since, and be waiting to be resumed.
 	for snapshot, renewed := range l.exports {
 		l.pins[pin{snapshot: snapshot, linger: true}] = renewed
@@ -135,7 +137,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 		}
 	}
 	batch.LostPushes, batch.LostShards = s.losses(v)
-	batch.Deaf = l.deafFor(now) >= downAfter
+	batch.Deaf = s.mayBeWalledIn()
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
 	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]
 	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes)+len(batch.LostPushes)+len(batch.LostShards) > 0 ||
