@@ -59,7 +59,12 @@ func (s *Server) isOwnLog(ctx context.Context, l log.Log) bool {
 	if errors.Join(clusterErr, headErr, listErr) != nil {
 		return false
 	}
-	archived := listing.Of(cluster).Newest().Last
-	apart := max(archived, head.Epoch) - min(archived, head.Epoch)
-	return archived > 0 && apart < wire.GenerationGap/2 // A recovery's epochs jump by the whole gap.
+	newest := listing.Of(cluster).Newest()
+	archived, err := archive.Read(ctx, s.config.Store, newest)
+	if err != nil {
+		return false
+	}
+	// Not every anchor names its history, but a recovery's epochs jump by the whole gap.
+	apart := max(newest.Last, head.Epoch) - min(newest.Last, head.Epoch)
+	return apart < wire.GenerationGap/2 && (anchor.History == 0 || anchor.History == archived.Cluster.History())
 }

@@ -43,3 +43,18 @@ func TestOnlyTheStoresOwnLogIsRecognizedInTheNextEtcd(t *testing.T) {
 		require.False(t, original.isOwnLog(t.Context(), c.log), "a trial from its backup")
 	})
 }
+
+func TestTwoRestoresOfOneBackupDoNotTakeEachOthersLog(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.push("o/a", "1")
+		time.Sleep(3 * archiveEvery)
+		first, second := c.copyOfStore(), c.copyOfStore()
+		c.recoverFrom(first)
+		time.Sleep(3 * archiveEvery)
+		restored := New(Config{Store: c.store})
+		require.True(t, restored.isOwnLog(t.Context(), c.log))
+		c.recoverFrom(second)
+		require.False(t, restored.isOwnLog(t.Context(), c.log))
+	})
+}
