@@ -50,6 +50,9 @@ func (a *adopting) run(ctx context.Context, out io.Writer) error {
 			return err
 		}
 		defer lock.Close()
+		if err := checkOwner(lock); err != nil {
+			return err
+		}
 	}
 	store, err := a.store.open()
 	if err != nil {
