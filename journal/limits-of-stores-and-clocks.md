@@ -34,15 +34,3 @@ The age of lag is too low only by [time that no process measured](bugs/skewed-cl
 
 Shards then differ twofold, and estimates of cost take them for equal. But the large ones have consecutive numbers, and a sample of 36 is spread evenly over the numbers. So it holds its share of the content to within 3%,
 at every step of a split and from every start (`TestASampleOfUnevenShardsHoldsItsShareOfTheContent`). Counts themselves come from all shards. Weights would gain nothing that could be seen.
-
-## Runs after a change of the replicas
-
-This one is open, and a design could end it. Each process builds four replicas at a time, so new ones are scattered. Balancing then joins no runs, since any single move makes the load uneven. No answer changes, but a search makes more calls.
-
-| On 12 simulated processes with 120 shards | Runs with 2, 3, 1 and 2 replicas |
-|---|---|
-| Today | 12, 43, 25, 47 |
-| Tried: drop the replica that continues no run | 12, 43, 12, 42. With 240 shards it gained nothing |
-| Tried: swap two replicas whenever that makes runs longer | It hadn't settled after 99 swaps, each of which copies two shards. Three tests of placement failed, one since lost machines no longer got their layout back |
-
-What is left to try is to deal the shards anew, and move towards that. It would copy most of the cluster. `TestChangesOfTheReplicasLeaveRunsWhole` is marked.

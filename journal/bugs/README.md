@@ -7,6 +7,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 - [An affordable page was refused, because the sample of shards had none of its hits](a-sample-of-shards-missed-the-hits.md)
 - [A sync deleted what another was still fetching](a-sync-deleted-what-another-was-fetching.md)
+- [A change of the replicas scattered each process's shards](change-of-replicas-scattered-runs.md)
 - [A leader that only its own host could call kept the lead](walled-in-leader-kept-the-lead.md)
 - [A walk said nothing of the files that it had passed while its reader was out](a-walk-was-silent-after-access-returned.md)
 - [A fork at a mirror's URL left signs that went unread](a-fork-left-signs-that-went-unread.md)

@@ -58,6 +58,9 @@ type Leader struct {
 	lastPlan                time.Time
 	// mostFeeders is the most gateways that it has heard at one time.
 	mostFeeders int
+	// replicas is their number as of the last plan. recount is nil unless a change of that is under way.
+	replicas int
+	recount  recount
 	// lastOutage is when over half of the machines were last seen to be down.
 	lastOutage time.Time
 	// withoutRoom counts the shards for which the last plan found no process to build a replica on.
@@ -115,6 +118,7 @@ func (l *Leader) TakeOffice(now time.Time) {
 	l.feeders, l.lastFed, l.listeningSince = map[string]time.Time{}, now, now
 	l.pins, l.waits = map[pin]time.Time{}, nil
 	l.unlogged, l.steps, l.mostFeeders = nil, steps{}, 0
+	l.replicas, l.recount = 0, nil
 	// Any of them may have reached its deadline since, and be waiting to be resumed.
 	for snapshot, renewed := range l.exports {
 		l.pins[pin{snapshot: snapshot, linger: true}] = renewed

@@ -111,6 +111,9 @@ func (s *survey) plan(v *state.View) (placements []*wire.Placement, forget []str
 	if p.waiting {
 		return p.changes, nil, splits
 	}
+	if !slices.ContainsFunc(p.sets.Span().List(), func(shard uint32) bool { return len(p.nodesOf(shard)) > p.replicas }) {
+		p.recount = nil // None is left to add or to drop.
+	}
 	if !outage {
 		p.sendHome()
 		p.balance()
@@ -157,6 +160,7 @@ func (s *survey) newPlanner() *planner {
 	p.want, p.mostInZone = min(zones.Room(replicas), len(machines)), zones.Most(replicas)
 	p.serving = s.meta.Cluster.Serving()
 	p.smallestShare = p.serving.SmallestShare()
+	p.followReplicas()
 	sets := make([]replicaSet, p.sets.Len())
 	for i, placement := range s.roster.layout.Placements {
 		shard := placement.Shard

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestNewProcessesGetShardsThoughEveryMachineHasThemAll(t *testing.T) {
@@ -26,7 +25,6 @@ func TestTwoReplicasOnOneMachineDoNotCoverForEachOther(t *testing.T) {
 }
 
 func TestChangesOfTheReplicasLeaveRunsWhole(t *testing.T) {
-	knownbug.Expect(t, "a change of the replicas scatters each process's shards, so a search makes more calls")
 	f := newFarm(t, 120, 2)
 	f.add(slices.Repeat([]int{1}, 12)...)
 	f.settle(2)
@@ -36,4 +34,19 @@ func TestChangesOfTheReplicasLeaveRunsWhole(t *testing.T) {
 		f.settle(replicas)
 	}
 	require.Equal(t, fresh, f.runs())
+}
+
+func TestAChangeOfTheReplicasCopiesNoMoreThanItMust(t *testing.T) {
+	for _, c := range []struct{ shards, machines, processes int }{{100, 7, 1}, {64, 4, 2}, {2000, 250, 4}} {
+		f := newFarm(t, uint32(c.shards), 2)
+		f.add(slices.Repeat([]int{c.processes}, c.machines)...)
+		f.settle(2)
+		f.built = 0
+		for _, replicas := range []int{3, 1, 2} {
+			f.meta.Cluster.Replicas = uint32(replicas)
+			loads := f.settle(replicas)
+			require.LessOrEqual(t, loads[1]-loads[0], 1)
+		}
+		require.Equal(t, 2*c.shards, f.built)
+	}
 }

@@ -62,7 +62,7 @@ func (p *planner) keepers(shard uint32) []*node {
 	}
 	keep = p.withinZones(set, set.oneToAMachine(keep))
 	for len(keep) > int(p.meta.Cluster.Replicas) {
-		i := set.surplus(keep)
+		i := set.surplus(keep, p.recount[shard])
 		keep = slices.Delete(keep, i, i+1)
 	}
 	return keep
@@ -83,13 +83,18 @@ func (r replicaSet) oneToAMachine(nodes []*node) []*node {
 }
 
 // surplus returns the index of the one to go among too many replicas: the
-// one that is leaving, or else a stand-in whose home is back, or else the newest.
-func (r replicaSet) surplus(nodes []*node) int {
+// one that is leaving, or else a stand-in whose home is back, or else the newest that isn't preferred.
+func (r replicaSet) surplus(nodes, preferred []*node) int {
 	if i := slices.Index(nodes, r.leaving); i >= 0 {
 		return i
 	}
 	for i, n := range nodes {
 		if slices.ContainsFunc(nodes, func(home *node) bool { return home.name == r.standInOn(n).GetHome() }) {
+			return i
+		}
+	}
+	for i, n := range slices.Backward(nodes) {
+		if !slices.Contains(preferred, n) {
 			return i
 		}
 	}

@@ -32,7 +32,7 @@ func (p *planner) withinZones(set *replicaSet, nodes []*node) []*node {
 			return nodes
 		}
 		rivals := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.zone != nodes[crowded].zone })
-		surplus := rivals[set.surplus(rivals)]
+		surplus := rivals[set.surplus(rivals, nil)]
 		nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n == surplus })
 	}
 }

@@ -1,0 +1,20 @@
+# A change of the replicas scattered each process's shards
+
+**How it showed.** A model that read the journal's caveats listed it. After `spur resize --replicas` no answer changed, but a search made up to five times the calls.
+
+**Cause.** Each process builds four replicas at a time, so new ones went wherever there was room just then. Balancing then joined no runs, since any single move makes the load uneven.
+
+**Fix.** The leader plans the whole change at once. It cuts the shards into a block for each process, and matches blocks to processes so that each gains or loses one, at an end of its run if it can.
+
+| On 12 simulated processes with 120 shards | Runs with 2, 3, 1 and 2 replicas |
+|---|---|
+| Before, with 306 copies made | 12, 43, 25, 47 |
+| Tried: drop the replica that continues no run | 12, 43, 12, 42. With 240 shards it gained nothing |
+| Tried: swap two replicas whenever that makes runs longer | It hadn't settled after 99 swaps, each of which copies two shards. Three tests of placement failed, one since lost machines no longer got their layout back |
+| **Matching blocks**, with 240 copies, the least possible | 12, 15, 12, 12 |
+
+With 2,000 shards on 1,000 processes, the runs at three replicas fell from 1,875 to 1,257. Going down to one had copied 1,445 replicas, and now copies none. Dealing all shards anew wasn't built, since it would copy most of the cluster.
+
+**Test.** `TestChangesOfTheReplicasLeaveRunsWhole` and `TestAChangeOfTheReplicasCopiesNoMoreThanItMust`.
+
+**Cost.** The plan is only in the leader's memory, and needs equal weights and equal shards. Otherwise, or after an election in mid-change, replicas are placed one at a time as before. With fewer shards than processes, a simulation made up to two more copies for each change.
