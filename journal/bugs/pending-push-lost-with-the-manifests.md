@@ -7,6 +7,6 @@
 **Fix.** The entry that commits a salvage keeps every held bundle with a slice for that shard. At first it did so only if a repository was damaged already, but damage may show only as the shard replays the log. Refills read those. It is a rule of format 6, so it waits for `spur upgrade finish`.
 Doing it where repositories are marked would have gone through all recent pushes for each page of them.
 
-**Test.** `TestAPushThatWasPendingAtLostManifestsIsReadAgain`.
+**Test.** `TestAPushThatWasPendingAtLostManifestsIsReadAgain`. Its first form passed on fed33ff0 too, since its push was given up, and so kept, before any checkpoint.
 
 **Cost.** Those bundles stay until no repository is damaged.

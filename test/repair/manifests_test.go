@@ -3,8 +3,7 @@
 package repair
 
 import (
-	"context"
-	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
@@ -13,29 +12,18 @@ import (
 
 func TestAPushThatWasPendingAtLostManifestsIsReadAgain(t *testing.T) {
 	c := start(t, 1, 1, often)
-	c.kill(harness.Shard)
-	w := world{"o/pending": files("pending", 5, 0)}
+	// A small slice would travel with the log. And a process that restarted would find the push published, and take no checkpoint.
+	large := contract.File{Path: "large.txt", Content: "needle\n" + strings.Repeat("filler\n", 100_000)}
+	w := world{"o/pending": append(files("pending", 5, 0), large)}
+	process := c.Members(harness.Shard)[0]
+	process.Pause()
 	mend := c.failFor(c.made("bundle", func() {
 		c.push(contract.Push{Repo: "o/pending", Commit: "1", Full: true, Files: w["o/pending"]})
 	})...)
-	c.restart(harness.Gateway)
+	c.kill(harness.Gateway)
+	process.Resume()
 	c.StartAll()
-
-	// The first may have been begun before the push.
-	seen := map[string]bool{}
-	for _, path := range c.firstShardManifests() {
-		seen[path] = true
-	}
-	wanted := len(seen) + 3
-	c.Await("two checkpoints that haven't staged the push", func(context.Context) error {
-		for _, path := range c.firstShardManifests() {
-			seen[path] = true
-		}
-		if len(seen) < wanted {
-			return fmt.Errorf("%d are to come", wanted-len(seen))
-		}
-		return nil
-	})
+	c.passFloor() // Both checkpoints then have the push as pending, and no replay of the log finds it.
 	c.kill(harness.Shard)
 	c.remove(c.firstShardManifests()...)
 	mend()
