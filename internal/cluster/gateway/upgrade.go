@@ -80,17 +80,17 @@ func (s *Server) finishUpgrade(c *call) error {
 	}
 	if mayBeReindexing(now) && !s.reindexingEnds(ctx) {
 		return api.Errorf(api.CodeUnavailable, "Try again once `spur status` shows all shards serving, and none indexing.",
-			"the upgrade can't be finished while replicas are starting, or indexing definitions")
+			"the upgrade can't be finished while a shard is missing, or replicas are starting or indexing definitions")
 	}
 	finish := &wire.Command_FinishUpgrade{FinishUpgrade: &wire.FinishUpgrade{Format: uint32(upgrade.Format)}}
 	return s.submit(c, &wire.Command{Kind: finish}, api.FinishedUpgrade{Format: upgrade.Format, Raised: true})
 }
 
-// mayBeReindexing allows for a process that this leader hasn't heard yet, and for a shard whose replicas are still being opened.
+// mayBeReindexing allows for a process that this leader hasn't heard yet, and for a shard whose replicas are down, or still being opened.
 func mayBeReindexing(now *wire.ClusterStatus) bool {
 	someShardIsOut := int(now.Serving) < now.Cluster.Serving().Len()
 	return now.OutdatedBytes > 0 || slices.ContainsFunc(now.Nodes, func(n *wire.NodeStatus) bool {
-		return !n.Node.GetDown() && (n.Format == 0 || someShardIsOut && n.Serving < n.Shards)
+		return n.Format == 0 && !n.Node.GetDown() || someShardIsOut && n.Serving < n.Shards
 	})
 }
 
