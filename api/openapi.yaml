@@ -1462,7 +1462,7 @@ components:
         shards: {type: integer, description: Those that are being split just now.}
         done: {type: number, minimum: 0, maximum: 1}
         seconds_left: {type: integer, description: "At the pace so far, or 0 until there is one."}
-        waits_for: {type: string, enum: [repair, replicas, room, requests, checkpoint], description: Absent if it only needs time.}
+        waits_for: {type: string, enum: [repair, replicas, room, requests, checkpoint, upgrade], description: Absent if it only needs time.}
     DrainRequest:
       type: object
       properties: {draining: {type: boolean, default: true}}

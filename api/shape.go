@@ -31,6 +31,8 @@ const (
 	SplitAwaitsRequests = "requests"
 	// SplitAwaitsCheckpoint: no replica of a new shard can store its checkpoint.
 	SplitAwaitsCheckpoint = "checkpoint"
+	// SplitAwaitsUpgrade: an upgrade has yet to be finished.
+	SplitAwaitsUpgrade = "upgrade"
 )
 
 // Zone is the shard processes that may all be lost at once, such as those of one data centre.

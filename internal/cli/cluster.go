@@ -213,6 +213,19 @@ func printVerified(w io.Writer, found *api.VerifyReport) error {
 	return table.flush()
 }
 
+// whyADrainMayWait returns "" if it only needs time.
+func whyADrainMayWait(s *api.Status) string {
+	if s.Shards.WithoutRoom > 0 {
+		return whyNoRoom(s)
+	}
+	for _, m := range s.Machines {
+		if !m.Up && !m.Draining && m.Shards > 0 {
+			return "a process of " + m.Machine + " is down; start it, or `spur drain` that machine if it is gone"
+		}
+	}
+	return ""
+}
+
 func drainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:               "drain MACHINE",
@@ -231,14 +244,14 @@ func drainCommand() *cobra.Command {
 		if err != nil || !*await {
 			return err
 		}
-		hasTold := false
+		told := ""
 		return awaitStatus(cmd.Context(), c, func(status *api.Status) bool {
 			holdsShards := slices.ContainsFunc(status.Machines, func(m api.Machine) bool { return m.Machine == args[0] && m.Shards > 0 })
-			isStuck := holdsShards && status.Shards.WithoutRoom > 0
-			if isStuck && !hasTold {
-				cmd.PrintErrf("spur: a shard leaves only once it has all its other replicas, and %s\n", whyNoRoom(status))
+			why := whyADrainMayWait(status)
+			if holdsShards && why != "" && why != told {
+				cmd.PrintErrf("spur: a shard leaves only once it has all its other replicas, and %s\n", why)
 			}
-			hasTold = isStuck
+			told = why
 			return !holdsShards
 		})
 	})

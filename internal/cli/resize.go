@@ -78,6 +78,7 @@ var splitAdvice = map[string]string{
 	api.SplitAwaitsReplicas:   "it waits for a replica that is down or is being moved",
 	api.SplitAwaitsRoom:       "it waits for free space; add machines or disk",
 	api.SplitAwaitsRequests:   "it waits for an export or another long request to end",
+	api.SplitAwaitsUpgrade:    "it waits for `spur upgrade finish`",
 	api.SplitAwaitsCheckpoint: "it waits for a checkpoint that can't be stored; check the machines' disks, and that they reach the store",
 }
 

@@ -20,3 +20,10 @@ func TestTheStatusNamesAZoneThatIsDownAndNotOnlySpace(t *testing.T) {
 	require.Contains(t, out.String(), "its zone's share; start those that are down, such as a1,")
 	require.NotContains(t, out.String(), "add machines or disk")
 }
+
+func TestADrainNamesAMachineThatIsStillWaitedFor(t *testing.T) {
+	status := &api.Status{Machines: []api.Machine{{Machine: "a1", Shards: 2, Draining: true}, {Machine: "b1", Shards: 2, Up: true}}}
+	require.Empty(t, whyADrainMayWait(status))
+	status.Machines[1].Up = false
+	require.Contains(t, whyADrainMayWait(status), "b1 is down")
+}

@@ -93,6 +93,8 @@ const (
 	SplitObstacle_AWAITS_REQUESTS SplitObstacle = 4
 	// No replica of a half can store its checkpoint.
 	SplitObstacle_AWAITS_CHECKPOINT SplitObstacle = 5
+	// Replicas take no checkpoints until an upgrade is finished.
+	SplitObstacle_AWAITS_UPGRADE SplitObstacle = 6
 )
 
 // Enum value maps for SplitObstacle.
@@ -104,6 +106,7 @@ var (
 		3: "AWAITS_ROOM",
 		4: "AWAITS_REQUESTS",
 		5: "AWAITS_CHECKPOINT",
+		6: "AWAITS_UPGRADE",
 	}
 	SplitObstacle_value = map[string]int32{
 		"NO_OBSTACLE":       0,
@@ -112,6 +115,7 @@ var (
 		"AWAITS_ROOM":       3,
 		"AWAITS_REQUESTS":   4,
 		"AWAITS_CHECKPOINT": 5,
+		"AWAITS_UPGRADE":    6,
 	}
 )
 
@@ -5679,14 +5683,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06STAGED\x10\x00\x12\r\n" +
 	"\tUNDER_WAY\x10\x01\x12\v\n" +
 	"\aFAILING\x10\x02\x12\x11\n" +
-	"\rLACKS_CONTENT\x10\x03*\x85\x01\n" +
+	"\rLACKS_CONTENT\x10\x03*\x99\x01\n" +
 	"\rSplitObstacle\x12\x0f\n" +
 	"\vNO_OBSTACLE\x10\x00\x12\x11\n" +
 	"\rAWAITS_REPAIR\x10\x01\x12\x13\n" +
 	"\x0fAWAITS_REPLICAS\x10\x02\x12\x0f\n" +
 	"\vAWAITS_ROOM\x10\x03\x12\x13\n" +
 	"\x0fAWAITS_REQUESTS\x10\x04\x12\x15\n" +
-	"\x11AWAITS_CHECKPOINT\x10\x052\xc7\r\n" +
+	"\x11AWAITS_CHECKPOINT\x10\x05\x12\x12\n" +
+	"\x0eAWAITS_UPGRADE\x10\x062\xc7\r\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +

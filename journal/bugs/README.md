@@ -9,6 +9,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A sync deleted what another was still fetching](a-sync-deleted-what-another-was-fetching.md)
 - [A change of the replicas scattered each process's shards](change-of-replicas-scattered-runs.md)
 - [A leader that only its own host could call kept the lead](walled-in-leader-kept-the-lead.md)
+- [A split waited in silence for `spur upgrade finish`](split-waited-for-an-upgrade-in-silence.md)
 - [A walk said nothing of the files that it had passed while its reader was out](a-walk-was-silent-after-access-returned.md)
 - [A fork at a mirror's URL left signs that went unread](a-fork-left-signs-that-went-unread.md)
 - [A bundle that could be read again kept deleted content](readable-bundle-kept-deleted-content.md)

@@ -8,6 +8,6 @@
 
 **Fix.** Both now name the zone's share, a machine that is down, and what ends the wait. The wait itself stays, since the drained replica is then one of the shard's few copies.
 
-**Test.** `TestTheStatusNamesAZoneThatIsDownAndNotOnlySpace`. No test covers the drain's line.
+**Test.** `TestTheStatusNamesAZoneThatIsDownAndNotOnlySpace`. `TestADrainNamesAMachineThatIsStillWaitedFor` covers the time before `--rebuild-after`, in which the first fix still said nothing.
 
 **Cost.** None.

@@ -16,6 +16,7 @@ var splitObstacles = map[wire.SplitObstacle]string{
 	wire.SplitObstacle_AWAITS_REPLICAS:   api.SplitAwaitsReplicas,
 	wire.SplitObstacle_AWAITS_ROOM:       api.SplitAwaitsRoom,
 	wire.SplitObstacle_AWAITS_REQUESTS:   api.SplitAwaitsRequests,
+	wire.SplitObstacle_AWAITS_UPGRADE:    api.SplitAwaitsUpgrade,
 	wire.SplitObstacle_AWAITS_CHECKPOINT: api.SplitAwaitsCheckpoint,
 }
 

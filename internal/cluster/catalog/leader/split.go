@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -184,6 +185,8 @@ func (s *splitter) retire(parent uint32) bool {
 	switch {
 	case !s.mayLoseParent(halves[0]) || !s.mayLoseParent(halves[1]):
 		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
+	case s.meta.Format < release.ShardFormat && slices.ContainsFunc(halves[:], s.needsCheckpoint):
+		return s.refuse(wire.SplitObstacle_AWAITS_UPGRADE)
 	case s.lacksCheckpoint(halves[0]) || s.lacksCheckpoint(halves[1]):
 		return s.refuse(wire.SplitObstacle_AWAITS_CHECKPOINT)
 	case !s.switchOver(parent) || !s.view.MayRetire(parent):
@@ -204,7 +207,11 @@ func (s *splitter) retire(parent uint32) bool {
 // lacksCheckpoint reports whether a half needs another, and each of its replicas has failed at that.
 func (s *splitter) lacksCheckpoint(half uint32) bool {
 	mayStore := func(n *node) bool { return !n.replicas[half].GetFailsSplitCheckpoint() }
-	return !slices.ContainsFunc(s.nodesOf(half), mayStore) && s.view.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: half}).SplitWaits
+	return !slices.ContainsFunc(s.nodesOf(half), mayStore) && s.needsCheckpoint(half)
+}
+
+func (s *splitter) needsCheckpoint(half uint32) bool {
+	return s.view.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: half}).SplitWaits
 }
 
 // markOfSwitch returns the first mark at which searches no longer asked a shard, or the zero mark.

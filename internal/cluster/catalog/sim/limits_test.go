@@ -13,7 +13,7 @@ import (
 
 func TestFirstPlacementLargerThanAnEntryAppearsWholeDespiteRestarts(t *testing.T) {
 	const nodes, shards, replicas = 2400, 2000, 3
-	w := foundWorld(t, nodes, &wire.Cluster{Id: cluster, Shards: shards, Replicas: replicas})
+	w := foundWorld(t, state.Format, nodes, &wire.Cluster{Id: cluster, Shards: shards, Replicas: replicas})
 	var placements []*wire.Placement
 	for round := 0; len(placements) == 0; round++ {
 		require.Less(t, round, 40, "the shards are never placed")

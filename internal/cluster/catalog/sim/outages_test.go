@@ -48,7 +48,7 @@ type host struct {
 }
 
 func newFleet(t *testing.T, hosts int, shards uint32, capacity int) *fleet {
-	f := &fleet{world: foundWorld(t, hosts, &wire.Cluster{Id: cluster, Shards: shards, Replicas: 2})}
+	f := &fleet{world: foundWorld(t, state.Format, hosts, &wire.Cluster{Id: cluster, Shards: shards, Replicas: 2})}
 	f.add(hosts, capacity)
 	f.rest()
 	f.built = 0

@@ -450,3 +450,12 @@ func (f *fleet) commitAwaitedCheckpoints() {
 		}
 	}
 }
+
+func TestASplitSaysThatItWaitsForAnUpgrade(t *testing.T) {
+	w := newWorldIn(t, 5, 2, 2)
+	require.Empty(t, w.run(resize(shards+1)))
+	w.settle(10)
+	require.Equal(t, wire.SplitObstacle_AWAITS_UPGRADE, w.status().SplitObstacle)
+	w.format = state.Format
+	w.grow()
+}

@@ -32,6 +32,7 @@ type world struct {
 	t   *testing.T
 	now time.Time
 
+	format  uint32
 	disk    vfs.FS
 	state   *state.State
 	leader  *leader.Leader
@@ -55,7 +56,11 @@ type world struct {
 type files map[string]int
 
 func newWorld(t *testing.T, nodes int, replicas uint32) *world {
-	w := foundWorld(t, nodes, &wire.Cluster{Id: cluster, Shards: shards, Replicas: replicas})
+	return newWorldIn(t, state.Format, nodes, replicas)
+}
+
+func newWorldIn(t *testing.T, format uint32, nodes int, replicas uint32) *world {
+	w := foundWorld(t, format, nodes, &wire.Cluster{Id: cluster, Shards: shards, Replicas: replicas})
 	for i := range nodes {
 		w.nodes = append(w.nodes, &node{world: w, name: fmt.Sprint("n", i), replicas: map[uint32]*replica{}})
 	}
@@ -64,9 +69,9 @@ func newWorld(t *testing.T, nodes int, replicas uint32) *world {
 }
 
 // foundWorld returns a catalog with one entry, which waits for this many nodes.
-func foundWorld(t *testing.T, nodes int, shape *wire.Cluster) *world {
+func foundWorld(t *testing.T, format uint32, nodes int, shape *wire.Cluster) *world {
 	w := &world{
-		t: t, now: time.Unix(1e9, 0), disk: vfs.NewMem(), results: map[string]*wire.Result{},
+		t: t, format: format, now: time.Unix(1e9, 0), disk: vfs.NewMem(), results: map[string]*wire.Result{},
 		objects: map[string]any{}, commits: map[string]files{"": {}},
 	}
 	w.leader = leader.New(leader.Config{MinNodes: nodes, SnapshotAge: snapshotAge, ObjectAge: objectAge, RebuildAfter: rebuildAfter})
@@ -113,7 +118,7 @@ func (w *world) status() *wire.ClusterStatus {
 }
 
 func (w *world) append(batch *wire.Batch) {
-	batch.Format, batch.Leader, batch.TimeMs = state.Format, "leader", w.now.UnixMilli()
+	batch.Format, batch.Leader, batch.TimeMs = w.format, "leader", w.now.UnixMilli()
 	payload, err := batch.MarshalVT()
 	require.NoError(w.t, err)
 	require.NoError(w.t, log.CheckAppend(payload, nil))
