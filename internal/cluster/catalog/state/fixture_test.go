@@ -32,18 +32,8 @@ func useNewestFormat(h *history) {
 	replace.GetAccept().DropRefs = true
 	replace.GetAccept().Growth = &wire.TableGrowth{Total: 600, PerShard: 300}
 	require.Empty(h.t, h.refusal(replace))
-	replaceKeptBundle(h)
-}
-
-func replaceKeptBundle(h *history) {
-	h.write(&wire.Batch{}, setPublic("six/lost"))
-	lost := h.pushBundle("six/lost", &wire.Commit{Id: "c1"})
-	h.write(&wire.Batch{Publish: []uint64{lost.Seq}, LostPushes: []*wire.LostPush{lost}})
-	h.forgetThePast()
-	quiet := h.Meta().Epoch
-	require.NotEmpty(h.t, h.refusal(replaceKept(lost, nil, quiet)))
-	h.passFloor()
-	require.Empty(h.t, h.refusal(replaceKept(lost, &wire.BundleRef{Object: "rest", Salt: 9}, quiet)))
+	// It is refused. A log floor that allowed it would end what the earlier formats have left pending.
+	require.NotEmpty(h.t, h.refusal(replaceKept(&wire.LostPush{Bundles: []string{"kept"}}, nil, h.Meta().Epoch)))
 }
 
 // Two releases fold one log during an upgrade, and only the fixtures show that a later one still folds it as this one does.

@@ -56,8 +56,9 @@ func (h *history) replay(payload []byte) {
 	results, err := h.Apply(h.Position().Next(payload), func(stamp time.Time) time.Time { return stamp })
 	require.NoError(h.t, err)
 	for _, result := range results {
-		// The fixture of format 4 holds one refusal, since a 404 writes a row.
-		if h.Meta().Format < 4 || result.Refusal.GetCode() != api.CodeNotFound {
+		// The fixture of format 4 holds one refusal, since a 404 writes a row. That of format 6 adds a ReplaceKept that comes too soon.
+		isExpected := result.Refusal.GetCode() == api.CodeNotFound || result.Refusal.GetMessage() == errStale("sifting of a bundle").Message
+		if h.Meta().Format < 4 || !isExpected {
 			require.Nil(h.t, result.Refusal)
 		}
 	}
