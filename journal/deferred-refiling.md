@@ -16,7 +16,7 @@ The log had to keep that command in case its gateway died. And only a step that 
 | **Log the change at once, and the refiling when replicas report it ready** | Chosen. It is how a push is published, so the gateway's loop, the kept commands and a call to shards all went |
 
 [An earlier entry](refiling.md#why-it-isnt-done-in-the-background) had ruled the last one out, because a former reader's search could be refused for the hidden files. That was wrong: a search is charged only for what its caller can read.
-What remains is time. Code that was public stays in everyone's sight until it is refiled. But its pushes wait, so that is exactly the code of the snapshot before the change, which anyone may still ask for.
+What remained was time. Code that was public stayed in everyone's sight until it was refiled, which [veils](bugs/time-told-of-a-repository-before-its-refiling.md) have since ended.
 Code that was private leaves the sight at once, as in an embargo, so somebody who joins the old team just then learns nothing of it but a size.
 
 ## What the two entries needed

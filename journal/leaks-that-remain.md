@@ -1,6 +1,6 @@
 # Leaks that remain
 
-These small leaks were each looked at twice, for a fix or for the reason that none can work. [A list's time](bugs/a-long-list-timed-hidden-names.md) was once among them.
+These small leaks were each looked at twice, for a fix or for the reason that none can work. [A list's time](bugs/a-long-list-timed-hidden-names.md) was once among them, and so was [a former reader's](bugs/time-told-of-a-repository-before-its-refiling.md).
 
 ## A host's conditions on a connection
 
@@ -14,12 +14,7 @@ What belongs to the account [is copied](bugs/a-second-factor-was-not-copied.md),
 
 [Sights](sights.md#what-remains) has the gaps, the attempts that bounded them, and three designs that would close them at a price.
 Hidden and readable files share lists, caches and disks. Time is independent of the hidden ones only if every read is padded to the worst case, or if each list of readers has an index of its own, which would store a shared file once for each.
-
-## A former reader's time, until a huge repository is refiled
-
-Pushes to such a repository [wait for the refiling](deferred-refiling.md). So the files that time tells of are exactly those that this caller could read in full a moment before.
-Those files can't change meanwhile, so the caller could compute the same figure from a copy that they were free to take. No design can take that knowledge back, and hiding the time would withhold nothing.
-Hiding them at once is the work of the refiling itself. Doing that in one step was tried, and made shards missing.
+So this is an argument from cost, and no proof: padding was calculated at 4 ms a shard for a query that takes 0.2 ms, and neither design was built. The same holds for the microseconds of a hidden copy, which come from storing a shared file once.
 
 ## A push token confirms a guess at a whole push
 

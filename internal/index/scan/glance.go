@@ -53,7 +53,10 @@ func (r *request) ruleOutShards() {
 // mayGlance reports whether outlines know all that the request needs. They leave out refs, files
 // with too many definitions, and which repositories are withheld. The admin has no sights to be spared.
 func (r *request) mayGlance() bool {
-	return r.view.Refs == nil && !r.readsCode() && !r.run.Ranker.Admin && !slices.ContainsFunc(r.view.Withheld, r.held[0].hasListOf)
+	if r.view.Refs != nil || r.readsCode() || r.run.Ranker.Admin {
+		return false
+	}
+	return !slices.ContainsFunc(r.view.Withheld, r.held[0].hasListOf) && len(r.veiledRepos()) == 0
 }
 
 // lookAtRuledOut brings those shards back, for work that needs all of their locations.

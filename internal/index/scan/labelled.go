@@ -121,6 +121,11 @@ func (s *shardView) labelledDocs(index int) segment.Within {
 		}
 		s.spend(len(others) * costOfTest)
 		within[i] = append(within[i], in.segment.SetOf(others))
+		if s.hasVeils {
+			for j, set := range within[i] {
+				within[i][j] = set.InSight(s.contentSights[index])
+			}
+		}
 	}
 	return within
 }

@@ -66,8 +66,10 @@ func (s *shardView) lookAt() {
 		*s.runSights[i] = lives.SightAt(run, epoch, s.ownLists[i], &s.scratch, s.scratch.Spend)
 	}
 	s.withhold()
+	veiled := s.veilRuns()
+	s.hasVeils = len(veiled) > 0
 	for i, in := range s.Contents {
-		if sight := s.contentSightOf(&s.Sights.contents[i]); sight.Len() < int(in.Len()) {
+		if sight := s.contentSightOf(&s.Sights.contents[i], veiled); sight.Len() < int(in.Len()) {
 			s.contentSights[i] = sight
 		}
 	}
@@ -79,7 +81,7 @@ func (s *shardView) lookAt() {
 }
 
 // contentSightOf returns the docs that have a location in the sights of the runs. It also has those that gained a public one later, and have it still.
-func (s *shardView) contentSightOf(in *contentSights) *segment.Sight {
+func (s *shardView) contentSightOf(in *contentSights, veiled []veiledRun) *segment.Sight {
 	const costOfDoc, docsAtOnce = 5, 4096
 	sight := &in.public
 	ownSight := func() *segment.Sight {
@@ -94,6 +96,9 @@ func (s *shardView) contentSightOf(in *contentSights) *segment.Sight {
 			return sight
 		}
 		ownSight().Add(in.segment.Extent(doc))
+	}
+	for _, run := range veiled {
+		s.veilContent(ownSight(), in.segment, run)
 	}
 	for run, lists := range s.ownLists {
 		if len(lists) == 0 {

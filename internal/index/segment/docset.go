@@ -71,6 +71,26 @@ func (s *Segment) Changed(set DocSet, gained, lost []uint32) DocSet {
 	return s.SetOf(docs)
 }
 
+// InSight returns the docs of a set that are in a sight.
+func (set DocSet) InSight(v *Sight) DocSet {
+	if v == nil {
+		return set
+	}
+	if set.bitmap != nil {
+		bitmap := set.bitmap.Fork(nil)
+		bitmap.keepOnly(&v.blocks)
+		return DocSet{bitmap: &bitmap, blocks: bitmap.size}
+	}
+	var seen DocSet
+	for _, own := range set.ranges {
+		if v.blocks.Has(own.first) {
+			seen.ranges = append(seen.ranges, own)
+			seen.blocks += int(own.end - own.first)
+		}
+	}
+	return seen
+}
+
 func (s *Segment) isBitmap(blocks int) bool {
 	return blocks >= max(leastBitmap, int(s.blocks/bitmapShare))
 }

@@ -149,6 +149,34 @@ func (s *Subset) removeRange(first, end uint32) {
 	}
 }
 
+// RemoveAll removes the numbers in [first, end) of another subset, which has the same limit.
+func (s *Subset) RemoveAll(other *Subset, first, end uint32) {
+	for n := other.Seek(first); n < end; n = other.Seek(n&^63 + 64) {
+		s.removeWord(n/64, other.word(n/64)&bitsBetween(n, end))
+	}
+}
+
+// keepOnly removes the numbers that another subset lacks, which has the same limit.
+func (s *Subset) keepOnly(other *Subset) {
+	for n := s.Seek(0); n != End; n = s.Seek(n&^63 + 64) {
+		s.removeWord(n/64, ^other.word(n/64))
+	}
+}
+
+func (s *Subset) removeWord(index uint32, numbers uint64) {
+	numbers &= s.word(index)
+	if numbers == 0 {
+		return
+	}
+	page := s.ownPage(index / wordsPerPage)
+	word := &page.words[index%wordsPerPage]
+	*word &^= numbers
+	if *word == 0 {
+		page.used &^= 1 << (index % wordsPerPage)
+	}
+	s.size -= bits.OnesCount64(numbers)
+}
+
 // Estimate implements Iterator. It is exact.
 func (s *Subset) Estimate() int { return s.size }
 

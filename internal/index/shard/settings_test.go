@@ -282,7 +282,6 @@ func TestWorkTellsNothingOfAPrivateRepositoryThatIsStillFiledUnderTheCallersList
 	})
 }
 
-// Its published files are in sight until then, as they are at the snapshot before the change.
 func TestWorkTellsNothingOfAPushToARepositoryThatIsStillFiledAsPublic(t *testing.T) {
 	tier.Integration(t)
 	t.Parallel()

@@ -24,7 +24,7 @@ import (
 // At a snapshot between the two:
 //   - The repository is withheld from whoever may read only one of the two Words. So a removal needs no work on its files. New readers wait, as in an embargo.
 //   - It ranks by the Word that it is filed under, on every replica. Qualifiers go by the new one.
-//   - None of its pushes is published. Code that was public stays in everyone's sight, but only as the snapshot before the change has it.
+//   - None of its pushes is published.
 //
 // A further change usually gives the refiling a new goal, and shards start again. A stream of those would never let it end. So once something
 // waits for it, it keeps its goal, and another refiling follows at once for the rest. The pushes that have waited are published during that one.

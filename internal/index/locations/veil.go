@@ -1,0 +1,73 @@
+package locations
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// Veil is what takes some repositories that are filed as public out of a run's sights. It is immutable.
+type Veil struct {
+	// List has their public positions, live or not, by repository.
+	List      []uint32
+	positions segment.Subset
+	// lines are those of the index of paths that have no other position.
+	lines segment.Sight
+}
+
+// NewVeil takes a few nanoseconds for each of their positions.
+func (r *Run) NewVeil(repos []uint32) *Veil {
+	v := &Veil{positions: segment.NewSubset(r.Positions())}
+	for _, repo := range repos {
+		for tier := range Tiers {
+			if !Private.Has(tier) {
+				v.List = append(v.List, r.With(ByRepo, repo).Within(r.InTier(tier))...)
+			}
+		}
+	}
+	v.positions.AddAll(v.List)
+	if r.pathIndex == nil {
+		return v
+	}
+	v.lines = r.pathIndex.NewSight()
+	others := v.positions.Complement(r.Positions(), nil)
+	for _, position := range v.List {
+		line := r.lineOf(position)
+		if others.Seek(r.lines[line]) >= r.lines[line+1] {
+			v.lines.Add(r.pathIndex.Extent(line))
+		}
+	}
+	return v
+}
+
+// Hide takes a veil's positions out of a sight that nothing else has yet.
+func (v *Sight) Hide(veil *Veil) {
+	v.positions.RemoveAll(&veil.positions, 0, segment.End)
+	v.lines.RemoveSight(&veil.lines)
+	v.sizes = listSizes{} // They count those positions.
+}
+
+// IsPublicElsewhere reports whether the first run of a stack gives a blob a public location, outside some sorted
+// repositories, that is live at an epoch or at any later one. It also says how many events it looked at.
+func (s Stack) IsPublicElsewhere(id blob.ID, repos []uint32, epoch uint64) (isPublic bool, events int) {
+	span, ok := s[0].Span(id)
+	if !ok || span.tiers&^Private == 0 {
+		return false, 0
+	}
+	var newer Spans
+	for e := (Ref{span.run, span.first}); e.n < span.end; e.n++ {
+		events++
+		_, isAmongThem := slices.BinarySearch(repos, e.Repo())
+		if isAmongThem || !e.Word().IsPublic() {
+			continue
+		}
+		if newer == nil {
+			newer = s[1:].Find(id, Spans{})
+		}
+		if !e.isOver(epoch, newer) {
+			return true, events
+		}
+	}
+	return false, events
+}

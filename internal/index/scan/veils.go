@@ -1,0 +1,201 @@
+package scan
+
+import (
+	"fmt"
+	"sync"
+	"weak"
+
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/lru"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// A huge repository that stops being public stays filed as public for a moment, and so stays in the shard's public sights.
+// A request of its former readers takes it out of its own with veils: bitmaps of what only that repository has in a run or a segment.
+//
+// Making them takes work for each of its files, which neither the change nor each search can afford.
+// So they are the same for all those callers, who make them together and keep them.
+
+// veilKey names a run's veil for some repositories, and with a segment, the veil for the blobs at those positions.
+type veilKey struct {
+	repos   string
+	run     weak.Pointer[locations.Run]
+	segment weak.Pointer[segment.Segment]
+	// withRefs says that a copy on a public branch keeps a doc in sight.
+	withRefs bool
+}
+
+// keptVeilBytes holds the positions of about seven million files.
+const keptVeilBytes = 32 << 20
+
+var (
+	runVeils     = lru.New[veilKey, *locations.Veil](keptVeilBytes)
+	contentVeils = lru.New[veilKey, *contentVeil](keptVeilBytes)
+)
+
+// veiledRepos returns, in order, those that are filed as public and withheld from the caller.
+func (r *request) veiledRepos() (repos []uint32) {
+	for _, repo := range r.view.Filed {
+		if access.Word(repo.Word).IsPublic() && r.view.Withholds(repo.Id) {
+			repos = append(repos, repo.Id)
+		}
+	}
+	return repos
+}
+
+// veiledRun is a run that has positions of some such repositories.
+type veiledRun struct {
+	*locations.Veil
+	run   *locations.Run
+	repos []uint32
+	key   veilKey
+}
+
+// veilRuns takes those repositories out of the sights of the shard's runs.
+func (s *shardView) veilRuns() (veiled []veiledRun) {
+	repos := s.veiledRepos()
+	for i, run := range s.Stack {
+		positions := 0
+		for _, repo := range repos {
+			positions += len(run.With(locations.ByRepo, repo))
+		}
+		if positions == 0 {
+			continue
+		}
+		key := veilKey{repos: fmt.Sprint(repos), run: weak.Make(run)}
+		veil, ok := runVeils.Get(key)
+		if !ok {
+			veil = run.NewVeil(repos)
+			runVeils.Add(key, veil, 4*cap(veil.List)+int(run.Positions())/4+len(key.repos)+bytesPerVeil)
+		}
+		s.spend(positions * costOfVeiled)
+		s.runSights[i].Hide(veil)
+		veiled = append(veiled, veiledRun{veil, run, repos, key})
+	}
+	return veiled
+}
+
+const (
+	// bytesPerVeil is about the least that its bitmaps take.
+	bytesPerVeil = 2048
+	// costOfVeiled is that of taking one position or doc out of a sight.
+	costOfVeiled = 1
+	// lookupsPerStep take a few tens of microseconds.
+	lookupsPerStep = 256
+)
+
+// contentVeil has a segment's docs that are public only at a veiledRun's positions.
+//
+// It starts with all of their docs. Then, for each run that any request has, it drops the docs that this run makes public elsewhere.
+// A request uses it only once that is done for all of its own runs. So it may hide too little, but never a doc that the caller can find.
+// Each request that needs it does short steps of that work, from where the last one stopped.
+type contentVeil struct {
+	// since is the first epoch that it is right for.
+	since uint64
+
+	mu   sync.Mutex
+	docs segment.Sight
+	// added counts the blobs whose docs it has taken in.
+	added  int
+	checks map[weak.Pointer[locations.Run]]*runCheck
+}
+
+// runCheck is how far a contentVeil has got with one run.
+type runCheck struct {
+	blobs int
+	// asked has the docs so far, since one blob may have a million paths.
+	asked segment.Subset
+}
+
+// blobList is some blobs, which may repeat.
+type blobList struct {
+	count int
+	at    func(int) blob.ID
+}
+
+func (l blobList) orShorter(other blobList) blobList {
+	if other.count < l.count {
+		return other
+	}
+	return l
+}
+
+// veilContent takes a run's veiled docs out of a sight that nothing else has yet. It doesn't if the request must stop.
+func (s *shardView) veilContent(sight *segment.Sight, seg *segment.Segment, veiled veiledRun) {
+	key := veiled.key
+	key.segment, key.withRefs = weak.Make(seg), s.refScope != nil && s.refScope.selectsRefs()
+	veil, ok := contentVeils.Get(key)
+	if !ok || veil.since > s.view.ContentEpoch {
+		veil = &contentVeil{since: s.view.ContentEpoch, docs: seg.NewSight(), checks: map[weak.Pointer[locations.Run]]*runCheck{}}
+		contentVeils.Add(key, veil, int(seg.Len())/2+len(key.repos)+bytesPerVeil)
+	}
+	for s.err == nil {
+		lookups := veil.step(seg, veiled, s.Stack)
+		if lookups == 0 {
+			s.spend(veil.hideFrom(sight) * costOfVeiled)
+			return
+		}
+		s.spend(lookups * costOfTest)
+	}
+}
+
+// step does some of what is left to do for a stack. It returns 0 if nothing is.
+func (v *contentVeil) step(seg *segment.Segment, veiled veiledRun, stack locations.Stack) (lookups int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	// Taking in other docs does no harm: those that are public are dropped again.
+	ofSegment := blobList{int(seg.Len()), func(i int) blob.ID { return seg.Key(uint32(i)).ID }}
+	all := ofSegment.orShorter(blobList{len(veiled.List), func(i int) blob.ID { return veiled.run.At(veiled.List[i]).Blob() }})
+	for v.added < all.count && lookups < lookupsPerStep {
+		for doc := range seg.Copies(all.at(v.added)) {
+			v.docs.Add(seg.Extent(doc))
+		}
+		v.added++
+		lookups++
+	}
+	for i, run := range stack {
+		blobs := all.orShorter(blobList{int(run.Positions()), func(i int) blob.ID { return run.At(uint32(i)).Blob() }})
+		check := v.checkOf(run, seg)
+		for check.blobs < blobs.count && lookups < lookupsPerStep {
+			lookups += v.dropIfPublic(seg, blobs.at(check.blobs), stack[i:], veiled.repos, &check.asked)
+			check.blobs++
+		}
+		if check.blobs == blobs.count {
+			check.asked = segment.Subset{}
+		}
+	}
+	return lookups
+}
+
+func (v *contentVeil) checkOf(run *locations.Run, seg *segment.Segment) *runCheck {
+	name := weak.Make(run)
+	if v.checks[name] == nil {
+		v.checks[name] = &runCheck{asked: segment.NewSubset(seg.Len())}
+	}
+	return v.checks[name]
+}
+
+// dropIfPublic asks the first run of a stack about a blob.
+func (v *contentVeil) dropIfPublic(seg *segment.Segment, id blob.ID, stack locations.Stack, repos []uint32, asked *segment.Subset) (lookups int) {
+	for doc := range seg.Copies(id) {
+		if !v.docs.Has(doc) || asked.Has(doc) {
+			continue
+		}
+		asked.Add(doc)
+		isPublic, events := stack.IsPublicElsewhere(id, repos, v.since)
+		if isPublic {
+			v.docs.Remove(seg.Extent(doc))
+		}
+		lookups += events
+	}
+	return 1 + lookups
+}
+
+func (v *contentVeil) hideFrom(sight *segment.Sight) (docs int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	sight.RemoveSight(&v.docs)
+	return v.docs.Len()
+}
