@@ -44,6 +44,16 @@ func TestAnEmptyAnswerTellsOfFoldersThatAreNotSearched(t *testing.T) {
 				require.Empty(w, w.hintOfEmpty("invoice_total path:outside/tax/schema.sql "+scope), scope)
 			}
 		},
+		"a submodule at the root, or in an OR": func(w *world) {
+			w.push("r", files{".gitmodules": "[submodule \"dep\"]\n\tpath = dep\n"})
+			for _, paths := range []string{"path:dep", "path:/dep", "(path:dep/a.c OR path:dep/b.c)"} {
+				require.Contains(w, w.hintOfEmpty("invoice_total repo:@/r "+paths), "submodule", paths)
+			}
+		},
+		"a file that is called as a deeper folder is": func(w *world) {
+			w.push("r", files{"build": "make\n", "tools/build/x.go": "a\n"})
+			require.Empty(w, w.hintOfEmpty("invoice_total repo:@/r path:build/x.go"))
+		},
 		"a path that other repositories have": func(w *world) {
 			w.push("r", files{".gitmodules": "[submodule \"src\"]\n\tpath = src\n"})
 			w.push("other", files{"src/a.txt": "a\n"})

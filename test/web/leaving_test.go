@@ -22,6 +22,7 @@ func TestNothingPrivateOutlastsASession(t *testing.T) {
 	for name, test := range map[string]func(*tab, *harness.Cluster){
 		"a link that led to a sign-in":         linkBeforeSignIn,
 		"that link, for the next user":         linkBeforeAnothersSignIn,
+		"a query, once the next user is gone":  queryAfterTheNextUsersTokenEnds,
 		"an idle tab whose token ends":         idleTabLosesItsToken,
 		"a sign-out that a tab fails to check": signOutWithFailingCheck,
 		"a session that can't be checked":      uncheckedSessionCanLeave,
@@ -76,6 +77,23 @@ func linkBeforeAnothersSignIn(b *tab, c *harness.Cluster) {
 func (b *tab) searchAs(token string) {
 	b.open(search("classified") + "#token=" + token)
 	b.expectTexts("mark", "classified")
+}
+
+func queryAfterTheNextUsersTokenEnds(b *tab, c *harness.Cluster) {
+	b.searchAs(newToken(b, c, "host:17"))
+	b.open(search("classified repo:acme/secret"))
+	b.expectTexts("mark", "classified")
+	entry := b.eval("navigation.currentEntry.index")
+	token := newToken(b, c, "bob")
+	b.open("/repos#token=" + token)
+	b.expectTexts(".user", "bob")
+	revoke(b, c, token)
+	b.open("/signin")
+	b.expectCount("#token", 1)
+	b.expectCount(".user", 0)
+	b.returnToEntry(entry)
+	b.expectCount(".home", 1)
+	b.expect("q.value + location.search", "")
 }
 
 func idleTabLosesItsToken(b *tab, c *harness.Cluster) {

@@ -34,15 +34,22 @@ type wantedPath struct {
 	parts, folders []string
 }
 
-func wantedPathOf(q *query.Query) (wanted wantedPath, ok bool) {
-	for i, term := range q.Terms {
-		if term.Kind == query.Path && len(wanted.folders) == 0 && q.Requires(func(other int) bool { return other == i }) {
-			wanted.term = term.String()
-			wanted.parts, wanted.folders = term.Pattern.Parts()
+// wantedPathOf prefers a path that has a folder. Of several that an OR joins, it takes one.
+func wantedPathOf(q *query.Query) (wanted wantedPath) {
+	isPath := func(i int) bool { return q.Terms[i].Kind == query.Path }
+	for _, term := range q.Terms {
+		if term.Kind != query.Path || !term.Positive || len(wanted.folders) > 0 {
+			continue
+		}
+		if parts, folders := term.Pattern.Parts(); len(parts) > 0 {
+			wanted = wantedPath{term: term.String(), parts: parts, folders: folders}
 		}
 	}
+	if len(wanted.parts) == 0 || !q.Requires(isPath) {
+		return wantedPath{}
+	}
 	wanted.scope = scopeOf(q, q.Root, false)
-	return wanted, len(wanted.folders) > 0
+	return wanted
 }
 
 // scopeOf writes a query for the repositories and refs in which an expression, or its negation, may hold. It is "" for all.
@@ -110,21 +117,27 @@ func (j *job) firstFile(ctx context.Context, source string) follow.File {
 
 // whyUnsearched returns a hint for an empty answer whose path isn't in the index, or "".
 func (j *job) whyUnsearched(ctx context.Context) string {
-	wanted, ok := wantedPathOf(j.query)
-	if !ok {
+	wanted := wantedPathOf(j.query)
+	namesRepo := j.query.Requires(func(i int) bool { return j.query.Terms[i].Kind == query.Repo })
+	if len(wanted.parts) == 0 || len(wanted.folders) == 0 && !namesRepo {
 		return ""
 	}
 	// Among many repositories, some will have a submodule or a link by any common name. That is no likely cause if others have files there.
-	namesRepo := j.query.Requires(func(i int) bool { return j.query.Terms[i].Kind == query.Repo })
-	if !namesRepo && j.firstFile(ctx, wanted.scope+" "+wanted.term).Path != "" {
+	hasFiles := func() bool { return j.firstFile(ctx, wanted.scope+" "+wanted.term).Path != "" }
+	if !namesRepo && hasFiles() {
 		return ""
 	}
-	submodule := fmt.Sprintf(`(path:/^\.gitmodules$/ content:/^\s*path\s*=\s*"?%s"?\s*$/)`, anyStartOf(wanted.parts))
+	signs := fmt.Sprintf(`(path:/^\.gitmodules$/ content:/^\s*path\s*=\s*"?%s"?\s*$/)`, anyStartOf(wanted.parts))
+	if len(wanted.folders) > 0 {
+		signs = fmt.Sprintf(`(%s OR path:/^%s$/)`, signs, anyStartOf(wanted.folders))
+	}
 	isHidden := slices.ContainsFunc(wanted.folders, func(name string) bool { return strings.HasPrefix(name, ".") })
-	found := j.firstFile(ctx, fmt.Sprintf(`%s (%s OR path:/^%s$/)`, wanted.scope, submodule, anyStartOf(wanted.folders)))
+	found := j.firstFile(ctx, wanted.scope+" "+signs)
 	switch {
 	case found.Path == modulesFile:
 		return fmt.Sprintf("In %s, that path is in a submodule, whose files aren't in its parent. Search the submodule's own repository.", found.Repo)
+	case found.Path != "" && namesRepo && hasFiles(): // The path is that of a folder further down.
+		return ""
 	case found.Path != "":
 		return fmt.Sprintf("In %s, %q is a symbolic link or a file, and links aren't followed. Give the path that it leads to.", found.Repo, found.Path)
 	case isHidden:

@@ -83,7 +83,9 @@ func (r *jsReader) readToken() {
 		r.open = max(r.open-1, 0)
 	case '<':
 		// Among members, these are type arguments, whose commas don't separate members.
-		if r.top().holds >= jsClass && r.previous.kind == word && r.previous.end == r.start {
+		// So they are in "extends Base(a)<{b: B}>", where the braces aren't the body.
+		isInHeader := r.top().nextBrace == jsClass
+		if isInHeader || r.top().holds >= jsClass && r.previous.kind == word && r.previous.end == r.start {
 			r.skipAngles()
 		}
 	case ';':
@@ -354,8 +356,10 @@ func (r *jsReader) readAlias() {
 // expectsOperand reports whether a / after the current token of JavaScript begins a regex.
 func (l *lexer) expectsOperand() bool {
 	switch l.kind {
-	case literal, ')', ']', '}', '<': // </ closes a JSX element.
+	case literal, ')', ']', '}':
 		return false
+	case '<': // </ closes a JSX element.
+		return l.at(l.start-1) == ' ' && l.at(l.end) == ' ' && l.at(l.end+1) == '/'
 	case '+', '-':
 		return l.at(l.start-1) != l.kind // not i++ / 2
 	case '!':

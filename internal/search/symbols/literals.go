@@ -70,6 +70,7 @@ func (l *lexer) pastString(i int, q quoting) int {
 			i = l.pastShellBraces(i+2) - 1
 		case q.interpolation != "" && l.hasAt(i, q.interpolation):
 			i = l.pastInterpolation(i+len(q.interpolation)) - 1
+		case c == '\\' && l.grammar == Scala && l.at(i+1) == '$': // That is no escape.
 		case c == '\\' && !q.raw:
 			i = l.pastEscape(i) - 1
 		case c == '\n' && q.oneLine:

@@ -9,6 +9,11 @@ const leftKey = "signed-out";
 // The Owner who signed in last, until they sign out.
 const lastUserKey = "signed-in";
 
+/** @returns {Owner | null} */
+function lastUser() {
+  return JSON.parse(stored(lastUserKey) ?? "null");
+}
+
 export function recordSignOut() {
   store(leftKey, `${Date.now()}`);
   store(lastUserKey, null);
@@ -19,8 +24,7 @@ export function recordSignOut() {
  * @param {string} name
  */
 export function recordSignIn(name) {
-  /** @type {Owner | null} */
-  const last = JSON.parse(stored(lastUserKey) ?? "null");
+  const last = lastUser();
   if (last && last.name !== name) store(leftKey, `${last.since}`);
   store(lastUserKey, JSON.stringify({ name, since: Date.now() }));
 }
@@ -41,7 +45,9 @@ export function dateEntry() {
  * @param {string} name
  */
 function isForeign(owner, name) {
-  if (owner.name && name) return owner.name !== name;
+  const latest = name || lastUser()?.name;
+  if (owner.name && latest && owner.name !== latest) return true;
+  if (owner.name && name) return false;
   return Number(stored(leftKey)) >= owner.since;
 }
 
