@@ -7,8 +7,10 @@ And it refused own work after `rebase --rebase-merges`, `merge -s resolve`, an e
 
 **Cause.** The check of text skipped the fork's new files and its merges, and let attributes decide what is binary. Remotes were known by their fetch URLs alone. Three of git's messages in the reflog weren't known.
 
-**Fix.** A fork's new file counts where we add one of its base name. Only stashes are skipped, and content decides what is binary. A push to a URL of another owner or name counts as another remote's.
+**Fix.** A fork's new file counts where its folder has left the project, and we change one of its base name. Only stashes are skipped, and content decides what is binary. A push to a URL of another owner or name counts as another remote's.
+The first version went by the base name alone, and a tester showed that two unrelated `README.md` then stopped a push. It also let one commit for another author vouch for all of theirs.
+Once `git fetch --prune` has removed the only record of a push to a fork, that commit is like any that was written there, and counts as the project's.
 
-**Tests.** `TestAForksTextIsAGuessWhereverGitCarriesIt`, and new cases of `TestWorkThatWasWrittenHereIsFollowedBesideAFork`.
+**Tests.** `TestAForksTextIsAGuessWhereverGitCarriesIt`, `TestAnAbandonedBranchHoldsUpNoWorkInOtherFiles`, and new cases of `TestWorkThatWasWrittenHereIsFollowedBesideAFork`.
 
-**Cost.** One more git command for each proof. The check of text remains a safeguard and no proof: see [proving a commit](../proving-a-commit.md).
+**Cost.** One more git command for each remote in a proof. The check of text remains a safeguard and no proof: see [proving a commit](../proving-a-commit.md).

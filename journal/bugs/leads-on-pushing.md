@@ -8,7 +8,7 @@
 | `spur up` follows nothing while one repository imports its tags | So it did, since a look waited for all of its pushes. An import now yields after 10 s, and the next look goes on. The first pass still ends before following begins | `TestAnImportOfTagsLetsOtherSourcesBeFollowed` |
 | A proxy's own 413 stops all later refs | So it did, as an answer that wasn't Spur's. It is now `too_large`, so that ref is left out and named. A proxy's 429 was fixed earlier | `TestAProxysOwn413StopsNoLaterRef` |
 | An old hook's write drops a repository's whole origin | Fixed earlier, in the catalog alone. The real d26cf91 has now pushed to a synced repository: it exits with 2, and the origin stays | `TestAnOldHookDropsNoOrigin` |
-| Emptying a blank repository leaves its refs | Not any more, by reading | |
+| Emptying a blank repository leaves its refs | So it did, when one left a sync's list: the rule skipped a repository with no files. A first reading had missed that | `TestWhatLeavesItsListLosesItsRefsThoughItHasNoBranch` |
 | MCP doesn't tell of lag on a page with a cursor | Fixed earlier | |
 | A commit that went only to a private fork is published, if its remote has been removed | So it is, by reading. It was written in the project's clone, and [counts as its own](../proving-a-commit.md) from then on: `spur up` publishes it before any `git push` | |
 | JGit may leave an empty `packed-refs`, which passes for damage | Not run, since Debian's `jgit` doesn't start. A crash leaves the same file, so to trust it would delete refs. The error says to remove it | |

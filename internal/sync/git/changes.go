@@ -61,19 +61,48 @@ func (r Repo) ChangesOf(ctx context.Context, commits []string, base string) (cha
 	return changes
 }
 
-// stashes matches the parents and the subject of a stash. That is a merge, of commits for the index and for untracked files.
-var stashes = regexp.MustCompile(`^(\w+ [\w ]+\t(WIP on|On) [^:]+: |\w*\t(index|untracked files) on .*: [0-9a-f]+ )`)
+// stashPart matches the subject of a stash's commits for the index and for untracked files. The stash itself is their merge.
+var stashPart = regexp.MustCompile(`^(index|untracked files) on .*: [0-9a-f]+\b`)
 
 // WithoutStashes leaves those out of some commits.
-func (r Repo) WithoutStashes(ctx context.Context, commits []string) (kept []string, _ error) {
-	listing, err := r.RunWithInput(ctx, linesOf("", commits), "rev-list", "--stdin", "--no-walk", "--format=%H%x00%P%x09%s")
-	for line := range strings.SplitSeq(listing, "\n") {
-		commit, about, isDescribed := strings.Cut(line, "\x00")
-		if isDescribed && !stashes.MatchString(about) {
-			kept = append(kept, commit)
+func (r Repo) WithoutStashes(ctx context.Context, commits []string) ([]string, error) {
+	described, err := r.Describe(ctx, commits)
+	isPart := map[string]bool{}
+	for _, commit := range described {
+		isPart[commit.ID] = stashPart.MatchString(commit.Subject)
+	}
+	var kept []string
+	for _, commit := range described {
+		isStash := len(commit.Parents) > 1 && isPart[commit.Parents[1]]
+		if !isStash && !isPart[commit.ID] {
+			kept = append(kept, commit.ID)
 		}
 	}
 	return kept, err
+}
+
+// BasesHave returns those of some paths that exist where some commits leave the history of the tips.
+func (r Repo) BasesHave(ctx context.Context, commits, tips, paths []string) map[string]bool {
+	exists := map[string]bool{}
+	if len(paths) == 0 {
+		return exists
+	}
+	r.Env = []string{"GIT_LITERAL_PATHSPECS=1"}
+	// A partial clone that has never read a base has merged nothing from there.
+	listing, _ := r.RunWithInput(ctx, linesOf("", commits)+linesOf("^", tips), "rev-list", "--ignore-missing", "--stdin", "--boundary", "--")
+	for line := range strings.FieldsSeq(listing) {
+		base, isBase := strings.CutPrefix(line, "-")
+		if !isBase {
+			continue
+		}
+		for some := range slices.Chunk(paths, pathsPerCommand) {
+			found, _ := r.Run(ctx, append([]string{"ls-tree", "-t", "-z", "--full-tree", "--name-only", base, "--"}, some...)...)
+			for path := range strings.SplitSeq(found, "\x00") {
+				exists[path] = true
+			}
+		}
+	}
+	return exists
 }
 
 // LinesAddedBy returns the lines that some changes add, and the ids of their files, which stand for binary ones.
@@ -137,9 +166,19 @@ const pathsPerCommand = 200
 func (r Repo) addPatches(ctx context.Context, added lineSet, commits, paths []string) (err error) {
 	r.Env = []string{"GIT_LITERAL_PATHSPECS=1"}
 	var mark string // It has a plus for each parent, and is empty outside a hunk.
+	// A file is binary by its content. Git's own word on that would follow the attributes.
+	ofFile, isBinary := lineSet{}, false
+	endFile := func() {
+		if !isBinary {
+			maps.Copy(added, ofFile)
+		}
+		ofFile, isBinary = lineSet{}, false
+	}
+	defer endFile()
 	take := func(line string) {
 		switch {
 		case strings.HasPrefix(line, "index "):
+			endFile()
 			_, after, _ := strings.Cut(line, "..")
 			blob, _, _ := strings.Cut(after, " ")
 			if hasContent(blob) {
@@ -150,9 +189,9 @@ func (r Repo) addPatches(ctx context.Context, added lineSet, commits, paths []st
 			signs, _, _ := strings.Cut(line, " ")
 			mark = strings.Repeat("+", len(signs)-1)
 		case strings.Contains(line, "\x00"):
-			mark = "" // It is binary by its content. Git's own word on that would follow the attributes.
+			mark, isBinary = "", true
 		case mark != "" && strings.HasPrefix(line, mark):
-			added.add(line[len(mark):])
+			ofFile.add(line[len(mark):])
 		}
 	}
 	for some := range slices.Chunk(paths, pathsPerCommand) {

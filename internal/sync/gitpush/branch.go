@@ -52,7 +52,7 @@ func (p *pusher) nameOfBranch(ctx context.Context, repo *api.Repo, commit string
 	return detached
 }
 
-// tipsOf returns the commit of a folder's branch, and that of origin's unless the folder's has gone beyond it.
+// tipsOf returns the commit of a folder's branch, and that of its own remote's unless the folder's has gone beyond it.
 func (s *Source) tipsOf(ctx context.Context, name string) (tips []string) {
 	clone, isFolder := s.folderClone()
 	if !isFolder {
@@ -62,8 +62,9 @@ func (s *Source) tipsOf(ctx context.Context, name string) (tips []string) {
 	if err == nil {
 		tips = append(tips, local)
 	}
-	fetched, err := clone.Run(ctx, "show-ref", "--verify", "--hash", "refs/remotes/origin/"+name)
-	if err == nil && (len(tips) == 0 || isLeftBehind(ctx, clone, local, fetched)) {
+	_, all, _ := readOwnRemote(ctx, clone) // What can't be read proves nothing.
+	fetched := all[api.BranchPrefix+name]
+	if fetched != "" && (len(tips) == 0 || isLeftBehind(ctx, clone, local, fetched)) {
 		tips = append(tips, fetched)
 	}
 	return tips

@@ -56,10 +56,19 @@ func Follow(ctx context.Context, config FollowConfig) error {
 		return err
 	}
 	pause := followEvery
-	for wait.Sleep(ctx, pause) {
-		pause = f.look(ctx)
+	for wait.Sleep(ctx, min(pause, withdrawAfter)) {
+		pause = f.wake(ctx, pause-withdrawAfter)
 	}
 	return nil
+}
+
+// wake returns how long to rest. A rest that has time left goes on, since only withdrawals can't wait for its end.
+func (f *follower) wake(ctx context.Context, left time.Duration) time.Duration {
+	if left <= 0 {
+		return f.look(ctx)
+	}
+	f.update(ctx, f.changedSharedFolders(ctx))
+	return left
 }
 
 // look pushes what has changed, and returns how long to rest. Only reading the disk counts for that, and no wait for the server.
@@ -68,10 +77,14 @@ func (f *follower) look(ctx context.Context) (pause time.Duration) {
 	began := f.now()
 	changed := f.changed(ctx)
 	pause = max(followEvery, idleShare*f.now().Sub(began))
+	f.update(ctx, changed)
+	return pause
+}
+
+func (f *follower) update(ctx context.Context, changed []*Source) {
 	f.push(ctx, changed)
 	f.withdrawOutdated(ctx)
 	f.reportStopped(ctx)
-	return pause
 }
 
 type follower struct {

@@ -40,9 +40,12 @@ type answer struct {
 }
 
 // askRemote returns what a clone's own remote lists.
-func (s *Source) askRemote(ctx context.Context, urls remotes, tracked []git.Ref) (git.Listed, error) {
+func (s *Source) askRemote(ctx context.Context) (git.Listed, error) {
 	clone, _ := s.folderClone()
-	url, fetched := urls[urls.ownName()], fetchedAs(ctx, clone, urls.ownName(), tracked)
+	url, fetched, err := readOwnRemote(ctx, clone)
+	if err != nil {
+		return git.Listed{}, err
+	}
 	isSame := s.listing != nil && s.listing.url == url && maps.Equal(s.listing.fetched, fetched)
 	if !isSame || time.Since(s.listing.began) > listingLasts {
 		next := &listing{url: url, fetched: fetched, began: time.Now(), done: make(chan struct{}), taken: answer{err: errStillAsking}}
@@ -82,9 +85,12 @@ func (l *listing) take() (git.Listed, error) {
 // lacksAnswer reports that the source was last judged without its remote's word, which may yet come.
 func (s *Source) lacksAnswer() bool { return s.listing != nil && s.listing.taken.err != nil }
 
-// fetchedAs returns the commits that may have come from a remote, by their whole names there, or by their ids.
-func fetchedAs(ctx context.Context, clone git.Repo, remote string, tracked []git.Ref) map[string]string {
-	fetched := map[string]string{}
+// readOwnRemote returns its URL, or "", and the commits that may have come from there, by their whole names there or by their ids.
+func readOwnRemote(ctx context.Context, clone git.Repo) (url string, fetched map[string]string, _ error) {
+	urls, urlsErr := clone.Remotes(ctx)
+	tracked, trackedErr := clone.Tracked(ctx)
+	remote := remotes(urls).ownName()
+	fetched = map[string]string{}
 	for _, ref := range tracked {
 		if branch, isOwn := strings.CutPrefix(ref.Name, remote+"/"); isOwn {
 			fetched[api.BranchPrefix+branch] = ref.Commit
@@ -94,5 +100,5 @@ func fetchedAs(ctx context.Context, clone git.Repo, remote string, tracked []git
 	for _, commit := range last[git.ByID] {
 		fetched[commit] = commit
 	}
-	return fetched
+	return urls[remote], fetched, errors.Join(urlsErr, trackedErr)
 }

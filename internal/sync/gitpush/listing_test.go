@@ -84,6 +84,23 @@ func TestAForksTextIsAGuessWhereverGitCarriesIt(t *testing.T) {
 		"a file that was put back": {
 			`seq 50 >f; c b`, `git rm f; git commit -m d; git revert HEAD; echo hidden >>f; git commit -am s`, `git mv f g; c ddd; git push origin main:other; git fetch` + squash,
 		},
+		"from a merge that is titled like a stash": {
+			`c b`, `git switch -c t; c cc; git switch side; git merge --no-ff --no-commit t; echo hidden >>b; git commit -am 'On call: merge'`,
+			`git checkout fork/side -- b; git commit -m x`,
+		},
+		"onto a file in a renamed folder": {
+			`mkdir lib; seq 50 >lib/f; c b`, `echo hidden >lib/new; git add -A; git commit -m s`,
+			`git mv lib src; echo mine >src/new; c ddd; git push origin main:other; git fetch` + squash,
+		},
+		"with a new date, by an author who has written here": {
+			`c b`, `echo hidden >>b; git commit -am s --author='Bo <bo@example.com>'`,
+			`echo x >x; git add x; git commit -m x --author='Bo <bo@example.com>' --date=2020-01-01T00:00:00Z
+			git rebase --committer-date-is-author-date main fork/side; git switch -C main; git remote remove fork; git fetch; git gc --prune=now`,
+		},
+		"pushed to the fork by a second remote": {
+			`c b`, `true`, `c cc; git remote add mine "$(git remote get-url origin)"; git remote set-url --push mine "$(git remote get-url fork)"
+			git push mine main:private`,
+		},
 		"pushed only to the fork": {`c b`, `true`, `c cc; git remote set-url --push origin "$(git remote get-url fork)"; git push origin main:private`},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -95,6 +112,25 @@ func TestAForksTextIsAGuessWhereverGitCarriesIt(t *testing.T) {
 			repo.Git("remote", "add", "--fetch", "fork", fork.Path)
 			runScript(repo, scripts.clone)
 			require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+		})
+	}
+}
+
+func TestAnAbandonedBranchHoldsUpNoWorkInOtherFiles(t *testing.T) {
+	const add = `add() { mkdir -p $(dirname $1); printf "$2" >>$1; git add -A; git commit -m add; }; `
+	for name, scripts := range map[string]struct{ theirs, ours string }{
+		"the same base name":      {`add one/README 'Usage\n1'`, `add two/README 'Usage\n2'`},
+		"they renamed their file": {`add x 'import json\n1'; git mv x y; git commit -m mv`, `add other 'import json\n2'`},
+		"their file began empty":  {`add x ''; add x 'import json\n1'`, `add other 'import json\n2'`},
+		"two images":              {`add logo 'PNG\n\0theirs'`, `add logo 'PNG\n\0ours'`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, repo, upstream, _ := sharedClone(t)
+			runScript(upstream, add+"git switch -c idea; "+scripts.theirs+"; git switch main")
+			repo.Git("fetch")
+			upstream.Git("branch", "-D", "idea")
+			runScript(repo, add+"git fetch --prune; "+scripts.ours)
+			require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
 		})
 	}
 }

@@ -20,10 +20,9 @@ import (
 //
 // Lost evidence makes a push a guess. journal/proving-a-commit.md has the inputs that no rule can tell apart.
 type provenance struct {
-	clone   git.Repo
-	urls    remotes
-	moves   []git.Move
-	tracked []git.Ref
+	clone git.Repo
+	urls  remotes
+	moves []git.Move
 	// given has the tips of what the first two proofs cover, and elsewhere those that other remotes have had.
 	given, elsewhere []string
 	// isAlone says that it has no remote, and has never fetched or been cloned, so it is the project itself. Git never removes FETCH_HEAD.
@@ -49,7 +48,7 @@ func (s *Source) whyForeign(ctx context.Context, commit, indexed string, matters
 	if len(p.urls) == 0 || !matters() {
 		return why
 	}
-	listed, err := s.askRemote(ctx, p.urls, p.tracked)
+	listed, err := s.askRemote(ctx)
 	if err != nil {
 		return "has commits that may be a fork's, and its own remote can't be asked about them ('git fetch' settles those that it has)"
 	}
@@ -68,13 +67,12 @@ func readProvenance(ctx context.Context, clone git.Repo, indexed string) (*prove
 	if err := errors.Join(urlsErr, fetchedErr, trackedErr, movesErr); err != nil {
 		return nil, err
 	}
-	p := &provenance{clone: clone, urls: urls, moves: moves, tracked: tracked, given: []string{indexed}}
+	p := &provenance{clone: clone, urls: urls, moves: moves, given: []string{indexed}}
 	for url, commits := range fetched {
 		p.noteFrom(url, commits...)
 	}
 	var clonedFrom string
 	hasMoved := map[string]bool{}
-	pushesToFork := !slices.ContainsFunc(clone.PushURLs(ctx, p.urls.ownName()), p.urls.hasOwnName)
 	for _, move := range moves {
 		if move.Action == "clone" {
 			clonedFrom = clone.ExpandURL(ctx, strings.TrimPrefix(move.Detail, "from "))
@@ -82,9 +80,6 @@ func readProvenance(ctx context.Context, clone git.Repo, indexed string) (*prove
 		}
 		hasMoved[strings.TrimPrefix(move.Ref, "remotes/")] = true
 		p.noteIfOthers(move.Ref, move.Commit)
-		if move.IsPush() && pushesToFork {
-			p.elsewhere = append(p.elsewhere, move.Commit)
-		}
 	}
 	for _, ref := range tracked {
 		p.noteIfOthers(ref.Name, ref.Commit)
@@ -92,6 +87,9 @@ func readProvenance(ctx context.Context, clone git.Repo, indexed string) (*prove
 		if clonedFrom != "" && !hasMoved[ref.Name] && strings.HasPrefix(ref.Name, p.urls.ownName()+"/") {
 			p.noteFrom(clonedFrom, ref.Commit)
 		}
+	}
+	for remote := range urls {
+		p.notePushesIfToFork(ctx, remote)
 	}
 	p.isAlone = len(urls) == 0 && fetched == nil && clonedFrom == ""
 	return p, nil
@@ -104,6 +102,17 @@ func (p *provenance) noteFrom(url string, commits ...string) {
 		p.given = append(p.given, commits...)
 	default:
 		p.elsewhere = append(p.elsewhere, commits...)
+	}
+}
+
+func (p *provenance) notePushesIfToFork(ctx context.Context, remote string) {
+	if slices.ContainsFunc(p.clone.PushURLs(ctx, remote), p.urls.hasOwnName) {
+		return
+	}
+	for _, move := range p.moves {
+		if move.IsPush() && strings.HasPrefix(move.Ref, remote+"/") {
+			p.elsewhere = append(p.elsewhere, move.Commit)
+		}
 	}
 }
 
@@ -147,12 +156,15 @@ func (p *provenance) writtenHere(ctx context.Context) (map[string]bool, error) {
 		return nil, err
 	}
 	isProved, earliest := map[git.Authorship]bool{}, int64(math.MaxInt64)
-	hasWritten := map[string]bool{}
+	type title struct{ author, subject string }
+	wasWritten := map[title]bool{}
 	for _, commit := range made {
-		hasWritten[commit.Author.Email] = hasWritten[commit.Author.Email] || ways[commit.ID] == git.Written
+		if ways[commit.ID] == git.Written {
+			wasWritten[title{commit.Author.Email, commit.Subject}] = true
+		}
 	}
 	for _, commit := range made {
-		isOwnAuthor := commit.Author.Email == commit.Committer.Email || hasWritten[commit.Author.Email]
+		isOwnAuthor := commit.Author.Email == commit.Committer.Email || wasWritten[title{commit.Author.Email, commit.Subject}]
 		isRedated := commit.Author.Time == commit.Committer.Time
 		if ways[commit.ID] == git.Written || (isOwnAuthor && isRedated) {
 			isProved[commit.Author] = true

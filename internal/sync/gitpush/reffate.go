@@ -124,14 +124,33 @@ func (p *pusher) kinshipOfClone(ctx context.Context, clone git.Repo, repo *api.R
 		return sameProject, nil // It is on an orphan branch.
 	case len(held) > 0:
 		return unknownProject, nil // It has fetched two projects.
-	case !isNarrow(ctx, clone) && isNoted && mayHaveAny(ctx, clone, names):
-		return unknownProject, nil // All that is indexed has been rewritten, maybe to remove a secret.
-	case !isNarrow(ctx, clone):
-		return otherProject, nil // It is whole, and has nothing of what is indexed.
-	case isNoted:
+	case isNarrow(ctx, clone) && isNoted:
 		return sameProject, nil
+	case isNarrow(ctx, clone):
+		return unknownProject, nil
+	case isNoted:
+		return p.source.kinshipByRemote(ctx, clone, indexed, names), nil
 	}
-	return unknownProject, nil
+	return otherProject, nil // It is whole, and has nothing of what is indexed.
+}
+
+// kinshipByRemote is for a whole clone that has the server's note, and none of the indexed commits. It may only be older than those.
+func (s *Source) kinshipByRemote(ctx context.Context, clone git.Repo, indexed, names []string) kinship {
+	var listed git.Listed
+	var err error
+	if hasRemote(ctx, clone) {
+		listed, err = s.askRemote(ctx)
+	}
+	for _, commit := range listed.Refs {
+		if slices.Contains(indexed, commit) {
+			return sameProject
+		}
+	}
+	isListed := func(name string) bool { return listed.Refs[name] != "" }
+	if err != nil || slices.ContainsFunc(names, isListed) || mayHaveAny(ctx, clone, names) {
+		return unknownProject // All that is indexed may have been rewritten, to remove a secret.
+	}
+	return otherProject
 }
 
 // heldAmong returns those of the commits that a clone has.

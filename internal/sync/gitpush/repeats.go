@@ -27,7 +27,7 @@ func (p *provenance) repeatsText(ctx context.Context, head string, commits, unpr
 	}
 	indexed := p.given[0]
 	ours := p.clone.ChangesOf(ctx, commits, indexed)
-	theirs := mayReach(p.clone.ChangesOf(ctx, unproved, indexed), ours, atHead)
+	theirs := p.mayReach(ctx, unproved, ours, atHead)
 	isInOurs := finderIn(p.clone.LinesAddedBy(ctx, ours))
 	repeated := slices.DeleteFunc(p.clone.LinesAddedBy(ctx, theirs), func(line string) bool { return !isInOurs(line) })
 	if len(repeated) == 0 {
@@ -39,25 +39,37 @@ func (p *provenance) repeatsText(ctx context.Context, head string, commits, unpr
 	return slices.ContainsFunc(repeated, func(line string) bool { return !p.clone.HasText(ctx, indexed, line) }), nil
 }
 
-// mayReach keeps their changes to the files that we change, and to those that we may have renamed, since we lack them.
+// mayReach returns the unproved commits' changes to the files that we change, and to those that we may have renamed, since we lack them.
 // Git moves a file that only they have had just with its folder, so it keeps its base name.
-func mayReach(theirs, ours []git.Change, atHead map[string]string) []git.Change {
-	isChanged, isNewName := map[string]bool{}, map[string]bool{}
+func (p *provenance) mayReach(ctx context.Context, unproved []string, ours []git.Change, atHead map[string]string) []git.Change {
+	isChanged, isChangedName, isFolder := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, change := range ours {
-		isChanged[change.Path] = true
-		if change.IsNew {
-			isNewName[path.Base(change.Path)] = true
-		}
+		isChanged[change.Path], isChangedName[path.Base(change.Path)] = true, true
 	}
-	wasCreated, wasDeleted := map[string]bool{}, map[string]bool{}
+	for file := range atHead {
+		isFolder[path.Dir(file)] = true
+	}
+	mayFollowFolder := func(file string) bool { return isChangedName[path.Base(file)] && !isFolder[path.Dir(file)] }
+
+	theirs := p.clone.ChangesOf(ctx, unproved, p.given[0])
+	wasCreated, toAsk := map[string]bool{}, map[string]bool{}
 	for _, change := range theirs {
 		wasCreated[change.Path] = wasCreated[change.Path] || change.IsNew
-		wasDeleted[change.Path] = wasDeleted[change.Path] || change.Blob == ""
 	}
+	for _, change := range theirs {
+		if wasCreated[change.Path] && change.Blob == "" {
+			toAsk[change.Path] = true // They may only have put it back.
+		}
+		if wasCreated[change.Path] && mayFollowFolder(change.Path) {
+			toAsk[path.Dir(change.Path)] = true
+		}
+	}
+	wasOurs := p.clone.BasesHave(ctx, unproved, p.given, slices.Collect(maps.Keys(toAsk)))
 	return slices.DeleteFunc(theirs, func(change git.Change) bool {
-		isOnlyTheirs := wasCreated[change.Path] && !wasDeleted[change.Path]
-		mayBeRenamed := atHead[change.Path] == "" && (!isOnlyTheirs || isNewName[path.Base(change.Path)])
-		return !isChanged[change.Path] && !mayBeRenamed
+		file := change.Path
+		isCarried := !wasCreated[file] || wasOurs[file] || (mayFollowFolder(file) && wasOurs[path.Dir(file)])
+		mayBeRenamed := atHead[file] == "" && isCarried
+		return !isChanged[file] && !mayBeRenamed
 	})
 }
 

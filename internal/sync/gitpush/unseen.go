@@ -20,30 +20,29 @@ func (s *Source) Unseen(ctx context.Context, facts RefFacts) (map[string]bool, e
 	if len(lacking) == 0 || isProjectItself(ctx, clone) {
 		return nil, nil
 	}
-	urls, urlsErr := clone.Remotes(ctx)
-	tracked, trackedErr := clone.Tracked(ctx)
+	url, fetched, remoteErr := readOwnRemote(ctx, clone)
 	moves, movesErr := clone.Moves(ctx)
-	if err := errors.Join(urlsErr, trackedErr, movesErr); err != nil {
+	if err := errors.Join(remoteErr, movesErr); err != nil {
 		return nil, err
 	}
-	fetched := fetchedAs(ctx, clone, remotes(urls).ownName(), tracked)
 	isBare, isWhole := clone.IsBare(ctx), !isNarrow(ctx, clone)
 	unseen := map[string]bool{}
 	for _, ref := range lacking {
 		if isInReflog(moves, ref) || (isBare && isLeftOver(ctx, clone, ref.AcknowledgedCommit)) {
 			continue
 		}
-		if fetched[ref.Ref] == ref.AcknowledgedCommit || len(urls) == 0 {
+		if url == "" {
 			unseen[ref.Ref] = false
 			continue
 		}
-		listed, err := s.askRemote(ctx, urls, tracked)
+		listed, err := s.askRemote(ctx)
+		isAsFetched := fetched[ref.Ref] == ref.AcknowledgedCommit
 		switch {
 		// Git reads a proxy's bare "200 OK" as an empty listing.
 		case err != nil, len(listed.Refs) == 0:
-			unseen[ref.Ref] = isWhole || fetched[ref.Ref] != ""
+			unseen[ref.Ref] = !isAsFetched && (isWhole || fetched[ref.Ref] != "")
 		case listed.Refs[ref.Ref] != "":
-			unseen[ref.Ref] = listed.Refs[ref.Ref] != ref.AcknowledgedCommit
+			unseen[ref.Ref] = !isAsFetched && listed.Refs[ref.Ref] != ref.AcknowledgedCommit
 		}
 	}
 	return unseen, nil

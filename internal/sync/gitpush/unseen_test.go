@@ -166,3 +166,30 @@ func TestARefGoesOnceNeitherAShallowCloneNorItsRemoteHasIt(t *testing.T) {
 	delete(refs, "refs/heads/release")
 	w.pushes(refs)
 }
+
+func TestACloneThatIsOlderThanAllThatIsIndexedDropsNoRefs(t *testing.T) {
+	w := newWithRefs(t)
+	upstream := pushtest.Init(t, t.TempDir())
+	names := "unset GIT_DIR; url=file://" + upstream.Path + " w=" + w.Path + `; rm -rf "$w"; `
+	runScript(upstream, names+`c a; git clone $url "$w.old"; c b; git tag v1; git clone $url "$w"`)
+	refs := commits{"refs/tags/v1": upstream.Git("rev-parse", "v1")}
+	w.pushes(refs)
+	runScript(upstream, names+`mv "$w.old" "$w"; mv .git away`)
+	_, err := w.try()
+	require.ErrorContains(t, err, "nothing shows whether")
+	require.NoError(t, os.Rename(upstream.Join("away"), upstream.Join(".git")))
+	w.pushes(refs)
+}
+
+func TestABranchThatItsRemoteHasLostGoesWithNoPruning(t *testing.T) {
+	w := newWithRefs(t)
+	upstream, url, refs := releasedProject(t)
+	require.NoError(t, os.RemoveAll(w.Path))
+	upstream.Git("clone", url, w.Path)
+	w.Git("branch", "release", "origin/release")
+	w.pushes(refs)
+	upstream.Git("branch", "-D", "release")
+	w.Git("branch", "-D", "release")
+	delete(refs, "refs/heads/release")
+	w.pushes(refs)
+}

@@ -46,6 +46,20 @@ func beforeWithdrawals(commit string) string {
 	return given
 }
 
+// changedSharedFolders returns the sources that others can read as plain folders, and that need a push.
+func (f *follower) changedSharedFolders(ctx context.Context) (changed []*Source) {
+	for _, state := range f.known {
+		if !strings.HasPrefix(state.pushed, api.FolderCommit) || !state.stoppedAt.IsZero() || !state.due(ctx, f.Refs) {
+			continue
+		}
+		repo, err := f.Client.Repo(ctx, state.source.Name)
+		if err == nil && IsShared(repo) {
+			changed = append(changed, state.source)
+		}
+	}
+	return changed
+}
+
 // withdrawOutdated checks each source whose pushes are refused. What fails is tried again at the next check.
 func (f *follower) withdrawOutdated(ctx context.Context) {
 	for _, state := range f.known {

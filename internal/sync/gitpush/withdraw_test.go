@@ -100,3 +100,19 @@ func TestOldTextLeavesASharedFolderThatHasBecomeAWorkTree(t *testing.T) {
 	look()
 	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
 }
+
+func TestOldTextLeavesDuringALongRest(t *testing.T) {
+	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), siteFiles)
+	tool := pushtest.Init(t, filepath.Join(t.TempDir(), "me/tool"))
+	f, now := newFollower(t, s, site.Path, tool.Path), time.Now()
+	f.now = func() time.Time { return now }
+	s.Share("me/site")
+	require.NoError(t, os.RemoveAll(site.Join("keys")))
+	tool.Commit(pushtest.Files{"b": "1"})
+	for range 2 {
+		now = now.Add(withdrawAfter)
+		require.Equal(t, time.Hour, f.wake(t.Context(), time.Hour))
+	}
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
+	require.Empty(t, s.Files("me/tool"), "the others still rest")
+}

@@ -59,6 +59,7 @@ type facts struct {
 	pushed        *pushed
 	held          *heldRefs
 	hasPushedRefs bool
+	hasEmptied    bool
 	// outrun has the refs that stillGives couldn't confirm. They stay as they are in this step.
 	outrun []string
 }
@@ -193,7 +194,7 @@ type rule func(*facts) action
 var (
 	// mirroring brings a target in step.
 	mirroring = []rule{
-		rememberPush, followRename, followGates, readServersRefs, fetchSource, noteAbsence, obeyDeletion, tryAsStranger, endOutage,
+		rememberPush, followRename, followGates, readServersRefs, fetchSource, noteUsersWord, noteAbsence, obeyDeletion, tryAsStranger, endOutage,
 		noteOutage, requireFetch, confirmListing, awaitRemovals, confirmFetch, requireOwnOrigin, requireSameRepository, requireUnchangedReturn,
 		requireSameSigns, requireCheck, pushCommit, copyListing, followRefs,
 	}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 	"github.com/spur-search/spur/test/knownbug"
@@ -358,4 +360,17 @@ func TestAnOwnerThatIsRemovedWholeIsNoOutage(t *testing.T) {
 	pushtest.Folder(t, w.host.Join("o/a"), nil).Commit(files{"a": "secret"})
 	require.Error(t, w.once())
 	require.Equal(t, files{"a": "o/a"}, w.spur.Files("o/a"))
+}
+
+func TestWhatLeavesItsListLosesItsRefsThoughItHasNoBranch(t *testing.T) {
+	w, _ := mirroredWithBranch(t)
+	w.repo("o/stays", files{"a": "1"})
+	w.pass()
+	w.spur.Share("o/r")
+	noBranch := api.PushHeader{Repo: "o/r", Commit: strings.Repeat("0", 40), Full: true}
+	_, err := w.spur.Client.Push(t.Context(), client.Push{Header: noBranch})
+	require.NoError(t, err)
+	w.list("o/stays")
+	w.pass()
+	require.Empty(t, w.spur.Refs("o/r"))
 }

@@ -268,7 +268,7 @@ func (e event) noteAlive(t target, known *state) {
 		news.Fate = ""
 	}
 	if e.hasID(*known) {
-		news.MovedTo, known.AbsentAt = "", ""
+		news.MovedTo, known.AbsentAt, known.WasGone = "", "", false
 	}
 }
 

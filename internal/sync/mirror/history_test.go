@@ -364,6 +364,7 @@ func (w *model) write(f *facts, next action) error {
 		w.require(w.from.err == nil && !slices.ContainsFunc(w.from.targets, isListed), "only what a whole listing lacks is withdrawn")
 		w.require(next == (empty{}) || len(repo.Readers) == 0, "readers are never deleted")
 		repo.Origin.Held, repo.AcknowledgedCommit = gitpush.LastCommit(&repo), commitID(0)
+		f.hasEmptied = true
 	}
 	w.put(repo)
 	if next == (remove{}) || next == (forget{}) {

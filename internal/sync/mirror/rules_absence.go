@@ -1,6 +1,9 @@
 package mirror
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
 	"github.com/spur-search/spur/internal/sync/gitpush"
@@ -10,17 +13,31 @@ import (
 // the path, and nothing in git tells it from the original. So readers get no more from there without the host's id, or the user's word.
 // A proxy also answers so, for every path, while the host behind it is down. That doubt ends when the very commits return that are indexed.
 
-// noteAbsence keeps state.AbsentAt. The doubt also ends once the user has pushed another commit.
-func noteAbsence(f *facts) action {
-	if f.repo == nil {
-		return nil
+// noteUsersWord ends the doubts about a URL once the user has pushed what they held back, or a later commit.
+func noteUsersWord(f *facts) action {
+	known := &f.known
+	doubtedAt := cmp.Or(known.AbsentAt, known.UnlikeAt)
+	if doubtedAt != "" && f.repo != nil && (doubtedAt != gitpush.LastCommit(f.repo) || f.hasRefusedRef()) {
+		known.AbsentAt, known.WasGone = "", false
+		known.Signs, known.UnlikeAt, known.HasLostPulls = signs{}, "", false
+		doubtedAt = ""
 	}
-	last := gitpush.LastCommit(f.repo)
-	switch {
-	case git.IsAbsent(f.fetched.err):
-		f.known.AbsentAt = last
-	case f.known.AbsentAt != last:
-		f.known.AbsentAt, f.known.WasGone = "", false
+	if doubtedAt == "" {
+		known.RefusedRef, known.RefusedAt = "", ""
+	}
+	return nil
+}
+
+func (f *facts) hasRefusedRef() bool {
+	return f.held != nil && slices.ContainsFunc(f.held.onServer, func(ref api.Ref) bool {
+		return ref.Ref == f.known.RefusedRef && ref.AcknowledgedCommit != f.known.RefusedAt
+	})
+}
+
+// noteAbsence sets state.AbsentAt.
+func noteAbsence(f *facts) action {
+	if f.repo != nil && git.IsAbsent(f.fetched.err) {
+		f.known.AbsentAt = gitpush.LastCommit(f.repo)
 	}
 	return nil
 }
@@ -57,6 +74,10 @@ func requireUnchangedReturn(f *facts) action {
 func (f *facts) refuseAsFork(why string) action {
 	if f.bringsNothingNew() || (f.fetched.head == "" && gitpush.IsBlank(f.repo)) {
 		return nil
+	}
+	refs, _ := f.refPlan() // It is empty after a failure.
+	if len(refs.Push) > 0 {
+		f.known.RefusedRef, f.known.RefusedAt = refs.Push[0].Name, refs.Push[0].Base
 	}
 	return finish{api.Errorf(api.CodeHasReaders, "If it is the same repository, run 'spur sync --once --repo "+f.name+" URL', with any --branch and --tag.",
 		"%s, so it may be a fork", why)}

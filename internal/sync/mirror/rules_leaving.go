@@ -88,7 +88,7 @@ func withdraw(f *facts) action {
 		return remove{}
 	case repo.Source == "":
 		return change{public: repo.Public, origin: f.origin} // Without a source, whatever came next could take it.
-	case !gitpush.IsBlank(repo):
+	case !gitpush.IsBlank(repo), !f.hasEmptied: // One with no files may still have refs.
 		return empty{}
 	}
 	f.known.Standing = left

@@ -31,25 +31,26 @@ func (c clone) signsIn(ctx context.Context, listing, redirect string) signs {
 	return found
 }
 
-// requireSameSigns keeps state.Signs. While they differ, readers get nothing new and lose nothing. That ends when the
-// signs match again, or the user has pushed another commit. A listing's ids make it needless.
+// requireSameSigns keeps state.Signs. While they differ, readers get nothing new and lose nothing. A listing's ids make it needless.
 func requireSameSigns(f *facts) action {
 	if f.target.path != "" || f.target.listed != nil || f.pushed != nil {
 		return nil
 	}
-	if !f.needsNoProofOfReturn() {
-		last := gitpush.LastCommit(f.repo)
-		isSettled := f.known.UnlikeAt != "" && f.known.UnlikeAt != last
+	if !f.needsNoProofOfReturn() && gitpush.LastCommit(f.repo) != "" {
+		// A host's admin can delete one here and there.
+		if 2*f.fetched.signs.Pulls < f.known.Signs.Pulls {
+			f.known.HasLostPulls = true
+		}
 		why, question := f.whyUnlike()
-		switch {
-		case question != nil:
+		if question != nil {
 			return question
-		case why != "" && !isSettled:
-			f.known.UnlikeAt = last
+		}
+		if why != "" {
+			f.known.UnlikeAt = gitpush.LastCommit(f.repo)
 			return f.refuseAsFork(why)
 		}
 	}
-	f.known.Signs, f.known.UnlikeAt = f.fetched.signs, ""
+	f.known.Signs, f.known.UnlikeAt, f.known.HasLostPulls = f.fetched.signs, "", false
 	return nil
 }
 
@@ -61,8 +62,7 @@ func (f *facts) whyUnlike() (string, action) {
 	if !isSameFolder && (now.Remote == "" || now.Remote != was.Remote) {
 		return "another folder has taken its path", nil
 	}
-	// A host's admin can delete one here and there.
-	if 2*now.Pulls < was.Pulls {
+	if f.known.HasLostPulls {
 		return "its remote lacks most of the pull requests that it had", nil
 	}
 	showsRedirects := strings.HasPrefix(f.target.remote.scheme, "http")

@@ -135,3 +135,33 @@ func TestAForkAtAnAbsentURLDeletesNoRef(t *testing.T) {
 	require.Error(t, w.once())
 	require.Len(t, w.spur.Refs("o/r"), 1)
 }
+
+// withLostPullRequest returns a shared mirror whose only pull request is gone.
+func withLostPullRequest(t *testing.T) (*world, pushtest.Dir) {
+	w, repo := mirroredWithBranch(t)
+	repo.Git("update-ref", "refs/pull/1/head", "main")
+	w.pass()
+	w.spur.Share("o/r")
+	repo.Git("update-ref", "-d", "refs/pull/1/head")
+	w.pass()
+	return w, repo
+}
+
+func TestAForksOwnPullRequestsDoNotVouchForIt(t *testing.T) {
+	w, repo := withLostPullRequest(t)
+	repo.Git("update-ref", "refs/pull/1/head", "main")
+	w.requireRefusedUntilNamed(repo)
+}
+
+func TestNamingAMirrorEndsTheDoubtThoughOnlyARefHasMoved(t *testing.T) {
+	w, repo := withLostPullRequest(t)
+	w.answerWith(http.NotFound)
+	require.Error(t, w.once())
+	w.openHost()
+	commitOn(repo, "first", files{"a": "2"})
+	require.Error(t, w.once())
+	w.nameOnce("o/r", "o/r")
+	commitOn(repo, "second", files{"a": "3"})
+	w.pass()
+	require.Len(t, w.spur.Refs("o/r"), 3)
+}

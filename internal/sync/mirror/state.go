@@ -33,6 +33,11 @@ type state struct {
 	// Signs are those of the repository that was pushed. UnlikeAt is the commit that the server had when they ceased to match.
 	Signs    signs  `json:"signs,omitzero"`
 	UnlikeAt string `json:"unlike_at,omitempty"`
+	// HasLostPulls outlasts the count's return, since a fork gets pull requests of its own.
+	HasLostPulls bool `json:"has_lost_pulls,omitzero"`
+	// RefusedRef is one that either doubt has held back, and RefusedAt the commit that the server then had of it.
+	RefusedRef string `json:"refused_ref,omitempty"`
+	RefusedAt  string `json:"refused_at,omitempty"`
 	// Replaces is the place that its line in the list had before.
 	Replaces string `json:"replaces,omitempty"`
 	// ListedAs is the name that its path in an organisation last gave it.

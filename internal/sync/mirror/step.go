@@ -221,6 +221,7 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		if err := gitpush.Empty(ctx, s.config.Client, s.repo, s.config.Wait); err != nil {
 			return err
 		}
+		s.hasEmptied = true
 		s.config.Log.Info("emptied; its settings stay until 'spur repo delete'", "repo", s.name)
 		return s.lookup(ctx)
 	case remove:
