@@ -18,6 +18,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A recovery on an existing etcd asked for another](recovery-looped-on-an-existing-etcd.md)
 - [A drain waited in silence for a zone that was down](drain-waited-for-a-zone-in-silence.md)
 - [A crash that also loses the store loses indexed pushes](crash-with-the-store-loses-indexed-pushes.md)
+- [An etcd member served before it knew its cluster's name](etcd-served-before-its-founding-was-recorded.md)
 - [An upgrade was finished while a shard's only process was down](upgrade-finished-while-a-shard-was-down.md)
 - [Catalogs took another cluster's log from their next etcd](anothers-log-in-the-next-etcd.md)
 - [A recovery in the middle of a change of etcd forked the cluster](recovery-in-a-change-of-etcd-forks.md)

@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/spur-search/spur/internal/base/wait"
@@ -20,6 +21,9 @@ import (
 // A recovery founds a new Raft cluster among the same members, whose terms and indexes begin at 1 again. A disk from
 // before it would often seem the newest. So each founding gets a random name, which the members agree on through etcd,
 // and which each keeps beside its log.
+
+// foundingRetries outlast the elections of a new cluster, each of which may fail an attempt.
+const foundingRetries = 10
 
 var foundingKey = []byte("/spur/founding")
 
@@ -37,6 +41,12 @@ func (d disk) readFounding() (string, error) {
 // learnFounding records the name before the member serves, or else goes on trying beside it: a full etcd can't be given one.
 func (m *member) learnFounding(ctx context.Context, server *etcdserver.EtcdServer) {
 	err := m.recordFounding(ctx, server)
+	for range foundingRetries {
+		if *m.founding.Load() != "" || errors.Is(err, etcderrors.ErrNoSpace) || !wait.Sleep(ctx, pollPause) {
+			break
+		}
+		err = m.recordFounding(ctx, server)
+	}
 	if err == nil {
 		return
 	}
