@@ -200,6 +200,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Try again hid a failed revocation](try-again-did-not-revoke.md)
 - [A withheld repository looked empty](withheld-repositories-looked-empty.md)
 - [`spur up` took its shape from an outdated disk](up-trusts-an-outdated-catalog-disk.md)
+- [`spur weigh` forgot the speed of a machine that had restarted](weigh-forgot-a-restarted-machine.md)
 
 ## Since d26cf91
 

@@ -59,6 +59,9 @@ func (s *Server) weigh(c *call) error {
 		return api.Errorf(api.CodeInvalidRequest, "Let the cluster serve its usual searches for a few minutes, and try again.",
 			"fewer than two machines have searched for long enough to be compared")
 	}
+	if !req.Reset {
+		keepUnmeasured(status.Nodes, speeds)
+	}
 	if req.DryRun {
 		return c.answer(weightsOf(status.Nodes, speeds))
 	}
@@ -85,6 +88,16 @@ func speedsOf(nodes []*wire.NodeStatus) map[string]float32 {
 		speeds[machine] = float32(math.Round(ratio/speedStep) * speedStep)
 	}
 	return speeds
+}
+
+// keepUnmeasured adds the earlier speed of each machine that has no new one, as after its restart.
+func keepUnmeasured(nodes []*wire.NodeStatus, speeds map[string]float32) {
+	for _, n := range nodes {
+		machine, earlier := n.Node.GetMachine(), n.Node.GetSpeed()
+		if speeds[machine] == 0 && earlier != 0 {
+			speeds[machine] = earlier
+		}
+	}
 }
 
 // weightsOf returns the machines' weights once they have these speeds.

@@ -27,3 +27,11 @@ func TestWeightsAreCoresAtTheirSpeedBesideTheMedianMachine(t *testing.T) {
 		{Machine: "usual", Cores: 4, Speed: 1, Weight: 4},
 	}, weightsOf(nodes, speedsOf(nodes)).Machines)
 }
+
+func TestAMachineThatHasJustRestartedKeepsItsSpeed(t *testing.T) {
+	speeds := map[string]float32{"measured": 1}
+	keepUnmeasured([]*wire.NodeStatus{
+		{Node: &wire.Node{Machine: "measured", Speed: 2}}, {Node: &wire.Node{Machine: "restarted", Speed: 0.5}}, {Node: &wire.Node{Machine: "new"}},
+	}, speeds)
+	require.Equal(t, map[string]float32{"measured": 1, "restarted": 0.5}, speeds)
+}
