@@ -175,9 +175,10 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [leaks-that-remain](leaks-that-remain.md) | Which small leaks no design can end, and why |
 | [leads-on-leaks](leads-on-leaks.md) | What suspected leaks showed on real processes |
 | [audit-log](audit-log.md) | Why a read is recorded before its answer, and a change after it |
-| [limits-of-stores-and-clocks](limits-of-stores-and-clocks.md) | Why a young snapshot, a power cut, a wrong clock and a full disk still cost something |
+| [limits-of-stores-and-clocks](limits-of-stores-and-clocks.md) | Why a young snapshot, a power cut and a wrong clock still cost something |
 | [leads-on-answers](leads-on-answers.md) | What came of the testers' leads on hints, counts, uses and clicks |
 | [leads-on-stores-and-growth](leads-on-stores-and-growth.md) | What came of the testers' leads on backups, splits and disks |
+| [tests-of-the-stores-fixes](tests-of-the-stores-fixes.md) | Whether each of those tests fails without its fix, and the one that did not |
 | **Testing** | |
 | [checker](checker.md) | How the promises are checked from outside |
 | [promise-checks](promise-checks.md) | What independent checks found of each promise, and at which commits. **A record** |

@@ -9,6 +9,8 @@ Models that tested fed33ff0 left leads that they had seen once, had only read, o
 | New processes stay empty | [Fixed](bugs/new-processes-stayed-empty.md) |
 | A split waits for room beside an empty machine | [Fixed](bugs/split-waits-for-room-beside-an-empty-machine.md) |
 | Searches get 503 while the only disk is full | [Fixed](bugs/full-disk-stopped-searches.md) |
+| `spur weigh` resets a machine that has restarted | [Fixed](bugs/weigh-forgot-a-restarted-machine.md) |
+| An upgrade is finished while a shard's processes are down | [Fixed](bugs/upgrade-finished-while-a-shard-was-down.md) |
 | An export loses its pin | [Fixed](bugs/export-loses-its-pin.md) |
 | A repaired bundle counts as needed again | [Fixed](bugs/split-makes-a-repaired-bundle-needed.md) |
 | Halves stay missing | [Fixed by reading](bugs/half-cut-from-a-seed-is-too-old.md). Their checkpoints were spoilt and their disks wiped: alone, with a bad seed, and with no bundles. On neither release were they missing for over 15 s |
@@ -31,10 +33,12 @@ Models that tested fed33ff0 left leads that they had seen once, had only read, o
 | A disk that turns read-only | ext4 was aborted for 15 s | Requests failed, nothing panicked, and a remount brought all back |
 | An outage of the store outlasts `--rebuild-after` | 80 s against 10, with two of three machines wiped | Fully replicated a second after it ended |
 | A catalog grows to 6 GB while all shards are down | Three processes paused for 15 minutes, under 13,698 pushes | It peaked at 375 MB, and answers were whole 6 s after they woke |
-| Twins that each lack another lost bundle | Their test, 20 times on busy cores | It passed each time |
+| Twins that each lack another lost bundle | Their test, 20 times on busy cores | It passed each time. The cache that had made it fail [is gone](bugs/crash-with-the-store-loses-indexed-pushes.md) |
+| A cluster never returns from a power cut, on a slow store | 64 replicas were killed after 150 pushes. A mock store then gave four bundles a second | fed33ff0 was whole after 61 s and 242 reads. With the slice log it took 2 s and none |
+| Only an endpoint on another bucket answers | Two mock endpoints, so for 40 s. Then the shard's disk was wiped | All 6 pushes got 503, and the 3 earlier ones were restored. 69 objects had gone to the wrong bucket, and none was needed |
 
 With one replica, the receiver of a move may be stopped until it serves. The old replica stays until then, and [from then on its host is called needed](bugs/status-counted-a-replica-about-to-go.md). That wasn't run again.
-An endpoint on another bucket, while no right one answers, [can't be told from the last host](bugs/one-endpoint-serves-another-bucket.md). By reading, the leader's check of the marker guards checkpoints as it does pushes.
+An endpoint on another bucket, while no right one answers, [can't be told from the last host](bugs/one-endpoint-serves-another-bucket.md).
 
 ## The manual's procedures, on `spur machine` with Garage
 
@@ -47,3 +51,14 @@ Each ran once under a load that checks its answers. No request failed, no push w
 - One of three Garage hosts lost, started empty, and replaced.
 
 `spur weigh` only refused, as the load was too brief. An existing etcd and two copies on one store weren't followed.
+
+## Leads that stay
+
+| Lead | Finding |
+|---|---|
+| The only etcd host is paused through a recovery, and then runs on | Its gateway answered one search from the old state, for a token that the recovery had ended. Within a second its catalog had seen the store and stopped, and the gateway had joined the new cluster. It took no push meanwhile. Nothing can tell a paused host of a recovery, so the manual has it stopped first |
+| An existing etcd that reports no quota | By reading, it gets no reserve for revocations. Only 3.7 is tested, which reports one |
+| `spur weigh` called a machine quick whose core was shared with a busy loop | Not run again. By reading, it times only short scans once they have begun, so it sees a core's speed and not the wait for it |
+| A replica that can never index again blocks the end of an upgrade | Not run. By reading it does, until its machine is drained or stopped |
+| A young etcd member may compare old peer addresses | Not run |
+| A repository was damaged in a run that harmed 72 objects | Its disks weren't kept, so it can't be traced. Twelve seeded histories of lost disks and absent objects lost no file |
