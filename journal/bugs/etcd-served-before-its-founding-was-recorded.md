@@ -6,6 +6,6 @@
 
 **Fix.** A member that has no name yet makes ten more attempts before it serves, unless etcd is full.
 
-**Test.** That test. It covers this only when an attempt fails, so it was also run, without the fix and with it, on a build in which one member's first attempt does.
+**Test.** That test. It covers this only when an attempt fails, so it was also run on a build in which one member's first attempt does. It failed in the same way without the fix, and passed with it.
 
 **Cost.** A member that keeps failing serves that much later.
