@@ -12,7 +12,7 @@ We had put this off for fear of starving others. But it is the same part of a sh
 **What remains.** With no time or room for that round, the sample's refusal stands. Otherwise a flood of weak regexes would get 429 or `budget`, and never the hint.
 
 **Tests.** `TestAPageWhoseHitsTheSampleOfShardsMissesIsNotRefused`, `TestAWideRefusalReadsEachShardToAThirdOfTheLimitAndTakesLittleMore`.
-The test of a deceptive estimate had to get looser: it allowed the other shards no work, and now allows them that third.
+Two tests had to get looser, since they allowed the other shards no work. That of a deceptive estimate now allows them the third. `TestARefusalComesFromASampleOfShards` became `TestAWideClustersRefusalTakesLessWorkThanANarrowOnes`.
 
-**Cost.** With over 64 shards, a refusal takes under two fifths of the caller's share of the timeout, where it took about a 25th.
-In that cluster, over three alternating runs, a hopeless regex was refused after 0.53 to 0.76 s, against 0.07 to 0.11.
+**Cost.** With over 64 shards, a refusal takes two fifths of the caller's share of the timeout in the model, and took 53% on real shards, which overrun small budgets. It used to take about a 25th.
+In the cluster above, over three alternating runs, a hopeless regex was refused after 0.53 to 0.76 s, against 0.07 to 0.11.
