@@ -1,17 +1,27 @@
 # What the fixes after fed33ff0 cost
 
-e668dc6f was timed against fed33ff0 three times in turn, by [the earlier method](cost-of-the-fixes.md#method), but with 2,000 repositories and 500 pushes a second.
-The fixes weren't timed apart. The host was a little calmer for the newer commit in each pair, so the table shows no gain.
+c4408b07 was timed against fed33ff0 three times in turn, by [the earlier method](cost-of-the-fixes.md#method), but with 2,000 repositories and 500 pushes a second.
+The fixes weren't timed apart.
 
-| Every run | fed33ff0 | e668dc6f |
+| Every run | fed33ff0 | c4408b07 |
 |---|---|---|
-| A search, p50 | 8.7, 8.7, 6.1 ms | 8.1, 6.9, 5.9 ms |
-| A search, p99 | 47, 48, 33 ms | 43, 36, 31 ms |
-| A push is acknowledged, p50 | 79, 79, 66 ms | 76, 70, 65 ms |
-| A push is acknowledged, p99 | 178, 192, 112 ms | 142, 116, 107 ms |
-| A change of access, p99 | 184, 201, 139 ms | 171, 129, 144 ms |
-| CPU for the run, with its load generator | 538, 500, 477 s | 536, 515, 482 s |
-| The index of 170 MB | 213, 218, 215 MB | 254, 253, 254 MB |
+| A search, p50 | 6.6, 6.5, 6.6 ms | 6.7, 7.5, 7.2 ms |
+| A search, p99 | 41, 35, 35 ms | 36, 41, 39 ms |
+| A push is acknowledged, p50 | 69, 69, 67 ms | 67, 71, 70 ms |
+| A push is acknowledged, p99 | 124, 116, 111 ms | 113, 120, 120 ms |
+| A push is searchable, p50 | 202, 163, 161 ms | 209, 217, 202 ms |
+| A change of access, p99 | 178, 127, 119 ms | 148, 166, 147 ms |
+| CPU for the run, with its load generator | 507, 491, 487 s | 512, 546, 534 s |
+| The index of 170 MB | 216, 219, 220 MB | 255, 256, 256 MB |
 
-No request failed. The one clear cost is the index, which is 18% larger for [its 6-grams](bugs/an-absent-name-was-too-broad.md).
-These shards fit in memory. A full shard will have less of its index cached, which wasn't measured.
+No request failed. By the medians, a search takes 9% longer, and a push is searchable 46 ms later. The likely cause of the latter is that replicas now write each staged slice to disk.
+The index is 17% larger for [its 6-grams](bugs/an-absent-name-was-too-broad.md). These shards fit in memory. A full shard will have less of its index cached, which wasn't measured.
+
+Two earlier commits were timed in the same way.
+
+| Commit | A search's p50 in ms, and fed33ff0's | Its p99, and fed33ff0's |
+|---|---|---|
+| e668dc6f | 8.1, 6.9, 5.9; 8.7, 8.7, 6.1 | 43, 36, 31; 47, 48, 33 |
+| 757aaf8f | 6.5, 6.4, 6.9; 6.6, 5.8, 5.9 | 34, 35, 37; 35, 32, 32 |
+
+Between those two, the hint about submodules tripled the p99 for a while. Only this benchmark showed it.
