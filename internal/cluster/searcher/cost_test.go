@@ -229,7 +229,7 @@ func (d *deceptive) Search(_ context.Context, req *wire.SearchRequest, _ fanout.
 	return &fanout.Found{Answered: req.Shards, Scans: []*wire.SearchResponse{scan}, Work: work}, fanout.Verdict{}
 }
 
-func TestAnEstimateFromLittleWorkDoesNotSendASearchToAllShards(t *testing.T) {
+func TestAnEstimateFromLittleWorkGivesAllShardsNoMoreThanAThirdOfTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The first estimate is 8.4 s of the 10 that the caller may have, and the truth 48.
 		shards, queue := &deceptive{world: newWorld(2000, 0), allowed: map[uint32]time.Duration{}}, admit.New()
