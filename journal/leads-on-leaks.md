@@ -20,3 +20,15 @@ Gitea was real. GitHub and GitLab were mocks on loopback, which another model ha
 | Strangers see a branch at an older commit | The same | Held. The repository stayed private |
 | A cookie passes at `/mcp`. A token that got 503 exists. Swapped names stay wrong | Each once | Held |
 | A fresh clone, `git subtree add --squash`, or a rewrite of one's address in all commits, is refused | Pushes to public repositories | The last two are, with a hint. Nothing leaks |
+
+## Whether the tests of access can fail
+
+Nobody had noted that these fixes' tests fail without them. Those that start processes ran on fed33ff0. The others use new code, so each fix was switched off in a copy of the source, several at a time.
+
+| Fixes | How | Their tests |
+|---|---|---|
+| The order of results after a removal; a revoked token's push after a rollback | On fed33ff0 | Fail |
+| A push token's origins; its flood; a reset; a removal during an export; other sites' names | Switched off | Fail |
+| The roster's embargo; a large team's refiling; returning sessions; the roster's size; newcomers beside many failing fetches | Switched off | Fail |
+| The audit log's shares and four gaps; addresses in errors; keys with bad thumbprints | Switched off | Fail |
+| GitLab's bans and group SAML; GitHub's guests; an App's deleted organisation | Switched off | Fail |

@@ -159,6 +159,15 @@ func (r *rolledBack) pushWithRevokedToken() error {
 	}
 }
 
+func TestTheAdminWritesWhileACatalogWaitsForShardProcesses(t *testing.T) {
+	t.Parallel()
+	r := rollBack(t)
+	harness.Eventually(t, "a revocation to land", func(ctx context.Context) error {
+		_, err := r.admin.JSON(ctx, http.MethodDelete, "/api/v1/tokens", api.Token{Token: r.revokedPusher.Token})
+		return err
+	})
+}
+
 func TestARollbackStopsTheClusterThoughPushesHaveFollowedIt(t *testing.T) {
 	t.Parallel()
 	r := rollBackWith(t, removeNewer)

@@ -59,7 +59,12 @@ func Write(ctx context.Context, catalog Catalog, command *wire.Command, prepare 
 	}
 }
 
-// begin reads the newest epoch, and checks the command's token.
+// begin reads the newest epoch, and checks the command's token, if it has one.
 func begin(ctx context.Context, catalog Catalog, command *wire.Command) (*wire.BeginResponse, error) {
-	return catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{TokenHash: command.ByToken, NowMs: time.Now().UnixMilli()}})
+	req := &wire.BeginRequest{}
+	// Empty credentials would be a stranger's, whom a catalog that starts keeps waiting.
+	if len(command.ByToken) > 0 {
+		req.Credentials = &wire.Credentials{TokenHash: command.ByToken, NowMs: time.Now().UnixMilli()}
+	}
+	return catalog.Begin(ctx, req)
 }

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
-	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -24,7 +24,8 @@ const (
 	unconfirmedComplaintEvery = 30 * time.Second
 )
 
-var errUnconfirmed = rpc.Unavailable("this catalog has just started, and waits for shard processes to confirm that its log wasn't rolled back")
+var errUnconfirmed error = api.Errorf(api.CodeUnavailable, "Try again in a moment. If it lasts, Spur's admin must start those processes, or drain the machines that are gone.",
+	"this catalog has just started, and waits for shard processes to confirm that its log wasn't rolled back")
 
 // hearing is what the shard processes have said of the log of a catalog that starts. That log may be an
 // old copy which lacks a revocation, so only the admin reads until the hearing is over.
@@ -82,18 +83,18 @@ func (h *hearing) outcome(nodes []*wire.Node) (silent []*wire.Node, isOver bool)
 	case len(h.confirming) == 0 || time.Since(h.firstConfirmed) < objectionTime || !h.hasSeenStore:
 		return silent, false
 	}
-	return silent, !h.onCopy || len(domainsInUse(silent)) <= 1
+	return silent, !h.onCopy || len(namesInUse(silent, (*wire.Node).FailureDomain)) <= 1
 }
 
-// domainsInUse returns the zones or machines of those processes that the admin hasn't drained.
-func domainsInUse(nodes []*wire.Node) (domains []string) {
+// namesInUse returns the zones or machines of those processes that the admin hasn't drained.
+func namesInUse(nodes []*wire.Node, nameOf func(*wire.Node) string) (names []string) {
 	for _, node := range nodes {
 		if !node.Draining {
-			domains = append(domains, node.FailureDomain())
+			names = append(names, nameOf(node))
 		}
 	}
-	slices.Sort(domains)
-	return slices.Compact(domains)
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // trustsPushTokens is for a hearing that isn't over. It may be nil.
@@ -159,7 +160,7 @@ func (r *replica) confirmLog() {
 		if time.Since(lastComplaint) > unconfirmedComplaintEvery {
 			lastComplaint = time.Now()
 			slog.Warn("until shard processes confirm that the log wasn't rolled back, only the admin can read from this catalog; "+
-				"start them, or drain the machines that are gone for good", "silent", domainsInUse(silent))
+				"start them, or drain the machines that are gone for good", "machines", namesInUse(silent, (*wire.Node).GetMachine))
 		}
 		select {
 		case <-answered:
