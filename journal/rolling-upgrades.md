@@ -54,4 +54,4 @@ So the goal of twice the calm p99 was met in three rolls of four, and missed onc
 
 ## Not built
 
-Twins that rank or match differently would skip files between pages. A view could name its version of definitions, with ranking by tier while versions differ, but that ends cursors, and nothing would exercise it today. So a change of matching, tiers or definitions needs a full stop, unless it waits for the finish.
+Twins that rank or match differently would skip files between pages. So a change of matching, tiers or definitions must wait for the finish. A view and a cursor now name their rules, and [segments keep the old definitions](bugs/a-cursor-passed-over-a-corrected-file.md). Nothing detects a later change that forgets to do so. The corrections to `uses:` don't wait, so in mid-upgrade twins may differ on whether such a file matches.

@@ -245,6 +245,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A click passed over a binder that no reader knew](unknown-binders-were-passed-over.md)
 - [A search's time told of a huge repository that had just turned private](time-told-of-a-repository-before-its-refiling.md)
 - [Small faults beside the fixes of hints, names and history](small-faults-beside-the-fixes-of-answers.md)
+- [A cursor passed over a file whose definitions the upgrade corrected](a-cursor-passed-over-a-corrected-file.md)
 - [Definitions that rested on an assumption were called sure](assumed-definitions-were-sure.md)
 - [A first fetch stored one repository's files under another's id](first-fetch-of-a-taken-path.md)
 - [A reused workspace published another project](a-reused-workspace-published-another-project.md)

@@ -16,8 +16,4 @@ And a value such as `${line%% #*}` had no end, which hid every later function. N
 
 **Tests.** `TestAShellsGlobalsRankAsTheyDidUntilTheUpgradeIsFinished`, `TestADigitSeparatorHidesNoDefinition`, `testdata/shell.txt`, and `TestVersion4sDefinitionsAreCorrectedWithNoPush` on a folder of the earlier format.
 
-**Cost.** A replica doesn't answer while it is indexed again. While both releases run, twins still differ on a file that the earlier lexer misread, such as one with `0xdead'beef`. A cursor that passes between them may repeat or skip that file, if it defines the name that is sought.
-
-**Why that stays open.** Both releases read 14,459 real files, and differed on 22, apart from a shell's globals. Most were Ruby's `def Cart::total`.
-Keeping a version 4 segment's definitions beside the new ones would cover only files that the same replica had indexed before. A file that is pushed while both releases run, or that is rebuilt from a bundle, has no such record.
-Its old rank follows only from the old rules, and the earlier release's replicas and cursors can't be taught the new ones. So a whole fix must keep the old lexer, or else end every cursor during an upgrade. Neither was built.
+**Cost.** Each replica indexes its text again. Twins could then [rank a corrected file differently](a-cursor-passed-over-a-corrected-file.md).

@@ -41,14 +41,19 @@ func (t *symbolTruth) settle(grammar symbols.Grammar, holds bool) {
 	}
 }
 
-// counting returns the definitions that count by the query's rules. The release before knew no shell's globals,
-// and its replicas and its cursors must meet the same order here.
+// counting returns the definitions that count by the query's rules. The release before knew no shell's globals, and misread
+// some files. Its replicas and its cursors must meet the same order here.
 func (c *compiled) counting(all []segment.Definition) []segment.Definition {
-	isGlobalOfShell := func(d segment.Definition) bool { return d.Grammar == symbols.Shell && d.Kind == symbols.Variable }
-	if c.rules != rank.Format5 || !slices.ContainsFunc(all, isGlobalOfShell) {
+	isLeftOut := func(d segment.Definition) bool {
+		if c.rules == rank.Format5 {
+			return d.Change == segment.Added || d.Grammar == symbols.Shell && d.Kind == symbols.Variable
+		}
+		return d.Change == segment.Dropped
+	}
+	if !slices.ContainsFunc(all, isLeftOut) {
 		return all
 	}
-	return slices.DeleteFunc(slices.Clone(all), isGlobalOfShell)
+	return slices.DeleteFunc(slices.Clone(all), isLeftOut)
 }
 
 func grammarAt(at locations.Ref) symbols.Grammar { return symbols.GrammarOf(at.Language()) }

@@ -12,10 +12,22 @@ import (
 type Definition struct {
 	symbols.Definition
 	Grammar symbols.Grammar
+	Change  Change
 }
 
-// kindBits of a stored definition's last number are its kind, and the rest its grammar.
-const kindBits = 3
+// Change says how a definition differs from what a segment of version 4 had for the same doc.
+type Change uint8
+
+// The changes. A doc that no such segment had has only Unchanged ones.
+const (
+	Unchanged Change = iota
+	Added
+	// Dropped marks a name that is no definition, but was taken for one.
+	Dropped
+)
+
+// From the lowest up, the bits of a stored definition's last number are its kind, its grammar and its change.
+const kindBits, grammarBits = 3, 5
 
 // Grammars is a set of grammars.
 type Grammars uint16
@@ -43,14 +55,18 @@ func (d *Doc) Define(grammars Grammars) {
 		}
 		d.Definitions = slices.Grow(d.Definitions, len(found))
 		for _, definition := range found {
-			d.Definitions = append(d.Definitions, Definition{definition, g})
+			d.Definitions = append(d.Definitions, Definition{Definition: definition, Grammar: g})
 		}
 		if several {
-			slices.SortStableFunc(d.Definitions, func(a, b Definition) int { return a.Start - b.Start })
+			d.sortDefinitions()
 		}
 		d.Grammars |= one
 		several = true
 	}
+}
+
+func (d *Doc) sortDefinitions() {
+	slices.SortStableFunc(d.Definitions, func(a, b Definition) int { return a.Start - b.Start })
 }
 
 // appendDefinitions encodes a block's definitions. The block starts at an offset of the text that they refer to.
@@ -58,7 +74,7 @@ func appendDefinitions(dst []byte, definitions []Definition, offset int) []byte 
 	for _, d := range definitions {
 		dst = binary.AppendUvarint(dst, uint64(d.Start-offset))
 		dst = binary.AppendUvarint(dst, uint64(d.End-d.Start))
-		dst = binary.AppendUvarint(dst, uint64(d.Grammar)<<kindBits|uint64(d.Kind))
+		dst = binary.AppendUvarint(dst, uint64(d.Change)<<(grammarBits+kindBits)|uint64(d.Grammar)<<kindBits|uint64(d.Kind))
 		offset = d.Start
 	}
 	return dst
@@ -85,10 +101,10 @@ func (s *Segment) decodeDefinitions(d *definitionDecoder, stored []byte, spare i
 		length, stored = s.uvarint(stored)
 		tag, stored = s.uvarint(stored)
 		d.start += gap
-		if max(gap, length, d.start+length) > uint64(d.size) || tag>>kindBits > MaxGrammar {
+		grammar, change := symbols.Grammar(tag>>kindBits%(1<<grammarBits)), tag>>(kindBits+grammarBits)
+		if max(gap, length, d.start+length) > uint64(d.size) || grammar > MaxGrammar || change > uint64(Dropped) {
 			s.fail("a definition lies outside its block, or has no grammar")
 		}
-		grammar := symbols.Grammar(tag >> kindBits)
 		if d.counts[grammar] >= symbols.MaxDefinitions {
 			continue
 		}
@@ -96,7 +112,7 @@ func (s *Segment) decodeDefinitions(d *definitionDecoder, stored []byte, spare i
 		if d.into != nil {
 			start := d.offset + int(d.start)
 			name := symbols.Definition{Start: start, End: start + int(length), Kind: symbols.Kind(tag % (1 << kindBits))}
-			*d.into = append(*d.into, Definition{name, grammar})
+			*d.into = append(*d.into, Definition{name, grammar, Change(change)})
 		}
 	}
 	return stored

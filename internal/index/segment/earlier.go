@@ -7,6 +7,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/segment/grams"
 	"github.com/spur-search/spur/internal/search/planner"
+	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // The release before wrote version 4. Such a segment answers until it has been indexed again, so that
@@ -16,6 +17,37 @@ import (
 func (s *Segment) Searchable() bool { return s.version >= searchable }
 
 func (s *Segment) lacksSomeGrams() bool { return s.Outdated() && !s.ofLines }
+
+// NoteChanges takes a doc that has just been defined anew, and marks how its definitions differ from those of its copy in this segment.
+// A search that may meet the release before can then rank it as that does. Other versions' cursors and replicas can't meet this one's.
+func (s *Segment) NoteChanges(copied uint32, doc *Doc) {
+	if !s.Outdated() || !s.Searchable() {
+		return
+	}
+	var earlier []Definition
+	doc.Text = s.AppendDefiningText(doc.Text[:0], copied, &earlier) // That is the same text again.
+	if len(earlier)+len(doc.Definitions) >= symbols.MaxDefinitions {
+		return // Dropped ones might crowd true ones out.
+	}
+	unmet := make(map[Definition]bool, len(earlier))
+	for _, d := range earlier {
+		unmet[d] = true
+	}
+	wasReadBy := s.Info(copied).Grammars
+	for i, d := range doc.Definitions {
+		if !unmet[d] && wasReadBy.Covers(GrammarsOf(d.Grammar)) {
+			doc.Definitions[i].Change = Added
+		}
+		delete(unmet, d)
+	}
+	for _, d := range earlier {
+		if unmet[d] && doc.Grammars.Covers(GrammarsOf(d.Grammar)) {
+			d.Change = Dropped
+			doc.Definitions = append(doc.Definitions, d)
+		}
+	}
+	doc.sortDefinitions()
+}
 
 // forVersion4 returns a query that asks only for the grams which that version has.
 func (q *Query) forVersion4() *Query {

@@ -29,7 +29,7 @@ func defineSome(docs []Doc) {
 		for n, at := range names.FindAllIndex(docs[i].Text, -1) {
 			if n%5 == 0 {
 				name := symbols.Definition{Start: at[0], End: at[1], Kind: symbols.Constant}
-				docs[i].Definitions = append(docs[i].Definitions, Definition{name, symbols.Shell})
+				docs[i].Definitions = append(docs[i].Definitions, Definition{Definition: name, Grammar: symbols.Shell})
 			}
 		}
 	}
@@ -90,7 +90,7 @@ func TestALineWithTooManyStoredDefinitionsIsReadInPart(t *testing.T) {
 	doc := Doc{Text: bytes.Repeat([]byte("a,"), 2*symbols.MaxDefinitions)}
 	doc.RawSize, doc.Grammars = uint32(len(doc.Text)), GrammarsOf(symbols.C)|GrammarsOf(symbols.Go)
 	for start := 0; start < len(doc.Text); start += 2 {
-		doc.Definitions = append(doc.Definitions, Definition{symbols.Definition{Start: start, End: start + 1}, symbols.C})
+		doc.Definitions = append(doc.Definitions, Definition{Definition: symbols.Definition{Start: start, End: start + 1}, Grammar: symbols.C})
 	}
 	s := write(t, []Doc{doc})
 	var read []Definition

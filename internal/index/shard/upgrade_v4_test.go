@@ -43,6 +43,31 @@ func TestAShellsGlobalsRankAsTheyDidUntilTheUpgradeIsFinished(t *testing.T) {
 	}
 }
 
+func TestAFileThatVersion4MisreadKeepsItsRankForThatReleasesCursors(t *testing.T) {
+	w := version4World(t)
+	w.openStored("testdata/v5-definitions")
+	keys := func(isFinished bool) map[string][]string {
+		found := map[string][]string{}
+		for _, source := range []string{"last", "flush", "symbol:last", "symbol:flush", "return OR last"} {
+			req := all(w.now(source))
+			req.View.RanksByAllNames = isFinished
+			for _, hit := range w.search(req, admin).Hits {
+				found[source] = append(found[source], string(hit.Key))
+			}
+		}
+		return found
+	}
+	before := keys(false)
+	w.settle(w.shards[0])
+	w.push(2, map[string]string{"later.txt": "Its segment is merged with theirs.\n"})
+	w.settle(w.shards[0])
+	w.shards[0] = w.open(w.checkpoint(w.shards[0]))
+	require.Zero(t, w.shards[0].Stats().OutdatedBytes)
+	require.Equal(t, before, keys(false))
+	require.NotEqual(t, before, keys(true))
+}
+
+// Here the file is pushed to a replica of this release, which can't know what the release before makes of it.
 func TestAMisreadFileRanksAsItDidUntilTheUpgradeIsFinished(t *testing.T) {
 	knownbug.Expect(t, "a cursor of the release before can pass over a file whose definitions that one misread")
 	w := version4World(t)

@@ -1,0 +1,22 @@
+# A cursor passed over a file whose definitions the upgrade corrected
+
+**Found by** a model that tested [that correction](stored-definitions-were-wrong.md).
+
+**How it showed.** A walk began on fed33ff0 and went on after the upgrade. It skipped the files in which only the new lexer finds the definition, and repeated those in which only the old one did. No page said so.
+
+**Cause.** A cursor holds a rank, and indexing again changed those files' ranks. The two releases differed on 22 of 14,459 real files.
+
+**Fix.** Indexing a doc of version 4 again keeps its old definitions too, and marks each that was added or dropped. A search that began before `spur upgrade finish` counts the old ones, and any other the new.
+
+**Test.** `TestAFileThatVersion4MisreadKeepsItsRankForThatReleasesCursors`. On `spur up`, two walks across the upgrade each gave all of 30 files once, of which 20 had been misread.
+
+**Cost.** Indexing again reads each text twice. The corrections wait for the finish, which `spur up` does by itself.
+
+**What remains.** A file that a new replica is the first to index has no such record. That is one pushed before the finish, or one that is healed or indexed for a second language by then.
+Its twin may have had it from the old release, and a cursor that passes between them can skip or repeat it. `TestAMisreadFileRanksAsItDidUntilTheUpgradeIsFinished` stays marked, and this fix doesn't pass it.
+
+| Option, not built | Why not |
+|---|---|
+| End just the cursors that meet such a file | Only the old lexer can tell which files those are |
+| End every cursor that passes between releases | An upgrade is promised to end none, and an old gateway would let them pass anyway |
+| Keep the old lexer, and run both on each push until the finish | It would work. It keeps some 4,000 lines with known faults, for one file in 700 of those pushed during one upgrade |
