@@ -10,6 +10,9 @@ We then wrote 36 inputs of that kind, in eleven languages, and 28 failed. In Rak
 **Fix.** [The default is turned round](../sure-needs-proof.md#doubt-by-default). Such a token is a doubt unless it is a known declaration or plainly in an expression, and its line is offered.
 In PHP, so are any braces that are neither a known block nor a known function's. A variable that was declared where its name is plainly used is a doubt too.
 
+**What a tester still found.** A model got 14 more wrong answers past it, all of which the earlier rules gave too. Most passed for expressions, such as C#'s `async (a, item) =>` and Ruby's `a = item = 1` beside a method `item`.
+Two were known declarations in a condition, whose scope was misjudged, so any such declaration is now a doubt in that condition's body. All 14 are mended. **So the default narrows this kind of fault, and doesn't end it.**
+
 **Test.** `TestClicks/unknown.txt`.
 
 **Cost.** One sure answer in a hundred is no longer sure, and one in thirty in Ruby. The first answer is right as often as before.

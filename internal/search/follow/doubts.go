@@ -26,13 +26,14 @@ func (r *resolver) checkScope(u use, found []target) (rivals []target) {
 		from = body.body
 	}
 	isValue := len(found) > 0 && found[0].namesValue()
+	isMethod := len(found) > 0 && found[0].role == function
 	// Within a string, a comprehension binds its name after the use.
 	last := max(u.at, s.until(u.at, func(i int) bool { return s.kind(i) != embedded })-1)
 	for i := last; i >= from && len(rivals) < filesPerName && s.steps >= 0; i-- {
 		if !s.is(i, u.name) || s.isMember(i) || len(found) > 0 && found[0].in == s && found[0].name == i {
 			continue
 		}
-		if s.mayBind(i, u.at) || isValue && s.isUnexplained(i, u.at) {
+		if s.mayBind(i, u.at) || isValue && s.isUnexplained(i, u.at) || isMethod && s.mayHideMethod(i) {
 			rivals = append(rivals, target{s, newDeclaration(i, variable, visibility{scope: i})})
 		}
 		r.doubtIf(isLocal && s.is(s.startOfLine(i), "global"))
@@ -59,7 +60,20 @@ func (s *source) isUnexplained(i, used int) bool {
 		return false
 	}
 	s.steps -= len(s.declarations) / stepsPerToken
-	return s.declaredAt(i) == nil
+	return s.declaredAt(i) == nil || s.isInConditionOf(i, used)
+}
+
+// mayHideMethod reports a name of Ruby that is given a value, which makes it a variable from there on.
+func (s *source) mayHideMethod(i int) bool {
+	if s.grammar != symbols.Ruby || s.bindsNothing(i) {
+		return false
+	}
+	first := i
+	for s.kind(first-1) == ',' && i-first < longestPattern {
+		first -= 2
+	}
+	endsPattern := s.is(i-1, "=>") && s.startsLine(i+1) && s.around(i) == none
+	return s.kind(i+1) == '=' && !s.isOperator(i+1) || endsPattern || s.is(first-1, "->") || s.is(s.startOfLine(i), "in")
 }
 
 // mayBeMisread reports a variable that a reader took to be declared where its name is plainly used. One of the two is wrong.
@@ -160,6 +174,9 @@ func (s *source) mayBind(i, used int) bool {
 	const context = 120
 	if s.kind(i) == embedded {
 		t := s.at(i)
+		if s.grammar == symbols.Scala && s.isInPatternOfCase(i) {
+			return used < s.endOfBraces(i)
+		}
 		if s.kind(used) != embedded || used-i > longestPattern*4 || s.until(i, func(j int) bool { return s.kind(j) != embedded }) < used {
 			return false
 		}
@@ -176,7 +193,33 @@ func (s *source) mayBind(i, used int) bool {
 		return false
 	}
 	s.steps -= len(s.declarations) / stepsPerToken // That is about what declaredAt takes.
-	return s.declaredAt(i) == nil || s.hasLooseScope(i) || s.isInEnum(i) && used > s.endOfBraces(i)
+	return s.declaredAt(i) == nil || s.hasLooseScope(i) || s.isInConditionOf(i, used) || s.isInEnum(i) && used > s.endOfBraces(i)
+}
+
+// isInConditionOf reports whether a token is in the condition of an if or a while whose body holds another.
+// What a condition declares is usually seen there, whatever a reader made of it.
+func (s *source) isInConditionOf(i, used int) bool {
+	head := s.until(s.startOfStatement(i), func(j int) bool { return j >= i || s.is(j, "if", "while") })
+	if head >= i || !s.checksOperands() {
+		return false
+	}
+	last := s.until(head, func(j int) bool { return j > i && s.isAny(j, '{', ';') })
+	body := last
+	if s.kind(head+1) == '(' {
+		body = s.next(head + 1)
+	}
+	return i < body && body <= used && used < s.next(last)
+}
+
+// isInPatternOfCase reports the name in Scala's case s"a$name" =>.
+func (s *source) isInPatternOfCase(name int) bool {
+	first := s.startOfLine(name)
+	for i := name; i >= first && !s.is(i, "=>", "if"); i-- {
+		if s.is(i, "case") {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *source) isComponent() bool { return symbols.GrammarOf(s.Language) == symbols.Component }

@@ -73,7 +73,7 @@ func (s *source) isGenerator(i int) bool {
 // bindsNothing reports the places that need no look at what is around them.
 func (s *source) bindsNothing(name int) bool {
 	isWholeItem := s.isAny(name-1, '(', ',') && s.isAny(name+1, ')', ',')
-	isArgument := isWholeItem && s.kind(s.around(name)) == '(' && s.followsOperand(s.around(name))
+	isArgument := isWholeItem && s.kind(s.around(name)) == '(' && s.followsOperand(s.around(name)) && s.kind(s.endOfGroup(name)+1) != arrow
 	isKey := s.kind(s.around(name)) == '{' && s.isAny(name-1, '{', ',') && s.kind(name+1) == ':'
 	switch s.grammar {
 	case symbols.C, symbols.CSharp, symbols.Java: // A parameter would have a type.
@@ -88,10 +88,20 @@ func (s *source) bindsNothing(name int) bool {
 	return false
 }
 
-// followsTypeSign reports the name in "List<A> name", "Cart? name" and "void (*name)(int)".
+// followsTypeSign reports the name in "List<A> name", "Cart? name", "(int, int) name" and "void (*name)(int)".
 func (s *source) followsTypeSign(name int) bool {
-	endsType := s.isAny(name-1, '>', '?') && s.touches(name-2) && !s.touches(name-1) && typeBefore(s, name) != none
-	return s.isCLike() && (endsType || s.isAny(name-1, '*', '&', '^') && s.kind(name+1) == ')' && s.isAny(name+2, '(', '[') && s.followsOperand(s.around(name)))
+	if !s.isCLike() {
+		return false
+	}
+	switch s.kind(name - 1) {
+	case '>', '?':
+		return s.touches(name-2) && !s.touches(name-1) && typeBefore(s, name) != none
+	case ')':
+		return s.grammar == symbols.CSharp && !s.followsCondition(name) && s.countItems(s.partner(name-1)) > 1
+	case '*', '&', '^':
+		return s.kind(name+1) == ')' && s.isAny(name+2, '(', '[') && s.followsOperand(s.around(name))
+	}
+	return false
 }
 
 // precedesType reports TypeScript's "(name: A" and "(name?: A". Its arguments have no labels.
@@ -214,8 +224,10 @@ func (s *source) precedesValue(i int) bool {
 // mayEndParameters reports whether a name or a group, where a value is due, may be the head of a closure.
 func (s *source) mayEndParameters(at, first int) bool {
 	after := s.next(at)
-	if s.is(first-1, "if", "while", "switch", "when", "synchronized", "lock", "new") {
-		return false
+	if s.is(first-1, "if", "while", "switch", "when", "synchronized", "lock", "new") { // An object's method may be called so.
+		brace := s.around(at)
+		isInObject := s.kind(brace) == '{' && (s.isAny(brace-1, '=', '(', '[', ',') || s.is(brace-1, "return"))
+		return s.grammar == symbols.JavaScript && isInObject && s.kind(after) == '{'
 	}
 	hasResult := s.grammar == symbols.JavaScript && s.kind(at) == '(' && s.kind(after) == ':' && s.kind(s.endOfOperands(at)) == arrow
 	return s.kind(after) == arrow || hasResult || s.kind(at) == '(' && s.standsApart(after) && !s.endsValue(after, false)

@@ -31,7 +31,7 @@ func (r *nameReader) readComponent() {
 func isVue(text []byte) bool {
 	has := func(part string) bool { return bytes.Contains(text, []byte(part)) }
 	hasTemplate := bytes.HasPrefix(text, []byte("<template")) || has("\n<template") || has("</script><template")
-	return hasTemplate && (!has("<script") || has(" setup") || has("export default") || has("{{ ") || has(">{{") || has("<script src="))
+	return hasTemplate && (!has("<script") || has(" setup") || has("export default") || has("{{ ") || has(">{{"))
 }
 
 func (m markupReader) readFrom(i int) {
