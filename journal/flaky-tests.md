@@ -176,3 +176,8 @@ Seed 2 of `TestRandomHistoriesOfAStore` failed in 11 of 96 runs. Objects have ra
 ## Two events at one instant
 
 `TestALeaderThatLosesEtcdDuringASlowCheckDoesNotBlameTheStore` failed in 79 of 1,800 runs. On its fake clock, etcd was lost at 4 s, and the check also ended at exactly 4 s. If the check went first, the push rightly landed, and the test wanted an error. The loss now comes at 3.5 s, which is during the check as the name says. Its assertions are unchanged, and it passed 2,400 runs.
+
+## An earlier release that was let back in
+
+`TestEarlierReleaseLeavesUpgradedDataAlone` stopped `spur up` once its replicas were indexed again, and expected fed33ff0 to refuse the folder. But `spur up` tries to finish the upgrade only once a second, and until then going back is allowed.
+It failed in two runs of two on six cores. It now waits for the new format, and asserts all that it did.

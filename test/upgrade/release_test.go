@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
@@ -124,6 +125,19 @@ func TestEarlierReleasesSyncGoesOn(t *testing.T) {
 	require.Equal(t, []string{name + "@" + commit + " a.txt:1:synced 2"}, find(t, c.Admin.As(""), "synced"))
 }
 
+// awaitFinish waits for `spur up` to finish the upgrade, which it tries once a second. Until then the earlier release may come back.
+func awaitFinish(t *testing.T, c *harness.Cluster) {
+	admin, err := client.New(client.Config{Server: c.URL, Token: c.AdminToken})
+	require.NoError(t, err)
+	harness.Eventually(t, "the upgrade to be finished", func(ctx context.Context) error {
+		status, err := admin.Status(ctx)
+		if err == nil && status.Format != state.Format {
+			return errors.New("the cluster has its earlier format")
+		}
+		return err
+	})
+}
+
 // The earlier release is given time to do harm, with horizons so short that it would soon collect.
 func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
 	paths := released
@@ -136,6 +150,7 @@ func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
 				earlier(t, func() {})
 				c := open(t, path, nil)
 				awaitUpgrade(t, c)
+				awaitFinish(t, c)
 				require.NoError(t, c.Stop(syscall.SIGTERM))
 				wipe(t, c, lost)
 				objects := harness.Files(filepath.Join(c.Dir, "objects"))
