@@ -501,6 +501,8 @@ type BeginRequest struct {
 	FirstPageEpoch uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
 	// Without snapshot, it asks for the newest one that has no Refiling. Only there are shards' locations exactly those of the catalog's rows.
 	BeforeRefilings bool `protobuf:"varint,232,opt,name=before_refilings,json=beforeRefilings,proto3" json:"before_refilings,omitempty"`
+	// With that: only the refilings that delete count.
+	OnlyDeletions bool `protobuf:"varint,565,opt,name=only_deletions,json=onlyDeletions,proto3" json:"only_deletions,omitempty"`
 	// The caller will have a provisional answer confirmed, before it shows anything that follows from it.
 	TakesProvisional bool `protobuf:"varint,300,opt,name=takes_provisional,json=takesProvisional,proto3" json:"takes_provisional,omitempty"`
 	// Asks whether that answer, to the same search, holds.
@@ -612,6 +614,13 @@ func (x *BeginRequest) GetFirstPageEpoch() uint64 {
 func (x *BeginRequest) GetBeforeRefilings() bool {
 	if x != nil {
 		return x.BeforeRefilings
+	}
+	return false
+}
+
+func (x *BeginRequest) GetOnlyDeletions() bool {
+	if x != nil {
+		return x.OnlyDeletions
 	}
 	return false
 }
@@ -3964,6 +3973,8 @@ type NodeReport struct {
 	TableRoomForOthers map[uint32]uint64 `protobuf:"bytes,560,rep,name=table_room_for_others,json=tableRoomForOthers,proto3" json:"table_room_for_others,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The part of table_room that no refiling may take, since passing rows have it.
 	TableRoomPassing uint64 `protobuf:"varint,565,opt,name=table_room_passing,json=tableRoomPassing,proto3" json:"table_room_passing,omitempty"`
+	// It has yet to open some of its replicas, so table_room may be too large.
+	LacksTables bool `protobuf:"varint,566,opt,name=lacks_tables,json=lacksTables,proto3" json:"lacks_tables,omitempty"`
 	// The most that the tables of one of its replicas take.
 	LargestTable uint64 `protobuf:"varint,540,opt,name=largest_table,json=largestTable,proto3" json:"largest_table,omitempty"`
 	// The work that it has charged to searches lately, and the time that this took.
@@ -4080,6 +4091,13 @@ func (x *NodeReport) GetTableRoomPassing() uint64 {
 		return x.TableRoomPassing
 	}
 	return 0
+}
+
+func (x *NodeReport) GetLacksTables() bool {
+	if x != nil {
+		return x.LacksTables
+	}
+	return false
 }
 
 func (x *NodeReport) GetLargestTable() uint64 {
@@ -5221,7 +5239,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xb7\x04\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xdf\x04\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -5234,7 +5252,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\brepo_ids\x18\xd4\x02 \x03(\v2\x1f.spur.BeginRequest.RepoIdsEntryR\arepoIds\x12\x1c\n" +
 	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\x12)\n" +
 	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x12*\n" +
-	"\x10before_refilings\x18\xe8\x01 \x01(\bR\x0fbeforeRefilings\x12,\n" +
+	"\x10before_refilings\x18\xe8\x01 \x01(\bR\x0fbeforeRefilings\x12&\n" +
+	"\x0eonly_deletions\x18\xb5\x04 \x01(\bR\ronlyDeletions\x12,\n" +
 	"\x11takes_provisional\x18\xac\x02 \x01(\bR\x10takesProvisional\x12,\n" +
 	"\aconfirm\x18\xad\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\x1a:\n" +
 	"\fRepoIdsEntry\x12\x10\n" +
@@ -5532,7 +5551,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
 	"standingIn\x12\x1b\n" +
-	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xa1\x05\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xc5\x05\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -5548,7 +5567,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"table_room\x18\xe6\x01 \x01(\x04H\x01R\ttableRoom\x88\x01\x01\x12\\\n" +
 	"\x15table_room_for_others\x18\xb0\x04 \x03(\v2(.spur.NodeReport.TableRoomForOthersEntryR\x12tableRoomForOthers\x12-\n" +
-	"\x12table_room_passing\x18\xb5\x04 \x01(\x04R\x10tableRoomPassing\x12$\n" +
+	"\x12table_room_passing\x18\xb5\x04 \x01(\x04R\x10tableRoomPassing\x12\"\n" +
+	"\flacks_tables\x18\xb6\x04 \x01(\bR\vlacksTables\x12$\n" +
 	"\rlargest_table\x18\x9c\x04 \x01(\x04R\flargestTable\x12\x1d\n" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +

@@ -358,6 +358,18 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyDeletions {
+		i--
+		if m.OnlyDeletions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.FirstPageEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstPageEpoch))
 		i--
@@ -3791,6 +3803,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksTables {
+		i--
+		if m.LacksTables {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.TableRoomPassing != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableRoomPassing))
 		i--
@@ -5179,6 +5203,9 @@ func (m *BeginRequest) SizeVT() (n int) {
 	if m.FirstPageEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstPageEpoch))
 	}
+	if m.OnlyDeletions {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6483,6 +6510,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.TableRoomPassing != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TableRoomPassing))
+	}
+	if m.LacksTables {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8001,6 +8031,26 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 565:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyDeletions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyDeletions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16569,6 +16619,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 566:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksTables", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksTables = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

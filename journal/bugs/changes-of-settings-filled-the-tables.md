@@ -8,7 +8,7 @@
 
 **Test.** `TestChangesOfSettingsLeaveRoomForTheFilesOfOthers`, `TestAStreamOfChangesOfReadersTakesBoundedRoomAndEachRemovalHolds`, `TestPostponedChangesHoldAtOnceAndShareOneRefiling`, `TestOnlyARepeatedRefilingThatLacksRoomIsPostponed`.
 
-**Cost.** That repository's new readers and new rank wait for up to 5 minutes by default, and the horizon waits as long. The tables can still pass the limit by a few copies of what changes: the first change, a closing, and rows that await their merge. An owner with 2.7 MiB turned public and private 351 times in 40 s, with snapshots of 6 s. The tables peaked at 10.3 MiB, and all 85 pushes of another owner were taken. An export that holds the horizon adds a copy for each postponement.
+**Cost.** That repository's new readers and new rank wait for up to 6 minutes by default, and the horizon waits as long. The tables can still pass the limit by a few copies of what changes: the first change, a closing, and rows that await their merge. An owner with 2.7 MiB turned public and private 351 times in 40 s, with snapshots of 6 s. The tables peaked at 10.3 MiB, and all 85 pushes of another owner were taken. An export that holds the horizon adds a copy for each postponement.
 
 | Other options | Outcome |
 |---|---|
@@ -16,6 +16,14 @@
 | Refuse the changes that remove no reader | Not built. Each of those thirty removes one, and a sync whose grants fail may lose its lease |
 | Only count the old rows against their owner | They would have no bound, so pushes would go on into a process that is out of memory |
 | Give a large private repository a reader list of its own, and change who has that | Not built. Lists would need a history, and changes of stars or visibility would still have no bound |
+
+## What a second model found
+
+- `spur verify` took a snapshot from before all refilings, and so skipped minutes of pushes in silence. It now goes back only for a deletion (`TestVerifyingGoesBackOnlyForADeletionThatIsBeingRefiled`).
+- Three owners' changes had a fourth's ten files postponed, and its pushes too once it went public. Others' rows now count only against large owners, and such pushes go on (`TestOthersChangesPostponeNoneOfASmallOwner`, `TestPushesGoOnWhileGoingPublicIsPostponed`).
+- A repository had to have more files than there were refilings, so 200 of 25 files still reached 29 MiB. The first 1,024 may now have any size (`TestHundredsOfSmallRepositoriesArePostponed`).
+
+Past those the bug is open (`TestOverAThousandSmallRepositoriesArePostponed`). Every search goes through the refilings, and sends shards those that its caller can read. With no bound, one owner could slow everyone's searches.
 
 ## Still open: turning private
 

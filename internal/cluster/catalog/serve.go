@@ -298,7 +298,8 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 	if err != nil {
 		return nil, err
 	}
-	history := r.state.Meta().Cluster.History()
+	meta := r.state.Meta()
+	history := meta.Cluster.History()
 	if req.Feeder != "" {
 		r.sought.note(time.Now())
 	}
@@ -312,7 +313,7 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 				report = &wire.NodeReport{Node: report.Node, Version: report.Version, Format: report.Format, Unreached: report.Unreached}
 			}
 			l.Report(now, report)
-			r.tables.note(now, report)
+			r.tables.note(now, report, meta.Visible)
 		}
 	})
 	r.reviewTables(time.Now())

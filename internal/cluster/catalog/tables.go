@@ -51,6 +51,8 @@ type tableRoom struct {
 	admitted  growth
 	refilings recentRefilings
 	reviewed  time.Time
+	// lastCurrent is when a replica last reported that it had applied all that was visible.
+	lastCurrent time.Time
 }
 
 // growth is bytes of tables: on all shards together, and on any one.
@@ -132,23 +134,32 @@ type promise struct {
 	lastPending time.Time
 }
 
-func (t *tableRoom) note(now time.Time, report *wire.NodeReport) {
+// note takes a report. A process that is starting knows less of its tables than the leader, which then keeps what it knew.
+func (t *tableRoom) note(now time.Time, report *wire.NodeReport, visible uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if len(report.Replicas) == 0 && (report.TableRoom == nil || report.LacksTables) {
+		return
+	}
 	if report.TableRoom == nil || len(report.Replicas) == 0 {
 		delete(t.processes, report.Node.Name)
 		return
 	}
-	earlier := t.processes[report.Node.Name]
-	assured := min(*report.TableRoom, t.unpromised(earlier))
-	shards := earlier.shards[:0]
-	for _, replica := range report.Replicas {
-		shards = append(shards, replica.Shard)
+	if slices.ContainsFunc(report.Replicas, func(r *wire.ReplicaReport) bool { return r.Applied >= visible }) {
+		t.lastCurrent = now
 	}
+	earlier, isKnown := t.processes[report.Node.Name]
+	p := processRoom{bytes: *report.TableRoom, passing: report.TableRoomPassing, forOthers: report.TableRoomForOthers, heard: now}
+	if report.LacksTables && isKnown && earlier.bytes <= p.bytes {
+		return
+	}
+	for _, replica := range report.Replicas {
+		p.shards = append(p.shards, replica.Shard)
+	}
+	p.assured, p.admitted = min(p.bytes, t.unpromised(earlier)), t.admitted
 	if t.processes == nil {
 		t.processes = map[string]processRoom{}
 	}
-	p := processRoom{*report.TableRoom, report.TableRoomPassing, report.TableRoomForOthers, shards, now, assured, t.admitted}
 	t.processes[report.Node.Name] = p
 	t.lowerLeast(p)
 }
@@ -237,7 +248,7 @@ func (t *tableRoom) review(now time.Time, pending map[uint32][]*state.Pending) {
 		if p.submits > 0 || slices.ContainsFunc(pending[p.repo], isItsPush) {
 			p.lastPending = now
 		}
-		if now.Sub(p.lastPending) >= reportedAfter {
+		if t.isReported(p, now) {
 			delete(t.promises, id)
 			continue
 		}
@@ -250,6 +261,15 @@ func (t *tableRoom) review(now time.Time, pending map[uint32][]*state.Pending) {
 	for _, p := range t.processes {
 		t.lowerLeast(p)
 	}
+}
+
+// isReported reports whether a promise may end. Pushes are published without shards that are down, so time alone doesn't tell.
+// Shards fill alike, so one process that is current speaks for all.
+func (t *tableRoom) isReported(p *promise, now time.Time) bool {
+	if len(t.processes) == 0 {
+		return now.Sub(p.lastPending) >= reportedAfter
+	}
+	return t.lastCurrent.Sub(p.lastPending) >= reportedAfter || now.Sub(p.lastPending) >= forgetTablesAfter
 }
 
 // reviewInherited adds to promised the pushes that have no promise of this leader's.
@@ -279,7 +299,7 @@ func (t *tableRoom) reviewInherited(now time.Time, pending map[uint32][]*state.P
 	}
 	for seq, p := range t.inherited {
 		// One of its own may have been pending a moment before it was settled.
-		if admitted[pushName{p.repo, p.number}] || now.Sub(p.lastPending) >= reportedAfter {
+		if admitted[pushName{p.repo, p.number}] || t.isReported(p, now) {
 			delete(t.inherited, seq)
 			continue
 		}

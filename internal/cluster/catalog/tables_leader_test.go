@@ -25,7 +25,7 @@ func TestOnlyALargeOwnerIsKeptFromTheLastRoom(t *testing.T) {
 	p := twoProcesses{owner: 7}
 	p.note(p.now, &wire.NodeReport{
 		Node: &wire.Node{}, TableRoom: new(uint64(1000)), TableRoomForOthers: map[uint32]uint64{7: 900}, Replicas: []*wire.ReplicaReport{{}},
-	})
+	}, 0)
 	p.review(p.now, nil)
 	require.Equal(t, wire.CodeNoRoom, p.ask("large", growth{101, 101}, 0))
 	p.owner = 8
@@ -67,4 +67,44 @@ func TestOnlyARepeatedRefilingThatLacksRoomIsPostponed(t *testing.T) {
 	require.True(t, admits(3, false))
 	p.review(p.now.Add(2*reportedAfter), nil)
 	require.True(t, admits(1, true))
+}
+
+func TestAProcessThatStartsGivesNoRoomAway(t *testing.T) {
+	var p twoProcesses
+	p.report(0, 0)
+	node, all := &wire.Node{Name: "a"}, new(uint64(1000))
+	for i, report := range []*wire.NodeReport{
+		{Node: node},
+		{Node: node, TableRoom: all, LacksTables: true},
+		{Node: node, TableRoom: all, LacksTables: true, Replicas: []*wire.ReplicaReport{{}}},
+	} {
+		p.note(p.now, report, 0)
+		p.review(p.now, nil)
+		require.Equal(t, wire.CodeNoRoom, p.ask("push", growth{1, 1}, 0), i)
+	}
+}
+
+func TestAPushKeepsItsRoomUntilSomeShardHasCaughtUp(t *testing.T) {
+	p, wanted := twoProcesses{now: time.Unix(1, 0)}, growth{600, 600}
+	p.report(1000, 1000)
+	require.Empty(t, p.ask("first", wanted, 0))
+	p.settle(p.now, []byte("first"), &wire.Result{Repo: 7, PushNumber: 1})
+	p.now = p.now.Add(time.Minute)
+	behind := &wire.NodeReport{Node: &wire.Node{Name: "a"}, TableRoom: new(uint64(1000)), Replicas: []*wire.ReplicaReport{{Applied: 1}}}
+	p.note(p.now, behind, 2)
+	p.review(p.now, nil)
+	require.Equal(t, api.CodeUnavailable, p.ask("second", wanted, 0))
+	require.Empty(t, p.ask("small", growth{100, 100}, 0))
+}
+
+func TestOthersChangesPostponeNoneOfASmallOwner(t *testing.T) {
+	var p twoProcesses
+	const large, small = 7, 8
+	p.note(p.now, &wire.NodeReport{
+		Node: &wire.Node{}, TableRoom: new(uint64(100_000)), TableRoomPassing: 200_000,
+		TableRoomForOthers: map[uint32]uint64{large: 1000}, Replicas: []*wire.ReplicaReport{{}},
+	}, 0)
+	require.True(t, p.admitRefiling(p.now, state.Refiled{Repo: 1, Owner: large, Files: 1000}, 1))
+	require.False(t, p.admitRefiling(p.now, state.Refiled{Repo: 2, Owner: large, Files: 10, ChangedLately: true}, 1))
+	require.True(t, p.admitRefiling(p.now, state.Refiled{Repo: 3, Owner: small, Files: 10, ChangedLately: true}, 1))
 }

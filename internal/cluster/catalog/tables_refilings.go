@@ -13,29 +13,35 @@ const usualPathBytes, usualContentBytes = 48, 2048
 
 // recentRefilings are the changes of settings whose rows the reports may still lack.
 type recentRefilings struct {
-	all   []admittedRefiling // oldest first
-	sum   growth
-	repos map[uint32]int
+	all     []admittedRefiling // oldest first
+	sum     growth
+	repos   map[uint32]int
+	byOwner map[uint32]growth
 }
 
 type admittedRefiling struct {
-	repo   uint32
-	growth growth
-	at     time.Time
+	repo, owner uint32
+	growth      growth
+	at          time.Time
 }
 
 func (r *recentRefilings) add(next admittedRefiling) {
 	if r.repos == nil {
-		r.repos = map[uint32]int{}
+		r.repos, r.byOwner = map[uint32]int{}, map[uint32]growth{}
 	}
 	r.all, r.sum = append(r.all, next), r.sum.plus(next.growth)
 	r.repos[next.repo]++
+	r.byOwner[next.owner] = r.byOwner[next.owner].plus(next.growth)
 }
 
 func (r *recentRefilings) forgetBefore(limit time.Time) {
 	for len(r.all) > 0 && r.all[0].at.Before(limit) {
 		oldest := r.all[0]
 		r.all, r.sum = r.all[1:], r.sum.minus(oldest.growth)
+		r.byOwner[oldest.owner] = r.byOwner[oldest.owner].minus(oldest.growth)
+		if r.byOwner[oldest.owner].total == 0 {
+			delete(r.byOwner, oldest.owner)
+		}
 		r.repos[oldest.repo]--
 		if r.repos[oldest.repo] == 0 {
 			delete(r.repos, oldest.repo)
@@ -51,16 +57,21 @@ func (t *tableRoom) admitRefiling(now time.Time, refiled state.Refiled, shards u
 	bytes := refiled.Files * limits.TableBytesToAdd(usualPathBytes, usualContentBytes)
 	own := growth{bytes, bytes/shards + 1}
 	isRepeated := refiled.ChangedLately || t.refilings.repos[refiled.Repo] > 0
-	if isRepeated && !t.hasRoomToRefile(refiled.Owner, t.refilings.sum.plus(own)) {
+	if isRepeated && !t.hasRoomToRefile(refiled.Owner, own) {
 		return false
 	}
-	t.refilings.add(admittedRefiling{refiled.Repo, own, now})
+	t.refilings.add(admittedRefiling{refiled.Repo, refiled.Owner, own, now})
 	return true
 }
 
+// hasRoomToRefile counts others' changes only against an owner who holds much.
 func (t *tableRoom) hasRoomToRefile(owner uint32, wanted growth) bool {
 	for _, p := range t.processes {
-		if p.takes(wanted)+p.passing+p.forOthers[owner] > t.unpromised(p) {
+		needed := p.takes(wanted.plus(t.refilings.byOwner[owner]))
+		if forOthers, holdsMuch := p.forOthers[owner]; holdsMuch {
+			needed = p.takes(wanted.plus(t.refilings.sum)) + p.passing + forOthers
+		}
+		if needed > t.unpromised(p) {
 			return false
 		}
 	}

@@ -25,7 +25,7 @@ func (p *twoProcesses) report(first, second uint64) {
 	for i, room := range []uint64{first, second} {
 		p.note(p.now, &wire.NodeReport{
 			Node: &wire.Node{Name: string(rune('a' + i))}, TableRoom: &room, Replicas: []*wire.ReplicaReport{{Shard: uint32(2 * i)}, {Shard: uint32(2*i + 1)}},
-		})
+		}, 0)
 	}
 	p.review(p.now, nil)
 }

@@ -86,9 +86,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 				report.Unbuilt = append(report.Unbuilt, h.number)
 			}
 		}
-		shares := n.shares.Load()
-		report.TableRoom, report.LargestTable = n.tableRoom(shares.lasting)
-		report.TableRoomForOthers, report.TableRoomPassing = shares.forOthers, shares.passing
+		n.reportTables(report)
 		reportsSent.Inc()
 		if send(report) != nil {
 			return

@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/spur-search/spur/internal/wire"
 )
 
 var (
@@ -54,18 +56,24 @@ func (n *Node) replicasTakingRoom() (replicas []*replica) {
 	return replicas
 }
 
-// tableRoom returns NodeReport.table_room and largest_table. It takes tableShares.lasting.
-func (n *Node) tableRoom(lasting uint64) (room *uint64, largest uint64) {
+// reportTables adds their room to a report that has its replicas.
+func (n *Node) reportTables(report *wire.NodeReport) {
+	shares, replicas, assignment := n.shares.Load(), n.replicasTakingRoom(), n.assignment.Load()
 	var used uint64
-	for _, r := range n.replicasTakingRoom() {
+	for _, r := range replicas {
 		bytes := r.engine.Stats().TableBytes
-		used, largest = used+bytes, max(largest, bytes)
+		used, report.LargestTable = used+bytes, max(report.LargestTable, bytes)
 	}
 	limit := n.tableLimit()
 	tableBytes.Set(float64(used))
 	tableLimit.Set(float64(limit))
 	if limit == 0 {
-		return nil, largest
+		return
 	}
-	return new(blurredRoom(limit, lasting)), largest
+	areWeighed := shares.replicas == len(replicas)
+	if areWeighed {
+		used = shares.lasting
+	}
+	report.TableRoom, report.TableRoomForOthers, report.TableRoomPassing = new(blurredRoom(limit, used)), shares.forOthers, shares.passing
+	report.LacksTables = !areWeighed || assignment == nil || len(report.Replicas) < len(assignment.Shards)
 }

@@ -24,6 +24,8 @@ const (
 type tableShares struct {
 	// lasting is the bytes of the rows that aren't passing.
 	lasting uint64
+	// replicas counts those that were weighed.
+	replicas int
 	// passing is NodeReport.table_room_passing. It leaves out the listed owner with the most, which could otherwise hold up everyone's refilings.
 	passing uint64
 	// forOthers is NodeReport.table_room_for_others.
@@ -45,7 +47,7 @@ func (n *Node) weighOwners() tableShares {
 		used += r.engine.Stats().TableBytes
 	}
 	if limit == 0 || used < limit/2 {
-		return tableShares{lasting: used}
+		return tableShares{lasting: used, replicas: len(replicas)}
 	}
 	held := locations.Holdings{}
 	for _, r := range replicas {
@@ -53,7 +55,9 @@ func (n *Node) weighOwners() tableShares {
 		r.retire(err)
 		held.Add(inReplica)
 	}
-	return sharesOf(held, limit)
+	shares := sharesOf(held, limit)
+	shares.replicas = len(replicas)
+	return shares
 }
 
 func sharesOf(held locations.Holdings, limit uint64) tableShares {

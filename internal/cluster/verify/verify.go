@@ -81,7 +81,9 @@ func Run(ctx context.Context, catalog Catalog, shards Shards, trees *tree.Store,
 	}
 	ctx, cancel := context.WithCancel(ctx) // The pin lasts some seconds longer, until the next part renews it.
 	defer cancel()
-	begun, err := catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}, Snapshot: from.epoch, BeforeRefilings: true})
+	begun, err := catalog.Begin(ctx, &wire.BeginRequest{
+		Credentials: &wire.Credentials{Admin: true}, Snapshot: from.epoch, BeforeRefilings: true, OnlyDeletions: true,
+	})
 	if err == nil && from.snapshot != "" {
 		err = searcher.CheckSnapshot(from.snapshot, begun.Snapshot())
 	}

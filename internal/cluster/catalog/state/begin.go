@@ -49,6 +49,9 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	wanted := req.Snapshot
 	if wanted == 0 && req.BeforeRefilings {
 		wanted = v.refilings.lastWithNone(v.meta.Visible)
+		if req.OnlyDeletions {
+			wanted = v.lastWithNoDeletion(v.meta.Visible)
+		}
 	}
 	content, err := v.snapshot(wanted)
 	if err != nil {

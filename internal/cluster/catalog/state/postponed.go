@@ -55,9 +55,11 @@ func changesWord(repo *wire.Repo, c *wire.SetRepo) bool {
 	return !slices.Equal(next.Readers, repo.Readers)
 }
 
-// isWorthPostponing keeps refilings few, since every search goes through them. To have a thousand takes half a million files.
+// isWorthPostponing keeps refilings few, since every search goes through them.
+// Past freePostponements, each further one must be of a larger repository than the last.
 func (t *txn) isWorthPostponing(files uint64, repos int) bool {
-	return files/uint64(repos) > uint64(len(t.refilings.running))
+	const freePostponements = 1024
+	return freePostponements+files/uint64(repos) > uint64(len(t.refilings.running))
 }
 
 // dueAfter returns the log's age at which a refiling that begins now should be resumed.

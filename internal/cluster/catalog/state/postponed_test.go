@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 const postponement = 5 * time.Minute
@@ -61,4 +63,53 @@ func TestALongPostponementLeavesTimeToRehearse(t *testing.T) {
 	h.idleFor(lastResumption)
 	require.True(t, h.lastChanges()[0].IsDeferred())
 	require.False(t, h.lastChanges()[0].Postponed)
+}
+
+func TestVerifyingGoesBackOnlyForADeletionThatIsBeingRefiled(t *testing.T) {
+	h := withFiles(t, 10)
+	verified := func() (epoch uint64) {
+		require.NoError(t, h.Read(func(v *View) error {
+			begun, err := v.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}, BeforeRefilings: true, OnlyDeletions: true}, nil, dawn)
+			epoch = begun.GetView().GetContentEpoch()
+			return err
+		}))
+		return epoch
+	}
+	before := h.Meta().Epoch
+	h.write(&wire.Batch{}, withoutRoom(setReaders("o/r", "user:bob")))
+	require.Equal(t, h.Meta().Epoch, verified())
+	h.write(&wire.Batch{}, deleteName("o/r"))
+	require.Equal(t, before, verified())
+}
+
+// postponesAll changes so many repositories of 25 files, with no room for that.
+func postponesAll(t *testing.T, repos int) {
+	h := newHistory(t)
+	for i := range repos {
+		name := fmt.Sprint("o/r", i)
+		tree := []*wire.Run{{Object: h.newObject("tree"), Length: 1, ObjectSize: 1, Entries: 25}}
+		push := &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{Name: name, Commit: &wire.Commit{Id: "c1", Tree: tree}}}}
+		h.write(&wire.Batch{}, push, withoutRoom(setReaders(name, "user:ann")))
+	}
+	require.Equal(t, repos, len(h.refilingRepos())) //nolint:testifylint // Len would print them all.
+}
+
+func TestHundredsOfSmallRepositoriesArePostponed(t *testing.T) { postponesAll(t, 200) }
+
+func TestOverAThousandSmallRepositoriesArePostponed(t *testing.T) {
+	knownbug.Expect(t, "every search goes through the postponed refilings, so only about a thousand small ones can be")
+	postponesAll(t, 1100)
+}
+
+func TestPushesGoOnWhileGoingPublicIsPostponed(t *testing.T) {
+	h := withFiles(t, 10)
+	pending := h.push("o/r", "c2", 0)
+	h.write(&wire.Batch{}, withoutRoom(setPublic("o/r")))
+	h.publish(pending)
+	require.Equal(t, "c2 wait", h.sees(0, "ann", "bob"))
+	h.publish(h.push("o/r", "c3", 0))
+	require.Equal(t, "c3 wait", h.sees(0, "ann", "bob"))
+	h.idleFor(postponement)
+	h.refile()
+	require.Equal(t, "c3 c3", h.sees(0, "ann", "bob"))
 }

@@ -88,6 +88,16 @@ func (all refilings) lastWithNone(epoch uint64) uint64 {
 	return epoch
 }
 
+// lastWithNoDeletion is lastWithNone for the refilings of deleted repositories, whose files shards still have.
+func (v *View) lastWithNoDeletion(epoch uint64) uint64 {
+	for r := range v.refilings.at(epoch) {
+		if v.table.Word(r.Repo, epoch) == 0 {
+			return v.lastWithNoDeletion(r.Began - 1)
+		}
+	}
+	return epoch
+}
+
 // firstWithNone returns the oldest epoch, from a given one on, at which none holds. It returns 0 if a running one is in the way.
 func (all refilings) firstWithNone(epoch uint64) uint64 {
 	next := epoch
@@ -260,6 +270,9 @@ func (t *txn) followRefiling(r *wire.Refiling) *wire.Refiling {
 func (p *Pending) WaitsFor(r *wire.Refiling) bool {
 	if r == nil {
 		return false
+	}
+	if filed := access.Word(r.Filed); r.Postponed && !filed.IsPublic() && !filed.IsOpening() {
+		return p.Replaces // Whatever the goal, private files are in no stranger's sight.
 	}
 	hasWaitedForAnother := r.Since != 0 && p.AcceptedEpoch <= r.Began
 	mayGoFirst := hasWaitedForAnother || r.Postponed

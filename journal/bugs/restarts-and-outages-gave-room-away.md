@@ -1,0 +1,11 @@
+# Restarts and outages of shard processes gave the room for files away
+
+**How it showed.** A model that attacked the limit found both. Three restarts of a sole process took its tables to 11 MiB of 4, and to 5 on fed33ff0. An import during 40 s with both twins down took them to 21. Other owners then got 413.
+
+**Cause.** A process that had yet to open or weigh its replicas reported all of its room as free. Counting only lasting rows had just made that a second longer. And a promise ended 5 s after its push was published, though no shard had applied it.
+
+**Fix.** A report says if it lacks some tables, and the leader then keeps the lower figure. A promise ends only once some replica has reported that it is current.
+
+**Test.** `TestAProcessThatStartsGivesNoRoomAway`, `TestAPushKeepsItsRoomUntilSomeShardHasCaughtUp`.
+
+**Cost.** While every shard is down, pushes count at their worst case, and may get 503 before the room is really used. The leader still forgets a process after ten minutes, and a new leader knows none that is down. Pushes are then taken with no limit, since they must not need a shard.
