@@ -37,6 +37,9 @@ func (r Repo) AskRemote(ctx context.Context, dir, url string, fetched map[string
 		return cmd.text()
 	}
 	listed, err := ask("ls-remote", "--", url)
+	if err == nil && listed == "" && strings.HasPrefix(url, "http") {
+		err = scratch.ConfirmEmpty(ctx, url)
+	}
 	if err != nil {
 		return Listed{}, err
 	}
@@ -75,4 +78,23 @@ func (r Repo) borrowFrom(ctx context.Context, clone Repo) error {
 		}
 	}
 	return os.WriteFile(filepath.Join(r.Dir, "objects/info/alternates"), []byte(objects+"\n"), 0o600)
+}
+
+// ConfirmEmpty checks that it is a git server that lists no branch. Git reads
+// a proxy's bare "200 OK" as an empty repository too, but traces no packets for it.
+func (r Repo) ConfirmEmpty(ctx context.Context, url string) error {
+	trace := filepath.Join(r.Dir, "packets")
+	defer os.Remove(trace)
+	if err := os.WriteFile(trace, nil, 0o600); err != nil {
+		return err
+	}
+	r.Env = append(r.Env, "GIT_TRACE_PACKET="+trace)
+	listing, err := r.RunRemote(ctx, "ls-remote", "--heads", "--", url)
+	if err != nil {
+		return err
+	}
+	if packets, err := os.Stat(trace); err != nil || packets.Size() == 0 || listing != "" {
+		return errors.New("the remote lists no branch, but doesn't answer as a git server with an empty repository does")
+	}
+	return nil
 }

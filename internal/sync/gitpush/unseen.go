@@ -25,10 +25,10 @@ func (s *Source) Unseen(ctx context.Context, facts RefFacts) (map[string]bool, e
 	if err := errors.Join(remoteErr, movesErr); err != nil {
 		return nil, err
 	}
-	isBare, isWhole := clone.IsBare(ctx), !isNarrow(ctx, clone)
+	getsAll, isWhole := isMirror(ctx, clone), !isNarrow(ctx, clone)
 	unseen := map[string]bool{}
 	for _, ref := range lacking {
-		if isInReflog(moves, ref) || (isBare && isLeftOver(ctx, clone, ref.AcknowledgedCommit)) {
+		if isInReflog(moves, ref) || (getsAll && isLeftOver(ctx, clone, ref.AcknowledgedCommit)) {
 			continue
 		}
 		if url == "" {
@@ -38,8 +38,7 @@ func (s *Source) Unseen(ctx context.Context, facts RefFacts) (map[string]bool, e
 		listed, err := s.askRemote(ctx)
 		isAsFetched := fetched[ref.Ref] == ref.AcknowledgedCommit
 		switch {
-		// Git reads a proxy's bare "200 OK" as an empty listing.
-		case err != nil, len(listed.Refs) == 0:
+		case err != nil:
 			unseen[ref.Ref] = !isAsFetched && (isWhole || fetched[ref.Ref] != "")
 		case listed.Refs[ref.Ref] != "":
 			unseen[ref.Ref] = !isAsFetched && listed.Refs[ref.Ref] != ref.AcknowledgedCommit
@@ -53,19 +52,21 @@ func isProjectItself(ctx context.Context, clone git.Repo) bool {
 	return (clone.IsBare(ctx) || !hasRemote(ctx, clone)) && !isNarrow(ctx, clone)
 }
 
-// isNarrow reports a clone that was made to lack part of its remote, or whose settings can't be read.
+// isNarrow reports a clone that was made to lack part of its remote.
 func isNarrow(ctx context.Context, clone git.Repo) bool {
-	urls, err := clone.Remotes(ctx)
-	if err != nil || clone.IsShallow(ctx) {
-		return true
-	}
-	remote := remotes(urls).ownName()
-	refspecs := clone.RemoteSetting(ctx, remote, "fetch")
-	if slices.Contains(refspecs, "+refs/*:refs/*") {
-		return false
-	}
+	refspecs := ownSetting(ctx, clone, "fetch")
 	omitsBranches := len(refspecs) > 0 && !strings.Contains(strings.Join(refspecs, " "), "*")
-	return omitsBranches || slices.Contains(clone.RemoteSetting(ctx, remote, "tagopt"), "--no-tags")
+	omitsTags := slices.Contains(ownSetting(ctx, clone, "tagopt"), "--no-tags") && !isMirror(ctx, clone)
+	return omitsBranches || omitsTags || clone.IsShallow(ctx)
+}
+
+func isMirror(ctx context.Context, clone git.Repo) bool {
+	return slices.Contains(ownSetting(ctx, clone, "fetch"), "+refs/*:refs/*")
+}
+
+func ownSetting(ctx context.Context, clone git.Repo, key string) []string {
+	urls, _ := clone.Remotes(ctx) // If they can't be read, the push has failed already.
+	return clone.RemoteSetting(ctx, remotes(urls).ownName(), key)
 }
 
 // isInReflog reports a branch that was checked out in the clone, or a ref whose commit was made there.
@@ -75,7 +76,7 @@ func isInReflog(moves []git.Move, ref api.Ref) bool {
 	})
 }
 
-// isLeftOver reports a commit that a repository holds, and that none of its refs reaches. That stands in for a bare one's reflog.
+// isLeftOver reports a commit that a repository holds, and that none of its refs reaches. That stands in for a mirror's reflog.
 func isLeftOver(ctx context.Context, clone git.Repo, commit string) bool {
 	if !git.IsID(commit) {
 		return false

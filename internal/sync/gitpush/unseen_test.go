@@ -1,6 +1,8 @@
 package gitpush_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -192,4 +194,32 @@ func TestABranchThatItsRemoteHasLostGoesWithNoPruning(t *testing.T) {
 	w.Git("branch", "-D", "release")
 	delete(refs, "refs/heads/release")
 	w.pushes(refs)
+}
+
+func TestACommitThatABareCloneOnlyHoldsProvesNoTag(t *testing.T) {
+	w := newWithRefs(t)
+	upstream, url, refs := releasedProject(t)
+	for _, flags := range [][]string{nil, {"--no-tags", "--single-branch", "--reference", upstream.Path}} {
+		require.NoError(t, os.RemoveAll(w.Path))
+		upstream.Git(append([]string{"clone", "--bare", url, w.Path}, flags...)...)
+		w.pushes(refs)
+	}
+}
+
+func TestAnEmptyRemoteProvesALossAndABare200DoesNot(t *testing.T) {
+	proxy := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(proxy.Close)
+	for name, url := range map[string]string{"empty": pushtest.Init(t, t.TempDir(), "--bare").Path, "proxy": proxy.URL + "/o/r"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWithRefs(t)
+			w.Git("remote", "add", "origin", url)
+			w.Git("tag", "v1")
+			w.pushes(commits{"refs/tags/v1": w.first})
+			w.Git("tag", "--delete", "v1")
+			w.Prune()
+			_, err := w.try()
+			require.Equal(t, name == "proxy", err != nil, err)
+			require.Equal(t, name == "proxy", len(w.server.Refs("o/r")) > 0)
+		})
+	}
 }

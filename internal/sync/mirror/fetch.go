@@ -171,7 +171,7 @@ func (c clone) headIn(ctx context.Context, listing string) (_ git.Branch, commit
 		}
 	}
 	if len(refs) == 0 {
-		return git.Branch{}, "", c.confirmEmpty(ctx)
+		return git.Branch{}, "", c.ConfirmEmpty(ctx, c.url)
 	}
 	chosen, err := git.ChooseBranch(refs)
 	return chosen, refs[chosen.Ref], err
@@ -185,25 +185,6 @@ func branchOfHead(listing string) string {
 		}
 	}
 	return ""
-}
-
-// confirmEmpty checks that it is a git server that lists no branch. Git reads
-// a proxy's bare "200 OK" as an empty repository too, but traces no packets for it.
-func (c clone) confirmEmpty(ctx context.Context) error {
-	trace := filepath.Join(c.Dir, "packets")
-	defer os.Remove(trace)
-	if err := os.WriteFile(trace, nil, 0o600); err != nil {
-		return err
-	}
-	c.Env = append(c.Env, "GIT_TRACE_PACKET="+trace)
-	listing, err := c.RunRemote(ctx, "ls-remote", "--heads", "--", c.url)
-	if err != nil {
-		return err
-	}
-	if packets, err := os.Stat(trace); err != nil || packets.Size() == 0 || listing != "" {
-		return errors.New("the remote lists no branch, but doesn't answer as a git server with an empty repository does")
-	}
-	return nil
 }
 
 func (c clone) create(ctx context.Context, commit string) error {

@@ -18,9 +18,7 @@ func noteUsersWord(f *facts) action {
 	known := &f.known
 	doubtedAt := cmp.Or(known.AbsentAt, known.UnlikeAt)
 	if doubtedAt != "" && f.repo != nil && (doubtedAt != gitpush.LastCommit(f.repo) || f.hasRefusedRef()) {
-		known.AbsentAt, known.WasGone = "", false
-		known.Signs, known.UnlikeAt, known.HasLostPulls = signs{}, "", false
-		doubtedAt = ""
+		known.doubts = doubts{}
 	}
 	if doubtedAt == "" {
 		known.RefusedRef, known.RefusedAt = "", ""

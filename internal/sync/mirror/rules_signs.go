@@ -3,6 +3,8 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"io/fs"
+	"os"
 	"regexp"
 	"strings"
 
@@ -74,6 +76,34 @@ func (f *facts) whyUnlike() (string, action) {
 		return "", question
 	}
 	return "its URL no longer leads to the repository that was at " + was.Redirect, nil
+}
+
+// inheritDoubts is for a record that didn't push the server's commit. Another source's under the same --data may have, as before a list was renamed.
+func (s *step) inheritDoubts() error {
+	if s.repo == nil || s.target.remote.url == "" || s.target.listed != nil {
+		return nil
+	}
+	last := gitpush.LastCommit(s.repo)
+	knowsLast := func(known state) bool {
+		return (known.Commit == last && !known.IsCopied) || known.AbsentAt == last || known.UnlikeAt == last
+	}
+	if last == "" || knowsLast(s.known) {
+		return nil
+	}
+	data := os.DirFS(s.config.Data)
+	for _, given := range []string{"", s.repo.Name} {
+		names, _ := fs.Glob(data, "*/"+hash(recordID(s.target.key(), given))+recordSuffix) // The pattern is valid.
+		for _, name := range names {
+			text, _ := fs.ReadFile(data, name) // Its own source reports one that can't be read.
+			other, err := decodeState(text, "")
+			if err == nil && knowsLast(other) {
+				known := s.known
+				known.doubts = other.doubts
+				return s.save(known)
+			}
+		}
+	}
+	return nil
 }
 
 // hasMovedOn asks for the repository where it last was. The login goes along only if that is on the same host. A failure proves nothing.

@@ -165,3 +165,9 @@ func TestNamingAMirrorEndsTheDoubtThoughOnlyARefHasMoved(t *testing.T) {
 	w.pass()
 	require.Len(t, w.spur.Refs("o/r"), 3)
 }
+
+func TestAnotherSourceInTheSameDataKnowsOfAFork(t *testing.T) {
+	w, repo := withLostPullRequest(t)
+	w.config.Sources = []string{w.url + "/o/r"}
+	w.requireRefusedUntilNamed(repo)
+}

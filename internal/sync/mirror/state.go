@@ -26,18 +26,7 @@ type state struct {
 	IsCopied bool `json:"is_copied,omitzero"`
 	// Ancestor is an early commit in Commit's history. A force-push seldom replaces it.
 	Ancestor string `json:"ancestor,omitempty"`
-	// AbsentAt is the commit that the server had when the remote last said that there is no such repository. See noteAbsence.
-	AbsentAt string `json:"absent_at,omitempty"`
-	// WasGone says that no outage of its host explained that.
-	WasGone bool `json:"was_gone,omitzero"`
-	// Signs are those of the repository that was pushed. UnlikeAt is the commit that the server had when they ceased to match.
-	Signs    signs  `json:"signs,omitzero"`
-	UnlikeAt string `json:"unlike_at,omitempty"`
-	// HasLostPulls outlasts the count's return, since a fork gets pull requests of its own.
-	HasLostPulls bool `json:"has_lost_pulls,omitzero"`
-	// RefusedRef is one that either doubt has held back, and RefusedAt the commit that the server then had of it.
-	RefusedRef string `json:"refused_ref,omitempty"`
-	RefusedAt  string `json:"refused_at,omitempty"`
+	doubts
 	// Replaces is the place that its line in the list had before.
 	Replaces string `json:"replaces,omitempty"`
 	// ListedAs is the name that its path in an organisation last gave it.
@@ -51,6 +40,22 @@ type state struct {
 	HiddenVersion string `json:"hidden_version,omitempty"`
 
 	News news `json:"news,omitzero"`
+}
+
+// doubts is what tells whether a fork has taken a URL.
+type doubts struct {
+	// AbsentAt is the commit that the server had when the remote last said that there is no such repository. See noteAbsence.
+	AbsentAt string `json:"absent_at,omitempty"`
+	// WasGone says that no outage of its host explained that.
+	WasGone bool `json:"was_gone,omitzero"`
+	// Signs are those of the repository that was pushed. UnlikeAt is the commit that the server had when they ceased to match.
+	Signs    signs  `json:"signs,omitzero"`
+	UnlikeAt string `json:"unlike_at,omitempty"`
+	// HasLostPulls outlasts the count's return, since a fork gets pull requests of its own.
+	HasLostPulls bool `json:"has_lost_pulls,omitzero"`
+	// RefusedRef is one that either doubt has held back, and RefusedAt the commit that the server then had of it.
+	RefusedRef string `json:"refused_ref,omitempty"`
+	RefusedAt  string `json:"refused_at,omitempty"`
 }
 
 // hasOwnOrigin reports an origin that a push has left. Earlier releases didn't mark their copies, which have no ancestor.

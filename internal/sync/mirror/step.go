@@ -80,6 +80,9 @@ func (s *step) take(ctx context.Context, rules []rule) error {
 	if err := s.locate(ctx); err != nil {
 		return err
 	}
+	if err := s.inheritDoubts(); err != nil {
+		return err
+	}
 	for range maxActions {
 		s.name, s.epoch, s.now = s.id.Name, s.clusterEpoch.Load(), time.Now().UnixMilli()
 		s.surveyed = s.checks.surveyed()
