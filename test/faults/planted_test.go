@@ -139,6 +139,7 @@ type planting struct {
 	name    string
 	planted bug
 	rules   []checker.Rule
+	hasRefs bool
 	load    *checker.Load
 	record  string
 }
@@ -155,7 +156,7 @@ func (tr *trial) catches(pushes int64, then func(), bugs ...*planting) {
 	for _, b := range bugs {
 		b.record = filepath.Join(dir, b.name)
 		gateways := []string{behind(tr.T, tr.admin.URL, b.planted)}
-		b.load = startLoad(tr.T, checker.Config{Gateways: gateways, AdminToken: tr.AdminToken, Record: b.record, Seed: 61})
+		b.load = startLoad(tr.T, checker.Config{Gateways: gateways, AdminToken: tr.AdminToken, Record: b.record, Seed: 61, Refs: b.hasRefs})
 	}
 	for _, b := range bugs {
 		tr.awaitPushes(b, pushes)

@@ -88,6 +88,7 @@ type repository struct {
 	readers          register[[]string]
 	versions         register[version]
 	settings         []*write // the puts and patches that may have landed
+	branches         []string // every name that a push has given its default branch
 	root             *commit  // stands for no commit
 	heldBack         *commit  // stands for no commit too, to a new reader who must wait for a push
 	lifetime         window   // outside which it certainly doesn't exist

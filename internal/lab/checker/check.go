@@ -27,6 +27,7 @@ const (
 	RuleOneCommit Rule = "one-commit"
 	RuleInCommit  Rule = "in-commit"
 	RuleComplete  Rule = "complete"
+	RuleSearched  Rule = "searched"
 	RuleOrder     Rule = "order"
 	RuleCount     Rule = "count"
 	RuleCursor    Rule = "cursor"

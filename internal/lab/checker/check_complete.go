@@ -17,7 +17,7 @@ func (w *walk) completeness() map[*repository][]*commit {
 	for _, repo := range w.alive(w.whole) {
 		indexed := w.visible(w.User, repo, last.Snapshot, w.first)
 		fitting[repo] = indexed
-		if w.canRead(w.User, repo, w.whole) != certain || w.damaged[repo] {
+		if !w.owesAllOf(repo) {
 			continue
 		}
 		w.namedCommit(repo, indexed)
@@ -47,6 +47,34 @@ func (w *walk) completeness() map[*repository][]*commit {
 	return fitting
 }
 
+// owesAllOf reports a repository whose matches no change of access excuses. One that was in an export
+// at its start is owed whole, unless that says access_lost. A search owes it only to a caller who has it back.
+func (w *walk) owesAllOf(repo *repository) bool {
+	last := w.pages[len(w.pages)-1]
+	switch {
+	case w.damaged[repo]:
+		return false
+	case w.canRead(w.User, repo, w.whole) == certain:
+		return true
+	case !w.TellsOfLosses, last.Answer.Has(contract.ReasonAccessLost):
+		return false
+	}
+	wasIn := w.canRead(w.User, repo, w.first) == certain
+	if w.Export {
+		return wasIn || w.hasShown(repo)
+	}
+	return wasIn && w.canRead(w.User, repo, last.window) == certain
+}
+
+func (w *walk) hasShown(repo *repository) bool {
+	for at := range w.places {
+		if at.repo == repo {
+			return true
+		}
+	}
+	return false
+}
+
 type omissions struct {
 	unexcused []string     // paths
 	shards    map[int]bool // that must have been missing
@@ -54,7 +82,7 @@ type omissions struct {
 
 // omissions finds the matches at a commit that the walk didn't return.
 func (w *walk) omissions(c *commit, last *contract.Page) omissions {
-	found, variants := omissions{shards: map[int]bool{}}, w.variants(c.repo)
+	found, variants := omissions{shards: map[int]bool{}}, w.variants(c)
 	for path, blob := range c.tree {
 		excused, returned := w.blobs[blob]
 		switch {
@@ -93,7 +121,7 @@ func (w *walk) namedCommit(repo *repository, indexed []*commit) {
 	}
 	for _, name := range w.Query.Root.NamedRepos() {
 		name = strings.ToLower(name) + repo.suffix
-		isSelected := w.matcher.Admits(name) || repo.parent == nil && !w.Query.Root.HasRefs()
+		isSelected := w.admitsAs(name, indexed) == certain || repo.parent == nil && !w.Query.Root.HasRefs()
 		if isSelected && repo.named(name, w.first) == certain && w.pages[0].Answer.Commits[name] == "" {
 			w.broke(RuleForm, "commits lacks %s, which the query names", name)
 		}

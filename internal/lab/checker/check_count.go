@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -38,7 +39,7 @@ func (w *walk) count(p page) {
 		explained := false
 		for _, repo := range repos {
 			listed[repo] = true
-			explained = explained || w.mayCount(repo, p.Count, group.Files)
+			explained = explained || w.mayCount(repo, p.Count, group)
 		}
 		if !estimated && len(repos) > 0 && !explained {
 			w.broke(RuleCount, "it counts %d files in %s, which fits none of its commits", group.Files, group.Name)
@@ -51,36 +52,42 @@ func (w *walk) count(p page) {
 		w.broke(RuleCount, "its groups add up to %d files, and its total is %d", sum, p.Count.Files)
 	}
 	for _, repo := range w.alive(w.whole) {
-		if !listed[repo] && !w.mayCount(repo, p.Count, 0) {
+		if !listed[repo] && !w.mayCount(repo, p.Count, contract.Group{}) {
 			w.broke(RuleCount, "with the reasons %v it lacks %s", p.Count.Reasons, repo.names(w.whole))
 		}
 	}
+	if w.TellsOfLosses && w.Query.Root.HasRefs() {
+		w.namesAllSelected(&p.Count.Coverage, listed)
+	}
 }
 
-// mayCount reports whether a commit that the repository may be at has so many matching files.
-func (w *walk) mayCount(repo *repository, count *contract.Count, files int) bool {
+// mayCount reports whether a commit that the repository may be at fits its group, which is zero if it isn't listed.
+func (w *walk) mayCount(repo *repository, count *contract.Count, group contract.Group) bool {
 	excused := w.canRead(w.User, repo, w.whole) != certain || w.damaged[repo]
-	if excused && files == 0 {
+	if excused && group.Files == 0 && group.Commit == "" {
 		return true
 	}
 	return slices.ContainsFunc(w.visible(w.User, repo, count.Snapshot, w.first), func(c *commit) bool {
-		matching := w.matching(c)
-		if count.Has(contract.ReasonMissing) {
-			matching.least = 0
-		}
-		return matching.holds(files)
+		return (group.Commit == "" || group.Commit == c.id) && w.matching(c, &count.Coverage).holds(group.Files)
 	})
 }
 
-func (w *walk) matching(c *commit) (files span) {
-	variants := w.variants(c.repo)
+// matching bounds a commit's matches in an answer, which may lack the shards that have most of them.
+func (w *walk) matching(c *commit, answer *contract.Coverage) (files span) {
+	variants, byShard := w.variants(c), map[int]int{}
 	for path, blob := range c.tree {
 		matches := w.matches(variants, path, blob)
 		if matches == certain {
-			files.least++
+			byShard[shardOf(blob, w.firstShards, answer.Shards.Total)]++
 		}
 		if matches != impossible {
 			files.most++
+		}
+	}
+	fewestFirst := slices.Sorted(maps.Values(byShard))
+	for i, inShard := range fewestFirst {
+		if i < len(fewestFirst)-answer.Shards.Missing {
+			files.least += inShard
 		}
 	}
 	return files

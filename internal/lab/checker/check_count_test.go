@@ -40,7 +40,15 @@ func TestCountsAreJudged(t *testing.T) {
 			count := s.counts("ann", 1)
 			count.Partial, count.Reasons, count.Shards.Missing = true, []string{contract.ReasonMissing}, 1
 		}},
-		"an uncounted shard": {[]Rule{RuleForm}, func(s *story) {
+		"shorter than a shard explains": {[]Rule{RuleCount}, func(s *story) {
+			count := s.counts("ann", 0)
+			count.Exact, count.Partial, count.Reasons, count.Shards.Missing = false, true, []string{contract.ReasonMissing}, 1
+		}},
+		"the number of another commit than it names": {[]Rule{RuleCount}, func(s *story) {
+			s.push("c2", "c1", file("c", "word c"))
+			s.counts("ann", 3).Groups[0].Commit = "c1"
+		}},
+		"an uncounted shard": {[]Rule{RuleForm, RuleCount}, func(s *story) {
 			count := s.counts("ann", 1)
 			count.Exact, count.Partial, count.Reasons = false, true, []string{contract.ReasonMissing}
 		}},

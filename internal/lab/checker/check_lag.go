@@ -45,7 +45,7 @@ func (w *walk) lag(answer *contract.Coverage, fitting map[*repository][]*commit)
 		if w.showsHeldBack(repo, commits) {
 			due, heldBack = true, true
 		}
-		due = due && w.admits(repo) == certain
+		due = due && w.admitsAt(repo, commits) == certain
 		if commits[0] == repo.heldBack {
 			overdue = min(overdue, w.overdueIfHeldBack(repo, answer.Snapshot))
 		}
@@ -113,10 +113,6 @@ func (w *walk) showsHeldBack(repo *repository, commits []*commit) bool {
 		}
 	}
 	return false
-}
-
-func (w *walk) admits(repo *repository) certainty {
-	return across(repo.names(w.whole), func(name string) certainty { return sure(w.matcher.Admits(name)) })
 }
 
 // isBehind checks that a reported repository is readable and in scope, and lacks a push of that age.

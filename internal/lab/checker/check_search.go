@@ -80,6 +80,7 @@ func (j judge) search(s *search) error {
 		w.results(p.Answer)
 		w.order(p.Answer)
 	}
+	w.searchedRefs()
 	w.turnTo(w.pages[0], 0)
 	fitting := w.completeness()
 	for i, p := range w.pages {
@@ -137,9 +138,12 @@ func (w *walk) form(p page) {
 }
 
 // mayHaveLostAccess reports whether some repository in its scope may have been readable for only a part of a walk.
+// A search only suspects that such a one has a match, but an export knows.
 func (w *walk) mayHaveLostAccess() bool {
+	mayMatch := func(c *commit) bool { return w.matching(c, &w.pages[0].Answer.Coverage).most > 0 }
 	return w.MayLoseData || slices.ContainsFunc(w.alive(w.whole), func(repo *repository) bool {
-		return slices.ContainsFunc(repo.names(w.whole), w.matcher.AdmitsSomeOf) && w.canRead(w.User, repo, w.whole) == possible
+		mayBeLost := slices.ContainsFunc(repo.names(w.whole), w.matcher.AdmitsSomeOf) && w.canRead(w.User, repo, w.whole) == possible
+		return mayBeLost && (!w.Export || slices.ContainsFunc(w.indexed(repo, w.snapshot, w.first), mayMatch))
 	})
 }
 
@@ -163,7 +167,7 @@ func (w *walk) continues(before, after *contract.Page) {
 	if after.Snapshot != before.Snapshot {
 		w.broke(RuleCursor, "the snapshot changed from %s to %s", before.Snapshot, after.Snapshot)
 	}
-	for _, reason := range []string{contract.ReasonMissing, contract.ReasonBudget} {
+	for _, reason := range []string{contract.ReasonMissing, contract.ReasonBudget, contract.ReasonAccessLost} {
 		// An export's budget only says that it must be resumed.
 		if before.Has(reason) && !after.Has(reason) && (!w.Export || reason != contract.ReasonBudget) {
 			w.broke(RuleCursor, "%s was on the page before, and is gone", reason)
@@ -314,7 +318,7 @@ func (w *walk) location(location contract.Location, blob string) {
 		w.broke(RuleCursor, "%s %s is returned twice", location.Repo, path)
 	}
 	w.places[place{c.repo, path}] = true
-	if w.matches(w.variants(c.repo), path, blob) == impossible {
+	if w.matches(w.variants(c), path, blob) == impossible {
 		w.broke(RuleMatch, "%s %s doesn't match", location.Repo, path)
 	}
 }
@@ -353,7 +357,7 @@ func (w *walk) content(result contract.Result, a *contract.Page) (cut bool) {
 func (w *walk) linesAt(at contract.Location, text *oracle.Text, got []contract.Line, shown int) (all []contract.Line, err error) {
 	var matchers []*oracle.Matcher
 	if c := w.commits[at.Commit]; c != nil {
-		for _, doc := range w.variants(c.repo) {
+		for _, doc := range w.variants(c) {
 			doc.Path, doc.Text = at.RawPath(), text
 			if w.matcher.Matches(doc) {
 				matchers = append(matchers, w.matcher.At(doc))
@@ -381,11 +385,11 @@ func sizeOf(result contract.Result) int {
 	return len(encoded)
 }
 
-// variants returns a Doc for each name and settings that a repository may have had during the walk.
-func (w *walk) variants(repo *repository) (docs []oracle.Doc) {
-	for _, name := range repo.names(w.whole) {
-		for _, archived := range repo.archived.during(w.whole) {
-			if doc := (oracle.Doc{Repo: name, Archived: archived}); name != "" && !slices.Contains(docs, doc) {
+// variants returns a Doc for each name and settings that a commit's repository may have had during the walk.
+func (w *walk) variants(c *commit) (docs []oracle.Doc) {
+	for _, name := range c.repo.names(w.whole) {
+		for _, archived := range c.repo.archived.during(w.whole) {
+			if doc := (oracle.Doc{Repo: name, Branch: c.branch, Archived: archived}); name != "" && !slices.Contains(docs, doc) {
 				docs = append(docs, doc)
 			}
 		}

@@ -17,6 +17,7 @@ type commit struct {
 	base     *commit
 	children []*commit
 	depth    int
+	branch   string            // the name that its push gave the default branch
 	tree     map[string]string // blob ids by path
 
 	// Each of these is never if it didn't happen.
@@ -94,7 +95,10 @@ func (c *commit) onwards(by time.Duration) []*commit {
 // newCommit applies a push to its base, and keeps the contents that it carries in texts.
 func newCommit(w *write, base *commit, texts map[string]*oracle.Text) *commit {
 	c := &commit{id: w.Push.Commit, repo: base.repo, base: base, depth: base.depth + 1, tree: map[string]string{},
-		sent: never, known: never, shown: never}
+		branch: w.Push.Branch, sent: never, known: never, shown: never}
+	if !slices.Contains(c.repo.branches, c.branch) {
+		c.repo.branches = append(c.repo.branches, c.branch)
+	}
 	base.children = append(base.children, c)
 	if !w.Push.Full {
 		maps.Copy(c.tree, base.tree)

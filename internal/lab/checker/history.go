@@ -223,6 +223,17 @@ func (h *history) fencePushes() {
 }
 
 func (h *history) addSearch(s *search) {
+	for _, p := range s.Pages {
+		if p.Count == nil {
+			continue
+		}
+		if _, seen := h.snapshots[p.Count.Snapshot]; !seen {
+			h.snapshots[p.Count.Snapshot] = p.window
+		}
+		for _, group := range p.Count.Groups {
+			h.addSighting(group.Commit, p.Count.Snapshot, p.window, true)
+		}
+	}
 	for i, p := range s.answered() {
 		if total := p.Answer.Shards.Total; total > 0 && (h.firstShards == 0 || total < h.firstShards) {
 			h.firstShards = total

@@ -89,7 +89,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	l := &Load{config: config, live: map[int]string{}, header: header{
 		Version: recordVersion, Namespace: "chk" + strconv.FormatInt(now.UnixMicro(), 36), Seed: config.Seed,
 		Started: now, Gateways: config.Gateways, SnapshotAge: config.SnapshotAge, MayLoseData: config.MayLoseData, AllAreHuge: config.AllAreHuge,
-		OwnLines: !config.BeforeFormat6,
+		OwnLines: !config.BeforeFormat6, TellsOfLosses: !config.BeforeFormat6,
 	}}
 	for i := range userCount {
 		l.users = append(l.users, fmt.Sprintf("%s-u%d", l.header.Namespace, i))

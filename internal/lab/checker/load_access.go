@@ -78,6 +78,37 @@ func (w *repoWriter) shutOut(branch *repoWriter) {
 	w.resume(before, mostPages)
 }
 
+// leaveAndReturn is a reader who loses a repository for one request of a search and of an export, and then has it back.
+// Another export begins while they are out.
+func (w *repoWriter) leaveAndReturn() {
+	reader := oracle.Pick(w.Generator, w.users...)
+	grant := write{Kind: writePatch, Change: change{Readers: &[]string{"user:" + reader}}}
+	w.settle(grant)
+	if w.frozen {
+		return
+	}
+	paged := w.markers(reader)
+	paged.Request.Limit = 1
+	walks := []search{w.open(w.anyGateway(), paged), w.openExport(reader)}
+	w.settle(write{Kind: writePatch, Change: closed()})
+	for i := range walks {
+		walks[i] = w.turn(walks[i], 2)
+	}
+	walks = append(walks, w.openExport(reader))
+	if !w.frozen {
+		w.settle(grant)
+	}
+	for _, walk := range walks {
+		w.resume(walk, mostPages)
+	}
+}
+
+// openExport begins one that covers the writer's repository or ref, and that ends at once. The caller must resume it.
+func (w *repoWriter) openExport(user string) search {
+	scope := oracle.Pick(w.Generator, oracle.Only(w.name), w.amongRefs(w.everything()))
+	return w.open(w.anyGateway(), search{User: user, Query: oracle.Query{Root: scope}, Export: true, Request: contract.Search{TimeoutMS: 1}})
+}
+
 // fork returns a client for another goroutine.
 func (c client) fork() client { return client{c.Load, oracle.NewGenerator(c.Uint64(), 0)} }
 

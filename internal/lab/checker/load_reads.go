@@ -72,10 +72,23 @@ func (c client) keepSearching(gateway int) {
 		}
 		s := c.search(gateway, c.newSearch(names), pages)
 		if s.Export {
-			c.search(gateway, search{User: s.User, Query: s.Query, Count: true}, 1)
+			c.count(gateway, s)
 		}
 		if first := s.Pages[0].Answer; first != nil && c.OneIn(2) {
 			c.followUp(first, oracle.Pick(c.Generator, names...))
+		}
+	}
+}
+
+// count repeats a search as a count, and asks for the commits that it doesn't give. A number that is off by one may well fit another commit.
+func (c client) count(gateway int, s search) {
+	counted := c.search(gateway, search{User: s.User, Query: s.Query, Count: true}, 1).Pages[0].Count
+	if counted == nil {
+		return
+	}
+	for _, group := range counted.Groups {
+		if group.Commit == "" && group.Files > 0 {
+			c.read(gateway, read{User: admin, Name: group.Name, Snapshot: counted.Snapshot})
 		}
 	}
 }
@@ -129,8 +142,15 @@ func (c client) open(gateway int, s search) search {
 	return s
 }
 
-// resume follows the cursor. Later pages go to any gateway, and a failed one is tried again.
+// resume follows the cursor, and records the search.
 func (c client) resume(s search, pages int) search {
+	s = c.turn(s, pages)
+	c.recorder.add(event{Search: &s})
+	return s
+}
+
+// turn follows the cursor until the search has so many pages. Later ones go to any gateway, and a failed one is tried again.
+func (c client) turn(s search, pages int) search {
 	request := s.Request
 	for {
 		p := s.Pages[len(s.Pages)-1]
@@ -149,7 +169,6 @@ func (c client) resume(s search, pages int) search {
 		}
 		s.Pages = append(s.Pages, c.page(c.anyGateway(), s, request))
 	}
-	c.recorder.add(event{Search: &s})
 	return s
 }
 

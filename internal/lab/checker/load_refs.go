@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -93,4 +94,12 @@ func (c client) amongRefs(scope oracle.Node) oracle.Node {
 		return scope
 	}
 	return oracle.And(scope, c.RefTerms())
+}
+
+// branchName returns the default branch's name for a push, which now and then renames it.
+func (w *repoWriter) branchName() string {
+	if w.header.TellsOfLosses && w.OneIn(4) {
+		w.branch = oracle.Pick(w.Generator, oracle.DefaultBranch, oracle.OtherBranch)
+	}
+	return cmp.Or(w.branch, oracle.DefaultBranch)
 }

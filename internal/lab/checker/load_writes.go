@@ -35,6 +35,7 @@ type repoWriter struct {
 	id, slot int
 	name     string
 	head     string
+	branch   string
 	trees    map[string]map[string]string // contents by path, of the head and of its unanswered children
 	steps    int                          // that are left
 	etags    etags
@@ -110,6 +111,8 @@ func (w *repoWriter) step() {
 		w.rename(w.newRepoName())
 	case choice == 16:
 		w.openUp(w)
+	case choice == 23:
+		w.leaveAndReturn()
 	case choice == 24:
 		w.shutOut(w)
 	case choice < 20 && w.mayAbandon():
@@ -171,6 +174,10 @@ func (w *repoWriter) retire() bool {
 		delete(w.live, ref.id)
 	}
 	w.mu.Unlock()
+	if w.head != "" && w.OneIn(4) {
+		acrossDeletion := w.openExport(admin)
+		defer w.resume(acrossDeletion, mostPages)
+	}
 	if w.parent == nil && !w.frozen && w.mayAbandon() && w.OneIn(4) {
 		w.walkAway(write{Kind: writePut, Change: w.newSettings()})
 	}
@@ -276,7 +283,7 @@ func (w *repoWriter) newPush(full bool) write {
 	changes[markerPath] = contract.File{Path: markerPath, Content: "// " + push.Commit + "\n"}
 
 	if w.config.Refs && w.parent == nil {
-		push.Branch = oracle.DefaultBranch
+		push.Branch = w.branchName()
 	}
 	request := w.addressed(write{Kind: writePush, Push: push, Wait: w.OneIn(5) && !w.config.Starved})
 	tree := maps.Clone(old)

@@ -30,7 +30,7 @@ import (
 )
 
 // recordVersion is the version that is written. Each one only adds fields, so older records read as they are.
-const recordVersion = 4
+const recordVersion = 5
 
 // event is one line of a record. Exactly one field is set.
 type event struct {
@@ -53,6 +53,8 @@ type header struct {
 	MayLoseData bool          `json:"may_lose_data,omitempty"`
 	// OwnLines says that no location may get the lines of a side of an OR that fails there.
 	OwnLines bool `json:"own_lines,omitempty"`
+	// TellsOfLosses says that answers have access_lost, and name just the refs that they have searched.
+	TellsOfLosses bool `json:"tells_of_losses,omitempty"`
 }
 
 func (h *header) owners() [2]string { return [2]string{h.Namespace + "-a", h.Namespace + "-b"} }

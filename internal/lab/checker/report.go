@@ -126,6 +126,9 @@ func (r *Report) tallyWrite(w *write) {
 
 func (r *Report) tallySearch(h *history, s *search) {
 	for i, p := range s.Pages {
+		if s.Export && i > 0 && p.ok() {
+			r.Checked["resumed export"]++
+		}
 		switch {
 		case s.Export:
 			r.tallyCall("export", p.call)

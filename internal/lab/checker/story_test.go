@@ -151,7 +151,7 @@ func lagging(answer *contract.Page, seconds float64) {
 
 func (s *story) save(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "record")
-	record, err := newRecorder(path, &header{Version: recordVersion, Namespace: "ns", SnapshotAge: time.Minute, MayLoseData: s.mayLoseData})
+	record, err := newRecorder(path, &header{Version: recordVersion, Namespace: "ns", SnapshotAge: time.Minute, MayLoseData: s.mayLoseData, TellsOfLosses: true})
 	require.NoError(t, err)
 	for _, e := range s.events {
 		record.add(e)

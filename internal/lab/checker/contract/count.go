@@ -19,6 +19,8 @@ type Count struct {
 type Group struct {
 	Name  string `json:"name"`
 	Files int    `json:"files"`
+	// Commit comes with a count by ref.
+	Commit string `json:"commit,omitempty"`
 }
 
 // CountBy counts the locations that match, by "repo" or "ref".

@@ -238,6 +238,9 @@ type Closing struct {
 	Files int  `json:"files"`
 	// Cursor resumes an export that ended at its deadline.
 	Cursor string `json:"cursor,omitempty"`
+	// Refs names what ref: selected. MoreRefs says that there were too many to name.
+	Refs     []string `json:"refs,omitempty"`
+	MoreRefs bool     `json:"more_refs,omitempty"`
 }
 
 // Export is a whole export.

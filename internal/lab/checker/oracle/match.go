@@ -13,7 +13,9 @@ import (
 // Doc is a file at one location.
 type Doc struct {
 	// Repo is a repository's name, or the long name of one of its refs.
-	Repo, Path     string
+	Repo, Path string
+	// Branch is the name of a default branch. Empty stands for DefaultBranch.
+	Branch         string
 	Fork, Archived bool
 	Text           *Text
 }
@@ -161,25 +163,37 @@ func (c *compiled) matches(doc Doc) bool {
 }
 
 // Admits reports whether the query's repo:, org: and ref: terms leave a default branch or a ref a chance.
-func (m *Matcher) Admits(name string) bool { return m.admits(name, true) }
+func (m *Matcher) Admits(name, branch string) bool {
+	return m.admits(Doc{Repo: name, Branch: branch}, func(term Node) bool { return term.isOfRepo() || term.isRef() })
+}
 
 // AdmitsSomeOf reports whether its repo: and org: terms alone do.
-func (m *Matcher) AdmitsSomeOf(repo string) bool { return m.admits(repo, false) }
+func (m *Matcher) AdmitsSomeOf(repo string) bool { return m.admits(Doc{Repo: repo}, Node.isOfRepo) }
 
-func (m *Matcher) admits(repo string, byRefs bool) bool {
+// Searches is Admits with is:fork and is:archived too.
+func (m *Matcher) Searches(doc Doc) bool {
+	return m.admits(doc, func(term Node) bool {
+		isOfSettings := term.Op == OpIs && (term.Value == "fork" || term.Value == "archived")
+		return term.isOfRepo() || term.isRef() || isOfSettings
+	})
+}
+
+func (n Node) isOfRepo() bool { return n.Op == OpRepo || n.Op == OpOrg }
+
+func (m *Matcher) admits(doc Doc, isKnown func(Node) bool) bool {
 	return m.root.eval(func(term *compiled) truth {
-		if term.Op == OpRepo || term.Op == OpOrg || byRefs && term.isRef() {
-			return truthOf(term.holds(Doc{Repo: repo}))
+		if isKnown(term.Node) {
+			return truthOf(term.holds(doc))
 		}
 		return maybe
 	}) != no
 }
 
 func (c *compiled) holds(doc Doc) bool {
-	repo, ref := splitName(doc.Repo)
+	repo, _, _ := strings.Cut(doc.Repo, ":")
 	switch c.Op {
 	case OpRef, OpBranch:
-		return c.pattern.MatchString(ref)
+		return c.selects(doc)
 	case OpText:
 		return c.pattern.MatchString(doc.Path) || c.inContent(doc.Text)
 	case OpContent:

@@ -64,10 +64,10 @@ func TestGlobs(t *testing.T) {
 
 func TestAdmits(t *testing.T) {
 	word, repo := Term(OpText, "word"), Term(OpRepo, "O/a")
-	require.True(t, mustCompile(t, Query{Root: And(word, repo)}).Admits("o/a"))
-	require.False(t, mustCompile(t, Query{Root: And(word, repo)}).Admits("o/b"))
-	require.True(t, mustCompile(t, Query{Root: Or(word, repo)}).Admits("o/b"))
-	require.False(t, mustCompile(t, Query{Root: Not(Or(word, Term(OpOrg, "o")))}).Admits("o/b"))
+	require.True(t, mustCompile(t, Query{Root: And(word, repo)}).Admits("o/a", ""))
+	require.False(t, mustCompile(t, Query{Root: And(word, repo)}).Admits("o/b", ""))
+	require.True(t, mustCompile(t, Query{Root: Or(word, repo)}).Admits("o/b", ""))
+	require.False(t, mustCompile(t, Query{Root: Not(Or(word, Term(OpOrg, "o")))}).Admits("o/b", ""))
 }
 
 func TestCompareLines(t *testing.T) {

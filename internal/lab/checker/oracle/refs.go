@@ -1,13 +1,14 @@
 package oracle
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
 )
 
-// DefaultBranch is the name of every default branch that the oracle knows. No generated ref has it.
-const DefaultBranch = "main"
+// DefaultBranch is a default branch's first name, and OtherBranch the one that it may be renamed to. No generated ref has either.
+const DefaultBranch, OtherBranch = "main", "trunk"
 
 // refs differ only in case or in kind, begin with each other, and hold the query language's punctuation.
 var refs = []string{
@@ -20,7 +21,7 @@ func (g Generator) Ref() string { return Pick(g, refs...) }
 // RefTerms returns a choice among refs and default branches.
 func (g Generator) RefTerms() Node {
 	one := func() Node {
-		value := Pick(g, "*", "*", "HEAD", DefaultBranch, "dev", "release/*", "*1*", "{main,v1,Dev}", "@shop/core@2.0")
+		value := Pick(g, "*", "*", "HEAD", DefaultBranch, OtherBranch, "dev", "release/*", "*1*", "{main,v1,Dev}", "@shop/core@2.0")
 		term := Pick(g, Term(OpRef, value), Term(OpRef, value), Term(OpBranch, value), Term(OpRef, Pick(g, g.Ref(), "refs/tags/*")))
 		term.Variant = g.OneIn(3)
 		return term
@@ -48,8 +49,6 @@ var refWildcards = strings.NewReplacer(`\*`, `.*`, `\{`, `(`, `,`, `|`, `\}`, `)
 func refSource(term Node) string {
 	glob, prefix := term.Value, "refs/(heads|tags)/"
 	switch {
-	case glob == "HEAD":
-		glob, prefix = DefaultBranch, "refs/heads/"
 	case strings.HasPrefix(glob, "refs/"):
 		prefix = ""
 	case term.Op == OpBranch:
@@ -58,11 +57,10 @@ func refSource(term Node) string {
 	return "(?-i)^" + prefix + refWildcards.Replace(regexp.QuoteMeta(glob)) + "$"
 }
 
-// splitName takes a plain or a long name, and returns the repository and the ref.
-func splitName(name string) (repo, ref string) {
-	repo, ref, isRef := strings.Cut(name, ":")
-	if !isRef {
-		ref = "refs/heads/" + DefaultBranch
+// selects reports whether a ref: or branch: term holds.
+func (c *compiled) selects(doc Doc) bool {
+	if _, ref, isRef := strings.Cut(doc.Repo, ":"); isRef {
+		return c.pattern.MatchString(ref)
 	}
-	return repo, ref
+	return c.Value == "HEAD" || c.pattern.MatchString("refs/heads/"+cmp.Or(doc.Branch, DefaultBranch))
 }
