@@ -13,11 +13,12 @@ import (
 // the path, and nothing in git tells it from the original. So readers get no more from there without the host's id, or the user's word.
 // A proxy also answers so, for every path, while the host behind it is down. That doubt ends when the very commits return that are indexed.
 
-// noteUsersWord ends the doubts about a URL once the user has pushed what they held back, or a later commit.
+// noteUsersWord ends the doubts about a URL once the user has named it, or has pushed what they held back or a later commit.
 func noteUsersWord(f *facts) action {
 	known := &f.known
 	doubtedAt := cmp.Or(known.AbsentAt, known.UnlikeAt)
-	if doubtedAt != "" && f.repo != nil && (doubtedAt != gitpush.LastCommit(f.repo) || f.hasRefusedRef()) {
+	isOverruled := doubtedAt != "" && f.repo != nil && (doubtedAt != gitpush.LastCommit(f.repo) || f.hasRefusedRef())
+	if isOverruled || f.takeOver {
 		known.doubts = doubts{}
 	}
 	if doubtedAt == "" {

@@ -168,6 +168,8 @@ func TestNamingAMirrorEndsTheDoubtThoughOnlyARefHasMoved(t *testing.T) {
 
 func TestAnotherSourceInTheSameDataKnowsOfAFork(t *testing.T) {
 	w, repo := withLostPullRequest(t)
+	repo.Commit(files{"a": "refused"})
+	require.Error(t, w.once())
 	w.config.Sources = []string{w.url + "/o/r"}
 	w.requireRefusedUntilNamed(repo)
 }
