@@ -8,7 +8,10 @@ import (
 )
 
 // DefaultBranch is a default branch's first name, and OtherBranch the one that it may be renamed to. No generated ref has either.
-const DefaultBranch, OtherBranch = "main", "trunk"
+const (
+	DefaultBranch = "main"
+	OtherBranch   = "trunk"
+)
 
 // refs differ only in case or in kind, begin with each other, and hold the query language's punctuation.
 var refs = []string{
