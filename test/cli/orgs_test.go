@@ -230,6 +230,18 @@ func TestAListedProjectGetsNoReadersByItsShortName(t *testing.T) {
 	o.finds(o.AdminToken, "copyword")
 }
 
+func TestAListedProjectClosesNoPublicRepositoryByItsShortName(t *testing.T) {
+	t.Parallel()
+	host, o := newMockHost(newUser(t).site(t), "gitlab")
+	host.create("bank/web", "openword", true)
+	o.must("push", "--public", "--repo=bank/web", host.folder("bank/web"))
+	require.NoError(t, o.admin.PatchRepo(t.Context(), "bank/web", api.RepoPatch{Source: new("")}))
+	host.commit("bank/web", "copyword")
+	o.fails("is public, and Spur has no record")
+	o.finds(o.AdminToken, "copyword")
+	o.finds(stranger, "openword", "bank/web")
+}
+
 func TestAListingThatGoesWrongDeletesNothing(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"github", "gitlab"} {

@@ -170,6 +170,13 @@ func (id *Identity) Check(ctx context.Context, c *client.Client, repo *api.Repo)
 	return api.Errorf(api.CodeOtherSource, hint, "%s comes from %s, not from %s", id.Name, recorded.Place, id.Origin.Place)
 }
 
+// MayClose reports whether this source may make a public repository private, so as to take it. Any source that
+// holds its commit could adopt it afterwards, so one that has files but no source must have been named.
+func (id *Identity) MayClose(ctx context.Context, c *client.Client, repo *api.Repo) bool {
+	isNamed := id.TakeOver || id.Adopt || strings.EqualFold(id.GivenName, repo.Name)
+	return (isNamed || !isSourceless(repo)) && id.Check(ctx, c, repo) == nil
+}
+
 func (id *Identity) errReplaced() error {
 	return api.Errorf(api.CodeOtherSource, "To start afresh, use 'spur repo delete'. If its history was rewritten, or to let the new one take over its readers, give its name with --repo.",
 		"%s is now another repository than the one that %s holds", id.Origin.Place, id.Name)

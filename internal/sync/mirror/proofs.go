@@ -29,7 +29,7 @@ func (s *step) check(ctx context.Context, p proof) (bool, error) {
 	case hasMovedOn:
 		return s.hasMovedOn(ctx), ctx.Err()
 	case mayTake:
-		return s.id.Check(ctx, s.config.Client, s.repo) == nil, nil
+		return s.id.MayClose(ctx, s.config.Client, s.repo), nil
 	}
 	reason, err := s.whyNotPublic(ctx)
 	if reason != "" {

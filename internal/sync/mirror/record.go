@@ -37,6 +37,8 @@ type record struct {
 	state state
 	// lost is a time by which its source had ceased to list it, or zero. It isn't saved.
 	lost time.Time
+	// publishing names the repository that a push under way may create as public, or is "". It isn't saved.
+	publishing string
 
 	// refMemory isn't saved. Only the record's jobs use it, and those take turns.
 	refMemory gitpush.RefMemory

@@ -451,6 +451,10 @@ func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
 		return gitpush.Result{}, err
 	}
 	local.Origin.Notes = a.notes
+	if a.public {
+		a.public = s.target.record.beginPublishing(local.Name)
+		defer s.target.record.endPublishing()
+	}
 	return gitpush.Push(ctx, s.config.Client, local, gitpush.Options{
 		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait, Refs: s.selection,
 		ContinuesAny: func(commits []string) (bool, error) { return s.continuesAny(ctx, commits) },

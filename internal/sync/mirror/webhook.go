@@ -116,11 +116,13 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 		}
 		if meant {
 			err = errors.Join(err, t.record.update(func(s *state) { e.note(t, s, time.Now().UnixMilli()) }))
+			m.forestallPublishing(ctx, t.record)
 			// The job may have to wait for a long fetch. If this fails, the job tries again, and logs why.
 			_ = m.follow(ctx, t, closing)
 		}
 		if e.private != nil && !e.group && e.isAt(t, e.path+wikiSuffix) && (e.isFrom(t) || !ownHostOnly) {
 			err = errors.Join(err, t.record.update(func(s *state) { s.Host.see(*e.private, time.Now().UnixMilli()) }))
+			m.forestallPublishing(ctx, t.record)
 			_ = m.follow(ctx, t, closing) // Otherwise the next pass does.
 		}
 		if meant || e.mayConcern(t) {
