@@ -117,3 +117,18 @@ It still gave 7 partial answers of about 0.9 s each, all begun within 1.5 s of t
   proxies now keep the listener that they were given.
 - That a healthy cluster never answers 503. Three clusters did at the same second, when the shared disk stalled etcd for 15 s
   or more. The API tests still treat a 503 as a failure, so a disk that stalls fails them.
+
+## What other recorders found, and this one missed
+
+| Kind of bug | Why it was missed | Now |
+|---|---|---|
+| An export or a search drops a repository in silence | A repository was owed only if its reader had it throughout. And no client held an export across a change | Without `access_lost` it is owed. Writers hold exports across deletions, and a reader leaves and returns in mid-walk |
+| `access_lost` with nothing lost | Any doubtful repository in scope excused it | In an export it needs a possible match |
+| A ref is named as searched and wasn't, or the reverse | The closing `refs` weren't read | The rule `searched`, also for counts |
+| Lag of a default branch that is being renamed | Every default branch was `main` | Pushes rename it, and each commit has its own name |
+| A count that is off by one | It could fit another of the commits that were under way | The commit is taken from the group, or read at the count's snapshot. 63 of 63 such planted errors were caught. With shards missing, a count may lack only what so many can hold |
+
+On a build from before those fixes, two runs of half a minute found a resumed export of a deleted ref twice, and a search's silent gap once. The other rules are shown by made-up records and planted faults.
+The load has no owner with over 32 repositories and no blob with 1,000 locations, so it doesn't reach the two bugs that needed those.
+
+A wrong guess: that `refs` has all that the names select. `is:fork` and `is:archived` rightly narrow it too.

@@ -181,3 +181,17 @@ Seed 2 of `TestRandomHistoriesOfAStore` failed in 11 of 96 runs. Objects have ra
 
 `TestEarlierReleaseLeavesUpgradedDataAlone` stopped `spur up` once its replicas were indexed again, and expected fed33ff0 to refuse the folder. But `spur up` tries to finish the upgrade only once a second, and until then going back is allowed.
 It failed in two runs of two on six cores. It now waits for the new format, and asserts all that it did.
+
+## The last tests that asked again
+
+`harness.Unstalled` is gone. Its two remaining callers run on the build whose round trips get 30 s, judge their first answer, and still allow 5 ms of counted work. The count is also asked once of the usual build, where it must be whole or say why not.
+
+`TestTheCheckerCatchesAbandonedWritesThatLandLate` gave all 400 pushes one deadline, which measured the machine. Each 20 now have that deadline, as in the other fault tests. It passed at a load of 130 to 180, as did the two below.
+There the thinnest margin of a planted bug was 13 violations, where it had been 3.
+
+Two tests can still fail if their processes stall. We forced that by pausing them, and left both as they are.
+
+| Test | With a pause | What was tried |
+|---|---|---|
+| `TestASoleReplicaIndexesLate` | After 4 s, four shards are missing. The leader has rightly taken their process for down, and published without it | It passes on a build that waits 30 s for that. But it is the only test that starves a process for a minute, and it would no longer see one taken for down by mistake |
+| `TestWeakRegexes` | 1.5 s uses up the default timeout before any cost is measured | On the build whose round trips get 30 s, the answer is `budget`, which is right. A longer timeout would also raise what is affordable. To ask again after `budget` would hide the bug that the test once found |

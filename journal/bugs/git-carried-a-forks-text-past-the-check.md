@@ -9,7 +9,7 @@ And it refused own work after `rebase --rebase-merges`, `merge -s resolve`, an e
 
 **Fix.** A fork's new file counts where its folder has left the project, and we change one of its base name. Only stashes are skipped, and content decides what is binary. A push to a URL of another owner or name counts as another remote's.
 The first version went by the base name alone, and a tester showed that two unrelated `README.md` then stopped a push. It also let one commit for another author vouch for all of theirs.
-Once `git fetch --prune` has removed the only record of a push to a fork, that commit is like any that was written there, and counts as the project's.
+Once `git fetch --prune` has removed the only record of a push to a fork, that commit is like any that was written there, and counts as the project's. `TestSomeOwnWorkLooksJustLikeAForks` finds the two clones alike, and `TestACommitThatWentOnlyToAForkStaysAGuessAfterPruning` stays marked. A push URL that is still set tells nothing of any one commit.
 
 **Tests.** `TestAForksTextIsAGuessWhereverGitCarriesIt`, `TestAnAbandonedBranchHoldsUpNoWorkInOtherFiles`, and new cases of `TestWorkThatWasWrittenHereIsFollowedBesideAFork`.
 

@@ -12,6 +12,8 @@
 | MCP doesn't tell of lag on a page with a cursor | Fixed earlier | |
 | A commit that went only to a private fork is published, if its remote has been removed | So it is, by reading. It was written in the project's clone, and [counts as its own](../proving-a-commit.md) from then on: `spur up` publishes it before any `git push` | |
 | JGit may leave an empty `packed-refs`, which passes for damage | Not run, since Debian's `jgit` doesn't start. A crash leaves the same file, so to trust it would delete refs. The error says to remove it | |
+| An old webhook with an earlier repository's id makes a mirrored URL private until `--repo` | So it does. An older repository that moves to the path sends the same, so the outcome stays that neither leaks nor deletes | |
+| `git subtree add --squash`, and a new e-mail address for the whole history, need `--repo` where others can read | So they do. The first brings another project's commits, and the second keeps no proved author | |
 | ssh remotes | A stand-in for ssh that hung held a push for 15 s, and the push was refused. No real ssh server was tried | |
 
 **The random histories** ran against a model of the server alone. Three seeds now also run against real processes, behind a proxy that loses answers and refuses pushes. They found nothing new.

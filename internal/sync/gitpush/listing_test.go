@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // runScript runs shell commands in a work tree. `c NAME` commits a new file, as of a day that its name's length gives.
@@ -241,6 +242,10 @@ func TestSomeOwnWorkLooksJustLikeAForks(t *testing.T) {
 			`(cd ../up; c b); git pull; git -C ../up reset --hard HEAD~; git fetch`,
 			`(cd ../fork; c b); git -c url.../fork.insteadOf="$(git remote get-url origin)" pull; git fetch`,
 		},
+		"a push to a fork that has been pruned": {
+			`(cd ../up; c b); git pull; c cc; git fetch --prune`,
+			`(cd ../up; c b); git pull; c cc; git -c remote.origin.pushurl=../fork push origin main:private; git fetch --prune`,
+		},
 		"a fetch that has failed": {
 			`(cd ../up; c b); git pull; rm -rf ../up; git fetch || true`,
 			`(cd ../fork; c b); u=$(git remote get-url origin); git remote set-url origin ../fork; git pull; git remote set-url origin "$u"
@@ -262,4 +267,11 @@ func TestSomeOwnWorkLooksJustLikeAForks(t *testing.T) {
 		require.Contains(t, own, "Fast-forward", name)
 		require.Equal(t, own, after(pair[1]), name)
 	}
+}
+
+func TestACommitThatWentOnlyToAForkStaysAGuessAfterPruning(t *testing.T) {
+	knownbug.Expect(t, "work for a fork passes for the project's once git has dropped the record of its push")
+	s, repo, _, fork := sharedClone(t)
+	runScript(repo, "c b; git remote set-url --push origin "+fork.Path+"; git push origin main:private; git fetch --prune")
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
 }

@@ -23,12 +23,10 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/blob"
-	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
@@ -36,9 +34,6 @@ const (
 	// maxAttempts allows for other pushers, and for blobs and files that go
 	// away meanwhile. Each such conflict means that someone made progress.
 	maxAttempts = 8
-	// Polling for a commit to be searchable begins after firstAwait, which a small push takes, and slows to awaitEvery.
-	firstAwait = 20 * time.Millisecond
-	awaitEvery = 200 * time.Millisecond
 )
 
 // kind says what a push does with a path.
@@ -568,26 +563,3 @@ func Empty(ctx context.Context, c *client.Client, repo *api.Repo, wait bool) err
 
 // noCommit stands for a repository whose last branch was deleted, as it does in git's own protocol.
 const noCommit = "0000000000000000000000000000000000000000"
-
-// await returns once the commit, or one pushed after it, is searchable.
-func await(ctx context.Context, c *client.Client, name, commit string) error {
-	began := time.Now()
-	for pause := firstAwait; ; pause = min(2*pause, awaitEvery) {
-		repo, err := c.Repo(ctx, name)
-		if err != nil {
-			return err
-		}
-		isIndexed := repo.IndexedCommit == commit || repo.IndexedCommit == repo.AcknowledgedCommit
-		if isIndexed && !lagsSince(began, repo.LagSeconds) {
-			return nil
-		}
-		if !wait.Sleep(ctx, pause) {
-			return ctx.Err()
-		}
-	}
-}
-
-// lagsSince reports a lag that is of a push from before a time. Commits don't show that if they went there and back.
-func lagsSince(began time.Time, lagSeconds float64) bool {
-	return lagSeconds > time.Since(began).Seconds()
-}

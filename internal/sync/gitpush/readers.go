@@ -48,12 +48,19 @@ func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) st
 
 // mayRefuseGuess is false only for a repository that is known to have no readers, and isn't to get any.
 func (p *pusher) mayRefuseGuess(ctx context.Context) bool {
-	repo, err := p.client.Repo(ctx, p.source.Name)
-	if err != nil || repo.Public || p.options.publishes() {
-		return true
+	mayBeShared, err := p.mayBeShared(ctx, p.source.Name)
+	return mayBeShared || err != nil || p.options.publishes()
+}
+
+func (p *pusher) mayBeShared(ctx context.Context, name string) (bool, error) {
+	repo, err := p.client.Repo(ctx, name)
+	if err != nil {
+		return false, err
 	}
-	hasReaders, err := p.mayHaveReaders(ctx, repo)
-	return hasReaders || err != nil
+	if repo.Public {
+		return true, nil
+	}
+	return p.mayHaveReaders(ctx, repo)
 }
 
 // errGuess is the refusal of a guess, in the words of the command line.

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
-	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
@@ -111,29 +109,6 @@ func (o RefOutcome) errStale() error {
 		}
 	}
 	return nil
-}
-
-const (
-	// worthAwaiting is an upload that takes about as long to send again as to become searchable.
-	worthAwaiting = 1 << 20
-	// longestAwait is far more than shards that are up need for a usual repository.
-	longestAwait = 10 * time.Second
-)
-
-// uploadWaiter lets a large upload become searchable before the next ref is sent. Until then the server says that
-// it lacks that content, and the next ref has most of it too. A push needs no shard, so after one wait in vain there are no more.
-type uploadWaiter struct {
-	client     *client.Client
-	hasGivenUp bool
-}
-
-func (w *uploadWaiter) await(ctx context.Context, last Result) {
-	if w.hasGivenUp || last.Searchable || last.Bytes < worthAwaiting {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, longestAwait)
-	defer cancel()
-	w.hasGivenUp = await(ctx, w.client, last.Repo, last.Commit) != nil
 }
 
 // IsUnreadable reports a push that failed because git couldn't read the source.
@@ -244,12 +219,8 @@ func (r RefPush) refuseFork(ctx context.Context) error {
 	if p.doubt == "" {
 		return nil
 	}
-	repo, err := r.Client.Repo(ctx, r.Default.Repo)
-	if err != nil {
-		return err
-	}
-	hasReaders, err := p.mayHaveReaders(ctx, repo)
-	if hasReaders || repo.Public {
+	mayBeShared, err := p.mayBeShared(ctx, r.Default.Repo)
+	if mayBeShared {
 		return p.errGuess()
 	}
 	return err
@@ -275,29 +246,4 @@ func (o *RefOutcome) deleteAll(ctx context.Context, c *client.Client, repo strin
 		}
 	}
 	return nil
-}
-
-// AwaitRefs returns once each selected ref has been seen with its commit of now, or a later one, searchable.
-func AwaitRefs(ctx context.Context, c *client.Client, repo string, selection Selection) error {
-	began := time.Now()
-	first, err := ListRefs(ctx, c, repo)
-	awaited := map[string]string{}
-	for _, ref := range first {
-		if selection.Has(ref.Ref) && (ref.IndexedCommit != ref.AcknowledgedCommit || ref.LagSeconds > 0) {
-			awaited[ref.Ref] = ref.AcknowledgedCommit
-		}
-	}
-	isBehind := func(ref api.Ref) bool {
-		commit, isAwaited := awaited[ref.Ref]
-		isIndexed := ref.IndexedCommit == commit || ref.IndexedCommit == ref.AcknowledgedCommit
-		return isAwaited && (!isIndexed || lagsSince(began, ref.LagSeconds))
-	}
-	refs := first
-	for err == nil && slices.ContainsFunc(refs, isBehind) {
-		if !wait.Sleep(ctx, awaitEvery) {
-			return ctx.Err()
-		}
-		refs, err = ListRefs(ctx, c, repo)
-	}
-	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // releasedProject returns the URL of a project with a branch and a tag outside main's history, and those refs.
@@ -221,5 +222,16 @@ func TestAnEmptyRemoteProvesALossAndABare200DoesNot(t *testing.T) {
 			require.Equal(t, name == "proxy", err != nil, err)
 			require.Equal(t, name == "proxy", len(w.server.Refs("o/r")) > 0)
 		})
+	}
+}
+
+func TestABareCloneOfOneBranchDeletesNoOther(t *testing.T) {
+	knownbug.Expect(t, "a bare clone of one branch passes for a host that has deleted the others")
+	w := newWithRefs(t)
+	upstream, url, refs := releasedProject(t)
+	for _, flag := range []string{"--no-single-branch", "--single-branch"} {
+		require.NoError(t, os.RemoveAll(w.Path))
+		upstream.Git("clone", "--bare", flag, url, w.Path)
+		w.pushes(refs)
 	}
 }
