@@ -98,7 +98,7 @@ another process still on that feeder, so the wait can end before the starved one
 A starved process is now kept from the store as well. We inferred this from the code and the order of the late pushes, and didn't reproduce it.
 
 `TestNoSingleFaultDuringAPushMakesAShardMissing` found 25 files with `word2x`, where it had pushed 24. It also pushes 160,000 lines of random base32, which hold a given word of six such letters about once in 300 pushes, and a search ignores case. The test's words now have an underscore.
-The 25th file wasn't in the log, so this too is inferred. No limit, load or seed changed in either test.
+The 25th file wasn't in the log, so this too is inferred. Random letters of that length held a given word 7 times in 1,500. No limit, load or seed changed in either test.
 
 ## The late replica, reproduced
 
