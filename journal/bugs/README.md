@@ -25,6 +25,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A pause of the catalogs ended an export](export-ended-with-a-pause-of-the-catalogs.md)
 - [Clones deleted refs that their remote still had](clones-deleted-what-their-remote-still-had.md)
 - [Git carried a fork's text past the check](git-carried-a-forks-text-past-the-check.md)
+- [Going back to fed33ff0 left the slice log](going-back-left-the-slice-log.md)
+- [The slice log filled a disk for good](slice-log-filled-a-disk.md)
 - [`spur adopt-store` as root left a cluster that couldn't start](adopt-store-as-root.md)
 - [`spur adopt-store` refused the first release's own folder](first-releases-store-was-not-adopted.md)
 - [The new proofs of a commit had holes](holes-in-the-proofs-of-a-commit.md)

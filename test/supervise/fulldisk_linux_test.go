@@ -4,10 +4,12 @@ package supervise_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -76,6 +78,34 @@ func TestSearchesGoOnWhileTheOnlyDiskIsFull(t *testing.T) {
 		return err
 	})
 	awaitFound(t, c.URL, c.AdminToken, `"needle 2"`)
+}
+
+func TestForksThatWouldFitDoNotFillAShardsDisk(t *testing.T) {
+	t.Parallel()
+	disk := smallDisk(t)
+	if disk == "" {
+		return
+	}
+	c := harness.NewCluster(t)
+	store := c.Dir
+	c.Dir = filepath.Join(disk, "data")
+	c.Start("--store", store, "--shards=1", "--nodes=1")
+	filler, err := os.Create(filepath.Join(disk, "filler"))
+	require.NoError(t, err)
+	defer filler.Close()
+	fill(t, filler)
+	info, err := filler.Stat()
+	require.NoError(t, err)
+	require.NoError(t, filler.Truncate(info.Size()-24<<20))
+
+	var text strings.Builder
+	for text.Len() < 900<<10 {
+		fmt.Fprintln(&text, rand.Text())
+	}
+	for fork := range 60 {
+		files := []contract.File{{Path: "a.txt", Content: text.String()}}
+		harness.PushSearchable(t, c.Admin, contract.Push{Repo: fmt.Sprintf("fork%d/r", fork), Commit: "1", Full: true, Files: files})
+	}
 }
 
 func fill(t *testing.T, file *os.File) {

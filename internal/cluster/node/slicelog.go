@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,7 +19,13 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-const sliceFileName = "slices-%016x"
+// sliceFileName is one that fed33ff0 takes for a leftover. So going back to that release leaves no deleted content behind.
+const sliceFileName = "writeaheadslices.segment-%016x"
+
+// freePerLogged bytes of the disk stay free for each that a log takes. The save that ends its need for them needs room too.
+const freePerLogged = 4
+
+var errShortOfRoom = errors.New("the disk is too full to keep a push's slice until the next save")
 
 // sliceLog is a replica's write-ahead log. It holds the slices that the replica has staged, until a save has their pushes.
 // So a replay after a crash needs no bundle for a push that was ever searched here, and the store may be lost in the same crash.
@@ -211,6 +218,18 @@ func (f *sliceFile) syncTo(size int64) error {
 }
 
 func (l *sliceLog) isEmpty() bool { return len(l.sizes()) == 0 }
+
+// hasRoom reports whether the log may grow by some bytes, on a disk that has so many free.
+func (l *sliceLog) hasRoom(bytes int, free uint64) bool {
+	total := int64(bytes)
+	for _, size := range l.sizes() {
+		total += size
+	}
+	return uint64(total)*freePerLogged <= free
+}
+
+// drop removes all the files.
+func (l *sliceLog) drop() error { return l.trim(math.MaxUint64, nil) }
 
 // trim is called once a save has every push that was accepted by an epoch, but for some pending ones. It removes the files that
 // no other push relies on. Later slices go to a new file, so that the rest can go in turn.

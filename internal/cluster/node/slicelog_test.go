@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -97,4 +98,9 @@ func TestATornOrSpoiltSliceIsLeftToTheStoreAndLoggedAgain(t *testing.T) {
 			l.mustTrim(t, 1)
 		}
 	}
+}
+
+func TestTheLastReleaseTakesTheSliceLogForALeftover(t *testing.T) {
+	const leftoverInFed33ff0 = `^\.?(manifest-[0-9a-f]{16}-|[a-z2-7]{16}\.(seg|loc|paths|long))`
+	require.Regexp(t, leftoverInFed33ff0, fmt.Sprintf(sliceFileName, 1))
 }

@@ -265,7 +265,12 @@ func (r *replica) fetch(ctx context.Context, part share, attempt int, timeout ti
 }
 
 func (r *replica) logSlice(part share, data []byte) {
-	r.attempt("save", func() error { return r.sliceLog.add(part.key(), data, part.acceptedBy) })
+	r.attempt("save", func() error {
+		if free := diskFree(r.dir); free != nil && !r.sliceLog.hasRoom(len(data), *free) {
+			return errShortOfRoom
+		}
+		return r.sliceLog.add(part.key(), data, part.acceptedBy)
+	})
 }
 
 // fetchStored returns that slice as it is stored. Unless the process has it, each attempt asks the next feeder.

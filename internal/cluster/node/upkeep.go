@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/pacing"
+	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -220,6 +221,9 @@ func (r *replica) save(ctx context.Context) error {
 	epoch := r.applied.Load()
 	pending := r.engine.Pending() // In this order, any other push of that epoch is over before the save.
 	saved, err := r.engine.Save(ctx)
+	if durable.IsFull(err) {
+		return errors.Join(err, r.sliceLog.drop()) // It may have the room that the next save needs, and the store has its slices too.
+	}
 	if err != nil {
 		return err
 	}

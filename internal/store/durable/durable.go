@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -44,3 +45,6 @@ func WriteFile(path string, data []byte) error {
 	}
 	return Sync(dir)
 }
+
+// IsFull reports whether an error is that of a full disk, or of a quota that is used up.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }

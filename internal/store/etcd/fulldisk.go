@@ -1,12 +1,11 @@
 package etcd
 
 import (
-	"errors"
-	"syscall"
-
 	"go.etcd.io/etcd/client/pkg/v3/logutil"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/spur-search/spur/internal/store/durable"
 )
 
 // newEtcdLogger leaves out warnings, which come many times a second while a peer is down.
@@ -23,14 +22,10 @@ type exitIfDiskIsFull struct{ exit zapcore.CheckWriteHook }
 func (h exitIfDiskIsFull) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 	for _, field := range fields {
 		cause, _ := field.Interface.(error)
-		if isFullDisk(cause) {
+		if durable.IsFull(cause) {
 			h.exit.OnWrite(entry, fields)
 			return
 		}
 	}
 	zapcore.WriteThenPanic.OnWrite(entry, fields)
-}
-
-func isFullDisk(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

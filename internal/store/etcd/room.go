@@ -17,6 +17,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/store/durable"
 )
 
 const (
@@ -53,7 +55,7 @@ func (g *roomGuard) intercept(ctx context.Context, req any, _ *grpc.UnaryServerI
 	if !isWrite(req) {
 		return handle(ctx, req)
 	}
-	if err := g.findRoom(); isFullDisk(err) { // Any other fault is left for etcd to meet.
+	if err := g.findRoom(); durable.IsFull(err) { // Any other fault is left for etcd to meet.
 		g.warnings.Do(func() {
 			g.Log.Error("the disk is full, so all writes are refused until there is room", "folder", g.Dir, "error", err)
 		})
