@@ -63,8 +63,10 @@ type Batch struct {
 	FloorLimit *uint64 `protobuf:"varint,50,opt,name=floor_limit,json=floorLimit,proto3,oneof" json:"floor_limit,omitempty"`
 	// The snapshots whose pins exports have renewed since the last entry, so that a later leader knows of them.
 	ExportPins []uint64 `protobuf:"varint,60,rep,packed,name=export_pins,json=exportPins,proto3" json:"export_pins,omitempty"`
-	// For seconds, half or more of the gateways, or most machines, have not reached this leader. A catalog that gateways keep calling takes over.
+	// No gateway has reached this leader for seconds. A catalog that they do reach takes over.
 	Deaf bool `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	// How many gateways reach this leader, or zero if it can't tell yet. A catalog that more keep calling takes over.
+	GatewaysHeard uint32 `protobuf:"varint,640,opt,name=gateways_heard,json=gatewaysHeard,proto3" json:"gateways_heard,omitempty"`
 	// This leader can't copy the log to the store, or can't checkpoint. A catalog whose store works takes over.
 	Ailing bool `protobuf:"varint,140,opt,name=ailing,proto3" json:"ailing,omitempty"`
 	// If set: the leader's newest object of the archive, which the log hasn't named before.
@@ -270,6 +272,13 @@ func (x *Batch) GetDeaf() bool {
 		return x.Deaf
 	}
 	return false
+}
+
+func (x *Batch) GetGatewaysHeard() uint32 {
+	if x != nil {
+		return x.GatewaysHeard
+	}
+	return 0
 }
 
 func (x *Batch) GetAiling() bool {
@@ -5674,7 +5683,8 @@ type Meta struct {
 	// As in the newest Batch.
 	ExportPins []uint64 `protobuf:"varint,61,rep,packed,name=export_pins,json=exportPins,proto3" json:"export_pins,omitempty"`
 	// As in the newest Batch.
-	Deaf bool `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	Deaf          bool   `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	GatewaysHeard uint32 `protobuf:"varint,640,opt,name=gateways_heard,json=gatewaysHeard,proto3" json:"gateways_heard,omitempty"`
 	// As in the newest Batch.
 	Ailing bool `protobuf:"varint,140,opt,name=ailing,proto3" json:"ailing,omitempty"`
 	// As in the newest Batch of this generation that had one.
@@ -5978,6 +5988,13 @@ func (x *Meta) GetDeaf() bool {
 		return x.Deaf
 	}
 	return false
+}
+
+func (x *Meta) GetGatewaysHeard() uint32 {
+	if x != nil {
+		return x.GatewaysHeard
+	}
+	return 0
 }
 
 func (x *Meta) GetAiling() bool {
@@ -6738,7 +6755,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\x04spur\x1a\x11permissions.proto\x1a\n" +
-	"sync.proto\"\x80\b\n" +
+	"sync.proto\"\xa8\b\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -6773,7 +6790,8 @@ const file_log_proto_rawDesc = "" +
 	"floorLimit\x88\x01\x01\x12\x1f\n" +
 	"\vexport_pins\x18< \x03(\x04R\n" +
 	"exportPins\x12\x13\n" +
-	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12\x17\n" +
+	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12&\n" +
+	"\x0egateways_heard\x18\x80\x05 \x01(\rR\rgatewaysHeard\x12\x17\n" +
 	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1b\n" +
 	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x12&\n" +
 	"\x0earchived_stamp\x18\xaf\x01 \x01(\x03R\rarchivedStamp\x124\n" +
@@ -7264,7 +7282,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xf1\f\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\x99\r\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -7306,7 +7324,8 @@ const file_log_proto_rawDesc = "" +
 	"\x12membership_horizon\x18< \x01(\x04R\x11membershipHorizon\x12\x1f\n" +
 	"\vexport_pins\x18= \x03(\x04R\n" +
 	"exportPins\x12\x13\n" +
-	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12\x17\n" +
+	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12&\n" +
+	"\x0egateways_heard\x18\x80\x05 \x01(\rR\rgatewaysHeard\x12\x17\n" +
 	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1b\n" +
 	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x12\x1f\n" +
 	"\vtokens_from\x18F \x01(\x04R\n" +

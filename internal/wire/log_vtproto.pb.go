@@ -50,6 +50,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GatewaysHeard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewaysHeard))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.RefileThrough != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefileThrough))
 		i--
@@ -5263,6 +5270,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GatewaysHeard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewaysHeard))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ChoresBehind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChoresBehind))
 		i--
@@ -6405,6 +6419,9 @@ func (m *Batch) SizeVT() (n int) {
 	}
 	if m.RefileThrough != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefileThrough))
+	}
+	if m.GatewaysHeard != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GatewaysHeard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8611,6 +8628,9 @@ func (m *Meta) SizeVT() (n int) {
 	if m.ChoresBehind != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChoresBehind))
 	}
+	if m.GatewaysHeard != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GatewaysHeard))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9779,6 +9799,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RefileThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewaysHeard", wireType)
+			}
+			m.GatewaysHeard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewaysHeard |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22843,6 +22882,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChoresBehind |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewaysHeard", wireType)
+			}
+			m.GatewaysHeard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewaysHeard |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

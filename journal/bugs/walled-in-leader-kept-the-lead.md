@@ -4,8 +4,10 @@
 
 **Cause.** A leader [gave way](a-cut-off-leader-kept-the-lead.md) only if no gateway at all called it, and the one on its own host still did. No follower could relay to it either.
 
-**Fix.** It also offers to give way once half of the gateways that it heard in its term have stopped calling, or most machines are down. As before, only a catalog that gateways keep calling takes that offer.
+**Fix.** Each entry says how many gateways its writer hears. A catalog that more keep calling takes over. So does one that as many call, if it can't call the leader itself, but only once a minute.
 
-**Test.** `TestALeaderThatOnlyItsOwnHostsGatewayReachesGivesWay`.
+The first fix had the leader give way once it had lost half of its gateways, or found most machines down. Another tester had a catalog elected with only its port blocked. It had lost no gateway, and every process reported through the one beside it.
 
-**Cost.** If one of two gateways is cut off from the leader alone, there is now an election where a relay did. A leader that is elected behind such a firewall, with half of the machines or more, still keeps the lead.
+**Test.** `TestALeaderThatOnlyItsOwnHostsGatewayReachesGivesWay` and `TestACatalogThatIsElectedBehindAFirewallGivesWay`.
+
+**Cost.** A field in the log. A cut in both directions, with half of the gateways on each side and etcd reached by both, brings two elections a minute. A minority of gateways that can reach the leader by no way still can't write.

@@ -56,6 +56,27 @@ func TestALeaderThatOnlyItsOwnHostsGatewayReachesGivesWay(t *testing.T) {
 	})
 }
 
+func TestACatalogThatIsElectedBehindAFirewallGivesWay(t *testing.T) {
+	t.Parallel()
+	fleet := harness.NewFleet(t, harness.Shape{
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 3, harness.Shard: 1}, Shards: 1, Replicas: 1,
+	})
+	gateways, other, walledIn := fleet.Members(harness.Gateway), fleet.Leader(harness.Catalog), fleet.Follower(harness.Catalog)
+	for _, outside := range []*harness.Member{other, gateways[1], gateways[2]} {
+		fleet.BlockCalls(outside.Name, walledIn.Name)
+	}
+	pushThrough := func(gateway *harness.Member, repo string) {
+		harness.Eventually(t, "a push to land", func(ctx context.Context) error {
+			_, err := gateway.Admin.Push(ctx, spread(repo, "after", 4))
+			return err
+		})
+	}
+	other.Stop()
+	pushThrough(gateways[0], "a/r")
+	other.Start()
+	pushThrough(gateways[1], "b/r")
+}
+
 func TestAGatewayThatAloneIsCutOffFromTheLeaderStillWrites(t *testing.T) {
 	t.Parallel()
 	fleet := harness.NewFleet(t, harness.Shape{

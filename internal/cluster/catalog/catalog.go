@@ -226,7 +226,7 @@ func (s *Server) runReplica(running context.Context) error {
 		Config: s.config, name: s.config.Address + nameSeparator + rand.Text()[:10], state: st, ctx: ctx, fail: fail,
 		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(), founding: founding,
 		swapChecks: rate.NewLimiter(rate.Every(swapCheckPace), swapCheckBurst), checks: checks{byID: map[string]*check{}},
-		provisionalReads: newProvisionalReads(), scrubClaim: scrubClaim{claimants: map[string]time.Time{}},
+		provisionalReads: newProvisionalReads(), sought: sought{runs: map[string]callRun{}}, scrubClaim: scrubClaim{claimants: map[string]time.Time{}},
 	}
 	r.archiver = archiver.New(r.Log, r.Store, r.name)
 	var loops sync.WaitGroup

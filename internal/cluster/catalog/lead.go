@@ -93,7 +93,7 @@ func (r *replica) campaign() {
 		if !r.founding {
 			return
 		}
-	case meta.Deaf && r.sought.lasts(now), meta.Ailing && r.ailment.canRelieve(now):
+	case r.sought.outdoes(now, meta), meta.Ailing && r.ailment.canRelieve(now):
 	case still < due, r.yields(still):
 		return
 	}

@@ -301,7 +301,7 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 	meta := r.state.Meta()
 	history := meta.Cluster.History()
 	if req.Feeder != "" {
-		r.sought.note(time.Now())
+		r.sought.note(time.Now(), req.Feeder)
 	}
 	feeders := &wire.Feeders{StandingIn: r.standsIn(), Catalogs: r.scrubClaim.running()}
 	_, err = s.tellLeader(func(l *leader.Leader) {

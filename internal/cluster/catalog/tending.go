@@ -90,6 +90,7 @@ func (r *replica) tendStore() {
 func (r *replica) awaitClaim(held bool) bool {
 	for wait.Sleep(r.ctx, claimEvery) {
 		holder, err := r.claim()
+		r.sought.noteOwnCall(err)
 		if err == nil && (holder.Name == r.name) == held {
 			return true
 		}

@@ -26,16 +26,7 @@ func (l *Leader) Feeders(now time.Time, caller string) []string {
 		l.feeders[caller], l.lastFed = now, now
 	}
 	maps.DeleteFunc(l.feeders, func(_ string, heard time.Time) bool { return now.Sub(heard) > downAfter })
-	l.mostFeeders = max(l.mostFeeders, len(l.feeders))
 	return slices.Sorted(maps.Keys(l.feeders))
-}
-
-// mayBeWalledIn returns wire.Batch's deaf. The gateways on its own side of a firewall still call a leader, so it is enough
-// that half have stopped. Each term counts them anew, so two with different cuts don't pass the lead back and forth.
-// One that took office behind the firewall has lost none, but finds most machines down.
-func (s *survey) mayBeWalledIn() bool {
-	hasLostHalf := s.mostFeeders > 0 && 2*len(s.feeders) <= s.mostFeeders
-	return s.deafFor(s.now) >= downAfter || hasLostHalf || s.listened() >= downAfter && s.isOutage()
 }
 
 func (l *Leader) deafFor(now time.Time) time.Duration { return max(0, now.Sub(l.lastFed)-deafAfter) }

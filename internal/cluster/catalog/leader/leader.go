@@ -56,8 +56,6 @@ type Leader struct {
 	waits                   map[uint64]pushWait // by push
 	steps                   steps
 	lastPlan                time.Time
-	// mostFeeders is the most gateways that it has heard at one time.
-	mostFeeders int
 	// replicas is their number as of the last plan. recount is nil unless a change of that is under way.
 	replicas int
 	recount  recount
@@ -117,7 +115,7 @@ func (l *Leader) TakeOffice(now time.Time) {
 	l.since, l.roster = now, roster{nodes: map[string]*node{}}
 	l.feeders, l.lastFed, l.listeningSince = map[string]time.Time{}, now, now
 	l.pins, l.waits = map[pin]time.Time{}, nil
-	l.unlogged, l.steps, l.mostFeeders = nil, steps{}, 0
+	l.unlogged, l.steps = nil, steps{}
 	l.replicas, l.recount = 0, nil
 	// Any of them may have reached its deadline since, and be waiting to be resumed.
 	for snapshot, renewed := range l.exports {
@@ -141,7 +139,10 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 		}
 	}
 	batch.LostPushes, batch.LostShards = s.losses(v)
-	batch.Deaf = s.mayBeWalledIn()
+	batch.Deaf = l.deafFor(now) >= downAfter
+	if s.listened() >= downAfter {
+		batch.GatewaysHeard = uint32(len(l.feeders))
+	}
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
 	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]
 	urgent = len(batch.Publish)+len(batch.Nodes)+len(batch.Placements)+len(batch.ForgetNodes)+len(batch.LostPushes)+len(batch.LostShards) > 0 ||
