@@ -17,4 +17,4 @@ With 2,000 shards on 1,000 processes, the runs at three replicas fell from 1,875
 
 **Test.** `TestChangesOfTheReplicasLeaveRunsWhole` and `TestAChangeOfTheReplicasCopiesNoMoreThanItMust`.
 
-**Cost.** The plan is only in the leader's memory, and needs equal weights and equal shards. Otherwise, or after an election in mid-change, replicas are placed one at a time as before. With fewer shards than processes, a simulation made up to two more copies for each change.
+**Cost.** The plan is only in the leader's memory, and needs equal weights and equal shards. Otherwise, or after an election in mid-change, replicas are placed one at a time as before, and `TestAChangeOfTheReplicasLeavesRunsWholeAcrossAnElection` is marked. With fewer shards than processes, a simulation made up to two more copies for each change.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestNewProcessesGetShardsThoughEveryMachineHasThemAll(t *testing.T) {
@@ -49,4 +50,17 @@ func TestAChangeOfTheReplicasCopiesNoMoreThanItMust(t *testing.T) {
 		}
 		require.Equal(t, 2*c.shards, f.built)
 	}
+}
+
+func TestAChangeOfTheReplicasLeavesRunsWholeAcrossAnElection(t *testing.T) {
+	knownbug.Expect(t, "a change of the replicas scatters shards after an election, or if weights or shards are unequal")
+	f := newFarm(t, 120, 2)
+	f.add(slices.Repeat([]int{1}, 12)...)
+	f.settle(2)
+	fresh := f.runs()
+	f.meta.Cluster.Replicas = 3
+	f.round()
+	f.leader.TakeOffice(f.now)
+	f.settle(3)
+	require.LessOrEqual(t, f.runs(), 2*fresh)
 }
