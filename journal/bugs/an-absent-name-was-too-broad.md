@@ -31,6 +31,18 @@ The second column is of a prototype whose paths had all 6-grams too.
 Shorter names still need the 6-grams, so 8-grams would more than double those postings. No length ends the fault: files that have a longer name without its first letter, and again without its last, have all its grams.
 A list of whole words can't end it either, since a literal also matches within longer words. That leaves positions, which are another index.
 
+**A built attempt.** We then indexed 10-grams too, within names whose trigrams are all frequent, in the slots of the 6-grams. One shard held 38 MB of 22 repositories, and was asked for 18,752 absent names of two common words.
+
+| | Today | With 10-grams |
+|---|---|---|
+| False candidates in all | 1,127 | 718 |
+| Most for one name | 54 | 54 |
+| The shard's disk | 44.1 MB | 46.2 MB |
+| Of 20,000 files with `assert_params insert_parameters`, those read for `assert_parameters` | All | All |
+
+It left the worst names as they were, and those are the ones that get refused, so we undid it. The last row is `TestFilesWithOnlyPartsOfANameAreNoCandidatesForIt`, which is marked.
+The other marked test has stand-ins for shards, whose candidates never end. It shows the refusal, but no better index could make it pass.
+
 **Test.** `TestCommonWordsThatStandApartAreNoCandidateForTheirName`.
 
 **Cost.** A fifth more disk, and slower indexing. The figures in docs/performance are from before this.
