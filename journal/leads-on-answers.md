@@ -8,7 +8,7 @@ Models that tested fed33ff0 left these leads untried, or saw them once.
 | `spur count --lines --json` lacks `stale` | Read | True, and it lacked `lag`. [Fixed](bugs/a-count-of-lines-had-no-lag-in-json.md) |
 | `spur search -s 'OR REPLACE'` reads as `REPLACE` | On `spur up` | True, since `case:yes` stands before the `OR`. The answer has a hint to put it in quotes, also beside results. Left so |
 | MCP's first line omits LAGGING on a page with a cursor, or in a count | Read | No longer so: pages, counts and clicks share `warnings` |
-| A `ref:` that selects few refs gets `too_many_refs` | Not tried again | Fixed earlier: see `refchoice_test.go` |
+| A `ref:` that selects few refs gets `too_many_refs` | Not tried again | [Fixed earlier](bugs/few-refs-were-called-too-many.md) |
 | Very many oversized files slow every search | Read | Fixed earlier: `TestHiddenOversizedFilesAddLittleWorkToASearch` |
 | The vector code ran only with AVX-512 | The tests of `match` and `postings`, with `GODEBUG=cpu.avx512bw=off,cpu.avx2=off` | They pass. AVX2 alone wasn't tried |
 | `uses:` misreads `#if (0)`, `__has_include`, nested `v-pre` and some JSX | Written inputs | [Fixed](bugs/odd-literals-hid-uses.md), but for Pug. `< p>` wasn't tried |

@@ -127,9 +127,6 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [One ref that couldn't be fetched stopped all others](one-bad-ref-stopped-all.md)
 - [Repositories that swapped names kept the wrong ones](swapped-names-stayed.md)
 - [A split got pushes refused once the tables were over half full](split-gets-pushes-refused.md)
-- [Edited-out text stayed public](edited-out-text-stayed-public.md)
-- [Everyday git deleted refs](everyday-git-deleted-refs.md)
-- [Main named the wrong commit](main-named-the-wrong-commit.md)
 - [One damaged repository kept all deleted content on its shards](damage-keeps-all-deleted-content.md)
 - [Two machines replaced a folder](two-machines-replaced-a-folder.md)
 - [A double click revoked two tokens](a-double-click-revoked-two-tokens.md)
@@ -206,31 +203,6 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A withheld repository looked empty](withheld-repositories-looked-empty.md)
 - [`spur up` took its shape from an outdated disk](up-trusts-an-outdated-catalog-disk.md)
 - [`spur weigh` forgot the speed of a machine that had restarted](weigh-forgot-a-restarted-machine.md)
-
-## Since d26cf91
-
-- [A cached slice outlived its replica](a-slice-outlived-its-replica.md)
-- [A test's proxy cut an export short](a-tests-proxy-cut-an-export.md)
-- [The checker took an empty folder for a leak](checker-took-a-push-for-a-snapshot.md)
-- [A list's time told of private names](lists-timed-private-names.md)
-- [A restart put the whole cache on trial](a-restart-put-the-whole-cache-on-trial.md)
-- [Twins were each left behind by another push, and their shard went missing](twins-left-behind-in-turn.md)
-- [A recovery waited for ever for a refiling](recovery-waited-for-a-refiling.md)
-- [A ref search's work counted hidden ids and deleted refs](ref-search-counted-hidden-ids.md)
-- [A hint told a former reader which refs a repository had](hint-named-a-lost-repositorys-refs.md)
-- [A search with `ref:` told whether an owner exists](ref-search-told-of-an-owner.md)
-- [Content that only a tag still had slowed other searches](tags-kept-old-content-in-the-way.md)
-- [A slow etcd got up to 24 copies of every read](a-slow-etcd-got-copies-of-every-read.md)
-- [The room for files confirmed a guess](the-room-for-files-confirmed-a-guess.md)
-- [A fork at the same path reached the readers](a-fork-at-the-same-path-reached-readers.md)
-- [A rehearsed step hid files from searches just before it](rehearsed-step-hid-files-from-earlier-searches.md)
-- [Old branches and tags were published with a new history](old-refs-were-published.md)
-- [The limit on files judged a push by the wrong shards](limit-on-files-read-the-wrong-shards.md)
-- [A push of an ended pass could still name readers](push-outside-its-pass.md)
-- [After a power cut, a wide cluster never came back](power-cut-starved-the-catalogs.md)
-- [A kill at the first start left a lone etcd member hanging](a-kill-at-the-first-start-hung-etcd.md)
-- [A clone that `spur up` came to leave out wasn't called stale](left-out-clone-not-stale.md)
-- [Code in Git LFS looked absent](lfs-pointers-look-absent.md)
 - [Stored definitions of C++ and shell were wrong or missing](stored-definitions-were-wrong.md)
 - [Wrong definitions were called sure](wrong-definitions-were-sure.md)
 - [A search that was cut gave a sure definition, or hid the right one](a-cut-search-gave-a-sure-definition.md)
@@ -250,32 +222,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A search's time told of a huge repository that had just turned private](time-told-of-a-repository-before-its-refiling.md)
 - [Small faults beside the fixes of hints, names and history](small-faults-beside-the-fixes-of-answers.md)
 - [A cursor passed over a file whose definitions the upgrade corrected](a-cursor-passed-over-a-corrected-file.md)
-- [Definitions that rested on an assumption were called sure](assumed-definitions-were-sure.md)
-- [A first fetch stored one repository's files under another's id](first-fetch-of-a-taken-path.md)
-- [A reused workspace published another project](a-reused-workspace-published-another-project.md)
-- [An unreadable source of `spur up` looked fresh](an-unreadable-source-looked-fresh.md)
-- [Late answers let hedges to a slow store past their budget](late-answers-freed-hedges.md)
-- [A mirror that couldn't reach its source said "up to date"](../stale-mirrors.md)
-- [One source's trouble stopped the others](one-source-stops-the-others.md)
-- [A mirror over ssh stayed public when its host closed it](ssh-mirror-stays-public.md)
-- [A branch with a Unicode space in its name was taken for none](unicode-space-in-a-branch.md)
-- [`spur sync` ignored `Retry-After`, new tokens and passing failures](sync-ignores-its-hosts-answers.md)
-- [A repository that was being made public ranked as private](opening-repository-ranks-as-private.md)
-- [A freed user name read its former owner's code](freed-name-reads-its-former-owners-code.md)
-- [A logout token signed its bearer in](logout-token-signs-in.md)
-- [An outage of the JWKS signed users out](outage-of-the-keys-signs-users-out.md)
-- [Another site read a loopback server by DNS rebinding](another-site-reads-by-rebinding.md)
-- [`ref=` in a URL was ignored](ref-in-a-url-is-ignored.md)
-- [Back said that a searchable push wasn't searchable yet](back-calls-a-searchable-push-lag.md)
-- [A full disk panicked the catalog](full-disk-panics-the-catalog.md)
-- [A child of `spur up` couldn't restart while something held its port](taken-port-stops-a-child.md)
-- [A leader that was cut off from a store that takes seconds kept the lead](no-relief-on-a-store-that-takes-seconds.md)
-- [A glob that works in ripgrep matched nothing, in silence](globs-of-ripgrep-matched-nothing.md)
-
-- [A salvage deleted a damaged repository's good files, and a segment that returned](../healing-deletes-nothing.md)
-
-## Up to d26cf91
-
+- [A query that selected few refs got `too_many_refs`](few-refs-were-called-too-many.md)
 - [A flood at the limit hid the room that it had left to others](a-flood-hid-the-room-of-others.md)
 - [A gateway with no range stayed bypassed](a-spare-gateway-stayed-bypassed.md)
 - [A huge repository's refiling held up its rank, its new readers and its pushes](refilings-held-readers-pushes-and-ranks.md)
@@ -306,6 +253,57 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [The visible epoch followed a dead twin](the-visible-epoch-followed-a-dead-twin.md)
 - [Twins that stalled for 350 ms were called missing](twins-that-stalled-were-missing.md)
 - [Wide pages held many times their memory](wide-pages-held-many-times-their-memory.md)
+
+## Since d26cf91
+
+- [A cached slice outlived its replica](a-slice-outlived-its-replica.md)
+- [A test's proxy cut an export short](a-tests-proxy-cut-an-export.md)
+- [The checker took an empty folder for a leak](checker-took-a-push-for-a-snapshot.md)
+- [A list's time told of private names](lists-timed-private-names.md)
+- [A restart put the whole cache on trial](a-restart-put-the-whole-cache-on-trial.md)
+- [Twins were each left behind by another push, and their shard went missing](twins-left-behind-in-turn.md)
+- [A recovery waited for ever for a refiling](recovery-waited-for-a-refiling.md)
+- [A ref search's work counted hidden ids and deleted refs](ref-search-counted-hidden-ids.md)
+- [A hint told a former reader which refs a repository had](hint-named-a-lost-repositorys-refs.md)
+- [A search with `ref:` told whether an owner exists](ref-search-told-of-an-owner.md)
+- [Content that only a tag still had slowed other searches](tags-kept-old-content-in-the-way.md)
+- [A slow etcd got up to 24 copies of every read](a-slow-etcd-got-copies-of-every-read.md)
+- [The room for files confirmed a guess](the-room-for-files-confirmed-a-guess.md)
+- [A fork at the same path reached the readers](a-fork-at-the-same-path-reached-readers.md)
+- [A rehearsed step hid files from searches just before it](rehearsed-step-hid-files-from-earlier-searches.md)
+- [Old branches and tags were published with a new history](old-refs-were-published.md)
+- [The limit on files judged a push by the wrong shards](limit-on-files-read-the-wrong-shards.md)
+- [A push of an ended pass could still name readers](push-outside-its-pass.md)
+- [After a power cut, a wide cluster never came back](power-cut-starved-the-catalogs.md)
+- [A kill at the first start left a lone etcd member hanging](a-kill-at-the-first-start-hung-etcd.md)
+- [A clone that `spur up` came to leave out wasn't called stale](left-out-clone-not-stale.md)
+- [Code in Git LFS looked absent](lfs-pointers-look-absent.md)
+- [Definitions that rested on an assumption were called sure](assumed-definitions-were-sure.md)
+- [A first fetch stored one repository's files under another's id](first-fetch-of-a-taken-path.md)
+- [A reused workspace published another project](a-reused-workspace-published-another-project.md)
+- [An unreadable source of `spur up` looked fresh](an-unreadable-source-looked-fresh.md)
+- [Late answers let hedges to a slow store past their budget](late-answers-freed-hedges.md)
+- [A mirror that couldn't reach its source said "up to date"](../stale-mirrors.md)
+- [One source's trouble stopped the others](one-source-stops-the-others.md)
+- [A mirror over ssh stayed public when its host closed it](ssh-mirror-stays-public.md)
+- [A branch with a Unicode space in its name was taken for none](unicode-space-in-a-branch.md)
+- [`spur sync` ignored `Retry-After`, new tokens and passing failures](sync-ignores-its-hosts-answers.md)
+- [A repository that was being made public ranked as private](opening-repository-ranks-as-private.md)
+- [A freed user name read its former owner's code](freed-name-reads-its-former-owners-code.md)
+- [A logout token signed its bearer in](logout-token-signs-in.md)
+- [An outage of the JWKS signed users out](outage-of-the-keys-signs-users-out.md)
+- [Another site read a loopback server by DNS rebinding](another-site-reads-by-rebinding.md)
+- [`ref=` in a URL was ignored](ref-in-a-url-is-ignored.md)
+- [Back said that a searchable push wasn't searchable yet](back-calls-a-searchable-push-lag.md)
+- [A full disk panicked the catalog](full-disk-panics-the-catalog.md)
+- [A child of `spur up` couldn't restart while something held its port](taken-port-stops-a-child.md)
+- [A leader that was cut off from a store that takes seconds kept the lead](no-relief-on-a-store-that-takes-seconds.md)
+- [A glob that works in ripgrep matched nothing, in silence](globs-of-ripgrep-matched-nothing.md)
+
+- [A salvage deleted a damaged repository's good files, and a segment that returned](../healing-deletes-nothing.md)
+
+## Up to d26cf91
+
 - [`--public` on a folder opened submodules and ignored clones](public-opens-ignored-clones-and-submodules.md)
 - [-o printed a piece of a match as if it were whole](only-matching-prints-a-cut-match.md)
 - [-o printed what was no match](only-matching-prints-no-match.md)

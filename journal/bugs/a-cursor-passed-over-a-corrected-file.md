@@ -8,7 +8,7 @@
 
 **Fix.** Indexing a doc of version 4 again keeps its old definitions too, and marks each that was added or dropped. A search that began before `spur upgrade finish` counts the old ones, and any other the new.
 
-**Test.** `TestAFileThatVersion4MisreadKeepsItsRankForThatReleasesCursors`. On `spur up`, two walks across the upgrade each gave all of 30 files once, of which 20 had been misread.
+**Test.** `TestAFileThatVersion4MisreadKeepsItsRankForThatReleasesCursors`. On `spur up`, two walks across the upgrade each gave all of 30 files once, of which 20 had been misread. Without the fix they gave 25 and 23.
 
 **Cost.** Indexing again reads each text twice. The corrections wait for the finish, which `spur up` does by itself.
 
