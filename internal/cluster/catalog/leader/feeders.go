@@ -12,6 +12,10 @@ import (
 // deafAfter is three missed calls of every gateway.
 const deafAfter = time.Second
 
+// allFeedersCall is time for every gateway to find a new leader. It is less than downAfter, so that one behind
+// a firewall loses the lead before it takes the processes beyond that for down.
+const allFeedersCall = 2 * time.Second
+
 // Feeders notes that a gateway has called, unless its address is empty, and returns those that lately have.
 // They aren't logged: a wrong list only sends a shard process to a gateway that is gone or busy.
 // Call it before Report, for the reports that the call brought.

@@ -83,3 +83,14 @@ func TestAProcessThatDiesWhileNoGatewayIsHeardIsDownSoonAfter(t *testing.T) {
 	w.settle(1)
 	require.Equal(t, []string{"n0"}, downNodes(w), "a break doesn't bring it back")
 }
+
+func TestANewLeaderCountsItsGatewaysBeforeItCallsAProcessDown(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	w.nodes[1].paused = true
+	w.restartCatalog(false)
+	w.settle(1)
+	require.Zero(t, w.meta().GatewaysHeard, "some may have yet to find it")
+	w.settle(4)
+	require.EqualValues(t, 1, w.meta().GatewaysHeard)
+	require.Empty(t, downNodes(w))
+}
