@@ -7,7 +7,7 @@
 **Fix.** Each entry says how many gateways its writer hears. A catalog that more keep calling takes over. So does one that as many call, if it can't call the leader itself, but only once a minute.
 
 The first fix had the leader give way once it had lost half of its gateways, or found most machines down. Another tester had a catalog elected with only its port blocked. It had lost no gateway, and every process reported through the one beside it.
-The count at first came after 3 seconds, just as such a leader took the processes beyond the firewall for down, and answers then lacked shards. It now comes after 2 (`TestANewLeaderCountsItsGatewaysBeforeItCallsAProcessDown`).
+The count at first came after 3 seconds, just as such a leader took the processes beyond the firewall for down, and answers then lacked shards. It now comes after 2 (`TestANewLeaderCountsItsGatewaysBeforeItCallsAProcessDown`). That script then passed 6 of 7 runs. In the other, one answer lacked shards before the walled catalog was seen to lead, and that wasn't traced.
 
 **Test.** `TestALeaderThatOnlyItsOwnHostsGatewayReachesGivesWay` and `TestACatalogThatIsElectedBehindAFirewallGivesWay`.
 

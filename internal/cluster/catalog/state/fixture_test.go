@@ -60,6 +60,23 @@ func TestWriteFixture(t *testing.T) {
 	h := replayFixture(t, fixtures[Format-2])
 	useNewestFormat(h)
 	h.storeAs(t, fixtures[Format-1])
+	if Format == 6 {
+		replaceKeptBundle(h)
+		h.storeAs(t, siftedFixture)
+	}
+}
+
+// siftedFixture goes on from that of format 6, until the log floor allows a ReplaceKept.
+const siftedFixture = "testdata/format6-sifted"
+
+func replaceKeptBundle(h *history) {
+	h.write(&wire.Batch{}, setPublic("six/lost"))
+	lost := h.pushBundle("six/lost", &wire.Commit{Id: "c1"})
+	h.write(&wire.Batch{Publish: []uint64{lost.Seq}, LostPushes: []*wire.LostPush{lost}})
+	h.forgetThePast()
+	quiet := h.Meta().Epoch
+	h.passFloor()
+	require.Empty(h.t, h.refusal(replaceKept(lost, &wire.BundleRef{Object: "rest", Salt: 9}, quiet)))
 }
 
 func (h *history) storeAs(t *testing.T, fixture string) {

@@ -161,7 +161,7 @@ func (h *history) dump() (lines []string) {
 
 // A catalog that restores and one that replays must go on to judge every command alike.
 func TestStoredLogStillFoldsToTheStoredRows(t *testing.T) {
-	for _, fixture := range slices.Concat(fixtures, []string{splitFixture}) {
+	for _, fixture := range slices.Concat(fixtures, []string{splitFixture, siftedFixture}) {
 		require.Equal(t, restoreFixture(t, fixture).dump(), replayFixture(t, fixture).dump(), fixture)
 	}
 }
