@@ -43,12 +43,23 @@ A light pusher, with another token or only another owner, was never refused in a
 ## What no queue can mend
 
 - **Refusing takes a core too.** With all roles on two cores, the gateway got 0.6 of one, and 4,000 requests a second waited up to 18 s to be read. With a core of its own it refused them in time. Likewise, an open loop of 3,000 pushes a second, which ignored `Retry-After`, got a quarter of the searches refused on a gateway with one nearly full core, though pushes were at their least.
-- **A surge's first second still has late failures.** Those searches were admitted when nothing was wrong, and their second rounds then found the cores full.
+- **A surge's first second still has late failures.** Those searches were admitted when nothing was wrong, and their second rounds then found the cores full. [Most could be mended after all](bugs/a-surges-first-seconds-failed-late.md).
 
-## What isn't settled
+## A regression that wasn't one
 
 `spur-lab load` played the peak against five cores, which took under half of its pushes. With these changes, two runs of five had a spell in which some 215 searches failed. Before them, one of five had a spell with 20.
-Pushes fared alike, and at 100 pushes a second no search failed in either. So few runs on a shared machine can't tell chance from a fault. If it is one, the likeliest cause is that long rounds which wait in the gateway keep a brief crowd going.
+Pushes fared alike, and at 100 pushes a second no search failed in either. So we ran the builds in turn, and forced the spells.
+
+| Searches that failed, in each run | Before these changes | With them | With [the later ones](bugs/a-surges-first-seconds-failed-late.md) |
+|---|---|---|---|
+| The peak on five cores, for 15 to 30 s | 0, 0, 0, 0, 0 | 0, 0, 0, 1, 0 | 0, 0, 537 |
+| The same, while builds and tests shared the cores | 1,945 | 1,428 | |
+| 250 searches and 200 pushes a second on three cores. The client is stopped for 2 s, and later six busy loops run for 2 s | 695, 737, 412, 507 | 589, 436, 517, 423 | 440, 467, 565, 495 |
+
+A client that has stood still sends all that fell due at once, and any of the builds then refuses hundreds. In the run with 537, answered searches had waits of up to 4 s, which no gateway allows. So its client had stalled, on cores that other programs were using.
+Under the same trigger the changes did no worse, so we take the first result for the shared machine's doing. Its own logs are gone.
+
+One series is left out, since its client was starved throughout and got out under half of its searches. There the old build failed at most 1 in three runs, and the newer ones 0 to 400 in six.
 
 ## The lower least rate was undone
 

@@ -9,3 +9,14 @@
 **Test.** `TestASurgesFirstSecondsAdmitNoMoreThanFullShardsCanAnswer`, which had 527 and 3,525 late searches.
 
 **Cost.** On full cores whose searches take over 200 ms for another reason, such as a slow network, the gateways together have only 96 in flight.
+
+## What is left
+
+| Failed after over 0.6 s, in each run of 6 s | Before | After |
+|---|---|---|
+| 700 a second, one gateway | 170, 514, 461 | 69, 130, 12 |
+| 3,000 a second, twelve gateways | 1,242, 700, 1,989 | 51 |
+| 1,000 a second, twelve gateways | 34 | 41 |
+
+Beside a full front, a search past its allowance gets only a fifth of the core, so some still run out of time. `TestASurgeLeavesTimeForTheLaterRoundsOfSearchesThatHaveBegun` is marked.
+We built a version in which later rounds take places too, with half as many places. Its two runs had 110 and 1, beside the 130 and 12 above. That is no clear gain, and one caller's long searches would have kept others out, so we dropped it.

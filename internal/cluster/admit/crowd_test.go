@@ -3,6 +3,7 @@ package admit
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -64,5 +65,35 @@ func TestLongStepsWaitHereOnlyWhileACrowdFillsTheCores(t *testing.T) {
 		require.Error(t, err)
 		report(q, 0, time.Second)
 		enter(t, q, user("third"), long)
+	})
+}
+
+func TestPushesGiveWayToACrowdThatWaitsThoughNoCoreIsReportedFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		q.Watch(func() time.Duration { return 0 })
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		var searches sync.WaitGroup
+		defer searches.Wait()
+		searches.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				searches.Go(func() {
+					patience, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+					defer cancel()
+					if ticket, err := q.Enter(patience, user(fmt.Sprint(i)), Need{Work: time.Millisecond, Begins: true, Memory: Memory / 100}); err == nil {
+						time.Sleep(300 * time.Millisecond) // The catalog is slow.
+						ticket.Leave()
+					}
+				})
+				time.Sleep(2 * time.Millisecond)
+			}
+		})
+		pushes := 0
+		for q.AwaitPushTurn(ctx) == nil {
+			pushes++
+			time.Sleep(time.Millisecond / time.Duration(runtime.GOMAXPROCS(0)))
+		}
+		require.Less(t, pushes, 4*2*unusedBy*leastPushesPerCore*runtime.GOMAXPROCS(0))
 	})
 }

@@ -39,8 +39,8 @@ type pushCeiling struct {
 	longSteps int
 	// lastMany is when a step last had pushes that could still give way.
 	lastMany time.Time
-	// searchesAreMany says that the intake could refuse some, and shardsAreFull that their later rounds wait for cores.
-	searchesAreMany, shardsAreFull bool
+	// searchesAreMany says that the intake could refuse some, and clusterIsFull that their later rounds wait for cores, or a crowd of them for places.
+	searchesAreMany, clusterIsFull bool
 }
 
 // AwaitPushTurn returns once searches leave room for a usual push, or for as much work of a large one.
@@ -82,7 +82,7 @@ func (p *pushCeiling) endStep(delay, lasted time.Duration, searchesWait bool, no
 		p.longSteps = 0
 	}
 	ample := unusedBy * max(used, least)
-	if p.searchesAreMany && p.shardsAreFull {
+	if p.searchesAreMany && p.clusterIsFull {
 		ample = unusedBy * least
 	}
 	switch {

@@ -153,7 +153,8 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	q.mu.Lock()
 	if need.Begins && q.intake.delay != nil {
 		q.intake.crowdFillsShards = q.isFilledByACrowd(now)
-		q.intake.pushes.shardsAreFull = q.behindWaits.isFrequent(now)
+		// A catalog that pushes keep busy reports no wait. It shows only in the searches that pile up here.
+		q.intake.pushes.clusterIsFull = q.behindWaits.isFrequent(now) || q.hasCrowd() && q.waiting.isOrdinary()
 		q.intake.observe(now)
 	}
 	if need.Work > 0 {
