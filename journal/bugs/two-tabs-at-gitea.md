@@ -7,6 +7,7 @@
 **Cause.** Spur rightly refuses that token. [Dropping the check](leads-on-access-and-mirroring.md) let one sign-in's code complete another.
 
 **Fix.** The refusal stays, and has `begin_again`. The page then begins a new sign-in by itself, up to three times. Gitea knows the user by then, and asks nothing.
+At first it did so at once, and a tester showed that three tabs kept colliding. Each try now follows a random pause, of up to 2, 4 and 8 seconds, which makes that unlikely.
 
 **Test.** `TestSignInThroughARealGitea`, `TestAProviderThatAlwaysGivesAnotherNonceIsNotVisitedForEver` and `TestAnotherTabsNonceSignsNoOneInAndAsksForANewSignIn`. They replace a marked test which demanded that the token be accepted.
 

@@ -99,6 +99,8 @@ export async function returnFromProvider() {
     history.replaceState(null, "", placeFor(destination, name));
   } catch (error) {
     if (error instanceof Refusal && error.beginAgain && tries < maxTries) {
+      // Tabs that failed together would only collide again.
+      await new Promise((resolve) => setTimeout(resolve, Math.random() * 1000 * 2 ** tries));
       await beginSignIn(destination, tries + 1).catch((failure) => (providerFailure = failureNotice(failure)));
       return;
     }
