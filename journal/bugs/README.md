@@ -179,6 +179,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [The admin could change nothing until a shard process was up](the-admin-waited-as-a-stranger.md)
 - [A private copy closed a public repository, and then took it](a-copy-closed-a-public-repository.md)
 - [A first push landed public after a webhook had said private](a-first-push-outran-a-webhook.md)
+- [Requests that began together filled the audit disk](slow-bodies-filled-the-audit-disk.md)
+- [A take-over that had landed was audited as a failure](a-landed-take-over-looked-failed.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

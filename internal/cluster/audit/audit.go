@@ -21,6 +21,8 @@ type Entry struct {
 	// Status is that of the answer, and Outcome is "ok", "begun" or why the request failed.
 	Status  int    `json:"status"`
 	Outcome string `json:"outcome"`
+	// Landed says that a change was made, though its request then failed.
+	Landed bool `json:"landed,omitempty"`
 
 	User  string `json:"user,omitempty"`
 	Admin bool   `json:"admin,omitempty"`

@@ -141,13 +141,23 @@ func (c *call) recordDisclosure(outcome string) error {
 	if c.trail.log == nil || !c.trail.action.discloses || c.written {
 		return nil
 	}
+	err := c.checkAuditShare() // Many requests may have passed the door before any had a line.
+	if err == nil {
+		err = c.writeDisclosure(outcome)
+	}
+	if err != nil {
+		// The answer's headers may hold a cookie or a commit.
+		maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool { return !slices.Contains(commonHeaders, name) })
+	}
+	return err
+}
+
+func (c *call) writeDisclosure(outcome string) error {
 	if err := c.trail.log.Write(c.auditEntry(http.StatusOK, outcome)); err != nil {
 		// Clients read a repository's settings before they push or remove a reader, so that must work while the log doesn't.
 		if c.trail.action == showRepo && c.who.Writes() {
 			return nil
 		}
-		// The answer's headers may hold a cookie or a commit.
-		maps.DeleteFunc(c.w.Header(), func(name string, _ []string) bool { return !slices.Contains(commonHeaders, name) })
 		return fmt.Errorf("%w: %w", api.Errorf(api.CodeUnavailable, "Tell Spur's admin.", "the audit log can't be written"), err)
 	}
 	c.trail.begun, c.trail.whole = true, outcome == outcomeOK
@@ -170,6 +180,7 @@ func (s *Server) recordEnd(c *call, route route, outcome string, err error) {
 	}
 	entry := c.auditEntry(status, outcome)
 	entry.Action = cmp.Or(entry.Action, route.pattern)
+	entry.Landed = err != nil && c.changed && c.trail.newToken == nil
 	byStranger, didNothing := entry.User == "" && !entry.Admin, !c.trail.begun && !c.changed
 	if didNothing && (byStranger || c.isPastAuditShare()) {
 		admitted := s.strangers.admit(entry)

@@ -77,3 +77,17 @@ func TestRefusalsPastACallersShareGetFewLinesAndARevocationGetsOne(t *testing.T)
 	require.Equal(t, "revoke_tokens", c.entryOf(revoked).Action)
 	require.Equal(t, 1, strings.Count(strings.TrimPrefix(c.text(), before), "\n"))
 }
+
+func TestARequestThatPassedTheDoorBeforeItsShareWasTakenGetsNoLine(t *testing.T) {
+	c, looks := startAudited(t), &atomic.Int64{}
+	token := takeShare(c, &atomic.Int64{})
+	c.server.cfg.Audit.FreeBytes = func() (int64, error) {
+		if looks.Add(1) == 1 {
+			return 1 << 30, nil
+		}
+		return 1 << 17, nil
+	}
+	before := c.text()
+	require.Equal(t, http.StatusTooManyRequests, c.call(token, "GET search?q=abc", "").StatusCode)
+	require.Equal(t, before, c.text())
+}

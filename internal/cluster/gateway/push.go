@@ -25,12 +25,12 @@ func (s *Server) push(c *call) error {
 	sender := ingest.Sender{
 		Owners: c.pushOwners(), TokenHash: c.who.Credentials().TokenHash, Pass: pass,
 		Confirm: func() error { return s.auth.ConfirmAdmin(c.who) }, Settings: c.firstSettings, OnHeader: c.noteTakeOver,
+		OnLanded: func() { c.changed = true },
 	}
 	answer, err := s.cfg.Ingester.Push(c.r.Context(), sender, &awaited{call: c}, c.r.Header.Get("Content-Encoding"), wait)
 	if err != nil {
 		return err
 	}
-	c.changed = true
 	return c.answer(answer)
 }
 

@@ -109,6 +109,9 @@ func (in *Ingester) Push(ctx context.Context, sender Sender, body io.Reader, enc
 		// The cause comes from before the Accept: the catalog's errors are refusals.
 		return nil, api.Errorf(api.CodeUnavailable, "Nothing has changed. Check the object store, and send the push again.", "the push can't be stored: %v", err)
 	}
+	if sender.OnLanded != nil {
+		sender.OnLanded()
+	}
 	answer := &api.PushResponse{Repo: header.Repo, Commit: header.Commit}
 	if wait {
 		waiting, cancel := context.WithTimeout(ctx, limits.PushWaitTime)

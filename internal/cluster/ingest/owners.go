@@ -21,6 +21,8 @@ type Sender struct {
 	Settings func(*api.PushHeader) (*wire.SetRepo, error)
 	// OnHeader, if set, is told the push's header before that is judged.
 	OnHeader func(*api.PushHeader)
+	// OnLanded, if set, is called once the push has landed. The wait for it may still fail.
+	OnLanded func()
 	// refills marks the gateway's own push of a damaged repository.
 	refills bool
 }
