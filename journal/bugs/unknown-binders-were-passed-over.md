@@ -13,6 +13,11 @@ In PHP, so are any braces that are neither a known block nor a known function's.
 **What a tester still found.** A model got 14 more wrong answers past it, all of which the earlier rules gave too. Most passed for expressions, such as C#'s `async (a, item) =>` and Ruby's `a = item = 1` beside a method `item`.
 Two were known declarations in a condition, whose scope was misjudged, so any such declaration is now a doubt in that condition's body. All 14 are mended. **So the default narrows this kind of fault, and doesn't end it.**
 
+We then aimed 16 inputs at what it doesn't guard, and eight failed. Six were type parameters, or variables that outlast their brackets, and are mended.
+
+**What remains.** The other two are macros that declare their argument. `TestAVariableThatAMacroDeclaresHidesItsNamesake` is marked, since the default doesn't pass it: in C such a call looks like any other.
+Doubting every name that a macro is given would doubt each variable after its first `println!`. Reading the macro's definition could work, and wasn't built.
+
 **Test.** `TestClicks/unknown.txt`.
 
 **Cost.** One sure answer in a hundred is no longer sure, and one in thirty in Ruby. The first answer is right as often as before.

@@ -186,6 +186,9 @@ func (s *source) mayBind(i, used int) bool {
 		isInMarkup := s.isComponent() && (markupBinder.Match(s.text[max(0, t.start-context):t.start]) || s.is(i-1, "then", "const"))
 		return isInMarkup || bindsAfter.Match(s.text[t.end:min(len(s.text), int(t.end)+context)])
 	}
+	if s.mayBeTypeParameter(i) && used < s.endOfBraces(i) || s.mayOutlastItsGroup(i, used) {
+		return true
+	}
 	if s.kind(i) != word || s.isMember(i+1) || used > s.endOfBraces(i) && !s.isInEnum(i) {
 		return false
 	}
@@ -209,6 +212,44 @@ func (s *source) isInConditionOf(i, used int) bool {
 		body = s.next(head + 1)
 	}
 	return i < body && body <= used && used < s.next(last)
+}
+
+// mayBeTypeParameter reports the T of Kotlin's "val <A, T>" and of Swift's "init<T>".
+func (s *source) mayBeTypeParameter(name int) bool {
+	if s.grammar != symbols.Kotlin && s.grammar != symbols.Swift || !s.isAny(name-1, '<', ',') {
+		return false
+	}
+	opener := s.until(s.startOfLine(name), func(i int) bool { return i >= name || s.kind(i) == '<' })
+	keyword := opener - 1 - count(s.kind(opener-1) == '?')
+	return opener < name && s.is(keyword, "val", "var", "init", "subscript") && name < s.otherAngle(opener)
+}
+
+// mayOutlastItsGroup reports a declaration that may be seen after the brackets around it: one within the
+// pattern of a type test or of Swift's guard, and one in the body of Kotlin's do, which its while sees.
+func (s *source) mayOutlastItsGroup(name, used int) bool {
+	if s.kind(name) != word || s.kind(name-1) != word && !s.isAny(name-1, '>', ']') {
+		return false
+	}
+	if s.grammar == symbols.Kotlin {
+		end := s.endOfGroup(name)
+		return s.is(name-1, "val", "var") && s.is(s.around(name)-1, "do") && end < used && used < s.next(end+2)
+	}
+	if s.grammar != symbols.Java && s.grammar != symbols.CSharp && s.grammar != symbols.Swift || !s.looksBound(name) {
+		return false
+	}
+	for group := range s.groupsAround(name) {
+		if s.kind(group) == '{' && s.grammar != symbols.CSharp {
+			break
+		}
+		first := group
+		if s.followsOperand(group) || s.isName(group-1) {
+			first = s.firstPart(group - 1)
+		}
+		if s.is(first-1, "instanceof", "is", "not") || s.is(s.startOfStatement(group), "guard") {
+			return used < s.endOfBraces(group)
+		}
+	}
+	return false
 }
 
 // isInPatternOfCase reports the name in Scala's case s"a$name" =>.
