@@ -45,7 +45,7 @@ A light pusher, with another token or only another owner, was never refused in a
 - **Refusing takes a core too.** With all roles on two cores, the gateway got 0.6 of one, and 4,000 requests a second waited up to 18 s to be read. With a core of its own it refused them in time. Likewise, an open loop of 3,000 pushes a second, which ignored `Retry-After`, got a quarter of the searches refused on a gateway with one nearly full core, though pushes were at their least.
 - **A surge's first second still has late failures.** Those searches were admitted when nothing was wrong, and their second rounds then found the cores full. [Most could be mended after all](bugs/a-surges-first-seconds-failed-late.md).
 
-## A regression that wasn't one
+## A suspected regression
 
 `spur-lab load` played the peak against five cores, which took under half of its pushes. With these changes, two runs of five had a spell in which some 215 searches failed. Before them, one of five had a spell with 20.
 Pushes fared alike, and at 100 pushes a second no search failed in either. So we ran the builds in turn, and forced the spells.

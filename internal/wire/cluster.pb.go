@@ -3975,6 +3975,8 @@ type NodeReport struct {
 	TableRoomPassing uint64 `protobuf:"varint,565,opt,name=table_room_passing,json=tableRoomPassing,proto3" json:"table_room_passing,omitempty"`
 	// It has yet to open some of its replicas, so table_room may be too large.
 	LacksTables bool `protobuf:"varint,566,opt,name=lacks_tables,json=lacksTables,proto3" json:"lacks_tables,omitempty"`
+	// It has yet to tell its passing rows from the rest, so table_room may be too small.
+	TablesUnweighed bool `protobuf:"varint,567,opt,name=tables_unweighed,json=tablesUnweighed,proto3" json:"tables_unweighed,omitempty"`
 	// The most that the tables of one of its replicas take.
 	LargestTable uint64 `protobuf:"varint,540,opt,name=largest_table,json=largestTable,proto3" json:"largest_table,omitempty"`
 	// The work that it has charged to searches lately, and the time that this took.
@@ -4096,6 +4098,13 @@ func (x *NodeReport) GetTableRoomPassing() uint64 {
 func (x *NodeReport) GetLacksTables() bool {
 	if x != nil {
 		return x.LacksTables
+	}
+	return false
+}
+
+func (x *NodeReport) GetTablesUnweighed() bool {
+	if x != nil {
+		return x.TablesUnweighed
 	}
 	return false
 }
@@ -5551,7 +5560,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
 	"standingIn\x12\x1b\n" +
-	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xc5\x05\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xf1\x05\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -5568,7 +5577,8 @@ const file_cluster_proto_rawDesc = "" +
 	"table_room\x18\xe6\x01 \x01(\x04H\x01R\ttableRoom\x88\x01\x01\x12\\\n" +
 	"\x15table_room_for_others\x18\xb0\x04 \x03(\v2(.spur.NodeReport.TableRoomForOthersEntryR\x12tableRoomForOthers\x12-\n" +
 	"\x12table_room_passing\x18\xb5\x04 \x01(\x04R\x10tableRoomPassing\x12\"\n" +
-	"\flacks_tables\x18\xb6\x04 \x01(\bR\vlacksTables\x12$\n" +
+	"\flacks_tables\x18\xb6\x04 \x01(\bR\vlacksTables\x12*\n" +
+	"\x10tables_unweighed\x18\xb7\x04 \x01(\bR\x0ftablesUnweighed\x12$\n" +
 	"\rlargest_table\x18\x9c\x04 \x01(\x04R\flargestTable\x12\x1d\n" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +

@@ -3803,6 +3803,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TablesUnweighed {
+		i--
+		if m.TablesUnweighed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.LacksTables {
 		i--
 		if m.LacksTables {
@@ -6512,6 +6524,9 @@ func (m *NodeReport) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TableRoomPassing))
 	}
 	if m.LacksTables {
+		n += 3
+	}
+	if m.TablesUnweighed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -16639,6 +16654,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksTables = bool(v != 0)
+		case 567:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TablesUnweighed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TablesUnweighed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

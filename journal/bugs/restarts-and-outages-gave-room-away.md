@@ -9,3 +9,7 @@
 **Test.** `TestAProcessThatStartsGivesNoRoomAway`, `TestAPushKeepsItsRoomUntilSomeShardHasCaughtUp`.
 
 **Cost.** While every shard is down, pushes count at their worst case, and may get 503 before the room is really used. The leader still forgets a process after ten minutes, and a new leader knows none that is down. Pushes are then taken with no limit, since they must not need a shard.
+
+**A regression.** A process that hadn't weighed its rows counted the passing ones too, so its restart got others' pushes refused for a second. Another model found that. The leader now keeps its figure then too (`TestAProcessThatHasNotWeighedItsRowsTakesNoRoomAway`).
+
+**Still open.** With only the fullest process down for 40 s, it came back at 6.85 MiB of 4 (`TestTheFullestProcessLimitsPushesWhileItIsDown`). No fix was built. Keeping every promise against it is too coarse: by calculation, ten minutes of the peak would count for 480 MB, and one dead machine would stop pushes. Lowering its room as its twins' falls should work, if replicas that they gain are left out.

@@ -150,7 +150,7 @@ func (t *tableRoom) note(now time.Time, report *wire.NodeReport, visible uint64)
 	}
 	earlier, isKnown := t.processes[report.Node.Name]
 	p := processRoom{bytes: *report.TableRoom, passing: report.TableRoomPassing, forOthers: report.TableRoomForOthers, heard: now}
-	if report.LacksTables && isKnown && earlier.bytes <= p.bytes {
+	if isKnown && (report.TablesUnweighed || report.LacksTables && earlier.bytes <= p.bytes) {
 		return
 	}
 	for _, replica := range report.Replicas {

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestANewLeaderCountsTheRoomOfPendingPushes(t *testing.T) {
@@ -107,4 +108,23 @@ func TestOthersChangesPostponeNoneOfASmallOwner(t *testing.T) {
 	require.True(t, p.admitRefiling(p.now, state.Refiled{Repo: 1, Owner: large, Files: 1000}, 1))
 	require.False(t, p.admitRefiling(p.now, state.Refiled{Repo: 2, Owner: large, Files: 10, ChangedLately: true}, 1))
 	require.True(t, p.admitRefiling(p.now, state.Refiled{Repo: 3, Owner: small, Files: 10, ChangedLately: true}, 1))
+}
+
+func TestAProcessThatHasNotWeighedItsRowsTakesNoRoomAway(t *testing.T) {
+	var p twoProcesses
+	p.report(1000, 1000)
+	p.note(p.now, &wire.NodeReport{Node: &wire.Node{Name: "a"}, TableRoom: new(uint64(0)), TablesUnweighed: true, Replicas: []*wire.ReplicaReport{{}}}, 0)
+	require.Empty(t, p.ask("push", growth{1, 1}, 0))
+}
+
+func TestTheFullestProcessLimitsPushesWhileItIsDown(t *testing.T) {
+	knownbug.Expect(t, "a promise ends once any process has reported, and one that is down keeps its old room")
+	p, wanted := twoProcesses{now: time.Unix(1, 0)}, growth{600, 600}
+	p.report(1000, 9000)
+	require.Empty(t, p.ask("first", wanted, 0))
+	p.settle(p.now, []byte("first"), &wire.Result{Repo: 7, PushNumber: 1})
+	p.now = p.now.Add(time.Minute)
+	p.note(p.now, &wire.NodeReport{Node: &wire.Node{Name: "b"}, TableRoom: new(uint64(8400)), Replicas: []*wire.ReplicaReport{{}}}, 0)
+	p.review(p.now, nil)
+	require.NotEmpty(t, p.ask("second", wanted, 0))
 }

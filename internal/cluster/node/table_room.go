@@ -75,5 +75,6 @@ func (n *Node) reportTables(report *wire.NodeReport) {
 		used = shares.lasting
 	}
 	report.TableRoom, report.TableRoomForOthers, report.TableRoomPassing = new(blurredRoom(limit, used)), shares.forOthers, shares.passing
-	report.LacksTables = !areWeighed || assignment == nil || len(report.Replicas) < len(assignment.Shards)
+	report.TablesUnweighed = !areWeighed
+	report.LacksTables = assignment == nil || len(report.Replicas) < len(assignment.Shards)
 }
