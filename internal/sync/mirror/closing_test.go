@@ -17,7 +17,7 @@ func TestAWebhookThatSaysPrivateStopsAPushThatWouldPublish(t *testing.T) {
 	m := w.open()
 	w.spur.BeforeNextPush(func() {
 		body := `{"action": "privatized", "repository": {"full_name": "o/secret", "private": true}}`
-		assert.Equal(t, http.StatusOK, deliver(m, body, "X-Gitea-Event", "repository", "X-Gitea-Signature", sign(secret, body)))
+		assert.Equal(t, http.StatusOK, post(m, body, "X-Gitea-Event", "repository", "X-Gitea-Signature", sign(secret, body)))
 		_, err := w.spur.Client.CreateRepo(t.Context(), "o/secret", api.RepoSettings{Public: true})
 		assert.True(t, api.HasCode(err, api.CodeChanged), "nothing can create it as public any more")
 	})
