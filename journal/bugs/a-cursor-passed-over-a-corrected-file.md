@@ -8,11 +8,13 @@
 
 **Fix.** Indexing a doc of version 4 again keeps its old definitions too, and marks each that was added or dropped. A search that began before `spur upgrade finish` counts the old ones, and any other the new.
 
+A model that tested it found that a later copy in another language lost the marks at the next merge. They are carried over now (`TestACopyInAnotherLanguageKeepsWhatVersion4Read`), unless the later copy's segment has grown larger than the first's.
+
 **Test.** `TestAFileThatVersion4MisreadKeepsItsRankForThatReleasesCursors`. On `spur up`, two walks across the upgrade each gave all of 30 files once, of which 20 had been misread. Without the fix they gave 25 and 23.
 
 **Cost.** Indexing again reads each text twice. The corrections wait for the finish, which `spur up` does by itself.
 
-**What remains.** A file that a new replica is the first to index has no such record. That is one pushed before the finish, or one that is healed or indexed for a second language by then.
+**What remains.** A file that a new replica is the first to index has no such record. That is one pushed before the finish, also in a second language, or one that is healed while such a cursor lasts.
 Its twin may have had it from the old release, and a cursor that passes between them can skip or repeat it. `TestAMisreadFileRanksAsItDidUntilTheUpgradeIsFinished` stays marked, and this fix doesn't pass it.
 
 | Option, not built | Why not |

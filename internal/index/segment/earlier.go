@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -18,16 +19,20 @@ func (s *Segment) Searchable() bool { return s.version >= searchable }
 
 func (s *Segment) lacksSomeGrams() bool { return s.Outdated() && !s.ofLines }
 
-// NoteChanges takes a doc that has just been defined anew, and marks how its definitions differ from those of its copy in this segment.
+// NoteChanges takes a doc that has just been defined anew, and marks how its definitions differ from those that version 4 gave its copy in this segment.
 // A search that may meet the release before can then rank it as that does. Other versions' cursors and replicas can't meet this one's.
 func (s *Segment) NoteChanges(copied uint32, doc *Doc) {
-	if !s.Outdated() || !s.Searchable() {
+	if !s.Searchable() {
 		return
 	}
 	var earlier []Definition
 	doc.Text = s.AppendDefiningText(doc.Text[:0], copied, &earlier) // That is the same text again.
 	if len(earlier)+len(doc.Definitions) >= symbols.MaxDefinitions {
 		return // Dropped ones might crowd true ones out.
+	}
+	earlier = slices.DeleteFunc(earlier, func(d Definition) bool { return d.Change == Added })
+	for i := range earlier {
+		earlier[i].Change = Unchanged
 	}
 	unmet := make(map[Definition]bool, len(earlier))
 	for _, d := range earlier {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -397,7 +398,9 @@ func (s *Shard) docsToKeep(ctx context.Context, snap snapshot, inputs []content)
 	if len(unplaced) > 0 {
 		kept = append(kept, s.markDropped(inputs, unplaced)...)
 	}
-	slices.SortFunc(kept, sched.Paced(sched.NewPacer(ctx), func(a, b keptDoc) int { return a.key.Compare(b.key) }))
+	// A blob's copy in the largest segment goes first. That is usually its oldest, which alone may know how version 4 read it.
+	inOrder := func(a, b keptDoc) int { return cmp.Or(a.key.Compare(b.key), cmp.Compare(a.input, b.input)) }
+	slices.SortFunc(kept, sched.Paced(sched.NewPacer(ctx), inOrder))
 	return joinCopies(kept), nil
 }
 

@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/test/knownbug"
 )
@@ -65,6 +67,30 @@ func TestAFileThatVersion4MisreadKeepsItsRankForThatReleasesCursors(t *testing.T
 	require.Zero(t, w.shards[0].Stats().OutdatedBytes)
 	require.Equal(t, before, keys(false))
 	require.NotEqual(t, before, keys(true))
+}
+
+func TestACopyInAnotherLanguageKeepsWhatVersion4Read(t *testing.T) {
+	w := version4World(t)
+	w.openStored("testdata/v5-definitions")
+	w.settle(w.shards[0])
+	changesOf := func(seg *segment.Segment) (all []segment.Definition) {
+		for doc := range seg.Len() {
+			seg.AppendDefiningText(nil, doc, &all)
+		}
+		return slices.DeleteFunc(all, func(d segment.Definition) bool { return d.Change == segment.Unchanged })
+	}
+	first := w.shards[0].current.contents[0].Segment
+	require.NotEmpty(t, changesOf(first))
+
+	var kept []keptDoc
+	for doc := range first.Len() {
+		kept = append(kept, keptDoc{key: first.Key(doc), doc: doc, grammars: first.Info(doc).Grammars | grammarsOf("Python")})
+	}
+	again := reindexer{shard: w.shards[0], segments: []*segment.Segment{first}}
+	defer again.close()
+	_, err := again.order(t.Context(), kept)
+	require.NoError(t, err)
+	require.Equal(t, changesOf(first), changesOf(again.pieces[0].Segment))
 }
 
 // Here the file is pushed to a replica of this release, which can't know what the release before makes of it.
