@@ -2688,9 +2688,11 @@ type Cursor struct {
 	// The View's, at the first page.
 	RanksByAllNames bool `protobuf:"varint,553,opt,name=ranks_by_all_names,json=ranksByAllNames,proto3" json:"ranks_by_all_names,omitempty"`
 	// The Work's, of earlier pages.
-	LostRepos     []uint32 `protobuf:"varint,554,rep,packed,name=lost_repos,json=lostRepos,proto3" json:"lost_repos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostRepos []uint32 `protobuf:"varint,554,rep,packed,name=lost_repos,json=lostRepos,proto3" json:"lost_repos,omitempty"`
+	// An earlier page has found one of those readable again.
+	PassedReadable bool `protobuf:"varint,555,opt,name=passed_readable,json=passedReadable,proto3" json:"passed_readable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
@@ -2812,6 +2814,13 @@ func (x *Cursor) GetLostRepos() []uint32 {
 		return x.LostRepos
 	}
 	return nil
+}
+
+func (x *Cursor) GetPassedReadable() bool {
+	if x != nil {
+		return x.PassedReadable
+	}
+	return false
 }
 
 // ExportCursor is where an export goes on. Like Cursor, it carries no rights.
@@ -3337,7 +3346,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xa2\x03\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xcc\x03\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -3353,7 +3362,8 @@ const file_search_proto_rawDesc = "" +
 	"\x14first_page_signature\x18\xa7\x04 \x01(\fR\x12firstPageSignature\x12,\n" +
 	"\x12ranks_by_all_names\x18\xa9\x04 \x01(\bR\x0franksByAllNames\x12\x1e\n" +
 	"\n" +
-	"lost_repos\x18\xaa\x04 \x03(\rR\tlostRepos\"\x85\x02\n" +
+	"lost_repos\x18\xaa\x04 \x03(\rR\tlostRepos\x12(\n" +
+	"\x0fpassed_readable\x18\xab\x04 \x01(\bR\x0epassedReadable\"\x85\x02\n" +
 	"\fExportCursor\x12$\n" +
 	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +

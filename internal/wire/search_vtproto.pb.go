@@ -2601,6 +2601,18 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassedReadable {
+		i--
+		if m.PassedReadable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x22
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.LostRepos) > 0 {
 		var pksize2 int
 		for _, num := range m.LostRepos {
@@ -3970,6 +3982,9 @@ func (m *Cursor) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.PassedReadable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11052,6 +11067,26 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostRepos", wireType)
 			}
+		case 555:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedReadable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PassedReadable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

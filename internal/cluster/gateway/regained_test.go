@@ -38,8 +38,10 @@ func TestAWalkTellsOfWhatItPassedWhileItsReaderWasOut(t *testing.T) {
 			w.turn("", 25)
 			require.Equal(t, []string{api.ReasonLimit}, w.page.PartialReasons, query)
 		}
-		w.turn(`"ann"`, 5)
-		require.Equal(t, []string{api.ReasonLimit, api.ReasonAccessLost}, w.page.PartialReasons, query)
+		for _, members := range []string{`"ann"`, ""} {
+			w.turn(members, 5)
+			require.Equal(t, []string{api.ReasonLimit, api.ReasonAccessLost}, w.page.PartialReasons, query)
+		}
 		w.turn(`"ann"`, 1000)
 		require.Less(t, w.files, 200, query)
 		require.Equal(t, []string{api.ReasonAccessLost}, w.page.PartialReasons, query)

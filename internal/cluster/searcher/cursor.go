@@ -102,7 +102,7 @@ func (j *job) resume(cursor *wire.Cursor) error {
 
 func (p *page) cursor(after []byte) (string, error) {
 	cursor := p.signedPosition(after)
-	cursor.LostRepos = p.work.LostRepos
+	cursor.LostRepos, cursor.PassedReadable = p.work.LostRepos, p.passedReadable
 	return formatCursor(cursor)
 }
 

@@ -97,7 +97,7 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 		return nil, err
 	}
 	p.work.NoteLost(cursor.LostRepos...)
-	p.passedReadable, err = p.hasRegained(ctx, cursor.LostRepos)
+	p.passedReadable, err = p.hasRegained(ctx, cursor)
 	if err != nil {
 		return nil, err
 	}

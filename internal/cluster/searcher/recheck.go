@@ -32,13 +32,13 @@ func (j *job) lostRepos(ctx context.Context, repos *roaring.Bitmap) (*roaring.Bi
 	return lost, nil
 }
 
-// hasRegained takes the repositories that earlier pages passed because their caller had lost them.
-// It reports whether any is readable again, or may be, since there were too many to list.
-func (j *job) hasRegained(ctx context.Context, passed []uint32) (bool, error) {
-	if len(passed) >= wire.MostLostRepos {
+// hasRegained reports whether a repository has been readable again that earlier pages passed because their caller had lost it.
+// One may have been, if there were too many to list.
+func (j *job) hasRegained(ctx context.Context, cursor *wire.Cursor) (bool, error) {
+	if cursor.PassedReadable || len(cursor.LostRepos) >= wire.MostLostRepos {
 		return true, nil
 	}
-	readable, err := j.describeIDs(ctx, passed)
+	readable, err := j.describeIDs(ctx, cursor.LostRepos)
 	return len(readable) > 0, err
 }
 
