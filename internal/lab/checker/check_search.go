@@ -167,7 +167,11 @@ func (w *walk) continues(before, after *contract.Page) {
 	if after.Snapshot != before.Snapshot {
 		w.broke(RuleCursor, "the snapshot changed from %s to %s", before.Snapshot, after.Snapshot)
 	}
-	for _, reason := range []string{contract.ReasonMissing, contract.ReasonBudget, contract.ReasonAccessLost} {
+	lasting := []string{contract.ReasonMissing, contract.ReasonBudget}
+	if w.TellsOfLosses { // Otherwise the next page may come from a gateway that has no such reason.
+		lasting = append(lasting, contract.ReasonAccessLost)
+	}
+	for _, reason := range lasting {
 		// An export's budget only says that it must be resumed.
 		if before.Has(reason) && !after.Has(reason) && (!w.Export || reason != contract.ReasonBudget) {
 			w.broke(RuleCursor, "%s was on the page before, and is gone", reason)
