@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [Two endpoints that served another bucket vouched for each other](wrong-endpoints-vouched-for-each-other.md)
 - [A long rest kept a deleted file public](a-long-rest-kept-old-text-public.md)
 - [An affordable page was refused, because the sample of shards had none of its hits](a-sample-of-shards-missed-the-hits.md)
 - [A sync deleted what another was still fetching](a-sync-deleted-what-another-was-fetching.md)

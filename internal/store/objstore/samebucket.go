@@ -12,7 +12,7 @@ import (
 // that, since they go on to whichever host has the object. So each write is looked for through the other endpoints.
 // Nothing here can tell which side is right, so while they disagree, every write fails.
 
-// othersWait is how long a write waits for a first answer from the other endpoints. One that has been silent for as long counts as down.
+// othersWait is how long a write waits until most endpoints have its object. One that has been silent for as long counts as down.
 const othersWait = 5 * time.Second
 
 var errOtherBucket = errors.New("the endpoints don't all serve the same bucket; correct --s3-endpoints")
@@ -20,7 +20,9 @@ var errOtherBucket = errors.New("the endpoints don't all serve the same bucket; 
 // checkOthersHave fails if another endpoint denies an object that an attempt has just stored. A write needs
 // no other to be up, unless its host was in a dispute that no answer has settled since.
 func (s *s3Store) checkOthersHave(a *attempt, name string) error {
-	others := s.hosts.othersThan(a.host)
+	all := s.hosts.othersThan(a.host)
+	enough := (len(all) + 1) / 2 // With the writer, that is over half. Fewer might all serve one wrong bucket.
+	others := worthAsking(all, enough, a.host)
 	if len(others) == 0 {
 		return nil
 	}
@@ -41,7 +43,7 @@ func (s *s3Store) checkOthersHave(a *attempt, name string) error {
 			answers <- answer{other, err}
 		}()
 	}
-	confirmed := false
+	confirmed := 0
 	for range others {
 		answer := <-answers
 		if errors.Is(answer.err, ErrNotFound) {
@@ -49,12 +51,15 @@ func (s *s3Store) checkOthersHave(a *attempt, name string) error {
 			answer.from.disputed.Store(true)
 			return fmt.Errorf("%s lacks what %s has just stored: %w", answer.from.EndpointURL().Host, a.EndpointURL().Host, errOtherBucket)
 		}
-		if answer.err == nil && !confirmed {
-			confirmed = true
+		if answer.err != nil {
+			continue
+		}
+		confirmed++
+		if confirmed == enough {
 			defer time.AfterFunc(usualHedgeDelay, cancel).Stop() // One paused host must not hold up the write for long.
 		}
 	}
-	if confirmed {
+	if confirmed > 0 {
 		a.disputed.Store(false)
 	}
 	if a.disputed.Load() {
@@ -63,14 +68,17 @@ func (s *s3Store) checkOthersHave(a *attempt, name string) error {
 	return a.ctx.Err()
 }
 
-// othersThan returns the other endpoints that are worth asking.
 func (h *hosts) othersThan(writer *host) []*host {
-	others := slices.DeleteFunc(slices.Clone(h.list), func(other *host) bool { return *other.EndpointURL() == *writer.EndpointURL() })
+	return slices.DeleteFunc(slices.Clone(h.list), func(other *host) bool { return *other.EndpointURL() == *writer.EndpointURL() })
+}
+
+// worthAsking leaves out the endpoints that are down, and those that have just fallen silent if enough others haven't.
+func worthAsking(others []*host, enough int, writer *host) []*host {
 	if writer.disputed.Load() {
 		return others
 	}
 	answering := slices.DeleteFunc(slices.Clone(others), func(other *host) bool { return other.silentFor(0) && !other.disputed.Load() })
-	if len(answering) > 0 {
+	if len(answering) >= enough {
 		return answering
 	}
 	return slices.DeleteFunc(others, func(other *host) bool { return other.silentFor(othersWait) })

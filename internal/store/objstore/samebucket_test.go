@@ -103,3 +103,16 @@ func TestHalfOfManyEndpointsThatTurnToAnotherBucketTakeNoWrite(t *testing.T) {
 	misdirect(t, s.hosts[:4]...)
 	s.requireNoWriteGoesAstray(t, 10)
 }
+
+func TestWrongEndpointsDoNotVouchForEachOtherWhileTheRightOnesAreSlow(t *testing.T) {
+	t.Parallel()
+	s := newFakeS3(t, 4)
+	misdirect(t, s.hosts[:2]...)
+	for _, host := range s.hosts[2:] {
+		host.fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
+			time.Sleep(400 * time.Millisecond)
+			healthy(w, r)
+		})))
+	}
+	s.requireNoWriteGoesAstray(t, 2)
+}
