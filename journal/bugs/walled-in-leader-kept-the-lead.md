@@ -11,4 +11,4 @@ The count at first came after 3 seconds, just as such a leader took the processe
 
 **Test.** `TestALeaderThatOnlyItsOwnHostsGatewayReachesGivesWay` and `TestACatalogThatIsElectedBehindAFirewallGivesWay`.
 
-**Cost.** A field in the log. A cut in both directions, with half of the gateways on each side and etcd reached by both, brings two elections a minute. A minority of gateways that can reach the leader by no way still can't write.
+**Cost.** A field in the log, which counts only after `spur upgrade finish`. At first it was folded in any format, and the rolling upgrade's test found that the two releases' rows then differed. A cut in both directions, with half of the gateways on each side and etcd reached by both, brings two elections a minute. A minority of gateways that can reach the leader by no way still can't write.

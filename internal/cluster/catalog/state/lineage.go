@@ -163,7 +163,10 @@ func (t *txn) reportLostEntry(c *wire.ReportLostEntry) {
 // recordLineage notes who wrote the entry and with which store, and begins a generation if it is a recovery's.
 func (t *txn) recordLineage() {
 	t.meta.Closed = t.batch.Closed
-	t.meta.Deaf, t.meta.GatewaysHeard = t.batch.Deaf, t.batch.GatewaysHeard
+	t.meta.Deaf = t.batch.Deaf
+	if t.HasFormat(6) {
+		t.meta.GatewaysHeard = t.batch.GatewaysHeard
+	}
 	t.meta.Ailing = t.batch.Ailing
 	t.meta.Resigned = t.batch.Resigns
 	t.setWriterEnd(archive.WriterOf(t.batch.Leader), t.meta.Epoch)
