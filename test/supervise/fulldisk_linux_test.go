@@ -106,6 +106,24 @@ func TestForksThatWouldFitDoNotFillAShardsDisk(t *testing.T) {
 		files := []contract.File{{Path: "a.txt", Content: text.String()}}
 		harness.PushSearchable(t, c.Admin, contract.Push{Repo: fmt.Sprintf("fork%d/r", fork), Commit: "1", Full: true, Files: files})
 	}
+	harness.Eventually(t, "the replica to be saved, and its slice log trimmed", func(context.Context) error {
+		var segments, logs int
+		for path := range harness.Files(c.Processes("shard")[0].Dir) {
+			switch {
+			case strings.HasSuffix(path, ".seg"):
+				segments++
+			case strings.Contains(path, "writeaheadslices"):
+				logs++
+			}
+		}
+		if segments == 0 || logs > 0 {
+			return fmt.Errorf("it has %d segments, and %d files of slices", segments, logs)
+		}
+		return nil
+	})
+	log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "shard-0.log"))
+	require.NoError(t, err)
+	require.NotContains(t, string(log), syscall.ENOSPC.Error(), "a save that fails drops the slice log too")
 }
 
 func fill(t *testing.T, file *os.File) {
