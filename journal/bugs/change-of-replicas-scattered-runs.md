@@ -15,6 +15,8 @@
 
 With 2,000 shards on 1,000 processes, the runs at three replicas fell from 1,875 to 1,257. Going down to one had copied 1,445 replicas, and now copies none. Dealing all shards anew wasn't built, since it would copy most of the cluster.
 
+The first version lost its plan at an election, and a simulation made it panic when no process was up. A leader now finds the plan from the map (`TestAChangeOfTheReplicasLeavesRunsWholeAcrossAnElection`), and makes none without a process (`TestPlacementSettlesAfterAnyOutages`).
+
 **Test.** `TestChangesOfTheReplicasLeaveRunsWhole` and `TestAChangeOfTheReplicasCopiesNoMoreThanItMust`.
 
-**Cost.** The plan is only in the leader's memory, and needs equal weights and equal shards. Otherwise, or after an election in mid-change, replicas are placed one at a time as before, and `TestAChangeOfTheReplicasLeavesRunsWholeAcrossAnElection` is marked. With fewer shards than processes, a simulation made up to two more copies for each change.
+**Cost.** The plan needs equal weights and equal shards, so `TestAChangeOfTheReplicasLeavesRunsWholeOnUnequalMachines` is marked. Using it there all the same was tried, and not kept: 32 runs became 40 in place of 45, for 153 copies in place of 129. With fewer shards than processes, a simulation made up to two more copies for each change.

@@ -56,9 +56,9 @@ type Leader struct {
 	waits                   map[uint64]pushWait // by push
 	steps                   steps
 	lastPlan                time.Time
-	// replicas is their number as of the last plan. recount is nil unless a change of that is under way.
-	replicas int
-	recount  recount
+	// recount is nil unless a change of the number of replicas is under way.
+	recountedFor recountGrounds
+	recount      recount
 	// lastOutage is when over half of the machines were last seen to be down.
 	lastOutage time.Time
 	// withoutRoom counts the shards for which the last plan found no process to build a replica on.
@@ -116,7 +116,7 @@ func (l *Leader) TakeOffice(now time.Time) {
 	l.feeders, l.lastFed, l.listeningSince = map[string]time.Time{}, now, now
 	l.pins, l.waits = map[pin]time.Time{}, nil
 	l.unlogged, l.steps = nil, steps{}
-	l.replicas, l.recount = 0, nil
+	l.recountedFor, l.recount = recountGrounds{}, nil
 	// Any of them may have reached its deadline since, and be waiting to be resumed.
 	for snapshot, renewed := range l.exports {
 		l.pins[pin{snapshot: snapshot, linger: true}] = renewed

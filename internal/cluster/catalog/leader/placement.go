@@ -111,7 +111,7 @@ func (s *survey) plan(v *state.View) (placements []*wire.Placement, forget []str
 	if p.waiting {
 		return p.changes, nil, splits
 	}
-	if !slices.ContainsFunc(p.sets.Span().List(), func(shard uint32) bool { return len(p.nodesOf(shard)) > p.replicas }) {
+	if !slices.ContainsFunc(p.sets.Span().List(), func(shard uint32) bool { return len(p.nodesOf(shard)) > p.recountedFor.replicas }) {
 		p.recount = nil // None is left to add or to drop.
 	}
 	if !outage {

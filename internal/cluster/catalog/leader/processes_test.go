@@ -53,7 +53,6 @@ func TestAChangeOfTheReplicasCopiesNoMoreThanItMust(t *testing.T) {
 }
 
 func TestAChangeOfTheReplicasLeavesRunsWholeAcrossAnElection(t *testing.T) {
-	knownbug.Expect(t, "a change of the replicas scatters shards after an election, or if weights or shards are unequal")
 	f := newFarm(t, 120, 2)
 	f.add(slices.Repeat([]int{1}, 12)...)
 	f.settle(2)
@@ -63,4 +62,22 @@ func TestAChangeOfTheReplicasLeavesRunsWholeAcrossAnElection(t *testing.T) {
 	f.leader.TakeOffice(f.now)
 	f.settle(3)
 	require.LessOrEqual(t, f.runs(), 2*fresh)
+}
+
+func TestAChangeOfTheReplicasLeavesRunsWholeOnUnequalMachines(t *testing.T) {
+	knownbug.Expect(t, "a change of the replicas scatters shards if weights or shards are unequal")
+	f := newFarm(t, 120, 2)
+	f.add(slices.Repeat([]int{1}, 12)...)
+	for i, n := range f.layout.Nodes {
+		n.Weight = 1
+		if i%3 == 0 {
+			n.Weight = 2
+		}
+	}
+	f.settle(2)
+	fresh := f.runs()
+	f.meta.Cluster.Replicas, f.built = 3, 0
+	f.settle(3)
+	t.Logf("%d runs became %d, with %d copies", fresh, f.runs(), f.built)
+	require.LessOrEqual(t, f.runs(), fresh+len(f.layout.Nodes))
 }

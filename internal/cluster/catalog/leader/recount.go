@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -11,25 +12,37 @@ import (
 // into as many blocks as there are processes. For each replica more or fewer, every process gains or loses one whole block,
 // at an end of its run if it can. That keeps the load even, and copies nothing more than the change itself needs.
 //
-// It is only a preference of repair's, and is kept only in the leader's memory.
+// It is only a preference of repair's.
 type recount map[uint32][]*node
 
-// followReplicas makes a recount when the number of replicas changes. Blocks are equal, so they suit only equal processes and shards.
+// recountGrounds is what a recount was made for.
+type recountGrounds struct{ replicas, open int }
+
+// followReplicas makes a recount if the map has another number of replicas than it should. New replicas
+// are listed last, so a leader that takes over in mid-change finds the same one from the others.
 func (p *planner) followReplicas() {
-	before, after := p.replicas, int(p.meta.Cluster.GetReplicas())
-	if after == before {
+	after := int(p.meta.Cluster.GetReplicas())
+	grounds := recountGrounds{after, len(p.open)}
+	if grounds == p.recountedFor {
 		return
 	}
-	p.replicas, p.recount = after, nil
-	shards := p.roster.placed.Span().List()
+	p.recountedFor, p.recount = grounds, nil
+	shards, before := p.roster.placed.Span().List(), math.MaxInt
+	for _, shard := range shards {
+		before = min(before, len(p.roster.placed.At(shard)))
+	}
+	if before == after || len(shards) == 0 || len(p.open) == 0 {
+		return
+	}
+	// Blocks are equal, so they suit only equal processes and shards.
 	isUneven := slices.ContainsFunc(p.open, func(n *node) bool { return n.capacity != p.open[0].capacity }) ||
 		slices.ContainsFunc(shards, func(shard uint32) bool { return p.sizeOf(shard) != 1 })
-	if before == 0 || isUneven {
+	if isUneven {
 		return
 	}
 	p.recount = recount{}
 	for _, shard := range shards {
-		p.recount[shard] = slices.Clone(p.roster.placed.At(shard))
+		p.recount[shard] = slices.Clone(p.roster.placed.At(shard)[:before])
 	}
 	count := min(len(p.open), len(shards))
 	blocks := make([][]uint32, count)
