@@ -57,3 +57,23 @@ Six answers lacked shards, all from a gateway inside a fenced zone, at most 1.1 
 | A new cluster's gateway logs that etcd has no quorum | Seen in one start of four. Not traced |
 | A heavy push has no bound on its wait in an import | Only read. Each step draws anew among those that are ready |
 | A count through owners that are all cut off isn't raced | Not shown: with both owners cut from 48 processes, the spare gateway answered all of 146 counts |
+
+## Leads that were tried later
+
+Each is from one run on real processes, on a busy machine, unless it says otherwise.
+
+| Lead | Result |
+|---|---|
+| Shards go missing while bundles can't be read and a gateway dies (seed 58402) | Not shown: none in two runs with 64 faults and 17,474 reads. The first had other alarms, all for one user of the roster, and the second, whose oracle knows this release's rules, had none that was new |
+| A refiling that is forced after 45 s makes shards missing | Not shown with 1.5 million files on one shard, under 48 s of changes. All 616 searches were whole, and another push waited 2.2 s. A full shard has four times as many |
+| A heavy push has no bound on its wait in an import | Of 187 pushes from 24 pushers, the median took 3.2 s and the slowest 9.6 |
+| A push with 20,000 odd extensions holds up others' large pushes | Not shown: 3.7 s beside it, and 1.8 alone |
+| Every part of a split result has `more_locations` | Not shown |
+| A cursor skips files in silence, and copies of unknown size are charged wrongly | Their scripts no longer show either |
+
+Not tried: `budget` in a wide cluster with no fault, a process that stalls near its top rate, pairs that wake, the bounds of estimated counts, the order in mid-embargo, a wide cluster with three replicas, and an unsigned cursor followed by a removal.
+
+## Do the tests fail without their fixes?
+
+Most use code that fed33ff0 lacks. So at each fix's commit, a script gave the changed functions their earlier bodies. Where that didn't compile, the fix was taken out by an edit.
+Each fix that was tried so had a test that failed, with three exceptions. `TestCopiesOfUnchangedFilesNeedNoShard` passed, since its fix couldn't be taken out that way. `TestOneOwnerLeavesRoomForTheFilesOfOthers` and `TestAnOwnersDeletionsLeaveRoomForTheFilesOfOthers` ended in a panic, probably the script's limit of 90 s, before any assertion failed.

@@ -92,6 +92,16 @@ type processRoom struct {
 	// assured is what was sure to be left, as of that report, once every promise is kept. admitted is tableRoom.admitted as of then.
 	assured  uint64
 	admitted growth
+	// isUnweighed says that bytes may be too few.
+	isUnweighed bool
+}
+
+// most returns all the room that it may have.
+func (p processRoom) most() uint64 {
+	if p.isUnweighed {
+		return math.MaxUint64
+	}
+	return p.bytes
 }
 
 // takes bounds the process's part of some growth.
@@ -156,6 +166,7 @@ func (t *tableRoom) note(now time.Time, report *wire.NodeReport, visible uint64)
 	for _, replica := range report.Replicas {
 		p.shards = append(p.shards, replica.Shard)
 	}
+	p.isUnweighed = report.TablesUnweighed
 	p.assured, p.admitted = min(p.bytes, t.unpromised(earlier)), t.admitted
 	if t.processes == nil {
 		t.processes = map[string]processRoom{}
@@ -176,8 +187,7 @@ func (t *tableRoom) admit(now time.Time, id []byte, c claim, touched func() *roa
 	wanted := alone.plus(t.reserved[c.owner])
 	if !t.promised.plus(wanted).fitsIn(t.least) {
 		shards := touched()
-		reported := func(p processRoom) uint64 { return p.bytes }
-		if !t.hasRoom(c.ownerID, alone, shards, reported) {
+		if !t.hasRoom(c.ownerID, alone, shards, processRoom.most) {
 			return &wire.Refusal{
 				Code: wire.CodeNoRoom, Message: "the shards lack the memory to keep track of more files of this owner",
 				Hint: "Nothing has changed. Push fewer files, or ask the admin to delete repositories or add memory. A push that only deletes files is always taken.",

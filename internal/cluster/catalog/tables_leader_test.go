@@ -128,3 +128,26 @@ func TestTheFullestProcessLimitsPushesWhileItIsDown(t *testing.T) {
 	p.review(p.now, nil)
 	require.NotEmpty(t, p.ask("second", wanted, 0))
 }
+
+func TestANewLeaderCallsNoPushTooLargeBeforeRowsAreWeighed(t *testing.T) {
+	var p twoProcesses
+	p.note(p.now, &wire.NodeReport{Node: &wire.Node{}, TableRoom: new(uint64(0)), TablesUnweighed: true, Replicas: []*wire.ReplicaReport{{}}}, 0)
+	require.Equal(t, api.CodeUnavailable, p.ask("push", growth{1, 1}, 0))
+}
+
+func TestAFullProcessLimitsPushesAfterEverythingRestarts(t *testing.T) {
+	knownbug.Expect(t, "only the leader's memory has the processes' room")
+	run(t, 1, func(t *testing.T, c *cluster) {
+		full := &wire.NodeReport{
+			Node: &wire.Node{Name: "a", Machine: "a"}, History: c.begin(admin, 0).Cluster.History(), TableRoom: new(uint64(0)), Replicas: []*wire.ReplicaReport{{}},
+		}
+		_, err := c.Report(t.Context(), &wire.Reports{List: []*wire.NodeReport{full}})
+		require.NoError(t, err)
+		_ = c.members[0].stop()
+		c.members[0].start()
+		time.Sleep(10 * time.Second)
+		accept := &wire.Accept{Name: "o/r", Commit: &wire.Commit{Id: "1"}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0))}
+		_, err = c.Submit(t.Context(), &wire.Command{Kind: &wire.Command_Accept{Accept: accept}, Growth: &wire.TableGrowth{Total: 1, PerShard: 1}})
+		require.True(t, api.HasCode(err, wire.CodeNoRoom), err)
+	})
+}
