@@ -70,10 +70,27 @@ func (c *Client) lookUpLeader(ctx context.Context) {
 	if _, _, err := net.SplitHostPort(address); err != nil || slices.Contains(c.unlisted.listed, address) {
 		address = ""
 	}
+	if address != "" {
+		isWriter, err := c.unlisted.leadsAs(ctx, address, begun.Leader)
+		if err != nil {
+			return
+		}
+		if !isWriter {
+			address = ""
+		}
+	}
 	c.unlisted.mu.Lock()
 	defer c.unlisted.mu.Unlock()
 	c.unlisted.leader = address
 	c.redial()
+}
+
+// leadsAs reports whether the catalog at an address leads under a name. A copy of the cluster has the same secret, and may have taken the address since.
+func (u *unlisted) leadsAs(ctx context.Context, address, name string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, SeekEvery)
+	defer cancel()
+	begun, err := u.dial(address).Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}})
+	return begun.GetFromLeader() && begun.GetLeader() == name, err
 }
 
 func (u *unlisted) leaderAddress() string {
