@@ -66,12 +66,14 @@ Each is from one run on real processes, on a busy machine, unless it says otherw
 |---|---|
 | Shards go missing while bundles can't be read and a gateway dies (seed 58402) | Not shown: none in two runs with 64 faults and 17,474 reads. The first had other alarms, all for one user of the roster, and the second, whose oracle knows this release's rules, had none that was new |
 | A refiling that is forced after 45 s makes shards missing | Not shown with 1.5 million files on one shard, under 48 s of changes. All 616 searches were whole, and another push waited 2.2 s. A full shard has four times as many |
+| A process near its top rate doesn't recover from a stall | Not shown at about 70% of that rate. A pause of 1 s failed 353 searches, and none failed in the run's last six seconds |
+| Pairs that wake are slow | Not shown: after 15 s, the slowest search took 108 ms. They were the only two processes, and for the pause's first 2.6 s searches got a late 429 or 503 |
 | A heavy push has no bound on its wait in an import | Of 187 pushes from 24 pushers, the median took 3.2 s and the slowest 9.6 |
 | A push with 20,000 odd extensions holds up others' large pushes | Not shown: 3.7 s beside it, and 1.8 alone |
 | Every part of a split result has `more_locations` | Not shown |
 | A cursor skips files in silence, and copies of unknown size are charged wrongly | Their scripts no longer show either |
 
-Not tried: `budget` in a wide cluster with no fault, a process that stalls near its top rate, pairs that wake, the bounds of estimated counts, the order in mid-embargo, a wide cluster with three replicas, and an unsigned cursor followed by a removal.
+Not tried: `budget` in a wide cluster with no fault, the bounds of estimated counts, the order in mid-embargo, a wide cluster with three replicas, and an unsigned cursor followed by a removal.
 
 ## Do the tests fail without their fixes?
 

@@ -151,3 +151,10 @@ func TestAFullProcessLimitsPushesAfterEverythingRestarts(t *testing.T) {
 		require.True(t, api.HasCode(err, wire.CodeNoRoom), err)
 	})
 }
+
+func TestANewLeaderTakesOthersPushesBeforeRowsAreWeighed(t *testing.T) {
+	knownbug.Expect(t, "until a process has weighed its rows, one owner's passing ones count against all")
+	var p twoProcesses
+	p.note(p.now, &wire.NodeReport{Node: &wire.Node{}, TableRoom: new(uint64(0)), TablesUnweighed: true, Replicas: []*wire.ReplicaReport{{}}}, 0)
+	require.Empty(t, p.ask("push", growth{1, 1}, 0))
+}
