@@ -365,3 +365,11 @@ func TestAMoveThatKeepsRefsIsOneWrite(t *testing.T) {
 	require.Equal(t, commits{"refs/tags/v1": w.first}, w.server.Refs("o/r"))
 	require.False(t, wasHalfDone.Load(), "the files and the source changed apart")
 }
+
+func TestAHistoryWithItsAuthorsAddressRewrittenIsFollowed(t *testing.T) {
+	s, repo, _, _ := sharedClone(t)
+	const rewrite = "!FILTER_BRANCH_SQUELCH_WARNING=1 git filter-branch --env-filter 'GIT_AUTHOR_EMAIL=new@example.com GIT_COMMITTER_EMAIL=new@example.com' HEAD"
+	repo.Git("-c", "alias.rewrite="+rewrite, "rewrite")
+	knownbug.Expect(t, "a history that was rewritten whole needs --repo")
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+}

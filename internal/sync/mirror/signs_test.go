@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // rename moves a repository from the first of its former paths. As on a code host, each of those leads to it until another takes that.
@@ -172,4 +173,21 @@ func TestAnotherSourceInTheSameDataKnowsOfAFork(t *testing.T) {
 	require.Error(t, w.once())
 	w.config.Sources = []string{w.url + "/o/r"}
 	w.requireRefusedUntilNamed(repo)
+}
+
+func TestARefusedForkStaysRefusedByASyncWithNewData(t *testing.T) {
+	w, atOldPath := mirroredWithBranch(t)
+	w.pass()
+	w.spur.Share("o/r")
+	before := w.spur.Files("o/r")
+	original := w.rename("o/moved", "o/r")
+	w.pass()
+	original.Git("clone", ".", atOldPath.Path)
+	atOldPath.Commit(files{"a": "secret"})
+	require.Error(t, w.once())
+
+	knownbug.Expect(t, "a sync with new --data forgets the signs of a fork")
+	w.loseCache()
+	_ = w.once()
+	require.Equal(t, before, w.spur.Files("o/r"))
 }
