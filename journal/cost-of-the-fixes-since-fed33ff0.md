@@ -17,11 +17,13 @@ The fixes weren't timed apart.
 No request failed. By the medians, a search takes 9% longer, and a push is searchable 46 ms later. The likely cause of the latter is that replicas now write each staged slice to disk.
 The index is 17% larger for [its 6-grams](bugs/an-absent-name-was-too-broad.md). These shards fit in memory. A full shard will have less of its index cached, which wasn't measured.
 
-Two earlier commits were timed in the same way.
+Three other commits were timed in the same way.
 
 | Commit | A search's p50 in ms, and fed33ff0's | Its p99, and fed33ff0's |
 |---|---|---|
 | e668dc6f | 8.1, 6.9, 5.9; 8.7, 8.7, 6.1 | 43, 36, 31; 47, 48, 33 |
 | 757aaf8f | 6.5, 6.4, 6.9; 6.6, 5.8, 5.9 | 34, 35, 37; 35, 32, 32 |
+| 9109a54d, the latest | 6.8, 6.9, 6.4; 6.9, 6.7, 6.0 | 37, 33, 34; 36, 37, 32 |
 
-Between those two, the hint about submodules tripled the p99 for a while. Only this benchmark showed it.
+At 9109a54d a push was searchable after 207, 206 and 195 ms, against 162, 197 and 192, so the 46 ms above is partly noise.
+Between the first two, the hint about submodules tripled the p99 for a while. Only this benchmark showed it.
