@@ -195,3 +195,9 @@ Two tests can still fail if their processes stall. We forced that by pausing the
 |---|---|---|
 | `TestASoleReplicaIndexesLate` | After 4 s, four shards are missing. The leader has rightly taken their process for down, and published without it | It passes on a build that waits 30 s for that. But it is the only test that starves a process for a minute, and it would no longer see one taken for down by mistake |
 | `TestWeakRegexes` | 1.5 s uses up the default timeout before any cost is measured | On the build whose round trips get 30 s, the answer is `budget`, which is right. A longer timeout would also raise what is affordable. To ask again after `budget` would hide the bug that the test once found |
+
+## Two questions that went to two twins
+
+`TestLostBundleCostsOnlyItsRepositoriesUntilAFullPush` failed once in CI. It waited until a sound blob was offered to pushes, asked again, and was told that the blob was missing.
+By reading, each replica polls to learn that its content is stored again, so a twin can still withhold what the other has offered. That only makes a push carry more. The failure wasn't repeated.
+The test now judges both blobs by one answer. The lost one must be listed in every answer while it waits.

@@ -100,11 +100,15 @@ func TestLostBundleCostsOnlyItsRepositoriesUntilAFullPush(t *testing.T) {
 	again := contract.File{Path: "again.txt", Content: "needle again\n"}
 	require.False(t, c.push(contract.Push{Repo: "o/secret", Commit: "4", Base: new("3"), Files: []contract.File{again}, Wait: true}).Searchable)
 	w["o/secret"] = append(w["o/secret"], again)
-	c.awaitOffered(w["o/both"][0])
-	missing, err := c.admin.MissingBlobs(ctx, copied.Blob, contract.BlobID(w["o/both"][0].Content))
-	require.NoError(t, err)
-	require.Equal(t, []string{copied.Blob}, missing)
-	_, err = c.admin.Push(ctx, contract.Push{Repo: "o/secret", Commit: "4", Full: true, Files: stale})
+	// Twins don't learn at the same moment that their content is stored again, so one answer is judged for both blobs.
+	c.Await("only the lost blob to be missing", func(ctx context.Context) error {
+		missing, err := c.admin.MissingBlobs(ctx, copied.Blob, contract.BlobID(w["o/both"][0].Content))
+		require.NoError(t, err)
+		require.NotEmpty(t, missing)
+		require.Equal(t, copied.Blob, missing[0])
+		return none(missing[1:])
+	})
+	_, err := c.admin.Push(ctx, contract.Push{Repo: "o/secret", Commit: "4", Full: true, Files: stale})
 	require.Equal(t, http.StatusBadRequest, contract.StatusOf(err), "that commit has other files")
 
 	before := c.search(c.admin, "needle repo:o/secret")
