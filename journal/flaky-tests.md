@@ -201,3 +201,13 @@ Two tests can still fail if their processes stall. We forced that by pausing the
 `TestLostBundleCostsOnlyItsRepositoriesUntilAFullPush` failed once in CI. It waited until a sound blob was offered to pushes, asked again, and was told that the blob was missing.
 By reading, each replica polls to learn that its content is stored again, so a twin can still withhold what the other has offered. That only makes a push carry more. The failure wasn't repeated.
 The test now judges both blobs by one answer. The lost one must be listed in every answer while it waits.
+
+## A refusal just after a start
+
+`TestAPushThatWouldFillAShardsMemoryIsRefusedAndChangesNothing` once got 503 in place of 413, a second after its cluster had started. Spur was at fault. By reading, a process that hadn't weighed its rows
+counted as one that might have any room, however empty it was. Now it does only if its tables are past the limit.
+
+## A checkpoint that was taken for granted
+
+`TestANewReplicaIsWarmedOnlyWhileItsTwinServesAndKeepsQueriesOffItsDisk` failed once, and **isn't mended**. It waits a fixed time for a checkpoint to have its large push.
+The kept folder shows that the new replica restored an older one and replayed that push, so it was too small to be warmed. Why no newer checkpoint was used wasn't traced.
