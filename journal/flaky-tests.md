@@ -209,5 +209,21 @@ counted as one that might have any room, however empty it was. Now it does only 
 
 ## A checkpoint that was taken for granted
 
-`TestANewReplicaIsWarmedOnlyWhileItsTwinServesAndKeepsQueriesOffItsDisk` failed once, and **isn't mended**. It waits a fixed time for a checkpoint to have its large push.
-The kept folder shows that the new replica restored an older one and replayed that push, so it was too small to be warmed. Why no newer checkpoint was used wasn't traced.
+`TestANewReplicaIsWarmedOnlyWhileItsTwinServesAndKeepsQueriesOffItsDisk` failed once. It waited 12 s for a checkpoint to have its large push.
+The kept folder showed that the new replica had restored an older one and replayed that push, so it was too small to be warmed.
+
+A build that logged each attempt showed why. The push has 2.8 MB of random text, which makes 6.1 MB of index. A checkpoint that would upload over 1.5 times what was pushed waits three to six turns, on purpose.
+That is 6 to 12 s here, and it happened in all of six runs. In one, the checkpoint came 1.1 s before the restart. So the test was wrong.
+
+`loseOnlyCopies` slept as long "so that the first bundles are collected". They weren't, since that takes about 25 s. What its two tests need is a log that can no longer be replayed from before their first push.
+
+Both now also wait until the log's floor has passed their push. Their assertions are unchanged.
+
+| With each checkpoint made 5 s slower | Failed before | Failed after |
+|---|---|---|
+| The test of warming | 1 of 2 | 0 of 2 |
+| The tests of lost segments and lost locations | 2 of 2 | 0 of 2 |
+
+We first had `loseOnlyCopies` wait for the bundles to be collected, as its comment said. That passed too. But the case of lost bundles then took a minute longer in two of three runs, which we didn't trace.
+
+The test of warming now also waits for its line in the log, since the status may tell of a process's last life for a moment. That is by reading: warming that was made 400 ms slower didn't fail the old test.

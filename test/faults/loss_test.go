@@ -59,7 +59,9 @@ func loseOnlyCopies(t *testing.T, mayLoseData bool, isLost func(path, content st
 	// The load soon replaces its own files. These two stay as they are.
 	early, late := spread("early/r", "early", 100), spread("late/r", "late", 100)
 	tr.push(early)
-	time.Sleep(long) // so that the first bundles are collected, and can't stand in
+	pushed := tr.fullStatus().Log.Head
+	time.Sleep(long)
+	tr.awaitFloorPast(pushed) // so that no replay of the log can stand in
 
 	victim := tr.Members(harness.Shard)[0]
 	victim.Kill()

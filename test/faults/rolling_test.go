@@ -441,13 +441,7 @@ func TestAReplicaThatCannotGoBackGivesNothingUp(t *testing.T) {
 		return nil
 	})
 	// While the log is whole, the old release rightly replays all of it.
-	tr.Await("the log to be trimmed", func(ctx context.Context) error {
-		floor, err := tr.Members(harness.Catalog)[0].Metric(ctx, `spur_catalog_epoch{mark="log_floor"}`)
-		if err == nil && floor == 0 {
-			err = errors.New("it is whole")
-		}
-		return err
-	})
+	tr.awaitFloorPast(0)
 
 	restart(thisRelease)
 	// Those attempts are seconds apart, so they outlast the wait after which damage is given up.

@@ -262,3 +262,15 @@ func (tr *trial) status() (status *contract.Status) {
 	})
 	return status
 }
+
+// awaitFloorPast waits until the log is trimmed past an epoch. Every kept checkpoint is then newer.
+func (tr *trial) awaitFloorPast(epoch uint64) {
+	tr.Helper()
+	tr.Await("the log to be trimmed", func(ctx context.Context) error {
+		floor, err := tr.Members(harness.Catalog)[0].Metric(ctx, `spur_catalog_epoch{mark="log_floor"}`)
+		if err == nil && uint64(floor) <= epoch {
+			err = fmt.Errorf("its floor is %v, and not past %d", floor, epoch)
+		}
+		return err
+	})
+}

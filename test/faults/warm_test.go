@@ -4,7 +4,9 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -31,23 +33,32 @@ func TestANewReplicaIsWarmedOnlyWhileItsTwinServesAndKeepsQueriesOffItsDisk(t *t
 		large.Files = append(large.Files, contract.File{Path: fmt.Sprint(i, ".txt"), Content: lines.String()})
 	}
 	tr.push(large)
-	tr.servesFor(long) // A checkpoint now has it.
+	pushed := tr.fullStatus().Log.Head
+	tr.servesFor(long)
+	tr.awaitFloorPast(pushed) // A replica that restores less is too small to be warmed.
 	const private = "a_query_that_nobody_else_may_read"
 	for i := range 20 {
 		tr.finds(fmt.Sprint(private, i), 0)
 	}
 
+	const warmed = "warmed a new replica"
 	renewed, twin := tr.Members(harness.Shard)[0], tr.Members(harness.Shard)[1]
 	stop := tr.staysComplete()
 	tr.diskFrom("", t.TempDir()).inject(tr, renewed)()
+	tr.Await("the new replica to be warmed", func(context.Context) error {
+		if !strings.Contains(renewed.Log(), warmed) {
+			return errors.New("its log doesn't say so")
+		}
+		return nil
+	})
 	tr.AwaitHealthy()
 	stop()
-	require.Equal(t, 1, strings.Count(renewed.Log(), "warmed a new replica"))
+	require.Equal(t, 1, strings.Count(renewed.Log(), warmed))
 
 	twin.Pause()
 	tr.diskFrom("", t.TempDir()).inject(tr, renewed)()
 	tr.servesFor(0)
-	require.Equal(t, 1, strings.Count(renewed.Log(), "warmed a new replica"))
+	require.Equal(t, 1, strings.Count(renewed.Log(), warmed))
 	twin.Resume()
 	tr.end()
 
