@@ -11,6 +11,7 @@ Models that tested fed33ff0 left leads that they had seen once, had only read, o
 | Searches get 503 while the only disk is full | [Fixed](bugs/full-disk-stopped-searches.md) |
 | `spur weigh` resets a machine that has restarted | [Fixed](bugs/weigh-forgot-a-restarted-machine.md) |
 | An upgrade is finished while a shard's processes are down | [Fixed](bugs/upgrade-finished-while-a-shard-was-down.md) |
+| The only etcd host is paused through a recovery, and then runs on | [Fixed](bugs/a-paused-host-missed-a-recovery.md), if it reaches the store |
 | An export loses its pin | [Fixed](bugs/export-loses-its-pin.md) |
 | A repaired bundle counts as needed again | [Fixed](bugs/split-makes-a-repaired-bundle-needed.md) |
 | Halves stay missing | [Fixed by reading](bugs/half-cut-from-a-seed-is-too-old.md). Their checkpoints were spoilt and their disks wiped: alone, with a bad seed, and with no bundles. On neither release were they missing for over 15 s |
@@ -56,7 +57,6 @@ Each ran once under a load that checks its answers. No request failed, no push w
 
 | Lead | Finding |
 |---|---|
-| The only etcd host is paused through a recovery, and then runs on | Its gateway answered one search from the old state, for a token that the recovery had ended. Within a second its catalog had seen the store and stopped, and the gateway had joined the new cluster. It took no push meanwhile. Nothing can tell a paused host of a recovery, so the manual has it stopped first |
 | An existing etcd that reports no quota | By reading, it gets no reserve for revocations. Only 3.7 is tested, which reports one |
 | `spur weigh` called a machine quick whose core was shared with a busy loop | Not run again. By reading, it times only short scans once they have begun, so it sees a core's speed and not the wait for it |
 | A replica that can never index again blocks the end of an upgrade | Not run. By reading it does, until its machine is drained or stopped |

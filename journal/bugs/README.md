@@ -6,6 +6,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since fed33ff0
 
 - [The processes of a copied cluster followed the original's leader](a-copys-processes-followed-the-original.md)
+- [A host that was paused through a recovery answered from the old state](a-paused-host-missed-a-recovery.md)
 - [Two endpoints that served another bucket vouched for each other](wrong-endpoints-vouched-for-each-other.md)
 - [A long rest kept a deleted file public](a-long-rest-kept-old-text-public.md)
 - [An affordable page was refused, because the sample of shards had none of its hits](a-sample-of-shards-missed-the-hits.md)

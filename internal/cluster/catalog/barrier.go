@@ -177,6 +177,9 @@ func (r *replica) serveShared(b *sharedRead, fetch readPosition) {
 			read.err = fmt.Errorf("its head is %d, and this catalog has read %d: %w", read.head.Epoch, applied.Epoch, log.ErrForked)
 			r.fail(read.err)
 		}
+		if read.err == nil {
+			read.err = r.checkNoRecoveryMissed()
+		}
 		b.end(read)
 	}
 }

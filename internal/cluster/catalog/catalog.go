@@ -147,6 +147,7 @@ type replica struct {
 	fail  context.CancelCauseFunc
 
 	barrier barrier
+	waking  waking
 	// provisionalReads holds, by id, the reads of the witnesses that provisional answers have named.
 	provisionalReads *lru.Cache[uint64, *headRead]
 

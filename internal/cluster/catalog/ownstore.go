@@ -97,7 +97,7 @@ func (r *replica) compareArchive(ctx context.Context, listing archive.Listing) (
 	if err := r.read(func(v *state.View) error {
 		listing = listing.Of(v.Meta().Cluster.GetId())
 		own, late, foreign = listing.Where(v.Owns), listing.Where(v.CameLate), listing.Where(v.Contradicts)
-		overtaken = foreign.Newest().Last >= v.Meta().Epoch+wire.GenerationGap
+		overtaken = isOfLaterGeneration(foreign.Newest(), v.Meta().Epoch)
 		return nil
 	}); err != nil {
 		return nil, err
@@ -116,6 +116,10 @@ func (r *replica) compareArchive(ctx context.Context, listing archive.Listing) (
 		return own, fmt.Errorf("%w (it has %s)", errBehindStore, foreign.Newest().Name)
 	}
 	return own, fmt.Errorf("%w (it has %s)", errSharedStore, foreign.Newest().Name)
+}
+
+func isOfLaterGeneration(o archive.Object, epoch uint64) bool {
+	return o.Last >= epoch+wire.GenerationGap
 }
 
 // lateObjects watches those of the archive that a recovery didn't see. One may be a write that the crash cut off, which

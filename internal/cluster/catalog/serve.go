@@ -236,6 +236,9 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 		go r.confirmLog()
 	}
 	result, err := r.submit(ctx, cmd)
+	if err == nil {
+		err = r.checkWriteStands(ctx)
+	}
 	if err != nil || result.Overtaken {
 		return result, err
 	}
