@@ -155,8 +155,13 @@ var errStopped = errors.New("etcd stopped by itself; the lines above say why")
 
 // servePeers owns the peer port, which must answer before etcd runs.
 func (m *member) servePeers() (stop func(), err error) {
-	// Raft's streams rely on these timeouts to give up on a silent peer.
-	listener, err := transport.NewTimeoutListener(m.PeerListen, "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+	// Raft's streams rely on these timeouts to give up on a silent peer. A stream's reader has none, and small writes never block.
+	// So without the second option, a stream stays dead after a cut until TCP next tries again, which takes up to as long as the cut did.
+	listener, err := transport.NewListenerWithOpts(m.PeerListen, "http",
+		transport.WithTimeout(rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout),
+		func(options *transport.ListenerOptions) {
+			limitUnacknowledged(&options.ListenConfig, rafthttp.ConnWriteTimeout)
+		})
 	if err != nil {
 		return nil, err
 	}

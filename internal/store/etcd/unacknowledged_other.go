@@ -1,0 +1,10 @@
+//go:build !linux
+
+package etcd
+
+import (
+	"net"
+	"time"
+)
+
+func limitUnacknowledged(*net.ListenConfig, time.Duration) {}
