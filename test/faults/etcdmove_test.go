@@ -284,3 +284,31 @@ func TestMovingTheLogFromOneMemberToThreeFailsNoRequest(t *testing.T) {
 	maps.DeleteFunc(report.Errors, func(kind string, _ *checker.Tally) bool { return strings.HasSuffix(kind, ": snapshot_expired") })
 	requireNoFailure(t, report)
 }
+
+func TestSearchesGoOnWhileTheLogsMoveIsHeldUpAfterTheSeal(t *testing.T) {
+	m := beginEtcdMove(t, 121, 1, 3)
+	m.restartCatalogs(m.from, m.to)
+	word := m.newWord()
+	m.push(spread("steady/"+word, word, 24))
+	m.finds(word, 24)
+	searchOften := func() {
+		for range 20 {
+			page, err := m.search(t.Context(), word)
+			require.NoError(t, err)
+			require.Len(t, page.Results, 24)
+		}
+	}
+	m.moveWithFault(moveSteps[len(moveSteps)-1], func(m *etcdMove) func() {
+		return func() {
+			searchOften()
+			for _, a := range m.Members(m.to) {
+				for _, b := range m.Members(m.to) {
+					m.Cut(a.Name, b.Name)
+				}
+			}
+			searchOften()
+			m.Heal()
+		}
+	})
+	m.end()
+}

@@ -7,7 +7,10 @@ import (
 	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
+
+	"github.com/spur-search/spur/internal/base/hedge"
 )
 
 // These are the transactions of a move: see Moving. Each may be repeated, and each that changes the
@@ -116,4 +119,27 @@ func (l *Etcd) readEnd(ctx context.Context) (sealedEnd, error) {
 	}
 	head, err := decodeHead(values[1])
 	return sealedEnd{id: string(valueOf(values[0])), head: head, anchor: valueOf(values[2])}, err
+}
+
+// readOnceSet reads some keys from any member that has the first. That needs no leader, so none of them may change once the first is set.
+func (l *Etcd) readOnceSet(ctx context.Context, keys ...[]byte) ([][]*mvccpb.KeyValue, error) {
+	txn := &pb.TxnRequest{}
+	for _, key := range keys {
+		local := read(key, nil)
+		local.GetRequestRange().Serializable = true
+		txn.Success = append(txn.Success, local)
+	}
+	return ask(ctx, l, hedge.Policy{Delay: readHedge, Once: true}, func(ctx context.Context, member *grpc.ClientConn) (results [][]*mvccpb.KeyValue, _ error) {
+		response, err := pb.NewKVClient(member).Txn(ctx, txn)
+		if err != nil {
+			return nil, err
+		}
+		for i := range keys {
+			results = append(results, found(response, i))
+		}
+		if len(results[0]) == 0 {
+			return nil, fmt.Errorf("a member lacks %s", keys[0])
+		}
+		return results, nil
+	})
 }

@@ -1,6 +1,7 @@
 package log
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,7 @@ var ErrNotEmpty = errors.New("the next etcd already holds a log")
 //
 // Each call goes to the old etcd until it meets the seal. Its client then does steps 4 and 5 itself, unless they are done,
 // and asks again at the new one. So whoever began the move may end at any point, and any number may take part at once.
+// Only Seen, which searches wait for, leaves those steps to others until the log has gone on.
 //
 // Step 4 is what keeps reads current. Seen asks only the witnesses. If they didn't know of the seal, they would go on
 // giving the old head while later entries, such as a revocation, were being answered from the new etcd.
@@ -208,7 +210,33 @@ func (m *Moving) Head(ctx context.Context) (Position, error) {
 
 // Seen implements Log.
 func (m *Moving) Seen(ctx context.Context) (Position, error) {
-	return atCurrent(ctx, m, func(l *Etcd) (Position, error) { return l.Seen(ctx) })
+	return atCurrent(ctx, m, func(l *Etcd) (Position, error) {
+		seen, err := l.Seen(ctx)
+		if l == m.from && errors.Is(err, ErrMoved) {
+			return m.seenAtSeal(ctx)
+		}
+		return seen, err
+	})
+}
+
+// seenAtSeal returns the sealed head if the new etcd is known to have handed out nothing, and otherwise ErrMoved.
+// So a search needs no leader and no disk during the switch either.
+func (m *Moving) seenAtSeal(ctx context.Context) (Position, error) {
+	seen, err := m.to.Seen(ctx)
+	if err != nil || seen != (Position{}) {
+		return Position{}, ErrMoved
+	}
+	// The claim is read afterwards, since another etcd, or one that has lost its disk, has handed out nothing either.
+	claim, claimErr := m.to.readOnceSet(ctx, claimKey)
+	end, endErr := m.from.readOnceSet(ctx, sealKey, headKey)
+	if claimErr != nil || endErr != nil || !bytes.Equal(valueOf(claim[0]), valueOf(end[0])) {
+		return Position{}, ErrMoved
+	}
+	head, err := decodeHead(end[1])
+	if err != nil {
+		return Position{}, ErrMoved
+	}
+	return head, nil
 }
 
 // Append implements Log.

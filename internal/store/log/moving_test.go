@@ -420,3 +420,30 @@ func TestAnotherLogInTheNextEtcdIsNotTakenForThisOne(t *testing.T) {
 	require.Zero(t, head)
 	require.False(t, own.HasMoved())
 }
+
+func TestSeenNeedsNoWriteDuringTheSwitchAndTrustsNoOtherEtcd(t *testing.T) {
+	t.Parallel()
+	from, to := newPlace(t), newPlace(t)
+	entries := fill(t, from.client(), 3)
+	require.True(t, moveUntil(t, from, to, puts("/spur/head")))
+	reader := log.NewMoving(from.client(), to.through(t, func(request any) error {
+		if puts("/spur/head")(request) {
+			return errCut
+		}
+		return nil
+	}))
+	for range 2 {
+		seen, err := reader.Seen(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, entries[len(entries)-1].Position, seen)
+		entries = appendTo(t, moving(from, to), entries, "a revocation")
+	}
+
+	stranger, claimed := newPlace(t), newPlace(t)
+	fill(t, stranger.client(), 1)
+	require.True(t, moveUntil(t, stranger, claimed, puts("/spur/head")))
+	for _, other := range []place{claimed, newPlace(t)} {
+		_, err := moving(from, other).Seen(t.Context())
+		require.ErrorIs(t, err, log.ErrMoved)
+	}
+}
