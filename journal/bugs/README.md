@@ -9,6 +9,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A host that was paused through a recovery answered from the old state](a-paused-host-missed-a-recovery.md)
 - [Two members of etcd stayed apart long after a cut had ended](etcds-links-stayed-dead-after-a-cut.md)
 - [Searches waited for the switch of `spur etcd move`](searches-waited-for-the-logs-move.md)
+- [A leader behind a new firewall left healthy shards behind before it gave way](a-sitting-leader-missed-its-gateways-late.md)
 - [Two endpoints that served another bucket vouched for each other](wrong-endpoints-vouched-for-each-other.md)
 - [A long rest kept a deleted file public](a-long-rest-kept-old-text-public.md)
 - [An affordable page was refused, because the sample of shards had none of its hits](a-sample-of-shards-missed-the-hits.md)

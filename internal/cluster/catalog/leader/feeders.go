@@ -33,6 +33,16 @@ func (l *Leader) Feeders(now time.Time, caller string) []string {
 	return slices.Sorted(maps.Keys(l.feeders))
 }
 
+// feedersHeard forgets a gateway well before the processes behind it count as down. So a leader that a firewall cuts off from them loses the lead first.
+func (s *survey) feedersHeard() (count uint32) {
+	for _, heard := range s.feeders {
+		if s.now.Sub(heard) <= deafAfter {
+			count++
+		}
+	}
+	return count
+}
+
 func (l *Leader) deafFor(now time.Time) time.Duration { return max(0, now.Sub(l.lastFed)-deafAfter) }
 
 // listened is how long the leader has heard gateways without a break. It stands still while the leader is deaf.

@@ -141,7 +141,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	batch.LostPushes, batch.LostShards = s.losses(v)
 	batch.Deaf = l.deafFor(now) >= downAfter
 	if s.listened() >= allFeedersCall {
-		batch.GatewaysHeard = uint32(len(l.feeders))
+		batch.GatewaysHeard = s.feedersHeard()
 	}
 	batch.Nodes, batch.Placements = fit(batch.Nodes), fit(batch.Placements)
 	batch.ForgetNodes = batch.ForgetNodes[:min(len(batch.ForgetNodes), maxForget)]

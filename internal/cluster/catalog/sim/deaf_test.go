@@ -94,3 +94,15 @@ func TestANewLeaderCountsItsGatewaysBeforeItCallsAProcessDown(t *testing.T) {
 	require.EqualValues(t, 1, w.meta().GatewaysHeard)
 	require.Empty(t, downNodes(w))
 }
+
+func TestASittingLeaderMissesAGatewayBeforeItCallsAProcessDown(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	w.settle(5)
+	w.leader.Feeders(w.now, "beyond the firewall")
+	w.settle(1)
+	require.EqualValues(t, 2, w.meta().GatewaysHeard)
+	w.nodes[1].paused = true
+	w.settle(2)
+	require.EqualValues(t, 1, w.meta().GatewaysHeard)
+	require.Empty(t, downNodes(w))
+}
