@@ -41,6 +41,24 @@ func TestACopyOfTheFolderCannotTakeOverTheStore(t *testing.T) {
 	requireRebuilds(t, original, "o/shared@before", "o/own@one")
 }
 
+// The copy's log names the original's addresses, and both have the same secret.
+func TestACopyWithAStoreOfItsOwnKeepsApartFromTheOriginal(t *testing.T) {
+	t.Parallel()
+	original, duplicate := harness.Up(t, small...), harness.NewCluster(t)
+	push(t, original.Admin, "o/shared", "before")
+	require.NoError(t, original.Stop(syscall.SIGTERM))
+	harness.ReplaceDir(t, duplicate.Dir, original.Dir)
+	original.Start()
+	duplicate.Start()
+	push(t, original.Admin, "o/own", "original")
+	push(t, duplicate.Admin, "o/own", "duplicate")
+	for word, c := range map[string]*harness.Cluster{"original": original, "duplicate": duplicate} {
+		requireSees(t, c.Admin, "o/shared@before", "o/own@"+word)
+		status := harness.Run(t, c.AdminToken, "status", "--server", c.URL)
+		require.Regexp(t, `(?m)^catalogs +[^,\s]+$`, status.Stdout, "the %s must know of one catalog", word)
+	}
+}
+
 func TestTwoCopiesThatStartTogetherDeleteNothing(t *testing.T) {
 	t.Parallel()
 	original, duplicate, store := copied(t)

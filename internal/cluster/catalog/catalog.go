@@ -178,6 +178,8 @@ type replica struct {
 	own      ownStore
 	// termStart is the first epoch of this replica's latest term as the leader.
 	termStart atomic.Uint64
+	// foundHead is where the log ended when this replica first caught up.
+	foundHead atomic.Uint64
 	// storeChecked is set once the store is known not to be ahead of the log.
 	storeChecked atomic.Bool
 	late         lateObjects

@@ -44,6 +44,7 @@ func (r *replica) awaitAdmission() bool {
 		}
 	}
 	found := r.state.Meta().Epoch
+	r.foundHead.Store(found)
 	return r.applied.Until(r.ctx, func() bool { return r.storeChecked.Load() || r.state.Meta().Epoch > found }) == nil
 }
 

@@ -31,15 +31,16 @@ func (c Config) dialLeader(name string) wire.CatalogClient {
 	return wire.NewCatalogClient(c.Pool.Mux(address))
 }
 
-// callLeader calls the catalog that wrote the newest entry, which may be this one.
+// callLeader calls the catalog that wrote the newest entry, which may be this one. That entry must be from this replica's time.
+// An older one's address may now be that of a copy of the cluster, which has the same secret.
 func callLeader[Req, Resp any](ctx context.Context, r *replica, method func(wire.CatalogClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (none Resp, _ error) {
-	name := r.state.Meta().Leader
-	if name == "" {
+	meta := r.state.Meta()
+	if meta.Epoch <= r.foundHead.Load() {
 		return none, errNotLeader
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	return method(r.dialLeader(name), ctx, req)
+	return method(r.dialLeader(meta.Leader), ctx, req)
 }
 
 // submitToLeader logs a command that can't be refused, from any replica.
