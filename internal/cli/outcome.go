@@ -53,8 +53,11 @@ func asArgument(query string) string {
 
 // status keeps a script from taking "couldn't look everywhere" for "isn't there".
 func (o outcome) status() error {
+	isGap := func(reason string) bool {
+		return reason == api.ReasonDamaged || reason == api.ReasonBudget || reason == api.ReasonAccessLost
+	}
 	switch {
-	case o.Shards.Missing > 0 || slices.Contains(o.Reasons, api.ReasonDamaged) || slices.Contains(o.Reasons, api.ReasonBudget):
+	case o.Shards.Missing > 0 || slices.ContainsFunc(o.Reasons, isGap):
 		return exitError
 	case o.files == 0:
 		return exitNegative

@@ -100,6 +100,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A second pusher's true changes got 400](a-second-pusher-got-400.md)
 - [An empty answer had no hint of a submodule or a link](no-hint-of-submodules-or-links.md)
 - [An old hook's write dropped a repository's origin](an-old-hook-dropped-the-origin.md)
+- [An export that lost a repository exited with 0](an-export-that-lost-a-repository-exited-with-0.md)
 - [MCP's first line omitted lag](mcps-first-line-omitted-lag.md)
 - [The Go client gave up at a proxy's 429](a-proxys-429-was-final.md)
 - [`drop_refs` deleted later refs, or none](drop-refs-deleted-later-refs.md)
