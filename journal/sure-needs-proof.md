@@ -100,7 +100,7 @@ Ten new repositories were then judged, at 2,000 clicks each, with the files in m
 
 So real code seldom hides a name in an unknown way, and the new default changed no dispute there. A model read one example of each disputed name, and of the first twelve in zlib.
 **Rake's 11 and scala-swing's one were Spur's mistakes,** of three kinds, and were mended afterwards. In the others Spur looked right, and the oracle had no definition in the repository.
-The default doesn't guard against a known declaration whose scope is misjudged, a type's unknown binder, or a macro. Python and shell don't have it.
+The default doesn't guard against a known declaration whose scope is misjudged, a type's unknown binder, or a macro, which has [its own rules](bugs/a-click-passed-over-a-macros-variable.md). Python and shell don't have it.
 
 ## What went wrong on the way
 

@@ -15,8 +15,7 @@ Two were known declarations in a condition, whose scope was misjudged, so any su
 
 We then aimed 16 inputs at what it doesn't guard, and eight failed. Six were type parameters, or variables that outlast their brackets, and are mended.
 
-**What remains.** The other two are macros that declare their argument. `TestAVariableThatAMacroDeclaresHidesItsNamesake` is marked, since the default doesn't pass it: in C such a call looks like any other.
-Doubting every name that a macro is given would doubt each variable after its first `println!`. Reading the macro's definition could work, and wasn't built.
+The other two were [macros that declare their argument](a-click-passed-over-a-macros-variable.md).
 
 **Test.** `TestClicks/unknown.txt`.
 

@@ -5,7 +5,7 @@
 // or a step had no proof, it guesses too (guess.go): it ranks the definitions of that name by the qualifier, and by how near they are.
 //
 // An answer is sure only with proof. The declaration is of a kind that can stand there (uses.go), the file can see it (namespaces.go,
-// c_includes.go), nothing nearer may hide it (doubts.go), and no search or limit left a candidate out (lookups.go).
+// c_includes.go), nothing nearer may hide it (doubts.go, macros.go), and no search or limit left a candidate out (lookups.go).
 //
 // A file is a list of tokens (tokens.go) and of the declarations among them (source.go). language.go has a row for each language.
 //

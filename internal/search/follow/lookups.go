@@ -39,7 +39,9 @@ type resolver struct {
 	paths                map[string][]Hit
 	sources              map[fileName]*source
 	preprocessed         map[fileName]*preprocessed
+	macros               map[macroName][]target
 	steps, stepSize      int
+	expandedBytes        int
 	// following holds the declarations whose meaning is being worked out.
 	following map[*declaration]bool
 	// leftOut says that some candidates weren't read, and isDoubtful that some step had no proof.
@@ -67,7 +69,7 @@ type page struct {
 func newResolver(code Code, home string) *resolver {
 	return &resolver{
 		code: code, home: home, pages: map[Query]page{}, paths: map[string][]Hit{}, preprocessed: map[fileName]*preprocessed{},
-		texts: map[fileName][]byte{}, sources: map[fileName]*source{}, following: map[*declaration]bool{},
+		texts: map[fileName][]byte{}, sources: map[fileName]*source{}, following: map[*declaration]bool{}, macros: map[macroName][]target{},
 	}
 }
 

@@ -1,25 +1,27 @@
 package follow
 
 import (
+	"strings"
 	"testing"
 
-	"github.com/spur-search/spur/test/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
-func TestAVariableThatAMacroDeclaresHidesItsNamesake(t *testing.T) {
-	knownbug.Expect(t, "a click passes over a variable that a macro declares, and is sure of one further out")
-	parseMarks(t, `-- o/loop/a.c
-int item;
-#define EACH(name) for (int name = 0; name < 3; name++)
-void f(void) {
-  EACH(item) {«loop»
-    g(‹loop~›item);
-  }
+func TestMacrosThatMultiplyAreADoubtAndTakeLittleMemory(t *testing.T) {
+	many := func(unit string) string { return strings.Repeat(unit, 1000) + "\n" }
+	code := parseMarks(t, "-- o/r/a.c\nint item;\n#define A(x) "+many("B(x);")+"#define B(x) "+many("C(x);")+"#define C(x) "+many("x++;")+
+		"void f(void) { A(item); g(‹!›item); }")
+	code.check(t)
+	require.Less(t, code.held, 16<<20)
 }
--- o/bind/a.rs
-macro_rules! bind { ($a:ident) => { let $a = 1; } }
-fn f(item: u8) {
-  bind!(item);«bind»
-  g(‹bind~›item);
-}`).check(t)
+
+func TestAVariableThatNoMacroCanHideNeedsNoSearch(t *testing.T) {
+	for _, file := range []string{
+		"a.c\nvoid f(int «a»item) { g(item); h(‹a›item); }",
+		"a.rs\nfn f(«a»item: u8) { other!(); println!(\"{}\", item); g(‹a›item); }",
+	} {
+		code := parseMarks(t, "-- o/r/"+file)
+		code.check(t)
+		require.Empty(t, code.searches, file)
+	}
 }
