@@ -39,6 +39,7 @@ func (r *resolver) checkScope(u use, found []target) (rivals []target) {
 		r.doubtIf(isLocal && s.is(s.startOfLine(i), "global"))
 	}
 	if len(found) > 0 {
+		rivals = append(rivals, u.inOtherBuilds(found[0])...)
 		for _, call := range r.declaringCalls(u, found[0]) {
 			rivals = append(rivals, target{s, newDeclaration(call, variable, visibility{scope: call})})
 		}

@@ -248,3 +248,17 @@ func (s *source) mayMeanAnotherInShell(u use, t target) bool {
 	}
 	return isText || t.isAtTop() && s.enclosing(u.at) != nil && len(s.named(u.name, isLocal)) > 0
 }
+
+// inOtherBuilds returns the declarations that a let hides, if a #[cfg] may leave that out.
+func (u use) inOtherBuilds(t target) []target {
+	s := u.in
+	if s.grammar != symbols.Rust || t.in != s || !s.is(t.scope, "let") {
+		return nil
+	}
+	for end := t.scope - 1; s.kind(end) == ']'; end = s.partner(end) - 2 {
+		if s.is(s.partner(end)+1, "cfg") {
+			return s.named(u.name, func(d *declaration) bool { return d != t.declaration && d.from <= u.at && u.at < d.to })
+		}
+	}
+	return nil
+}
