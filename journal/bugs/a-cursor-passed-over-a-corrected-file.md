@@ -17,8 +17,19 @@ A model that tested it found that a later copy in another language lost the mark
 **What remains.** A file that a new replica is the first to index has no such record. That is one pushed before the finish, also in a second language, or one that is healed while such a cursor lasts.
 Its twin may have had it from the old release, and a cursor that passes between them can skip or repeat it. `TestAMisreadFileRanksAsItDidUntilTheUpgradeIsFinished` stays marked, and this fix doesn't pass it.
 
+**An attempt to end such cursors.** An error is better than a silent gap. So we had a gateway answer 410 to each cursor from before the finish whose query ranks by definitions.
+The cluster had one gateway and one shard process of each release. We pushed 20 files that define `last`, of which fed33ff0 misreads ten, and stopped a process between the pages of a walk.
+
+| A walk | Files given | With the attempt, on the new gateway | On the old one |
+|---|---|---|---|
+| `last`, from the old replica to the new | 10 of 20 | 410 | 10 |
+| `last`, from the new replica to the old | 25 | 410 | 25 |
+| A name that neither misreads, either way | 10 of 10 | 410 | 10 |
+
+It left the gap wherever a gateway was old. It also ended the cursor of every search for a name, for as long as an upgrade is unfinished, and searching again gave another that ended. `TestFinishingARollingUpgradeFailsNoRequest` failed. We undid it.
+No check of later pages can be whole: in the second row, no new code need see that page.
+
 | Option, not built | Why not |
 |---|---|
 | End just the cursors that meet such a file | Only the old lexer can tell which files those are |
-| End every cursor that passes between releases | An upgrade is promised to end none, and an old gateway would let them pass anyway |
 | Keep the old lexer, and run both on each push until the finish | It would work. It keeps some 4,000 lines with known faults, for one file in 700 of those pushed during one upgrade |
