@@ -37,6 +37,8 @@ type Notes struct {
 	// Remote is the hash of the remote of a git repository in a folder. It tells a clone from a fork's at the same path.
 	// For a plain folder it is that of the folder's inode and birth, which tell it from another at the same path.
 	Remote string `json:"remote,omitempty"`
+	// Doubted is the commit that it had when a sync saw a sign of a fork at its place. Until that is cleared, every sync holds back what is new there.
+	Doubted string `json:"doubted,omitempty"`
 }
 
 // IsSame reports two origins of one repository, as far as their places and ids tell.

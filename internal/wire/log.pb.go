@@ -1981,8 +1981,10 @@ type Origin struct {
 	Held           string                 `protobuf:"bytes,9,opt,name=held,proto3" json:"held,omitempty"`
 	Branch         string                 `protobuf:"bytes,10,opt,name=branch,proto3" json:"branch,omitempty"`
 	Remote         string                 `protobuf:"bytes,11,opt,name=remote,proto3" json:"remote,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since format 6.
+	Doubted       string `protobuf:"bytes,12,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Origin) Reset() {
@@ -2088,6 +2090,13 @@ func (x *Origin) GetBranch() string {
 func (x *Origin) GetRemote() string {
 	if x != nil {
 		return x.Remote
+	}
+	return ""
+}
+
+func (x *Origin) GetDoubted() string {
+	if x != nil {
+		return x.Doubted
 	}
 	return ""
 }
@@ -6949,7 +6958,7 @@ const file_log_proto_rawDesc = "" +
 	"\t_new_nameB\t\n" +
 	"\a_sourceB\n" +
 	"\n" +
-	"\b_web_url\"\xbf\x02\n" +
+	"\b_web_url\"\xd9\x02\n" +
 	"\x06Origin\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12!\n" +
 	"\fhost_created\x18\x02 \x01(\x03R\vhostCreated\x12\x12\n" +
@@ -6962,7 +6971,8 @@ const file_log_proto_rawDesc = "" +
 	"\x04held\x18\t \x01(\tR\x04held\x12\x16\n" +
 	"\x06branch\x18\n" +
 	" \x01(\tR\x06branch\x12\x16\n" +
-	"\x06remote\x18\v \x01(\tR\x06remote\")\n" +
+	"\x06remote\x18\v \x01(\tR\x06remote\x12\x18\n" +
+	"\adoubted\x18\f \x01(\tR\adoubted\")\n" +
 	"\aReaders\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +

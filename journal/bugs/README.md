@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [A sync forgot that it had refused a fork](a-refused-fork-was-forgotten.md)
 - [The processes of a copied cluster followed the original's leader](a-copys-processes-followed-the-original.md)
 - [A host that was paused through a recovery answered from the old state](a-paused-host-missed-a-recovery.md)
 - [Two members of etcd stayed apart long after a cut had ended](etcds-links-stayed-dead-after-a-cut.md)

@@ -7,7 +7,7 @@
 **Cause.** Only an absence counted as a sign, and only new commits as a change.
 
 **Fix.** The record keeps three signs that come with each listing: the redirect, the count of pull requests' refs, and a local folder's birth and remote. If they differ, nothing changes until the user names the repository. A second rename is proved by asking the earlier address.
-A tester found three faults in the first version. A fork's own pull requests lifted the doubt, and naming the repository didn't if only a ref had moved. And the same URL under another source knew nothing of it, so a record now inherits from those beside it. One with other `--data` still doesn't: that would take a new note on the server, and a write for each pull request. [One case remains](../leaks-that-remain.md#a-fork-that-takes-a-url-unseen).
+A tester found three faults in the first version. A fork's own pull requests lifted the doubt, and naming the repository didn't if only a ref had moved. And the same URL under another source knew nothing of it, so a record now inherits from those beside it. One with other `--data` [came later](a-refused-fork-was-forgotten.md). [One case remains](../leaks-that-remain.md#a-fork-that-takes-a-url-unseen).
 
 **Tests.** `TestAForkAtARenamedRepositorysOldURLGetsNoReaders`, `TestAForkThatLacksThePullRequestsGetsNoReaders`, `TestAForksOwnPullRequestsDoNotVouchForIt`, `TestNamingAMirrorEndsTheDoubtThoughOnlyARefHasMoved`, `TestAnotherSourceInTheSameDataKnowsOfAFork`, `TestACopyInAListedFoldersPlaceGetsNoReaders` and `TestAForkAtAnAbsentURLDeletesNoRef`. `TestAURLIsFollowedThroughRenamesAndBack` guards ordinary work.
 

@@ -71,7 +71,7 @@ func CheckOrigin(source string, origin *api.Origin) error {
 	if origin.Place == "" && *origin != (api.Origin{}) {
 		return api.Errorf(api.CodeInvalidRequest, "Give its place, or an empty origin to remove it.", "the origin has no place")
 	}
-	for _, field := range []string{origin.HostID, origin.Sync, origin.Runner, origin.Held, origin.Branch, origin.Remote} {
+	for _, field := range []string{origin.HostID, origin.Sync, origin.Runner, origin.Held, origin.Branch, origin.Remote, origin.Doubted} {
 		if len(field) > originFieldBytes || strings.Trim(field, "0123456789abcdef") != "" {
 			return api.Errorf(api.CodeInvalidRequest, "Put any other text in its place.",
 				"the origin holds %.80q, but its ids and hashes must be at most %d hexadecimal digits", field, originFieldBytes)

@@ -60,6 +60,8 @@ type facts struct {
 	held          *heldRefs
 	hasPushedRefs bool
 	hasEmptied    bool
+	// keepsNoDoubts says that the server has refused Notes.Doubted, as it does until its upgrade is finished.
+	keepsNoDoubts bool
 	// outrun has the refs that stillGives couldn't confirm. They stay as they are in this step.
 	outrun []string
 }
@@ -152,6 +154,8 @@ type (
 		origin api.Origin
 		why    string
 	}
+	// noteDoubt gives it an origin that differs in Notes.Doubted.
+	noteDoubt struct{ origin api.Origin }
 	// rename gives it a name and an origin. The step goes on if the name is taken.
 	rename struct {
 		name   string
@@ -194,9 +198,9 @@ type rule func(*facts) action
 var (
 	// mirroring brings a target in step.
 	mirroring = []rule{
-		rememberPush, followRename, followGates, readServersRefs, fetchSource, noteUsersWord, noteAbsence, obeyDeletion, tryAsStranger, endOutage,
-		noteOutage, requireFetch, confirmListing, awaitRemovals, confirmFetch, requireOwnOrigin, requireSameRepository, requireUnchangedReturn,
-		requireSameSigns, requireCheck, pushCommit, copyListing, followRefs,
+		rememberPush, followRename, followGates, readServersRefs, fetchSource, carryDoubts, noteUsersWord, noteAbsence, obeyDeletion, tryAsStranger,
+		endOutage, noteOutage, shareDoubt, requireFetch, confirmListing, awaitRemovals, confirmFetch, requireOwnOrigin, requireSameRepository,
+		requireUnchangedReturn, requireSameSigns, obeySharedDoubt, requireCheck, pushCommit, copyListing, followRefs,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
 	renaming = []rule{followRename}

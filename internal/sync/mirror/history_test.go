@@ -345,6 +345,8 @@ func (w *model) write(f *facts, next action) error {
 			delete(w.chosen, choiceOf(repo))
 		}
 		repo.Public, repo.Origin = a.public, a.origin
+	case noteDoubt:
+		repo.Origin = a.origin
 	case rename:
 		if w.lookup(a.name) != nil {
 			f.renameErr = errors.New("taken")

@@ -13,16 +13,37 @@ import (
 // the path, and nothing in git tells it from the original. So readers get no more from there without the host's id, or the user's word.
 // A proxy also answers so, for every path, while the host behind it is down. That doubt ends when the very commits return that are indexed.
 
+// beginDoubt returns the commit at which a doubt holds the repository.
+func (f *facts) beginDoubt() string {
+	f.known.DoubtEpoch = cmp.Or(f.known.DoubtEpoch, f.epoch)
+	return gitpush.LastCommit(f.repo)
+}
+
+// carryDoubts moves them to the commit that a restore has brought back, which would otherwise pass for the user's word.
+func carryDoubts(f *facts) action {
+	known := &f.known
+	if !known.precedeRestore(f.epoch) || f.repo == nil {
+		return nil
+	}
+	for _, at := range []*string{&known.AbsentAt, &known.UnlikeAt} {
+		if *at != "" {
+			*at = gitpush.LastCommit(f.repo)
+		}
+	}
+	known.RefusedRef, known.RefusedAt, known.DoubtEpoch = "", "", f.epoch
+	return nil
+}
+
 // noteUsersWord ends the doubts about a URL once the user has named it, or has pushed what they held back or a later commit.
 func noteUsersWord(f *facts) action {
 	known := &f.known
-	doubtedAt := cmp.Or(known.AbsentAt, known.UnlikeAt)
+	doubtedAt := known.doubtedAt()
 	isOverruled := doubtedAt != "" && f.repo != nil && (doubtedAt != gitpush.LastCommit(f.repo) || f.hasRefusedRef())
 	if isOverruled || f.takeOver {
 		known.doubts = doubts{}
 	}
 	if doubtedAt == "" {
-		known.RefusedRef, known.RefusedAt = "", ""
+		known.RefusedRef, known.RefusedAt, known.DoubtEpoch = "", "", 0
 	}
 	return nil
 }
@@ -36,7 +57,7 @@ func (f *facts) hasRefusedRef() bool {
 // noteAbsence sets state.AbsentAt.
 func noteAbsence(f *facts) action {
 	if f.repo != nil && git.IsAbsent(f.fetched.err) {
-		f.known.AbsentAt = gitpush.LastCommit(f.repo)
+		f.known.AbsentAt = f.beginDoubt()
 	}
 	return nil
 }
@@ -69,8 +90,56 @@ func requireUnchangedReturn(f *facts) action {
 	return f.refuseAsFork("its remote was absent, and now has other commits")
 }
 
-// refuseAsFork lets a step go on only if that changes nothing.
+// shareDoubt keeps Notes.Doubted, so that a doubt outlasts the record. An outage alone leaves none, since only the record could end that.
+func shareDoubt(f *facts) action {
+	known := &f.known
+	if known.WasGone {
+		known.SharedDoubt = known.doubtedAt()
+	}
+	if known.SharedDoubt == "" || f.repo == nil || !gitpush.MayBe(f.repo.Origin, f.origin) {
+		return nil
+	}
+	origin, lasts := f.repo.Origin, known.doubtedAt() != ""
+	switch {
+	case lasts:
+		origin.Doubted = known.SharedDoubt
+	case origin.Doubted == known.SharedDoubt:
+		origin.Doubted = ""
+	}
+	if origin != f.repo.Origin && !f.keepsNoDoubts {
+		return noteDoubt{origin}
+	}
+	if !lasts {
+		known.SharedDoubt = ""
+	}
+	return nil
+}
+
+// obeySharedDoubt is for a record that didn't see the sign, and so can't see it go.
+func obeySharedDoubt(f *facts) action {
+	if f.repo == nil || f.repo.Origin.Doubted == "" || f.known.SharedDoubt != "" || !gitpush.MayBe(f.repo.Origin, f.origin) {
+		return nil
+	}
+	if !f.needsNoProofOfReturn() {
+		return f.holdBack("a sync has seen signs of another repository at its URL")
+	}
+	if f.takeOver || (f.pushed != nil && f.pushed.commit != f.repo.Origin.Doubted) {
+		f.known.SharedDoubt = f.repo.Origin.Doubted // That ends it, as it would the record's own.
+	}
+	return shareDoubt(f)
+}
+
+// refuseAsFork acts on one of the record's own doubts.
 func (f *facts) refuseAsFork(why string) action {
+	f.known.SharedDoubt = f.known.doubtedAt()
+	if next := shareDoubt(f); next != nil {
+		return next
+	}
+	return f.holdBack(why)
+}
+
+// holdBack lets a step go on only if that changes nothing.
+func (f *facts) holdBack(why string) action {
 	if f.bringsNothingNew() || (f.fetched.head == "" && gitpush.IsBlank(f.repo)) {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/internal/sync/gitpush"
@@ -48,7 +49,7 @@ func requireSameSigns(f *facts) action {
 			return question
 		}
 		if why != "" {
-			f.known.UnlikeAt = gitpush.LastCommit(f.repo)
+			f.known.UnlikeAt = f.beginDoubt()
 			return f.refuseAsFork(why)
 		}
 	}
@@ -90,20 +91,33 @@ func (s *step) inheritDoubts() error {
 	if last == "" || knowsLast(s.known) {
 		return nil
 	}
+	others := s.otherRecords()
+	from := slices.IndexFunc(others, knowsLast)
+	// A cluster that is restored at another address gives each source a new folder.
+	if isNew := s.known.Ancestor == "" && s.known.doubtedAt() == ""; from < 0 && isNew {
+		from = slices.IndexFunc(others, func(other state) bool { return other.precedeRestore(s.clusterEpoch.Load()) })
+	}
+	if from < 0 {
+		return nil
+	}
+	known := s.known
+	known.doubts, known.SharedDoubt = others[from].doubts, cmp.Or(others[from].SharedDoubt, known.SharedDoubt)
+	return s.save(known)
+}
+
+// otherRecords reads the target's in every folder of --data.
+func (s *step) otherRecords() (others []state) {
 	data := os.DirFS(s.config.Data)
 	for _, given := range []string{"", s.repo.Name} {
 		names, _ := fs.Glob(data, "*/"+hash(recordID(s.target.key(), given))+recordSuffix) // The pattern is valid.
 		for _, name := range names {
 			text, _ := fs.ReadFile(data, name) // Its own source reports one that can't be read.
-			other, err := decodeState(text, "")
-			if err == nil && knowsLast(other) {
-				known := s.known
-				known.doubts = other.doubts
-				return s.save(known)
+			if other, err := decodeState(text, ""); err == nil {
+				others = append(others, other)
 			}
 		}
 	}
-	return nil
+	return others
 }
 
 // hasMovedOn asks for the repository where it last was. The login goes along only if that is on the same host. A failure proves nothing.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -12,7 +13,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // rename moves a repository from the first of its former paths. As on a code host, each of those leads to it until another takes that.
@@ -186,8 +186,101 @@ func TestARefusedForkStaysRefusedByASyncWithNewData(t *testing.T) {
 	atOldPath.Commit(files{"a": "secret"})
 	require.Error(t, w.once())
 
-	knownbug.Expect(t, "a sync with new --data forgets the signs of a fork")
 	w.loseCache()
 	_ = w.once()
 	require.Equal(t, before, w.spur.Files("o/r"))
+	require.Len(t, w.spur.Refs("o/r"), 1, "the fork lacks the branch")
+	w.requireRefusedUntilNamed(atOldPath)
+}
+
+func TestASyncWithNewDataKnowsThatAURLWasAbsent(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.pass()
+	w.spur.Share("o/r")
+	require.NoError(t, os.Rename(repo.Path, w.home.Join("original")))
+	require.Error(t, w.once())
+	w.loseCache()
+	w.home.Git("clone", "original", repo.Path)
+	w.requireRefusedUntilNamed(repo)
+}
+
+func TestADoubtThatHasEndedStopsNoSyncWithNewData(t *testing.T) {
+	for name, end := range map[string]func(*world, pushtest.Dir){
+		"the fork leaves": func(w *world, fork pushtest.Dir) { require.NoError(w.t, os.RemoveAll(fork.Path)) },
+		"no one reads it for a pass": func(w *world, _ pushtest.Dir) {
+			w.loseCache()
+			w.spur.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, fork := mirroredWithBranch(t)
+			w.pass()
+			w.spur.Share("o/r")
+			atURL := w.rename("o/moved", "o/r")
+			w.pass()
+			atURL.Git("clone", ".", fork.Path)
+			fork.Commit(files{"a": "the fork's"})
+			require.Error(t, w.once())
+
+			end(w, fork)
+			w.pass()
+			w.spur.Share("o/r")
+			w.loseCache()
+			if _, err := os.Stat(fork.Path); err == nil {
+				atURL = fork
+			}
+			atURL.Commit(files{"a": "later"})
+			w.syncsTo("o/r", files{"a": "later"})
+		})
+	}
+}
+
+// withRefusedFork has refused the commit that came to o/r after an absence.
+func (w *world) withRefusedFork(repo pushtest.Dir) {
+	w.pass()
+	w.spur.Share("o/r")
+	w.answerWith(http.NotFound)
+	require.Error(w.t, w.once())
+	w.openHost()
+	repo.Commit(files{"a": "refused"})
+	require.Error(w.t, w.once())
+}
+
+func TestAnOlderRecordOverrulesNoRefusal(t *testing.T) {
+	for name, hadDoubt := range map[string]bool{"it has had no doubt": false, "its own doubt has ended": true} {
+		t.Run(name, func(t *testing.T) {
+			w, repo := mirroredWithBranch(t)
+			older := w.config
+			w.pass()
+			if hadDoubt {
+				w.withRefusedFork(repo)
+				w.nameOnce("o/r", "o/r")
+				w.config.Data = t.TempDir()
+			}
+			w.config.Sources = []string{w.url + "/o/r"}
+			w.withRefusedFork(repo)
+			w.config = older
+			w.requireRefusedUntilNamed(repo)
+		})
+	}
+}
+
+func TestARestoreOverrulesNoRefusal(t *testing.T) {
+	for name, isMoved := range map[string]bool{"at the same address": false, "at another": true} {
+		t.Run(name, func(t *testing.T) {
+			w, repo := mirroredWithBranch(t)
+			w.pass()
+			w.spur.Share("o/r")
+			restore := w.spur.Backup()
+			repo.Commit(files{"a": "2"})
+			w.withRefusedFork(repo)
+			restore()
+			if isMoved { // A source's folder is named after the server's address.
+				records, err := filepath.Glob(w.home.Join("data/*/*.json"))
+				require.NoError(t, err)
+				require.NoError(t, os.Rename(filepath.Dir(records[0]), w.home.Join("data/earlier")))
+			}
+			w.requireRefusedUntilNamed(repo)
+		})
+	}
 }

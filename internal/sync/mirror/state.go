@@ -27,6 +27,8 @@ type state struct {
 	// Ancestor is an early commit in Commit's history. A force-push seldom replaces it.
 	Ancestor string `json:"ancestor,omitempty"`
 	doubts
+	// SharedDoubt is the Notes.Doubted that stands for those on the server, and ends with them. Any other is another record's.
+	SharedDoubt string `json:"shared_doubt,omitempty"`
 	// Replaces is the place that its line in the list had before.
 	Replaces string `json:"replaces,omitempty"`
 	// ListedAs is the name that its path in an organisation last gave it.
@@ -56,6 +58,16 @@ type doubts struct {
 	// RefusedRef is one that either doubt has held back, and RefusedAt the commit that the server then had of it.
 	RefusedRef string `json:"refused_ref,omitempty"`
 	RefusedAt  string `json:"refused_at,omitempty"`
+	// DoubtEpoch is the cluster's when either doubt began. A restore leaves it far behind.
+	DoubtEpoch int64 `json:"doubt_epoch,omitzero"`
+}
+
+// doubtedAt is the commit that the server had when a doubt began, or "" if there is none.
+func (d doubts) doubtedAt() string { return cmp.Or(d.AbsentAt, d.UnlikeAt) }
+
+// precedeRestore reports a doubt that began before the last restore of a cluster that is now at an epoch.
+func (d doubts) precedeRestore(epoch int64) bool {
+	return d.doubtedAt() != "" && d.DoubtEpoch != 0 && epoch-d.DoubtEpoch >= wire.GenerationGap
 }
 
 // hasOwnOrigin reports an origin that a push has left. Earlier releases didn't mark their copies, which have no ancestor.

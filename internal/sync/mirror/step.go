@@ -140,10 +140,17 @@ func (s *step) locate(ctx context.Context) error {
 	if err == nil && s.repo == nil && s.known.Name != "" {
 		err = s.findUnderOtherName(ctx)
 	}
-	if err == nil && s.repo != nil && s.repo.Origin.Epoch != 0 && s.clusterEpoch.Load() == 0 {
+	if err == nil && s.repo != nil && s.needsEpoch() {
 		err = s.learnEpoch(ctx)
 	}
 	return err
+}
+
+// needsEpoch is also true before a doubt may end, since the cluster may have been restored since the pass began.
+func (s *step) needsEpoch() bool {
+	doubtedAt := s.known.doubtedAt()
+	mayBeOverruled := doubtedAt != "" && (doubtedAt != gitpush.LastCommit(s.repo) || s.known.RefusedRef != "")
+	return mayBeOverruled || (s.repo.Origin.Epoch != 0 && s.clusterEpoch.Load() == 0)
 }
 
 func (s *step) lookup(ctx context.Context) (err error) {
@@ -210,6 +217,13 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		return err
 	case change:
 		return s.change(ctx, a)
+	case noteDoubt:
+		err = s.patch(ctx, api.RepoPatch{Origin: &a.origin})
+		s.keepsNoDoubts = api.HasCode(err, api.CodeInvalidRequest)
+		if s.keepsNoDoubts {
+			return nil
+		}
+		return err
 	case rename:
 		return s.rename(ctx, a)
 	case describe:

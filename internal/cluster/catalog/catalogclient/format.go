@@ -9,12 +9,17 @@ import (
 
 // checkIsUnderstood refuses a command of which a leader of an earlier release would carry out only a part.
 func (c *Client) checkIsUnderstood(ctx context.Context, cmd *wire.Command) error {
-	if !cmd.GetAccept().GetDropRefs() && !cmd.GetAccept().GetKeepRefs() && !cmd.GetSetRepo().GetDropRefs() {
+	saysRefFate := cmd.GetAccept().GetDropRefs() || cmd.GetAccept().GetKeepRefs() || cmd.GetSetRepo().GetDropRefs()
+	notesDoubt := cmd.GetAccept().GetOrigin().GetDoubted() != "" || cmd.GetSetRepo().GetOrigin().GetDoubted() != ""
+	if !saysRefFate && !notesDoubt {
 		return nil
 	}
 	status, err := c.Status(ctx, &wire.Empty{})
 	if err != nil {
 		return err
+	}
+	if notesDoubt {
+		return state.CheckKnowsDoubts(status.Format)
 	}
 	return state.CheckKnowsRefFate(status.Format)
 }

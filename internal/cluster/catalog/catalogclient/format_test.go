@@ -29,6 +29,8 @@ func TestAnEarlierLeaderIsSentNoDropOfRefs(t *testing.T) {
 	for _, cmd := range []*wire.Command{
 		{Kind: &wire.Command_Accept{Accept: &wire.Accept{DropRefs: true}}},
 		{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{DropRefs: true}}},
+		{Kind: &wire.Command_Accept{Accept: &wire.Accept{Origin: &wire.Origin{Doubted: "c1"}}}},
+		{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Origin: &wire.Origin{Doubted: "c1"}}}},
 	} {
 		_, err := NewFromStubs([]wire.CatalogClient{leaderOfFormat{format: 5}}, 0).Submit(t.Context(), cmd)
 		require.True(t, api.HasCode(err, api.CodeInvalidRequest), err)
