@@ -48,7 +48,7 @@ We first took that for every fork, and it isn't: [many leave a sign](bugs/a-fork
 | A redirect that ends, lost refs of pull requests, or a folder's birth | Built |
 | Lost refs of GitLab's merge requests | Not built. GitLab removes those by itself once they are closed, so a quiet project would be refused |
 | Lost branches or tags | Not built. Owners delete those in bulk, and many forks copy them all |
-| Ask each URL's host for an id | Not built. It means guessing the host's kind, and sending git's login to an API. It does nothing for ssh or a plain git server, and whoever has such a token can name the organisation |
+| Ask each URL's host for an id | [Built for Gitea](bugs/a-gitea-was-not-asked-for-its-id.md). It does nothing for GitHub, GitLab, ssh or a plain git server |
 | Ask for `--repo` at each new commit | That is no mirror |
 
 `TestAForkThatTakesAURLBetweenTwoPassesGetsNoReaders` stays marked.

@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [A fork took a URL whose Gitea could have told](a-gitea-was-not-asked-for-its-id.md)
 - [A sync forgot that it had refused a fork](a-refused-fork-was-forgotten.md)
 - [The processes of a copied cluster followed the original's leader](a-copys-processes-followed-the-original.md)
 - [A host that was paused through a recovery answered from the old state](a-paused-host-missed-a-recovery.md)

@@ -69,6 +69,14 @@ func (g realGitea) starAndArchive(name string) {
 
 func (g realGitea) renameOrg(to string) { g.call("POST /orgs/acme/rename", `{"new_name": %q}`, to) }
 
+func (g realGitea) requireSigningIn(o orgSync) {
+	g.WhileStopped(func() {
+		config, err := os.ReadFile(o.root.Join("app.ini"))
+		require.NoError(o.t, err)
+		o.root.Write(files{"app.ini": string(config) + "\n[service]\nREQUIRE_SIGNIN_VIEW = true\n"})
+	})
+}
+
 func TestGiteaThatRequiresSigningIn(t *testing.T) {
 	t.Parallel()
 	g, o := startGitea(t)
@@ -76,11 +84,7 @@ func TestGiteaThatRequiresSigningIn(t *testing.T) {
 	o.once()
 	o.finds(stranger, "apiword", "acme/api")
 
-	g.WhileStopped(func() {
-		config, err := os.ReadFile(o.root.Join("app.ini"))
-		require.NoError(t, err)
-		o.root.Write(files{"app.ini": string(config) + "\n[service]\nREQUIRE_SIGNIN_VIEW = true\n"})
-	})
+	g.requireSigningIn(o)
 	g.create("web", "webword", false)
 	o.once()
 	o.finds(o.AdminToken, "apiword OR webword", "acme/api", "acme/web")
@@ -205,4 +209,33 @@ func TestAResultLinksToItsLineOnGitea(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, response.StatusCode)
 	require.Regexp(t, `rel="L3".*linkword`, string(page), "Markdown is shown as source, with numbered lines")
+}
+
+func TestAForkThatTakesAGiteasURLBetweenTwoPassesGetsNoReaders(t *testing.T) {
+	t.Parallel()
+	g, o := startGitea(t)
+	ann := strings.TrimSpace(o.must("token", "create", "ann"))
+	g.create("api", "apiword", true)
+	o.args = []string{"--data", o.home.Join("data"), strings.Replace(g.URL, "://", "://boss:"+o.token+"@", 1) + "/acme/api.git"}
+	o.once()
+	o.grantToAnn("acme/api")
+	g.commit("api", "laterone")
+	o.once()
+	o.finds(ann, "laterone", "acme/api")
+
+	g.fork("api", "fork")
+	g.commit("fork", "forksecret")
+	g.rename("api", "old")
+	g.rename("fork", "api")
+	o.fails("another id")
+	o.finds(ann, "forksecret")
+
+	// The original returns, and is renamed, on a site that now shows strangers nothing.
+	g.rename("api", "fork")
+	g.rename("old", "api")
+	g.rename("api", "new")
+	g.commit("new", "latertwo")
+	g.requireSigningIn(o)
+	o.once()
+	o.finds(ann, "latertwo", "acme/api")
 }

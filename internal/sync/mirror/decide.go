@@ -52,6 +52,8 @@ type facts struct {
 	access   map[string]verdict
 	relisted *forge.Repo
 	proofs   map[proof]bool
+	// identified is the outcome of identify. It points to "" if the host doesn't tell.
+	identified *string
 	// changedFrom is the repository before the last change, which gave it the version changedTo.
 	changedFrom   *api.Repo
 	changedTo     string
@@ -117,6 +119,8 @@ type (
 	tryAccess struct{ url string }
 	// relist asks the organisation's host what is at the target's path now.
 	relist struct{}
+	// identify asks a URL's host for the id of the repository there.
+	identify struct{}
 	// proof asks whether a claim about the target is true.
 	proof struct {
 		claim claim

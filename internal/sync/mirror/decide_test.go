@@ -34,7 +34,7 @@ func usualFacts(t *testing.T) facts {
 		repo:    &api.Repo{Name: "acme/api", Public: true, Source: apiOrigin.Place, Origin: apiOrigin, AcknowledgedCommit: commitID(1), Version: "1"},
 		fetched: &fetched{head: commitID(2)},
 		access:  map[string]verdict{apiURL: {access: forge.Anyone}},
-		proofs:  map[proof]bool{},
+		proofs:  map[proof]bool{}, identified: new(""),
 	}
 }
 

@@ -299,6 +299,8 @@ func (w *model) perform(f *facts, next action) error {
 		}
 	case tryAccess:
 		f.access[a.url] = w.tryAccess(a.url)
+	case identify:
+		f.identified = new("")
 	case relist:
 		if onHost == nil {
 			return errDown

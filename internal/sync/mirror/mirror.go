@@ -71,7 +71,8 @@ type Mirror struct {
 	jobs      *scheduler
 	records   ledger
 	// limits are those of git's requests. A host counts calls to its API apart.
-	limits forge.Limits
+	limits     forge.Limits
+	identifier forge.Identifier
 	// plan is the last one that could be made.
 	plan atomic.Pointer[plan]
 	// clusterEpoch is from the start of a pass, or 0 until it is known.

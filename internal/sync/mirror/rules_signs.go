@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"io/fs"
+	"net/url"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -39,7 +41,14 @@ func requireSameSigns(f *facts) action {
 	if f.target.path != "" || f.target.listed != nil || f.pushed != nil {
 		return nil
 	}
+	id, question := f.idAtURL()
+	if question != nil {
+		return question
+	}
 	if !f.needsNoProofOfReturn() && gitpush.LastCommit(f.repo) != "" {
+		if id != "" && f.known.ID != "" {
+			f.known.HasOtherID = id != f.known.ID
+		}
 		// A host's admin can delete one here and there.
 		if 2*f.fetched.signs.Pulls < f.known.Signs.Pulls {
 			f.known.HasLostPulls = true
@@ -54,7 +63,28 @@ func requireSameSigns(f *facts) action {
 		}
 	}
 	f.known.Signs, f.known.UnlikeAt, f.known.HasLostPulls = f.fetched.signs, "", false
+	f.known.ID, f.known.HasOtherID = cmp.Or(id, f.known.ID), false
 	return nil
+}
+
+// idAtURL returns what the host calls the repository that was fetched, or "". Once it has told, it is asked only before a change.
+func (f *facts) idAtURL() (string, action) {
+	switch {
+	case f.identified != nil:
+		return *f.identified, nil
+	case !strings.HasPrefix(f.target.remote.scheme, "http"), f.known.ID != "" && f.repo != nil && f.bringsNothingNew():
+		return "", nil
+	}
+	return "", identify{}
+}
+
+func (s *step) identify(ctx context.Context) string {
+	remote, at := s.target.clone(ctx), cmp.Or(s.fetched.signs.Redirect, s.target.remote.url)
+	return s.identifier.Identify(ctx, forge.Question{
+		URL: at, WasAnswered: s.known.ID != "",
+		IsDirect: func() bool { return remote.ExpandURL(ctx, at) == at },
+		Login:    func(ctx context.Context) *url.Userinfo { return remote.LoginFor(ctx, at) },
+	})
 }
 
 // whyUnlike says how the signs differ from those of the repository that was pushed. It returns "" if they match.
@@ -64,6 +94,9 @@ func (f *facts) whyUnlike() (string, action) {
 	isSameFolder := was.Birth == "" || now.Birth == was.Birth || (now.Birth != "" && now.Birth == f.repo.Origin.Remote)
 	if !isSameFolder && (now.Remote == "" || now.Remote != was.Remote) {
 		return "another folder has taken its path", nil
+	}
+	if f.known.HasOtherID {
+		return "its host gives it another id than before", nil
 	}
 	if f.known.HasLostPulls {
 		return "its remote lacks most of the pull requests that it had", nil

@@ -55,6 +55,9 @@ type doubts struct {
 	UnlikeAt string `json:"unlike_at,omitempty"`
 	// HasLostPulls outlasts the count's return, since a fork gets pull requests of its own.
 	HasLostPulls bool `json:"has_lost_pulls,omitzero"`
+	// ID is what the URL's host has called the repository that was pushed. HasOtherID says that its last answer was another.
+	ID         string `json:"id,omitempty"`
+	HasOtherID bool   `json:"has_other_id,omitzero"`
 	// RefusedRef is one that either doubt has held back, and RefusedAt the commit that the server then had of it.
 	RefusedRef string `json:"refused_ref,omitempty"`
 	RefusedAt  string `json:"refused_at,omitempty"`

@@ -212,6 +212,9 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 			s.checks.noteRelisted(listed.id(), audienceOf(now.Path, now.Reach))
 		}
 		return errors.Join(err, s.lookAgain(ctx))
+	case identify:
+		s.identified = new(s.identify(ctx))
+		return s.lookAgain(ctx)
 	case proof:
 		s.proofs[a], err = s.check(ctx, a)
 		return err

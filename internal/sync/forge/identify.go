@@ -1,0 +1,102 @@
+package forge
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// identifyTimeout is the most that an API which hangs delays a commit.
+	identifyTimeout = 5 * time.Second
+	// quietFor is how long a site that isn't seen to be a Gitea is spared questions.
+	quietFor = 10 * time.Minute
+)
+
+// giteaURL splits a git URL into what would be a Gitea's own address, and a repository's path there.
+var giteaURL = regexp.MustCompile(`^(https?://.+)/([^/]+/[^/]+?)(?:\.git)?/*$`)
+
+// unredirected keeps a login to the address that it was meant for.
+var unredirected = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// Identifier asks the host of a plain git URL which repository is there. Only Gitea's API is at git's own
+// address and takes git's own login, so no other tells. It is safe for concurrent use.
+type Identifier struct {
+	// quietUntil has a time for each site that has failed to answer as a Gitea.
+	quietUntil sync.Map
+}
+
+// Question is about one URL.
+type Question struct {
+	URL string
+	// WasAnswered says that the host has given an id for it before.
+	WasAnswered bool
+	// IsDirect reports whether git itself goes to that address.
+	IsDirect func() bool
+	// Login returns the one that git would send there, or nil. It is called only once a Gitea has refused a stranger.
+	Login func(context.Context) *url.Userinfo
+}
+
+// Identify returns the repository's id and time of creation, as one word. It returns "" if the host doesn't tell.
+func (i *Identifier) Identify(ctx context.Context, q Question) string {
+	parts := giteaURL.FindStringSubmatch(q.URL)
+	if parts == nil {
+		return ""
+	}
+	site, address := parts[1], parts[1]+"/api/v1/repos/"+parts[2]
+	if (i.isQuiet(site) && !q.WasAnswered) || !q.IsDirect() {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+	defer cancel()
+	id, isGitea := askGitea(ctx, address, nil)
+	if !isGitea {
+		i.quietUntil.Store(site, time.Now().Add(quietFor))
+	}
+	if id != "" || !isGitea {
+		return id
+	}
+	if login := q.Login(ctx); login != nil {
+		id, _ = askGitea(ctx, address, login)
+	}
+	return id
+}
+
+func (i *Identifier) isQuiet(site string) bool {
+	stored, _ := i.quietUntil.Load(site)
+	until, _ := stored.(time.Time)
+	return time.Now().Before(until)
+}
+
+func askGitea(ctx context.Context, address string, login *url.Userinfo) (id string, isGitea bool) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return "", false
+	}
+	request.URL.User = login
+	response, err := unredirected.Do(request)
+	if err != nil {
+		return "", false
+	}
+	defer response.Body.Close()
+	var answer struct {
+		ID           int64
+		Created      time.Time `json:"created_at"`
+		Message, URL string
+	}
+	if json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(&answer) != nil {
+		return "", false
+	}
+	if response.StatusCode == http.StatusOK && answer.ID != 0 {
+		return fmt.Sprint(answer.ID, "@", answer.Created.Unix()), true
+	}
+	// Its errors link to its API's manual, but for the one of a site that shows strangers nothing.
+	return "", strings.HasSuffix(answer.URL, "/api/swagger") || strings.HasPrefix(answer.Message, "Only signed in user")
+}
