@@ -1,6 +1,7 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -114,6 +115,10 @@ type followed struct {
 	// stoppedAt is when its repository ceased to be kept fresh, or zero if it is. whyStopped is for the admin.
 	stoppedAt  time.Time
 	whyStopped string
+	// renamedTo is its repository's name, if the admin has given it another that no push has found yet.
+	renamedTo string
+	// linkedTo is the place to which its path led at its last push, if a link now leads it elsewhere.
+	linkedTo string
 	// failure is the last error logged, and retry the time to try again.
 	failure string
 	retry   time.Time
@@ -233,7 +238,7 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 	case isRefusedGuess:
 		f.markStopped(state, whyRefused)
 		state.retry = time.Time{} // Asking again uploads nothing.
-	case f.hasOwnRepo(ctx, source):
+	case f.hasOwnRepo(ctx, state):
 		f.markStopped(state, whyFailed)
 	default:
 		state.stoppedAt = time.Time{} // Another source may be keeping it fresh.
@@ -248,13 +253,13 @@ func (f *follower) compare(ctx context.Context) {
 	}
 	f.askedAt = f.now()
 	clear(f.nested)
-	byName := map[string]api.Repo{}
+	byName, nameAt := map[string]api.Repo{}, map[string]string{}
 	var reported []string
 	for repo, err := range f.Client.Repos(ctx) {
 		if err != nil {
 			return // It is asked again later.
 		}
-		byName[strings.ToLower(repo.Name)] = repo
+		byName[strings.ToLower(repo.Name)], nameAt[repo.Origin.Place] = repo, repo.Name
 		if repo.Sync == followerSync {
 			reported = append(reported, repo.Name)
 		}
@@ -262,16 +267,32 @@ func (f *follower) compare(ctx context.Context) {
 	slices.Sort(reported)
 	f.reported = reported
 	for _, state := range f.known {
-		// One that the admin has deleted stays away until it changes. One that is renamed is found by that push.
-		if repo, exists := byName[strings.ToLower(state.source.Name)]; exists {
-			state.pushed, state.damaged = repo.AcknowledgedCommit, repo.Damaged
-			if repo.Origin.Place != state.source.Origin.Place {
-				state.stoppedAt = time.Time{} // Another source has taken it over.
-			} else {
-				state.comparesRefs = !f.Refs.IsEmpty() && state.source.IsGit()
-			}
+		repo, exists := byName[strings.ToLower(state.source.Name)]
+		if !exists {
+			// One that the admin has deleted stays away until it changes. One that is renamed is found by that push.
+			state.renamedTo = nameAt[state.source.Origin.Place]
+			continue
+		}
+		state.pushed, state.damaged, state.renamedTo = repo.AcknowledgedCommit, repo.Damaged, ""
+		if state.hasLedTo(repo.Origin.Place) {
+			state.comparesRefs = !f.Refs.IsEmpty() && state.source.IsGit()
+		} else {
+			state.stoppedAt = time.Time{} // Another source has taken it over.
 		}
 	}
+}
+
+func (s *followed) hasLedTo(place string) bool {
+	return place == s.source.Origin.Place || (place != "" && place == s.linkedTo)
+}
+
+// replacedBy returns the state of another source at the same path. s is nil if there was none.
+func (s *followed) replacedBy(source *Source) *followed {
+	next := &followed{source: source}
+	if s != nil {
+		next.linkedTo = cmp.Or(s.linkedTo, s.source.Origin.Place)
+	}
+	return next
 }
 
 // changed returns the sources that need a push. It doesn't call the server.
@@ -282,7 +303,7 @@ func (f *follower) changed(ctx context.Context) []*Source {
 	for _, source := range found.Sources {
 		state := f.known[source.Path]
 		if state == nil || state.source.Origin != source.Origin || state.source.IsGit() != source.IsGit() {
-			f.known[source.Path] = &followed{source: source}
+			f.known[source.Path] = state.replacedBy(source)
 			changed = append(changed, source)
 		} else if state.due(ctx, f.Refs) {
 			changed = append(changed, state.source)

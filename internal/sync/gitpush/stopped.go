@@ -25,10 +25,18 @@ func (f *follower) markStopped(state *followed, why string) {
 	state.stoppedAt, state.whyStopped = cmp.Or(state.stoppedAt, time.Now()), why
 }
 
-// hasOwnRepo reports whether the server is known to have a repository that came from the source.
-func (f *follower) hasOwnRepo(ctx context.Context, source *Source) bool {
-	repo, err := f.Client.Repo(ctx, source.Name)
-	return err == nil && repo.Origin.Place == source.Origin.Place
+// hasOwnRepo reports whether the server is known to have a repository that came from the source's path.
+func (f *follower) hasOwnRepo(ctx context.Context, state *followed) bool {
+	repo, err := f.Client.Repo(ctx, cmp.Or(state.renamedTo, state.source.Name))
+	if err != nil {
+		return false
+	}
+	// A restart forgets where a link led. But no one keeps a repository fresh from a folder that is gone.
+	place := repo.Origin.Place
+	if _, isCut := stemOf(place); FolderOf(place) != "" && !isCut && !IsElsewhere(place) && !isStillThere(FolderOf(place)) {
+		state.linkedTo = place
+	}
+	return state.hasLedTo(place)
 }
 
 // reportStopped has answers call a repository stale for as long as its source can't be read, is left out, or fails to push.
@@ -36,25 +44,36 @@ func (f *follower) hasOwnRepo(ctx context.Context, source *Source) bool {
 func (f *follower) reportStopped(ctx context.Context) {
 	const atOnce = 0.001
 	report := api.SyncReport{Source: "the paths of spur up", StaleAfterSeconds: atOnce}
+	var stopped []string
 	for _, path := range slices.Sorted(maps.Keys(f.known)) {
 		state := f.known[path]
-		if state.stoppedAt.IsZero() || len(report.Add) == api.MaxSyncList/2 {
+		if state.stoppedAt.IsZero() {
 			continue
 		}
-		report.Add = append(report.Add, state.source.Name)
-		report.Failing = append(report.Failing, api.SyncFailure{
-			Repo: state.source.Name, LastChecked: state.stoppedAt, Error: state.whyStopped,
-		})
+		name := cmp.Or(state.renamedTo, state.source.Name)
+		stopped = append(stopped, name)
+		if len(report.Failing) < api.MaxSyncList {
+			report.Failing = append(report.Failing, api.SyncFailure{Repo: name, LastChecked: state.stoppedAt, Error: state.whyStopped})
+		} else if report.LastChecked.IsZero() || state.stoppedAt.Before(report.LastChecked) {
+			report.LastChecked = state.stoppedAt
+		}
 	}
-	slices.Sort(report.Add)
-	report.Add = slices.Compact(report.Add)
-	if slices.Equal(report.Add, f.reported) && !f.hasNewReason {
+	slices.Sort(stopped)
+	stopped = slices.Compact(stopped)
+	if slices.Equal(stopped, f.reported) && !f.hasNewReason {
 		return
 	}
-	report.Remove = slices.DeleteFunc(slices.Clone(f.reported), func(name string) bool { return slices.Contains(report.Add, name) })
-	if err := f.Client.ReportSync(ctx, followerSync, report); err == nil {
-		f.reported, f.hasNewReason = report.Add, false
+	toAdd := stopped
+	toRemove := slices.DeleteFunc(slices.Clone(f.reported), func(name string) bool { return slices.Contains(stopped, name) })
+	for len(toAdd)+len(toRemove) > 0 {
+		report.Add = toAdd[:min(len(toAdd), api.MaxSyncList)]
+		report.Remove = toRemove[:min(len(toRemove), api.MaxSyncList-len(report.Add))]
+		if err := f.Client.ReportSync(ctx, followerSync, report); err != nil {
+			return
+		}
+		toAdd, toRemove = toAdd[len(report.Add):], toRemove[len(report.Remove):]
 	}
+	f.reported, f.hasNewReason = stopped, false
 }
 
 // ForgetStopped withdraws an earlier Follow's report, when no Follow will keep it true. If that fails, the next start tries again.
