@@ -43,6 +43,8 @@ Two ways out were tried in that test, and both fail. A clone with no `FETCH_HEAD
 To follow the left would publish the right, so both are refused. Nothing is deleted, and `--repo` or a push to `origin` ends it. Neither arises if the commit was indexed before its evidence went.
 `TestWorkFromARemovedWorkTreeIsFollowed`, `TestWorkWithNoForkAnywhereIsFollowed` and `TestAPulledCommitIsFollowedAfterAFetchHasFailed` stay marked for that.
 
+**A subtree** is another URL's code, and nothing in a clone says who may read that. `TestASquashedSubtreeIsFollowed`, which stays marked, and `TestAForkAsASubtreeIsAGuessUntilOriginHasIt` run the same command, on a library and on a private fork. Shared history would tell only those two apart, and not a private library from a public one. So both wait for `origin` or `--repo`.
+
 **Text that a user commits as their own** is the last case, and there the choice is the reverse. Whoever retypes a fork's change, or pastes it from a file outside the clone, leaves just what they would by writing it. So does a squash once git has pruned the original. To refuse that is to refuse every new commit, which is the first option above. The manual says so.
 
 ## Cost

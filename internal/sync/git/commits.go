@@ -15,7 +15,7 @@ type Authorship struct {
 
 // Commit is what a commit says of itself.
 type Commit struct {
-	ID, Subject       string
+	ID, Tree, Subject string
 	Parents           []string
 	Author, Committer Authorship
 }
@@ -31,16 +31,16 @@ func (r Repo) DescribeSince(ctx context.Context, tips []string, since int64) ([]
 }
 
 func (r Repo) describe(ctx context.Context, ids []string, extent string) (commits []Commit, _ error) {
-	listing, err := r.RunWithInput(ctx, linesOf("", ids), "rev-list", "--ignore-missing", "--stdin", extent, "--format=%H%x00%ae%x00%at%x00%ce%x00%ct%x00%P%x00%s", "--")
+	listing, err := r.RunWithInput(ctx, linesOf("", ids), "rev-list", "--ignore-missing", "--stdin", extent, "--format=%H%x00%ae%x00%at%x00%ce%x00%ct%x00%P%x00%s%x00%T", "--")
 	signature := func(email, seconds string) Authorship {
 		time, _ := strconv.ParseInt(seconds, 10, 64) // One that can't be read is as early as any.
 		return Authorship{email, time}
 	}
 	for line := range strings.SplitSeq(listing, "\n") {
-		if fields := strings.Split(line, "\x00"); len(fields) == 7 {
+		if fields := strings.Split(line, "\x00"); len(fields) == 8 {
 			commits = append(commits, Commit{
 				ID: fields[0], Author: signature(fields[1], fields[2]), Committer: signature(fields[3], fields[4]),
-				Parents: strings.Fields(fields[5]), Subject: fields[6],
+				Parents: strings.Fields(fields[5]), Subject: fields[6], Tree: fields[7],
 			})
 		}
 	}

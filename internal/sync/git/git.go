@@ -126,12 +126,12 @@ func (r Repo) Continues(ctx context.Context, head, earlier string) bool {
 	if head == "" {
 		return r.Holds(ctx, earlier)
 	}
-	return r.SharesHistory(ctx, head, earlier) || (r.Holds(ctx, earlier) && r.SharesHistory(ctx, r.rootBeforeAmends(ctx, head), earlier))
+	return r.SharesHistory(ctx, head, earlier) || (r.Holds(ctx, earlier) && r.SharesHistory(ctx, r.rootBeforeRewrites(ctx, head), earlier))
 }
 
-// rootBeforeAmends returns the first commit of head's history as it was before any `git commit --amend` here, or "" if
-// that can't be read. An amended first commit has no ancestor in common with its original, so only the reflog links them.
-func (r Repo) rootBeforeAmends(ctx context.Context, head string) string {
+// rootBeforeRewrites returns the first commit of head's history as it was before it was amended or relabelled here, or "" if
+// that can't be read. A rewritten first commit has no ancestor in common with its original, so only the reflog links them.
+func (r Repo) rootBeforeRewrites(ctx context.Context, head string) string {
 	root, err := r.Oldest(ctx, head)
 	if err != nil {
 		return ""
@@ -143,6 +143,9 @@ func (r Repo) rootBeforeAmends(ctx context.Context, head string) string {
 	for _, move := range moves {
 		if move.Ref == "HEAD" && move.Commit == root && move.IsAmend() {
 			root = move.Before
+		}
+		if r.relabels(ctx, move) && r.SharesHistory(ctx, move.Commit, root) {
+			root, _ = r.Oldest(ctx, move.Before) // It is "" if it can't be read.
 		}
 	}
 	return root

@@ -93,6 +93,15 @@ func (r Repo) Made(ctx context.Context, moves []Move) (map[string]Way, error) {
 	return made, nil
 }
 
+// relabels reports a rewrite of a whole history that has left its last commit's files as they were.
+func (r Repo) relabels(ctx context.Context, m Move) bool {
+	if m.Action != "filter-branch" {
+		return false
+	}
+	both, _ := r.Describe(ctx, []string{m.Before, m.Commit}) // What can't be read proves nothing.
+	return len(both) == 2 && both[0].Tree == both[1].Tree
+}
+
 // Visits reports a move of HEAD to or from a branch, which is all that is left of that once it is deleted.
 func (m Move) Visits(branch string) bool {
 	from, to, _ := strings.Cut(strings.TrimPrefix(m.Detail, "moving from "), " to ")

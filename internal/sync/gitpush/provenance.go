@@ -186,9 +186,20 @@ func (p *provenance) writtenHere(ctx context.Context) (map[string]bool, error) {
 			isProved[authorOf[move.Commit]] = true
 		}
 	}
+	// A rewrite of the author's address keeps the files and the time.
+	type work struct {
+		tree string
+		time int64
+	}
+	isProvedWork := map[work]bool{}
+	for _, commit := range slices.Concat(made, given) {
+		if isProved[commit.Author] {
+			isProvedWork[work{commit.Tree, commit.Author.Time}] = true
+		}
+	}
 	isWritten := map[string]bool{}
 	for _, commit := range made {
-		isWritten[commit.ID] = isProved[commit.Author]
+		isWritten[commit.ID] = isProvedWork[work{commit.Tree, commit.Author.Time}]
 	}
 	return isWritten, err
 }

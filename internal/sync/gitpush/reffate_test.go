@@ -368,8 +368,52 @@ func TestAMoveThatKeepsRefsIsOneWrite(t *testing.T) {
 
 func TestAHistoryWithItsAuthorsAddressRewrittenIsFollowed(t *testing.T) {
 	s, repo, _, _ := sharedClone(t)
-	const rewrite = "!FILTER_BRANCH_SQUELCH_WARNING=1 git filter-branch --env-filter 'GIT_AUTHOR_EMAIL=new@example.com GIT_COMMITTER_EMAIL=new@example.com' HEAD"
-	repo.Git("-c", "alias.rewrite="+rewrite, "rewrite")
-	knownbug.Expect(t, "a history that was rewritten whole needs --repo")
+	rewriteAddresses(repo)
 	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+
+	repo.Commit(files{"a": "2"})
+	rewriteAddresses(repo)
+	repo.Commit(files{"a": "3"})
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+}
+
+func rewriteAddresses(repo pushtest.Dir) {
+	const rewrite = "!FILTER_BRANCH_SQUELCH_WARNING=1 git filter-branch --force --env-filter 'GIT_AUTHOR_EMAIL=new@example.com GIT_COMMITTER_EMAIL=new@example.com' HEAD"
+	repo.Git("-c", "alias.rewrite="+rewrite, "rewrite")
+}
+
+func TestARewriteOfAddressesVouchesForNoForksCommit(t *testing.T) {
+	s, repo, _, fork := sharedClone(t)
+	// Its files are the indexed ones again, but its history would pass for the project's.
+	fork.Commit(files{"a": "1"})
+	repo.Git("pull", fork.Path, "main")
+	repo.Git("fetch")
+	rewriteAddresses(repo)
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+	repo.Git("reset", "--hard", "HEAD~")
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+}
+
+func TestASquashedSubtreeIsFollowed(t *testing.T) {
+	knownbug.Expect(t, "a subtree needs --repo until origin has it")
+	s, repo, _, _ := sharedClone(t)
+	library := pushtest.Init(t, t.TempDir())
+	library.Commit(files{"lib": "2"})
+	addSubtree(t, repo, library)
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+}
+
+func TestAForkAsASubtreeIsAGuessUntilOriginHasIt(t *testing.T) {
+	s, repo, _, fork := sharedClone(t)
+	addSubtree(t, repo, fork)
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+	repo.Git("push", "origin", "main:vendored")
+	require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+}
+
+func addSubtree(t *testing.T, repo, from pushtest.Dir) {
+	if _, err := os.Stat(filepath.Join(strings.TrimSpace(repo.Git("--exec-path")), "git-subtree")); err != nil {
+		t.Skip("this git has no subtree command")
+	}
+	repo.Git("subtree", "add", "--squash", "--prefix=vendor", from.Path, "main")
 }
