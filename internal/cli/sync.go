@@ -147,7 +147,7 @@ func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) 
 		}
 		s.config.Data = filepath.Join(cache, "spur", "sync")
 	}
-	s.config.Client, s.config.Sources, s.config.Wait = c, sources, s.once
+	s.config.Client, s.config.Sources, s.config.Wait, s.config.IsService = c, sources, s.once, !s.once
 	s.config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	if err := s.openPermissions(cmd.Flags()); err != nil {
 		return err

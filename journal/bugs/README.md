@@ -5,6 +5,9 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [A restart of a sync accepted the fork that it had refused](a-restart-accepted-a-refused-fork.md)
+- [`spur up` called some stopped repositories fresh](up-called-stopped-repositories-fresh.md)
+- [A rewrite of the author's address was refused](a-rewrite-of-addresses-was-refused.md)
 - [A fork took a URL whose Gitea could have told](a-gitea-was-not-asked-for-its-id.md)
 - [A sync forgot that it had refused a fork](a-refused-fork-was-forgotten.md)
 - [The processes of a copied cluster followed the original's leader](a-copys-processes-followed-the-original.md)

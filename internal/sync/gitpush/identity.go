@@ -178,7 +178,7 @@ func (id *Identity) MayClose(ctx context.Context, c *client.Client, repo *api.Re
 }
 
 func (id *Identity) errReplaced() error {
-	return api.Errorf(api.CodeOtherSource, "To start afresh, use 'spur repo delete'. If its history was rewritten, or to let the new one take over its readers, give its name with --repo.",
+	return api.Errorf(api.CodeOtherSource, "To start afresh, use 'spur repo delete'. If its history was rewritten, or to let the new one take over its readers, give its name with --repo (and --once, for a sync).",
 		"%s is now another repository than the one that %s holds", id.Origin.Place, id.Name)
 }
 

@@ -54,6 +54,8 @@ type Config struct {
 	Refs gitpush.Selection
 	// Wait counts a push as done only once it is searchable.
 	Wait bool
+	// IsService says that it keeps running, and may be started again with no one's word.
+	IsService bool
 	// MaxDelete is the most repositories that may leave one source at once. If more do, they all stay.
 	MaxDelete int
 	// StaleAfter is how long a repository may go unchecked before the server calls it stale. Zero means api.DefaultStaleAfter.

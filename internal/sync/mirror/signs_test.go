@@ -284,3 +284,12 @@ func TestARestoreOverrulesNoRefusal(t *testing.T) {
 		})
 	}
 }
+
+func TestARestartOfASyncThatNamesItsRepositoryOverrulesNoRefusal(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.withRefusedFork(repo)
+	w.config.Sources, w.config.Repo = []string{w.url + "/o/r"}, "o/r"
+	w.config.IsService = true
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}

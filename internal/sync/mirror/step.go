@@ -80,6 +80,10 @@ func (s *step) take(ctx context.Context, rules []rule) error {
 	if err := s.locate(ctx); err != nil {
 		return err
 	}
+	// A service's --repo was given for what was at the URL then.
+	if s.config.IsService && s.repo != nil && s.repo.Origin.Place == s.origin.Place {
+		s.takeOver, s.id.TakeOver = false, false
+	}
 	if err := s.inheritDoubts(); err != nil {
 		return err
 	}

@@ -1,0 +1,13 @@
+# A restart of a sync accepted the fork that it had refused
+
+**Found by** a model that tested mirrors on real processes.
+
+**How it showed.** A service ran `spur sync --repo NAME URL`, and refused a private fork at that URL. After a restart, the original's readers got it.
+
+**Cause.** `--repo` counted as the user's word once in each process.
+
+**Fix.** Without `--once`, it counts only for a repository that doesn't come from that URL yet.
+
+**Test.** `TestARestartOfASyncThatNamesItsRepositoryOverrulesNoRefusal`.
+
+**Cost.** Accepting another repository at the same URL takes a run with `--once`. A timer that repeats such a run still gives its word each time; a name in a list doesn't.
