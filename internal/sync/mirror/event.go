@@ -20,6 +20,8 @@ type event struct {
 	path, from string
 	// id is the host's own, if it gives one.
 	id string
+	// digest is the hash of its payload.
+	digest string
 	// group says that path and from are those of a group, with all the repositories under it.
 	group bool
 
@@ -139,6 +141,7 @@ func parseEvent(header http.Header, body []byte) (event, error) {
 	case "group_destroy":
 		e = event{group: true, path: p.GroupPath, deleted: true}
 	}
+	e.digest = hash(string(body))
 	site := cmp.Or(p.Repository.HTMLURL, p.Repository.Links.HTML.Href, p.Project.WebURL, header.Get("X-Gitlab-Instance"))
 	if u, err := url.Parse(site); err == nil {
 		e.host = strings.ToLower(u.Hostname())

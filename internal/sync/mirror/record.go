@@ -115,7 +115,7 @@ func (r *record) cloneDir() string { return r.path + cloneSuffix }
 
 // erase removes the record and the clone from disk.
 func (r *record) erase() error {
-	return errors.Join(os.RemoveAll(r.cloneDir()), os.RemoveAll(r.path+recordSuffix))
+	return errors.Join(os.RemoveAll(r.cloneDir()), os.RemoveAll(r.path+heardSuffix), os.RemoveAll(r.path+recordSuffix))
 }
 
 // ledger is the records of all sources. It is safe for concurrent use.

@@ -115,7 +115,7 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 			meant = false // It is about another repository, which has or had this one's path.
 		}
 		if meant {
-			err = errors.Join(err, t.record.update(func(s *state) { e.note(t, s, time.Now().UnixMilli()) }))
+			err = errors.Join(err, t.hear(e))
 			m.forestallPublishing(ctx, t.record)
 			// The job may have to wait for a long fetch. If this fails, the job tries again, and logs why.
 			_ = m.follow(ctx, t, closing)
