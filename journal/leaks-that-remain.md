@@ -8,7 +8,14 @@ An IP restriction, or a demand for a recent single sign-on, is judged for each r
 Spur could ask with the user's own token, but the host would see Spur's address, and Spur would then keep a key to everyone's code.
 Copying lists of addresses would make a right depend on the request, where every list of readers depends only on the user. A proxy before Spur can apply the same list.
 
-What belongs to the account [is copied](bugs/a-second-factor-was-not-copied.md), where an API shows it. Gitea's shows neither a missing second factor nor a password that must be changed, so to a survey such an account equals a sound one.
+What belongs to the account [is copied](bugs/a-second-factor-was-not-copied.md), where an API shows it. We compared 14 requests of an admin to a real Gitea 1.25.5, before and after each of these. They listed users and addresses, read settings and permissions, and acted as the account with `sudo`.
+
+| Condition | The account's token | What the admin's API shows |
+|---|---|---|
+| Its password must be changed | Can't clone | Nothing. The flag can only be written, and `sudo` passes over it |
+| The site demands a second factor, which it lacks | Still clones | `sudo` gets 404 for its private repository, so we were wrong that nothing shows it. But Spur gives no more than git does |
+
+So the first can't be copied, and `TestAnAccountThatMustChangeItsPasswordReadsNothing` is marked.
 
 ## A search's time tells how common a gram is
 

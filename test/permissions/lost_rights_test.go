@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/forge/forgetest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // No team has these private repositories, so no listing gives the token away.
@@ -104,4 +105,16 @@ func TestARepositoryThatHasMovedOutOfTheTokensReachStopsNoRemoval(t *testing.T) 
 	hub.Unlock()
 	s.tryOnce()
 	require.Empty(t, s.found(member))
+}
+
+func TestAnAccountThatMustChangeItsPasswordReadsNothing(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "an account that must change its password can search what it can't clone")
+	g := startGitea(t)
+	g.addUsers("ann")
+	g.addRepo("ann/secret", true)
+	g.editUser("ann", "must_change_password", true)
+	s := g.mirror()
+	s.once()
+	g.requireSame(s, "")
 }
