@@ -1,6 +1,6 @@
 # A repeated webhook stopped another repository's mirror
 
-**Found by** a model that tested mirrors. It was a known issue with no test.
+**Found by** a model, as a lead that had no test.
 
 **How it showed.** A mirrored repository was deleted, and another took its URL. One of the first one's webhooks was then delivered again. The mirror turned private, and needed `--repo`.
 
