@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since fed33ff0
 
+- [A rename made a stale mirror fresh](a-rename-made-a-stale-mirror-fresh.md)
 - [A repeated webhook stopped another repository's mirror](a-repeated-webhook-stopped-a-mirror.md)
 - [A restart of a sync accepted the fork that it had refused](a-restart-accepted-a-refused-fork.md)
 - [`spur up` called some stopped repositories fresh](up-called-stopped-repositories-fresh.md)

@@ -51,3 +51,18 @@ func TestABadSyncReportChangesNothing(t *testing.T) {
 	}
 	require.Empty(t, as[api.SyncList](c, c.ok(root, "GET syncs", "")).Syncs)
 }
+
+func TestAStaleMirrorStaysSoUnderANameThatItsSyncHasNotLearned(t *testing.T) {
+	c := start(t)
+	c.ok(root, "PUT repos/acme/api", `{"source": "host/acme/api"}`)
+	report := fmt.Sprintf(`{"last_checked": %q, "add": ["acme/api"], "failing": [{"repo": "acme/api", "last_checked": "2020-01-01T00:00:00Z"}]}`,
+		time.Now().Format(time.RFC3339))
+	c.ok(root, "PUT syncs/ours", report)
+	c.ok(root, "PATCH repos/acme/api", `{"name": "acme/renamed"}`)
+	c.ok(root, "PUT syncs/ours", report)
+	require.True(t, as[api.Repo](c, c.ok(root, "GET repos/acme/renamed", "")).Stale)
+
+	// This one has never been checked, so it is a new repository that wants the name.
+	c.ok(root, "PUT syncs/ours", fmt.Sprintf(`{"last_checked": %q, "failing": [{"repo": "acme/api", "error": "401"}]}`, time.Now().Format(time.RFC3339)))
+	require.Empty(t, as[api.Repo](c, c.ok(root, "GET repos/acme/renamed", "")).SyncError)
+}

@@ -31,7 +31,7 @@ func (t *txn) reportSync(c *wire.ReportSync) *api.Error {
 	at := t.batch.TimeMs
 	report.BeganMs, report.ReportedMs, report.CheckedMs = cmp.Or(earlier.BeganMs, at), at, min(report.CheckedMs, at)
 	for _, failure := range report.Failing {
-		failure.Repo, failure.CheckedMs = t.repoID(failure.Name), min(failure.CheckedMs, at)
+		failure.Repo, failure.CheckedMs = t.failingRepo(report.Name, failure), min(failure.CheckedMs, at)
 	}
 	slices.SortStableFunc(report.Failing, func(a, b *wire.SyncFailure) int {
 		return cmp.Compare(uncheckedSince(report, a.CheckedMs), uncheckedSince(report, b.CheckedMs))
@@ -52,6 +52,22 @@ func (t *txn) reportSync(c *wire.ReportSync) *api.Error {
 		}
 	}
 	return nil
+}
+
+// failingRepo returns the id of the repository that a sync means, or 0. It may not have heard of a rename yet.
+func (t *txn) failingRepo(sync string, failure *wire.SyncFailure) uint32 {
+	// One that has never been checked may be a new repository, which wants a freed name.
+	if repo := t.repoID(failure.Name); repo != 0 || failure.CheckedMs == 0 || !t.HasFormat(6) {
+		return repo
+	}
+	for _, value := range t.under(formerNamesOf(failure.Name)) {
+		former := &wire.FormerName{}
+		t.decode(value, former)
+		if holder, _ := t.bytes(syncOfKey(former.Repo)); string(holder) == sync {
+			return former.Repo
+		}
+	}
+	return 0
 }
 
 func (t *txn) countSyncs() (count int) {
