@@ -474,3 +474,30 @@ func TestNoOneBlockCostsABackupItsCatalog(t *testing.T) {
 		}
 	})
 }
+
+// listsOnceElsewhere gives one of its listings of the archive from an empty bucket, as a wrong endpoint does.
+type listsOnceElsewhere struct {
+	objstore.Store
+	listingsUntilThen *atomic.Int32
+}
+
+func (s listsOnceElsewhere) ListArchive(ctx context.Context, each func(string) error) error {
+	if s.listingsUntilThen.Add(-1) == 0 {
+		return nil
+	}
+	return s.Store.ListArchive(ctx, each)
+}
+
+func TestAnEmptyListingDoesNotPassForAnArchiveThatGrows(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.roles()
+		time.Sleep(time.Minute)
+		require.NoError(t, c.members[0].stop())
+		for listing := range int32(4) {
+			from := listsOnceElsewhere{c.store, &atomic.Int32{}}
+			from.listingsUntilThen.Store(listing + 1)
+			_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: from, To: memstore.New(), Work: t.TempDir()})
+			require.Error(t, err, "with listing %d empty", listing+1)
+		}
+	})
+}

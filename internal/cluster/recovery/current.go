@@ -95,8 +95,8 @@ func (s *source) list(ctx context.Context, cluster string) error {
 // listOnceCurrent lists the archive again until it holds every write that was answered before
 // the last listing. It reports false if the archive stands still.
 func (s *source) listOnceCurrent(ctx context.Context, cluster string) (proved bool, _ error) {
-	found := s.listing.Newest().Last
-	reached, grew := found, time.Now()
+	first := s.listing.Newest().Last
+	found, reached, grew := first, first, time.Now()
 	for time.Since(grew) <= leaderWait {
 		if !wait.Sleep(ctx, listEvery) {
 			return false, ctx.Err()
@@ -107,6 +107,10 @@ func (s *source) listOnceCurrent(ctx context.Context, cluster string) (proved bo
 		newest := s.listing.Newest()
 		if newest.Last > reached {
 			reached, grew = newest.Last, time.Now()
+		}
+		// The first growth proves nothing, since the listing before it may be of an endpoint with an empty or old bucket.
+		if found == first {
+			found = reached
 		}
 		fresh := s.listing.Where(func(o archive.Object) bool {
 			return o.Last > found && o.Writer == newest.Writer && o.Kind == archive.Open
