@@ -19,6 +19,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A leader behind a new firewall left healthy shards behind before it gave way](a-sitting-leader-missed-its-gateways-late.md)
 - [A cluster's processes learnt of its copy's catalog](the-original-learnt-of-a-copys-catalog.md)
 - [A backup took an empty listing for proof that its store was current](an-empty-listing-passed-for-growth.md)
+- [After an outage, pushes were acknowledged into another bucket](a-lone-wrong-endpoint-kept-pushes.md)
 - [Two endpoints that served another bucket vouched for each other](wrong-endpoints-vouched-for-each-other.md)
 - [A long rest kept a deleted file public](a-long-rest-kept-old-text-public.md)
 - [An affordable page was refused, because the sample of shards had none of its hits](a-sample-of-shards-missed-the-hits.md)

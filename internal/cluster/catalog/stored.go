@@ -180,7 +180,7 @@ func (r *replica) findAll(ctx context.Context, round string, objects []string) e
 	finds.SetLimit(findsAtOnce)
 	for _, object := range objects {
 		finds.Go(func() error {
-			return r.askStore(ctx, round+" "+object, func() error { return archive.Find(r.ctx, r.Store, object) })
+			return r.askStore(ctx, round+" "+object, func() error { return archive.Find(objstore.ForUploads(r.ctx), r.Store, object) })
 		})
 	}
 	return finds.Wait()

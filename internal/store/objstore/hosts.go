@@ -35,8 +35,8 @@ type host struct {
 	health    health
 	nextTrial time.Time
 	answered  time.Time
-	// fellSilent is when its health last became silent.
-	fellSilent time.Time
+	// fellSilent is when its health last became silent, and cameBack when it last ceased to be.
+	fellSilent, cameBack time.Time
 }
 
 func (h *host) setHealth(now health) {
@@ -44,6 +44,9 @@ func (h *host) setHealth(now health) {
 	defer h.mu.Unlock()
 	if now == silent && h.health != silent {
 		h.fellSilent = time.Now()
+	}
+	if now != silent && h.health == silent {
+		h.cameBack = time.Now()
 	}
 	h.health, h.nextTrial = now, time.Now().Add(trialEvery)
 	if now != silent {
@@ -68,6 +71,12 @@ func (h *host) silentFor(least time.Duration) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.health == silent && time.Since(h.fellSilent) >= least
+}
+
+func (h *host) wasSilentWithin(span time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.health == silent || time.Since(h.cameBack) < span
 }
 
 // takeTrial reports whether the host's trial is due, to one caller.

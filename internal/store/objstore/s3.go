@@ -196,7 +196,11 @@ func (s *s3Store) Get(ctx context.Context, name string, offset, length int64) ([
 
 func (s *s3Store) get(a *attempt, name string, offset, length int64) ([]byte, error) {
 	if length == 0 {
-		return nil, s.checkEmptyRange(a, name, offset, length)
+		err := s.checkEmptyRange(a, name, offset, length)
+		if err == nil && isForUploads(a.ctx) && s.hosts.isInDoubt(a.host) {
+			err = s.checkOthersHave(a, name)
+		}
+		return nil, err
 	}
 	var options minio.GetObjectOptions
 	if length > 0 {

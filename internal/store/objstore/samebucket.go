@@ -17,7 +17,25 @@ const othersWait = 5 * time.Second
 
 var errOtherBucket = errors.New("the endpoints don't all serve the same bucket; correct --s3-endpoints")
 
-// checkOthersHave fails if another endpoint denies an object that an attempt has just stored. A write needs
+// doubtFor outlasts the upload of a push, and its wait for the catalog.
+const doubtFor = 15 * time.Minute
+
+type forUploadsKey struct{}
+
+// ForUploads is for the Gets of no bytes that check another process's new objects. Those may have been stored while only a
+// wrong endpoint answered. So if that may be the one that has such an object, the Get fails if another denies it.
+func ForUploads(ctx context.Context) context.Context {
+	return context.WithValue(ctx, forUploadsKey{}, true)
+}
+
+func isForUploads(ctx context.Context) bool { return ctx.Value(forUploadsKey{}) != nil }
+
+// isInDoubt reports whether an endpoint is in a dispute, or may lately have been the only one to answer.
+func (h *hosts) isInDoubt(one *host) bool {
+	return one.disputed.Load() || !slices.ContainsFunc(h.othersThan(one), func(other *host) bool { return !other.wasSilentWithin(doubtFor) })
+}
+
+// checkOthersHave fails if another endpoint denies an object that an attempt has just stored or found. A write needs
 // no other to be up, unless its host was in a dispute that no answer has settled since.
 func (s *s3Store) checkOthersHave(a *attempt, name string) error {
 	all := s.hosts.othersThan(a.host)

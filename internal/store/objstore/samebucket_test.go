@@ -10,6 +10,8 @@ import (
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/store/objstore"
 )
 
 // misdirect makes some hosts serve one other bucket of the same name.
@@ -115,4 +117,34 @@ func TestWrongEndpointsDoNotVouchForEachOtherWhileTheRightOnesAreSlow(t *testing
 		})))
 	}
 	s.requireNoWriteGoesAstray(t, 2)
+}
+
+func TestAnUploadCountsOnlyIfTheEndpointThatAloneAnsweredWasRight(t *testing.T) {
+	t.Parallel()
+	for _, isWrong := range []bool{false, true} {
+		s := newFakeS3(t, 3)
+		if isWrong {
+			misdirect(t, s.hosts[0])
+		}
+		for _, host := range s.hosts[1:] {
+			host.fault.Store(new(readFaults["failing"]))
+		}
+		name := put(t, s.store, "c", []byte("content"))
+		findUpload := func() error {
+			_, err := s.store.Get(objstore.ForUploads(t.Context()), name, 0, 0)
+			return err
+		}
+		require.NoError(t, findUpload(), "it may be the last host that is up")
+
+		for _, host := range s.hosts[1:] {
+			host.fault.Store(nil)
+		}
+		_, err := s.store.Get(t.Context(), "absent", 0, -1) // Every host answers this.
+		require.ErrorIs(t, err, objstore.ErrNotFound)
+		if isWrong {
+			require.ErrorContains(t, findUpload(), "don't all serve the same bucket")
+		} else {
+			require.NoError(t, findUpload())
+		}
+	}
 }
