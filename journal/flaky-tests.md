@@ -227,3 +227,12 @@ Both now also wait until the log's floor has passed their push. Their assertions
 We first had `loseOnlyCopies` wait for the bundles to be collected, as its comment said. That passed too. But the case of lost bundles then took a minute longer in two of three runs, which we didn't trace.
 
 The test of warming now also waits for its line in the log, since the status may tell of a process's last life for a moment. That is by reading: warming that was made 400 ms slower didn't fail the old test.
+
+## Two causes that had only been inferred
+
+We forced each, in the test as it was and as it is.
+
+| Cause | Forced by | Before its mend | After |
+|---|---|---|---|
+| "First 30 files" holds "0 files" | Holding each answer to a search for 500 ms | 2 of 3 runs lost their suggestion | 0 of 3 |
+| The filler holds the test's word | Drawing fillers until one held it, which took 44, and pushing that | `word2x` found 25 files | `word_2x` found 24 |
