@@ -28,10 +28,10 @@ func (g *gitea) commit(repo, word string) (blob string) {
 	return made.Content.SHA
 }
 
-// finds is false for someone who is off the roster.
+// finds is false for someone who is off the roster. A proxy may still be asking as the test ends.
 func (s *spur) finds(token, word string) bool {
 	s.t.Helper()
-	answer, err := s.as(token).Search(s.t.Context(), api.SearchRequest{Query: word, TimeoutMS: 10_000})
+	answer, err := s.as(token).Search(context.WithoutCancel(s.t.Context()), api.SearchRequest{Query: word, TimeoutMS: 10_000})
 	if api.HasCode(err, api.CodeUnauthenticated) {
 		return false
 	}
