@@ -226,7 +226,8 @@ Both now also wait until the log's floor has passed their push. Their assertions
 
 We first had `loseOnlyCopies` wait for the bundles to be collected, as its comment said. That passed too. But the case of lost bundles then took a minute longer in two of three runs, which we didn't trace.
 
-The test of warming now also waits for its line in the log, since the status may tell of a process's last life for a moment. That is by reading: warming that was made 400 ms slower didn't fail the old test.
+We also had the test of warming wait for its line in the log, in case the status told of the process's last life. A second reader saw that a replica could then count as healthy before it was warm.
+That race didn't show in 80 restarts, so the wait is gone.
 
 ## Two causes that had only been inferred
 

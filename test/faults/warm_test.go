@@ -4,9 +4,7 @@ package faults
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -45,12 +43,6 @@ func TestANewReplicaIsWarmedOnlyWhileItsTwinServesAndKeepsQueriesOffItsDisk(t *t
 	renewed, twin := tr.Members(harness.Shard)[0], tr.Members(harness.Shard)[1]
 	stop := tr.staysComplete()
 	tr.diskFrom("", t.TempDir()).inject(tr, renewed)()
-	tr.Await("the new replica to be warmed", func(context.Context) error {
-		if !strings.Contains(renewed.Log(), warmed) {
-			return errors.New("its log doesn't say so")
-		}
-		return nil
-	})
 	tr.AwaitHealthy()
 	stop()
 	require.Equal(t, 1, strings.Count(renewed.Log(), warmed))
