@@ -237,3 +237,11 @@ We forced each, in the test as it was and as it is.
 |---|---|---|---|
 | "First 30 files" holds "0 files" | Holding each answer to a search for 500 ms | 2 of 3 runs lost their suggestion | 0 of 3 |
 | The filler holds the test's word | Drawing fillers until one held it, which took 44, and pushing that | `word2x` found 25 files | `word_2x` found 24 |
+
+## With a hundred threads on seven cores
+
+| What failed | Cause | Change |
+|---|---|---|
+| `TestASurveyFromBeforeAClosingGrantsNoLaterCommit` | A pass was in flight as the test ended, and its proxy searched with the test's context | That search outlasts the test. With the pass held up, 2 of 2 runs failed before, and 0 of 2 after |
+| `TestMovingTheLogFromOneMemberToThreeFailsNoRequest` | Spur's fault: [searches waited for the switch](bugs/searches-waited-for-the-logs-move.md) | None to the test |
+| `TestWeakRegexes` | Its answer was `budget`, as under the pause that we had forced. So we infer a stall | The test is unchanged, and a stall can still fail it. CI now runs it alone, with the other floods |
