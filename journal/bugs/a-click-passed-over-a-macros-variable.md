@@ -35,7 +35,8 @@ The right one was first as often as before. So no judged click met this bug. Cla
 tmux first fell to 1,483, since `(var) = …` in `TAILQ_FOREACH` didn't pass for a use.
 In 12 of the disputes, rust-analyzer names a trait's type where Spur names the impl's. The other two were [Spur's mistake](a-click-was-sure-of-one-builds-variable.md).
 
-**What it can't know.** A macro from outside the repository may declare a name that it isn't given, or look like a function. The repository's text is then the same as if it didn't. Types that macros declare aren't checked.
+**What it can't know.** A macro from outside the repository may declare a name that it isn't given, or look like a function. The repository's text is then the same as if it didn't. Types that macros declare aren't checked. `TestAnyNameThatAMacroDeclaresHidesItsNamesake` is marked for both.
+We tried the same rule on types. It passed that case, but can't tell a type's use from its declaration: LibYAML and LevelDB lost 61 more sure answers, all right, and took a quarter more searches. We left it out.
 
 **Tests.** `TestClicks/macros.txt`, `TestMacrosThatMultiplyAreADoubtAndTakeLittleMemory` and `TestAVariableThatNoMacroCanHideNeedsNoSearch`.
 

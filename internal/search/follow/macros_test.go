@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestMacrosThatMultiplyAreADoubtAndTakeLittleMemory(t *testing.T) {
@@ -24,4 +26,18 @@ func TestAVariableThatNoMacroCanHideNeedsNoSearch(t *testing.T) {
 		code.check(t)
 		require.Empty(t, code.searches, file)
 	}
+}
+
+func TestAnyNameThatAMacroDeclaresHidesItsNamesake(t *testing.T) {
+	knownbug.Expect(t, "a click passes over a macro's type, and over a variable whose macro is unknown and looks like a function")
+	parseMarks(t, `-- o/r/a.c
+typedef int item_t;
+int item;
+#define NARROW(name) typedef char name
+void f(void) {
+  NARROW(item_t);«type»
+  ‹type~›item_t a;
+  library_buffer(item);«library»
+  g(‹library~›item);
+}`).check(t)
 }
