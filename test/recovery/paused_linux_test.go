@@ -35,7 +35,15 @@ func recoverDuringPause(t *testing.T, roles ...string) sleepers {
 	s.reader = as(t, s.admin, "ada")
 	archived(t, s.store)
 	each(s.paused, (*harness.Member).Pause)
-	succeed(t, "recover", "--data", t.TempDir(), "--store", s.store, "--accept-loss")
+	// A catalog that still runs archives its last entries, and a recovery that sees those come is rightly refused.
+	harness.Eventually(t, "a recovery", func(context.Context) error {
+		recovery := harness.Run(t, "", "recover", "--data", t.TempDir(), "--store", s.store, "--accept-loss")
+		if recovery.ExitCode == 0 {
+			return nil
+		}
+		require.Contains(t, recovery.Stderr, "a cluster is running on this store")
+		return errors.New(recovery.Stderr)
+	})
 	return s
 }
 
