@@ -26,3 +26,15 @@ func TestAStoreThatIsSlowAfterAPauseHoldsAnswersOnlyOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAnIdleClustersAnswersDoNotWaitForTheStore(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		leads, follows := c.roles()
+		c.archiveListingTime.Store(int64(time.Hour))
+		for range 5 {
+			time.Sleep(10 * longSilence)
+			require.False(t, leads.refusesToAnswer())
+			require.False(t, follows.refusesToAnswer())
+		}
+	})
+}
