@@ -41,6 +41,20 @@ Models that tested fed33ff0 left leads that they had seen once, had only read, o
 With one replica, the receiver of a move may be stopped until it serves. The old replica stays until then, and [from then on its host is called needed](bugs/status-counted-a-replica-about-to-go.md). That wasn't run again.
 An endpoint on another bucket, while no right one answers, [can't be told from the last host](bugs/one-endpoint-serves-another-bucket.md).
 
+## Missing shards after a zone's return, and cheap searches with `budget`
+
+[The twelfth and thirteenth checks](promise-checks.md) saw these with seeds 46301 and 47401. The seeds were run again with a later recorder, so the kinds of fault are alike and their order isn't. Each run had one fault at a time.
+
+| Run | Commit | Cores | Faults | Reads | Lacked shards | `budget` |
+|---|---|---|---|---|---|---|
+| Zones killed, paused or cut off, while 6 shards split to 12 | 4928db9a | 4 | 27 | 46,204 | 9 | 1 |
+| The same | fb4e7c3a | 4 | 29 | 38,408 | 14 | 3 |
+| The same, beside 16 busy loops | fb4e7c3a | 2 | 14 | 9,053 | 8 | 0 |
+| 120 shards on 60 processes, with faults of gateways | 4928db9a | 4 | 15 | 12,355 | 0 | 4 |
+
+The last two columns count searches and counts that had a second or more. All of those came from a gateway that had the fault itself, during it or within 0.9 s of its end. So neither lead showed, and their first cause is still unknown.
+The first run did find [22 seconds with no leader in etcd](bugs/etcds-links-stayed-dead-after-a-cut.md).
+
 ## The manual's procedures, on `spur machine` with Garage
 
 Each ran once under a load that checks its answers. No request failed, no push was lost, and `verify` passed.
@@ -52,11 +66,13 @@ Each ran once under a load that checks its answers. No request failed, no push w
 - One of three Garage hosts lost, started empty, and replaced.
 
 `spur weigh` only refused, as the load was too brief. An existing etcd and two copies on one store weren't followed.
+`systemd-analyze verify` (252) has no complaint of the three units in `deploy`, and did name a planted typo. They haven't run under systemd: the machine wasn't booted with it, and `systemd --user` exits at once.
 
 ## Leads that stay
 
 | Lead | Finding |
 |---|---|
+| Only the link between the leader's zone and one other is cut | One or two shards were missing for under a second, in 3 of a tester's 10 such faults. It showed once more, 2.7 s into the cut, and isn't traced |
 | An existing etcd that reports no quota | By reading, it gets no reserve for revocations. Only 3.7 is tested, which reports one |
 | `spur weigh` called a machine quick whose core was shared with a busy loop | Not run again. By reading, it times only short scans once they have begun, so it sees a core's speed and not the wait for it |
 | A replica that can never index again blocks the end of an upgrade | Not run. By reading it does, until its machine is drained or stopped |

@@ -8,6 +8,7 @@
 
 **Fix.** A client follows an unlisted address only if the catalog there leads under the very name in the log.
 
-**Test.** `TestAClientFollowsNoCopyOfItsClusterThatHasTheLastLeadersAddress`. The failure on real processes wasn't repeated, and we didn't trace why the replicas then found no checkpoint.
+**Test.** `TestAClientFollowsNoCopyOfItsClusterThatHasTheLastLeadersAddress`. With the fix taken out, it fails, and the copy's gateway in `TestACopyWithAStoreOfItsOwnKeepsApartFromTheOriginal` sent its push to the original.
+CI's test passed 6 of 6 runs without the fix, so why its replicas had found no checkpoint is still untraced. A review found [the same mistake in the catalog](the-original-learnt-of-a-copys-catalog.md).
 
 **Cost.** One more call when a client looks for an unlisted leader.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestALeaderThatNoGatewayReachesGivesWay(t *testing.T) {
@@ -54,6 +55,24 @@ func TestALeaderThatOnlyItsOwnHostsGatewayReachesGivesWay(t *testing.T) {
 		_, err := outside.Admin.Push(ctx, spread("b/r", "after", 4))
 		return err
 	})
+}
+
+func TestALeaderThatIsWalledInWithMostGatewaysGivesWay(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a leader behind a firewall keeps the lead if most gateways are beside it")
+	fleet := harness.NewFleet(t, harness.Shape{
+		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 3, harness.Shard: 1}, Shards: 1, Replicas: 1,
+	})
+	outside, leader := fleet.Members(harness.Gateway)[2], fleet.Leader(harness.Catalog)
+	fleet.BlockCalls(fleet.Follower(harness.Catalog).Name, leader.Name)
+	fleet.BlockCalls(outside.Name, leader.Name)
+	var err error
+	for range 3 { // Each looks for a leader for 15 seconds.
+		if err = outside.Admin.PutRepo(t.Context(), "b/r", contract.Settings{}); err == nil {
+			break
+		}
+	}
+	require.NoError(t, err)
 }
 
 func TestACatalogThatIsElectedBehindAFirewallGivesWay(t *testing.T) {
