@@ -21,7 +21,18 @@ So the first can't be copied, and `TestAnAccountThatMustChangeItsPasswordReadsNo
 
 [Sights](sights.md#what-remains) has the gaps, the attempts that bounded them, and three designs that would close them at a price.
 Hidden and readable files share lists, caches and disks. Time is independent of the hidden ones only if every read is padded to the worst case, or if each list of readers has an index of its own, which would store a shared file once for each.
-So this is an argument from cost, and no proof: padding was calculated at 4 ms a shard for a query that takes 0.2 ms, and neither design was built. The same holds for the microseconds of a hidden copy, which come from storing a shared file once.
+The microseconds of a hidden copy also come from storing a shared file once.
+
+We built two kinds of padding, and threw both away. These are a stranger's median gaps in `BenchmarkGuesses`, in µs, on a very busy machine.
+
+| Padding, to the longest sparse list | 400 just deleted: one term | 150 terms | 300 turned private, and 100 published: one term |
+|---|---|---|---|
+| None | 1.3 to 2.1 | 13 to 20 | 4.9 |
+| Of each decoding | 3.7 | 19 | Not run |
+| Of each sample and copy of a region | 0.02 | -1.3 | 4.2 |
+
+The second closes the simple case, and passes `TestWorkTellsNothingOfHowCommonAHiddenGramIs`. But a caller who publishes the guess gets the gap back, so it is no fix, and the test stays marked.
+On a shard of a few thousand files it cost nothing that we could measure: 172 to 174 µs of CPU for an ordinary query, against 174 to 180. The padding grows with the shard, and a larger one wasn't built in time, so 4 ms for a full one is still a calculation.
 
 ## A push token confirms a guess at a whole push
 

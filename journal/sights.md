@@ -107,7 +107,7 @@ In the last row, two wrong guesses differ by up to 60 µs, since other ids move 
 - **A list's gap has a ceiling.** With a block in eight it is a bitmap, which is masked before it is decoded. Just below that, a list of a full shard has 400,000 blocks, and so could show 0.6 ms. We calculated that.
 - **Asking again** averages the noise away, as for any gap.
 
-So the gap is bounded and not closed. Docs lie in order of id, so no read can skip the hidden ones. We reasoned about three ways to close it, and built none:
+So the gap is bounded and not closed. Docs lie in order of id, so no read can skip the hidden ones. We reasoned about three ways to close it, and later [tried the first](leaks-that-remain.md#a-searchs-time-tells-how-common-a-gram-is):
 
 | Option | Why not |
 |---|---|

@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -67,4 +69,20 @@ func TestMoreRepositoriesAreStaleThanOneReportHolds(t *testing.T) {
 		require.LessOrEqual(t, max(len(last.Failing), len(last.Add)+len(last.Remove)), api.MaxSyncList)
 		clear(f.known)
 	}
+}
+
+func TestAFileThatALinksNewFolderLacksIsWithdrawn(t *testing.T) {
+	knownbug.Expect(t, "a shared folder keeps its old files once its link leads elsewhere")
+	s, app := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "app"), pushtest.Files{"1/a": "1", "1/secret": "2", "2/a": "1"})
+	link := app.Join("current")
+	require.NoError(t, os.Symlink("1", link))
+	f := newFollower(t, s, link)
+	s.Share("app/current")
+	require.NoError(t, os.Remove(link))
+	require.NoError(t, os.Symlink("2", link))
+	for later := range time.Duration(3) {
+		f.now = func() time.Time { return time.Now().Add(later * time.Minute) }
+		f.look(t.Context())
+	}
+	require.NotContains(t, s.Files("app/current"), "secret")
 }
