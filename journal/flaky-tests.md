@@ -244,4 +244,4 @@ We forced each, in the test as it was and as it is.
 |---|---|---|
 | `TestASurveyFromBeforeAClosingGrantsNoLaterCommit` | A pass was in flight as the test ended, and its proxy searched with the test's context | That search outlasts the test. With the pass held up, 2 of 2 runs failed before, and 0 of 2 after |
 | `TestMovingTheLogFromOneMemberToThreeFailsNoRequest` | Spur's fault: [searches waited for the switch](bugs/searches-waited-for-the-logs-move.md) | None to the test |
-| `TestWeakRegexes` | Its answer was `budget`, as under the pause that we had forced. So we infer a stall | The test is unchanged, and a stall can still fail it. CI now runs it alone, with the other floods |
+| `TestWeakRegexes` | Its answer was `budget`, as under the pause that we had forced. So we infer a stall | None, so a stall can still fail it. We had CI run it alone, and undid that, since it eases a fault test that has failed |
