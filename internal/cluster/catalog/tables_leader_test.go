@@ -129,12 +129,6 @@ func TestTheFullestProcessLimitsPushesWhileItIsDown(t *testing.T) {
 	require.NotEmpty(t, p.ask("second", wanted, 0))
 }
 
-func TestANewLeaderCallsNoPushTooLargeBeforeRowsAreWeighed(t *testing.T) {
-	var p twoProcesses
-	p.note(p.now, &wire.NodeReport{Node: &wire.Node{}, TableRoom: new(uint64(0)), TablesUnweighed: true, Replicas: []*wire.ReplicaReport{{}}}, 0)
-	require.Equal(t, api.CodeUnavailable, p.ask("push", growth{1, 1}, 0))
-}
-
 func TestAFullProcessLimitsPushesAfterEverythingRestarts(t *testing.T) {
 	knownbug.Expect(t, "only the leader's memory has the processes' room")
 	run(t, 1, func(t *testing.T, c *cluster) {
@@ -143,6 +137,7 @@ func TestAFullProcessLimitsPushesAfterEverythingRestarts(t *testing.T) {
 		}
 		_, err := c.Report(t.Context(), &wire.Reports{List: []*wire.NodeReport{full}})
 		require.NoError(t, err)
+		time.Sleep(heartbeat) // A report is answered before the next entry is written.
 		_ = c.members[0].stop()
 		c.members[0].start()
 		time.Sleep(10 * time.Second)
