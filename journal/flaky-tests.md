@@ -205,7 +205,7 @@ The test now judges both blobs by one answer. The lost one must be listed in eve
 ## A refusal just after a start
 
 `TestAPushThatWouldFillAShardsMemoryIsRefusedAndChangesNothing` once got 503 in place of 413, a second after its cluster had started. Spur was at fault. By reading, a process that hadn't weighed its rows
-counted as one that might have any room, however empty it was. Now it does only if its tables are past the limit.
+counted as one that might have any room, however empty it was. [That is mended.](bugs/a-push-that-could-never-fit-got-503.md)
 
 ## A checkpoint that was taken for granted
 

@@ -11,6 +11,7 @@ Each file has rows in a shard process's memory, and nothing limited their number
 | What is limited? | The bytes of each process's tables, to 40% of its memory. A merge of runs needs as much again | A number of files, which would tell nothing of others' content. A full shard needs one for every 500 bytes of memory, and the worst file takes about 500, so it would protect nothing. Free memory: on a shared machine, refusals would come and go with other programs |
 | Who refuses? | The leader, which hears every process and takes every push | The gateway, from a figure that it read earlier. Ten pushes at once would each see the same room |
 | Pushes that no report has yet? | Each is promised its worst case, until 5 s after it is published | Its growth in the log. That would outlive a leader, but it changes the fold |
+| A process that is down, or a new leader? | The log keeps each process's room, and one that is absent is charged for what it misses | [Three others](bugs/the-leader-forgot-the-room-for-files.md) |
 | Which pushes? | Those that add a file and touch a full process | All, while any is full. One small machine would stop the cluster. Deleting and healing are always taken |
 
 A push is priced from its own lines: every file as new and private. `TestTablesGrowByNoMoreThanAPushIsCharged` holds the prices to the real tables.

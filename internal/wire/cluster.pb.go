@@ -3969,6 +3969,8 @@ type NodeReport struct {
 	FreeBytes *uint64 `protobuf:"varint,71,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
 	// About how many more bytes its tables may take, unless that has no limit.
 	TableRoom *uint64 `protobuf:"varint,230,opt,name=table_room,json=tableRoom,proto3,oneof" json:"table_room,omitempty"`
+	// The most that they may take. Releases before format 6 don't say.
+	TableLimit uint64 `protobuf:"varint,660,opt,name=table_limit,json=tableLimit,proto3" json:"table_limit,omitempty"`
 	// By an owner's id, the part of table_room that it must leave to others. Owners that hold little aren't listed.
 	TableRoomForOthers map[uint32]uint64 `protobuf:"bytes,560,rep,name=table_room_for_others,json=tableRoomForOthers,proto3" json:"table_room_for_others,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The part of table_room that no refiling may take, since passing rows have it.
@@ -4077,6 +4079,13 @@ func (x *NodeReport) GetFreeBytes() uint64 {
 func (x *NodeReport) GetTableRoom() uint64 {
 	if x != nil && x.TableRoom != nil {
 		return *x.TableRoom
+	}
+	return 0
+}
+
+func (x *NodeReport) GetTableLimit() uint64 {
+	if x != nil {
+		return x.TableLimit
 	}
 	return 0
 }
@@ -5560,7 +5569,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
 	"standingIn\x12\x1b\n" +
-	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xf1\x05\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\x93\x06\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -5574,7 +5583,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12#\n" +
 	"\n" +
-	"table_room\x18\xe6\x01 \x01(\x04H\x01R\ttableRoom\x88\x01\x01\x12\\\n" +
+	"table_room\x18\xe6\x01 \x01(\x04H\x01R\ttableRoom\x88\x01\x01\x12 \n" +
+	"\vtable_limit\x18\x94\x05 \x01(\x04R\n" +
+	"tableLimit\x12\\\n" +
 	"\x15table_room_for_others\x18\xb0\x04 \x03(\v2(.spur.NodeReport.TableRoomForOthersEntryR\x12tableRoomForOthers\x12-\n" +
 	"\x12table_room_passing\x18\xb5\x04 \x01(\x04R\x10tableRoomPassing\x12\"\n" +
 	"\flacks_tables\x18\xb6\x04 \x01(\bR\vlacksTables\x12*\n" +

@@ -3803,6 +3803,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TableLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableLimit))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TablesUnweighed {
 		i--
 		if m.TablesUnweighed {
@@ -6528,6 +6535,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.TablesUnweighed {
 		n += 3
+	}
+	if m.TableLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TableLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16674,6 +16684,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TablesUnweighed = bool(v != 0)
+		case 660:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableLimit", wireType)
+			}
+			m.TableLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

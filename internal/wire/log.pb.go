@@ -46,6 +46,8 @@ type Batch struct {
 	Nodes           []*Node      `protobuf:"bytes,10,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Placements      []*Placement `protobuf:"bytes,11,rep,name=placements,proto3" json:"placements,omitempty"`
 	ForgetNodes     []string     `protobuf:"bytes,12,rep,name=forget_nodes,json=forgetNodes,proto3" json:"forget_nodes,omitempty"`
+	// From format 6. Each replaces its process's row, or deletes that if it has no shards.
+	Rooms []*ProcessRoom `protobuf:"bytes,660,rep,name=rooms,proto3" json:"rooms,omitempty"`
 	// The archive may end with a recovery's seed, from which an empty etcd starts. No
 	// command is taken until later objects are stored, and an entry clears this.
 	Closed bool `protobuf:"varint,20,opt,name=closed,proto3" json:"closed,omitempty"`
@@ -207,6 +209,13 @@ func (x *Batch) GetPlacements() []*Placement {
 func (x *Batch) GetForgetNodes() []string {
 	if x != nil {
 		return x.ForgetNodes
+	}
+	return nil
+}
+
+func (x *Batch) GetRooms() []*ProcessRoom {
+	if x != nil {
+		return x.Rooms
 	}
 	return nil
 }
@@ -1452,6 +1461,171 @@ func (*Command_SetSpeeds) isCommand_Kind() {}
 
 func (*Command_ReplaceKept) isCommand_Kind() {}
 
+// ProcessRoom is what a leader knew of the room for a shard process's tables.
+type ProcessRoom struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Shards []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// As NodeReport's table_limit, table_room, table_room_passing and table_room_for_others.
+	Limit     uint64       `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
+	Bytes     uint64       `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Passing   uint64       `protobuf:"varint,4,opt,name=passing,proto3" json:"passing,omitempty"`
+	ForOthers []*OwnerRoom `protobuf:"bytes,5,rep,name=for_others,json=forOthers,proto3" json:"for_others,omitempty"`
+	// The part of bytes that is sure to be left once it has applied all pushes that were admitted.
+	Left uint64 `protobuf:"varint,6,opt,name=left,proto3" json:"left,omitempty"`
+	// What the owners of the pushes that it has missed must leave to others.
+	Reserved      []*OwnerRoom `protobuf:"bytes,7,rep,name=reserved,proto3" json:"reserved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessRoom) Reset() {
+	*x = ProcessRoom{}
+	mi := &file_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessRoom) ProtoMessage() {}
+
+func (x *ProcessRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessRoom.ProtoReflect.Descriptor instead.
+func (*ProcessRoom) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ProcessRoom) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ProcessRoom) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *ProcessRoom) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ProcessRoom) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ProcessRoom) GetPassing() uint64 {
+	if x != nil {
+		return x.Passing
+	}
+	return 0
+}
+
+func (x *ProcessRoom) GetForOthers() []*OwnerRoom {
+	if x != nil {
+		return x.ForOthers
+	}
+	return nil
+}
+
+func (x *ProcessRoom) GetLeft() uint64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *ProcessRoom) GetReserved() []*OwnerRoom {
+	if x != nil {
+		return x.Reserved
+	}
+	return nil
+}
+
+// OwnerRoom has an id in for_others, and a name in reserved.
+type OwnerRoom struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerRoom) Reset() {
+	*x = OwnerRoom{}
+	mi := &file_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerRoom) ProtoMessage() {}
+
+func (x *OwnerRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerRoom.ProtoReflect.Descriptor instead.
+func (*OwnerRoom) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OwnerRoom) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *OwnerRoom) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *OwnerRoom) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // TableGrowth bounds the bytes that a push adds to shards' tables: on all together, and on any one.
 type TableGrowth struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1463,7 +1637,7 @@ type TableGrowth struct {
 
 func (x *TableGrowth) Reset() {
 	*x = TableGrowth{}
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1649,7 @@ func (x *TableGrowth) String() string {
 func (*TableGrowth) ProtoMessage() {}
 
 func (x *TableGrowth) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[10]
+	mi := &file_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1662,7 @@ func (x *TableGrowth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableGrowth.ProtoReflect.Descriptor instead.
 func (*TableGrowth) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{10}
+	return file_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TableGrowth) GetTotal() uint64 {
@@ -1518,7 +1692,7 @@ type Precondition struct {
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1704,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[11]
+	mi := &file_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1717,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{11}
+	return file_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Precondition) GetExists() bool {
@@ -1591,7 +1765,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1777,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[12]
+	mi := &file_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1790,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{12}
+	return file_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Result) GetRefusal() *Refusal {
@@ -1687,7 +1861,7 @@ type AwaitedPush struct {
 
 func (x *AwaitedPush) Reset() {
 	*x = AwaitedPush{}
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1873,7 @@ func (x *AwaitedPush) String() string {
 func (*AwaitedPush) ProtoMessage() {}
 
 func (x *AwaitedPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[13]
+	mi := &file_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1886,7 @@ func (x *AwaitedPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedPush.ProtoReflect.Descriptor instead.
 func (*AwaitedPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{13}
+	return file_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AwaitedPush) GetRepo() uint32 {
@@ -1750,7 +1924,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1936,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[14]
+	mi := &file_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1949,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{14}
+	return file_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refusal) GetCode() string {
@@ -1834,7 +2008,7 @@ type SetRepo struct {
 
 func (x *SetRepo) Reset() {
 	*x = SetRepo{}
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2020,7 @@ func (x *SetRepo) String() string {
 func (*SetRepo) ProtoMessage() {}
 
 func (x *SetRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[15]
+	mi := &file_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2033,7 @@ func (x *SetRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRepo.ProtoReflect.Descriptor instead.
 func (*SetRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{15}
+	return file_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetRepo) GetName() string {
@@ -1989,7 +2163,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2175,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[16]
+	mi := &file_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2188,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{16}
+	return file_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Origin) GetHostId() string {
@@ -2111,7 +2285,7 @@ type Readers struct {
 
 func (x *Readers) Reset() {
 	*x = Readers{}
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2297,7 @@ func (x *Readers) String() string {
 func (*Readers) ProtoMessage() {}
 
 func (x *Readers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[17]
+	mi := &file_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2310,7 @@ func (x *Readers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readers.ProtoReflect.Descriptor instead.
 func (*Readers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{17}
+	return file_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Readers) GetPrincipals() []string {
@@ -2157,7 +2331,7 @@ type DeleteRepo struct {
 
 func (x *DeleteRepo) Reset() {
 	*x = DeleteRepo{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2343,7 @@ func (x *DeleteRepo) String() string {
 func (*DeleteRepo) ProtoMessage() {}
 
 func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2356,7 @@ func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRepo.ProtoReflect.Descriptor instead.
 func (*DeleteRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteRepo) GetName() string {
@@ -2217,7 +2391,7 @@ type FormerName struct {
 
 func (x *FormerName) Reset() {
 	*x = FormerName{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2403,7 @@ func (x *FormerName) String() string {
 func (*FormerName) ProtoMessage() {}
 
 func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2416,7 @@ func (x *FormerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
 func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FormerName) GetName() string {
@@ -2314,7 +2488,7 @@ type SetTeam struct {
 
 func (x *SetTeam) Reset() {
 	*x = SetTeam{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2500,7 @@ func (x *SetTeam) String() string {
 func (*SetTeam) ProtoMessage() {}
 
 func (x *SetTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2513,7 @@ func (x *SetTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTeam.ProtoReflect.Descriptor instead.
 func (*SetTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetTeam) GetName() string {
@@ -2408,7 +2582,7 @@ type DraftTeam struct {
 
 func (x *DraftTeam) Reset() {
 	*x = DraftTeam{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2594,7 @@ func (x *DraftTeam) String() string {
 func (*DraftTeam) ProtoMessage() {}
 
 func (x *DraftTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2607,7 @@ func (x *DraftTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DraftTeam.ProtoReflect.Descriptor instead.
 func (*DraftTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DraftTeam) GetId() []byte {
@@ -2486,7 +2660,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2672,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2685,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Roster) GetTeam() string {
@@ -2557,7 +2731,7 @@ type RosterDraft struct {
 
 func (x *RosterDraft) Reset() {
 	*x = RosterDraft{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2743,7 @@ func (x *RosterDraft) String() string {
 func (*RosterDraft) ProtoMessage() {}
 
 func (x *RosterDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2756,7 @@ func (x *RosterDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDraft.ProtoReflect.Descriptor instead.
 func (*RosterDraft) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RosterDraft) GetSize() uint32 {
@@ -2625,7 +2799,7 @@ type ChangeTeam struct {
 
 func (x *ChangeTeam) Reset() {
 	*x = ChangeTeam{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2811,7 @@ func (x *ChangeTeam) String() string {
 func (*ChangeTeam) ProtoMessage() {}
 
 func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2824,7 @@ func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTeam.ProtoReflect.Descriptor instead.
 func (*ChangeTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeTeam) GetName() string {
@@ -2700,7 +2874,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2886,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2899,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddToken) GetHash() []byte {
@@ -2809,7 +2983,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2995,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +3008,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RevokeTokens) GetHash() []byte {
@@ -2898,7 +3072,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +3084,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +3097,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Accept) GetName() string {
@@ -3106,7 +3280,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3292,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3305,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Commit) GetId() string {
@@ -3218,7 +3392,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3404,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3417,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Run) GetObject() string {
@@ -3323,7 +3497,7 @@ type BundleRef struct {
 
 func (x *BundleRef) Reset() {
 	*x = BundleRef{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3509,7 @@ func (x *BundleRef) String() string {
 func (*BundleRef) ProtoMessage() {}
 
 func (x *BundleRef) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3522,7 @@ func (x *BundleRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRef.ProtoReflect.Descriptor instead.
 func (*BundleRef) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BundleRef) GetObject() string {
@@ -3414,7 +3588,7 @@ type MoveTree struct {
 
 func (x *MoveTree) Reset() {
 	*x = MoveTree{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3600,7 @@ func (x *MoveTree) String() string {
 func (*MoveTree) ProtoMessage() {}
 
 func (x *MoveTree) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3613,7 @@ func (x *MoveTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTree.ProtoReflect.Descriptor instead.
 func (*MoveTree) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MoveTree) GetRepo() uint32 {
@@ -3488,7 +3662,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3674,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3687,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Checkpoint) GetId() string {
@@ -3573,7 +3747,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3759,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3772,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -3654,7 +3828,7 @@ type Checkpoints struct {
 
 func (x *Checkpoints) Reset() {
 	*x = Checkpoints{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +3840,7 @@ func (x *Checkpoints) String() string {
 func (*Checkpoints) ProtoMessage() {}
 
 func (x *Checkpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +3853,7 @@ func (x *Checkpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoints.ProtoReflect.Descriptor instead.
 func (*Checkpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Checkpoints) GetList() []*Checkpoint {
@@ -3736,7 +3910,7 @@ type CommitCheckpoint struct {
 
 func (x *CommitCheckpoint) Reset() {
 	*x = CommitCheckpoint{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +3922,7 @@ func (x *CommitCheckpoint) String() string {
 func (*CommitCheckpoint) ProtoMessage() {}
 
 func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +3935,7 @@ func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpoint.ProtoReflect.Descriptor instead.
 func (*CommitCheckpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CommitCheckpoint) GetShard() uint32 {
@@ -3819,7 +3993,7 @@ type ReportLostEntry struct {
 
 func (x *ReportLostEntry) Reset() {
 	*x = ReportLostEntry{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3831,7 +4005,7 @@ func (x *ReportLostEntry) String() string {
 func (*ReportLostEntry) ProtoMessage() {}
 
 func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3844,7 +4018,7 @@ func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostEntry.ProtoReflect.Descriptor instead.
 func (*ReportLostEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReportLostEntry) GetEpoch() uint64 {
@@ -3882,7 +4056,7 @@ type ReplaceKept struct {
 
 func (x *ReplaceKept) Reset() {
 	*x = ReplaceKept{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +4068,7 @@ func (x *ReplaceKept) String() string {
 func (*ReplaceKept) ProtoMessage() {}
 
 func (x *ReplaceKept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3907,7 +4081,7 @@ func (x *ReplaceKept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceKept.ProtoReflect.Descriptor instead.
 func (*ReplaceKept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplaceKept) GetBundle() string {
@@ -3941,7 +4115,7 @@ type ForgetGarbage struct {
 
 func (x *ForgetGarbage) Reset() {
 	*x = ForgetGarbage{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4127,7 @@ func (x *ForgetGarbage) String() string {
 func (*ForgetGarbage) ProtoMessage() {}
 
 func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4140,7 @@ func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
 func (*ForgetGarbage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ForgetGarbage) GetObjects() []string {
@@ -3993,7 +4167,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4179,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4192,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -4066,7 +4240,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4078,7 +4252,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4091,7 +4265,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -4142,7 +4316,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4328,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4341,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -4208,7 +4382,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4394,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4233,7 +4407,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -4290,7 +4464,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4302,7 +4476,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4315,7 +4489,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -4364,7 +4538,7 @@ type SetShape struct {
 
 func (x *SetShape) Reset() {
 	*x = SetShape{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4376,7 +4550,7 @@ func (x *SetShape) String() string {
 func (*SetShape) ProtoMessage() {}
 
 func (x *SetShape) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4389,7 +4563,7 @@ func (x *SetShape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetShape.ProtoReflect.Descriptor instead.
 func (*SetShape) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetShape) GetReplicas() uint32 {
@@ -4416,7 +4590,7 @@ type SetSpeeds struct {
 
 func (x *SetSpeeds) Reset() {
 	*x = SetSpeeds{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4602,7 @@ func (x *SetSpeeds) String() string {
 func (*SetSpeeds) ProtoMessage() {}
 
 func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4615,7 @@ func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSpeeds.ProtoReflect.Descriptor instead.
 func (*SetSpeeds) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetSpeeds) GetByMachine() map[string]float32 {
@@ -4461,7 +4635,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4473,7 +4647,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4486,7 +4660,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Drain) GetMachine() string {
@@ -4525,7 +4699,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4537,7 +4711,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4550,7 +4724,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Node) GetName() string {
@@ -4630,7 +4804,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4642,7 +4816,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4655,7 +4829,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -4699,7 +4873,7 @@ type StandIn struct {
 
 func (x *StandIn) Reset() {
 	*x = StandIn{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4711,7 +4885,7 @@ func (x *StandIn) String() string {
 func (*StandIn) ProtoMessage() {}
 
 func (x *StandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4724,7 +4898,7 @@ func (x *StandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandIn.ProtoReflect.Descriptor instead.
 func (*StandIn) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StandIn) GetNode() string {
@@ -4762,7 +4936,7 @@ type RefTotals struct {
 
 func (x *RefTotals) Reset() {
 	*x = RefTotals{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4774,7 +4948,7 @@ func (x *RefTotals) String() string {
 func (*RefTotals) ProtoMessage() {}
 
 func (x *RefTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4787,7 +4961,7 @@ func (x *RefTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefTotals.ProtoReflect.Descriptor instead.
 func (*RefTotals) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RefTotals) GetRefs() uint32 {
@@ -4852,7 +5026,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4864,7 +5038,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4877,7 +5051,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -5037,7 +5211,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5049,7 +5223,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,7 +5236,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -5133,7 +5307,7 @@ type Refiling struct {
 
 func (x *Refiling) Reset() {
 	*x = Refiling{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5145,7 +5319,7 @@ func (x *Refiling) String() string {
 func (*Refiling) ProtoMessage() {}
 
 func (x *Refiling) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +5332,7 @@ func (x *Refiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refiling.ProtoReflect.Descriptor instead.
 func (*Refiling) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Refiling) GetRepo() uint32 {
@@ -5279,7 +5453,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5291,7 +5465,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5304,7 +5478,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -5343,7 +5517,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5355,7 +5529,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5368,7 +5542,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -5422,7 +5596,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5434,7 +5608,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5447,7 +5621,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{56}
+	return file_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -5538,7 +5712,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5550,7 +5724,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5563,7 +5737,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{57}
+	return file_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -5726,7 +5900,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5738,7 +5912,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5751,7 +5925,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{58}
+	return file_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -6135,7 +6309,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6147,7 +6321,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6160,7 +6334,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{59}
+	return file_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -6300,7 +6474,7 @@ type UpdateParent struct {
 
 func (x *UpdateParent) Reset() {
 	*x = UpdateParent{}
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6312,7 +6486,7 @@ func (x *UpdateParent) String() string {
 func (*UpdateParent) ProtoMessage() {}
 
 func (x *UpdateParent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6325,7 +6499,7 @@ func (x *UpdateParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateParent.ProtoReflect.Descriptor instead.
 func (*UpdateParent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{60}
+	return file_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *UpdateParent) GetParent() uint64 {
@@ -6351,7 +6525,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6363,7 +6537,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6376,7 +6550,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{61}
+	return file_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -6424,7 +6598,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6436,7 +6610,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6449,7 +6623,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{62}
+	return file_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -6478,7 +6652,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6490,7 +6664,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6503,7 +6677,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{63}
+	return file_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -6538,7 +6712,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6550,7 +6724,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6563,7 +6737,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{64}
+	return file_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -6618,7 +6792,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6630,7 +6804,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6643,7 +6817,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{65}
+	return file_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Blob) GetId() []byte {
@@ -6670,7 +6844,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6682,7 +6856,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6695,7 +6869,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{66}
+	return file_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *FinishUpgrade) GetFormat() uint32 {
@@ -6717,7 +6891,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6729,7 +6903,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6742,7 +6916,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{67}
+	return file_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Release) GetVersion() string {
@@ -6764,7 +6938,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\x04spur\x1a\x11permissions.proto\x1a\n" +
-	"sync.proto\"\xa8\b\n" +
+	"sync.proto\"\xd2\b\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -6784,7 +6958,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"placements\x18\v \x03(\v2\x0f.spur.PlacementR\n" +
 	"placements\x12!\n" +
-	"\fforget_nodes\x18\f \x03(\tR\vforgetNodes\x12\x16\n" +
+	"\fforget_nodes\x18\f \x03(\tR\vforgetNodes\x12(\n" +
+	"\x05rooms\x18\x94\x05 \x03(\v2\x11.spur.ProcessRoomR\x05rooms\x12\x16\n" +
 	"\x06closed\x18\x14 \x01(\bR\x06closed\x120\n" +
 	"\n" +
 	"generation\x18\x15 \x01(\v2\x10.spur.GenerationR\n" +
@@ -6907,7 +7082,21 @@ const file_log_proto_rawDesc = "" +
 	"\x04pass\x18\x9b\x01 \x01(\x04R\x04pass\x12*\n" +
 	"\x06growth\x18\xe6\x01 \x01(\v2\x11.spur.TableGrowthR\x06growthB\x06\n" +
 	"\x04kindB\b\n" +
-	"\x06_storeJ\x06\b\xe7\x01\x10\xe8\x01\"@\n" +
+	"\x06_storeJ\x06\b\xe7\x01\x10\xe8\x01\"\xf0\x01\n" +
+	"\vProcessRoom\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x14\n" +
+	"\x05limit\x18\b \x01(\x04R\x05limit\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x18\n" +
+	"\apassing\x18\x04 \x01(\x04R\apassing\x12.\n" +
+	"\n" +
+	"for_others\x18\x05 \x03(\v2\x0f.spur.OwnerRoomR\tforOthers\x12\x12\n" +
+	"\x04left\x18\x06 \x01(\x04R\x04left\x12+\n" +
+	"\breserved\x18\a \x03(\v2\x0f.spur.OwnerRoomR\breserved\"E\n" +
+	"\tOwnerRoom\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"@\n" +
 	"\vTableGrowth\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x1b\n" +
 	"\tper_shard\x18\x02 \x01(\x04R\bperShard\"Z\n" +
@@ -7418,7 +7607,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -7430,153 +7619,158 @@ var file_log_proto_goTypes = []any{
 	(*Splits)(nil),           // 7: spur.Splits
 	(*Growth)(nil),           // 8: spur.Growth
 	(*Command)(nil),          // 9: spur.Command
-	(*TableGrowth)(nil),      // 10: spur.TableGrowth
-	(*Precondition)(nil),     // 11: spur.Precondition
-	(*Result)(nil),           // 12: spur.Result
-	(*AwaitedPush)(nil),      // 13: spur.AwaitedPush
-	(*Refusal)(nil),          // 14: spur.Refusal
-	(*SetRepo)(nil),          // 15: spur.SetRepo
-	(*Origin)(nil),           // 16: spur.Origin
-	(*Readers)(nil),          // 17: spur.Readers
-	(*DeleteRepo)(nil),       // 18: spur.DeleteRepo
-	(*FormerName)(nil),       // 19: spur.FormerName
-	(*SetTeam)(nil),          // 20: spur.SetTeam
-	(*DraftTeam)(nil),        // 21: spur.DraftTeam
-	(*Roster)(nil),           // 22: spur.Roster
-	(*RosterDraft)(nil),      // 23: spur.RosterDraft
-	(*ChangeTeam)(nil),       // 24: spur.ChangeTeam
-	(*AddToken)(nil),         // 25: spur.AddToken
-	(*RevokeTokens)(nil),     // 26: spur.RevokeTokens
-	(*Accept)(nil),           // 27: spur.Accept
-	(*Commit)(nil),           // 28: spur.Commit
-	(*Run)(nil),              // 29: spur.Run
-	(*BundleRef)(nil),        // 30: spur.BundleRef
-	(*MoveTree)(nil),         // 31: spur.MoveTree
-	(*Checkpoint)(nil),       // 32: spur.Checkpoint
-	(*CheckpointFile)(nil),   // 33: spur.CheckpointFile
-	(*Checkpoints)(nil),      // 34: spur.Checkpoints
-	(*CommitCheckpoint)(nil), // 35: spur.CommitCheckpoint
-	(*ReportLostEntry)(nil),  // 36: spur.ReportLostEntry
-	(*ReplaceKept)(nil),      // 37: spur.ReplaceKept
-	(*ForgetGarbage)(nil),    // 38: spur.ForgetGarbage
-	(*RenewCheckpoints)(nil), // 39: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 40: spur.Renewal
-	(*LostPush)(nil),         // 41: spur.LostPush
-	(*MarkShardRepos)(nil),   // 42: spur.MarkShardRepos
-	(*Damage)(nil),           // 43: spur.Damage
-	(*SetShape)(nil),         // 44: spur.SetShape
-	(*SetSpeeds)(nil),        // 45: spur.SetSpeeds
-	(*Drain)(nil),            // 46: spur.Drain
-	(*Node)(nil),             // 47: spur.Node
-	(*Placement)(nil),        // 48: spur.Placement
-	(*StandIn)(nil),          // 49: spur.StandIn
-	(*RefTotals)(nil),        // 50: spur.RefTotals
-	(*Repo)(nil),             // 51: spur.Repo
-	(*Embargo)(nil),          // 52: spur.Embargo
-	(*Refiling)(nil),         // 53: spur.Refiling
-	(*ReaderList)(nil),       // 54: spur.ReaderList
-	(*Hold)(nil),             // 55: spur.Hold
-	(*Push)(nil),             // 56: spur.Push
-	(*PushRow)(nil),          // 57: spur.PushRow
-	(*Meta)(nil),             // 58: spur.Meta
-	(*Update)(nil),           // 59: spur.Update
-	(*UpdateParent)(nil),     // 60: spur.UpdateParent
-	(*AccessChange)(nil),     // 61: spur.AccessChange
-	(*ListOwner)(nil),        // 62: spur.ListOwner
-	(*Slice)(nil),            // 63: spur.Slice
-	(*Op)(nil),               // 64: spur.Op
-	(*Blob)(nil),             // 65: spur.Blob
-	(*FinishUpgrade)(nil),    // 66: spur.FinishUpgrade
-	(*Release)(nil),          // 67: spur.Release
-	nil,                      // 68: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 69: spur.ReportSync
-	(*RetireSync)(nil),       // 70: spur.RetireSync
-	(*BeginPass)(nil),        // 71: spur.BeginPass
-	(*FinishPass)(nil),       // 72: spur.FinishPass
-	(*ResetPermissions)(nil), // 73: spur.ResetPermissions
-	(*Permissions)(nil),      // 74: spur.Permissions
+	(*ProcessRoom)(nil),      // 10: spur.ProcessRoom
+	(*OwnerRoom)(nil),        // 11: spur.OwnerRoom
+	(*TableGrowth)(nil),      // 12: spur.TableGrowth
+	(*Precondition)(nil),     // 13: spur.Precondition
+	(*Result)(nil),           // 14: spur.Result
+	(*AwaitedPush)(nil),      // 15: spur.AwaitedPush
+	(*Refusal)(nil),          // 16: spur.Refusal
+	(*SetRepo)(nil),          // 17: spur.SetRepo
+	(*Origin)(nil),           // 18: spur.Origin
+	(*Readers)(nil),          // 19: spur.Readers
+	(*DeleteRepo)(nil),       // 20: spur.DeleteRepo
+	(*FormerName)(nil),       // 21: spur.FormerName
+	(*SetTeam)(nil),          // 22: spur.SetTeam
+	(*DraftTeam)(nil),        // 23: spur.DraftTeam
+	(*Roster)(nil),           // 24: spur.Roster
+	(*RosterDraft)(nil),      // 25: spur.RosterDraft
+	(*ChangeTeam)(nil),       // 26: spur.ChangeTeam
+	(*AddToken)(nil),         // 27: spur.AddToken
+	(*RevokeTokens)(nil),     // 28: spur.RevokeTokens
+	(*Accept)(nil),           // 29: spur.Accept
+	(*Commit)(nil),           // 30: spur.Commit
+	(*Run)(nil),              // 31: spur.Run
+	(*BundleRef)(nil),        // 32: spur.BundleRef
+	(*MoveTree)(nil),         // 33: spur.MoveTree
+	(*Checkpoint)(nil),       // 34: spur.Checkpoint
+	(*CheckpointFile)(nil),   // 35: spur.CheckpointFile
+	(*Checkpoints)(nil),      // 36: spur.Checkpoints
+	(*CommitCheckpoint)(nil), // 37: spur.CommitCheckpoint
+	(*ReportLostEntry)(nil),  // 38: spur.ReportLostEntry
+	(*ReplaceKept)(nil),      // 39: spur.ReplaceKept
+	(*ForgetGarbage)(nil),    // 40: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 41: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 42: spur.Renewal
+	(*LostPush)(nil),         // 43: spur.LostPush
+	(*MarkShardRepos)(nil),   // 44: spur.MarkShardRepos
+	(*Damage)(nil),           // 45: spur.Damage
+	(*SetShape)(nil),         // 46: spur.SetShape
+	(*SetSpeeds)(nil),        // 47: spur.SetSpeeds
+	(*Drain)(nil),            // 48: spur.Drain
+	(*Node)(nil),             // 49: spur.Node
+	(*Placement)(nil),        // 50: spur.Placement
+	(*StandIn)(nil),          // 51: spur.StandIn
+	(*RefTotals)(nil),        // 52: spur.RefTotals
+	(*Repo)(nil),             // 53: spur.Repo
+	(*Embargo)(nil),          // 54: spur.Embargo
+	(*Refiling)(nil),         // 55: spur.Refiling
+	(*ReaderList)(nil),       // 56: spur.ReaderList
+	(*Hold)(nil),             // 57: spur.Hold
+	(*Push)(nil),             // 58: spur.Push
+	(*PushRow)(nil),          // 59: spur.PushRow
+	(*Meta)(nil),             // 60: spur.Meta
+	(*Update)(nil),           // 61: spur.Update
+	(*UpdateParent)(nil),     // 62: spur.UpdateParent
+	(*AccessChange)(nil),     // 63: spur.AccessChange
+	(*ListOwner)(nil),        // 64: spur.ListOwner
+	(*Slice)(nil),            // 65: spur.Slice
+	(*Op)(nil),               // 66: spur.Op
+	(*Blob)(nil),             // 67: spur.Blob
+	(*FinishUpgrade)(nil),    // 68: spur.FinishUpgrade
+	(*Release)(nil),          // 69: spur.Release
+	nil,                      // 70: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 71: spur.ReportSync
+	(*RetireSync)(nil),       // 72: spur.RetireSync
+	(*BeginPass)(nil),        // 73: spur.BeginPass
+	(*FinishPass)(nil),       // 74: spur.FinishPass
+	(*ResetPermissions)(nil), // 75: spur.ResetPermissions
+	(*Permissions)(nil),      // 76: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	9,  // 1: spur.Batch.commands:type_name -> spur.Command
-	47, // 2: spur.Batch.nodes:type_name -> spur.Node
-	48, // 3: spur.Batch.placements:type_name -> spur.Placement
-	2,  // 4: spur.Batch.generation:type_name -> spur.Generation
-	41, // 5: spur.Batch.lost_pushes:type_name -> spur.LostPush
-	1,  // 6: spur.Batch.store_marker:type_name -> spur.StoreMarker
-	7,  // 7: spur.Batch.splits:type_name -> spur.Splits
-	4,  // 8: spur.Generation.superseded:type_name -> spur.WriterEnd
-	6,  // 9: spur.LogTail.cluster:type_name -> spur.Cluster
-	32, // 10: spur.LogTail.anchor:type_name -> spur.Checkpoint
-	7,  // 11: spur.Cluster.splits:type_name -> spur.Splits
-	8,  // 12: spur.Cluster.growth:type_name -> spur.Growth
-	15, // 13: spur.Command.set_repo:type_name -> spur.SetRepo
-	18, // 14: spur.Command.delete_repo:type_name -> spur.DeleteRepo
-	20, // 15: spur.Command.set_team:type_name -> spur.SetTeam
-	25, // 16: spur.Command.add_token:type_name -> spur.AddToken
-	26, // 17: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
-	27, // 18: spur.Command.accept:type_name -> spur.Accept
-	31, // 19: spur.Command.move_tree:type_name -> spur.MoveTree
-	35, // 20: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	46, // 21: spur.Command.drain:type_name -> spur.Drain
-	24, // 22: spur.Command.change_team:type_name -> spur.ChangeTeam
-	21, // 23: spur.Command.draft_team:type_name -> spur.DraftTeam
-	39, // 24: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	42, // 25: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	38, // 26: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
-	36, // 27: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	69, // 28: spur.Command.report_sync:type_name -> spur.ReportSync
-	70, // 29: spur.Command.retire_sync:type_name -> spur.RetireSync
-	66, // 30: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	71, // 31: spur.Command.begin_pass:type_name -> spur.BeginPass
-	72, // 32: spur.Command.finish_pass:type_name -> spur.FinishPass
-	73, // 33: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
-	44, // 34: spur.Command.set_shape:type_name -> spur.SetShape
-	45, // 35: spur.Command.set_speeds:type_name -> spur.SetSpeeds
-	37, // 36: spur.Command.replace_kept:type_name -> spur.ReplaceKept
-	11, // 37: spur.Command.precondition:type_name -> spur.Precondition
-	10, // 38: spur.Command.growth:type_name -> spur.TableGrowth
-	14, // 39: spur.Result.refusal:type_name -> spur.Refusal
-	13, // 40: spur.Result.awaited:type_name -> spur.AwaitedPush
-	17, // 41: spur.SetRepo.readers:type_name -> spur.Readers
-	16, // 42: spur.SetRepo.origin:type_name -> spur.Origin
-	16, // 43: spur.FormerName.origin:type_name -> spur.Origin
-	23, // 44: spur.Roster.draft:type_name -> spur.RosterDraft
-	28, // 45: spur.Accept.commit:type_name -> spur.Commit
-	30, // 46: spur.Accept.bundles:type_name -> spur.BundleRef
-	16, // 47: spur.Accept.origin:type_name -> spur.Origin
-	15, // 48: spur.Accept.settings:type_name -> spur.SetRepo
-	10, // 49: spur.Accept.growth:type_name -> spur.TableGrowth
-	29, // 50: spur.Commit.tree:type_name -> spur.Run
-	29, // 51: spur.MoveTree.tree:type_name -> spur.Run
-	33, // 52: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	32, // 53: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	33, // 54: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	32, // 55: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	30, // 56: spur.ReplaceKept.rest:type_name -> spur.BundleRef
-	68, // 57: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	49, // 58: spur.Placement.stand_ins:type_name -> spur.StandIn
-	28, // 59: spur.Repo.acknowledged:type_name -> spur.Commit
-	28, // 60: spur.Repo.indexed:type_name -> spur.Commit
-	16, // 61: spur.Repo.origin:type_name -> spur.Origin
-	30, // 62: spur.Push.bundles:type_name -> spur.BundleRef
-	56, // 63: spur.PushRow.push:type_name -> spur.Push
-	28, // 64: spur.PushRow.commit:type_name -> spur.Commit
-	10, // 65: spur.PushRow.growth:type_name -> spur.TableGrowth
-	6,  // 66: spur.Meta.cluster:type_name -> spur.Cluster
-	74, // 67: spur.Meta.permissions:type_name -> spur.Permissions
-	3,  // 68: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 69: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	62, // 70: spur.Update.lists:type_name -> spur.ListOwner
-	61, // 71: spur.Update.access:type_name -> spur.AccessChange
-	56, // 72: spur.Update.accepted:type_name -> spur.Push
-	64, // 73: spur.Slice.ops:type_name -> spur.Op
-	65, // 74: spur.Slice.blobs:type_name -> spur.Blob
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	49, // 2: spur.Batch.nodes:type_name -> spur.Node
+	50, // 3: spur.Batch.placements:type_name -> spur.Placement
+	10, // 4: spur.Batch.rooms:type_name -> spur.ProcessRoom
+	2,  // 5: spur.Batch.generation:type_name -> spur.Generation
+	43, // 6: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	1,  // 7: spur.Batch.store_marker:type_name -> spur.StoreMarker
+	7,  // 8: spur.Batch.splits:type_name -> spur.Splits
+	4,  // 9: spur.Generation.superseded:type_name -> spur.WriterEnd
+	6,  // 10: spur.LogTail.cluster:type_name -> spur.Cluster
+	34, // 11: spur.LogTail.anchor:type_name -> spur.Checkpoint
+	7,  // 12: spur.Cluster.splits:type_name -> spur.Splits
+	8,  // 13: spur.Cluster.growth:type_name -> spur.Growth
+	17, // 14: spur.Command.set_repo:type_name -> spur.SetRepo
+	20, // 15: spur.Command.delete_repo:type_name -> spur.DeleteRepo
+	22, // 16: spur.Command.set_team:type_name -> spur.SetTeam
+	27, // 17: spur.Command.add_token:type_name -> spur.AddToken
+	28, // 18: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
+	29, // 19: spur.Command.accept:type_name -> spur.Accept
+	33, // 20: spur.Command.move_tree:type_name -> spur.MoveTree
+	37, // 21: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	48, // 22: spur.Command.drain:type_name -> spur.Drain
+	26, // 23: spur.Command.change_team:type_name -> spur.ChangeTeam
+	23, // 24: spur.Command.draft_team:type_name -> spur.DraftTeam
+	41, // 25: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	44, // 26: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	40, // 27: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	38, // 28: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
+	71, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
+	72, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
+	68, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	73, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
+	74, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
+	75, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	46, // 35: spur.Command.set_shape:type_name -> spur.SetShape
+	47, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
+	39, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
+	13, // 38: spur.Command.precondition:type_name -> spur.Precondition
+	12, // 39: spur.Command.growth:type_name -> spur.TableGrowth
+	11, // 40: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
+	11, // 41: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
+	16, // 42: spur.Result.refusal:type_name -> spur.Refusal
+	15, // 43: spur.Result.awaited:type_name -> spur.AwaitedPush
+	19, // 44: spur.SetRepo.readers:type_name -> spur.Readers
+	18, // 45: spur.SetRepo.origin:type_name -> spur.Origin
+	18, // 46: spur.FormerName.origin:type_name -> spur.Origin
+	25, // 47: spur.Roster.draft:type_name -> spur.RosterDraft
+	30, // 48: spur.Accept.commit:type_name -> spur.Commit
+	32, // 49: spur.Accept.bundles:type_name -> spur.BundleRef
+	18, // 50: spur.Accept.origin:type_name -> spur.Origin
+	17, // 51: spur.Accept.settings:type_name -> spur.SetRepo
+	12, // 52: spur.Accept.growth:type_name -> spur.TableGrowth
+	31, // 53: spur.Commit.tree:type_name -> spur.Run
+	31, // 54: spur.MoveTree.tree:type_name -> spur.Run
+	35, // 55: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	34, // 56: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	35, // 57: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	34, // 58: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	32, // 59: spur.ReplaceKept.rest:type_name -> spur.BundleRef
+	70, // 60: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	51, // 61: spur.Placement.stand_ins:type_name -> spur.StandIn
+	30, // 62: spur.Repo.acknowledged:type_name -> spur.Commit
+	30, // 63: spur.Repo.indexed:type_name -> spur.Commit
+	18, // 64: spur.Repo.origin:type_name -> spur.Origin
+	32, // 65: spur.Push.bundles:type_name -> spur.BundleRef
+	58, // 66: spur.PushRow.push:type_name -> spur.Push
+	30, // 67: spur.PushRow.commit:type_name -> spur.Commit
+	12, // 68: spur.PushRow.growth:type_name -> spur.TableGrowth
+	6,  // 69: spur.Meta.cluster:type_name -> spur.Cluster
+	76, // 70: spur.Meta.permissions:type_name -> spur.Permissions
+	3,  // 71: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 72: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	64, // 73: spur.Update.lists:type_name -> spur.ListOwner
+	63, // 74: spur.Update.access:type_name -> spur.AccessChange
+	58, // 75: spur.Update.accepted:type_name -> spur.Push
+	66, // 76: spur.Slice.ops:type_name -> spur.Op
+	67, // 77: spur.Slice.blobs:type_name -> spur.Blob
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7613,15 +7807,15 @@ func file_log_proto_init() {
 		(*Command_SetSpeeds)(nil),
 		(*Command_ReplaceKept)(nil),
 	}
-	file_log_proto_msgTypes[15].OneofWrappers = []any{}
-	file_log_proto_msgTypes[35].OneofWrappers = []any{}
+	file_log_proto_msgTypes[17].OneofWrappers = []any{}
+	file_log_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   69,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -270,6 +270,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Pushes that filled the shards' cores got searches refused](pushes-did-not-give-way-on-shards.md)
 - [Pushes that had queued were published in one step](queued-pushes-were-published-in-one-step.md)
 - [Restarts and outages of shard processes gave the room for files away](restarts-and-outages-gave-room-away.md)
+- [The leader forgot the room for files](the-leader-forgot-the-room-for-files.md)
+- [A push that could never fit was told to try again](a-push-that-could-never-fit-got-503.md)
 - [The room for files was given away twice](the-room-for-files-was-given-twice.md)
 - [The visible epoch followed a dead twin](the-visible-epoch-followed-a-dead-twin.md)
 - [Twins that stalled for 350 ms were called missing](twins-that-stalled-were-missing.md)

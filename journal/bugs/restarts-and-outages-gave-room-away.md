@@ -8,10 +8,10 @@
 
 **Test.** `TestAProcessThatStartsGivesNoRoomAway`, `TestAPushKeepsItsRoomUntilSomeShardHasCaughtUp`.
 
-**Cost.** While every shard is down, pushes count at their worst case, and may get 503 before the room is really used. The leader still forgets a process after ten minutes, and a new leader knows none that is down. Pushes are then taken with no limit, since they must not need a shard.
+**Cost.** While every shard is down, pushes count at their worst case, and may get 503 before the room is really used. The leader still forgot a process after ten minutes, and a new leader knew none that was down. [A later fix](the-leader-forgot-the-room-for-files.md) ended that, and what follows.
 
-**A regression.** A process that hadn't weighed its rows counted the passing ones too, so its restart got others' pushes refused for a second. Another model found that. The leader now keeps its figure then too (`TestAProcessThatHasNotWeighedItsRowsTakesNoRoomAway`). A new leader has no figure to keep, and answers 503 in place of 413 for that second (`TestANewLeaderCallsNoPushTooLargeBeforeRowsAreWeighed`).
+**A regression.** A process that hadn't weighed its rows counted the passing ones too, so its restart got others' pushes refused for a second. Another model found that. The leader now keeps its figure then too (`TestAProcessThatHasNotWeighedItsRowsTakesNoRoomAway`). A new leader had no figure to keep, and answered 503 in place of 413 for that second.
 
-**Still open: the fullest process.** With only that one down for 40 s, it came back at 6.85 MiB of 4. `TestTheFullestProcessLimitsPushesWhileItIsDown` is marked. We built a fix in which a silent process's room falls as the others' does, and the process came back at 3.85 MiB. But it missed the first second of the silence, and a process that was behind could no longer report more room, which failed an older test. It was left out. Keeping every promise against it would be too coarse: by calculation, ten minutes of the peak would count for 480 MB.
+**Left open then: the fullest process.** With only that one down for 40 s, it came back at 6.85 MiB of 4. We built a fix in which a silent process's room falls as the others' does, and the process came back at 3.85 MiB. But it missed the first second of the silence, and a process that was behind could no longer report more room, which failed an older test. It was left out. Keeping every promise against it would be too coarse: by calculation, ten minutes of the peak would count for 480 MB.
 
-**Still open: a whole restart.** After three restarts of a whole cluster, its tables had 7 MiB of 4 (`TestAFullProcessLimitsPushesAfterEverythingRestarts`). No fix was built. A push must not need a shard, so the log would have to keep the room.
+**Left open then: a whole restart.** After three restarts of a whole cluster, its tables had 7 MiB of 4 (`TestAFullProcessLimitsPushesAfterEverythingRestarts`). No fix was built. A push must not need a shard, so the log would have to keep the room.

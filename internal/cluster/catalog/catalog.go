@@ -303,6 +303,7 @@ func (r *replica) apply(entry log.Entry) error {
 		r.leading = leads
 		r.termStart.Store(meta.Epoch)
 		r.leader.TakeOffice(now)
+		r.recallTables(now)
 		r.ailment.beginTerm(now)
 		r.own.unlogged.Store(nil)
 		r.own.seen.forget()

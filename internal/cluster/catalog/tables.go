@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -22,8 +21,6 @@ const (
 	reviewTablesEvery = time.Second
 	// reportedAfter a push is published, its shards have applied it and said so.
 	reportedAfter = 5 * time.Second
-	// A process that has been silent for forgetTablesAfter limits no push. By then its replicas are built elsewhere.
-	forgetTablesAfter = 10 * time.Minute
 	// A push that adds more than smallGrowth to a shard waits for a new leader to learn how much room there is.
 	smallGrowth = 1 << 20
 )
@@ -32,14 +29,14 @@ const (
 //
 // Processes report the room that they have left. A push says how much it may add, and is promised that from when it is
 // admitted until reports must include it. So many pushes at once can't each take the same room. Only the leader admits
-// pushes. A new one finds the growth of those that are pending in their rows.
+// pushes. A new one finds the growth of those that are pending in their rows, and each process's room in the log.
 //
 // An owner must leave room for others, in proportion to what it holds: see limits.TableBytesForOthers.
 //
 // The zero tableRoom is ready for use.
 type tableRoom struct {
 	mu        sync.Mutex
-	processes map[string]processRoom
+	processes map[string]*processRoom
 	promises  map[string]*promise // by the command's id
 	// inherited has the pending pushes that this leader didn't admit, by their sequence numbers.
 	inherited map[uint64]*promise
@@ -51,8 +48,8 @@ type tableRoom struct {
 	admitted  growth
 	refilings recentRefilings
 	reviewed  time.Time
-	// lastCurrent is when a replica last reported that it had applied all that was visible.
-	lastCurrent time.Time
+	// logged is what the log has of the processes, or is about to have.
+	logged map[string]*wire.ProcessRoom
 }
 
 // growth is bytes of tables: on all shards together, and on any one.
@@ -83,96 +80,35 @@ func (g growth) minus(other growth) growth {
 // fitsIn needs only one bound to hold. A small push is bounded best by its total, and a large one by its share.
 func (g growth) fitsIn(room growth) bool { return g.total <= room.total || g.perShard <= room.perShard }
 
-type processRoom struct {
-	// bytes, passing and forOthers are as in its last report.
-	bytes, passing uint64
-	forOthers      map[uint32]uint64
-	shards         []uint32
-	heard          time.Time
-	// assured is what was sure to be left, as of that report, once every promise is kept. admitted is tableRoom.admitted as of then.
-	assured  uint64
-	admitted growth
-	// isUnweighed says that bytes may be too few.
-	isUnweighed bool
-}
-
-// most returns all the room that it may have.
-func (p processRoom) most() uint64 {
-	if p.isUnweighed {
-		return math.MaxUint64
-	}
-	return p.bytes
-}
-
-// takes bounds the process's part of some growth.
-func (p processRoom) takes(g growth) uint64 { return min(g.total, g.perShard*uint64(len(p.shards))) }
-
 // unpromised returns room that a process is sure to have left once every promise is kept.
 //
 // For some seconds a push is both promised and in the reports. Counted twice, one owner's pushes would hide the
 // room that it has left to others. So what was assured earlier, less all that has been promised since, counts if it is more.
-func (t *tableRoom) unpromised(p processRoom) uint64 {
+func (t *tableRoom) unpromised(p *processRoom) uint64 {
 	since := t.admitted.minus(p.admitted)
-	return max(remainder(p.bytes, p.takes(t.promised)), remainder(p.assured, p.takes(since)))
+	return max(remainder(p.bytes, p.missed+p.takes(t.promised)), remainder(p.assured, p.takes(since)))
 }
 
 func remainder(room, taken uint64) uint64 { return room - min(room, taken) }
 
-// less returns the room beside some bytes that must stay free.
-func (p processRoom) less(free uint64) growth {
-	bytes := remainder(p.bytes, free)
-	return growth{bytes, bytes / uint64(len(p.shards))}
-}
-
-func (t *tableRoom) lowerLeast(p processRoom) {
-	var most uint64
-	for _, free := range p.forOthers {
-		most = max(most, free)
-	}
-	room := p.less(most)
+func (t *tableRoom) lowerLeast(p *processRoom) {
+	room := p.leastOfAnyOwner()
 	t.least = growth{min(t.least.total, room.total), min(t.least.perShard, room.perShard)}
 }
 
 type promise struct {
 	claim
+	// touched returns the shards that it has files for.
+	touched func() *roaring.Bitmap
 	// submits counts the calls that wait for its command.
 	submits int
 	// repo and number name the push, if it is known to have landed.
 	repo   uint32
 	number uint64
+	// mayHaveLanded is false if every call was told that it changed nothing.
+	mayHaveLanded bool
 	// lastPending is when it was last known not to be published.
 	lastPending time.Time
-}
-
-// note takes a report. A process that is starting knows less of its tables than the leader, which then keeps what it knew.
-func (t *tableRoom) note(now time.Time, report *wire.NodeReport, visible uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(report.Replicas) == 0 && (report.TableRoom == nil || report.LacksTables) {
-		return
-	}
-	if report.TableRoom == nil || len(report.Replicas) == 0 {
-		delete(t.processes, report.Node.Name)
-		return
-	}
-	if slices.ContainsFunc(report.Replicas, func(r *wire.ReplicaReport) bool { return r.Applied >= visible }) {
-		t.lastCurrent = now
-	}
-	earlier, isKnown := t.processes[report.Node.Name]
-	p := processRoom{bytes: *report.TableRoom, passing: report.TableRoomPassing, forOthers: report.TableRoomForOthers, heard: now}
-	if isKnown && (report.TablesUnweighed || report.LacksTables && earlier.bytes <= p.bytes) {
-		return
-	}
-	for _, replica := range report.Replicas {
-		p.shards = append(p.shards, replica.Shard)
-	}
-	p.isUnweighed = report.TablesUnweighed
-	p.assured, p.admitted = min(p.bytes, t.unpromised(earlier)), t.admitted
-	if t.processes == nil {
-		t.processes = map[string]processRoom{}
-	}
-	t.processes[report.Node.Name] = p
-	t.lowerLeast(p)
 }
 
 // admit promises a command its growth, unless it refuses it. The caller must then call settle. A retry of a command gets no second promise.
@@ -187,13 +123,14 @@ func (t *tableRoom) admit(now time.Time, id []byte, c claim, touched func() *roa
 	wanted := alone.plus(t.reserved[c.owner])
 	if !t.promised.plus(wanted).fitsIn(t.least) {
 		shards := touched()
-		if !t.hasRoom(c.ownerID, alone, shards, processRoom.most) {
+		if !t.hasRoom(c.ownerID, alone, shards, func(p *processRoom) uint64 { return p.bytes }) {
 			return &wire.Refusal{
 				Code: wire.CodeNoRoom, Message: "the shards lack the memory to keep track of more files of this owner",
 				Hint: "Nothing has changed. Push fewer files, or ask the admin to delete repositories or add memory. A push that only deletes files is always taken.",
 			}
 		}
-		if !t.hasRoom(c.ownerID, wanted, shards, t.unpromised) {
+		left := func(p *processRoom) uint64 { return remainder(t.unpromised(p), p.reserved[c.owner]) }
+		if !t.hasRoom(c.ownerID, wanted, shards, left) {
 			return &wire.Refusal{
 				Code: api.CodeUnavailable, Message: "the shards may lack the memory for this push's files, beside those that they are indexing",
 				Hint: "Nothing has changed. Try again in a minute.",
@@ -203,7 +140,7 @@ func (t *tableRoom) admit(now time.Time, id []byte, c claim, touched func() *roa
 	if t.promises == nil {
 		t.promises = map[string]*promise{}
 	}
-	t.promises[string(id)] = &promise{claim: c, submits: 1, lastPending: now}
+	t.promises[string(id)] = &promise{claim: c, touched: touched, submits: 1, lastPending: now}
 	t.admitted = t.admitted.plus(c.growth)
 	t.count(c)
 	return nil
@@ -217,7 +154,7 @@ func (t *tableRoom) count(c claim) {
 	t.promised, t.reserved[c.owner] = t.promised.plus(c.growth), t.reserved[c.owner].plus(c.reserve)
 }
 
-func (t *tableRoom) hasRoom(owner uint32, wanted growth, touched *roaring.Bitmap, roomOf func(processRoom) uint64) bool {
+func (t *tableRoom) hasRoom(owner uint32, wanted growth, touched *roaring.Bitmap, roomOf func(*processRoom) uint64) bool {
 	for _, p := range t.processes {
 		if p.takes(wanted)+p.forOthers[owner] > roomOf(p) && slices.ContainsFunc(p.shards, touched.Contains) {
 			return false
@@ -232,6 +169,7 @@ func (t *tableRoom) settle(now time.Time, id []byte, result *wire.Result) {
 	defer t.mu.Unlock()
 	p := t.promises[string(id)]
 	p.submits, p.lastPending = p.submits-1, now
+	p.mayHaveLanded = p.mayHaveLanded || result == nil || result.PushNumber != 0
 	if result.GetPushNumber() != 0 {
 		p.repo, p.number = result.Repo, result.PushNumber
 	}
@@ -248,42 +186,38 @@ func (t *tableRoom) isDue(now time.Time) bool {
 	return true
 }
 
-// review ends the promises that reports now cover, and forgets silent processes.
+// review ends the promises that reports should now cover.
 func (t *tableRoom) review(now time.Time, pending map[uint32][]*state.Pending) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.promised, t.reserved = growth{}, nil
+	var ended []*promise
 	for id, p := range t.promises {
 		isItsPush := func(push *state.Pending) bool { return push.Commit.Number == p.number }
 		if p.submits > 0 || slices.ContainsFunc(pending[p.repo], isItsPush) {
 			p.lastPending = now
 		}
-		if t.isReported(p, now) {
+		if now.Sub(p.lastPending) >= reportedAfter {
+			ended = append(ended, p)
 			delete(t.promises, id)
 			continue
 		}
 		t.count(p.claim)
 	}
-	t.reviewInherited(now, pending)
+	t.chargeAbsent(now, append(ended, t.reviewInherited(now, pending)...))
 	t.refilings.forgetBefore(now.Add(-reportedAfter))
-	maps.DeleteFunc(t.processes, func(_ string, p processRoom) bool { return now.Sub(p.heard) >= forgetTablesAfter })
+	t.findLeast()
+}
+
+func (t *tableRoom) findLeast() {
 	t.least = growth{math.MaxUint64, math.MaxUint64}
 	for _, p := range t.processes {
 		t.lowerLeast(p)
 	}
 }
 
-// isReported reports whether a promise may end. Pushes are published without shards that are down, so time alone doesn't tell.
-// Shards fill alike, so one process that is current speaks for all.
-func (t *tableRoom) isReported(p *promise, now time.Time) bool {
-	if len(t.processes) == 0 {
-		return now.Sub(p.lastPending) >= reportedAfter
-	}
-	return t.lastCurrent.Sub(p.lastPending) >= reportedAfter || now.Sub(p.lastPending) >= forgetTablesAfter
-}
-
-// reviewInherited adds to promised the pushes that have no promise of this leader's.
-func (t *tableRoom) reviewInherited(now time.Time, pending map[uint32][]*state.Pending) {
+// reviewInherited adds to promised the pushes that have no promise of this leader's, and returns those that count no longer.
+func (t *tableRoom) reviewInherited(now time.Time, pending map[uint32][]*state.Pending) (ended []*promise) {
 	type pushName struct {
 		repo   uint32
 		number uint64
@@ -300,7 +234,8 @@ func (t *tableRoom) reviewInherited(now time.Time, pending map[uint32][]*state.P
 			if admitted[pushName{repo, push.Commit.Number}] {
 				continue
 			}
-			p := &promise{claim: claimOf(push.Growth), repo: repo, number: push.Commit.Number, lastPending: now}
+			p := &promise{claim: claimOf(push.Growth), repo: repo, number: push.Commit.Number, mayHaveLanded: true, lastPending: now}
+			p.touched = func() *roaring.Bitmap { return roaring.BitmapOf(push.Shards...) }
 			if t.inherited[push.Push.Seq] == nil {
 				t.admitted = t.admitted.plus(p.growth)
 			}
@@ -308,13 +243,17 @@ func (t *tableRoom) reviewInherited(now time.Time, pending map[uint32][]*state.P
 		}
 	}
 	for seq, p := range t.inherited {
-		// One of its own may have been pending a moment before it was settled.
-		if admitted[pushName{p.repo, p.number}] || t.isReported(p, now) {
+		switch {
+		case admitted[pushName{p.repo, p.number}]: // One of its own may have been pending a moment before it was settled.
 			delete(t.inherited, seq)
-			continue
+		case now.Sub(p.lastPending) >= reportedAfter:
+			ended = append(ended, p)
+			delete(t.inherited, seq)
+		default:
+			t.count(p.claim)
 		}
-		t.count(p.claim)
 	}
+	return ended
 }
 
 // awaitReports returns once every process has reported to this leader or is down, which takes a few seconds at most.
@@ -337,6 +276,7 @@ func (r *replica) reviewTables(now time.Time) {
 		return
 	}
 	_ = r.read(func(v *state.View) error { // It fails only once the replica has ended.
+		r.tables.follow(now, v.Map(), v.Rooms())
 		r.tables.review(now, v.Pending())
 		return nil
 	})
@@ -366,8 +306,9 @@ func (r *replica) submitWithinTables(ctx context.Context, cmd *wire.Command) (re
 	if err != nil {
 		return nil, err
 	}
+	shards := cmd.GetAccept().GetShards()
 	touched := func() *roaring.Bitmap {
-		sliced, _ := wire.DecodeBitmap(cmd.GetAccept().GetShards()) // The fold refuses a push if this fails.
+		sliced, _ := wire.DecodeBitmap(shards) // The fold refuses a push if this fails.
 		return r.state.Meta().Cluster.Live().Overlapping(sliced)
 	}
 	if refusal := r.tables.admit(time.Now(), cmd.Id, wanted, touched); refusal != nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestANewLeaderCountsTheRoomOfPendingPushes(t *testing.T) {
@@ -118,7 +117,6 @@ func TestAProcessThatHasNotWeighedItsRowsTakesNoRoomAway(t *testing.T) {
 }
 
 func TestTheFullestProcessLimitsPushesWhileItIsDown(t *testing.T) {
-	knownbug.Expect(t, "a promise ends once any process has reported, and one that is down keeps its old room")
 	p, wanted := twoProcesses{now: time.Unix(1, 0)}, growth{600, 600}
 	p.report(1000, 9000)
 	require.Empty(t, p.ask("first", wanted, 0))
@@ -130,7 +128,6 @@ func TestTheFullestProcessLimitsPushesWhileItIsDown(t *testing.T) {
 }
 
 func TestAFullProcessLimitsPushesAfterEverythingRestarts(t *testing.T) {
-	knownbug.Expect(t, "only the leader's memory has the processes' room")
 	run(t, 1, func(t *testing.T, c *cluster) {
 		full := &wire.NodeReport{
 			Node: &wire.Node{Name: "a", Machine: "a"}, History: c.begin(admin, 0).Cluster.History(), TableRoom: new(uint64(0)), Replicas: []*wire.ReplicaReport{{}},
@@ -148,7 +145,6 @@ func TestAFullProcessLimitsPushesAfterEverythingRestarts(t *testing.T) {
 }
 
 func TestANewLeaderTakesOthersPushesBeforeRowsAreWeighed(t *testing.T) {
-	knownbug.Expect(t, "until a process has weighed its rows, one owner's passing ones count against all")
 	var p twoProcesses
 	p.note(p.now, &wire.NodeReport{Node: &wire.Node{}, TableRoom: new(uint64(0)), TablesUnweighed: true, Replicas: []*wire.ReplicaReport{{}}}, 0)
 	require.Empty(t, p.ask("push", growth{1, 1}, 0))

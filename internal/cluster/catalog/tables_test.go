@@ -77,6 +77,14 @@ func TestPushesAtOnceCannotTakeTheSameRoom(t *testing.T) {
 	require.Empty(t, p.ask("third", growth{400, 400}, 0))
 }
 
+func TestAProcessThatIsGoneLimitsNoPush(t *testing.T) {
+	var p twoProcesses
+	p.report(0, 0)
+	require.Equal(t, wire.CodeNoRoom, p.ask("push", growth{1, 1}, 0))
+	p.follow(p.now.Add(10*time.Minute), &wire.Map{Placements: []*wire.Placement{{Nodes: []string{"another"}}}}, nil)
+	require.Empty(t, p.ask("push", growth{1, 1}, 0))
+}
+
 func TestTheLeaderJudgesAPushByTheShardsThatItTouches(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		const shards = 4

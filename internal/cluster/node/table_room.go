@@ -75,7 +75,6 @@ func (n *Node) reportTables(report *wire.NodeReport) {
 		used = shares.lasting
 	}
 	report.TableRoom, report.TableRoomForOthers, report.TableRoomPassing = new(blurredRoom(limit, used)), shares.forOthers, shares.passing
-	// Short of the limit the figure stands, or a push that can never fit would be told to try again.
-	report.TablesUnweighed = !areWeighed && used >= limit
-	report.LacksTables = !areWeighed || assignment == nil || len(report.Replicas) < len(assignment.Shards)
+	report.TableLimit, report.TablesUnweighed = limit, !areWeighed
+	report.LacksTables = assignment == nil || len(report.Replicas) < len(assignment.Shards)
 }

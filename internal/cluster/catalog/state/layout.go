@@ -71,6 +71,7 @@ func (t *txn) place() {
 
 // forgetPlacement empties the map, but for drained processes, which must stay drained if they still run.
 func (t *txn) forgetPlacement() {
+	t.forgetRooms()
 	for k := range t.under(in(tablePlacement)) {
 		t.delete(in(tablePlacement).raw(k))
 	}

@@ -62,6 +62,7 @@ const (
 	tableDamage     = 'D'
 	tableKept       = 'A'
 	tableNode       = 'N'
+	tableRoom       = '%'
 	tableWriter     = 'Y'
 	tablePlacement  = 'P'
 	tableSession    = 'I'

@@ -85,6 +85,7 @@ func (t *txn) run() map[string]*wire.Result {
 	t.recordProgress()
 	t.endRefilings() // After that, so that a push which waited for one is published in a later entry.
 	t.place()
+	t.keepRooms()
 	t.advanceSplits()
 	t.storeChores()
 	t.moveHorizons()
