@@ -10,7 +10,11 @@
 Reads, and the answers to writes, wait up to 3 seconds for the listing. The rule goes by reads of the log, and not by the process's own pauses, so it also holds if only etcd slept.
 
 **What stays.** A host that can't reach the store learns nothing. It sees just what it would in an outage of the store, through which searches must go on (`TestAHostThatMissedARecoveryAnswersNothingWithoutItsStore`).
-One that was paused stops once a listing succeeds. One that was only cut off stops before it next deletes something.
+It stops once a listing succeeds. A model that tested the fix found two more gaps:
+
+- A host that was cut off, and not paused, never looked. It took pushes that the recovered cluster lacked, for all 71 s that it was watched. Now a leader also looks after a gap of 3 seconds in its archiving (`TestAHostThatWasCutOffThroughARecoveryStopsOnceItReachesTheStore`).
+  In one run it then stopped after 4 s, and had taken 14 pushes. Answers can't wait for that look, since a slow store has such gaps all the time, and so gets a listing after each.
+- A leader that wakes goes on appending during its look. On a slow store, a follower that had stopped and restarted took those entries for proof, and answered for up to a second, in 4 of 8 runs. No fix was tried.
 
 **Test.** `TestAHostThatWasPausedThroughARecoveryAnswersNothing` pauses etcd, the catalog or both, and failed in all three without the fix. `TestAStoreThatIsSlowAfterAPauseHoldsAnswersOnlyOnce` keeps the wait from counting as the next silence.
 

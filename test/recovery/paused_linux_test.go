@@ -35,16 +35,20 @@ func recoverDuringPause(t *testing.T, roles ...string) sleepers {
 	s.reader = as(t, s.admin, "ada")
 	archived(t, s.store)
 	each(s.paused, (*harness.Member).Pause)
-	// A catalog that still runs archives its last entries, and a recovery that sees those come is rightly refused.
+	recoverOnceStill(t, s.store)
+	return s
+}
+
+// A catalog that still runs archives its last entries, and a recovery that sees those come is rightly refused.
+func recoverOnceStill(t *testing.T, store string) {
 	harness.Eventually(t, "a recovery", func(context.Context) error {
-		recovery := harness.Run(t, "", "recover", "--data", t.TempDir(), "--store", s.store, "--accept-loss")
+		recovery := harness.Run(t, "", "recover", "--data", t.TempDir(), "--store", store, "--accept-loss")
 		if recovery.ExitCode == 0 {
 			return nil
 		}
 		require.Contains(t, recovery.Stderr, "a cluster is running on this store")
 		return errors.New(recovery.Stderr)
 	})
-	return s
 }
 
 // requireNoAnswerOnWaking has a search and a write wait for the paused members.
@@ -88,4 +92,19 @@ func TestAHostThatMissedARecoveryAnswersNothingWithoutItsStore(t *testing.T) {
 	s := recoverDuringPause(t, harness.Etcd, harness.Catalog)
 	require.NoError(t, os.Rename(s.store, s.store+".unmounted"))
 	s.requireNoAnswerOnWaking(t)
+}
+
+func TestAHostThatWasCutOffThroughARecoveryStopsOnceItReachesTheStore(t *testing.T) {
+	t.Parallel()
+	store, mounted := t.TempDir(), filepath.Join(t.TempDir(), "store")
+	require.NoError(t, os.Symlink(store, mounted))
+	fleet := newFleet(t, mounted)
+	push(t, fleet.Members(harness.Gateway)[0].Admin, "o/a", "one")
+	archived(t, store)
+	require.NoError(t, os.Remove(mounted))
+	recoverOnceStill(t, store)
+	require.NoError(t, os.Symlink(store, mounted))
+	catalog := fleet.Members(harness.Catalog)[0]
+	require.Error(t, catalog.AwaitEnd())
+	require.Contains(t, catalog.Log(), "the object store holds later writes")
 }

@@ -50,7 +50,7 @@ type stampedObject struct {
 
 // keepArchive stores an object each second, and at once while writes wait for one.
 func (r *replica) keepArchive() {
-	var lastTry, lastComplaint time.Time
+	var lastTry, lastSuccess, lastComplaint time.Time
 	defer archivedAt.Store(nil)
 	for wait.Sleep(r.ctx, tick) {
 		if !r.leads() {
@@ -66,6 +66,8 @@ func (r *replica) keepArchive() {
 		if err == nil {
 			archivedAt.Store(new(lastTry))
 			r.ailment.noteArchived(time.Now())
+			r.lookAfterGap(lastSuccess)
+			lastSuccess = time.Now()
 			continue
 		}
 		if r.ctx.Err() != nil || errors.Is(err, errNotLeader) {

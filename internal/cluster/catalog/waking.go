@@ -100,6 +100,18 @@ func (r *replica) checkWriteStands(ctx context.Context) error {
 	return nil
 }
 
+// lookAfterGap is for a leader that has just extended the archive, and may have been cut off from the store since it last did.
+// No answer waits for this look, since on a slow store there is such a gap all the time.
+func (r *replica) lookAfterGap(lastArchived time.Time) {
+	if lastArchived.IsZero() || time.Since(lastArchived) < archiveEvery+longSilence {
+		return
+	}
+	r.questions.DoChan("recovered", func() (any, error) {
+		r.lookForRecovery(r.ctx)
+		return nil, r.ctx.Err()
+	})
+}
+
 // lookForRecovery tries until the store has answered, and stops the replica if that has a later generation than the log.
 func (r *replica) lookForRecovery(ctx context.Context) {
 	for r.stopIfOvertaken(ctx) != nil {
