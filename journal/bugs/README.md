@@ -198,6 +198,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A first push landed public after a webhook had said private](a-first-push-outran-a-webhook.md)
 - [Requests that began together filled the audit disk](slow-bodies-filled-the-audit-disk.md)
 - [A take-over that had landed was audited as a failure](a-landed-take-over-looked-failed.md)
+- [A change with no known outcome was audited as a failure](an-unanswered-change-looked-failed.md)
 - [A push token forged what a sync trusts](push-token-forges-an-origin.md)
 - [A push token starved the admin's change](push-token-starves-the-admin.md)
 - [Rebinding worked on every address but loopback](rebinding-on-other-addresses.md)

@@ -23,6 +23,8 @@ type Entry struct {
 	Outcome string `json:"outcome"`
 	// Landed says that a change was made, though its request then failed.
 	Landed bool `json:"landed,omitempty"`
+	// MayHaveLanded says that a change failed before its outcome was known.
+	MayHaveLanded bool `json:"may_have_landed,omitempty"`
 
 	User  string `json:"user,omitempty"`
 	Admin bool   `json:"admin,omitempty"`

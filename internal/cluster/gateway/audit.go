@@ -181,6 +181,7 @@ func (s *Server) recordEnd(c *call, route route, outcome string, err error) {
 	entry := c.auditEntry(status, outcome)
 	entry.Action = cmp.Or(entry.Action, route.pattern)
 	entry.Landed = err != nil && c.changed && c.trail.newToken == nil
+	entry.MayHaveLanded = c.mayHaveChanged && !c.changed
 	byStranger, didNothing := entry.User == "" && !entry.Admin, !c.trail.begun && !c.changed
 	if didNothing && (byStranger || c.isPastAuditShare()) {
 		admitted := s.strangers.admit(entry)
@@ -188,8 +189,8 @@ func (s *Server) recordEnd(c *call, route route, outcome string, err error) {
 			return
 		}
 	}
-	if err := c.trail.log.Write(entry); err != nil && c.changed {
-		s.cfg.Log.Error("a change is missing from the audit log", "request", c.id, "action", entry.Action, "name", entry.Name, "error", err)
+	if err := c.trail.log.Write(entry); err != nil && (c.changed || c.mayHaveChanged) {
+		s.cfg.Log.Error("a change is missing from the audit log", "request", c.id, "action", entry.Action, "name", entry.Name, "confirmed", c.changed, "error", err)
 	}
 }
 

@@ -4,11 +4,15 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/audit"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -34,4 +38,37 @@ func TestATakeOverWhoseClientLeavesIsAuditedAsLanded(t *testing.T) {
 	req.Header.Set("Authorization", "Bearer "+root)
 	c.server.ServeHTTP(httptest.NewRecorder(), req)
 	require.Regexp(t, `"action":"take_over","status":503,.*"landed":true`, c.text())
+}
+
+// leftDuringWrite ends a request once its command has landed, and before it hears so, if its context has a function for that.
+type leftDuringWrite struct{ Catalog }
+
+func (l leftDuringWrite) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
+	result, err := l.Catalog.Submit(ctx, cmd)
+	if leave, leaves := ctx.Value(leaveKey{}).(context.CancelFunc); leaves {
+		leave()
+		return nil, context.Canceled
+	}
+	return result, err
+}
+
+func TestAChangeWithNoKnownOutcomeIsAuditedAsOneThatMayHaveLanded(t *testing.T) {
+	c := startAudited(t, func(cfg *Config) { cfg.Catalog = leftDuringWrite{cfg.Catalog} })
+	patchAndLeave := func(body string) {
+		ctx, leave := context.WithCancel(t.Context())
+		ctx = context.WithValue(ctx, leaveKey{}, leave)
+		req := httptest.NewRequestWithContext(ctx, http.MethodPatch, c.url+"/api/v1/repos/o/r", strings.NewReader(body))
+		req.Header.Set("Authorization", "Bearer "+root)
+		c.server.ServeHTTP(httptest.NewRecorder(), req)
+	}
+	c.refused(api.CodeNotFound, root, "PATCH repos/o/absent", `{"public": true}`)
+	c.find(func(entry audit.Entry) bool { return entry.Status == http.StatusNotFound })
+	require.NotContains(t, c.text(), "landed")
+
+	patchAndLeave(`{"public": true}`)
+	require.Regexp(t, `"status":503,.*"may_have_landed":true`, c.text())
+
+	require.NoError(t, os.RemoveAll(filepath.Dir(c.path)))
+	patchAndLeave(`{"public": false}`)
+	require.Regexp(t, `a change is missing from the audit log.* name=o/r confirmed=false`, c.logs.String())
 }

@@ -60,8 +60,8 @@ type call struct {
 	resourceMetadata string
 	// checkProof fails once the caller's admin token, JWT or cookie has been withdrawn, of which the catalog knows nothing.
 	checkProof func() error
-	// changed says that the request sent the catalog a change of settings.
-	changed bool
+	// changed says that the catalog has confirmed a change of the request's. mayHaveChanged says that a write failed with no known outcome.
+	changed, mayHaveChanged bool
 	// read says that the body has ended, and written that the answer has begun.
 	read, written, lingering bool
 	// stalled says that the client fell silent in the middle of the body.

@@ -29,6 +29,7 @@ func (s *Server) push(c *call) error {
 	}
 	answer, err := s.cfg.Ingester.Push(c.r.Context(), sender, &awaited{call: c}, c.r.Header.Get("Content-Encoding"), wait)
 	if err != nil {
+		c.noteFailedWrite(err)
 		return err
 	}
 	return c.answer(answer)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,10 +43,18 @@ func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context
 	defer cancel()
 	result, err := caller.Write(ctx, s.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), s.auth.ConfirmAdmin(c.who)) })
 	if err != nil {
+		c.noteFailedWrite(err)
 		return nil, err
 	}
 	c.changed = true
 	return result, nil
+}
+
+// noteFailedWrite goes by the API's rule that only a 4xx is sure to have changed nothing.
+func (c *call) noteFailedWrite(err error) {
+	if c.refusalOf(err).Status() >= http.StatusInternalServerError {
+		c.mayHaveChanged = true
+	}
 }
 
 func checkSize(command *wire.Command) error {
