@@ -14,6 +14,8 @@
 | Use `former`, which needs no new field | Not built. Naming such a repository deletes its refs, and a doubt must delete nothing |
 | A flag | Built first. But an old record whose own doubt had ended would clear a later one, so the note holds the commit |
 
+A tester found that the first version froze a healthy sync, after one run by hand with a weak login or with old `--data`. Now only a record that has pushed the doubted commit shares its doubt (`TestASyncThatIsNotInStepStopsNoOther`). One that was in step, and then loses its right on the host, still stops the others.
+
 **Tests.** `TestARefusedForkStaysRefusedByASyncWithNewData`, `TestASyncWithNewDataKnowsThatAURLWasAbsent`, `TestAnOlderRecordOverrulesNoRefusal` and `TestARestoreOverrulesNoRefusal`. `TestADoubtThatHasEndedStopsNoSyncWithNewData` guards ordinary work.
 
 **Cost.** A write when a doubt begins, and one when it ends. The field needs format 6, so until `spur upgrade finish` only the record has the doubt. An earlier client can't push to a repository while it is doubted. A doubt is still lost if `--data` is, and the cluster also goes back to before it.

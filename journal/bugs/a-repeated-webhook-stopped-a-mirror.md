@@ -6,7 +6,7 @@
 
 **Cause.** Any other id at a path counted as a replacement.
 
-**Fix.** A record keeps a hash of each webhook that it has taken in, and passes over a repeat whose id isn't the present one.
+**Fix.** A record keeps a hash of each webhook that it has taken in, and passes over a repeat whose id isn't the present one. It also does after an absence, since a tester showed that the original's repeat vouched for a refused fork (`TestARepeatedWebhookVouchesForNoFork`).
 
 **What remains.** A webhook that never arrived before, as after a failed delivery, still stops the mirror. Passing over all events of a former id would end that. We tried it, and `TestAFormerRepositoryThatReturnsGetsNoReaders` failed: a repository that was renamed back got its successor's readers. Stopping neither leaks nor deletes, so `TestALateWebhookOfAFormerRepositoryStopsNoMirror` is marked.
 

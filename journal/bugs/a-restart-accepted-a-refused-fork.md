@@ -6,7 +6,7 @@
 
 **Cause.** `--repo` counted as the user's word once in each process.
 
-**Fix.** Without `--once`, it counts only for a repository that doesn't come from that URL yet.
+**Fix.** Without `--once`, it counts only for a repository that doesn't come from that URL yet, and to which its record has never pushed. A tester found the need for the second: a restart took the repository back from the original's new URL (`TestARestartedSyncTakesNoRepositoryBackFromItsNewURL`).
 
 **Test.** `TestARestartOfASyncThatNamesItsRepositoryOverrulesNoRefusal`.
 

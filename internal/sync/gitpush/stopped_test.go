@@ -86,3 +86,15 @@ func TestAFileThatALinksNewFolderLacksIsWithdrawn(t *testing.T) {
 	}
 	require.NotContains(t, s.Files("app/current"), "secret")
 }
+
+func TestARepositoryWhoseLinkLeadsElsewhereIsStaleAfterARestart(t *testing.T) {
+	knownbug.Expect(t, "a restart forgets that a link has left a folder which still exists")
+	s, app := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "app"), pushtest.Files{"1/a": "1", "2/a": "2"})
+	link := app.Join("current")
+	for _, release := range []string{"1", "2"} {
+		require.NoError(t, os.RemoveAll(link))
+		require.NoError(t, os.Symlink(release, link))
+		newFollower(t, s, link)
+	}
+	require.Equal(t, followerSync, s.Repo("app/current").Sync)
+}

@@ -11,10 +11,10 @@ import (
 // first repository's return. So a record has a file with a hash of each that it has taken in. Losing that only stops a mirror.
 const heardSuffix = ".heard"
 
-// hear adds an event to its target's record, unless it is the repeat of one about a repository that has since left the path.
+// hear adds an event to its target's record, unless it is the repeat of one about a repository that may have left the path.
 func (t target) hear(e event) error {
 	path := t.record.path + heardSuffix
-	if e.id != "" && !e.hasID(t.record.get()) {
+	if known := t.record.get(); e.id != "" && (!e.hasID(known) || known.AbsentAt != "") {
 		heard, _ := os.ReadFile(path) // Without it, the event counts as new.
 		if strings.Contains(string(heard), e.digest) {
 			return nil

@@ -54,3 +54,13 @@ func TestALateWebhookOfAFormerRepositoryStopsNoMirror(t *testing.T) {
 	w.tell(m, eventOf(1, "push", "never heard of"))
 	require.NoError(t, m.Once())
 }
+
+func TestARepeatedWebhookVouchesForNoFork(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	m := w.open()
+	w.tell(m, eventOf(1, "push", "first"))
+	m.Close()
+	w.withRefusedFork(repo)
+	w.tell(w.open(), eventOf(1, "push", "first"))
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}

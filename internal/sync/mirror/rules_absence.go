@@ -94,7 +94,7 @@ func requireUnchangedReturn(f *facts) action {
 func shareDoubt(f *facts) action {
 	known := &f.known
 	if known.WasGone {
-		known.SharedDoubt = known.doubtedAt()
+		known.offerDoubt()
 	}
 	if known.SharedDoubt == "" || f.repo == nil || !gitpush.MayBe(f.repo.Origin, f.origin) {
 		return nil
@@ -131,7 +131,7 @@ func obeySharedDoubt(f *facts) action {
 
 // refuseAsFork acts on one of the record's own doubts.
 func (f *facts) refuseAsFork(why string) action {
-	f.known.SharedDoubt = f.known.doubtedAt()
+	f.known.offerDoubt()
 	if next := shareDoubt(f); next != nil {
 		return next
 	}

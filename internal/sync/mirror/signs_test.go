@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // rename moves a repository from the first of its former paths. As on a code host, each of those leads to it until another takes that.
@@ -292,4 +293,58 @@ func TestARestartOfASyncThatNamesItsRepositoryOverrulesNoRefusal(t *testing.T) {
 	w.config.IsService = true
 	require.Error(t, w.once())
 	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}
+
+func TestASyncThatIsNotInStepStopsNoOther(t *testing.T) {
+	for name, ranBefore := range map[string]bool{"it is new": false, "it is behind": true} {
+		t.Run(name, func(t *testing.T) {
+			w, repo := mirroredWithBranch(t)
+			usual, other := w.config.Data, t.TempDir()
+			if ranBefore {
+				w.config.Data = other
+				w.pass()
+			}
+			w.config.Data = usual
+			repo.Commit(files{"a": "2"})
+			w.pass()
+			w.spur.Share("o/r")
+
+			w.config.Data = other
+			w.answerWith(http.NotFound) // Its login can't see the repository.
+			require.Error(t, w.once())
+
+			w.config.Data = usual
+			w.openHost()
+			repo.Commit(files{"a": "3"})
+			w.syncsTo("o/r", files{"a": "3"})
+		})
+	}
+}
+
+func TestARestartedSyncTakesNoRepositoryBackFromItsNewURL(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.config.Sources, w.config.Repo = []string{w.url + "/o/r"}, "o/r"
+	w.pass()
+	w.spur.Share("o/r")
+	w.host.Git("clone", "--mirror", "o/r", "o/moved")
+	w.nameOnce("o/r", "o/moved")
+	repo.Commit(files{"a": "secret"})
+	w.config.IsService = true
+	require.Error(t, w.once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}
+
+func TestNamingAMirrorEndsTheDoubtThoughOnlyARefIsGone(t *testing.T) {
+	knownbug.Expect(t, "naming a mirror doesn't end another sync's doubt if only a ref was deleted")
+	w, repo := mirroredWithBranch(t)
+	w.pass()
+	w.spur.Share("o/r")
+	w.answerWith(http.NotFound)
+	require.Error(t, w.once())
+	w.openHost()
+	repo.Git("branch", "-D", "dev")
+	require.Error(t, w.once())
+	w.nameOnce("o/r", "o/r")
+	repo.Commit(files{"a": "2"})
+	w.syncsTo("o/r", files{"a": "2"})
 }

@@ -73,6 +73,14 @@ func (d doubts) precedeRestore(epoch int64) bool {
 	return d.doubtedAt() != "" && d.DoubtEpoch != 0 && epoch-d.DoubtEpoch >= wire.GenerationGap
 }
 
+// offerDoubt has its doubt shared, if the record was in step until then. Another may only have a weak login, or old signs.
+func (s *state) offerDoubt() {
+	wasInStep := s.Commit == s.doubtedAt() && !s.IsCopied
+	if wasInStep || s.SharedDoubt != "" {
+		s.SharedDoubt = s.doubtedAt()
+	}
+}
+
 // hasOwnOrigin reports an origin that a push has left. Earlier releases didn't mark their copies, which have no ancestor.
 func (s state) hasOwnOrigin() bool {
 	return !s.IsCopied && (s.Ancestor != "" || s.Standing != left)

@@ -81,7 +81,8 @@ func (s *step) take(ctx context.Context, rules []rule) error {
 		return err
 	}
 	// A service's --repo was given for what was at the URL then.
-	if s.config.IsService && s.repo != nil && s.repo.Origin.Place == s.origin.Place {
+	hasHadEffect := s.known.Ancestor != "" || (s.repo != nil && s.repo.Origin.Place == s.origin.Place)
+	if s.config.IsService && hasHadEffect {
 		s.takeOver, s.id.TakeOver = false, false
 	}
 	if err := s.inheritDoubts(); err != nil {
