@@ -23,10 +23,19 @@
 - Three owners' changes had a fourth's ten files postponed, and its pushes too once it went public. Others' rows now count only against large owners, and such pushes go on (`TestOthersChangesPostponeNoneOfASmallOwner`, `TestPushesGoOnWhileGoingPublicIsPostponed`).
 - A repository had to have more files than there were refilings, so 200 of 25 files still reached 29 MiB. The first 1,024 may now have any size (`TestHundredsOfSmallRepositoriesArePostponed`).
 
-Past those the bug is open (`TestOverAThousandSmallRepositoriesArePostponed`). Every search goes through the refilings, and sends shards those that its caller can read. With no bound, one owner could slow everyone's searches.
+Past those the bug is open (`TestOverAThousandSmallRepositoriesArePostponed`). Every search goes through the refilings, and sends shards those that its caller can read.
+We took the bound away, and the marked test passed. But one owner then slows everyone's searches, so we put it back. This is a search's `Begin` in the catalog's state alone, as the best of nine on a busy machine:
+
+| Postponed | A stranger's | The admin's | The admin's view, which shards are sent |
+|---|---|---|---|
+| 100 | 0.008 ms | 0.02 ms | 1 kB |
+| 1,100 | 0.07 ms | 0.2 ms | 12 kB |
+| 10,000 | 0.8 ms | 3 ms | 110 kB |
+| 40,000 | 10 ms | 20 ms | 464 kB |
 
 ## Still open: turning private
 
 A private file takes 68 bytes more than a public one, and shares no price. So an owner at its share who turns private passes the limit for good (`TestTurningPrivateTakesNoRoomThatWasLeftToOthers`).
 Those rows are real, the change can't be refused, and a push past the limit must be. So only room that was kept beforehand could help: an owner would have to leave free what its public files would take if they were private.
-A lone owner of public code would then lose a third of its room, and over three quarters if it has many branches or forks. Clusters that fit today would have their pushes refused, to guard against a change that only the admin or a sync can make. We didn't build that.
+We tried that in its plainest form: an owner leaves five eighths of what it holds, in place of one. The marked test passed, since its tables grow from 156 to 224 kB. With 20 forks they grow from 1.1 to 4.5 MB, and the bug still showed.
+And on real processes with 4 MiB, a lone owner got 413 after 16,000 files, where it had room for 23,000. So clusters that fit today would have their pushes refused, to guard in part against a change that only the admin or a sync can make. We undid it.
