@@ -272,6 +272,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Pushes that had queued were published in one step](queued-pushes-were-published-in-one-step.md)
 - [Restarts and outages of shard processes gave the room for files away](restarts-and-outages-gave-room-away.md)
 - [The leader forgot the room for files](the-leader-forgot-the-room-for-files.md)
+- [A lost zone stopped all pushes, on nearly empty tables](a-lost-zone-stopped-all-pushes.md)
 - [A push that could never fit was told to try again](a-push-that-could-never-fit-got-503.md)
 - [The room for files was given away twice](the-room-for-files-was-given-twice.md)
 - [The visible epoch followed a dead twin](the-visible-epoch-followed-a-dead-twin.md)

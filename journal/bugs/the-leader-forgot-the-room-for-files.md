@@ -28,6 +28,6 @@
 
 **Test.** `TestTheFullestProcessLimitsPushesWhileItIsDown`, `TestPushesAreLimitedHoweverLongAllProcessesAreDown`, `TestAFullProcessLimitsPushesAfterEverythingRestarts`, `TestANewLeaderTakesOthersPushesBeforeRowsAreWeighed`, `TestOnlyAHigherLimitGivesAProcessThatIsBehindMoreRoom`, `TestTheRoomForFilesIsKnownAfterARestartWithNoShardProcess`.
 
-**Cost.** Charges are at the worst case, even for a [guessed size](named-blobs-passed-the-room-for-files.md), and no merge pays them back. So in a long outage pushes may get 503 before the room is really used.
+**Cost.** While a shard has [no twin that is up to date](a-lost-zone-stopped-all-pushes.md), charges are at the worst case, even for a [guessed size](named-blobs-passed-the-room-for-files.md), and no merge pays them back. So in a long outage pushes may get 503 before the room is really used.
 A full process that is down now refuses pushes until its replicas are placed elsewhere, where it did for ten minutes. The leader looks at each process for each entry, which may grow by about 8 KiB.
 A process that reports for ten minutes without catching up is believed, and so is one of which the log has nothing.

@@ -205,6 +205,7 @@ func (t *tableRoom) review(now time.Time, pending map[uint32][]*state.Pending) {
 		t.count(p.claim)
 	}
 	t.chargeAbsent(now, append(ended, t.reviewInherited(now, pending)...))
+	t.boundChargesByTwins(now)
 	t.refilings.forgetBefore(now.Add(-reportedAfter))
 	t.findLeast()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -194,6 +195,40 @@ func (p *processRoom) charge(c claim, shards int) {
 	p.missed += c.growth.onShards(shards)
 	if c.owner != "" {
 		p.reserved[c.owner] += c.reserve.onShards(shards)
+	}
+}
+
+// boundChargesByTwins pays back what rewrites, deletions and merges have freed, which only a twin that is up to date can tell.
+// A process's shards fill alike, so each counts for an equal part of its tables.
+func (t *tableRoom) boundChargesByTwins(now time.Time) {
+	sizes := map[uint32]uint64{} // by shard
+	for _, p := range t.processes {
+		if p.isUpToDate(now) {
+			for _, shard := range p.shards {
+				sizes[shard] = max(sizes[shard], p.used()/uint64(len(p.shards)))
+			}
+		}
+	}
+	for _, p := range t.processes {
+		p.boundCharges(sizes)
+	}
+}
+
+func (p *processRoom) used() uint64 { return remainder(p.limit, p.bytes) }
+
+// boundCharges does nothing unless each of the process's shards has a size.
+func (p *processRoom) boundCharges(sizes map[uint32]uint64) {
+	var needed uint64
+	for _, shard := range p.shards {
+		size, isKnown := sizes[shard]
+		if !isKnown {
+			return
+		}
+		needed += size
+	}
+	p.missed = min(p.missed, remainder(needed, p.used()))
+	for owner, bytes := range p.reserved {
+		p.reserved[owner] = min(bytes, limits.TableBytesForOthers(p.missed))
 	}
 }
 

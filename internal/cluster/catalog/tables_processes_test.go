@@ -135,3 +135,28 @@ func TestOnlyAHigherLimitGivesAProcessThatIsBehindMoreRoom(t *testing.T) {
 	report(0, 1900) // The last release is back, and names no limit.
 	require.Empty(t, p.ask("with more memory", growth{1100, 1100}, 0))
 }
+
+func TestAProcessThatIsDownIsChargedNoMoreThanItsTwinsHold(t *testing.T) {
+	p := heardOnce(900)
+	report := func(name string, limit, used uint64) {
+		p.note(p.now, &wire.NodeReport{
+			Node: &wire.Node{Name: name}, TableLimit: limit, TableRoom: new(limit - used), Replicas: []*wire.ReplicaReport{{Shard: 0}, {Shard: 1}},
+		}, 0)
+	}
+	twinHolds := func(used uint64) {
+		for range weighedAfter/time.Second + 1 {
+			report("b", 9000, used)
+			p.wait(time.Second)
+		}
+	}
+	p.processes = nil
+	report("a", 1000, 100)
+	for rewrite := range 100 {
+		twinHolds(100)
+		require.True(t, p.lands("o", 200, 0), rewrite)
+	}
+	for growth := range uint64(5) {
+		twinHolds(100 + 200*growth)
+		require.Equal(t, growth < 4, p.lands("o", 200, 0), growth)
+	}
+}
