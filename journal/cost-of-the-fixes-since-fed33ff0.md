@@ -23,7 +23,24 @@ Three other commits were timed in the same way.
 |---|---|---|
 | e668dc6f | 8.1, 6.9, 5.9; 8.7, 8.7, 6.1 | 43, 36, 31; 47, 48, 33 |
 | 757aaf8f | 6.5, 6.4, 6.9; 6.6, 5.8, 5.9 | 34, 35, 37; 35, 32, 32 |
-| 9109a54d, the latest | 6.8, 6.9, 6.4; 6.9, 6.7, 6.0 | 37, 33, 34; 36, 37, 32 |
+| 9109a54d | 6.8, 6.9, 6.4; 6.9, 6.7, 6.0 | 37, 33, 34; 36, 37, 32 |
 
 At 9109a54d a push was searchable after 207, 206 and 195 ms, against 162, 197 and 192, so the 46 ms above is partly noise.
 Between the first two, the hint about submodules tripled the p99 for a while. Only this benchmark showed it.
+
+## At the end
+
+3b52ce6c was timed four times in turn. No request failed.
+
+| Every run | fed33ff0 | 3b52ce6c |
+|---|---|---|
+| A search, p50 | 6.8, 6.4, 5.7, 6.4 ms | 8.1, 6.9, 7.4, 8.0 ms |
+| A search, p99 | 37, 33, 34, 34 ms | 45, 37, 40, 46 ms |
+| A push is acknowledged, p50 | 69, 67, 64, 67 ms | 74, 69, 72, 73 ms |
+| A push is acknowledged, p99 | 116, 112, 105, 112 ms | 132, 112, 131, 159 ms |
+| A push is searchable, p50 | 214, 194, 153, 197 ms | 175, 171, 168, 172 ms |
+| CPU for the run, with its load generator | 520, 486, 440, 480 s | 548, 521, 545, 546 s |
+
+By the medians, a search takes 20% longer, its p99 is 27% longer, and the run takes 13% more CPU.
+Against 4928db9a, in three more pairs, its p50 was 18.9, 7.8 and 7.9 ms beside 18.1, 7.0 and 6.8, and its p99 103, 43 and 42 beside 109, 39 and 37.
+So the last fixes may have added half of that. We didn't find which. The host was busy in the first pair, and kept 3b52ce6c's cores waiting longer in all three.
