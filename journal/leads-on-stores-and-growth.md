@@ -72,7 +72,7 @@ Each ran once under a load that checks its answers. No request failed, no push w
 
 | Lead | Finding |
 |---|---|
-| Only the link between the leader's zone and one other is cut | One or two shards were missing for under a second, in 3 of a tester's 10 such faults. It showed once more, 2.7 s into the cut, and isn't traced |
+| Only the link between the leader's zone and one other is cut | One or two shards were missing for under a second, in 3 of a tester's 10 such faults. It showed once more, 2.7 s into the cut, and [has since been traced](bugs/one-cut-link-leaves-a-replica-behind.md) |
 | An existing etcd that reports no quota | By reading, it gets no reserve for revocations. Only 3.7 is tested, which reports one |
 | `spur weigh` called a machine quick whose core was shared with a busy loop | Not run again. By reading, it times only short scans once they have begun, so it sees a core's speed and not the wait for it |
 | A replica that can never index again blocks the end of an upgrade | Not run. By reading it does, until its machine is drained or stopped |

@@ -14,6 +14,10 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A sync forgot that it had refused a fork](a-refused-fork-was-forgotten.md)
 - [The processes of a copied cluster followed the original's leader](a-copys-processes-followed-the-original.md)
 - [A host that was paused through a recovery answered from the old state](a-paused-host-missed-a-recovery.md)
+- [A restore took a stale endpoint's older backup](a-restore-took-a-stale-endpoints-backup.md)
+- [A restarted catalog trusted a leader that had slept through a recovery](a-restarted-catalog-trusted-a-woken-leader.md)
+- [The first start after an upgrade gives room away](the-first-start-after-an-upgrade-gives-room-away.md)
+- [One cut link between zones leaves a healthy replica behind](one-cut-link-leaves-a-replica-behind.md)
 - [Two members of etcd stayed apart long after a cut had ended](etcds-links-stayed-dead-after-a-cut.md)
 - [Searches waited for the switch of `spur etcd move`](searches-waited-for-the-logs-move.md)
 - [A leader behind a new firewall left healthy shards behind before it gave way](a-sitting-leader-missed-its-gateways-late.md)

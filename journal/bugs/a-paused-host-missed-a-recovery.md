@@ -14,7 +14,7 @@ It stops once a listing succeeds. A model that tested the fix found two more gap
 
 - A host that was cut off, and not paused, never looked. It took pushes that the recovered cluster lacked, for all 71 s that it was watched. Now a leader also looks after a gap of 3 seconds in its archiving (`TestAHostThatWasCutOffThroughARecoveryStopsOnceItReachesTheStore`).
   In one run it then stopped after 4 s, and had taken 14 pushes. Answers can't wait for that look, since a slow store has such gaps all the time, and so gets a listing after each.
-- A leader that wakes goes on appending during its look. On a slow store, a follower that had stopped and restarted took those entries for proof, and answered for up to a second, in 4 of 8 runs. No fix was tried.
+- A leader that wakes goes on appending during its look. On a slow store, a follower that had stopped and restarted took those entries for proof, and answered for up to a second, in 4 of 8 runs. [That has its own page.](a-restarted-catalog-trusted-a-woken-leader.md)
 
 **Test.** `TestAHostThatWasPausedThroughARecoveryAnswersNothing` pauses etcd, the catalog or both, and failed in all three without the fix. `TestAStoreThatIsSlowAfterAPauseHoldsAnswersOnlyOnce` keeps the wait from counting as the next silence.
 

@@ -7,7 +7,7 @@
 **Cause.** A backup waits for three objects that are newer than its first listing. If the wrong endpoint gave that listing, all objects were.
 
 **Fix.** The count begins at the first listing that has grown. Then 0 of 80 such backups succeeded, and 40 of 40 with that endpoint only down.
-A listing still comes from any one endpoint. So two wrong endpoints with different old copies could fool it, and `spur recover --from` may see an older state, whose time it prints. A tester showed the second, and no fix was tried.
+A listing still comes from any one endpoint. So two wrong endpoints with different old copies could fool it, and `spur recover --from` may see an older state, whose time it prints. A tester [showed the second](a-restore-took-a-stale-endpoints-backup.md).
 
 **Test.** `TestAnEmptyListingDoesNotPassForAnArchiveThatGrows`.
 

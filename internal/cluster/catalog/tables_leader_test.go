@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestANewLeaderCountsTheRoomOfPendingPushes(t *testing.T) {
@@ -148,4 +149,31 @@ func TestANewLeaderTakesOthersPushesBeforeRowsAreWeighed(t *testing.T) {
 	var p twoProcesses
 	p.note(p.now, &wire.NodeReport{Node: &wire.Node{}, TableRoom: new(uint64(0)), TablesUnweighed: true, Replicas: []*wire.ReplicaReport{{}}}, 0)
 	require.Empty(t, p.ask("push", growth{1, 1}, 0))
+}
+
+func TestAFullProcessLimitsPushesThoughTheLogLacksItsRoom(t *testing.T) {
+	knownbug.Expect(t, "the first start after an upgrade takes pushes before it knows that the tables are full")
+	run(t, 1, func(t *testing.T, c *cluster) {
+		report := func(r *wire.NodeReport) {
+			r.Node, r.History = &wire.Node{Name: "a", Machine: "a"}, c.begin(admin, 0).Cluster.History()
+			_, err := c.Report(t.Context(), &wire.Reports{List: []*wire.NodeReport{r}})
+			require.NoError(t, err)
+		}
+		all := []*wire.ReplicaReport{{Shard: 0}, {Shard: 1}, {Shard: 2}, {Shard: 3}}
+		report(&wire.NodeReport{Replicas: all}) // So the log has the process and not its room, as an earlier release's does.
+		time.Sleep(time.Second)
+		_ = c.members[0].stop()
+		c.members[0].runFor(2 * takeoverDelay)
+
+		report(&wire.NodeReport{TableRoom: new(uint64(1000)), LacksTables: true, Replicas: all[:1]})
+		answer := make(chan error, 1)
+		go func() {
+			accept := &wire.Accept{Name: "o/r", Commit: &wire.Commit{Id: "1"}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0))}
+			_, err := c.Submit(t.Context(), &wire.Command{Kind: &wire.Command_Accept{Accept: accept}, Growth: &wire.TableGrowth{Total: 600, PerShard: 600}})
+			answer <- err
+		}()
+		time.Sleep(heartbeat)
+		report(&wire.NodeReport{TableRoom: new(uint64(0)), Replicas: all})
+		require.Error(t, <-answer, "the push took room that the unopened replicas fill")
+	})
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAStoreThatIsSlowAfterAPauseHoldsAnswersOnlyOnce(t *testing.T) {
@@ -36,5 +38,28 @@ func TestAnIdleClustersAnswersDoNotWaitForTheStore(t *testing.T) {
 			require.False(t, leads.refusesToAnswer())
 			require.False(t, follows.refusesToAnswer())
 		}
+	})
+}
+
+func TestACatalogThatStartsDoesNotTrustALeaderThatMissedARecovery(t *testing.T) {
+	knownbug.Expect(t, "a catalog that starts takes a woken leader's entries for proof that the store was checked")
+	run(t, 2, func(t *testing.T, c *cluster) {
+		c.create(nil, 1)
+		leads, follows := c.roles()
+		require.NoError(t, follows.stop())
+		leads.pause(true)
+		time.Sleep(2 * longSilence)
+		old := c.log
+		c.recoverBeside()
+		c.log = old
+
+		const listingTime = lookWait / 2
+		c.archiveListingTime.Store(int64(listingTime))
+		leads.pause(false)
+		follows.start()
+		for woke := time.Now(); time.Since(woke) < lookWait; time.Sleep(tick) {
+			require.True(t, follows.refusesToAnswer(), "it answers from the old state after %v", time.Since(woke))
+		}
+		require.ErrorIs(t, follows.stop(), errBehindStore)
 	})
 }
