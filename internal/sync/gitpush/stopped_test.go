@@ -98,3 +98,30 @@ func TestARepositoryWhoseLinkLeadsElsewhereIsStaleAfterARestart(t *testing.T) {
 	}
 	require.Equal(t, followerSync, s.Repo("app/current").Sync)
 }
+
+func TestARenamedRepositoryIsStaleWhileItsLinkLeadsElsewhere(t *testing.T) {
+	knownbug.Expect(t, "a link's new folder gets a second repository if the first was renamed")
+	s, app := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "app"), pushtest.Files{"1/a": "1", "2/a": "2"})
+	link := app.Join("current")
+	repoint(t, link, "1")
+	look := startFollower(t, s, link)
+	s.Patch("app/current", api.RepoPatch{Name: new("acme/app")})
+	repoint(t, link, "2")
+	restart := func() { look = startFollower(t, s, link) }
+	for _, pass := range []func(){look, look, restart, restart} {
+		pass()
+		require.Equal(t, followerSync, s.Repo("acme/app").Sync)
+		require.Nil(t, s.Files("app/current"))
+	}
+
+	pushAs(t, s, "acme/app", link)
+	app.Write(pushtest.Files{"2/a": "3"})
+	look()
+	require.Empty(t, s.Repo("acme/app").Sync)
+	require.Equal(t, pushtest.Files{"a": "3"}, s.Files("acme/app"))
+}
+
+func repoint(t *testing.T, link, to string) {
+	require.NoError(t, os.RemoveAll(link))
+	require.NoError(t, os.Symlink(to, link))
+}

@@ -1,14 +1,18 @@
 package mirror_test
 
 import (
+	"encoding/pem"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // serveAPI gives the host an API, and returns the count of its requests.
@@ -74,4 +78,64 @@ func TestALoginFollowsNoRedirectOfAnAPI(t *testing.T) {
 	})
 	w.pass()
 	require.EqualValues(t, 2, asked.Load())
+}
+
+// requireForkIsTold gives git these files in its home. The host's API must then be heard to give o/r another id.
+func (w *world) requireForkIsTold(home files, serve func(id int)) {
+	w.home.Write(home)
+	w.t.Setenv("HOME", w.home.Path)
+	w.t.Setenv("GIT_CONFIG_GLOBAL", w.home.Join("gitconfig"))
+	repo := w.repo("o/r", files{"a": "1"})
+	w.list("o/r")
+	serve(1)
+	w.pass()
+	w.spur.Share("o/r")
+	repo.Commit(files{"a": "2"})
+	w.pass()
+
+	serve(2)
+	repo.Commit(files{"a": "the fork's"})
+	_ = w.once()
+	require.Equal(w.t, files{"a": "2"}, w.spur.Files("o/r"))
+	require.Contains(w.t, w.spur.Repo("o/r").SyncError, "another id")
+}
+
+func TestAGiteaIsAskedWithTheLoginThatGitSends(t *testing.T) {
+	knownbug.Expect(t, "a Gitea isn't asked with a login from .netrc or http.extraHeader")
+	const login = "Basic Ym90OnNlY3JldA=="
+	for name, home := range map[string]files{
+		".netrc":           {".netrc": "machine 127.0.0.1 login bot password secret\n"},
+		"http.extraHeader": {"gitconfig": "[http]\nextraHeader = AUTHORIZATION: " + login},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSerialWorld(t)
+			w.requireForkIsTold(home, func(id int) {
+				w.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+					isAPI, hasLogin := strings.HasPrefix(r.URL.Path, "/api/"), r.Header.Get("Authorization") == login
+					switch {
+					case isAPI && hasLogin:
+						givesID(id)(rw, r)
+					case isAPI:
+						http.Error(rw, `{"url": "/api/swagger"}`, http.StatusNotFound)
+					case hasLogin:
+						w.backend.ServeHTTP(rw, r)
+					default:
+						refusals["401"](rw, r)
+					}
+				})
+			})
+			require.NotContains(t, w.log(), login)
+		})
+	}
+}
+
+func TestAGiteaIsAskedWithGitsOwnCertificates(t *testing.T) {
+	knownbug.Expect(t, "a Gitea isn't asked with the certificates or the proxy in git's settings")
+	w := newSerialWorld(t)
+	secure := httptest.NewTLSServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { (*w.serve.Load()).ServeHTTP(rw, r) }))
+	t.Cleanup(secure.Close)
+	w.url = secure.URL
+	t.Setenv("GIT_SSL_CAINFO", w.home.Join("ca.pem"))
+	authority := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: secure.Certificate().Raw})
+	w.requireForkIsTold(files{"ca.pem": string(authority)}, func(id int) { w.serveAPI(givesID(id)) })
 }

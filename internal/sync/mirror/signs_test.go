@@ -348,3 +348,42 @@ func TestNamingAMirrorEndsTheDoubtThoughOnlyARefIsGone(t *testing.T) {
 	repo.Commit(files{"a": "2"})
 	w.syncsTo("o/r", files{"a": "2"})
 }
+
+// withSyncThatLostItsRight has two syncs in step. weakPass is a pass of the one whose login can no longer see the repository.
+func withSyncThatLostItsRight(t *testing.T) (w *world, repo pushtest.Dir, weakPass func()) {
+	w, repo = mirroredWithBranch(t)
+	weak, usual := w.config.Data, t.TempDir()
+	w.pass()
+	w.config.Data = usual
+	w.pass()
+	w.spur.Share("o/r")
+	return w, repo, func() {
+		w.config.Data = weak
+		w.answerWith(http.NotFound)
+		require.Error(t, w.once())
+		w.config.Data = usual
+		w.openHost()
+	}
+}
+
+func TestASyncThatLosesItsRightStopsNoOther(t *testing.T) {
+	knownbug.Expect(t, "a sync that loses its right on the host stops the others")
+	w, repo, weakPass := withSyncThatLostItsRight(t)
+	weakPass()
+	repo.Commit(files{"a": "2"})
+	w.syncsTo("o/r", files{"a": "2"})
+}
+
+func TestASyncThatWasOverruledStopsNoOtherAgain(t *testing.T) {
+	knownbug.Expect(t, "a sync with no right stops the others again after each --repo")
+	w, repo, weakPass := withSyncThatLostItsRight(t)
+	weakPass()
+	repo.Commit(files{"a": "2"})
+	w.nameOnce("o/r", "o/r")
+	for _, text := range []string{"3", "4"} {
+		weakPass()
+		weakPass()
+		repo.Commit(files{"a": text})
+		w.syncsTo("o/r", files{"a": text})
+	}
+}
