@@ -244,6 +244,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A count of lines had no lag in its JSON](a-count-of-lines-had-no-lag-in-json.md)
 - [A click passed over a binder that no reader knew](unknown-binders-were-passed-over.md)
 - [A click passed over a variable that a macro declares](a-click-passed-over-a-macros-variable.md)
+- [A click missed calls of the repository's own macros](a-click-missed-calls-of-macros.md)
 - [A click was sure of one build's variable](a-click-was-sure-of-one-builds-variable.md)
 - [A search's time told of a huge repository that had just turned private](time-told-of-a-repository-before-its-refiling.md)
 - [Small faults beside the fixes of hints, names and history](small-faults-beside-the-fixes-of-answers.md)

@@ -16,8 +16,12 @@ const mostRounds, mostExpanded = 6, 256 << 10
 type cCall struct {
 	name int
 	text string
-	// holdsUse says that the use is among its arguments, and leadsToUse that it is in a body after them.
+	// holdsUse says that the use is among its arguments, and leadsToUse that it is in the statement that goes on after them.
 	holdsUse, leadsToUse bool
+	// hasBody says that a brace or a word follows it, which follows no function's call.
+	hasBody bool
+	// isParameter says that it is among the parameters of a body that holds the use.
+	isParameter bool
 	// isDeeper says that the known declaration is outside its block. In the same block, a second one wouldn't compile.
 	isDeeper bool
 	// expanded has the macros of earlier rounds, since none expands within itself.
@@ -68,15 +72,18 @@ func (u use) callsInSight(t target, own map[string][]target) (calls []*cCall) {
 			end = s.next(end)
 		}
 		isMacro := s.looksLikeMacro(i) || own[s.spelling(i)] != nil
-		isStatement := s.mayBeginDeclaration(i) && (end > i+1 || s.isAny(end, ';', '{') || isMacro && s.startsLine(end))
+		isHead := isMacro && s.kind(end) == '{' // It may follow a type.
+		isStatement := isHead || s.mayBeginDeclaration(i) && (end > i+1 || s.isAny(end, ';', '{') || isMacro && s.startsLine(end))
 		if !isStatement && !isMacro {
 			continue
 		}
 		call := &cCall{name: i, holdsUse: u.at < end, isDeeper: t.in != s || t.owner != "" || s.endOfBraces(i)+1 < t.to || t.isAtTop()}
-		call.leadsToUse = isStatement && !call.holdsUse && s.isAny(end, '{', word) && !s.isMember(end) && u.at < s.endOfControlled(end)
+		call.leadsToUse = isStatement && u.isControlledFrom(end)
+		call.hasBody = s.mayBeginBody(end)
+		call.isParameter = isMacro && call.isDeeper && u.seesParameters(s.around(i))
 		isSeen := call.holdsUse || call.leadsToUse || isStatement && s.around(i) != none && u.at < s.endOfBraces(i)
-		isNoFunction := isMacro || call.leadsToUse && s.around(i) != none || end == i+1
-		if isSeen && (isStatement || s.isGiven(i, u.name)) && (isNoFunction || call.isDeeper) {
+		isNoFunction := isMacro || (call.leadsToUse || call.hasBody) && s.around(i) != none || end == i+1
+		if call.isParameter || isSeen && (isStatement || s.isGiven(i, u.name)) && (isNoFunction || call.isDeeper) {
 			s.steps -= end - i
 			call.text = string(s.text[s.at(i).start:max(s.at(i).end, s.at(end-1).end)])
 			calls = append(calls, call)
@@ -84,6 +91,19 @@ func (u use) callsInSight(t target, own map[string][]target) (calls []*cCall) {
 	}
 	return calls
 }
+
+// isControlledFrom reports whether a use is in the statement that begins at a token.
+func (u use) isControlledFrom(first int) bool {
+	return first <= u.at && !u.in.isMember(first) && u.at < u.in.endOfControlled(first)
+}
+
+// seesParameters reports whether a group stands between a name and a body that holds a use.
+func (u use) seesParameters(opener int) bool {
+	s, after := u.in, u.in.partner(opener)+1
+	return s.kind(opener) == '(' && s.isName(opener-1) && s.mayBeginBody(after) && u.isControlledFrom(after)
+}
+
+func (s *source) mayBeginBody(i int) bool { return s.kind(i) == '{' || s.isBare(i) }
 
 func (s *source) looksLikeMacro(i int) bool {
 	name := strings.TrimLeft(s.spelling(i), "_")
@@ -94,7 +114,8 @@ func (s *source) mayBeginDeclaration(i int) bool {
 	if s.isAny(s.around(i), '(', '[') {
 		return s.is(i-2, "for")
 	}
-	return s.isAny(i-1, ';', '{', '}', ':', embedded, nothing) || s.beginsStatement(i) || s.followsCondition(i) || s.is(i-1, "static", "const", "do")
+	followsHeader := s.followsCondition(i) || s.kind(i-1) == ')' && s.isName(s.headOf(i))
+	return s.isAny(i-1, ';', '{', '}', ':', embedded, nothing) || s.beginsStatement(i) || followsHeader || s.is(i-1, "static", "const", "do")
 }
 
 // endOfControlled returns the token after the statement that begins at one, with any else.
@@ -105,6 +126,11 @@ func (s *source) endOfControlled(first int) int {
 			return first
 		}
 	}
+}
+
+// leavesBodyOpen reports whether the statement that begins at a token has a brace that is never closed.
+func (s *source) leavesBodyOpen(first int) bool {
+	return s.partner(s.until(first, func(i int) bool { return s.isAny(i, '{', ';') })) == len(s.list)
 }
 
 // isGiven reports a call with an argument that is a name, or that begins as its declarator would.
@@ -229,11 +255,13 @@ func (c *cCall) mayDeclare(s *source, name string) bool {
 		}
 		isInBlock, isInHeader := s.endOfBraces(i) < len(s.list) && !s.isInEnum(i), s.is(s.around(i)-1, "for", "if", "while", "switch")
 		switch {
-		case !c.holdsUse && (isInBlock || isInHeader && !c.leadsToUse):
+		case c.isParameter:
+			return true
+		case !c.holdsUse && (isInBlock || isInHeader && !c.leadsToUse && !s.leavesBodyOpen(s.around(i))):
 		case s.kind(i-1) == '(' && s.kind(i+1) == ')' && s.isAny(i-2, '(', ';', '{', nothing): // as in "(name) = 0"
 		case !isUnknown && s.unprovedAt(i) != none:
 			return true
-		case isUnknown && (c.isDeeper && s.looksLikeMacro(i) || c.leadsToUse && s.next(i+1) == len(s.list)):
+		case isUnknown && (c.isDeeper && s.looksLikeMacro(i) || c.leadsToUse && c.hasBody && s.next(i+1) == len(s.list)):
 			return true
 		}
 	}

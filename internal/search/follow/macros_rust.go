@@ -3,9 +3,11 @@ package follow
 import "slices"
 
 var (
-	// takesExpressions are the macros of the standard library, and of the usual crates of logs and errors, that declare nothing.
-	takesExpressions = wordsOf("anyhow assert assert_eq assert_ne bail dbg debug debug_assert debug_assert_eq debug_assert_ne ensure eprint eprintln error " +
-		"format format_args info panic print println ready todo trace unimplemented unreachable vec warn write writeln")
+	// preludeMacros need no import and declare nothing. They are too common to be looked up in other files.
+	preludeMacros = wordsOf("assert assert_eq assert_ne dbg debug_assert debug_assert_eq debug_assert_ne eprint eprintln " +
+		"format format_args panic print println todo unimplemented unreachable vec write writeln")
+	// usualMacros are those of the usual libraries. They declare nothing, unless the repository has its own.
+	usualMacros = wordsOf("anyhow bail debug ensure error info ready trace warn")
 	// bindingFragments are the kinds of argument that a macro can declare a name with.
 	bindingFragments = wordsOf("ident item pat pat_param stmt tt")
 )
@@ -25,7 +27,7 @@ func (r *resolver) declaringCallsOfRust(u use, t target) (found []int) {
 			continue
 		}
 		name, end := s.spelling(i), s.partner(i+2)
-		if s.keywords[name] || takesExpressions[name] && macros[name] == nil {
+		if s.keywords[name] || preludeMacros[name] && macros[name] == nil {
 			continue
 		}
 		isStatement := s.isAny(s.firstPart(i)-1, ';', '{', '}', ']') || s.startsLine(s.firstPart(i))
@@ -43,7 +45,7 @@ func (r *resolver) declaringCallsOfRust(u use, t target) (found []int) {
 	for _, call := range calls {
 		definitions := macros[s.spelling(call.name)]
 		mayDeclare := func(macro target) bool { return macro.mayDeclareInRust(u.name, call.isGiven) }
-		if call.isGiven && len(definitions) == 0 || slices.ContainsFunc(definitions, mayDeclare) {
+		if call.isGiven && len(definitions) == 0 && !usualMacros[s.spelling(call.name)] || slices.ContainsFunc(definitions, mayDeclare) {
 			found = append(found, call.name)
 		}
 	}

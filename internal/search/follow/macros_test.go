@@ -29,7 +29,7 @@ func TestAVariableThatNoMacroCanHideNeedsNoSearch(t *testing.T) {
 }
 
 func TestAnyNameThatAMacroDeclaresHidesItsNamesake(t *testing.T) {
-	knownbug.Expect(t, "a click passes over a macro's type, and over a variable whose macro is unknown and looks like a function")
+	knownbug.Expect(t, "a click passes over a macro's type, and over a variable whose macro isn't found or whose call isn't noticed")
 	parseMarks(t, `-- o/r/a.c
 typedef int item_t;
 int item;
@@ -39,5 +39,32 @@ void f(void) {
   ‹type~›item_t a;
   library_buffer(item);«library»
   g(‹library~›item);
+}
+-- o/r/b.h
+#define handler(name) name(int item)
+#define FOREVER for (int item = 0;; item++)
+-- o/r/b.def
+#define LOCALS int item = 0
+-- o/r/b.c
+#include "b.h"
+#include "b.def"
+static int item;
+static void handler(on_click) {«head»
+  g(‹head~›item);
+}
+void bare(void) {
+  FOREVER g(«bare»‹bare~›item);
+}
+void table(void) {
+  LOCALS;«table»
+  g(‹table~›item);
+}
+-- o/r/macros.rs
+macro_rules! dbg { ($a:ident) => { let $a = 2; } }
+-- o/r/lib.rs
+#[macro_use] mod macros;
+fn f(item: u8) {
+  dbg!(item);«prelude»
+  g(‹prelude~›item);
 }`).check(t)
 }
