@@ -24,6 +24,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/log/memlog"
@@ -54,6 +55,8 @@ type cluster struct {
 	members []*member
 	// storeFull makes the store refuse the members' new objects.
 	storeFull atomic.Bool
+	// takesNoEntries makes it refuse only the archive's objects of entries.
+	takesNoEntries atomic.Bool
 	// logFull makes the log refuse every entry.
 	logFull atomic.Bool
 	// unlistable makes the store fail their listings, but for the archive's, and undeletable their deletes of some names.
@@ -294,6 +297,9 @@ func (s memberStore) Put(ctx context.Context, cluster, kind string, begun uint64
 		return "", err
 	}
 	if s.m.storeFull.Load() || s.m.cutFromStore.Load() || s.m.cannotCheckpoint.Load() && cluster != objstore.Archive {
+		return "", syscall.ENOSPC
+	}
+	if _, holdsEntries := archive.Parse(objstore.NewName(cluster, kind, begun)); holdsEntries && s.m.takesNoEntries.Load() {
 		return "", syscall.ENOSPC
 	}
 	if hook := s.m.onPut.Load(); hook != nil {

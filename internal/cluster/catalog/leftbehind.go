@@ -155,15 +155,17 @@ func (r *replica) checkWhole(ctx context.Context, own archive.Listing) error {
 	})
 }
 
-// isOldSnapshot judges a store that passes for the original.
+// isOldSnapshot judges a store that passes for the original. It is no older than its marker, wherever its archive ends:
+// that of a store which was just adopted, or upgraded from the first release, may be yet to begin.
 func (r *replica) isOldSnapshot(ctx context.Context, own archive.Listing, meta *wire.Meta) (bool, error) {
+	marked := meta.StoreMarker.Begun
 	// The snapshot horizon waits for the archive.
-	if own.Newest().Last < meta.SnapshotHorizon {
+	if max(own.Newest().Last, marked) < meta.SnapshotHorizon {
 		return true, ctx.Err()
 	}
 	archived, isNamed := archive.Parse(meta.Archived)
 	// A leader that was given a snapshot has stored one more object there before it noticed. The log doesn't name that.
-	reached := own.Where(func(o archive.Object) bool { return o.Last <= archived.Last }).Newest().Last
+	reached := max(own.Where(func(o archive.Object) bool { return o.Last <= archived.Last }).Newest().Last, marked)
 	// Each object repeats the one before, so the archive ends this early only if both of the newest are missing.
 	if !isNamed || reached > archived.After {
 		return false, ctx.Err()

@@ -229,3 +229,35 @@ func TestAStoreThatWasJustRestoredCanBeMoved(t *testing.T) {
 		c.pushBundle("o/next")
 	})
 }
+
+func TestAnAdoptedStoreIsKeptIfItsLeaderStopsBeforeAnythingIsArchived(t *testing.T) {
+	for name, adopt := range map[string]func(*cluster) *memstore.Store{
+		"an empty one": func(*cluster) *memstore.Store { return memstore.New() },
+		"an old copy":  (*cluster).copyOfStore,
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				c.report()
+				only, adopted := c.members[0], adopt(c)
+				c.pushBundle("o/lost")
+				for range 3 * snapshotAge / time.Second {
+					time.Sleep(time.Second)
+					c.report()
+				}
+				require.NoError(t, only.stop())
+				require.NoError(t, archive.Adopt(t.Context(), adopted, c.head()-1))
+
+				c.store = adopted
+				c.takesNoEntries.Store(true)
+				only.runFor(2 * unfitElectionAfter)
+				require.Subset(t, adopted.Names(), only.server.Load().live.Load().state.Meta().StoreMarker.Copies)
+				require.NoError(t, only.stop())
+
+				c.takesNoEntries.Store(false)
+				only.runFor(2 * unfitElectionAfter)
+				require.NoError(t, c.restart())
+				require.NoError(t, c.pushInto(adopted, "o/next"))
+			})
+		})
+	}
+}
