@@ -35,7 +35,7 @@ type recovering struct {
 }
 
 func recoverCommand() *cobra.Command {
-	var r recovering
+	r := recovering{from: storeFlags{listEverywhere: true}}
 	cmd := newCommand("recover", "Bring a stopped cluster back after etcd was lost, from its object store or a backup",
 		"It goes on from the store's copy of the log, and from any catalog's disk in --data. Without etcd nothing\n"+
 			"proves that no answered write is missing, so it says what may be, changes nothing without --accept-loss,\n"+

@@ -22,6 +22,8 @@ type storeFlags struct {
 	role             bool
 	// flag is the name of the flag that gives location, if it isn't --store.
 	flag string
+	// listEverywhere is as in objstore.S3Config.
+	listEverywhere bool
 }
 
 func (f *storeFlags) add(flags *pflag.FlagSet) {
@@ -108,7 +110,7 @@ func (f *storeFlags) open() (objstore.Store, error) {
 	}
 	bucket, prefix, _ := strings.Cut(bucket, "/")
 	return objstore.OpenS3(objstore.S3Config{
-		Endpoints: f.endpoints, Bucket: bucket, Prefix: prefix, Region: f.region, Role: f.role,
+		Endpoints: f.endpoints, Bucket: bucket, Prefix: prefix, Region: f.region, Role: f.role, ListEverywhere: f.listEverywhere,
 		AccessKey: f.key("ACCESS_KEY_ID"), SecretKey: f.key("SECRET_ACCESS_KEY"), SessionToken: f.key("SESSION_TOKEN"),
 	})
 }

@@ -34,6 +34,8 @@ type s3Store struct {
 	// prefix is empty, or ends with a slash.
 	prefix string
 	hosts  *hosts
+	// listEverywhere is as in S3Config.
+	listEverywhere bool
 	// deletes counts this process's calls of Delete.
 	deletes atomic.Int64
 }

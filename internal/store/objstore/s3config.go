@@ -40,6 +40,9 @@ type S3Config struct {
 	AccessKey, SecretKey, SessionToken string
 	// Role takes keys from the AWS role of the machine, container or pod, in place of those, and renews them.
 	Role bool
+	// ListEverywhere makes a listing name what any endpoint that answers has. It is for a store that is only
+	// read, where no write would show that an endpoint serves an old copy.
+	ListEverywhere bool
 }
 
 // OpenS3 opens an existing bucket, without waiting for it. It goes through the proxy that the environment names, if any.
@@ -51,7 +54,7 @@ func OpenS3(config S3Config) (Store, error) {
 		return nil, errors.New("an S3 store needs at least one endpoint")
 	}
 	keys := credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken)
-	s := &s3Store{bucket: config.Bucket, hosts: &hosts{free: rate.NewLimiter(freeHedges, 1)}}
+	s := &s3Store{bucket: config.Bucket, listEverywhere: config.ListEverywhere, hosts: &hosts{free: rate.NewLimiter(freeHedges, 1)}}
 	if config.Role {
 		s.hosts.role = newRole(newTransport())
 		keys = credentials.New(s.hosts.role)

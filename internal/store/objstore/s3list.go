@@ -7,6 +7,7 @@ import (
 	"net/http/httptrace"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -68,23 +69,60 @@ func (s *s3Store) list(ctx context.Context, prefix string, fullPage int, each fu
 	}
 }
 
+// hostsPage is a page of a listing, as one host has it.
+type hostsPage struct {
+	from    *host
+	objects []minio.ObjectInfo
+}
+
 func (s *s3Store) page(ctx context.Context, prefix, after string, size int) ([]minio.ObjectInfo, error) {
 	options := minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, MaxKeys: size, Recursive: true}
-	return try(ctx, s.hosts, listHedgeDelay, func(a *attempt) (page []minio.ObjectInfo, _ error) {
-		// S3 answers with empty pages while it passes a versioned bucket's delete markers. Each answer is progress.
-		progress := &httptrace.ClientTrace{GotFirstResponseByte: func() { a.giveUp.Reset(patience(listHedgeDelay)) }}
-		for object := range a.ListObjectsIter(httptrace.WithClientTrace(a.ctx, progress), s.bucket, options) {
-			if object.Err != nil {
-				return nil, object.Err
-			}
-			page = append(page, object)
-			if len(page) == size {
-				break
-			}
+	read := func(a *attempt) (hostsPage, error) { return s.readPage(a, options) }
+	first, err := try(ctx, s.hosts, listHedgeDelay, read)
+	if err != nil || !s.listEverywhere {
+		return first.objects, err
+	}
+	merged := s.mergeWithOthers(ctx, first, read)
+	return merged[:min(size, len(merged))], ctx.Err()
+}
+
+func (s *s3Store) readPage(a *attempt, options minio.ListObjectsOptions) (hostsPage, error) {
+	page := hostsPage{from: a.host}
+	// S3 answers with empty pages while it passes a versioned bucket's delete markers. Each answer is progress.
+	progress := &httptrace.ClientTrace{GotFirstResponseByte: func() { a.giveUp.Reset(patience(listHedgeDelay)) }}
+	for object := range a.ListObjectsIter(httptrace.WithClientTrace(a.ctx, progress), s.bucket, options) {
+		if object.Err != nil {
+			return hostsPage{}, object.Err
 		}
-		// A cancelled listing just ends, and must not pass for the last page.
-		return page, a.ctx.Err()
-	})
+		page.objects = append(page.objects, object)
+		if len(page.objects) == options.MaxKeys {
+			break
+		}
+	}
+	// A cancelled listing just ends, and must not pass for the last page.
+	return page, a.ctx.Err()
+}
+
+// mergeWithOthers returns, in order, what any endpoint has on a page. One that fails, or takes over othersWait, counts as down.
+func (s *s3Store) mergeWithOthers(ctx context.Context, first hostsPage, read func(*attempt) (hostsPage, error)) []minio.ObjectInfo {
+	ctx, cancel := context.WithTimeout(ctx, othersWait)
+	defer cancel()
+	all := s.hosts.othersThan(first.from)
+	others := worthAsking(all, len(all), first.from)
+	pages := make([][]minio.ObjectInfo, len(others))
+	look := &round[hostsPage]{hosts: s.hosts, hedgeDelay: listHedgeDelay, do: read}
+	var asking sync.WaitGroup
+	for i, other := range others {
+		asking.Go(func() {
+			if page, err := look.ask(ctx, other); err == nil {
+				pages[i] = page.objects
+			}
+		})
+	}
+	asking.Wait()
+	merged := slices.Concat(append(pages, first.objects)...)
+	slices.SortFunc(merged, func(a, b minio.ObjectInfo) int { return strings.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(merged, func(a, b minio.ObjectInfo) bool { return a.Key == b.Key })
 }
 
 // isServerError reports whether the store answered that it had failed, as Garage does when a request takes it too long.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // misdirect makes some hosts serve one other bucket of the same name.
@@ -146,5 +147,35 @@ func TestAnUploadCountsOnlyIfTheEndpointThatAloneAnsweredWasRight(t *testing.T) 
 		} else {
 			require.NoError(t, findUpload())
 		}
+	}
+}
+
+func TestAListingOfEveryEndpointNamesEachObjectOnceThoughOneIsDown(t *testing.T) {
+	tier.Integration(t)
+	t.Parallel()
+	for _, down := range []string{"failing", "silent"} {
+		t.Run(down, func(t *testing.T) {
+			t.Parallel()
+			s := newFakeS3(t, 3)
+			misdirect(t, s.hosts[0])
+			s.hosts[2].fault.Store(new(readFaults[down]))
+			open := func(endpoints ...string) objstore.Store {
+				config := s.config
+				config.Endpoints, config.ListEverywhere = endpoints, true
+				store, err := objstore.OpenS3(config)
+				require.NoError(t, err)
+				return store
+			}
+			buckets := []objstore.Store{open(s.config.Endpoints[0]), open(s.config.Endpoints[1])}
+			var stored, listed []string
+			for i := range 250 { // Each has over a page.
+				stored = append(stored, put(t, buckets[i%2], objstore.Archive, []byte("content")))
+			}
+			require.NoError(t, open(s.config.Endpoints...).ListArchive(t.Context(), func(name string) error {
+				listed = append(listed, name)
+				return nil
+			}))
+			require.ElementsMatch(t, stored, listed)
+		})
 	}
 }
