@@ -38,3 +38,6 @@ A store that was copied [shows that](revoked-tokens-pushed-to-a-copy.md), and th
 
 **Cost.** 10 bytes in each update, and one unsynced write of a sector for each tick that a shard process gets, where there was one a second.
 A catalog calls each shard process once when it starts. If one is dead, that catalog answers users 3 seconds later, and if all are, not until one is back. The other catalogs answer meanwhile.
+
+**The test of what stays open** is `TestARollbackToSnapshotsOfTheDisksLetsNoRevokedTokenPush`. At first it missed its bug, in a run of CI and in 5 of 5 runs alone. It put the store back with `cp --update`, which wrote the old marker again, so the catalog saw a copy.
+It now leaves the objects that stay untouched, and keeps the collector from the old marker.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
@@ -36,20 +37,39 @@ type rolledBack struct {
 
 func rollBack(t *testing.T) *rolledBack { return rollBackWith(t, harness.ReplaceDir) }
 
-// removeNewer rolls a store back as a snapshot of its disk does: the objects that stay keep their stamps.
-func removeNewer(t testing.TB, store, old string) {
+func objectsIn(t testing.TB, store string) []string {
 	objects, err := filepath.Glob(filepath.Join(store, "*", "*"))
 	require.NoError(t, err)
-	for _, object := range objects {
+	return objects
+}
+
+func removeNewer(t testing.TB, store, old string) {
+	for _, object := range objectsIn(t, store) {
 		if _, err := os.Stat(old + strings.TrimPrefix(object, store)); err != nil {
 			require.NoError(t, os.RemoveAll(object))
 		}
 	}
+}
+
+// copyOver rolls a store back in its own folders. The objects are written again, and so get new stamps.
+func copyOver(t testing.TB, store, old string) {
+	removeNewer(t, store, old)
 	out, err := exec.Command("cp", "--archive", "--update", old+"/.", store).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 }
 
-func rollBackWith(t *testing.T, putStoreBack func(t testing.TB, store, old string)) *rolledBack {
+// revertToSnapshot rolls a store back as a snapshot of its disk does: the objects that stay keep their stamps.
+func revertToSnapshot(t testing.TB, store, old string) {
+	removeNewer(t, store, old)
+	for _, object := range objectsIn(t, old) {
+		if err := os.Link(object, store+strings.TrimPrefix(object, old)); !errors.Is(err, fs.ErrExist) {
+			require.NoError(t, err)
+		}
+	}
+}
+
+// rollBackWith gives the catalog these flags from the time of the old copies on.
+func rollBackWith(t *testing.T, putStoreBack func(t testing.TB, store, old string), catalogFlags ...string) *rolledBack {
 	r := &rolledBack{movable: newMovable(t)}
 	r.catalog, r.shard = r.Members(harness.Catalog)[0], r.Members(harness.Shard)[0]
 	etcd, oldStore := r.Members(harness.Etcd)[0], filepath.Join(t.TempDir(), "store")
@@ -66,6 +86,7 @@ func rollBackWith(t *testing.T, putStoreBack func(t testing.TB, store, old strin
 	r.oldNote, err = os.ReadFile(r.notePath())
 	require.NoError(t, err)
 
+	r.flags[harness.Catalog] = catalogFlags
 	r.StartAll()
 	r.AwaitHealthy()
 	for _, token := range []string{r.revoked.Token, pushToken} {
@@ -170,7 +191,7 @@ func TestTheAdminWritesWhileACatalogWaitsForShardProcesses(t *testing.T) {
 
 func TestARollbackStopsTheClusterThoughPushesHaveFollowedIt(t *testing.T) {
 	t.Parallel()
-	r := rollBackWith(t, removeNewer)
+	r := rollBackWith(t, copyOver)
 	_ = r.pushWithRevokedToken() // No disk that is up remembers the revocation.
 	r.requireStopsOnceTheShardIsBack()
 }
@@ -184,5 +205,6 @@ func TestARollbackOfAllButTheShardsDisksLetsNoRevokedTokenPush(t *testing.T) {
 func TestARollbackToSnapshotsOfTheDisksLetsNoRevokedTokenPush(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "after a rollback that leaves no sign of a copy, a revoked token pushes until a shard process is back")
-	require.Error(t, rollBackWith(t, removeNewer).pushWithRevokedToken())
+	r := rollBackWith(t, revertToSnapshot, "--object-age", "1h") // So the old marker is never collected, and keeps its stamp.
+	require.Error(t, r.pushWithRevokedToken())
 }
