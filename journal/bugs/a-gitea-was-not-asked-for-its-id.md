@@ -17,4 +17,4 @@ It asks as a stranger first. Only if the refusal is in Gitea's own words does it
 
 **Tests.** `TestAForkThatTakesAGiteasURLBetweenTwoPassesGetsNoReaders`, on a real Gitea. `TestAFailingAPIStopsNoMirrorAndEndsNoRefusal`, `TestAHostThatIsNoGiteaIsAskedOnceAndGetsNoLogin` and `TestALoginFollowsNoRedirectOfAnAPI` guard the rest.
 
-**Cost.** One or two requests for each change of a Gitea's repository, or for each pass while its API refuses the login. Another host gets one without a login every ten minutes, for each group that has subgroups. An API that hangs delays a change by 5 s. After a move to a new Gitea at the same address, each shared mirror needs `--repo` once. A fork is still followed if it comes while the API fails, or together with new `--data`. A tester showed that it also is where git's login comes from `.netrc` or `http.extraHeader`, which the question doesn't use.
+**Cost.** One or two requests for each change of a Gitea's repository, or for each pass while its API refuses the login. Another host gets one without a login every ten minutes, for each group that has subgroups. An API that hangs delays a change by 5 s. After a move to a new Gitea at the same address, each shared mirror needs `--repo` once. A fork is still followed if it comes while the API fails, or together with new `--data`. Logins from `.netrc` and `http.extraHeader` [came later](a-gitea-was-asked-without-gits-login.md).

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"regexp"
 	"strings"
 	"sync"
@@ -14,8 +13,10 @@ import (
 )
 
 const (
-	// identifyTimeout is the most that an API which hangs delays a commit.
+	// identifyTimeout is the most that a request which hangs delays a commit.
 	identifyTimeout = 5 * time.Second
+	// loginTimeout is for finding a login, which may take a listing of the remote's branches.
+	loginTimeout = 15 * time.Second
 	// quietFor is how long a site that isn't seen to be a Gitea is spared questions.
 	quietFor = 10 * time.Minute
 )
@@ -40,8 +41,8 @@ type Question struct {
 	WasAnswered bool
 	// IsDirect reports whether git itself goes to that address.
 	IsDirect func() bool
-	// Login returns the one that git would send there, or nil. It is called only once a Gitea has refused a stranger.
-	Login func(context.Context) *url.Userinfo
+	// Logins each return a header Authorization that git has for a URL, or "". They are tried in turn, once a Gitea has refused a stranger.
+	Logins []func(ctx context.Context, url string) string
 }
 
 // Identify returns the repository's id and time of creation, as one word. It returns "" if the host doesn't tell.
@@ -54,19 +55,27 @@ func (i *Identifier) Identify(ctx context.Context, q Question) string {
 	if (i.isQuiet(site) && !q.WasAnswered) || !q.IsDirect() {
 		return ""
 	}
-	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
-	defer cancel()
-	id, isGitea := askGitea(ctx, address, nil)
+	id, isGitea := askGitea(ctx, address, "")
 	if !isGitea {
 		i.quietUntil.Store(site, time.Now().Add(quietFor))
 	}
 	if id != "" || !isGitea {
 		return id
 	}
-	if login := q.Login(ctx); login != nil {
-		id, _ = askGitea(ctx, address, login)
+	refused := ""
+	for _, find := range q.Logins {
+		finding, cancel := context.WithTimeout(ctx, loginTimeout)
+		login := find(finding, q.URL)
+		cancel()
+		if login == "" || login == refused {
+			continue
+		}
+		if id, _ := askGitea(ctx, address, login); id != "" {
+			return id
+		}
+		refused = login
 	}
-	return id
+	return ""
 }
 
 func (i *Identifier) isQuiet(site string) bool {
@@ -75,12 +84,16 @@ func (i *Identifier) isQuiet(site string) bool {
 	return time.Now().Before(until)
 }
 
-func askGitea(ctx context.Context, address string, login *url.Userinfo) (id string, isGitea bool) {
+func askGitea(ctx context.Context, address, login string) (id string, isGitea bool) {
+	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return "", false
 	}
-	request.URL.User = login
+	if login != "" {
+		request.Header.Set("Authorization", login)
+	}
 	response, err := unredirected.Do(request)
 	if err != nil {
 		return "", false

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/url"
 	"os"
 	"regexp"
 	"strconv"
@@ -83,18 +82,4 @@ func lastAnswer(trace io.Reader) Answer {
 			last.Header.Add(name, strings.TrimSpace(value))
 		}
 	}
-}
-
-// LoginFor returns the login that git would send to an HTTP remote, or nil if its credential helpers have none.
-func (r Repo) LoginFor(ctx context.Context, remote string) *url.Userinfo {
-	filled, err := r.RunWithInput(ctx, "url="+remote+"\n", "credential", "fill")
-	if err != nil {
-		return nil
-	}
-	fields := map[string]string{}
-	for line := range strings.SplitSeq(filled, "\n") {
-		name, value, _ := strings.Cut(line, "=")
-		fields[name] = value
-	}
-	return url.UserPassword(fields["username"], fields["password"])
 }

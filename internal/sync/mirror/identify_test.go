@@ -101,7 +101,6 @@ func (w *world) requireForkIsTold(home files, serve func(id int)) {
 }
 
 func TestAGiteaIsAskedWithTheLoginThatGitSends(t *testing.T) {
-	knownbug.Expect(t, "a Gitea isn't asked with a login from .netrc or http.extraHeader")
 	const login = "Basic Ym90OnNlY3JldA=="
 	for name, home := range map[string]files{
 		".netrc":           {".netrc": "machine 127.0.0.1 login bot password secret\n"},

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io/fs"
-	"net/url"
 	"os"
 	"regexp"
 	"slices"
@@ -83,7 +82,7 @@ func (s *step) identify(ctx context.Context) string {
 	return s.identifier.Identify(ctx, forge.Question{
 		URL: at, WasAnswered: s.known.ID != "",
 		IsDirect: func() bool { return remote.ExpandURL(ctx, at) == at },
-		Login:    func(ctx context.Context) *url.Userinfo { return remote.LoginFor(ctx, at) },
+		Logins:   []func(context.Context, string) string{remote.LoginFor, remote.LoginSentTo},
 	})
 }
 
