@@ -4,12 +4,12 @@
 
 **How it showed.** Git's login was in `.netrc` or `http.extraHeader`. A private fork took a private repository's URL between two passes, and reached its readers.
 
-**Cause.** The sync took the login from `git credential fill`, which knows neither.
+**Cause.** The sync took the login from `git credential fill`, which knows neither. The question also lacked the proxy and the certificates in git's settings, so a Gitea with a private authority gave no id either.
 
 **Fix.** If that gets no id, the sync runs `git ls-remote`, and reads the header `Authorization` from its trace. So it parses neither file, and sends only what git has just sent to the same address. After a redirect it sends nothing. The first version went by git's warning of one, but git gives none if a sign-in host sends it back, and that host's login would have gone to the Gitea. So it goes by the statuses in the trace.
 
-**Tests.** `TestAGiteaIsAskedWithTheLoginThatGitSends` and `TestALoginThatWentToAnotherHostIsNotTheRemotes`.
+The question now takes git's proxy, authorities and client certificate for that URL, and skips the check of the host where git does. Go's own choice of a proxy has `HTTP_PROXY`, which git ignores, so a login could pass a proxy that git's never did.
 
-**Cost.** One more listing for each question to such a Gitea, or to one whose API refuses the login. Each request has its own 5 s, and finding a login has 15 s.
+**Tests.** `TestAGiteaIsAskedWithTheLoginThatGitSends`, `TestAGiteaIsAskedWithGitsOwnCertificates`, `TestATransportHasTheProxyThatGitHas`, `TestATransportHasTheCertificatesThatGitHas` and `TestALoginThatWentToAnotherHostIsNotTheRemotes`.
 
-**What remains.** The question doesn't use the certificates or the proxy in git's settings. That has had no attempt. `TestAGiteaIsAskedWithGitsOwnCertificates` is marked, and shows it for a private authority.
+**Cost.** One more listing for each question to such a Gitea, or to one whose API refuses the login. Each request has its own 5 s, and finding a login has 15 s. Each question runs `git config`, and each request opens a connection. An API that needs more, such as an encrypted key or another header, still gives no id.

@@ -24,8 +24,8 @@ const (
 // giteaURL splits a git URL into what would be a Gitea's own address, and a repository's path there.
 var giteaURL = regexp.MustCompile(`^(https?://.+)/([^/]+/[^/]+?)(?:\.git)?/*$`)
 
-// unredirected keeps a login to the address that it was meant for.
-var unredirected = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+// followNone keeps a login to the address that it was meant for.
+func followNone(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
 // Identifier asks the host of a plain git URL which repository is there. Only Gitea's API is at git's own
 // address and takes git's own login, so no other tells. It is safe for concurrent use.
@@ -41,6 +41,8 @@ type Question struct {
 	WasAnswered bool
 	// IsDirect reports whether git itself goes to that address.
 	IsDirect func() bool
+	// Transport returns git's way to a URL's host.
+	Transport func(ctx context.Context, url string) http.RoundTripper
 	// Logins each return a header Authorization that git has for a URL, or "". They are tried in turn, once a Gitea has refused a stranger.
 	Logins []func(ctx context.Context, url string) string
 }
@@ -55,7 +57,8 @@ func (i *Identifier) Identify(ctx context.Context, q Question) string {
 	if (i.isQuiet(site) && !q.WasAnswered) || !q.IsDirect() {
 		return ""
 	}
-	id, isGitea := askGitea(ctx, address, "")
+	client := &http.Client{Transport: q.Transport(ctx, q.URL), CheckRedirect: followNone}
+	id, isGitea := askGitea(ctx, client, address, "")
 	if !isGitea {
 		i.quietUntil.Store(site, time.Now().Add(quietFor))
 	}
@@ -70,7 +73,7 @@ func (i *Identifier) Identify(ctx context.Context, q Question) string {
 		if login == "" || login == refused {
 			continue
 		}
-		if id, _ := askGitea(ctx, address, login); id != "" {
+		if id, _ := askGitea(ctx, client, address, login); id != "" {
 			return id
 		}
 		refused = login
@@ -84,7 +87,7 @@ func (i *Identifier) isQuiet(site string) bool {
 	return time.Now().Before(until)
 }
 
-func askGitea(ctx context.Context, address, login string) (id string, isGitea bool) {
+func askGitea(ctx context.Context, client *http.Client, address, login string) (id string, isGitea bool) {
 	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
@@ -94,7 +97,7 @@ func askGitea(ctx context.Context, address, login string) (id string, isGitea bo
 	if login != "" {
 		request.Header.Set("Authorization", login)
 	}
-	response, err := unredirected.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return "", false
 	}

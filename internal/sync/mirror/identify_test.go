@@ -11,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // serveAPI gives the host an API, and returns the count of its requests.
@@ -129,7 +127,6 @@ func TestAGiteaIsAskedWithTheLoginThatGitSends(t *testing.T) {
 }
 
 func TestAGiteaIsAskedWithGitsOwnCertificates(t *testing.T) {
-	knownbug.Expect(t, "a Gitea isn't asked with the certificates or the proxy in git's settings")
 	w := newSerialWorld(t)
 	secure := httptest.NewTLSServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { (*w.serve.Load()).ServeHTTP(rw, r) }))
 	t.Cleanup(secure.Close)

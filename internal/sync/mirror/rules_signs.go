@@ -80,7 +80,7 @@ func (f *facts) idAtURL() (string, action) {
 func (s *step) identify(ctx context.Context) string {
 	remote, at := s.target.clone(ctx), cmp.Or(s.fetched.signs.Redirect, s.target.remote.url)
 	return s.identifier.Identify(ctx, forge.Question{
-		URL: at, WasAnswered: s.known.ID != "",
+		URL: at, WasAnswered: s.known.ID != "", Transport: remote.TransportFor,
 		IsDirect: func() bool { return remote.ExpandURL(ctx, at) == at },
 		Logins:   []func(context.Context, string) string{remote.LoginFor, remote.LoginSentTo},
 	})
