@@ -169,7 +169,7 @@ func TestAListingOfEveryEndpointNamesEachObjectOnceThoughOneIsDown(t *testing.T)
 			buckets := []objstore.Store{open(s.config.Endpoints[0]), open(s.config.Endpoints[1])}
 			var stored, listed []string
 			for i := range 250 { // Each has over a page.
-				stored = append(stored, put(t, buckets[i%2], objstore.Archive, []byte("content")))
+				stored = append(stored, archiveOnce(t, buckets[i%2], []byte("content")))
 			}
 			require.NoError(t, open(s.config.Endpoints...).ListArchive(t.Context(), func(name string) error {
 				listed = append(listed, name)
