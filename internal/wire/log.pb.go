@@ -616,7 +616,9 @@ type LogTail struct {
 	// In a seed: its recovery ended all tokens. A move keeps them, as earlier releases could.
 	AcceptedLoss bool `protobuf:"varint,8,opt,name=accepted_loss,json=acceptedLoss,proto3" json:"accepted_loss,omitempty"`
 	// In a backup's mark: who wrote the entry at after. Earlier releases left it out.
-	Leader        string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
+	// In a seed: the store held entries that it lacks, and no catalog's disk showed them to be another copy's.
+	Guessed       bool `protobuf:"varint,10,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *LogTail) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *LogTail) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
+	}
+	return false
 }
 
 // Cluster is fixed when the log begins, but for its generation, replicas and splits.
@@ -7006,7 +7015,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"9\n" +
 	"\tWriterEnd\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x9a\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb4\x02\n" +
 	"\aLogTail\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
@@ -7016,7 +7025,9 @@ const file_log_proto_rawDesc = "" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\trecovered\x18\a \x01(\x04R\trecovered\x12#\n" +
 	"\raccepted_loss\x18\b \x01(\bR\facceptedLoss\x12\x16\n" +
-	"\x06leader\x18\t \x01(\tR\x06leader\"\xd3\x01\n" +
+	"\x06leader\x18\t \x01(\tR\x06leader\x12\x18\n" +
+	"\aguessed\x18\n" +
+	" \x01(\bR\aguessed\"\xd3\x01\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +

@@ -15,6 +15,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A sync forgot that it had refused a fork](a-refused-fork-was-forgotten.md)
 - [The processes of a copied cluster followed the original's leader](a-copys-processes-followed-the-original.md)
 - [A host that was paused through a recovery answered from the old state](a-paused-host-missed-a-recovery.md)
+- [A recovery kept the other copy's history](a-recovery-kept-the-other-copy.md)
 - [A restore took a stale endpoint's older backup](a-restore-took-a-stale-endpoints-backup.md)
 - [A restarted catalog trusted a leader that had slept through a recovery](a-restarted-catalog-trusted-a-woken-leader.md)
 - [The first start after an upgrade gives room away](the-first-start-after-an-upgrade-gives-room-away.md)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -193,4 +194,47 @@ func TestARecoveryIsRefusedJustAfterTheLeaderOfARunningClusterHasStopped(t *test
 		}
 		require.ErrorContains(t, err, "a cluster is running on this store")
 	})
+}
+
+func TestARecoveryKeepsTheCopyThatADiskFollowedInAnyOrderOfMachines(t *testing.T) {
+	for _, order := range []string{"newest behind old none", "none old behind newest"} {
+		t.Run(order, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				m := c.members[0]
+				write := func(repo string, runTime time.Duration) (disk string) {
+					config := m.server.Load().config
+					config.Dir, config.Log, config.Store = m.dir, link{c.log, m}, memberStore{c.store, m}
+					config.ObjectAge = time.Hour // Copies that share a store delete nothing.
+					m.startWith(config)
+					time.Sleep(runTime)
+					c.set(&wire.SetRepo{Name: repo})
+					require.NoError(t, m.stop())
+					return copyOfFolder(t, m.dir)
+				}
+				require.NoError(t, m.stop())
+				old := write("o/shared", 3*time.Second)
+				otherLog, otherStore, store := c.copyOfLog(), c.copyOfStore(), c.store
+				behind := write("o/archived", 15*time.Second)
+				c.store = c.copyOfStore() // So only the newest disk has the next write.
+				newest := write("o/kept", 3*time.Second)
+
+				c.log, c.store, m.dir = otherLog, otherStore, copyOfFolder(t, old)
+				write("o/other", 40*time.Second)
+				for _, name := range otherStore.Names() {
+					data, err := otherStore.Get(t.Context(), name, 0, -1)
+					require.NoError(t, err)
+					store.Plant(name, data)
+				}
+
+				c.store, m.dir = store, t.TempDir()
+				disks := map[string][]string{"none": nil, "old": {old}, "behind": {behind}, "newest": {newest}}
+				for machine := range strings.FieldsSeq(order) {
+					c.recoverBeside(disks[machine]...)
+				}
+				m.runFor(3 * time.Second)
+				require.NotNil(t, m.repo("o/kept"))
+				require.Nil(t, m.repo("o/other"))
+			})
+		})
+	}
 }

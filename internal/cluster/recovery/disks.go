@@ -139,6 +139,18 @@ func (s *source) outdoesRollback(h *history) (outdone bool, _ error) {
 	return outdone, err
 }
 
+// isGuess reports whether the store has entries that h lacks, and no disk shows them to be another copy's.
+// A disk does if it has followed h as far as the first object that has such entries.
+func (s *source) isGuess(h *history, disks []disk) (guess bool, _ error) {
+	err := h.Read(func(v *state.View) error {
+		others := s.listing.Where(v.Contradicts)
+		hasChosen := func(d disk) bool { return d.meta.Epoch >= others[0].Last && v.Contains(d.meta) }
+		guess = len(others) > 0 && !slices.ContainsFunc(disks, hasChosen)
+		return nil
+	})
+	return guess, err
+}
+
 // longest returns the longest history that has all that the best disk had, or nil if there is none.
 func (s *source) longest(ctx context.Context, disks []disk) (*history, error) {
 	kept, err := s.fromDisks(ctx, disks)

@@ -56,6 +56,8 @@ type Recovery struct {
 	reached uint64
 	// done says that an earlier recovery, which no cluster has started from yet, had more.
 	done bool
+	// guessed is as in a seed.
+	guessed bool
 	// lossless says that the history is proved to have every answered write.
 	lossless bool
 }
@@ -109,7 +111,12 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 
 // assess fills in what the recovery would bring back and lose, and fails if it can't go ahead.
 func (r *Recovery) assess(ctx context.Context, s *source, disks []disk) (err error) {
-	if s.unusedSeed != nil && (r.history == nil || r.history.epoch() < s.unusedSeed.Recovered) {
+	if r.history != nil {
+		if r.guessed, err = s.isGuess(r.history, disks); err != nil {
+			return err
+		}
+	}
+	if s.unusedSeed != nil && !r.replaces(s.unusedSeed) {
 		r.Cluster, r.done = s.unusedSeed.Cluster, true
 		r.Loss = fmt.Sprintf("The store holds a recovery from %s, at which answered writes may have been lost.\n%s\n%s",
 			Moment(time.UnixMilli(s.unusedSeed.TimeMs)), ifLeftBehind, whatLossMeans)
@@ -141,6 +148,17 @@ func (r *Recovery) assess(ctx context.Context, s *source, disks []disk) (err err
 			"If it is a copy that wasn't finished, finish that first. Otherwise the cluster repairs what it can.", lack)
 	}
 	return err
+}
+
+// replaces reports whether this recovery is as good as an earlier one. A guess may be longer only because the other copy ran longer.
+func (r *Recovery) replaces(seed *wire.LogTail) bool {
+	switch {
+	case r.history == nil:
+		return false
+	case r.guessed != seed.Guessed:
+		return seed.Guessed
+	}
+	return r.history.epoch() >= seed.Recovered
 }
 
 // pickCluster goes by the caller's word, then by the archive, then by the disks.
@@ -228,6 +246,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	r.Cluster = h.Meta().Cluster
 	seed := archive.NewTail(r.Cluster, []log.Entry{last})
 	seed.Recovered, seed.TimeMs, seed.AcceptedLoss = recovered.Epoch, time.Now().UnixMilli(), !r.lossless
+	seed.Guessed = r.guessed
 	err = h.Read(func(v *state.View) error {
 		seed.Anchor = v.Checkpoints(nil)
 		return nil
