@@ -45,7 +45,22 @@ func (r *replica) awaitAdmission() bool {
 	}
 	found := r.state.Meta().Epoch
 	r.foundHead.Store(found)
+	r.awaitOwnCheck()
 	return r.applied.Until(r.ctx, func() bool { return r.storeChecked.Load() || r.state.Meta().Epoch > found }) == nil
+}
+
+// awaitOwnCheck gives the store lookWait to answer, since a leader that has just woken appends during its own look.
+// It keeps reading the log, or the wait would count as a silence, and bring another.
+func (r *replica) awaitOwnCheck() {
+	look, cancel := context.WithTimeout(r.ctx, lookWait)
+	defer cancel()
+	for look.Err() == nil && !r.storeChecked.Load() {
+		beat, endBeat := context.WithTimeout(look, heartbeat)
+		if r.applied.Until(beat, r.storeChecked.Load) != nil {
+			_ = r.sync(look) // No answer rests on this read.
+		}
+		endBeat()
+	}
 }
 
 // checkStoreAtStart tries until the store has answered.

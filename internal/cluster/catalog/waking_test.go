@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAStoreThatIsSlowAfterAPauseHoldsAnswersOnlyOnce(t *testing.T) {
@@ -42,7 +40,6 @@ func TestAnIdleClustersAnswersDoNotWaitForTheStore(t *testing.T) {
 }
 
 func TestACatalogThatStartsDoesNotTrustALeaderThatMissedARecovery(t *testing.T) {
-	knownbug.Expect(t, "a catalog that starts takes a woken leader's entries for proof that the store was checked")
 	run(t, 2, func(t *testing.T, c *cluster) {
 		c.create(nil, 1)
 		leads, follows := c.roles()
@@ -62,4 +59,18 @@ func TestACatalogThatStartsDoesNotTrustALeaderThatMissedARecovery(t *testing.T) 
 		}
 		require.ErrorIs(t, follows.stop(), errBehindStore)
 	})
+}
+
+func TestACatalogThatJoinsWaitsForASlowStoreOnlyOnce(t *testing.T) {
+	for listingTime, wait := range map[time.Duration]time.Duration{0: 0, (longSilence + lookWait) / 2: lookWait, time.Hour: lookWait} {
+		t.Run(listingTime.String(), func(t *testing.T) {
+			run(t, 2, func(t *testing.T, c *cluster) {
+				_, follows := c.roles()
+				require.NoError(t, follows.stop())
+				c.archiveListingTime.Store(int64(listingTime))
+				follows.runFor(wait + 4*heartbeat)
+				require.False(t, follows.refusesToAnswer())
+			})
+		})
+	}
 }
