@@ -49,7 +49,8 @@ type tableRoom struct {
 	refilings recentRefilings
 	reviewed  time.Time
 	// logged is what the log has of the processes, or is about to have.
-	logged map[string]*wire.ProcessRoom
+	logged  map[string]*wire.ProcessRoom
+	unknown unknownRooms
 }
 
 // growth is bytes of tables: on all shards together, and on any one.
@@ -298,6 +299,7 @@ func (r *replica) submitWithinTables(ctx context.Context, cmd *wire.Command) (re
 	if wanted.growth.perShard > smallGrowth {
 		r.awaitReports(ctx)
 	}
+	r.tables.unknown.await(ctx)
 	r.reviewTables(time.Now())
 	wanted.owner = state.OwnerOf(cmd.GetAccept().GetName())
 	err = r.read(func(v *state.View) error {

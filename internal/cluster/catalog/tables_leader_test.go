@@ -151,29 +151,69 @@ func TestANewLeaderTakesOthersPushesBeforeRowsAreWeighed(t *testing.T) {
 	require.Empty(t, p.ask("push", growth{1, 1}, 0))
 }
 
-func TestAFullProcessLimitsPushesThoughTheLogLacksItsRoom(t *testing.T) {
-	knownbug.Expect(t, "the first start after an upgrade takes pushes before it knows that the tables are full")
-	run(t, 1, func(t *testing.T, c *cluster) {
-		report := func(r *wire.NodeReport) {
-			r.Node, r.History = &wire.Node{Name: "a", Machine: "a"}, c.begin(admin, 0).Cluster.History()
-			_, err := c.Report(t.Context(), &wire.Reports{List: []*wire.NodeReport{r}})
-			require.NoError(t, err)
-		}
-		all := []*wire.ReplicaReport{{Shard: 0}, {Shard: 1}, {Shard: 2}, {Shard: 3}}
-		report(&wire.NodeReport{Replicas: all}) // So the log has the process and not its room, as an earlier release's does.
-		time.Sleep(time.Second)
-		_ = c.members[0].stop()
-		c.members[0].runFor(2 * takeoverDelay)
+// startWithoutRooms restarts a catalog whose log has one process and not its room, as an earlier release's does.
+// It returns a way to report for that process.
+func startWithoutRooms(t *testing.T, c *cluster) (report func(*wire.NodeReport)) {
+	report = func(r *wire.NodeReport) {
+		r.Node, r.History = &wire.Node{Name: "a", Machine: "a"}, c.begin(admin, 0).Cluster.History()
+		_, err := c.Report(t.Context(), &wire.Reports{List: []*wire.NodeReport{r}})
+		require.NoError(t, err)
+	}
+	report(&wire.NodeReport{Replicas: allReplicas})
+	time.Sleep(time.Second)
+	_ = c.members[0].stop()
+	c.members[0].runFor(2 * takeoverDelay)
+	return report
+}
 
-		report(&wire.NodeReport{TableRoom: new(uint64(1000)), LacksTables: true, Replicas: all[:1]})
-		answer := make(chan error, 1)
-		go func() {
-			accept := &wire.Accept{Name: "o/r", Commit: &wire.Commit{Id: "1"}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0))}
-			_, err := c.Submit(t.Context(), &wire.Command{Kind: &wire.Command_Accept{Accept: accept}, Growth: &wire.TableGrowth{Total: 600, PerShard: 600}})
-			answer <- err
-		}()
+var allReplicas = []*wire.ReplicaReport{{Shard: 0}, {Shard: 1}, {Shard: 2}, {Shard: 3}}
+
+func beginPush(t *testing.T, c *cluster) <-chan error {
+	answer := make(chan error, 1)
+	go func() {
+		accept := &wire.Accept{Name: "o/r", Commit: &wire.Commit{Id: "1"}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0))}
+		_, err := c.Submit(t.Context(), &wire.Command{Kind: &wire.Command_Accept{Accept: accept}, Growth: &wire.TableGrowth{Total: 600, PerShard: 600}})
+		answer <- err
+	}()
+	return answer
+}
+
+func requireFullAfterOpening(t *testing.T, opening time.Duration) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		report := startWithoutRooms(t, c)
+		report(&wire.NodeReport{TableRoom: new(uint64(1000)), LacksTables: true, Replicas: allReplicas[:1]})
+		answer := beginPush(t, c)
+		time.Sleep(opening)
+		report(&wire.NodeReport{TableRoom: new(uint64(0)), TablesUnweighed: true, Replicas: allReplicas})
 		time.Sleep(heartbeat)
-		report(&wire.NodeReport{TableRoom: new(uint64(0)), Replicas: all})
+		report(&wire.NodeReport{TableRoom: new(uint64(0)), Replicas: allReplicas})
 		require.Error(t, <-answer, "the push took room that the unopened replicas fill")
 	})
+}
+
+func TestAFullProcessLimitsPushesThoughTheLogLacksItsRoom(t *testing.T) {
+	requireFullAfterOpening(t, heartbeat)
+}
+
+func TestAFullProcessThatOpensSlowlyLimitsPushesThoughTheLogLacksItsRoom(t *testing.T) {
+	knownbug.Expect(t, "a slow first start after an upgrade takes pushes before it knows that the tables are full")
+	requireFullAfterOpening(t, 2*firstRoomWait)
+}
+
+func TestAPushWaitsOnlyBrieflyForARoomThatTheLogLacks(t *testing.T) {
+	for name, reports := range map[string]bool{"until the report": true, "with no report": false} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				report := startWithoutRooms(t, c)
+				began, longest := time.Now(), firstRoomWait
+				answer := beginPush(t, c)
+				if reports {
+					report(&wire.NodeReport{TableRoom: new(uint64(1000)), Replicas: allReplicas})
+					longest = time.Second
+				}
+				require.NoError(t, <-answer)
+				require.Less(t, time.Since(began), longest+heartbeat)
+			})
+		})
+	}
 }

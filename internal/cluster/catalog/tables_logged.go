@@ -22,6 +22,7 @@ const (
 func (r *replica) recallTables(now time.Time) {
 	_ = r.read(func(v *state.View) error { // It fails only once the replica has ended.
 		r.tables.recall(now, v.Rooms(), v.Pending())
+		r.tables.unknown.beginTerm(now, v.Map(), v.Rooms())
 		return nil
 	})
 }

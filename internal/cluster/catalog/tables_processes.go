@@ -77,6 +77,7 @@ func largestOf[K comparable](byOwner map[K]uint64) (largest uint64) {
 func (t *tableRoom) note(now time.Time, report *wire.NodeReport, visible uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.unknown.note(report)
 	if len(report.Replicas) == 0 && (report.TableRoom == nil || report.LacksTables) {
 		return
 	}
