@@ -570,14 +570,15 @@ const file_feeder_proto_rawDesc = "" +
 	"\tprocesses\x18\x05 \x01(\rR\tprocesses\x12\x1e\n" +
 	"\n" +
 	"on_machine\x18\xb0\x04 \x01(\rR\tonMachine\x12\x1b\n" +
-	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs2\xf4\x01\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs2\x96\x02\n" +
 	"\x06Feeder\x12+\n" +
 	"\x06Follow\x12\x13.spur.FollowRequest\x1a\n" +
 	".spur.Tick0\x01\x124\n" +
 	"\tReadSlice\x12\x12.spur.SliceRequest\x1a\x13.spur.SliceResponse\x12-\n" +
 	"\x05Brief\x12\x10.spur.NodeReport\x1a\x0e.spur.Briefing(\x010\x01\x12+\n" +
 	"\bTryReach\x12\x12.spur.ReachRequest\x1a\v.spur.Reach\x12+\n" +
-	"\bGetState\x12\v.spur.Empty\x1a\x12.spur.GatewayState2l\n" +
+	"\bGetState\x12\v.spur.Empty\x1a\x12.spur.GatewayState\x12 \n" +
+	"\x04Ping\x12\v.spur.Empty\x1a\v.spur.Empty2l\n" +
 	"\x06Tables\x127\n" +
 	"\tGetAccess\x12\x16.spur.GetAccessRequest\x1a\x10.spur.AccessPage0\x01\x12)\n" +
 	"\bCheckLog\x12\v.spur.Empty\x1a\x10.spur.LogVerdictB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
@@ -624,17 +625,19 @@ var file_feeder_proto_depIdxs = []int32{
 	13, // 6: spur.Feeder.Brief:input_type -> spur.NodeReport
 	0,  // 7: spur.Feeder.TryReach:input_type -> spur.ReachRequest
 	14, // 8: spur.Feeder.GetState:input_type -> spur.Empty
-	15, // 9: spur.Tables.GetAccess:input_type -> spur.GetAccessRequest
-	14, // 10: spur.Tables.CheckLog:input_type -> spur.Empty
-	4,  // 11: spur.Feeder.Follow:output_type -> spur.Tick
-	7,  // 12: spur.Feeder.ReadSlice:output_type -> spur.SliceResponse
-	8,  // 13: spur.Feeder.Brief:output_type -> spur.Briefing
-	1,  // 14: spur.Feeder.TryReach:output_type -> spur.Reach
-	2,  // 15: spur.Feeder.GetState:output_type -> spur.GatewayState
-	16, // 16: spur.Tables.GetAccess:output_type -> spur.AccessPage
-	3,  // 17: spur.Tables.CheckLog:output_type -> spur.LogVerdict
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
+	14, // 9: spur.Feeder.Ping:input_type -> spur.Empty
+	15, // 10: spur.Tables.GetAccess:input_type -> spur.GetAccessRequest
+	14, // 11: spur.Tables.CheckLog:input_type -> spur.Empty
+	4,  // 12: spur.Feeder.Follow:output_type -> spur.Tick
+	7,  // 13: spur.Feeder.ReadSlice:output_type -> spur.SliceResponse
+	8,  // 14: spur.Feeder.Brief:output_type -> spur.Briefing
+	1,  // 15: spur.Feeder.TryReach:output_type -> spur.Reach
+	2,  // 16: spur.Feeder.GetState:output_type -> spur.GatewayState
+	14, // 17: spur.Feeder.Ping:output_type -> spur.Empty
+	16, // 18: spur.Tables.GetAccess:output_type -> spur.AccessPage
+	3,  // 19: spur.Tables.CheckLog:output_type -> spur.LogVerdict
+	12, // [12:20] is the sub-list for method output_type
+	4,  // [4:12] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name

@@ -26,6 +26,7 @@ const (
 	Feeder_Brief_FullMethodName     = "/spur.Feeder/Brief"
 	Feeder_TryReach_FullMethodName  = "/spur.Feeder/TryReach"
 	Feeder_GetState_FullMethodName  = "/spur.Feeder/GetState"
+	Feeder_Ping_FullMethodName      = "/spur.Feeder/Ping"
 )
 
 // FeederClient is the client API for Feeder service.
@@ -42,6 +43,8 @@ type FeederClient interface {
 	// TryReach has the gateway call a shard process.
 	TryReach(ctx context.Context, in *ReachRequest, opts ...grpc.CallOption) (*Reach, error)
 	GetState(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GatewayState, error)
+	// Ping is answered at once.
+	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type feederClient struct {
@@ -114,6 +117,16 @@ func (c *feederClient) GetState(ctx context.Context, in *Empty, opts ...grpc.Cal
 	return out, nil
 }
 
+func (c *feederClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Feeder_Ping_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FeederServer is the server API for Feeder service.
 // All implementations must embed UnimplementedFeederServer
 // for forward compatibility.
@@ -128,6 +141,8 @@ type FeederServer interface {
 	// TryReach has the gateway call a shard process.
 	TryReach(context.Context, *ReachRequest) (*Reach, error)
 	GetState(context.Context, *Empty) (*GatewayState, error)
+	// Ping is answered at once.
+	Ping(context.Context, *Empty) (*Empty, error)
 	mustEmbedUnimplementedFeederServer()
 }
 
@@ -152,6 +167,9 @@ func (UnimplementedFeederServer) TryReach(context.Context, *ReachRequest) (*Reac
 }
 func (UnimplementedFeederServer) GetState(context.Context, *Empty) (*GatewayState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetState not implemented")
+}
+func (UnimplementedFeederServer) Ping(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
 }
 func (UnimplementedFeederServer) mustEmbedUnimplementedFeederServer() {}
 func (UnimplementedFeederServer) testEmbeddedByValue()                {}
@@ -246,6 +264,24 @@ func _Feeder_GetState_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Feeder_Ping_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeederServer).Ping(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Feeder_Ping_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeederServer).Ping(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Feeder_ServiceDesc is the grpc.ServiceDesc for Feeder service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -264,6 +300,10 @@ var Feeder_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetState",
 			Handler:    _Feeder_GetState_Handler,
+		},
+		{
+			MethodName: "Ping",
+			Handler:    _Feeder_Ping_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -185,6 +185,9 @@ func (f *Feeder) TryReach(ctx context.Context, req *wire.ReachRequest) (*wire.Re
 	return &wire.Reach{Reached: reached}, nil
 }
 
+// Ping implements wire.FeederServer.
+func (*Feeder) Ping(context.Context, *wire.Empty) (*wire.Empty, error) { return &wire.Empty{}, nil }
+
 // GetState implements wire.FeederServer.
 func (f *Feeder) GetState(ctx context.Context, _ *wire.Empty) (*wire.GatewayState, error) {
 	if f.isCutOff(ctx) {

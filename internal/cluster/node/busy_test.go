@@ -45,7 +45,7 @@ func TestAProcessWaitsForABusyFeederAtItsOwn(t *testing.T) {
 
 // linedFeeder has a line for the store that never empties. So it is busy, except for a process that it feeds.
 type linedFeeder struct {
-	wire.FeederClient
+	awakeFeeder
 	isCutOff, feeds atomic.Bool
 }
 

@@ -16,7 +16,7 @@ import (
 
 // pausingFeeder sends the log up to an epoch, and then falls silent.
 type pausingFeeder struct {
-	wire.FeederClient
+	awakeFeeder
 	grpc.ClientStream
 	pausesAt, sent uint64
 	ctx            context.Context

@@ -12,8 +12,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -187,12 +190,24 @@ func (f *feeders) stream(ctx context.Context, listen func(context.Context, wire.
 	}
 }
 
-// awaitBetter returns when ctx ends, or another feeder is to be preferred.
+// isSilent takes a refusal for an answer, since a stream would learn of that as soon.
+func (f *feeders) isSilent(ctx context.Context, address string) bool {
+	call, cancel := context.WithTimeout(ctx, feeder.Silence)
+	defer cancel()
+	_, err := f.dial(address).Ping(call, &wire.Empty{})
+	return status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil
+}
+
+// awaitBetter returns when ctx ends, or another feeder is to be preferred and isn't silent.
+// A feeder that can't pass reports on may still have the log, which a process must not give up for none.
 func (f *feeders) awaitBetter(ctx context.Context, address string) {
 	for ctx.Err() == nil {
 		changed := f.changed.Next()
-		if f.pick(0) != address {
-			return
+		if better := f.pick(0); better != address {
+			if !f.isSilent(ctx, better) {
+				return
+			}
+			f.fail(better)
 		}
 		select {
 		case <-changed:

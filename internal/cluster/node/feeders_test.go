@@ -8,7 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -36,7 +40,7 @@ func TestAProcessSaysThatItHasStartedUntilTheLeaderHasHeardItOnce(t *testing.T) 
 // would be missed for so long that the process is taken for down.
 func TestStreamsReturnToTheirOwnFeederTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFeeders(func(string) wire.FeederClient { return nil })
+		f := newFeeders(func(string) wire.FeederClient { return awakeFeeder{} })
 		f.settle([]string{"own", "other"})
 		f.fail("own")
 		left := make(chan time.Time)
@@ -50,5 +54,35 @@ func TestStreamsReturnToTheirOwnFeederTogether(t *testing.T) {
 		first, second := <-left, <-left
 		require.Equal(t, first, second)
 		require.Equal(t, "own", f.pick(0))
+	})
+}
+
+// awakeFeeder answers a ping as one of the last release does.
+type awakeFeeder struct{ wire.FeederClient }
+
+func (awakeFeeder) Ping(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "there is no such method")
+}
+
+type silentFeeder struct{ wire.FeederClient }
+
+func (silentFeeder) Ping(ctx context.Context, _ *wire.Empty, _ ...grpc.CallOption) (*wire.Empty, error) {
+	<-ctx.Done()
+	return nil, status.FromContextError(ctx.Err()).Err()
+}
+
+func TestAStreamThatWorksIsNotGivenUpForASilentFeeder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clients := map[string]wire.FeederClient{"own": awakeFeeder{}, "beyond the cut": silentFeeder{}, "third": awakeFeeder{}}
+		f := newFeeders(func(address string) wire.FeederClient { return clients[address] })
+		f.settle([]string{"own", "beyond the cut", "third"})
+		began := time.Now()
+		f.stream(t.Context(), func(ctx context.Context, _ wire.FeederClient) error {
+			f.fail("own") // It can't pass reports on.
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		require.Equal(t, "third", f.pick(0))
+		require.Equal(t, feeder.Silence, time.Since(began), "reports reach the third no later than by trying the second")
 	})
 }
