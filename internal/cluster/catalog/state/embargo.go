@@ -74,8 +74,13 @@ func addsReaders(repo *wire.Repo, c *wire.SetRepo) bool {
 	if repo.Public {
 		return false
 	}
-	return c.GetPublic() || slices.ContainsFunc(c.Readers.GetPrincipals(), func(principal string) bool {
-		_, listed := slices.BinarySearch(repo.Readers, principal)
+	return c.GetPublic() || !listsAll(repo.Readers, c.Readers.GetPrincipals())
+}
+
+// listsAll reports whether a sorted list of readers has all of some principals.
+func listsAll(readers, principals []string) bool {
+	return !slices.ContainsFunc(principals, func(principal string) bool {
+		_, listed := slices.BinarySearch(readers, principal)
 		return !listed
 	})
 }
@@ -88,11 +93,7 @@ func removesReaders(repo *wire.Repo, c *wire.SetRepo) bool {
 	if c.Readers == nil {
 		return false
 	}
-	staying := sortedSet(c.Readers.Principals)
-	return slices.ContainsFunc(repo.Readers, func(principal string) bool {
-		_, stays := slices.BinarySearch(staying, principal)
-		return !stays
-	})
+	return !listsAll(sortedSet(c.Readers.Principals), repo.Readers)
 }
 
 // beginEmbargoes is called before a change that adds readers.

@@ -82,6 +82,21 @@ func mayStayFiled(filed, word uint32) bool {
 	return word != 0 && word != filed && !closes
 }
 
+// hasNewReaders reports whether a running refiling may withhold its repository from someone who may read that.
+func (v *View) hasNewReaders(r *wire.Refiling) bool {
+	filed, own := access.Word(r.Filed), access.Word(r.Word)
+	switch {
+	case filed.IsPublic(), filed.IsOpening():
+		return false
+	case own.IsPublic(), own.IsOpening():
+		return true
+	}
+	before, after := &wire.ReaderList{}, &wire.ReaderList{}
+	v.get(listKey(filed.List()), before)
+	v.get(listKey(own.List()), after)
+	return !listsAll(before.Principals, after.Principals)
+}
+
 // resumeRefilings has shards rehearse the postponed refilings that are due.
 func (t *txn) resumeRefilings() {
 	for _, repo := range slices.Sorted(maps.Keys(t.refilings.running)) {

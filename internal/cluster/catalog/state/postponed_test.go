@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,4 +113,41 @@ func TestPushesGoOnWhileGoingPublicIsPostponed(t *testing.T) {
 	h.idleFor(postponement)
 	h.refile()
 	require.Equal(t, "c3 c3", h.sees(0, "ann", "bob"))
+}
+
+func TestAPushAwaitsAPostponedRefilingOnlyForNewReaders(t *testing.T) {
+	archive := func() *wire.Command { return changeRepo(&wire.SetRepo{Name: "o/r", Archived: new(true)}) }
+	for name, c := range map[string]struct {
+		before, postponed *wire.Command
+		isSearchable      bool
+	}{
+		"a removal":           {setReaders("o/r", "user:ann", "user:bob"), setReaders("o/r", "user:ann"), true},
+		"private, archived":   {setReaders("o/r", "user:ann"), archive(), true},
+		"public, archived":    {setPublic("o/r"), archive(), true},
+		"a new reader":        {setReaders("o/r", "user:ann"), setReaders("o/r", "user:ann", "user:bob"), false},
+		"a reader's stand-in": {setReaders("o/r", "user:ann", "user:cy"), setReaders("o/r", "user:bob"), false},
+		"turning public":      {setReaders("o/r", "user:ann"), setPublic("o/r"), false},
+	} {
+		h := withFiles(t, 10)
+		h.write(&wire.Batch{}, c.before)
+		h.write(&wire.Batch{}, withoutRoom(c.postponed))
+		require.True(t, h.lastChanges()[0].Postponed, name)
+		push := h.push("o/r", "c2", 0)
+		awaited := &wire.AwaitPushRequest{Repo: h.repo("o/r").Id, PushNumber: 2, Accepted: h.Meta().Epoch, Shards: &wire.PushShards{}}
+		isSearchable := func() (searchable bool) {
+			require.NoError(t, h.Read(func(v *View) (err error) {
+				searchable, err = v.Searchable(awaited)
+				return err
+			}))
+			return searchable
+		}
+		require.False(t, isSearchable(), name)
+		h.publish(push)
+		require.Equal(t, c.isSearchable, isSearchable(), name)
+		require.Equal(t, c.isSearchable, !strings.Contains(h.sees(0, "ann", "bob"), "wait"), name)
+
+		h.idleFor(postponement)
+		h.refile()
+		require.True(t, isSearchable(), name)
+	}
 }

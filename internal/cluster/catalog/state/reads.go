@@ -141,7 +141,7 @@ func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
 	}
 	// Each waiter asks again after every entry, so this reads no row while the push is pending.
 	pending := v.backlog.byRepo[req.Repo]
-	if len(pending) > 0 && pending[0].Commit.Number <= req.PushNumber || v.isRefilingSince(req.Repo, req.Accepted) {
+	if len(pending) > 0 && pending[0].Commit.Number <= req.PushNumber || v.awaitsRefiling(req) {
 		return false, nil
 	}
 	if v.Repo(req.Repo, v.meta.Visible).GetIndexed().GetNumber() >= req.PushNumber && !v.Damaged(req.Repo, v.meta.Visible) {

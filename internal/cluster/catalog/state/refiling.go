@@ -342,10 +342,15 @@ func (t *txn) refilingsInto(opens func(list uint32) bool) (awaited []*wire.Await
 	return awaited
 }
 
-// isRefilingSince reports whether first pages still have a repository as it was filed before an epoch's change.
-func (v *View) isRefilingSince(repo uint32, epoch uint64) bool {
-	for r := range v.refilings.at(max(v.meta.Visible, epoch)) { // A follower may have the change, and not yet the entry that makes it visible.
-		if r.Repo == repo && cmp.Or(r.Since, r.Began) <= epoch {
+// awaitsRefiling reports whether first pages still have a repository as it was filed before a change or a push was accepted.
+// A push is published during a postponed refiling, so it awaits that only for the sake of new readers.
+func (v *View) awaitsRefiling(req *wire.AwaitPushRequest) bool {
+	isPush := req.Shards != nil
+	for r := range v.refilings.at(max(v.meta.Visible, req.Accepted)) { // A follower may have the change, and not yet the entry that makes it visible.
+		if r.Repo != req.Repo || cmp.Or(r.Since, r.Began) > req.Accepted {
+			continue
+		}
+		if !isPush || !r.Postponed || v.hasNewReaders(r) {
 			return true
 		}
 	}
