@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 var bothPlaced = &wire.Map{Placements: []*wire.Placement{{Nodes: []string{"a", "b"}}}}
@@ -159,4 +160,47 @@ func TestAProcessThatIsDownIsChargedNoMoreThanItsTwinsHold(t *testing.T) {
 		twinHolds(100 + 200*growth)
 		require.Equal(t, growth < 4, p.lands("o", 200, 0), growth)
 	}
+}
+
+// holder is a process with a limit of 1,000 bytes.
+type holder struct {
+	name   string
+	used   uint64
+	shards []uint32
+}
+
+// hearOnly has some processes report until they are up to date, and any other is not.
+func (p *twoProcesses) hearOnly(holders ...holder) {
+	for range weighedAfter/time.Second + 1 {
+		for _, h := range holders {
+			report := &wire.NodeReport{Node: &wire.Node{Name: h.name}, TableLimit: 1000, TableRoom: new(1000 - h.used)}
+			for _, shard := range h.shards {
+				report.Replicas = append(report.Replicas, &wire.ReplicaReport{Shard: shard})
+			}
+			p.note(p.now, report, 0)
+		}
+		p.wait(time.Second)
+	}
+}
+
+func TestDeletionsFreeRoomWhileAFullProcessIsDown(t *testing.T) {
+	knownbug.Expect(t, "a process that is down counts as full though its twin has been emptied")
+	p := heardOnce(1000)
+	p.hearOnly(holder{"a", 900, []uint32{0}}, holder{"b", 900, []uint32{0}})
+	p.hearOnly(holder{"b", 0, []uint32{0}})
+	require.True(t, p.lands("o", 300, 0))
+}
+
+func TestAProcessThatIsDownWithTheLargerShardsLimitsPushes(t *testing.T) {
+	knownbug.Expect(t, "a process that is down passes its limit if its shards are the larger ones of its twins")
+	p := heardOnce(1000)
+	p.hearOnly(holder{"a", 0, []uint32{0, 1}})
+	var sizes [2]uint64
+	for push := range uint32(16) {
+		p.hearOnly(holder{"b", sizes[0], []uint32{0, 2}}, holder{"c", sizes[1], []uint32{1, 2}})
+		if p.lands("o", 100, push%2) {
+			sizes[push%2] += 100
+		}
+	}
+	require.LessOrEqual(t, sizes[0]+sizes[1], uint64(1000))
 }
