@@ -256,6 +256,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A gateway with no range stayed bypassed](a-spare-gateway-stayed-bypassed.md)
 - [A huge repository's refiling held up its rank, its new readers and its pushes](refilings-held-readers-pushes-and-ranks.md)
 - [A push waited for a postponed refiling](a-push-waited-for-a-postponed-refiling.md)
+- [Members of a replaced team wait for a postponed refiling](a-replaced-team-waits-for-a-refiling.md)
 - [A new leader published past the slower twin](a-new-leader-passed-the-slower-twin.md)
 - [A panic in a push's work would have ended the gateway](a-panic-in-a-push-ended-the-gateway.md)
 - [A push that named its blobs went 40 times past the room for files](named-blobs-passed-the-room-for-files.md)

@@ -151,3 +151,13 @@ func TestAPushAwaitsAPostponedRefilingOnlyForNewReaders(t *testing.T) {
 		require.True(t, isSearchable(), name)
 	}
 }
+
+func TestAReaderWhoseTeamIsReplacedDoesNotWaitForAPostponedRefiling(t *testing.T) {
+	knownbug.Expect(t, "a reader who leaves the team that a repository is filed under waits as a new one does")
+	h := withFiles(t, 10)
+	h.write(&wire.Batch{}, setTeam("old", "bob"), setTeam("new", "bob"), setReaders("o/r", "team:old"))
+	h.write(&wire.Batch{}, withoutRoom(setReaders("o/r", "team:new")))
+	require.Equal(t, "c1", h.sees(0, "bob"))
+	h.write(&wire.Batch{}, setTeam("old"))
+	require.Equal(t, "c1", h.sees(0, "bob"), "once the old team is empty")
+}
