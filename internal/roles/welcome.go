@@ -71,7 +71,10 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 		<-ctx.Done()
 		return nil
 	}
-	return gitpush.Follow(ctx, gitpush.FollowConfig{Client: admin, Paths: u.paths, Refs: u.refs, Progress: u.cmd.ErrOrStderr(), Log: u.log, Indexed: printLink})
+	return gitpush.Follow(ctx, gitpush.FollowConfig{
+		Client: admin, Paths: u.paths, Refs: u.refs, LinksFile: filepath.Join(u.data, "links.json"),
+		Progress: u.cmd.ErrOrStderr(), Log: u.log, Indexed: printLink,
+	})
 }
 
 // finishUpgrade spares the user of `spur up` that step, since all of its processes run one binary.

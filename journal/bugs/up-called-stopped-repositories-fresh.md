@@ -13,4 +13,4 @@
 **Tests.** `TestARepositoryIsStaleWhileItsLinkLeadsElsewhere`, `TestARenamedRepositoryIsStaleWhileItsPathIsAway` and `TestMoreRepositoriesAreStaleThanOneReportHolds`.
 
 **Cost.** None. The link's new folder is still another source, so the old files stay until it is pushed with `--repo`.
-A tester showed that it is fresh again after a rename, or after a restart if the old folder still exists. Those are open.
+A tester showed that it was [fresh again after a rename or a restart](a-repointed-link-was-forgotten.md).

@@ -40,6 +40,8 @@ type FollowConfig struct {
 	// Paths are as for Discover.
 	Paths []string
 	Refs  Selection
+	// LinksFile, if set, keeps where links have led from one run to the next.
+	LinksFile string
 	// Progress takes the summary of the first pass, and its progress bar if it is a terminal.
 	Progress io.Writer
 	Log      *slog.Logger
@@ -84,6 +86,7 @@ func (f *follower) look(ctx context.Context) (pause time.Duration) {
 
 func (f *follower) update(ctx context.Context, changed []*Source) {
 	f.push(ctx, changed)
+	f.saveLinks()
 	f.withdrawOutdated(ctx)
 	f.reportStopped(ctx)
 }
@@ -93,6 +96,8 @@ type follower struct {
 	now func() time.Time
 	// known is by path.
 	known map[string]*followed
+	// links is what LinksFile has.
+	links map[string]string
 	// askedAt is when the server was last asked what it has, and nested was last cleared.
 	askedAt time.Time
 	nested  nestedRepos
@@ -119,6 +124,8 @@ type followed struct {
 	renamedTo string
 	// linkedTo is the place to which its path led at its last push, if a link now leads it elsewhere.
 	linkedTo string
+	// goneFrom is the place of the repository that has its name, if that is a folder which is gone.
+	goneFrom string
 	// failure is the last error logged, and retry the time to try again.
 	failure string
 	retry   time.Time
@@ -139,6 +146,7 @@ func (f *follower) start(ctx context.Context) error {
 		return err
 	}
 	_ = found.findUnreached(ctx, f.Client) // If the server is away, the pushes say so.
+	f.recallLinks()
 	f.recallLeftOut(ctx, found)
 	f.first(ctx, found)
 	return nil
@@ -180,8 +188,9 @@ func (f *follower) push(ctx context.Context, sources []*Source) {
 func (f *follower) first(ctx context.Context, found Found) {
 	began := time.Now()
 	for _, source := range found.Sources {
-		f.known[source.Path] = &followed{source: source}
+		f.known[source.Path] = f.firstState(source)
 	}
+	f.noteAbandoned(found.places())
 	indexed, wanted := 0, 0
 	found.PushAll(ctx, f.Client, Options{Refs: f.Refs, Wait: true}, f.Progress, func(source *Source, result Result, err error) {
 		if !errors.Is(err, ErrNoRest) {
@@ -192,6 +201,7 @@ func (f *follower) first(ctx context.Context, found Found) {
 		}
 		source.refMemory.Log(f.Log, source.Name, RefOutcome{LeftOut: result.LeftOut})
 	})
+	f.saveLinks()
 	if ctx.Err() != nil {
 		return
 	}
@@ -283,32 +293,34 @@ func (f *follower) compare(ctx context.Context) {
 }
 
 func (s *followed) hasLedTo(place string) bool {
-	return place == s.source.Origin.Place || (place != "" && place == s.linkedTo)
+	return place == s.source.Origin.Place || (place != "" && (place == s.linkedTo || place == s.goneFrom))
 }
 
-// replacedBy returns the state of another source at the same path. s is nil if there was none.
+// replacedBy returns the state of another source at the same path.
 func (s *followed) replacedBy(source *Source) *followed {
-	next := &followed{source: source}
-	if s != nil {
-		next.linkedTo = cmp.Or(s.linkedTo, s.source.Origin.Place)
-	}
-	return next
+	return &followed{source: source, linkedTo: cmp.Or(s.linkedTo, s.source.Origin.Place)}
 }
 
 // changed returns the sources that need a push. It doesn't call the server.
 func (f *follower) changed(ctx context.Context) []*Source {
 	found, _ := discover(ctx, readable(f.Paths), f.nested) // A path that can't be read now may be back for the next pass.
-	f.noteMissed(ctx, found.places())
+	reached := found.places()
+	f.noteMissed(ctx, reached)
 	var changed []*Source
 	for _, source := range found.Sources {
 		state := f.known[source.Path]
-		if state == nil || state.source.Origin != source.Origin || state.source.IsGit() != source.IsGit() {
+		switch {
+		case state == nil:
+			f.known[source.Path] = f.firstState(source)
+			changed = append(changed, source)
+		case state.source.Origin != source.Origin || state.source.IsGit() != source.IsGit():
 			f.known[source.Path] = state.replacedBy(source)
 			changed = append(changed, source)
-		} else if state.due(ctx, f.Refs) {
+		case state.due(ctx, f.Refs):
 			changed = append(changed, state.source)
 		}
 	}
+	f.noteAbandoned(reached)
 	return changed
 }
 

@@ -20,8 +20,14 @@ import (
 	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
+// dataOf has a folder for each server, which its followers share as the runs of one `spur up` do.
+var dataOf sync.Map
+
 func newFollower(t *testing.T, s *pushtest.Server, paths ...string) *follower {
 	f := &follower{FollowConfig: FollowConfig{Client: s.Client, Paths: paths, Progress: io.Discard, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}, now: time.Now}
+	data, _ := dataOf.LoadOrStore(s, t.TempDir())
+	t.Cleanup(func() { dataOf.Delete(s) })
+	f.LinksFile = filepath.Join(data.(string), "links.json")
 	require.NoError(t, f.start(t.Context()))
 	return f
 }

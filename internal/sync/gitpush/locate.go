@@ -56,6 +56,12 @@ func (p *pusher) locate(ctx context.Context) error {
 	if len(own) > 0 {
 		return p.takeName(ctx, own)
 	}
+	for _, repo := range byFolder[FolderOf(p.source.abandoned)] {
+		if repo.Origin.Place == p.source.abandoned {
+			p.source.Name = repo.Name // Check refuses it, as it would without a rename.
+			return nil
+		}
+	}
 	name := p.source.Name
 	if err := p.followRenames(ctx, names); err != nil || p.source.Name != name {
 		return err

@@ -34,6 +34,8 @@ type Source struct {
 	listing   *listing
 	// isFollowed says that a push which is refused will be tried again soon.
 	isFollowed bool
+	// abandoned is the place that a link at its path has left, unless that is followed by another path. Otherwise it is "".
+	abandoned string
 	// lastBranch is the whole name of the branch that its last push found it on, or "".
 	lastBranch string
 }

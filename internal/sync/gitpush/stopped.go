@@ -31,10 +31,10 @@ func (f *follower) hasOwnRepo(ctx context.Context, state *followed) bool {
 	if err != nil {
 		return false
 	}
-	// A restart forgets where a link led. But no one keeps a repository fresh from a folder that is gone.
+	// An earlier release didn't save where a link led. But no one keeps a repository fresh from a folder that is gone.
 	place := repo.Origin.Place
 	if _, isCut := stemOf(place); FolderOf(place) != "" && !isCut && !IsElsewhere(place) && !isStillThere(FolderOf(place)) {
-		state.linkedTo = place
+		state.goneFrom = place
 	}
 	return state.hasLedTo(place)
 }

@@ -88,7 +88,6 @@ func TestAFileThatALinksNewFolderLacksIsWithdrawn(t *testing.T) {
 }
 
 func TestARepositoryWhoseLinkLeadsElsewhereIsStaleAfterARestart(t *testing.T) {
-	knownbug.Expect(t, "a restart forgets that a link has left a folder which still exists")
 	s, app := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "app"), pushtest.Files{"1/a": "1", "2/a": "2"})
 	link := app.Join("current")
 	for _, release := range []string{"1", "2"} {
@@ -100,7 +99,6 @@ func TestARepositoryWhoseLinkLeadsElsewhereIsStaleAfterARestart(t *testing.T) {
 }
 
 func TestARenamedRepositoryIsStaleWhileItsLinkLeadsElsewhere(t *testing.T) {
-	knownbug.Expect(t, "a link's new folder gets a second repository if the first was renamed")
 	s, app := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "app"), pushtest.Files{"1/a": "1", "2/a": "2"})
 	link := app.Join("current")
 	repoint(t, link, "1")
