@@ -11,6 +11,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [`spur up` called some stopped repositories fresh](up-called-stopped-repositories-fresh.md)
 - [A Gitea was asked without git's login](a-gitea-was-asked-without-gits-login.md)
 - [`spur up` forgot where a link had led](a-repointed-link-was-forgotten.md)
+- [A shared folder keeps its old files once its link leads elsewhere](a-repointed-link-kept-its-old-files.md)
+- [A sync that had lost its right stopped the others after each `--repo`](an-overruled-sync-stopped-the-others-again.md)
 - [A rewrite of the author's address was refused](a-rewrite-of-addresses-was-refused.md)
 - [A fork took a URL whose Gitea could have told](a-gitea-was-not-asked-for-its-id.md)
 - [A sync forgot that it had refused a fork](a-refused-fork-was-forgotten.md)

@@ -42,6 +42,9 @@ func noteUsersWord(f *facts) action {
 	if isOverruled || f.takeOver {
 		known.doubts = doubts{}
 	}
+	if isOverruled && f.repo.Origin.Doubted == "" {
+		known.SharedDoubt = "" // Its next doubt is shared only if it is in step.
+	}
 	if doubtedAt == "" {
 		known.RefusedRef, known.RefusedAt, known.DoubtEpoch = "", "", 0
 	}

@@ -375,7 +375,6 @@ func TestASyncThatLosesItsRightStopsNoOther(t *testing.T) {
 }
 
 func TestASyncThatWasOverruledStopsNoOtherAgain(t *testing.T) {
-	knownbug.Expect(t, "a sync with no right stops the others again after each --repo")
 	w, repo, weakPass := withSyncThatLostItsRight(t)
 	weakPass()
 	repo.Commit(files{"a": "2"})
