@@ -712,7 +712,7 @@ components:
         held: {type: string, description: The commit that it had when it was last emptied.}
         branch: {type: string, description: A hash of the indexed branch's name.}
         remote: {type: string, description: "A hash of the remote of the clone that was pushed, or of a plain folder's inode and birth."}
-        doubted: {type: string, description: The commit that it had when a sync saw a sign of a fork at its place. It is refused until an upgrade is finished.}
+        doubted: {type: string, description: The commit that it had when a sync saw a sign of a fork at its place. A sync that wasn't in step gives 12 digits of it. It is refused until an upgrade is finished.}
     Version: {type: string, description: "For If-Match. The ETag is this, in quotes."}
     Readers: {type: array, items: {type: string, pattern: "^(user|team):.+"}}
 

@@ -38,6 +38,7 @@ type Notes struct {
 	// For a plain folder it is that of the folder's inode and birth, which tell it from another at the same path.
 	Remote string `json:"remote,omitempty"`
 	// Doubted is the commit that it had when a sync saw a sign of a fork at its place. Until that is cleared, every sync holds back what is new there.
+	// If that sync wasn't in step, it gives only the first 12 digits, which bind no sync that has pushed it before.
 	Doubted string `json:"doubted,omitempty"`
 }
 

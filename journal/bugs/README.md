@@ -13,6 +13,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [`spur up` forgot where a link had led](a-repointed-link-was-forgotten.md)
 - [A shared folder keeps its old files once its link leads elsewhere](a-repointed-link-kept-its-old-files.md)
 - [A sync that had lost its right stopped the others after each `--repo`](an-overruled-sync-stopped-the-others-again.md)
+- [The doubt of a sync that was new or behind was lost](a-new-syncs-doubt-was-lost.md)
+- [A late webhook vouched for a refused fork](a-late-webhook-vouched-for-a-fork.md)
 - [A rewrite of the author's address was refused](a-rewrite-of-addresses-was-refused.md)
 - [A fork took a URL whose Gitea could have told](a-gitea-was-not-asked-for-its-id.md)
 - [A sync forgot that it had refused a fork](a-refused-fork-was-forgotten.md)

@@ -14,7 +14,7 @@
 | Use `former`, which needs no new field | Not built. Naming such a repository deletes its refs, and a doubt must delete nothing |
 | A flag | Built first. But an old record whose own doubt had ended would clear a later one, so the note holds the commit |
 
-A tester found that the first version froze a healthy sync, after one run by hand with a weak login or with old `--data`. Now only a record that has pushed the doubted commit shares its doubt (`TestASyncThatIsNotInStepStopsNoOther`). One that was in step, and then loses its right on the host, still stops the others.
+A tester found that the first version froze a healthy sync, after one run by hand with a weak login or with old `--data`. So only a record that has pushed the doubted commit binds every other (`TestASyncThatIsNotInStepStopsNoOther`), and any other's doubt is [weak](a-new-syncs-doubt-was-lost.md). One that was in step, and then loses its right on the host, still stops the others.
 
 **Tests.** `TestARefusedForkStaysRefusedByASyncWithNewData`, `TestASyncWithNewDataKnowsThatAURLWasAbsent`, `TestAnOlderRecordOverrulesNoRefusal` and `TestARestoreOverrulesNoRefusal`. `TestADoubtThatHasEndedStopsNoSyncWithNewData` guards ordinary work.
 

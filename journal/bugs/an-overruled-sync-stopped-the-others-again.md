@@ -6,7 +6,7 @@
 
 **Cause.** A record that had shared one doubt shared the next too, though it was no longer in step.
 
-**Fix.** It forgets that it has shared a doubt, once the user has overruled that.
+**Fix.** It forgets that it has shared a doubt, once the user has overruled that. So its next is [weak](a-new-syncs-doubt-was-lost.md).
 
 **Test.** `TestASyncThatWasOverruledStopsNoOtherAgain`.
 

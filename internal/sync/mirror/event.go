@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/sync/git"
 )
 
 // event says that something happened to a repository, or to a group of them.
@@ -20,6 +22,8 @@ type event struct {
 	path, from string
 	// id is the host's own, if it gives one.
 	id string
+	// commit is the one that it says was pushed, or "".
+	commit string
 	// digest is the hash of its payload.
 	digest string
 	// group says that path and from are those of a group, with all the repositories under it.
@@ -35,6 +39,9 @@ type event struct {
 
 // payload has the fields of every host's events.
 type payload struct {
+	// A push at GitHub, Gitea or GitLab.
+	After string `json:"after"`
+
 	// GitHub, Gitea and Bitbucket.
 	Action     string     `json:"action"`
 	Repository repository `json:"repository"`
@@ -126,6 +133,9 @@ func parseEvent(header http.Header, body []byte) (event, error) {
 		id:   cmp.Or(p.Repository.UUID, p.Repository.ID.String(), p.Project.ID.String(), p.ProjectID.String()),
 	}
 	e.from, e.private = p.oldPath(), p.private()
+	if git.IsID(p.After) {
+		e.commit = p.After
+	}
 	kind := cmp.Or(header.Get("X-GitHub-Event"), header.Get("X-Gitea-Event"))
 	switch cmp.Or(p.EventName, header.Get("X-Event-Key"), kind+" "+p.Action) {
 	case "repository created", "project_create", "repo:created":
@@ -270,8 +280,15 @@ func (e event) noteAlive(t target, known *state) {
 	case retired:
 		news.Fate = ""
 	}
-	if e.hasID(*known) {
-		news.MovedTo, known.AbsentAt, known.WasGone = "", "", false
+	if !e.hasID(*known) {
+		return
+	}
+	news.MovedTo = ""
+	switch {
+	case e.commit == "":
+		known.endAbsence()
+	case known.AbsentAt != "":
+		known.Vouched = e.commit // It may be from before the absence, if its first delivery failed.
 	}
 }
 

@@ -64,3 +64,34 @@ func TestARepeatedWebhookVouchesForNoFork(t *testing.T) {
 	w.tell(w.open(), eventOf(1, "push", "first"))
 	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
 }
+
+// withHeardOriginal has refused the commit that came after an absence. Before that, a webhook gave the id 1.
+func withHeardOriginal(t *testing.T) (*world, *mirror.Mirror, pushtest.Dir) {
+	w, repo := mirroredWithBranch(t)
+	m := w.open()
+	w.tell(m, eventOf(1, "push", "first"))
+	m.Close()
+	w.withRefusedFork(repo)
+	return w, w.open(), repo
+}
+
+func TestAWebhookOfAPushVouchesOnlyForItsOwnCommit(t *testing.T) {
+	w, m, repo := withHeardOriginal(t)
+	w.tell(m, eventOf(1, "push", repo.Git("rev-parse", "HEAD~")))
+	require.Error(t, m.Once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+
+	w.tell(m, eventOf(1, "push", repo.Git("rev-parse", "HEAD")))
+	require.NoError(t, m.Once())
+	m.Close()
+	w.loseCache()
+	repo.Commit(files{"a": "later"})
+	w.syncsTo("o/r", files{"a": "later"})
+}
+
+func TestALateWebhookThatNamesNoCommitVouchesForNoFork(t *testing.T) {
+	knownbug.Expect(t, "a late webhook of the original that names no commit ends the refusal of a fork")
+	w, m, _ := withHeardOriginal(t)
+	w.tell(m, eventOf(1, "project_update", ""))
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}

@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -43,7 +44,7 @@ func noteUsersWord(f *facts) action {
 		known.doubts = doubts{}
 	}
 	if isOverruled && f.repo.Origin.Doubted == "" {
-		known.SharedDoubt = "" // Its next doubt is shared only if it is in step.
+		known.SharedDoubt = "" // Its next doubt is weak unless it is in step.
 	}
 	if doubtedAt == "" {
 		known.RefusedRef, known.RefusedAt, known.DoubtEpoch = "", "", 0
@@ -60,7 +61,7 @@ func (f *facts) hasRefusedRef() bool {
 // noteAbsence sets state.AbsentAt.
 func noteAbsence(f *facts) action {
 	if f.repo != nil && git.IsAbsent(f.fetched.err) {
-		f.known.AbsentAt = f.beginDoubt()
+		f.known.AbsentAt, f.known.Vouched = f.beginDoubt(), ""
 	}
 	return nil
 }
@@ -84,8 +85,10 @@ func requireUnchangedReturn(f *facts) action {
 	refs, err := f.refPlan()
 	isUnchanged := err == nil && len(refs.Push) == 0 && f.fetched.head == f.known.AbsentAt
 	isHarmless := f.needsNoProofOfReturn()
-	if isUnchanged && (isHarmless || !f.known.WasGone) {
-		f.known.AbsentAt, f.known.WasGone = "", false
+	// A fork has the indexed commit too.
+	isVouched := f.known.Vouched != "" && f.known.Vouched == f.fetched.head && f.fetched.head != f.known.AbsentAt
+	if isVouched || (isUnchanged && (isHarmless || !f.known.WasGone)) {
+		f.known.endAbsence()
 	}
 	if f.known.AbsentAt == "" || isHarmless {
 		return nil
@@ -104,6 +107,7 @@ func shareDoubt(f *facts) action {
 	}
 	origin, lasts := f.repo.Origin, known.doubtedAt() != ""
 	switch {
+	case lasts && isWeak(known.SharedDoubt) && !isWeak(origin.Doubted): // The server's binds more.
 	case lasts:
 		origin.Doubted = known.SharedDoubt
 	case origin.Doubted == known.SharedDoubt:
@@ -120,14 +124,22 @@ func shareDoubt(f *facts) action {
 
 // obeySharedDoubt is for a record that didn't see the sign, and so can't see it go.
 func obeySharedDoubt(f *facts) action {
-	if f.repo == nil || f.repo.Origin.Doubted == "" || f.known.SharedDoubt != "" || !gitpush.MayBe(f.repo.Origin, f.origin) {
+	if f.repo == nil || !gitpush.MayBe(f.repo.Origin, f.origin) {
 		return nil
 	}
-	if !f.needsNoProofOfReturn() {
+	known, doubted := &f.known, f.repo.Origin.Doubted
+	if known.Ancestor == "" || doubted == "" {
+		known.BeganUnder = doubted
+	}
+	if doubted == "" || doubted == known.SharedDoubt {
+		return nil
+	}
+	isBound := !isWeak(doubted) || doubted == known.BeganUnder
+	if isBound && !f.needsNoProofOfReturn() {
 		return f.holdBack("a sync has seen signs of another repository at its URL")
 	}
-	if f.takeOver || (f.pushed != nil && f.pushed.commit != f.repo.Origin.Doubted) {
-		f.known.SharedDoubt = f.repo.Origin.Doubted // That ends it, as it would the record's own.
+	if f.takeOver || (f.pushed != nil && !strings.HasPrefix(f.pushed.commit, doubted)) {
+		known.SharedDoubt = doubted // That ends it, as it would the record's own.
 	}
 	return shareDoubt(f)
 }

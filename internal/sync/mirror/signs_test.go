@@ -386,3 +386,101 @@ func TestASyncThatWasOverruledStopsNoOtherAgain(t *testing.T) {
 		w.syncsTo("o/r", files{"a": text})
 	}
 }
+
+func TestAWeakRunAndItsRetryStopNoOtherSync(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.pass()
+	w.spur.Share("o/r")
+	usual := w.config.Data
+	w.config.Data = t.TempDir()
+	w.answerWith(http.NotFound)
+	require.Error(t, w.once())
+	w.openHost()
+	w.pass()
+	w.pass()
+
+	w.config.Data = usual
+	repo.Commit(files{"a": "2"})
+	w.syncsTo("o/r", files{"a": "2"})
+	w.config.Data = t.TempDir()
+	repo.Commit(files{"a": "3"})
+	w.syncsTo("o/r", files{"a": "3"})
+}
+
+func TestASyncWithNewDataHeedsTheDoubtOfOneThatWasNotInStep(t *testing.T) {
+	for name, isNew := range map[string]bool{"it was new": true, "it was behind": false} {
+		t.Run(name, func(t *testing.T) {
+			w, repo := mirroredWithBranch(t)
+			w.pass()
+			w.spur.Share("o/r")
+			repo.Commit(files{"a": "2"})
+			first := w.config.Data
+			w.config.Data = t.TempDir()
+			w.pass()
+			if w.config.Data = first; isNew {
+				w.loseCache()
+			}
+			w.answerWith(http.NotFound)
+			require.Error(t, w.once())
+
+			w.openHost()
+			w.config.Data = t.TempDir()
+			w.pass() // A fork begins at its original's commit.
+			w.requireRefusedUntilNamed(repo)
+		})
+	}
+}
+
+func TestASyncThatIsNotInStepWeakensNoDoubt(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.pass()
+	first := w.config.Data
+	w.config.Data = t.TempDir()
+	w.withRefusedFork(repo)
+	w.config.Data = t.TempDir()
+	w.answerWith(http.NotFound)
+	require.Error(t, w.once())
+	w.openHost()
+	w.config.Data = first
+	w.requireRefusedUntilNamed(repo)
+}
+
+func TestARunningSyncWithNewDataTakesNoRepositoryBackFromItsNewURL(t *testing.T) {
+	w, repo := mirroredWithBranch(t)
+	w.host.Git("clone", "--mirror", "o/r", "o/moved")
+	w.withRefusedFork(repo)
+	usual := w.config
+	w.config.Sources, w.config.Repo, w.config.IsService, w.config.Data = []string{w.url + "/o/r"}, "o/r", true, t.TempDir()
+	service := w.open()
+	require.Error(t, service.Once())
+	w.config = usual
+	w.nameOnce("o/r", "o/moved")
+	require.Error(t, service.Once())
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}
+
+func TestASyncThatStartsWithNewDataTakesNoRepositoryBackFromItsNewURL(t *testing.T) {
+	knownbug.Expect(t, "a sync that starts with --repo and new --data takes its repository back from a new URL")
+	w, repo := mirroredWithBranch(t)
+	w.host.Git("clone", "--mirror", "o/r", "o/moved")
+	w.withRefusedFork(repo)
+	w.nameOnce("o/r", "o/moved")
+	w.config.Sources, w.config.Repo, w.config.IsService, w.config.Data = []string{w.url + "/o/r"}, "o/r", true, t.TempDir()
+	_ = w.once()
+	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+}
+
+// TestAnOlderSyncHeedsTheDoubtOfANewOne has the inputs of TestASyncThatIsNotInStepStopsNoOther, since a weak login looks like an absence.
+func TestAnOlderSyncHeedsTheDoubtOfANewOne(t *testing.T) {
+	knownbug.Expect(t, "an older sync follows a fork that only a new one has seen signs of")
+	w, repo := mirroredWithBranch(t)
+	w.pass()
+	w.spur.Share("o/r")
+	usual := w.config.Data
+	w.config.Data = t.TempDir()
+	w.answerWith(http.NotFound)
+	require.Error(t, w.once())
+	w.openHost()
+	w.config.Data = usual
+	w.requireRefusedUntilNamed(repo)
+}

@@ -29,6 +29,8 @@ type state struct {
 	doubts
 	// SharedDoubt is the Notes.Doubted that stands for those on the server, and ends with them. Any other is another record's.
 	SharedDoubt string `json:"shared_doubt,omitempty"`
+	// BeganUnder is the Notes.Doubted that the server had at its first push, until that is cleared.
+	BeganUnder string `json:"began_under,omitempty"`
 	// Replaces is the place that its line in the list had before.
 	Replaces string `json:"replaces,omitempty"`
 	// ListedAs is the name that its path in an organisation last gave it.
@@ -50,6 +52,8 @@ type doubts struct {
 	AbsentAt string `json:"absent_at,omitempty"`
 	// WasGone says that no outage of its host explained that.
 	WasGone bool `json:"was_gone,omitzero"`
+	// Vouched is a commit that a webhook with the repository's id has named since.
+	Vouched string `json:"vouched,omitempty"`
 	// Signs are those of the repository that was pushed. UnlikeAt is the commit that the server had when they ceased to match.
 	Signs    signs  `json:"signs,omitzero"`
 	UnlikeAt string `json:"unlike_at,omitempty"`
@@ -68,16 +72,29 @@ type doubts struct {
 // doubtedAt is the commit that the server had when a doubt began, or "" if there is none.
 func (d doubts) doubtedAt() string { return cmp.Or(d.AbsentAt, d.UnlikeAt) }
 
+func (d *doubts) endAbsence() { d.AbsentAt, d.WasGone, d.Vouched = "", false, "" }
+
 // precedeRestore reports a doubt that began before the last restore of a cluster that is now at an epoch.
 func (d doubts) precedeRestore(epoch int64) bool {
 	return d.doubtedAt() != "" && d.DoubtEpoch != 0 && epoch-d.DoubtEpoch >= wire.GenerationGap
 }
 
-// offerDoubt has its doubt shared, if the record was in step until then. Another may only have a weak login, or old signs.
+// weakDigits is how much of the commit a weak doubt gives in Notes.Doubted. That comes from a record that wasn't in step when its doubt
+// began, which may only have a weak login, or old signs. So it binds only records that are newer than it, and have seen nothing themselves.
+const weakDigits = 12
+
+func isWeak(doubted string) bool { return len(doubted) <= weakDigits }
+
+// offerDoubt has its doubt shared. One that began weak stays so.
 func (s *state) offerDoubt() {
-	wasInStep := s.Commit == s.doubtedAt() && !s.IsCopied
-	if wasInStep || s.SharedDoubt != "" {
-		s.SharedDoubt = s.doubtedAt()
+	at := s.doubtedAt()
+	wasInStep := s.Commit == at && !s.IsCopied
+	if s.SharedDoubt != "" {
+		wasInStep = !isWeak(s.SharedDoubt)
+	}
+	s.SharedDoubt = at
+	if !wasInStep {
+		s.SharedDoubt = at[:min(len(at), weakDigits)]
 	}
 }
 

@@ -82,8 +82,9 @@ func (s *step) take(ctx context.Context, rules []rule) error {
 	}
 	// A service's --repo was given for what was at the URL then.
 	hasHadEffect := s.known.Ancestor != "" || (s.repo != nil && s.repo.Origin.Place == s.origin.Place)
-	if s.config.IsService && hasHadEffect {
+	if s.takeOver && s.config.IsService && hasHadEffect {
 		s.takeOver, s.id.TakeOver = false, false
+		s.target.from.mayTakeOver.Store(false)
 	}
 	if err := s.inheritDoubts(); err != nil {
 		return err
