@@ -10,6 +10,9 @@
 
 The question now takes git's proxy, authorities and client certificate for that URL, and skips the check of the host where git does. Go's own choice of a proxy has `HTTP_PROXY`, which git ignores, so a login could pass a proxy that git's never did.
 
+A tester then found that a login from `url.insteadOf` still kept the question from being asked, and that an empty `http_proxy`, or a dot in `no_proxy`, was read unlike git does. Those are mended.
+
 **Tests.** `TestAGiteaIsAskedWithTheLoginThatGitSends`, `TestAGiteaIsAskedWithGitsOwnCertificates`, `TestATransportHasTheProxyThatGitHas`, `TestATransportHasTheCertificatesThatGitHas` and `TestALoginThatWentToAnotherHostIsNotTheRemotes`.
 
 **Cost.** One more listing for each question to such a Gitea, or to one whose API refuses the login. Each request has its own 5 s, and finding a login has 15 s. Each question runs `git config`, and each request opens a connection. An API that needs more, such as an encrypted key or another header, still gives no id.
+It goes straight to `localhost` even if git has a proxy for that, ignores `http.curloptResolve`, and checks the certificate in place of a pinned key.

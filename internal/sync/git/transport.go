@@ -44,16 +44,29 @@ func (r Repo) httpSettings(ctx context.Context, remote string) httpSettings {
 
 // proxy reads the variables that git does. Go's own choice has HTTP_PROXY, which would see a login that git doesn't send it.
 func (s httpSettings) proxy(isSecure bool) func(*http.Request) (*url.URL, error) {
-	usual := os.Getenv("http_proxy")
-	if isSecure {
-		usual = cmp.Or(os.Getenv("https_proxy"), os.Getenv("HTTPS_PROXY"))
-	}
 	address, isSet := s["http.proxy"]
-	if !isSet {
-		address = cmp.Or(usual, os.Getenv("all_proxy"), os.Getenv("ALL_PROXY"))
+	switch {
+	case isSet:
+	case isSecure:
+		address = firstSet("https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY")
+	default:
+		address = firstSet("http_proxy", "all_proxy", "ALL_PROXY")
 	}
-	config := httpproxy.Config{HTTPProxy: address, HTTPSProxy: address, NoProxy: cmp.Or(os.Getenv("no_proxy"), os.Getenv("NO_PROXY"))}
+	config := httpproxy.Config{HTTPProxy: address, HTTPSProxy: address}
+	for host := range strings.FieldsSeq(strings.ReplaceAll(firstSet("no_proxy", "NO_PROXY"), ",", " ")) {
+		config.NoProxy += strings.TrimPrefix(host, ".") + "," // To git, .example covers example too.
+	}
 	return func(request *http.Request) (*url.URL, error) { return config.ProxyFunc()(request.URL) }
+}
+
+// firstSet counts an empty variable as set.
+func firstSet(variables ...string) string {
+	for _, name := range variables {
+		if value, isSet := os.LookupEnv(name); isSet {
+			return value
+		}
+	}
+	return ""
 }
 
 func (s httpSettings) tls() *tls.Config {

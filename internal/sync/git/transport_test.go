@@ -30,6 +30,7 @@ func TestATransportHasTheProxyThatGitHas(t *testing.T) {
 		{secure, "", "HTTPS_PROXY", "a:1", "http://a:1"},
 		{secure, "[http]\nproxy = b:2", "https_proxy", "a:1", "http://b:2"},
 		{secure, "[http]\nproxy = b:2", "no_proxy", "git.example", none},
+		{secure, "[http]\nproxy = b:2", "no_proxy", "other.example .git.example", none},
 		{plain, "[http \"http://git.example\"]\nproxy =", "http_proxy", "a:1", none},
 		{plain, "[http \"http://other.example\"]\nproxy = b:2", "http_proxy", "a:1", "http://a:1"},
 	} {
@@ -78,4 +79,13 @@ func TestATransportHasTheCertificatesThatGitHas(t *testing.T) {
 		}
 		require.Equal(t, want, status, settings)
 	}
+}
+
+func TestAnEmptyVariableTurnsTheProxyOff(t *testing.T) {
+	unsetenv(t, "no_proxy", "NO_PROXY")
+	t.Setenv("all_proxy", "a:1")
+	t.Setenv("http_proxy", "")
+	proxy, err := httpSettings{}.proxy(false)(httptest.NewRequest(http.MethodGet, "http://git.example/", nil))
+	require.NoError(t, err)
+	require.Nil(t, proxy)
 }

@@ -103,6 +103,7 @@ func TestAGiteaIsAskedWithTheLoginThatGitSends(t *testing.T) {
 	for name, home := range map[string]files{
 		".netrc":           {".netrc": "machine 127.0.0.1 login bot password secret\n"},
 		"http.extraHeader": {"gitconfig": "[http]\nextraHeader = AUTHORIZATION: " + login},
+		"url.insteadOf":    {"gitconfig": "[url \"http://bot:secret@127.0.0.1\"]\ninsteadOf = http://127.0.0.1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newSerialWorld(t)

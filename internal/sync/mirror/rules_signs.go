@@ -81,9 +81,15 @@ func (s *step) identify(ctx context.Context) string {
 	remote, at := s.target.clone(ctx), cmp.Or(s.fetched.signs.Redirect, s.target.remote.url)
 	return s.identifier.Identify(ctx, forge.Question{
 		URL: at, WasAnswered: s.known.ID != "", Transport: remote.TransportFor,
-		IsDirect: func() bool { return remote.ExpandURL(ctx, at) == at },
+		IsDirect: func() bool { return isSameAddress(remote.ExpandURL(ctx, at), at) },
 		Logins:   []func(context.Context, string) string{remote.LoginFor, remote.LoginSentTo},
 	})
+}
+
+// isSameAddress passes over a login that git's url.insteadOf has added.
+func isSameAddress(expanded, plain string) bool {
+	r, err := parseRemote(expanded)
+	return expanded == plain || (err == nil && r.url == plain)
 }
 
 // whyUnlike says how the signs differ from those of the repository that was pushed. It returns "" if they match.
