@@ -6,7 +6,7 @@
 
 **Cause.** Any webhook with the original's id ended the doubt, however old it was.
 
-**Fix.** One that names a commit in `after` ends it only if the default branch is at that commit, and it isn't the indexed one.
+**Fix.** One that names a commit in `after` ends it only if the default branch is at that commit, and it isn't the indexed one. The first version kept one commit, and a tester showed that another branch's event replaced it before the fetch. It keeps 64.
 
 **Test.** `TestAWebhookOfAPushVouchesOnlyForItsOwnCommit`.
 

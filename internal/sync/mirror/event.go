@@ -288,7 +288,7 @@ func (e event) noteAlive(t target, known *state) {
 	case e.commit == "":
 		known.endAbsence()
 	case known.AbsentAt != "":
-		known.Vouched = e.commit // It may be from before the absence, if its first delivery failed.
+		known.vouch(e.commit) // It may be from before the absence, if its first delivery failed.
 	}
 }
 

@@ -3,6 +3,7 @@ package mirror_test
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,7 +82,10 @@ func TestAWebhookOfAPushVouchesOnlyForItsOwnCommit(t *testing.T) {
 	require.Error(t, m.Once())
 	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
 
+	w.answerWith(refusals["401"]) // So the next event comes before any fetch.
 	w.tell(m, eventOf(1, "push", repo.Git("rev-parse", "HEAD")))
+	w.tell(m, eventOf(1, "push", strings.Repeat("0", 40)))
+	w.openHost()
 	require.NoError(t, m.Once())
 	m.Close()
 	w.loseCache()

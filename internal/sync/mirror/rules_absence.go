@@ -86,7 +86,7 @@ func requireUnchangedReturn(f *facts) action {
 	isUnchanged := err == nil && len(refs.Push) == 0 && f.fetched.head == f.known.AbsentAt
 	isHarmless := f.needsNoProofOfReturn()
 	// A fork has the indexed commit too.
-	isVouched := f.known.Vouched != "" && f.known.Vouched == f.fetched.head && f.fetched.head != f.known.AbsentAt
+	isVouched := slices.Contains(strings.Fields(f.known.Vouched), f.fetched.head) && f.fetched.head != f.known.AbsentAt
 	if isVouched || (isUnchanged && (isHarmless || !f.known.WasGone)) {
 		f.known.endAbsence()
 	}

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
@@ -52,7 +53,7 @@ type doubts struct {
 	AbsentAt string `json:"absent_at,omitempty"`
 	// WasGone says that no outage of its host explained that.
 	WasGone bool `json:"was_gone,omitzero"`
-	// Vouched is a commit that a webhook with the repository's id has named since.
+	// Vouched has the last commits that webhooks with the repository's id have named since, with spaces between.
 	Vouched string `json:"vouched,omitempty"`
 	// Signs are those of the repository that was pushed. UnlikeAt is the commit that the server had when they ceased to match.
 	Signs    signs  `json:"signs,omitzero"`
@@ -71,6 +72,14 @@ type doubts struct {
 
 // doubtedAt is the commit that the server had when a doubt began, or "" if there is none.
 func (d doubts) doubtedAt() string { return cmp.Or(d.AbsentAt, d.UnlikeAt) }
+
+// maxVouched allows for a push of many refs, whose webhooks all come before the next fetch.
+const maxVouched = 64
+
+func (d *doubts) vouch(commit string) {
+	commits := append(strings.Fields(d.Vouched), commit)
+	d.Vouched = strings.Join(commits[max(0, len(commits)-maxVouched):], " ")
+}
 
 func (d *doubts) endAbsence() { d.AbsentAt, d.WasGone, d.Vouched = "", false, "" }
 
