@@ -56,17 +56,30 @@ func (p *pusher) locate(ctx context.Context) error {
 	if len(own) > 0 {
 		return p.takeName(ctx, own)
 	}
-	for _, repo := range byFolder[FolderOf(p.source.abandoned)] {
-		if repo.Origin.Place == p.source.abandoned {
-			p.source.Name = repo.Name // Check refuses it, as it would without a rename.
-			return nil
-		}
+	if renamed := p.abandonedName(ctx, byFolder); renamed != "" {
+		p.source.Name = renamed // Check refuses it, as it would without a rename.
+		return nil
 	}
 	name := p.source.Name
 	if err := p.followRenames(ctx, names); err != nil || p.source.Name != name {
 		return err
 	}
 	return p.refuseIfHeld(ctx, atSamePath)
+}
+
+// abandonedName returns the name to which the source's repository was renamed before its link left that folder, or "".
+func (p *pusher) abandonedName(ctx context.Context, byFolder map[string][]api.Repo) string {
+	for _, repo := range byFolder[FolderOf(p.source.abandoned)] {
+		for former, err := range p.client.FormerNames(ctx, p.source.Name) {
+			if err != nil {
+				return "" // followRenames asks again.
+			}
+			if former.CurrentName == repo.Name && repo.Origin.Place == p.source.abandoned {
+				return repo.Name
+			}
+		}
+	}
+	return ""
 }
 
 // refuseIfHeld is given the repositories that came from the source's path on other machines, under names that the path

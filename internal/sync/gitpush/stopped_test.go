@@ -123,3 +123,29 @@ func repoint(t *testing.T, link, to string) {
 	require.NoError(t, os.RemoveAll(link))
 	require.NoError(t, os.Symlink(to, link))
 }
+
+func TestALinkThatLeavesARepositoryOfAnotherNameGetsItsOwn(t *testing.T) {
+	s, app := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "app"), pushtest.Files{"1/a": "1", "2/b": "2"})
+	link := app.Join("current")
+	pushAs(t, s, "team/handbook", app.Join("1"))
+	repoint(t, link, "1")
+	look := startFollower(t, s, link)
+	repoint(t, link, "2")
+	look()
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("team/handbook"))
+	require.Equal(t, pushtest.Files{"b": "2"}, s.Files("app/current"))
+}
+
+func TestARepositoryIsStaleHoweverItsLinkCameToLeadElsewhere(t *testing.T) {
+	knownbug.Expect(t, "spur up doesn't call a repository stale if it never saw its link lead to that folder")
+	s, app := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "app"), pushtest.Files{"1/a": "1", "2/a": "2"})
+	link := app.Join("current")
+	repoint(t, link, "1")
+	look := startFollower(t, s, link)
+	repoint(t, link, "2")
+	look()
+	pushAs(t, s, "app/current", link)
+	repoint(t, link, "1")
+	look()
+	require.Equal(t, followerSync, s.Repo("app/current").Sync)
+}
