@@ -15,6 +15,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A sync that had lost its right stopped the others after each `--repo`](an-overruled-sync-stopped-the-others-again.md)
 - [The doubt of a sync that was new or behind was lost](a-new-syncs-doubt-was-lost.md)
 - [A late webhook vouched for a refused fork](a-late-webhook-vouched-for-a-fork.md)
+- [Naming a mirror that has only lost a ref ends no doubt](naming-a-mirror-that-lost-a-ref-ends-no-doubt.md)
 - [A rewrite of the author's address was refused](a-rewrite-of-addresses-was-refused.md)
 - [A fork took a URL whose Gitea could have told](a-gitea-was-not-asked-for-its-id.md)
 - [A sync forgot that it had refused a fork](a-refused-fork-was-forgotten.md)
