@@ -30,6 +30,8 @@ const (
 	changePause = 30 * time.Millisecond
 	// discoverEvery spaces the questions to the leader while no known feeder works.
 	discoverEvery = 500 * time.Millisecond
+	// lookAhead is how many feeders are pinged when one fails. So many in a row are hardly ever all of one zone.
+	lookAhead = 12
 )
 
 var (
@@ -54,6 +56,9 @@ type feeders struct {
 	detourEnds time.Time
 	// changed fires when the pick may have.
 	changed wait.Signal
+
+	// looking is held by passOverSilent.
+	looking sync.Mutex
 }
 
 func newFeeders(dial func(string) wire.FeederClient) *feeders {
@@ -186,7 +191,33 @@ func (f *feeders) stream(ctx context.Context, listen func(context.Context, wire.
 			slog.Warn("a gateway failed or fell silent, so another is tried", "gateway", address, "error", err)
 		})
 		f.fail(address)
+		go f.passOverSilent(ctx, address)
 		wait.Sleep(ctx, changePause)
+	}
+}
+
+// passOverSilent pings the next feeders at once, so that those of a lost zone cost one wait between them.
+// If all are silent the fault may be this process's own, and none is blamed.
+func (f *feeders) passOverSilent(ctx context.Context, failed string) {
+	if !f.looking.TryLock() {
+		return
+	}
+	defer f.looking.Unlock()
+	next := slices.DeleteFunc(f.preferred(), func(address string) bool { return address == failed })
+	next = next[:min(lookAhead, len(next))]
+	silent := make([]bool, len(next))
+	var pings sync.WaitGroup
+	for i, address := range next {
+		pings.Go(func() { silent[i] = f.isSilent(ctx, address) })
+	}
+	pings.Wait()
+	if !slices.Contains(silent, false) {
+		return
+	}
+	for i, address := range next {
+		if silent[i] {
+			f.fail(address)
+		}
 	}
 }
 

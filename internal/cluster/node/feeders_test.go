@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -84,5 +86,50 @@ func TestAStreamThatWorksIsNotGivenUpForASilentFeeder(t *testing.T) {
 		})
 		require.Equal(t, "third", f.pick(0))
 		require.Equal(t, feeder.Silence, time.Since(began), "reports reach the third no later than by trying the second")
+	})
+}
+
+// leaveSilentFeeders returns how long streams take to get from the first feeder to one that works.
+func leaveSilentFeeders(ctx context.Context, f *feeders) (took time.Duration) {
+	began, works := time.Now(), false
+	for !works {
+		f.stream(ctx, func(ctx context.Context, client wire.FeederClient) error {
+			if _, works = client.(awakeFeeder); works {
+				took = time.Since(began)
+				return nil
+			}
+			wait.Sleep(ctx, feeder.Silence)
+			return errors.New("it fell silent")
+		})
+	}
+	return took
+}
+
+// Addresses needn't tell zones apart, so a lost zone's feeders may come one after another.
+func TestManySilentFeedersInARowCostNoMoreThanTwo(t *testing.T) {
+	for lost := 1; lost <= 6; lost++ {
+		synctest.Test(t, func(t *testing.T) {
+			order := []string{"a", "b", "c", "d", "e", "f", "g", "h"}
+			f := newFeeders(func(address string) wire.FeederClient {
+				if slices.Index(order, address) < lost {
+					return silentFeeder{}
+				}
+				return awakeFeeder{}
+			})
+			f.settle(order)
+			require.LessOrEqual(t, leaveSilentFeeders(t.Context(), f), 2*(feeder.Silence+changePause), "with %d lost", lost)
+			require.Equal(t, order[lost], f.pick(0))
+		})
+	}
+}
+
+func TestAProcessThatHearsNoFeederBlamesOnlyTheOneThatItTried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFeeders(func(string) wire.FeederClient { return silentFeeder{} })
+		f.settle([]string{"own", "second", "third"})
+		f.stream(t.Context(), func(context.Context, wire.FeederClient) error { return errors.New("it fell silent") })
+		time.Sleep(2 * feeder.Silence)
+		require.Equal(t, []string{"second", "third", "own"}, f.preferred())
+		require.False(t, f.noneWorks())
 	})
 }
