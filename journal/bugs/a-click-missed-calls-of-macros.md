@@ -38,3 +38,7 @@ Calls are still told by their looks, so there may be more.
 **Test.** `TestClicks/macros.txt`, in the repositories `o/forms` and `o/own`.
 
 **Cost.** The searches above. A click on a variable that Rust's `info!` or the like was given now needs a search, and so isn't sure while a shard is missing.
+
+**What the fix broke.** A model that tested it found five right clicks that are no longer sure, though the right definition still comes first. About 2,000 clicks on real C and C++ lost none.
+Any `name(...)` before a body is taken for parameters, a chain of 300 `else if` uses up the steps, and a repository's own `info!` puts `log::info!` in doubt.
+We tried no mend, and kept the fix, since a sure and wrong click is worse. `TestAMacroThatOnlyMentionsAVariableLeavesItsClickSure` is marked as expected to fail.

@@ -68,3 +68,16 @@ fn f(item: u8) {
   g(‹prelude~›item);
 }`).check(t)
 }
+
+func TestAMacroThatOnlyMentionsAVariableLeavesItsClickSure(t *testing.T) {
+	knownbug.Expect(t, "a right click isn't sure if a macro that mentions its name stands in brackets before a body")
+	parseMarks(t, `-- o/r/a.c
+#define ARRAY_SIZE(a) (sizeof(a)/sizeof((a)[0]))
+#define for_n(i,n) for (i=0;i<(n);i++)
+int «item»item[4];
+void f(void) {
+  int i;
+  for_n(i, ARRAY_SIZE(item))
+    g(‹item›item[i]);
+}`).check(t)
+}
