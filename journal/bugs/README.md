@@ -276,6 +276,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [In a surge's first seconds, hundreds of searches failed late](a-surges-first-seconds-failed-late.md)
 - [In an overload, searches ended with `budget`](an-overload-gave-budget.md)
 - [Losing a zone made healthy shard processes count as down](a-lost-zone-starved-the-others.md)
+- [A lost zone's gateways could still come in a row](a-lost-zones-gateways-came-in-a-row.md)
 - [One bad line of a push took seventeen times its size](one-bad-line-took-gigabytes.md)
 - [One caller filled the audit log's disk](one-caller-filled-the-audit-log.md)
 - [One hung read froze a whole shard process](a-hung-read-froze-a-shard-process.md)
