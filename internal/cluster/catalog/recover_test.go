@@ -4,9 +4,11 @@ import (
 	"context"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/recovery"
@@ -237,4 +239,37 @@ func TestARecoveryKeepsTheCopyThatADiskFollowedInAnyOrderOfMachines(t *testing.T
 			})
 		})
 	}
+}
+
+// beforeSeed calls a function before each seed is stored.
+type beforeSeed struct {
+	objstore.Store
+	do func()
+}
+
+func (s beforeSeed) Put(ctx context.Context, cluster, label string, begun uint64, data []byte) (string, error) {
+	if strings.Contains(label, "_seed_") {
+		s.do()
+	}
+	return s.Store.Put(ctx, cluster, label, begun, data)
+}
+
+func TestARecoveryThatOverlapsAnotherLosesNoWriteOfThatOnesDisk(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		m := c.members[0]
+		time.Sleep(3 * archiveEvery)
+		c.storeFull.Store(true)
+		c.set(&wire.SetRepo{Name: "o/a"})
+		require.NoError(t, m.stop())
+		c.storeFull.Store(false)
+
+		overlapped := beforeSeed{c.store, sync.OnceFunc(func() { c.recoverBeside(m.dir) })}
+		plan, err := recovery.Prepare(t.Context(), recovery.Config{Store: overlapped, Work: t.TempDir()})
+		require.NoError(t, err)
+		defer plan.Close()
+		assert.ErrorContains(t, plan.Commit(t.Context()), "run this one again")
+		c.recoverBeside()
+		m.runFor(3 * time.Second)
+		require.NotNil(t, m.repo("o/a"))
+	})
 }

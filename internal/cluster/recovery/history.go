@@ -2,7 +2,7 @@
 //
 // Both begin by folding the log again: from a catalog's disk or a checkpoint, on through
 // the log's archive. Neither talks to a running process or to etcd, and neither changes
-// or deletes anything in the store that it reads. docs/recovery.md is the manual.
+// or deletes anything that it finds in the store that it reads. docs/recovery.md is the manual.
 package recovery
 
 import (

@@ -23,7 +23,10 @@ import (
 // stopped. A leader extends it each second, and another takes over within two.
 const quietFor = 4 * time.Second
 
-var errRunning = errors.New("a cluster is running on this store; stop it first, or recover from a backup into another store")
+var (
+	errRunning    = errors.New("a cluster is running on this store; stop it first, or recover from a backup into another store")
+	errOverlapped = errors.New("another recovery ran at the same time; run this one again, on one machine at a time")
+)
 
 // Config says what a recovery can draw on.
 type Config struct {
@@ -254,7 +257,32 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return archive.WriteTwice(ctx, r.store, archive.Seed, archive.WriterOf(name), seed)
+	if err := archive.WriteTwice(ctx, r.store, archive.Seed, archive.WriterOf(name), seed); err != nil {
+		return err
+	}
+	return r.withdrawIfOverlapped(ctx, archive.WriterOf(name))
+}
+
+// withdrawIfOverlapped deletes this recovery's seed, and fails, if another has stored one meanwhile. Neither has weighed
+// the other's, and the later epoch would win. Of runs that overlap, only the first to store its seed can see no other.
+func (r *Recovery) withdrawIfOverlapped(ctx context.Context, writer uint64) error {
+	listing, err := archive.List(ctx, r.store)
+	if err != nil {
+		return err
+	}
+	fresh := listing.Of(r.Cluster.Id).Where(func(o archive.Object) bool {
+		return o.Kind == archive.Seed && !slices.ContainsFunc(r.listing, func(known archive.Object) bool { return known.Writer == o.Writer })
+	})
+	own := fresh.Where(func(o archive.Object) bool { return o.Writer == writer })
+	if len(own) == len(fresh) {
+		return nil
+	}
+	for _, seed := range own {
+		if err := r.store.Delete(ctx, seed.Name); err != nil {
+			return err
+		}
+	}
+	return errOverlapped
 }
 
 // publishPending publishes every push that was accepted. The lost entries may have done so, and searches must
