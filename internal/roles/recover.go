@@ -17,7 +17,6 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
-	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/store/etcd"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -204,7 +203,7 @@ func (r *recovering) prepareFolder(plan *recovery.Recovery) error {
 		return err
 	}
 	for _, dir := range slices.DeleteFunc(members, func(dir string) bool { return !etcd.HasData(dir) }) {
-		if err := aside.Move(dir); err != nil {
+		if err := etcd.SetAside(dir); err != nil {
 			return err
 		}
 	}

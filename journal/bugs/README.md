@@ -23,6 +23,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A host that was paused through a recovery answered from the old state](a-paused-host-missed-a-recovery.md)
 - [A recovery kept the other copy's history](a-recovery-kept-the-other-copy.md)
 - [Recoveries that ran at once lost a catalog's writes](recoveries-at-once-lost-writes.md)
+- [A recovery failed if etcd had a disk of its own](a-recovery-failed-on-etcds-own-disk.md)
 - [A restore took a stale endpoint's older backup](a-restore-took-a-stale-endpoints-backup.md)
 - [A restarted catalog trusted a leader that had slept through a recovery](a-restarted-catalog-trusted-a-woken-leader.md)
 - [The first start after an upgrade gives room away](the-first-start-after-an-upgrade-gives-room-away.md)

@@ -5,6 +5,7 @@ package recovery_test
 import (
 	"archive/zip"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -175,6 +176,21 @@ func TestRecoverSaysToEmptyAnExistingEtcd(t *testing.T) {
 	out := harness.Run(t, "", "recover", "--data", c.Dir, "--accept-loss")
 	require.Zero(t, out.ExitCode, out.Stderr)
 	require.Contains(t, out.Stdout, "delete every key under /spur/")
+}
+
+func TestARecoveryLeavesEtcdOnItsOwnDisk(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, small...)
+	push(t, c.Admin, "o/a", "one")
+	require.NoError(t, c.Stop(syscall.SIGTERM))
+	folder, ownDisk := filepath.Join(c.Dir, "etcd-0"), filepath.Join(c.Dir, "quick-disk")
+	require.NoError(t, errors.Join(os.Rename(folder, ownDisk), os.Symlink(ownDisk, folder)))
+
+	succeed(t, "recover", "--data", c.Dir, "--accept-loss")
+	require.DirExists(t, filepath.Join(ownDisk, "set-aside", "member.1"))
+	c.Start()
+	requireSees(t, c.Admin, "o/a@one")
+	require.DirExists(t, filepath.Join(ownDisk, "member"))
 }
 
 func TestRecoverLeavesARunningClusterAlone(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -139,6 +140,23 @@ func readTail(dir string) (tail, error) {
 func HasData(dir string) bool {
 	_, err := os.Stat(datadir.ToMemberDir(dir))
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// SetAside leaves a stopped member as if it had never run. A folder that is a link or a mount point stays where it is,
+// on the disk that was chosen for it, and its data is set aside within it.
+func SetAside(dir string) error {
+	if _, err := os.Readlink(dir); err != nil {
+		if err := aside.Move(dir); !errors.Is(err, syscall.EBUSY) {
+			return err
+		}
+	}
+	d := disk{dir: dir}
+	for _, note := range []string{(&Config{Dir: dir}).identityFile(), d.marker(), d.overrideMarker()} {
+		if err := os.RemoveAll(note); err != nil {
+			return err
+		}
+	}
+	return aside.Move(datadir.ToMemberDir(dir))
 }
 
 // overrideMarker records that the last start was unchecked.
