@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/store/log/memlog"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // recoverBeside recovers the cluster's store beside the catalogs' folders given, and returns what may be lost.
@@ -239,6 +240,27 @@ func TestARecoveryKeepsTheCopyThatADiskFollowedInAnyOrderOfMachines(t *testing.T
 			})
 		})
 	}
+}
+
+func TestARecoveryKeepsADisksCopyThoughOnlyTheOtherReachedTheStore(t *testing.T) {
+	knownbug.Expect(t, "a run on a machine with no catalog keeps the other copy, if that is the only one in the store")
+	run(t, 1, func(t *testing.T, c *cluster) {
+		m := c.members[0]
+		require.NoError(t, m.stop())
+		otherLog, otherStore, otherDisk, kept := c.copyOfLog(), c.copyOfStore(), copyOfFolder(t, m.dir), m.dir
+		m.runFor(3 * time.Second)
+		c.set(&wire.SetRepo{Name: "o/kept"})
+		require.NoError(t, m.stop())
+		c.log, c.store, m.dir = otherLog, otherStore, otherDisk
+		m.runFor(20 * time.Second)
+		require.NoError(t, m.stop())
+
+		c.recoverBeside(kept)
+		c.recoverBeside()
+		m.dir = kept
+		m.runFor(3 * time.Second)
+		require.NotNil(t, m.repo("o/kept"))
+	})
 }
 
 // beforeSeed calls a function before each seed is stored.
