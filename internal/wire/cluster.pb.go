@@ -3975,7 +3975,7 @@ type NodeReport struct {
 	TableRoomForOthers map[uint32]uint64 `protobuf:"bytes,560,rep,name=table_room_for_others,json=tableRoomForOthers,proto3" json:"table_room_for_others,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The part of table_room that no refiling may take, since passing rows have it.
 	TableRoomPassing uint64 `protobuf:"varint,565,opt,name=table_room_passing,json=tableRoomPassing,proto3" json:"table_room_passing,omitempty"`
-	// It has yet to open some of its replicas, so table_room may be too large.
+	// It has yet to open some of its replicas that serve, so table_room may be too large.
 	LacksTables bool `protobuf:"varint,566,opt,name=lacks_tables,json=lacksTables,proto3" json:"lacks_tables,omitempty"`
 	// It has yet to tell its passing rows from the rest, so table_room may be too small.
 	TablesUnweighed bool `protobuf:"varint,567,opt,name=tables_unweighed,json=tablesUnweighed,proto3" json:"tables_unweighed,omitempty"`

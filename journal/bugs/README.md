@@ -515,6 +515,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A snapshot of the store's disk passed for the store](snapshot-passes-for-the-store.md)
 - [A snapshot that was swapped in during a stop ended closed](a-snapshot-ended-closed.md)
 - [A sparse clone, or a `.git` that was moved in, took a plain folder's readers](sparse-clone-takes-a-plain-folders-readers.md)
+- [A split used up the room for files](a-split-used-up-the-room-for-files.md)
 - [A store whose archive had yet to begin passed for an old snapshot](a-store-without-an-archive-passed-for-a-snapshot.md)
 - [A stalled replica got a search 429 from an idle cluster](a-stalled-replica-gave-429.md)
 - [A status panicked on a gateway that had no map](status-panics-on-a-new-gateway.md)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -76,5 +77,18 @@ func (n *Node) reportTables(report *wire.NodeReport) {
 	}
 	report.TableRoom, report.TableRoomForOthers, report.TableRoomPassing = new(blurredRoom(limit, used)), shares.forOthers, shares.passing
 	report.TableLimit, report.TablesUnweighed = limit, !areWeighed
-	report.LacksTables = assignment == nil || len(report.Replicas) < len(assignment.Shards)
+	report.LacksTables = lacksTables(assignment, report.Replicas)
+}
+
+// lacksTables reports whether a replica that takes room has yet to be opened. A half that is being built takes none.
+func lacksTables(assignment *wire.Assignment, reported []*wire.ReplicaReport) bool {
+	if assignment == nil {
+		return true
+	}
+	isReported := make(map[uint32]bool, len(reported))
+	for _, r := range reported {
+		isReported[r.Shard] = true
+	}
+	serving := assignment.Cluster.Serving()
+	return slices.ContainsFunc(assignment.Shards, func(shard uint32) bool { return serving.Has(shard) && !isReported[shard] })
 }
