@@ -7,7 +7,9 @@
 **Cause.** Each run listed the archive before any had stored its seed. The seed with the highest epoch won, and that was the one of the machine with no catalog.
 
 **Fix.** A run lists the archive again after its seed. If another's seed has come meanwhile, it deletes its own and fails. Run again, it weighs the one that stayed.
-By reading, a run that is killed or loses the store just between its seed and that deletion still leaves its seed in force.
+
+**What stays open.** A run that is interrupted between its seed and that deletion leaves the seed in force, and when run again weighs only that. The same model showed it in 3 of 3 tries, just before the release, and no fix was tried.
+`TestAnOverlappingRecoveryThatIsInterruptedLosesNoWrite` is marked as expected to fail.
 
 **Test.** `TestARecoveryThatOverlapsAnotherLosesNoWriteOfThatOnesDisk`.
 

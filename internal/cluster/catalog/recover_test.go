@@ -276,22 +276,44 @@ func (s beforeSeed) Put(ctx context.Context, cluster, label string, begun uint64
 	return s.Store.Put(ctx, cluster, label, begun, data)
 }
 
+// overlapRecoveries runs one with the only disk that has o/a just before one with no disk stores its seed. It calls
+// meanwhile before each object of that seed, and returns how that run ended. The run is then made again.
+func (c *cluster) overlapRecoveries(ctx context.Context, meanwhile func()) error {
+	m := c.members[0]
+	time.Sleep(3 * archiveEvery)
+	c.storeFull.Store(true)
+	c.set(&wire.SetRepo{Name: "o/a"})
+	require.NoError(c.t, m.stop())
+	c.storeFull.Store(false)
+
+	withDisk := sync.OnceFunc(func() { c.recoverBeside(m.dir) })
+	plan, err := recovery.Prepare(ctx, recovery.Config{Store: beforeSeed{c.store, func() { withDisk(); meanwhile() }}, Work: c.t.TempDir()})
+	require.NoError(c.t, err)
+	defer plan.Close()
+	err = plan.Commit(ctx)
+	c.recoverBeside()
+	m.runFor(3 * time.Second)
+	return err
+}
+
 func TestARecoveryThatOverlapsAnotherLosesNoWriteOfThatOnesDisk(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
-		m := c.members[0]
-		time.Sleep(3 * archiveEvery)
-		c.storeFull.Store(true)
-		c.set(&wire.SetRepo{Name: "o/a"})
-		require.NoError(t, m.stop())
-		c.storeFull.Store(false)
+		assert.ErrorContains(t, c.overlapRecoveries(t.Context(), func() {}), "run this one again")
+		require.NotNil(t, c.members[0].repo("o/a"))
+	})
+}
 
-		overlapped := beforeSeed{c.store, sync.OnceFunc(func() { c.recoverBeside(m.dir) })}
-		plan, err := recovery.Prepare(t.Context(), recovery.Config{Store: overlapped, Work: t.TempDir()})
-		require.NoError(t, err)
-		defer plan.Close()
-		assert.ErrorContains(t, plan.Commit(t.Context()), "run this one again")
-		c.recoverBeside()
-		m.runFor(3 * time.Second)
-		require.NotNil(t, m.repo("o/a"))
+func TestAnOverlappingRecoveryThatIsInterruptedLosesNoWrite(t *testing.T) {
+	knownbug.Expect(t, "a recovery that overlaps another, and is interrupted as it stores its seed, leaves that in force")
+	run(t, 1, func(t *testing.T, c *cluster) {
+		ctx, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		seeds := 0
+		require.Error(t, c.overlapRecoveries(ctx, func() {
+			if seeds++; seeds == 2 {
+				interrupt()
+			}
+		}))
+		require.NotNil(t, c.members[0].repo("o/a"))
 	})
 }
