@@ -245,3 +245,22 @@ We forced each, in the test as it was and as it is.
 | `TestASurveyFromBeforeAClosingGrantsNoLaterCommit` | A pass was in flight as the test ended, and its proxy searched with the test's context | That search outlasts the test. With the pass held up, 2 of 2 runs failed before, and 0 of 2 after |
 | `TestMovingTheLogFromOneMemberToThreeFailsNoRequest` | Spur's fault: [searches waited for the switch](bugs/searches-waited-for-the-logs-move.md) | None to the test |
 | `TestWeakRegexes` | Its answer was `budget`, as under the pause that we had forced. So we infer a stall | None, so a stall can still fail it. We had CI run it alone, and undid that, since it eases a fault test that has failed |
+
+## An hour on eight cores
+
+We repeated the tests that had run least, and those that kill or pause at times that vary, while fixes were landing. The samples showed 1 to 27 runnable threads for each core, mostly over 5. CI has 3 or 4.
+
+| Runs | What failed |
+|---|---|
+| New and changed tests of processes, 4 to 27 times each | None |
+| `upgrade` and `recovery` twice; `etcd`, `damage`, `repair`, `supervise`, `permissions`, `api`, `web` and the lab once | None |
+| Each test of `faults` at least once, and 14 that mostly concern feeders and the leader five times more | `TestWeakRegexes`, in 1 of 5 |
+| Most new and changed tests under `internal`, 8 to 2,000 times each | None |
+
+`TestWeakRegexes` again got `budget`, when a sample showed over 20 threads for each core. The gateway's log shows a shard process that gave no answer in time. To learn the margin, we asked the same query of the same cluster 60 times, as 60 users, at 10 to 27 threads a core.
+All were refused as `too_broad`, after 800 to 860 ms. So a steady load of several times CI's didn't fail it, and we infer a stall. Spur refuses nothing on work that it had no time to do, so `budget` was right. The test is unchanged, and can still fail so.
+
+`TestAnOwnerIsKilledPausedCutOffAndSlow` failed once in another run, on three crowded cores. No catalog answered within 2 s, though no fault was active. It is unchanged too.
+
+One hazard was found by reading. `TestAListingOfEveryEndpointNamesEachObjectOnceThoughOneIsDown` counted on 250 `Put`s to leave no [second copy](#a-second-copy-of-an-object). With its process paused for 300 ms now and then, it failed in 1 of 6 runs.
+It now names its objects itself, and passed 6 of 6 so. Its assertions are unchanged.
