@@ -253,12 +253,13 @@ We repeated the tests that had run least, and those that kill or pause at times 
 | Runs | What failed |
 |---|---|
 | New and changed tests of processes, 4 to 27 times each | None |
-| `upgrade` and `recovery` twice; `etcd`, `damage`, `repair`, `supervise`, `permissions`, `api`, `web` and the lab once | None |
-| Each test of `faults` at least once, and 14 that mostly concern feeders and the leader five times more | `TestWeakRegexes`, in 1 of 5 |
+| `recovery` three times and `upgrade` twice; `etcd`, `damage`, `repair`, `supervise`, `permissions`, `api`, `web`, `cli` and the lab once | None |
+| Each test of `faults` at least once, and 14 that mostly concern feeders and the leader five times more | `TestWeakRegexes`, in 2 of 6 |
 | Most new and changed tests under `internal`, 8 to 2,000 times each | None |
 
-`TestWeakRegexes` again got `budget`, when a sample showed over 20 threads for each core. The gateway's log shows a shard process that gave no answer in time. To learn the margin, we asked the same query of the same cluster 60 times, as 60 users, at 10 to 27 threads a core.
-All were refused as `too_broad`, after 800 to 860 ms. So a steady load of several times CI's didn't fail it, and we infer a stall. Spur refuses nothing on work that it had no time to do, so `budget` was right. The test is unchanged, and can still fail so.
+`TestWeakRegexes` got `budget` both times, with about 8 and about 20 threads for each core in the nearest samples. The first time, a shard process gave no answer in time. To learn the margin, we asked the same query of the same cluster 60 times, as 60 users, at 10 to 27 threads a core.
+All were refused as `too_broad`, after 800 to 860 ms. So we first inferred a stall. But two stalls in six runs and none in 60 suggest that the first search after the pushes is slower than later ones. We didn't trace that.
+At 2 to 5 threads a core, the test passed 15 of 15 runs. Spur refuses nothing on work that it had no time to do, so `budget` is allowed on a busy machine. The test is unchanged, and can still fail on one.
 
 `TestAnOwnerIsKilledPausedCutOffAndSlow` failed once in another run, on three crowded cores. No catalog answered within 2 s, though no fault was active. It is unchanged too.
 
