@@ -19,4 +19,14 @@ If its next feeder is in the leader's zone, it has no log for 0.8 s, and the vis
 Without the fix it failed in 2 of 2 runs, each with 11 partial answers. With it, 6 runs of 5 s and 4 of 45 s had none.
 It wasn't kept: the gateway there has only one replica to ask, so a stall of that process would fail it by chance.
 
+**Still open.** Another model attacked this fix and [the pings of the next feeders](a-lost-zones-gateways-came-in-a-row.md). It found nothing worse than before, but shards still went missing with 9, 18 and 24 gateways. By reading, there are three causes.
+
+| Cause | What it saw | A mend that we haven't tried |
+|---|---|---|
+| Once a dial has timed out, a ping fails at once, which counts as an answer | 11 to 19 answers were partial or 503, about 20 s into a cut | Count that as silence |
+| A stream waits out a ping to a feeder that has meanwhile been passed over | 4 to 11 such answers, 2 to 3 s into a cut | End the ping when the pick changes |
+| Gateways without the leader answer pings, and a walk through six or more outlasts the 5 s for which each is avoided | 55 to 62 such answers, and a process was down until the cut ended | Have such a gateway refuse pings |
+
+`TestAProcessSoonFindsAFeederThatWorksAcrossACutLink` is marked as expected to fail, and shows the first and the third on a fake clock. No test with real processes cuts one link between zones.
+
 **Cost.** A stream that works moves one round trip later. The leader still doesn't hear the process for about 3 s, and may list it as down for a moment.

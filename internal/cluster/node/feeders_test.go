@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAProcessSaysThatItHasStartedUntilTheLeaderHasHeardItOnce(t *testing.T) {
@@ -132,4 +133,32 @@ func TestAProcessThatHearsNoFeederBlamesOnlyTheOneThatItTried(t *testing.T) {
 		require.Equal(t, []string{"second", "third", "own"}, f.preferred())
 		require.False(t, f.noneWorks())
 	})
+}
+
+// unreachedFeeder fails a ping at once, as one does after a dial has timed out. A stream to it would still wait.
+type unreachedFeeder struct{ wire.FeederClient }
+
+func (unreachedFeeder) Ping(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.Empty, error) {
+	return nil, status.Error(codes.Unavailable, "the dial timed out")
+}
+
+// leaderlessFeeder answers pings, and can't pass reports on.
+type leaderlessFeeder struct{ awakeFeeder }
+
+func TestAProcessSoonFindsAFeederThatWorksAcrossACutLink(t *testing.T) {
+	for name, failing := range map[string]wire.FeederClient{"beyond a long cut": unreachedFeeder{}, "cut off from the leader": leaderlessFeeder{}} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "pings don't tell every feeder that a cut link has made useless, so a process waits for each")
+			synctest.Test(t, func(t *testing.T) {
+				f := newFeeders(func(address string) wire.FeederClient {
+					if address == "works" {
+						return awakeFeeder{}
+					}
+					return failing
+				})
+				f.settle([]string{"a", "b", "c", "d", "e", "f", "works"})
+				require.LessOrEqual(t, leaveSilentFeeders(t.Context(), f), 2*(feeder.Silence+changePause))
+			})
+		})
+	}
 }
