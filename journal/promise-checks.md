@@ -419,3 +419,23 @@ A first version of the change excused public repositories too, and missed two pl
 
 Reading the fixes again found more than the records did. Nine models reported 49 finds in all, many of them made by a fix, and most of those in the rules for pushing and mirroring.
 TLS, a real sshd and sign-in through a provider weren't tried.
+
+## The last check
+
+A model that wrote no fix ran the recorder on f0a1c0b5 and then on 72b3a808. The second run had 224 faults and 85,849 reads. No push was lost, no commits were mixed, and nothing unreadable was shown.
+In its 51 losses of a zone, none of 18,667 answers lacked a shard, and 5 ran out of time. The store was a mock of S3 and the disks were in memory, so neither Garage nor a loss of power was tried.
+
+That run still failed. Three answers at one moment withheld a huge repository, 0.1 s into a refiling, while bundles were being lost. `lag` listed it, but the oracle knew of no grant that was pending (V39, V51).
+The record wasn't kept, and a shorter run was clean. So we don't know whether Spur or the oracle was wrong.
+
+| Promises | What broke them, in scripts outside that run |
+|---|---|
+| V20, V163 | [A lost zone's gateways in a row](bugs/a-lost-zones-gateways-came-in-a-row.md), now mended. [One cut link](bugs/one-cut-link-leaves-a-replica-behind.md), still open |
+| V40, V185 | `wait=true` during a postponed refiling, now mended |
+| V17, V50 | A team that is replaced during a postponed refiling, still open. With tight tables, the oracle excuses that |
+
+The oracle caught 535 of 570 planted errors. It is weakest on an `access_lost` that goes unsaid, on MCP, and on a huge repository that is left out. It doesn't judge an export's `refs` during an upgrade.
+
+Three leads weren't followed. In an upgrade, one export's `refs` lacked refs that it had searched. Under five faults at once, nine answers counted too many shards as missing. And a tiny owner's pushes got 413 while others filled the room for files.
+
+Not checked: V10, V12, V42, V43, V56, V61, V64, V66–V68, V71, V76–V78, V82, V86–V97, V99, V101–V107, V109, V110, V112–V114, V116, V117, V120, V121, V133–V135, V140, V141, V143–V145, V147–V157, V161, V164, V165, V167, V168, V170, V172, V176–V184, V186, V187, V189–V192 and V194.
