@@ -44,3 +44,16 @@ Between the first two, the hint about submodules tripled the p99 for a while. On
 By the medians, a search takes 20% longer, its p99 is 27% longer, and the run takes 13% more CPU.
 Against 4928db9a, in three more pairs, its p50 was 18.9, 7.8 and 7.9 ms beside 18.1, 7.0 and 6.8, and its p99 103, 43 and 42 beside 109, 39 and 37.
 So the last fixes may have added half of that. We didn't find which. The host was busy in the first pair, and kept 3b52ce6c's cores waiting longer in all three.
+
+faa8a6df was timed the same way, on a busy host. No request failed. Each run's times follow how long its cores were kept waiting, so these tell little beyond the CPU, which is 15% higher by the medians.
+
+| Every run | fed33ff0 | faa8a6df |
+|---|---|---|
+| A search, p50 | 32, 18, 9.3, 17 ms | 9.8, 24, 28, 46 ms |
+| A search, p99 | 196, 90, 66, 88 ms | 57, 125, 147, 179 ms |
+| A push is acknowledged, p50 | 225, 126, 79, 127 ms | 80, 160, 187, 307 ms |
+| A push is acknowledged, p99 | 607, 326, 210, 323 ms | 198, 424, 412, 4,731 ms |
+| CPU for the run | 566, 507, 500, 508 s | 555, 579, 591, 628 s |
+| Cores kept waiting by the host | 208, 136, 121, 166 s | 50, 166, 166, 229 s |
+
+An earlier try, on a host that kept them waiting for 487 to 885 s, overloaded both commits.

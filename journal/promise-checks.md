@@ -428,6 +428,8 @@ In its 51 losses of a zone, none of 18,667 answers lacked a shard, and 5 ran out
 That run still failed. Three answers at one moment withheld a huge repository, 0.1 s into a refiling, while bundles were being lost. `lag` listed it, but the oracle knew of no grant that was pending (V39, V51).
 The record wasn't kept, and a shorter run was clean. So we don't know whether Spur or the oracle was wrong.
 
+After the last fix, the same recorder and seed ran on faa8a6df, on a quiet machine. That run had 218 faults and 102,084 reads, and its oracle found no broken promise. In its 51 losses of a zone, none of 19,085 answers lacked a shard or ran out of time.
+
 | Promises | What broke them, in scripts outside that run |
 |---|---|
 | V20, V163 | [A lost zone's gateways in a row](bugs/a-lost-zones-gateways-came-in-a-row.md), now mended. [One cut link](bugs/one-cut-link-leaves-a-replica-behind.md), still open |
