@@ -310,7 +310,8 @@ func TestAnOverlappingRecoveryThatIsInterruptedLosesNoWrite(t *testing.T) {
 		defer interrupt()
 		seeds := 0
 		require.Error(t, c.overlapRecoveries(ctx, func() {
-			if seeds++; seeds == 2 {
+			seeds++
+			if seeds == 2 {
 				interrupt()
 			}
 		}))

@@ -221,7 +221,7 @@ func (f *feeders) passOverSilent(ctx context.Context, failed string) {
 	}
 }
 
-// isSilent takes a refusal for an answer, since a stream would learn of that as soon.
+// isSilent reports whether a ping times out. Any other failure counts as an answer, even that of a dial which has timed out before.
 func (f *feeders) isSilent(ctx context.Context, address string) bool {
 	call, cancel := context.WithTimeout(ctx, feeder.Silence)
 	defer cancel()

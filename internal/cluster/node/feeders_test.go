@@ -95,7 +95,8 @@ func leaveSilentFeeders(ctx context.Context, f *feeders) (took time.Duration) {
 	began, works := time.Now(), false
 	for !works {
 		f.stream(ctx, func(ctx context.Context, client wire.FeederClient) error {
-			if _, works = client.(awakeFeeder); works {
+			_, works = client.(awakeFeeder)
+			if works {
 				took = time.Since(began)
 				return nil
 			}

@@ -417,7 +417,8 @@ func TestASyncWithNewDataHeedsTheDoubtOfOneThatWasNotInStep(t *testing.T) {
 			first := w.config.Data
 			w.config.Data = t.TempDir()
 			w.pass()
-			if w.config.Data = first; isNew {
+			w.config.Data = first
+			if isNew {
 				w.loseCache()
 			}
 			w.answerWith(http.NotFound)
