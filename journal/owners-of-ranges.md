@@ -20,7 +20,7 @@ So about 110,000 is the floor with this gap, and it doesn't grow with the search
 
 ## The design
 
-[The architecture](../docs/architecture.md#ranges-and-departures) has the rules. These were the choices. Those not chosen were reasoned about, and not built, unless it says so.
+[The architecture](../docs/architecture.md#ranges-and-batches) has the rules. These were the choices. Those not chosen were reasoned about, and not built, unless it says so.
 
 | Question | Chosen | Not chosen |
 |---|---|---|

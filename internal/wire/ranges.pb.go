@@ -238,12 +238,12 @@ func (x *PartScans) GetBypassed() []string {
 
 // Loads is the Load of several processes: the sum of their cores, and the waits of each.
 type Loads struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cores         float64                `protobuf:"fixed64,1,opt,name=cores,proto3" json:"cores,omitempty"`
-	FrontWaitsUs  []uint64               `protobuf:"varint,2,rep,packed,name=front_waits_us,json=frontWaitsUs,proto3" json:"front_waits_us,omitempty"`
-	BehindWaitsUs []uint64               `protobuf:"varint,3,rep,packed,name=behind_waits_us,json=behindWaitsUs,proto3" json:"behind_waits_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Cores               float64                `protobuf:"fixed64,1,opt,name=cores,proto3" json:"cores,omitempty"`
+	HighPriorityWaitsUs []uint64               `protobuf:"varint,2,rep,packed,name=high_priority_waits_us,json=highPriorityWaitsUs,proto3" json:"high_priority_waits_us,omitempty"`
+	LowPriorityWaitsUs  []uint64               `protobuf:"varint,3,rep,packed,name=low_priority_waits_us,json=lowPriorityWaitsUs,proto3" json:"low_priority_waits_us,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Loads) Reset() {
@@ -283,16 +283,16 @@ func (x *Loads) GetCores() float64 {
 	return 0
 }
 
-func (x *Loads) GetFrontWaitsUs() []uint64 {
+func (x *Loads) GetHighPriorityWaitsUs() []uint64 {
 	if x != nil {
-		return x.FrontWaitsUs
+		return x.HighPriorityWaitsUs
 	}
 	return nil
 }
 
-func (x *Loads) GetBehindWaitsUs() []uint64 {
+func (x *Loads) GetLowPriorityWaitsUs() []uint64 {
 	if x != nil {
-		return x.BehindWaitsUs
+		return x.LowPriorityWaitsUs
 	}
 	return nil
 }
@@ -321,11 +321,11 @@ const file_ranges_proto_rawDesc = "" +
 	"\x0fgateway_wait_us\x18\a \x01(\x04R\rgatewayWaitUs\x12\x1d\n" +
 	"\n" +
 	"handler_us\x18\b \x01(\x04R\thandlerUs\x12\x1a\n" +
-	"\bbypassed\x18\x14 \x03(\tR\bbypassed\"k\n" +
+	"\bbypassed\x18\x14 \x03(\tR\bbypassed\"\x85\x01\n" +
 	"\x05Loads\x12\x14\n" +
-	"\x05cores\x18\x01 \x01(\x01R\x05cores\x12$\n" +
-	"\x0efront_waits_us\x18\x02 \x03(\x04R\ffrontWaitsUs\x12&\n" +
-	"\x0fbehind_waits_us\x18\x03 \x03(\x04R\rbehindWaitsUs2\xc3\x01\n" +
+	"\x05cores\x18\x01 \x01(\x01R\x05cores\x123\n" +
+	"\x16high_priority_waits_us\x18\x02 \x03(\x04R\x13highPriorityWaitsUs\x121\n" +
+	"\x15low_priority_waits_us\x18\x03 \x03(\x04R\x12lowPriorityWaitsUs2\xc3\x01\n" +
 	"\x06Ranges\x12+\n" +
 	"\x06Search\x12\x10.spur.SearchPart\x1a\x0f.spur.PartScans\x120\n" +
 	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x123\n" +

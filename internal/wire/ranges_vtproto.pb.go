@@ -249,14 +249,14 @@ func (m *Loads) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.BehindWaitsUs) > 0 {
+	if len(m.LowPriorityWaitsUs) > 0 {
 		var pksize2 int
-		for _, num := range m.BehindWaitsUs {
+		for _, num := range m.LowPriorityWaitsUs {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.BehindWaitsUs {
+		for _, num := range m.LowPriorityWaitsUs {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -269,14 +269,14 @@ func (m *Loads) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if len(m.FrontWaitsUs) > 0 {
+	if len(m.HighPriorityWaitsUs) > 0 {
 		var pksize4 int
-		for _, num := range m.FrontWaitsUs {
+		for _, num := range m.HighPriorityWaitsUs {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.FrontWaitsUs {
+		for _, num := range m.HighPriorityWaitsUs {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -386,16 +386,16 @@ func (m *Loads) SizeVT() (n int) {
 	if m.Cores != 0 {
 		n += 9
 	}
-	if len(m.FrontWaitsUs) > 0 {
+	if len(m.HighPriorityWaitsUs) > 0 {
 		l = 0
-		for _, e := range m.FrontWaitsUs {
+		for _, e := range m.HighPriorityWaitsUs {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if len(m.BehindWaitsUs) > 0 {
+	if len(m.LowPriorityWaitsUs) > 0 {
 		l = 0
-		for _, e := range m.BehindWaitsUs {
+		for _, e := range m.LowPriorityWaitsUs {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -974,7 +974,7 @@ func (m *Loads) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.FrontWaitsUs = append(m.FrontWaitsUs, v)
+				m.HighPriorityWaitsUs = append(m.HighPriorityWaitsUs, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1009,8 +1009,8 @@ func (m *Loads) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.FrontWaitsUs) == 0 {
-					m.FrontWaitsUs = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.HighPriorityWaitsUs) == 0 {
+					m.HighPriorityWaitsUs = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -1028,10 +1028,10 @@ func (m *Loads) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.FrontWaitsUs = append(m.FrontWaitsUs, v)
+					m.HighPriorityWaitsUs = append(m.HighPriorityWaitsUs, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field FrontWaitsUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighPriorityWaitsUs", wireType)
 			}
 		case 3:
 			if wireType == 0 {
@@ -1050,7 +1050,7 @@ func (m *Loads) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.BehindWaitsUs = append(m.BehindWaitsUs, v)
+				m.LowPriorityWaitsUs = append(m.LowPriorityWaitsUs, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1085,8 +1085,8 @@ func (m *Loads) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.BehindWaitsUs) == 0 {
-					m.BehindWaitsUs = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.LowPriorityWaitsUs) == 0 {
+					m.LowPriorityWaitsUs = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -1104,10 +1104,10 @@ func (m *Loads) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.BehindWaitsUs = append(m.BehindWaitsUs, v)
+					m.LowPriorityWaitsUs = append(m.LowPriorityWaitsUs, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field BehindWaitsUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LowPriorityWaitsUs", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -104,10 +104,10 @@ type View struct {
 	Names []uint32 `protobuf:"varint,6,rep,packed,name=names,proto3" json:"names,omitempty"`
 	// Who the work is charged to.
 	User uint64 `protobuf:"fixed64,7,opt,name=user,proto3" json:"user,omitempty"`
-	// Runs behind interactive searches.
+	// Runs at low priority.
 	Background bool `protobuf:"varint,8,opt,name=background,proto3" json:"background,omitempty"`
-	// The caller is heavy, so even a brief request runs there.
-	Behind bool `protobuf:"varint,80,opt,name=behind,proto3" json:"behind,omitempty"`
+	// The caller is heavy, so even a brief request runs at low priority.
+	LowPriority bool `protobuf:"varint,80,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
 	// Repositories that count as unreadable at E, whatever their readers are. Sorted.
 	Withheld []uint32 `protobuf:"varint,9,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
 	// More of them: those that have lost data. They may be many, and are the same for all callers.
@@ -249,9 +249,9 @@ func (x *View) GetBackground() bool {
 	return false
 }
 
-func (x *View) GetBehind() bool {
+func (x *View) GetLowPriority() bool {
 	if x != nil {
-		return x.Behind
+		return x.LowPriority
 	}
 	return false
 }
@@ -668,7 +668,7 @@ type SearchRequest struct {
 	Detail         *Detail `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	CountOversized bool    `protobuf:"varint,11,opt,name=count_oversized,json=countOversized,proto3" json:"count_oversized,omitempty"`
 	// For a search that goes on past its allowance: the budget for each shard, in place of budget_us.
-	// It runs behind other searches and on several cores, and only the clock stops it inside a file.
+	// It runs at low priority and on several cores, and only the clock stops it inside a file.
 	FurtherUs uint64 `protobuf:"varint,20,opt,name=further_us,json=furtherUs,proto3" json:"further_us,omitempty"`
 	// The shards that begin after a later key than the others.
 	Resume map[uint32][]byte `protobuf:"bytes,21,rep,name=resume,proto3" json:"resume,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1217,9 +1217,9 @@ type Load struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its cores, in proportion to the part of its replicas that was asked.
 	Cores float64 `protobuf:"fixed64,2,opt,name=cores,proto3" json:"cores,omitempty"`
-	// How long a request has lately waited before the process began on it, and how long work that runs behind has waited for a core.
-	FrontWaitUs  uint64 `protobuf:"varint,80,opt,name=front_wait_us,json=frontWaitUs,proto3" json:"front_wait_us,omitempty"`
-	BehindWaitUs uint64 `protobuf:"varint,81,opt,name=behind_wait_us,json=behindWaitUs,proto3" json:"behind_wait_us,omitempty"`
+	// How long a request has lately waited before the process began on it, and how long low-priority work has waited for a core.
+	HighPriorityWaitUs uint64 `protobuf:"varint,80,opt,name=high_priority_wait_us,json=highPriorityWaitUs,proto3" json:"high_priority_wait_us,omitempty"`
+	LowPriorityWaitUs  uint64 `protobuf:"varint,81,opt,name=low_priority_wait_us,json=lowPriorityWaitUs,proto3" json:"low_priority_wait_us,omitempty"`
 	// How long it had the request.
 	HandlerUs     uint64 `protobuf:"varint,5,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1263,16 +1263,16 @@ func (x *Load) GetCores() float64 {
 	return 0
 }
 
-func (x *Load) GetFrontWaitUs() uint64 {
+func (x *Load) GetHighPriorityWaitUs() uint64 {
 	if x != nil {
-		return x.FrontWaitUs
+		return x.HighPriorityWaitUs
 	}
 	return 0
 }
 
-func (x *Load) GetBehindWaitUs() uint64 {
+func (x *Load) GetLowPriorityWaitUs() uint64 {
 	if x != nil {
-		return x.BehindWaitUs
+		return x.LowPriorityWaitUs
 	}
 	return 0
 }
@@ -2188,7 +2188,7 @@ type LookupRequest struct {
 	Text  bool                   `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
 	// With text: stop at about this many bytes of each. Zero is no limit.
 	MaxBytes uint32 `protobuf:"varint,30,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	// With text: whose work it is, and whether it goes behind searches, as in a View.
+	// With text: whose work it is, and whether it has low priority, as in a View.
 	User       uint64 `protobuf:"varint,31,opt,name=user,proto3" json:"user,omitempty"`
 	Background bool   `protobuf:"varint,32,opt,name=background,proto3" json:"background,omitempty"`
 	// Without text: ask every replica, and take in the folders that it has set aside. The response has no answered.
@@ -3085,7 +3085,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\x97\x06\n" +
+	"\fsearch.proto\x12\x04spur\"\xa2\x06\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -3102,8 +3102,8 @@ const file_search_proto_rawDesc = "" +
 	"\x04user\x18\a \x01(\x06R\x04user\x12\x1e\n" +
 	"\n" +
 	"background\x18\b \x01(\bR\n" +
-	"background\x12\x16\n" +
-	"\x06behind\x18P \x01(\bR\x06behind\x12\x1a\n" +
+	"background\x12!\n" +
+	"\flow_priority\x18P \x01(\bR\vlowPriority\x12\x1a\n" +
 	"\bwithheld\x18\t \x03(\rR\bwithheld\x12'\n" +
 	"\adamaged\x18\n" +
 	" \x01(\v2\r.spur.RepoSetR\adamaged\x12#\n" +
@@ -3202,11 +3202,11 @@ const file_search_proto_rawDesc = "" +
 	"lost_repos\x18\xa6\x04 \x03(\rR\tlostRepos\x12\x19\n" +
 	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12#\n" +
 	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
-	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x85\x01\n" +
+	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x9f\x01\n" +
 	"\x04Load\x12\x14\n" +
-	"\x05cores\x18\x02 \x01(\x01R\x05cores\x12\"\n" +
-	"\rfront_wait_us\x18P \x01(\x04R\vfrontWaitUs\x12$\n" +
-	"\x0ebehind_wait_us\x18Q \x01(\x04R\fbehindWaitUs\x12\x1d\n" +
+	"\x05cores\x18\x02 \x01(\x01R\x05cores\x121\n" +
+	"\x15high_priority_wait_us\x18P \x01(\x04R\x12highPriorityWaitUs\x12/\n" +
+	"\x14low_priority_wait_us\x18Q \x01(\x04R\x11lowPriorityWaitUs\x12\x1d\n" +
 	"\n" +
 	"handler_us\x18\x05 \x01(\x04R\thandlerUs\"\x80\x01\n" +
 	"\x06Detail\x12\x1b\n" +

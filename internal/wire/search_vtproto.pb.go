@@ -127,9 +127,9 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
-	if m.Behind {
+	if m.LowPriority {
 		i--
-		if m.Behind {
+		if m.LowPriority {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1168,15 +1168,15 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BehindWaitUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BehindWaitUs))
+	if m.LowPriorityWaitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowPriorityWaitUs))
 		i--
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.FrontWaitUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrontWaitUs))
+	if m.HighPriorityWaitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighPriorityWaitUs))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -3022,7 +3022,7 @@ func (m *View) SizeVT() (n int) {
 	if m.History != 0 {
 		n += 10
 	}
-	if m.Behind {
+	if m.LowPriority {
 		n += 3
 	}
 	if m.AccessHash != 0 {
@@ -3399,11 +3399,11 @@ func (m *Load) SizeVT() (n int) {
 	if m.HandlerUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HandlerUs))
 	}
-	if m.FrontWaitUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrontWaitUs))
+	if m.HighPriorityWaitUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighPriorityWaitUs))
 	}
-	if m.BehindWaitUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BehindWaitUs))
+	if m.LowPriorityWaitUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LowPriorityWaitUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4583,7 +4583,7 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Behind", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LowPriority", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4600,7 +4600,7 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Behind = bool(v != 0)
+			m.LowPriority = bool(v != 0)
 		case 90:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccessHash", wireType)
@@ -7177,9 +7177,9 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 			}
 		case 80:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FrontWaitUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighPriorityWaitUs", wireType)
 			}
-			m.FrontWaitUs = 0
+			m.HighPriorityWaitUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7189,16 +7189,16 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FrontWaitUs |= uint64(b&0x7F) << shift
+				m.HighPriorityWaitUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 81:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BehindWaitUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LowPriorityWaitUs", wireType)
 			}
-			m.BehindWaitUs = 0
+			m.LowPriorityWaitUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7208,7 +7208,7 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BehindWaitUs |= uint64(b&0x7F) << shift
+				m.LowPriorityWaitUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -24,13 +24,13 @@ func (v *View) WithSets(reader, ranker *Caller, damaged *RepoSet) *View {
 	return other
 }
 
-// WithBehind returns v, or a view that shares every other field with it. Calls that are in flight may still read v.
-func (v *View) WithBehind(behind bool) *View {
-	if v.Behind == behind {
+// WithLowPriority returns v, or a view that shares every other field with it. Calls that are in flight may still read v.
+func (v *View) WithLowPriority(low bool) *View {
+	if v.LowPriority == low {
 		return v
 	}
 	other := v.WithSets(v.Reader, v.Ranker, v.Damaged)
-	other.Behind = behind
+	other.LowPriority = low
 	return other
 }
 

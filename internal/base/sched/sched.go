@@ -1,7 +1,7 @@
 // Package sched gives a shard process's brief requests priority over all its other work.
 //
-// A request is in front until it has used its allowance, and then never waits here. All else (longer
-// searches, heavy callers' steps, exports and upkeep) takes turns on the cores that the front leaves
+// A request has high priority until it has used its allowance, and then never waits here. All else (longer
+// searches, heavy callers' steps, exports and upkeep) takes turns on the cores that high-priority work leaves
 // free, and gives a core up at its next Yield. So that nothing starves, it is owed a small part of the time, which grows as upkeep becomes urgent.
 package sched
 
@@ -26,8 +26,8 @@ const (
 	// newcomerLead is how far ahead of the others a new owner starts. A search that needs only a little more than its allowance
 	// then finishes at once, however many long ones are waiting. A heavy caller gets none, or whoever was served first would be new each time.
 	newcomerLead = 100 * time.Millisecond
-	// frontMemory is how long after a front request another is expected.
-	frontMemory = time.Second
+	// highPriorityMemory is how long after a high-priority request another is expected.
+	highPriorityMemory = time.Second
 	// mostToGive bounds what a lane saves up, or owes, of the time that it may lose by stepping aside. It is a few of the kernel's slices.
 	mostToGive = 20 * time.Millisecond
 )
@@ -38,7 +38,7 @@ type Lane int
 // The lanes. The exported ones are upkeep, which no request waits for.
 const (
 	pastAllowance Lane = iota
-	behind
+	lowPriority
 	// Staging is for small pushes, and Bulk for large ones.
 	Staging
 	Bulk
@@ -51,7 +51,7 @@ func (l Lane) isUpkeep() bool { return l >= Staging }
 
 // laneWeights divides the time among the lanes that want it, however many jobs each has.
 // The slowest searches are those past their allowance, so they get three quarters beside a large push and its merges.
-var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk: 12, behind: 12, Merging: 6, Scrubbing: 1}
+var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk: 12, lowPriority: 12, Merging: 6, Scrubbing: 1}
 
 // urgentWeights are those of lanes whose upkeep is fully urgent. Such a lane also gives away no more time than it works.
 // On a full core, long searches then have a third of two fifths, which is no less than they had.
@@ -60,7 +60,7 @@ var urgentWeights = [laneCount]time.Duration{Staging: 64, Bulk: 24, Merging: 48,
 // giveRatios is how much time a lane may lose by stepping aside, for the time that it works. A program that shares
 // the cores keeps one for milliseconds each time, and would otherwise leave a turn a twentieth of it.
 // A light caller's search has a deadline, by which it must fill its page or be judged, so it keeps half.
-var giveRatios = [laneCount]time.Duration{pastAllowance: 1, Staging: 1, Bulk: 2, behind: 32, Merging: 4, Scrubbing: 8}
+var giveRatios = [laneCount]time.Duration{pastAllowance: 1, Staging: 1, Bulk: 2, lowPriority: 32, Merging: 4, Scrubbing: 8}
 
 // Process is this process's scheduler. There is one, as there is one set of cores.
 var Process = New(runtime.GOMAXPROCS(0))
@@ -72,23 +72,23 @@ type Scheduler struct {
 
 	mu    sync.Mutex
 	cores int
-	// front counts the requests in front. lastFronts has the last of those to begin, and the last of another owner.
-	front      int
-	lastFronts [2]frontRequest
+	// highPriority counts the requests at high priority. lastHigh has the last of those to begin, and the last of another owner.
+	highPriority int
+	lastHigh     [2]highPriorityRequest
 	// running holds the turns that have a core.
 	running, waiting []*Turn
 	lanes            [laneCount]lane
 	// virtualNow is the highest virtual time at which a lane was served.
 	virtualNow time.Duration
 	// spare is the time that turns have had on free cores in this period. owed is what they lacked in
-	// the last, and they run beside the front until they have had it.
+	// the last, and they run beside high-priority work until they have had it.
 	spare, owed time.Duration
 	periodEnds  time.Time
 	// reviewing says that review will be called.
 	reviewing bool
 }
 
-type frontRequest struct {
+type highPriorityRequest struct {
 	owner uint64
 	began time.Time
 }
@@ -127,12 +127,12 @@ func (s *Scheduler) SetCores(cores int) {
 	s.cores = cores
 }
 
-// BehindWait returns how long the request that has waited longest has been waiting for a core.
-func (s *Scheduler) BehindWait() time.Duration {
+// LowPriorityWait returns how long the request that has waited longest has been waiting for a core.
+func (s *Scheduler) LowPriorityWait() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, t := range s.waiting {
-		if t.lane == behind || t.lane == pastAllowance {
+		if t.lane == lowPriority || t.lane == pastAllowance {
 			return time.Since(t.seen)
 		}
 	}
@@ -173,29 +173,29 @@ func (s *Scheduler) account(t *Turn, took time.Duration) {
 	}
 }
 
-// noteFront remembers a request that begins in front.
-func (s *Scheduler) noteFront(request frontRequest) {
-	if request.owner != s.lastFronts[0].owner {
-		s.lastFronts[1] = s.lastFronts[0]
+// noteHighPriority remembers a request that begins at high priority.
+func (s *Scheduler) noteHighPriority(request highPriorityRequest) {
+	if request.owner != s.lastHigh[0].owner {
+		s.lastHigh[1] = s.lastHigh[0]
 	}
-	s.lastFronts[0] = request
+	s.lastHigh[0] = request
 }
 
-// shouldStepAside reports whether that may help a request in front, and the turn can afford it. It gives way to every program on the machine.
-// Each search begins in front, so a light caller's own requests are no sign that another will come.
+// shouldStepAside reports whether that may help a request at high priority, and the turn can afford it. It gives way to every program on the machine.
+// Each search begins at high priority, so a light caller's own requests are no sign that another will come.
 func (s *Scheduler) shouldStepAside(t *Turn, now time.Time) bool {
-	last := s.lastFronts[0]
+	last := s.lastHigh[0]
 	if t.lane == pastAllowance && last.owner == t.job.Owner {
-		last = s.lastFronts[1]
+		last = s.lastHigh[1]
 	}
-	return s.owed <= 0 && now.Sub(last.began) < frontMemory && s.lanes[t.lane].timeToGive > 0
+	return s.owed <= 0 && now.Sub(last.began) < highPriorityMemory && s.lanes[t.lane].timeToGive > 0
 }
 
 // freeCores returns how many more turns may run. It is negative if some must give way.
 func (s *Scheduler) freeCores(now time.Time) int {
 	free := s.cores
 	if s.owed <= 0 {
-		free -= s.front
+		free -= s.highPriority
 	}
 	for _, t := range s.running {
 		if now.Sub(t.seen) < stuckAfter {

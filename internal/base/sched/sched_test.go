@@ -72,7 +72,7 @@ func compete(t *testing.T, s *Scheduler, lasting time.Duration, workers ...worke
 
 func TestHowCoresAreDivided(t *testing.T) {
 	long := func(owner uint64) worker { return request(Job{Owner: owner, Allowance: slice}) }
-	heavy := func(owner uint64) worker { return request(Job{Owner: owner, Behind: true}) }
+	heavy := func(owner uint64) worker { return request(Job{Owner: owner, LowPriority: true}) }
 	for name, test := range map[string]struct {
 		cores   int
 		workers []worker
@@ -82,12 +82,12 @@ func TestHowCoresAreDivided(t *testing.T) {
 		"owners get the same":                {1, []worker{long(1), long(1), long(2)}, []float64{0.25, 0.25, 0.5}},
 		"heavy callers get less":             {1, []worker{long(1), heavy(2), heavy(3)}, []float64{0.84, 0.08, 0.08}},
 		"a flood doesn't slow staging":       {1, []worker{upkeep(Staging), heavy(1), heavy(2), heavy(3), heavy(4)}, []float64{0.73, 0.068, 0.068, 0.068, 0.068}},
-		"the front takes only its core":      {2, []worker{request(search), heavy(1), heavy(2)}, []float64{1, 0.5, 0.5}},
+		"high priority takes only its core":  {2, []worker{request(search), heavy(1), heavy(2)}, []float64{1, 0.5, 0.5}},
 		"a large push slows a search little": {1, []worker{long(1), upkeep(Bulk), upkeep(Merging)}, []float64{0.78, 0.146, 0.073}},
 		"urgent merges get twice as much":    {1, []worker{request(search), urgent(5, Merging)}, []float64{1, 0.4}},
 		"a share rises by degrees":           {1, []worker{request(search), urgent(0.5, Bulk)}, []float64{1, 0.3}},
 		"long searches yield to urgent work": {1, []worker{long(1), urgent(1, Bulk), urgent(1, Merging)}, []float64{0.47, 0.176, 0.353}},
-		"a full front starves nothing":       {1, []worker{request(search), upkeep(Staging), upkeep(Merging)}, []float64{1, 0.168, 0.032}},
+		"high priority starves nothing":      {1, []worker{request(search), upkeep(Staging), upkeep(Merging)}, []float64{1, 0.168, 0.032}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			got := compete(t, newForTest(test.cores), 4*time.Second, test.workers...)
@@ -97,7 +97,7 @@ func TestHowCoresAreDivided(t *testing.T) {
 }
 
 func TestAllOtherWorkGivesWayToABriefRequestWithinAStep(t *testing.T) {
-	for _, other := range []worker{upkeep(Staging), upkeep(Merging), request(Job{Behind: true}), request(Job{Allowance: step})} {
+	for _, other := range []worker{upkeep(Staging), upkeep(Merging), request(Job{LowPriority: true}), request(Job{Allowance: step})} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newForTest(1)
 			var steps atomic.Int32
@@ -125,7 +125,7 @@ func TestStagingKeepsUpBesideAProgramThatHoldsEveryCoreItIsGiven(t *testing.T) {
 		s := New(1)
 		s.stepAside = func() { time.Sleep(3 * time.Millisecond) }
 		s.Begin(t.Context(), search).End()
-		require.InDelta(t, 0.5, compete(t, s, frontMemory, upkeep(Staging))[0], 0.05)
+		require.InDelta(t, 0.5, compete(t, s, highPriorityMemory, upkeep(Staging))[0], 0.05)
 	})
 }
 
@@ -138,7 +138,7 @@ func TestALongSearchKeepsItsCoreBesideAProgramThatHoldsEveryCoreItIsGiven(t *tes
 				s.Begin(t.Context(), search).End()
 			}
 			long := request(Job{Owner: 1, Allowance: 4 * time.Millisecond})
-			require.InDelta(t, kept, compete(t, s, frontMemory, long)[0], 0.05)
+			require.InDelta(t, kept, compete(t, s, highPriorityMemory, long)[0], 0.05)
 		})
 	}
 }
@@ -186,14 +186,14 @@ func TestAHeavyCallerGainsNothingByComingAnew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		brief := func(ctx context.Context, s *Scheduler, work func()) {
 			for ctx.Err() == nil {
-				turn := s.Begin(ctx, Job{Owner: 1, Behind: true})
+				turn := s.Begin(ctx, Job{Owner: 1, LowPriority: true})
 				for range slice / step {
 					work()
 				}
 				turn.End()
 			}
 		}
-		got := compete(t, newForTest(1), time.Second, brief, brief, request(Job{Owner: 2, Behind: true}))
+		got := compete(t, newForTest(1), time.Second, brief, brief, request(Job{Owner: 2, LowPriority: true}))
 		require.InEpsilon(t, 0.5, got[2], 0.1)
 	})
 }
@@ -222,7 +222,7 @@ func TestNobodyWaitsLongForAJobThatCannotPause(t *testing.T) {
 func TestAJobThatRestsLeavesItsCoreToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newForTest(1)
-		turn := s.Begin(t.Context(), Job{Owner: 1, Behind: true})
+		turn := s.Begin(t.Context(), Job{Owner: 1, LowPriority: true})
 		defer turn.End()
 		var resting sync.WaitGroup
 		resting.Go(func() { turn.Rest(time.Second) })
@@ -238,11 +238,11 @@ func TestAWaitEndsAtTheDeadline(t *testing.T) {
 		s := newForTest(1)
 		defer s.Begin(t.Context(), search).End()
 		deadline := time.Now().Add(period / 2)
-		turn := s.Begin(t.Context(), Job{Behind: true, Deadline: deadline})
+		turn := s.Begin(t.Context(), Job{LowPriority: true, Deadline: deadline})
 		require.Equal(t, deadline, time.Now())
-		require.Equal(t, period/2, s.BehindWait())
+		require.Equal(t, period/2, s.LowPriorityWait())
 		turn.End()
-		require.Zero(t, s.BehindWait())
+		require.Zero(t, s.LowPriorityWait())
 	})
 }
 

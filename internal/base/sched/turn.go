@@ -11,21 +11,21 @@ import (
 type Job struct {
 	// Owner is a wire.View's User.
 	Owner uint64
-	// Allowance is the work that it may do in front.
+	// Allowance is the work that it may do at high priority.
 	Allowance time.Duration
-	// Behind marks an export's or a heavy caller's. It has no allowance.
-	Behind bool
+	// LowPriority marks an export's or a heavy caller's. It has no allowance.
+	LowPriority bool
 	// Deadline, if set, ends its waits, so that it can answer with what it has.
 	Deadline time.Time
 }
 
 // Turn is one job's dealings with the scheduler. It belongs to one goroutine.
 type Turn struct {
-	s       *Scheduler
-	ctx     context.Context
-	job     Job
-	lane    Lane
-	inFront bool
+	s              *Scheduler
+	ctx            context.Context
+	job            Job
+	lane           Lane
+	isHighPriority bool
 	// resumed is when it last went back to work.
 	resumed time.Time
 	// urgencyNow is set for upkeep that may become urgent.
@@ -47,25 +47,25 @@ type Turn struct {
 // Begin starts a job, which must call Yield as it goes, and End. Without an allowance, it waits for a core first.
 func (s *Scheduler) Begin(ctx context.Context, job Job) *Turn {
 	t := &Turn{s: s, ctx: ctx, job: job, lane: pastAllowance}
-	if job.Behind {
-		t.lane = behind
+	if job.LowPriority {
+		t.lane = lowPriority
 	}
-	if job.Behind || job.Allowance == 0 {
+	if job.LowPriority || job.Allowance == 0 {
 		t.awaitCore()
 		return t
 	}
-	t.inFront = true
+	t.isHighPriority = true
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.front++
-	s.noteFront(frontRequest{job.Owner, now})
+	s.highPriority++
+	s.noteHighPriority(highPriorityRequest{job.Owner, now})
 	return t
 }
 
 // Yield is told all the work that the job has done, every 150 µs or so. It waits if the job must give up its core, and returns ctx's error.
 func (t *Turn) Yield(worked time.Duration) error {
-	if t.inFront && worked < t.job.Allowance {
+	if t.isHighPriority && worked < t.job.Allowance {
 		return t.ctx.Err()
 	}
 	if !t.keepsCore() {
@@ -129,11 +129,11 @@ func (t *Turn) awaitCore() {
 	t.resumed = time.Now()
 }
 
-// leave gives up the turn's place in front, on a core or in the queue. The caller holds the lock.
+// leave gives up the turn's high-priority place, on a core or in the queue. The caller holds the lock.
 func (t *Turn) leave() {
-	if t.inFront {
-		t.inFront = false
-		t.s.front--
+	if t.isHighPriority {
+		t.isHighPriority = false
+		t.s.highPriority--
 	} else if t.owner != nil {
 		t.s.release(t)
 	}

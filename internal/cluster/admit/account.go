@@ -64,7 +64,7 @@ func (a *account) waiters() (count int) {
 
 func (a *account) standing(now time.Time) standing {
 	return standing{
-		open:        a.open - a.held.steps[long] - a.held.steps[longBehind],
+		open:        a.open - a.held.steps[long] - a.held.steps[longLowPriority],
 		usuallyOpen: a.openTime.at(now, float64(a.open)) / pressureMemory.Seconds(),
 		used:        a.work.at(now, 0) / usageMemory.Seconds(),
 		stranger:    a.stranger,

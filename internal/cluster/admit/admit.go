@@ -18,8 +18,8 @@ import (
 const (
 	// Memory is what the requests of one gateway may hold together. Its heap may be twice that.
 	Memory = 384 << 20
-	// Exports leave searchMemory free, so that no number of them keeps a search out. Heavy callers' steps leave frontMemory.
-	searchMemory, frontMemory = Memory / 8, Memory / 32
+	// Exports leave searchMemory free, so that no number of them keeps a search out. Heavy callers' steps leave highPriorityReserve.
+	searchMemory, highPriorityReserve = Memory / 8, Memory / 32
 	// So does a need of largeMemory, which is for an answer that may take long to send.
 	largeMemory = 1 << 20
 	// localBacklog is the local work that may be in flight. A search may find so much ahead of it in the gateway and the catalog.
@@ -70,11 +70,11 @@ type Queue struct {
 	swept    time.Time
 	// present holds the accounts that have a step open.
 	present []*account
-	// lastLight holds the last two callers who had a step in front.
+	// lastLight holds the last two callers who had a step at high priority.
 	lastLight [2]sighting
-	// frontWaits and behindWaits say how often such work has lately waited long.
-	frontWaits, behindWaits frequency
-	timer                   *time.Timer
+	// highWaits and lowWaits say how often such work has lately waited long.
+	highWaits, lowWaits frequency
+	timer               *time.Timer
 	// charged is all the work that was settled.
 	charged time.Duration
 }
@@ -128,14 +128,14 @@ func (q *Queue) judge(a *account, need Need, now time.Time) step {
 		return step{Need: need, kind: memoryOnly}
 	}
 	heavy := q.isHeavy(a, now)
-	s := step{Need: need, kind: front, arrived: now}
+	s := step{Need: need, kind: highPriority, arrived: now}
 	switch {
 	case need.Background && heavy:
-		s.kind = longBehind
+		s.kind = longLowPriority
 	case need.Background:
 		s.kind = long
 	case heavy:
-		s.kind = behind
+		s.kind = lowPriority
 	case a.standing(now).usuallyOpen > fewOpen:
 		// Heavy callers make no room for another busy one, or it would have the cores to itself.
 	case a == q.lastLight[0].account:
@@ -148,8 +148,8 @@ func (q *Queue) judge(a *account, need Need, now time.Time) step {
 
 func (q *Queue) isHeavy(a *account, now time.Time) bool {
 	caller := a.standing(now)
-	fillsTheFront := q.held.steps[front] >= q.policy.frontPlaces() && a.held.steps[front] > 0
-	if fillsTheFront || q.policy.isHeavy(caller) {
+	fillsHighPriority := q.held.steps[highPriority] >= q.policy.highPriorityPlaces() && a.held.steps[highPriority] > 0
+	if fillsHighPriority || q.policy.isHeavy(caller) {
 		return true
 	}
 	all := func(yield func(standing) bool) {
@@ -188,7 +188,7 @@ func (q *Queue) hasPlace(a *account, k kind, urgent bool, now time.Time) bool {
 		return false
 	case urgent || !slices.ContainsFunc(q.lastLight[:], isOther):
 		return true
-	case k == longBehind:
+	case k == longLowPriority:
 		return own < q.policy.longWindow()-all
 	default:
 		window := int(q.window.at(now))
@@ -215,9 +215,9 @@ func (q *Queue) fits(a *account, s step, urgent bool, now time.Time) bool {
 
 func (q *Queue) hasCrowd() bool { return len(q.present) > q.policy.crowd() }
 
-// isFilledByACrowd reports whether many callers' searches in front keep the shards' cores full.
+// isFilledByACrowd reports whether many callers' searches at high priority keep the shards' cores full.
 func (q *Queue) isFilledByACrowd(now time.Time) bool {
-	return q.hasCrowd() && q.frontWaits.isUsual(now)
+	return q.hasCrowd() && q.highWaits.isUsual(now)
 }
 
 // roomForLongWork returns how much of it may be in flight. More would use up its time in waiting on the shards.
@@ -234,8 +234,8 @@ func (q *Queue) lacksMemory(a *account, s step, freed int64) bool {
 	free := q.memory - q.held.memory + freed
 	if s.kind == memoryOnly {
 		free -= q.reserved
-	} else if s.kind != front || s.Memory >= largeMemory {
-		free -= frontMemory
+	} else if s.kind != highPriority || s.Memory >= largeMemory {
+		free -= highPriorityReserve
 	}
 	return s.Memory > 0 && a.held.memory+s.Memory > free
 }

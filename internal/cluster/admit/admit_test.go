@@ -42,7 +42,7 @@ func withEightCores() *Queue {
 func report(q *Queue, wait, lasting time.Duration) {
 	for range lasting / (10 * time.Millisecond) {
 		time.Sleep(10 * time.Millisecond)
-		q.Report(Load{Cores: q.Cores(), FrontWait: wait, BehindWait: wait})
+		q.Report(Load{Cores: q.Cores(), HighPriorityWait: wait, LowPriorityWait: wait})
 	}
 }
 
@@ -94,7 +94,7 @@ func TestLimitRecoversWithoutReports(t *testing.T) {
 	})
 }
 
-func TestOnlyLastingWaitsInFrontAreOverload(t *testing.T) {
+func TestOnlyLastingWaitsAtHighPriorityAreOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		report(q, longWait, 100*time.Millisecond)
@@ -114,62 +114,62 @@ func TestALoneCallerGetsAllCores(t *testing.T) {
 	})
 }
 
-// isBehind reports whether a caller's next search would be.
-func isBehind(t *testing.T, q *Queue, caller Caller) bool {
+// isLowPriority reports whether a caller's next search would be.
+func isLowPriority(t *testing.T, q *Queue, caller Caller) bool {
 	ticket := enter(t, q, caller, brief)
 	defer ticket.Leave()
-	return ticket.Behind()
+	return ticket.IsLowPriority()
 }
 
-func TestACallerOverTheirShareGoesBehindAndDoesNotWait(t *testing.T) {
-	for cores, behind := range map[float64]bool{1.5: false, 3: true, 8: true} {
+func TestACallerOverTheirShareGetsLowPriorityAndDoesNotWait(t *testing.T) {
+	for cores, lowPriority := range map[float64]bool{1.5: false, 3: true, 8: true} {
 		synctest.Test(t, func(t *testing.T) {
 			q := withEightCores()
 			for range 5 {
 				require.InEpsilon(t, cores, use(t, q, user("caller"), cores, 20), 0.01)
 			}
-			require.Equal(t, behind, isBehind(t, q, user("caller")), "at %v cores", cores)
-			require.False(t, isBehind(t, q, user("0")))
+			require.Equal(t, lowPriority, isLowPriority(t, q, user("caller")), "at %v cores", cores)
+			require.False(t, isLowPriority(t, q, user("0")))
 			time.Sleep(2 * usageMemory)
-			require.False(t, isBehind(t, q, user("caller")))
+			require.False(t, isLowPriority(t, q, user("caller")))
 		})
 	}
 }
 
-// flood enters until a caller must wait, and returns how many of its steps are in front and behind.
-func flood(t *testing.T, q *Queue, caller Caller) (inFront, behind int) {
+// flood enters until a caller must wait, and returns how many of its steps have high priority, and how many low.
+func flood(t *testing.T, q *Queue, caller Caller) (highPriority, lowPriority int) {
 	for range 200 {
 		ticket, err := try(t, q, caller, brief)
 		switch {
 		case err != nil:
-			return inFront, behind
-		case ticket.Behind():
-			behind++
+			return highPriority, lowPriority
+		case ticket.IsLowPriority():
+			lowPriority++
 		default:
-			inFront++
+			highPriority++
 		}
 	}
-	return inFront, behind
+	return highPriority, lowPriority
 }
 
-func TestAFullFrontPutsOnlyThoseWhoFillItBehind(t *testing.T) {
+func TestOnlyThoseWhoFillHighPriorityLoseIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
-		for i := range q.policy.frontPlaces() {
-			require.False(t, enter(t, q, user(fmt.Sprint("slow", i/2)), brief).Behind())
+		for i := range q.policy.highPriorityPlaces() {
+			require.False(t, enter(t, q, user(fmt.Sprint("slow", i/2)), brief).IsLowPriority())
 		}
-		require.True(t, isBehind(t, q, user("slow0")))
-		require.False(t, isBehind(t, q, user("light")))
+		require.True(t, isLowPriority(t, q, user("slow0")))
+		require.False(t, isLowPriority(t, q, user("light")))
 	})
 }
 
 func TestAFloodIsHeldBackOnlyWhileALightCallerSearches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
-		inFront, behind := flood(t, q, user("heavy"))
-		require.Equal(t, []int{manyOpen, 200 - manyOpen}, []int{inFront, behind})
+		highPriority, lowPriority := flood(t, q, user("heavy"))
+		require.Equal(t, []int{manyOpen, 200 - manyOpen}, []int{highPriority, lowPriority})
 		time.Sleep(time.Millisecond)
-		require.False(t, isBehind(t, q, user("light")))
+		require.False(t, isLowPriority(t, q, user("light")))
 		_, err := try(t, q, user("heavy"), brief)
 		require.Equal(t, errShareUsed, err)
 	})
@@ -179,8 +179,8 @@ func TestAFloodThatArrivesAllAtOnceKeepsToTheWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		use(t, q, user("busy"), 0.1, 2)
-		_, behind := flood(t, q, user("heavy"))
-		require.LessOrEqual(t, behind, leastWindow/windowParts)
+		_, lowPriority := flood(t, q, user("heavy"))
+		require.LessOrEqual(t, lowPriority, leastWindow/windowParts)
 	})
 }
 
@@ -197,10 +197,10 @@ func askInTurns(t *testing.T, q *Queue, caller Caller, need Need, takes time.Dur
 				counts.refused.Add(1)
 				continue
 			}
-			if ticket.Behind() {
-				counts.behind.Add(1)
+			if ticket.IsLowPriority() {
+				counts.lowPriority.Add(1)
 			} else {
-				counts.inFront.Add(1)
+				counts.highPriority.Add(1)
 			}
 			time.Sleep(takes)
 			ticket.Leave()
@@ -211,17 +211,17 @@ func askInTurns(t *testing.T, q *Queue, caller Caller, need Need, takes time.Dur
 // patience is that of a search with the default timeout.
 const patience = 500 * time.Millisecond
 
-type outcomes struct{ inFront, behind, refused atomic.Int32 }
+type outcomes struct{ highPriority, lowPriority, refused atomic.Int32 }
 
 // searchLightly has a new user search every 10 ms, and the shards report a long wait each time. None of them may be heavy.
 func searchLightly(t *testing.T, q *Queue, lasting time.Duration) {
 	for range lasting / (10 * time.Millisecond) {
 		report(q, longWait, 10*time.Millisecond)
-		require.False(t, isBehind(t, q, user(fmt.Sprint(time.Now()))))
+		require.False(t, isLowPriority(t, q, user(fmt.Sprint(time.Now()))))
 	}
 }
 
-func TestACrowdGoesBehindAndSharesOneWindow(t *testing.T) {
+func TestACrowdGetsLowPriorityAndSharesOneWindow(t *testing.T) {
 	for kind, callers := range map[Kind]int{User: 200, Address: 2000} {
 		synctest.Test(t, func(t *testing.T) {
 			q, crowd := withEightCores(), new(outcomes)
@@ -230,17 +230,17 @@ func TestACrowdGoesBehindAndSharesOneWindow(t *testing.T) {
 			}
 			report(q, longWait, 400*time.Millisecond)
 			searchLightly(t, q, 100*time.Millisecond)
-			inFront, behind := crowd.inFront.Load(), crowd.behind.Load()
-			require.LessOrEqual(t, inFront, int32(2*leastCrowd))
+			highPriority, lowPriority := crowd.highPriority.Load(), crowd.lowPriority.Load()
+			require.LessOrEqual(t, highPriority, int32(2*leastCrowd))
 			searchLightly(t, q, time.Second)
-			require.Equal(t, inFront, crowd.inFront.Load(), "being held back makes none of them light")
-			require.InEpsilon(t, leastWindow*50, crowd.behind.Load()-behind, 0.1)
+			require.Equal(t, highPriority, crowd.highPriority.Load(), "being held back makes none of them light")
+			require.InEpsilon(t, leastWindow*50, crowd.lowPriority.Load()-lowPriority, 0.1)
 		})
 	}
 }
 
-func TestOnlyACrowdOfUsersPutsABusyUserBehind(t *testing.T) {
-	for kind, behind := range map[Kind]bool{User: true, Address: false} {
+func TestOnlyACrowdOfUsersLowersABusyUsersPriority(t *testing.T) {
+	for kind, lowPriority := range map[Kind]bool{User: true, Address: false} {
 		synctest.Test(t, func(t *testing.T) {
 			q, busy := withEightCores(), new(outcomes)
 			for i := range 200 {
@@ -249,41 +249,41 @@ func TestOnlyACrowdOfUsersPutsABusyUserBehind(t *testing.T) {
 			report(q, longWait, 400*time.Millisecond)
 			askInTurns(t, q, user("busy"), brief, 20*time.Millisecond, busy)
 			searchLightly(t, q, 3*time.Second)
-			require.Equal(t, behind, busy.behind.Load() > 0, kind)
+			require.Equal(t, lowPriority, busy.lowPriority.Load() > 0, kind)
 		})
 	}
 }
 
-func TestACrowdOfAddressesGoesBehindUsersAtOnce(t *testing.T) {
+func TestACrowdOfAddressesGetsLowPriorityAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		var crowd []*Ticket
 		for i := range leastCrowd + 1 {
 			crowd = append(crowd, enter(t, q, Caller{Kind: Address, Name: fmt.Sprint(i)}, brief))
-			require.Equal(t, i >= leastCrowd, crowd[i].Behind())
+			require.Equal(t, i >= leastCrowd, crowd[i].IsLowPriority())
 		}
 		for _, ticket := range crowd[1:] {
-			require.False(t, isBehind(t, q, user(fmt.Sprintf("%p", ticket))))
+			require.False(t, isLowPriority(t, q, user(fmt.Sprintf("%p", ticket))))
 			ticket.Leave()
 		}
-		require.False(t, isBehind(t, q, Caller{Kind: Address, Name: "1"}))
+		require.False(t, isLowPriority(t, q, Caller{Kind: Address, Name: "1"}))
 	})
 }
 
-func TestAnOverloadOfOrdinarySearchesKeepsMoreInFrontThanAFlood(t *testing.T) {
-	for work, inFront := range map[time.Duration]int{2 * time.Millisecond: leastCrowd / 2, 30 * time.Millisecond: leastCrowd / 8} {
+func TestAnOverloadOfOrdinarySearchesKeepsMoreAtHighPriorityThanAFlood(t *testing.T) {
+	for work, highPriority := range map[time.Duration]int{2 * time.Millisecond: leastCrowd / 2, 30 * time.Millisecond: leastCrowd / 8} {
 		synctest.Test(t, func(t *testing.T) {
 			q := withEightCores()
 			for i := range 1000 {
 				askInTurns(t, q, user(fmt.Sprint(i)), Need{Work: work}, 20*time.Millisecond, new(outcomes))
 			}
 			report(q, longWait, 2*time.Second)
-			for i := range inFront {
-				require.False(t, enter(t, q, user(fmt.Sprint("light", i)), brief).Behind())
+			for i := range highPriority {
+				require.False(t, enter(t, q, user(fmt.Sprint("light", i)), brief).IsLowPriority())
 			}
 			ticket, err := q.Enter(t.Context(), user("last"), brief)
 			require.NoError(t, err)
-			require.True(t, ticket.Behind())
+			require.True(t, ticket.IsLowPriority())
 		})
 	}
 }
@@ -315,7 +315,7 @@ func TestTheWindowOpensWhileStepsAreSlowAndCoresAreFree(t *testing.T) {
 		require.Zero(t, all.refused.Load())
 		ticket, err := q.Enter(t.Context(), user("0"), brief)
 		require.NoError(t, err)
-		require.True(t, ticket.Behind())
+		require.True(t, ticket.IsLowPriority())
 		require.False(t, ticket.MayWait())
 	})
 }
@@ -324,11 +324,11 @@ func TestHeavyCallersWaitHereWhenTheirWorkWaitsInTheShards(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()
 		for range 100 {
-			q.Report(Load{Cores: 8, BehindWait: longWait})
+			q.Report(Load{Cores: 8, LowPriorityWait: longWait})
 			time.Sleep(10 * time.Millisecond)
 		}
-		_, behind := flood(t, q, user("heavy"))
-		require.Equal(t, leastWide/2, behind)
+		_, lowPriority := flood(t, q, user("heavy"))
+		require.Equal(t, leastWide/2, lowPriority)
 		require.False(t, q.Overloaded())
 	})
 }
@@ -398,7 +398,7 @@ func TestAPileOfOpenRequestsIsServedAndForgotten(t *testing.T) {
 		report(q, longWait, 200*time.Millisecond)
 		for range 100 {
 			time.Sleep(time.Second / 400)
-			require.False(t, isBehind(t, q, user("caller")))
+			require.False(t, isLowPriority(t, q, user("caller")))
 		}
 	})
 }
@@ -462,7 +462,7 @@ func TestInOverloadTheLeastServedGoesFirst(t *testing.T) {
 			}
 			last = ticket
 		}
-		require.True(t, last.Behind())
+		require.True(t, last.IsLowPriority())
 
 		admitted := make(chan Caller, 2)
 		for _, caller := range []Caller{user("served"), user("new")} {

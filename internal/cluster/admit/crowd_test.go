@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The few that stay in front keep the shards' wait under what the intake tolerates, so it sets no limit.
+// The few that stay at high priority keep the shards' wait under what the intake tolerates, so it sets no limit.
 func TestACrowdThatOverrunsOneCoreIsRefusedQuicklyAndNeverLetInAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const perSecond, seconds, work = 2000, 6, 2 * time.Millisecond
@@ -31,7 +31,7 @@ func TestACrowdThatOverrunsOneCoreIsRefusedQuicklyAndNeverLetInAtOnce(t *testing
 			if err == nil {
 				took, list = shards.book(work), &waits
 				time.Sleep(took)
-				q.Report(Load{Cores: 8, FrontWait: took, BehindWait: work})
+				q.Report(Load{Cores: 8, HighPriorityWait: took, LowPriorityWait: work})
 				ticket.Leave()
 			}
 			mu.Lock()

@@ -129,7 +129,7 @@ func (q *Queue) IsShedding() bool {
 	return isThrottled || q.isOverrun(now) && q.isFilledByACrowd(now)
 }
 
-// isOverrun reports whether a crowd wants more than the shards can do. Its size in front is bounded, so their waits may stay too short for the intake.
+// isOverrun reports whether a crowd wants more than the shards can do. Its size at high priority is bounded, so their waits may stay too short for the intake.
 func (q *Queue) isOverrun(now time.Time) bool {
 	return now.Sub(q.turnedAway) < contention && q.hasCrowd()
 }

@@ -21,9 +21,9 @@ const (
 type Load struct {
 	// Cores is the cluster's.
 	Cores float64
-	// FrontWait and BehindWait are how long such work waits for a core, in the median process. A few slow ones aren't an overloaded cluster.
-	FrontWait, BehindWait time.Duration
-	// BusierWait is the FrontWait that one process of twenty reaches, and LongestWait that of the busiest.
+	// HighPriorityWait and LowPriorityWait are how long such work waits for a core, in the median process. A few slow ones aren't an overloaded cluster.
+	HighPriorityWait, LowPriorityWait time.Duration
+	// BusierWait is the HighPriorityWait that one process of twenty reaches, and LongestWait that of the busiest.
 	BusierWait, LongestWait time.Duration
 }
 
@@ -34,21 +34,21 @@ func (q *Queue) Report(load Load) {
 	defer q.mu.Unlock()
 	q.policy.cores = load.Cores
 	q.window.least = float64(q.policy.window())
-	q.wide.report(load.BehindWait, now)
-	q.window.report(load.BehindWait, now)
+	q.wide.report(load.LowPriorityWait, now)
+	q.window.report(load.LowPriorityWait, now)
 	q.intake.report(load, now)
-	if load.FrontWait >= longWait {
+	if load.HighPriorityWait >= longWait {
 		q.ramp.waited = now
 	}
-	q.frontWaits.add(load.FrontWait >= longWait, now)
-	q.behindWaits.add(load.BehindWait >= longWait, now)
+	q.highWaits.add(load.HighPriorityWait >= longWait, now)
+	q.lowWaits.add(load.LowPriorityWait >= longWait, now)
 }
 
 // Overloaded reports whether even light callers' work has lately been waiting for the cluster's cores.
 func (q *Queue) Overloaded() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.frontWaits.isUsual(time.Now())
+	return q.highWaits.isUsual(time.Now())
 }
 
 const (

@@ -17,7 +17,7 @@ import (
 // onset is the first three seconds of a surge at one core, which does 500 first rounds a second.
 type onset struct {
 	gateways, perSecond int
-	// laterRound is the further work of every tenth search. Beside a full front, it gets a fifth of the core.
+	// laterRound is the further work of every tenth search. While high-priority work fills the core, it gets a fifth of the core.
 	laterRound time.Duration
 }
 
@@ -32,7 +32,7 @@ func (o onset) play(t *testing.T) (answered, late int) {
 			queues[i].Watch(func() time.Duration { return 0 })
 			queues[i].CountGateways(o.gateways)
 		}
-		var inFront, afterwards modelGateway
+		var highPriority, afterwards modelGateway
 		search := func(i int) {
 			q, began := queues[i%len(queues)], time.Now()
 			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
@@ -42,10 +42,10 @@ func (o onset) play(t *testing.T) (answered, late int) {
 				return
 			}
 			defer ticket.Leave()
-			took := inFront.book(work)
+			took := highPriority.book(work)
 			time.Sleep(took)
 			// A real process's probe passes most of the requests that have been read, so it sees only a part of their wait.
-			q.Report(Load{Cores: 8, FrontWait: took / 8, BusierWait: took / 8, BehindWait: took})
+			q.Report(Load{Cores: 8, HighPriorityWait: took / 8, BusierWait: took / 8, LowPriorityWait: took})
 			if i%10 == 0 {
 				time.Sleep(afterwards.book(5 * o.laterRound))
 			}

@@ -56,8 +56,8 @@ func (p policy) share() float64 { return cost.Share(p.cores) / 2 }
 
 func (p policy) crowd() int { return int(min(mostCrowd, max(leastCrowd, p.cores))) }
 
-// Past frontPlaces steps in front, no caller gets a second, however light. It is more than a crowd, so that one is seen before it has them all.
-func (p policy) frontPlaces() int { return p.crowd() * 3 / 2 }
+// Past highPriorityPlaces steps at high priority, no caller gets a second, however light. It is more than a crowd, so that one is seen before it has them all.
+func (p policy) highPriorityPlaces() int { return p.crowd() * 3 / 2 }
 
 // window returns how many brief steps all heavy callers together may have in flight while light callers search, if the cores are busy.
 // It is what keeps them so: a step asks many processes at once.
@@ -72,7 +72,7 @@ func (p policy) shortQueue() time.Duration {
 	return time.Duration(p.share() * float64(within))
 }
 
-// isHeavy reports whether a caller goes behind the others on its own account. Being served in front
+// isHeavy reports whether a caller gets low priority on its own account. Being served at high priority
 // would keep a flood's open steps down, so one who usually has many is heavy with a few.
 func (p policy) isHeavy(caller standing) bool {
 	floods := caller.open > manyOpen || caller.open > fewOpen && caller.usuallyOpen > manyOpen
@@ -80,7 +80,7 @@ func (p policy) isHeavy(caller standing) bool {
 }
 
 // isCrowdedOut reports whether all the callers are a crowd, and this one isn't among the few who press least. It is one of them.
-// If the crowd's searches are ordinary, enough stay in front to fill the cores. Addresses are easy to come by, so they crowd out no user.
+// If the crowd's searches are ordinary, enough stay at high priority to fill the cores. Addresses are easy to come by, so they crowd out no user.
 func (p policy) isCrowdedOut(caller standing, all iter.Seq[standing], ordinary bool) bool {
 	few, bound := p.crowd()/8, alike*caller.pressure()
 	if ordinary {

@@ -74,7 +74,7 @@ func (s stall) givesWayTo(a *account, next step) bool {
 	switch {
 	case s.account == a || s.account.held.memory < a.held.memory:
 		return false
-	case next.kind == front:
+	case next.kind == highPriority:
 		return s.lasted >= stallForSearch
 	default:
 		return s.lasted >= stallForOthers && (s.account.stranger || !a.stranger)

@@ -3,7 +3,7 @@ package admit
 import "time"
 
 const (
-	// The gateways together may always have freePlaces searches in front, and each leastPlaces. Full shards do so many in under half a second.
+	// The gateways together may always have freePlaces searches at high priority, and each leastPlaces. Full shards do so many in under half a second.
 	freePlaces, leastPlaces = 96, 4
 	// Shards that a surge has overloaded say so within newsWait.
 	newsWait = 200 * time.Millisecond
@@ -11,7 +11,7 @@ const (
 	fullFlight = 200 * time.Millisecond
 )
 
-// ramp bounds how fast the number of a gateway's searches in front can grow.
+// ramp bounds how fast the number of a gateway's searches at high priority can grow.
 //
 // Shards report their waits only with their answers. By then a steep surge through many gateways has sent them seconds of work, though
 // no gateway has seen a crowd. So searches past twice the usual number wait, until the intake knows what to do about them.
@@ -22,7 +22,7 @@ const (
 // long waits for their cores, a search goes on after newsWait.
 type ramp struct {
 	gateways int
-	// open counts the searches whose first step is in flight in front, and openTime sums their seconds.
+	// open counts the searches whose first step is in flight at high priority, and openTime sums their seconds.
 	open     int
 	openTime fading
 	// ended counts those steps as they end.
@@ -35,7 +35,7 @@ func newRamp() ramp {
 	return ramp{gateways: 1, openTime: fading{memory: pressureMemory}, ended: fading{memory: pressureMemory}}
 }
 
-func (s step) takesTheRamp() bool { return s.Begins && s.kind == front }
+func (s step) takesTheRamp() bool { return s.Begins && s.kind == highPriority }
 
 // count adds a search, or with a sign of -1 takes it out.
 func (r *ramp) count(sign int, now time.Time) {
@@ -56,9 +56,9 @@ func (r *ramp) isSurging(now time.Time) bool {
 	return float64(r.open) >= surgeFactor*usual
 }
 
-// waitsAtRamp reports whether the ramp holds a step back. If it would hold one in front, heavy callers keep only a few places.
+// waitsAtRamp reports whether the ramp holds a step back. If it would hold one at high priority, heavy callers keep only a few places.
 func (q *Queue) waitsAtRamp(s step, urgent bool, now time.Time) bool {
-	isBound := s.takesTheRamp() || s.Begins && s.kind == behind && q.held.steps[behind] >= leastPlaces
+	isBound := s.takesTheRamp() || s.Begins && s.kind == lowPriority && q.held.steps[lowPriority] >= leastPlaces
 	switch {
 	case !isBound || q.ramp.hasFreePlace():
 		return false
@@ -74,5 +74,5 @@ func (q *Queue) shardsAreFull(now time.Time) bool {
 	if now.Sub(q.ramp.waited) < 2*newsWait && q.ramp.isSurging(now) {
 		return true
 	}
-	return q.frontWaits.isUsual(now) || q.intake.shardsWait(now) > toleratedWait
+	return q.highWaits.isUsual(now) || q.intake.shardsWait(now) > toleratedWait
 }

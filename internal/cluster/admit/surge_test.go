@@ -74,7 +74,7 @@ func TestSlowAnswersAloneRefuseNoneOfASurgeThroughManyGateways(t *testing.T) {
 
 func TestAFloodOfPushesGrowsStepByStepAndNotAtAllOnFullShards(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	pushesBySecond := func(behindWait time.Duration) (begun [4]int) {
+	pushesBySecond := func(lowWait time.Duration) (begun [4]int) {
 		synctest.Test(t, func(t *testing.T) {
 			q := New()
 			q.Watch(func() time.Duration { return 0 })
@@ -83,7 +83,7 @@ func TestAFloodOfPushesGrowsStepByStepAndNotAtAllOnFullShards(t *testing.T) {
 			searches.Go(func() {
 				for range 500 {
 					enter(t, q, user("ann"), Need{Work: time.Millisecond, Begins: true}).Leave()
-					q.Report(Load{Cores: 8, BehindWait: behindWait})
+					q.Report(Load{Cores: 8, LowPriorityWait: lowWait})
 					time.Sleep(10 * time.Millisecond)
 				}
 			})

@@ -13,17 +13,17 @@ type kind int
 
 const (
 	memoryOnly kind = iota
-	front
-	// behind is a brief step of a heavy caller.
-	behind
+	highPriority
+	// lowPriority is a brief step of a heavy caller.
+	lowPriority
 	// long steps are counted apart, so that a costly regex doesn't hold up its caller's ordinary searches.
 	long
-	// longBehind is a long step of a heavy caller.
-	longBehind
+	// longLowPriority is a long step of a heavy caller.
+	longLowPriority
 	kindCount
 )
 
-func (k kind) isHeavy() bool { return k == behind || k == longBehind }
+func (k kind) isHeavy() bool { return k == lowPriority || k == longLowPriority }
 
 // step is a need, as the queue has judged it on arrival.
 type step struct {
@@ -86,14 +86,14 @@ func (t *Ticket) Reserve(ctx context.Context, need Need) error {
 	return t.q.wait(ctx, t, need)
 }
 
-// Behind reports whether the last step is a heavy caller's, which shards do only on spare cores.
-func (t *Ticket) Behind() bool { return t.step.kind.isHeavy() }
+// IsLowPriority reports whether the last step is a heavy caller's, which shards do only on spare cores.
+func (t *Ticket) IsLowPriority() bool { return t.step.kind.isHeavy() }
 
 // MayWait reports whether the shards are likely to have made the last step wait for other work.
 func (t *Ticket) MayWait() bool {
 	t.q.mu.Lock()
 	defer t.q.mu.Unlock()
-	return (t.step.Background || t.step.kind == behind) && t.q.behindWaits.isUsual(time.Now())
+	return (t.step.Background || t.step.kind == lowPriority) && t.q.lowWaits.isUsual(time.Now())
 }
 
 // take begins a step. The caller holds the lock.

@@ -154,7 +154,7 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	if need.Begins && q.intake.delay != nil {
 		q.intake.crowdFillsShards = q.isFilledByACrowd(now)
 		// A catalog that pushes keep busy reports no wait. It shows only in the searches that pile up here.
-		q.intake.pushes.clusterIsFull = q.behindWaits.isFrequent(now) || q.hasCrowd() && q.waiting.isOrdinary()
+		q.intake.pushes.clusterIsFull = q.lowWaits.isFrequent(now) || q.hasCrowd() && q.waiting.isOrdinary()
 		q.intake.observe(now)
 	}
 	if need.Work > 0 {
@@ -162,9 +162,9 @@ func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	}
 	s := q.judge(t.account, need, now)
 	// What isn't in use is taken away, but for room to grow, so that a new flood finds the window narrow.
-	q.window.lowerTo(max(q.policy.window(), 3*q.held.steps[behind]), now)
+	q.window.lowerTo(max(q.policy.window(), 3*q.held.steps[lowPriority]), now)
 	if q.isOverrun(now) { // Otherwise the whole line would be let in at once, when the last light caller has joined the crowd.
-		q.wide.lowerTo(max(leastWide, 3*q.held.steps[behind]), now)
+		q.wide.lowerTo(max(leastWide, 3*q.held.steps[lowPriority]), now)
 	}
 	// A step that fits while others of its kind wait goes through dispatch, which may put those first.
 	fits := q.fits(t.account, s, false, now)

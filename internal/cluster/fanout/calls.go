@@ -117,7 +117,7 @@ func (s *scatterer[Resp]) start(c *call, view *wire.View) {
 // receive handles a call that has ended. If its peer lacks a long set, it is sent again with the whole view.
 func (s *scatterer[Resp]) receive(c *call) {
 	if c.err != nil && status.Code(c.err) == status.Code(ErrUnknownLists) && c.view != s.views.whole {
-		c.Departure = time.Time{}
+		c.SendAt = time.Time{}
 		s.start(c, s.views.whole)
 		return
 	}

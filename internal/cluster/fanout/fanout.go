@@ -37,7 +37,7 @@ type Spread struct {
 	// mapped is closed once Route knows the cluster's map, and mapOverdue once requests no longer wait for
 	// that. Both are nil if Route needs no map.
 	mapped, mapOverdue chan struct{}
-	departures         departures
+	batcher            batcher
 	line               longestLine
 	// lastAnswer is the reading of clock at which a process last answered a call.
 	lastAnswer atomic.Int64
@@ -110,7 +110,7 @@ func (s *Spread) plan(view *wire.View, patience Patience) plan {
 	if view.Background {
 		return plan{rotation: rotation, hedge: slowHedge, patience: patience}
 	}
-	return plan{rotation: rotation, hedge: s.Hedge, brief: !view.Behind, mayDepart: true, patience: patience}
+	return plan{rotation: rotation, hedge: s.Hedge, brief: !view.LowPriority, mayBatch: true, patience: patience}
 }
 
 // Fetch implements Shards. A file may come twice.

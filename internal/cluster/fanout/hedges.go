@@ -13,7 +13,7 @@ func (s *scatterer[Resp]) bulk() int { return s.firstCalls - s.firstCalls/hedge.
 
 // learnLateness takes the time of a call that has just answered, and works out from it when the others are late.
 //
-// At first that is some times the median. But the calls of a departure have a delay in common, since each waits for
+// At first that is some times the median. But the calls of a batch have a delay in common, since each waits for
 // the others in its packet, and a multiple of that says nothing. So once their bulk is in, the rest get only as long again as the bulk took beyond the median.
 func (s *scatterer[Resp]) learnLateness(took time.Duration) {
 	least := s.hedge
@@ -24,7 +24,7 @@ func (s *scatterer[Resp]) learnLateness(took time.Duration) {
 	case answers == s.half() && s.firstCalls != 1:
 		s.median = took
 		s.lateAfter = max(least, s.lateFactor()*took)
-	case answers == s.bulk() && s.brief && s.departures != nil:
+	case answers == s.bulk() && s.brief && s.batcher != nil:
 		fence := took + max(hedgeStep, took-s.median)
 		s.lateAfter = max(least, min(s.lateAfter, fence))
 	default:
@@ -37,8 +37,8 @@ func (s *scatterer[Resp]) learnLateness(took time.Duration) {
 func (s *scatterer[Resp]) hedgeLate() {
 	var late []*group
 	var usualQuiet time.Duration
-	if s.departures != nil {
-		usualQuiet = s.departures.usualQuiet()
+	if s.batcher != nil {
+		usualQuiet = s.batcher.usualQuiet()
 	}
 	now := clock()
 	for c := range s.inFlight {
@@ -66,8 +66,8 @@ func (s *scatterer[Resp]) hedgeLate() {
 		return
 	}
 	var wait time.Duration
-	if s.departures != nil {
-		wait = s.departures.forHedges(len(late))
+	if s.batcher != nil {
+		wait = s.batcher.forHedges(len(late))
 	}
 	before := len(s.inFlight)
 	s.launch(late, wait)

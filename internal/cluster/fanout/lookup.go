@@ -23,11 +23,11 @@ func (s *Spread) Lookup(ctx context.Context, req *wire.LookupRequest, patience P
 	return s.lookUp(ctx, s.lookupPlan(req, patience), req, byShard(req.Wants), wire.ShardsOf(req.Wants))
 }
 
-// mayShareTheWay reports whether a lookup's answers are small, so that it can go with departures and through owners.
+// mayShareTheWay reports whether a lookup's answers are small, so that it can go with batches and through owners.
 func mayShareTheWay(req *wire.LookupRequest) bool { return !req.Text && !req.Anywhere }
 
 func (s *Spread) lookupPlan(req *wire.LookupRequest, patience Patience) plan {
-	return plan{rotation: req.Epoch, hedge: 4 * s.Hedge, mayDepart: mayShareTheWay(req), patience: patience}
+	return plan{rotation: req.Epoch, hedge: 4 * s.Hedge, mayBatch: mayShareTheWay(req), patience: patience}
 }
 
 // lookUp asks some shards for what a request wants of them.

@@ -20,13 +20,13 @@ var (
 
 	waitSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "spur_fanout_wait_seconds",
-		Help: "What one range's part of a wide search waited for: its departure, then its slowest call, and the way to its owner and back. " +
+		Help: "What one range's part of a wide search waited for: its batch, then its slowest call, and the way to its owner and back. " +
 			"The whole part and the whole round are as the search's gateway saw them.",
 		Buckets: waitBuckets,
 	}, []string{"for"})
-	departureSeconds, callsSeconds = waitSeconds.WithLabelValues("departure"), waitSeconds.WithLabelValues("calls")
-	hopSeconds, partSeconds        = waitSeconds.WithLabelValues("hop"), waitSeconds.WithLabelValues("part")
-	roundSeconds                   = waitSeconds.WithLabelValues("round")
+	batchSeconds, callsSeconds = waitSeconds.WithLabelValues("departure"), waitSeconds.WithLabelValues("calls")
+	hopSeconds, partSeconds    = waitSeconds.WithLabelValues("hop"), waitSeconds.WithLabelValues("part")
+	roundSeconds               = waitSeconds.WithLabelValues("round")
 
 	callsMade = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "spur_fanout_calls_total", Help: "Calls to shard processes: the first for their shards, or hedges of calls that were late.",

@@ -16,8 +16,8 @@ type Route struct {
 	Peers []*Peer
 	// It is the one with this index, of so many in its map.
 	index, of int
-	// departure is the last that went to it. The lock of the departures guards it.
-	departure uint64
+	// batch is the last that went to it. The batcher's lock guards it.
+	batch uint64
 }
 
 func (r *Route) seemsGone(p Patience) bool {

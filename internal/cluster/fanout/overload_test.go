@@ -37,11 +37,11 @@ func TestAnOwnerThatLeavesOutOnePairNoLongerCountsAsFailed(t *testing.T) {
 		c := newWideCluster()
 		searcher := c.gateways[0].Owners
 		owner := searcher.gateways[1]
-		searcher.judge(owner, (*standing).fail)
+		searcher.judge(owner, (*reputation).fail)
 		c.strikePair(60, kill)
 		c.search(t, searcher, &wire.View{})
 		time.Sleep(2 * trialTimeout)
-		searcher.judge(owner, func(s *standing) { require.Equal(t, bypassedAsSlow, s.use) })
+		searcher.judge(owner, func(s *reputation) { require.Equal(t, bypassedAsSlow, s.use) })
 	})
 }
 

@@ -21,7 +21,7 @@ const leastRange = wideRoutes / 2
 // If each gateway asked every process itself, its packets would grow with both its searches and the cluster's
 // width, and more gateways would only leave fewer searches to share a packet. So the routes are cut, in their order,
 // into one range for each gateway, which is that range's owner. A wide search, count or lookup is cut into a part for each range.
-// An owner gets the parts of all gateways' searches, and its departures carry many of them to few processes.
+// An owner gets the parts of all gateways' searches, and its batches carry many of them to few processes.
 //
 // An owner is only a shortcut. Whatever it doesn't deliver, the gateway that has the search asks for directly, and
 // no verdict ever travels: a shard is missing only on that gateway's own evidence. Each process gets the very
@@ -29,7 +29,7 @@ const leastRange = wideRoutes / 2
 // For the same reason nobody has to agree on the ranges. Any gateway serves any shards, and an old list or map costs only packets.
 //
 // Narrow requests, exports, fetches and lookups of text go directly, as do all requests of a lone gateway. See relay
-// for the course of one part, standing for when an owner is bypassed, and RangeServer for the owner's side.
+// for the course of one part, reputation for when an owner is bypassed, and RangeServer for the owner's side.
 type Owners struct {
 	*Spread
 	self string
@@ -40,7 +40,7 @@ type Owners struct {
 	// roster is nil before the first List.
 	roster atomic.Pointer[roster]
 
-	// mu also guards each owner's standing.
+	// mu also guards each owner's reputation.
 	mu sync.Mutex
 	// gateways is in order of address, with nil for this one. It is replaced, never changed.
 	gateways []*owner
@@ -49,9 +49,9 @@ type Owners struct {
 // owner is another gateway.
 type owner struct {
 	monitor
-	address  string
-	client   wire.RangesClient
-	standing standing
+	address    string
+	client     wire.RangesClient
+	reputation reputation
 	// waited is how long work waited for its cores, as it said at the reading of clock in waitedAt.
 	waited, waitedAt atomic.Int64
 	// lastAnswer is the reading of clock at which a shard process last answered it, as of its last ping.
@@ -62,7 +62,7 @@ type owner struct {
 
 // NewOwners returns the Shards of the gateway at an address. It is alone until List says otherwise.
 func NewOwners(spread *Spread, self string, probe *sched.Probe, dial func(address string) wire.RangesClient) *Owners {
-	spread.departures.coreWait = probe.Wait
+	spread.batcher.coreWait = probe.Wait
 	return &Owners{Spread: spread, self: self, dial: dial}
 }
 
@@ -103,7 +103,7 @@ func (o *Owners) Delay() time.Duration {
 	o.mu.Lock()
 	gateways := o.gateways
 	o.mu.Unlock()
-	own, now := o.departures.backlog(), clock()
+	own, now := o.batcher.backlog(), clock()
 	waits := []time.Duration{own}
 	for _, other := range gateways {
 		if other != nil && now-time.Duration(other.waitedAt.Load()) < waitLasts {
@@ -135,13 +135,13 @@ func (o *Owners) hearOpinion(of *owner, bypassed []string) {
 	o.publish()
 }
 
-// judge changes an owner's standing.
-func (o *Owners) judge(judged *owner, event func(*standing)) {
+// judge changes an owner's reputation.
+func (o *Owners) judge(judged *owner, event func(*reputation)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	before := judged.standing.use
-	event(&judged.standing)
-	if after := judged.standing.use; after != before {
+	before := judged.reputation.use
+	event(&judged.reputation)
+	if after := judged.reputation.use; after != before {
 		slog.Info("another gateway "+useNews[after], "gateway", judged.address)
 		o.publish()
 	}
@@ -149,14 +149,14 @@ func (o *Owners) judge(judged *owner, event func(*standing)) {
 
 // judgeBeaten notes that this gateway has done a part sooner than its owner. The part began at a reading of clock.
 func (o *Owners) judgeBeaten(beaten *owner, began time.Duration) {
-	o.judge(beaten, func(s *standing) {
+	o.judge(beaten, func(s *reputation) {
 		if counted := s.lose(began, clock(), o.maySpareAnother()); !counted {
 			return
 		}
 		// So an owner's losses mount only if it has well over its share of all.
 		for _, other := range o.gateways {
 			if other != nil && other != beaten {
-				other.standing.forgive(1.5 / float64(len(o.gateways)))
+				other.reputation.forgive(1.5 / float64(len(o.gateways)))
 			}
 		}
 	})
@@ -167,7 +167,7 @@ func (o *Owners) maySpareAnother() bool { return 3*o.countWith(bypassedAsSlow) <
 
 func (o *Owners) countWith(u use) (owners int) {
 	for _, other := range o.gateways {
-		if other != nil && other.standing.use == u {
+		if other != nil && other.reputation.use == u {
 			owners++
 		}
 	}
@@ -175,11 +175,11 @@ func (o *Owners) countWith(u use) (owners int) {
 }
 
 // isBypassedByMost reports whether several of the owners that this gateway uses, and over half, bypass it.
-// It then gives up its own range too. It can't see its own stalls in a race, and the heirs' departures go there anyway.
+// It then gives up its own range too. It can't see its own stalls in a race, and the heirs' batches go there anyway.
 func (o *Owners) isBypassedByMost() bool {
 	against := 0
 	for _, other := range o.gateways {
-		if other != nil && other.standing.use == inUse && other.bypassesThis.Load() {
+		if other != nil && other.reputation.use == inUse && other.bypassesThis.Load() {
 			against++
 		}
 	}
@@ -192,7 +192,7 @@ func (o *Owners) publish() {
 		switch {
 		case other == nil:
 			r.inUse[i] = !o.isBypassedByMost()
-		case other.standing.use == inUse:
+		case other.reputation.use == inUse:
 			r.inUse[i] = true
 		default:
 			r.bypassed = append(r.bypassed, other.address)

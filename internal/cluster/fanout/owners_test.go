@@ -139,7 +139,7 @@ func (l processLink) Search(ctx context.Context, req *wire.SearchRequest, _ ...g
 	if works := l.to.works.Load(); works > 0 {
 		wait.Sleep(ctx, time.Duration(works))
 	}
-	load := &wire.Load{FrontWaitUs: uint64(time.Duration(l.to.saysWait.Load()).Microseconds())}
+	load := &wire.Load{HighPriorityWaitUs: uint64(time.Duration(l.to.saysWait.Load()).Microseconds())}
 	return &wire.Scans{Answered: req.Shards, List: []*wire.SearchResponse{scan}, Load: load}, l.pass(ctx)
 }
 
@@ -405,7 +405,7 @@ func TestTheOtherOwnersShareTheRangeOfOneThatIsBypassed(t *testing.T) {
 	})
 }
 
-func TestAStragglerIsHedgedSoonAfterTheBulkOfItsDeparture(t *testing.T) {
+func TestAStragglerIsHedgedSoonAfterTheBulkOfItsBatch(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		defer time.Sleep(2 * pingTimeout)
 		const usual = 10 * time.Millisecond
@@ -413,7 +413,7 @@ func TestAStragglerIsHedgedSoonAfterTheBulkOfItsDeparture(t *testing.T) {
 		for i := range c.processes {
 			c.processes[i].slowBy(usual)
 		}
-		pause(&c.processes[1].way) // The first departure goes to the odd twins.
+		pause(&c.processes[1].way) // The first batch goes to the odd twins.
 		c.processes[0].slowBy(0)
 		began := time.Now()
 		require.Equal(t, c.shards, c.search(t, c.gateways[0].Spread, &wire.View{}).answered)

@@ -43,12 +43,12 @@ type longestLine struct {
 }
 
 func (l *longestLine) note(loads *wire.Loads) {
-	if len(loads.GetFrontWaitsUs()) < crowdingRoutes {
+	if len(loads.GetHighPriorityWaitsUs()) < crowdingRoutes {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.wait, l.asOf = max(l.faded(), microseconds(slices.Max(loads.FrontWaitsUs))), clock()
+	l.wait, l.asOf = max(l.faded(), microseconds(slices.Max(loads.HighPriorityWaitsUs))), clock()
 }
 
 // faded needs the lock.

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A part is late once it has taken some times as long as its request's median part, as a call is, and at least leastLatePart.
-	// A sound one may take that long, with the wait for its departure.
+	// A sound one may take that long, with the wait for its batch.
 	leastLatePart = longestGap
 	// Until there is a median, a part with little work is late after surelyLatePart. That leaves a search of the default timeout the
 	// time to find out which shards are missing, even if most parts wait for some.
@@ -104,7 +104,7 @@ func (r *relay[A]) spendRace() bool {
 func (r *relay[A]) isBypassed(o *owner) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return o.standing.use != inUse
+	return o.reputation.use != inUse
 }
 
 func (r *relay[A]) deliver(ctx context.Context, p portion) delivery[A] {
@@ -153,7 +153,7 @@ func (r *relay[A]) deliverByOwner(ctx context.Context, p portion) delivery[A] {
 		case <-review.C:
 		}
 		if r.seemsLost(p.owner, hadServed) {
-			r.judge(p.owner, (*standing).fail)
+			r.judge(p.owner, (*reputation).fail)
 		}
 		if r.isBypassed(p.owner) || r.isLate() && r.spendRace() {
 			return r.race(ctx, p, replies)
@@ -177,11 +177,11 @@ func (r *relay[A]) seemsLost(o *owner, hadServed int64) bool {
 // complete asks directly for what an owner's reply lacks.
 func (r *relay[A]) complete(ctx context.Context, p portion, got reply[A]) delivery[A] {
 	if p.isAnsweredBy(got.answer) {
-		r.judge(p.owner, (*standing).win)
+		r.judge(p.owner, (*reputation).win)
 		return delivery[A]{answers: []A{got.answer}}
 	}
 	if isOwnersFault(got.err) && ctx.Err() == nil {
-		r.judge(p.owner, (*standing).fail)
+		r.judge(p.owner, (*reputation).fail)
 	}
 	answered := roaring.BitmapOf(got.answer.GetAnswered()...)
 	rest := slices.DeleteFunc(slices.Clone(p.shards), answered.Contains)
@@ -218,9 +218,9 @@ func isOwnersFault(err error) bool {
 func (r *relay[A]) race(ctx context.Context, p portion, replies <-chan reply[A]) delivery[A] {
 	racedParts.Inc()
 	own := make(chan delivery[A], 1)
-	// Races are few, and this one has waited long enough. It would also stretch the gap after its departure.
+	// Races are few, and this one has waited long enough. It would also stretch the gap after its batch.
 	atOnce := r.plan
-	atOnce.isPart, atOnce.mayDepart = false, false
+	atOnce.isPart, atOnce.mayBatch = false, false
 	go func() { own <- r.deliverDirectly(ctx, atOnce, p.shards) }()
 	for {
 		select {
@@ -242,7 +242,7 @@ func (r *relay[A]) race(ctx context.Context, p portion, replies <-chan reply[A])
 func (r *relay[A]) beginTrial(ctx context.Context, p portion) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	due := r.plan.work == 0 && p.owner.standing.beginTrial(clock())
+	due := r.plan.work == 0 && p.owner.reputation.beginTrial(clock())
 	if !due {
 		return
 	}
@@ -250,7 +250,7 @@ func (r *relay[A]) beginTrial(ctx context.Context, p portion) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), trialTimeout)
 		defer cancel()
 		end := r.try(ctx, p)
-		r.judge(p.owner, func(s *standing) { s.endTrial(end, clock(), r.maySpareAnother()) })
+		r.judge(p.owner, func(s *reputation) { s.endTrial(end, clock(), r.maySpareAnother()) })
 	}()
 }
 

@@ -53,10 +53,10 @@ type plan struct {
 	brief bool
 	// work is how long a process may work on the request, if it has such a budget.
 	work time.Duration
-	// mayDepart says that the request goes with a departure if it is wide, and isPart that its shards are a part of a wide one.
-	mayDepart, isPart bool
-	waits             waits
-	patience          Patience
+	// mayBatch says that the request goes with a batch if it is wide, and isPart that its shards are a part of a wide one.
+	mayBatch, isPart bool
+	waits            waits
+	patience         Patience
 }
 
 // lateFactor returns how many times as long as the median a call or a part may take.
@@ -98,8 +98,8 @@ type scatterer[Resp answer] struct {
 	inbox inbox
 	// lastAnswer is the Spread's.
 	lastAnswer *atomic.Int64
-	// departures is nil unless the request is wide.
-	departures *departures
+	// batcher is nil unless the request is wide.
+	batcher *batcher
 	// review wakes the inbox at reviewAt, when it is time to look for late calls.
 	review   *time.Timer
 	reviewAt time.Duration
@@ -132,16 +132,16 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	p.patience = max(p.patience, spread.line.patience())
 	groups := groupByRoute(spread, shards)
 	var wait time.Duration
-	var batches *departures
-	isWide := p.isPart || p.mayDepart && len(groups) >= wideRoutes
+	var batches *batcher
+	isWide := p.isPart || p.mayBatch && len(groups) >= wideRoutes
 	isInCrowd := false
-	if p.brief && p.mayDepart && len(groups) >= crowdingRoutes {
-		isInCrowd = spread.departures.underWay.Add(1) > crowd
-		defer spread.departures.underWay.Add(-1)
+	if p.brief && p.mayBatch && len(groups) >= crowdingRoutes {
+		isInCrowd = spread.batcher.underWay.Add(1) > crowd
+		defer spread.batcher.underWay.Add(-1)
 	}
 	// A request that has ended sends nothing, so its routes must not lengthen the gap.
 	if (isWide || isInCrowd) && ctx.Err() == nil {
-		batches = &spread.departures
+		batches = &spread.batcher
 		wait, p.rotation = batches.next(groups)
 	}
 	now := clock()
@@ -156,7 +156,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 		ctx:         ctx,
 		inbox:       inbox{woken: make(chan struct{}, 1), calls: make([]*call, 0, len(groups))},
 		lastAnswer:  &spread.lastAnswer,
-		departures:  batches,
+		batcher:     batches,
 		inFlight:    make(map[*call]struct{}, len(groups)),
 		fresh:       make([]uint32, 0, len(shards)),
 		parts:       make([]part[Resp], 0, len(groups)),
@@ -188,7 +188,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	s.gather(waiting)
 	s.abandon()
 	if batches != nil {
-		departureSeconds.Observe(wait.Seconds())
+		batchSeconds.Observe(wait.Seconds())
 		callsSeconds.Observe((clock() - now - wait).Seconds())
 	}
 	return s.parts, s.verdict(groups)
@@ -212,7 +212,7 @@ func (s *scatterer[Resp]) gather(ctx context.Context) {
 // enoughAnswers returns how many answers to take at once. Waking for each would cost a wide request more than reading it does.
 // While only first calls are in flight, every one is needed, and only the median and the bulk say which are late.
 func (s *scatterer[Resp]) enoughAnswers() int {
-	if s.departures == nil || s.askedAgain {
+	if s.batcher == nil || s.askedAgain {
 		return 1
 	}
 	for _, mark := range []int{s.half(), s.bulk()} {
@@ -254,7 +254,7 @@ func groupByRoute(spread *Spread, shards []uint32) []*group {
 func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 	s.askedAgain = s.firstCalls > 0
 	calls, byPeer := make([]call, 0, len(groups)), make(map[*Peer]*call, len(groups))
-	began, departure := clock()+wait, time.Now().Add(wait)
+	began, sendAt := clock()+wait, time.Now().Add(wait)
 	for i, g := range groups {
 		if len(g.shards) == 0 || len(g.untried) == 0 {
 			continue
@@ -275,7 +275,7 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 	for i := range calls {
 		c := &calls[i]
 		if wait > 0 && !c.Insist {
-			c.Departure = departure
+			c.SendAt = sendAt
 		}
 		s.inFlight[c] = struct{}{}
 		s.start(c, s.views.short)

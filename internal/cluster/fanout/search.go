@@ -37,8 +37,8 @@ func (f *Found) add(other *Found) {
 	f.Answered = append(f.Answered, other.Answered...)
 	f.Scans = append(f.Scans, other.Scans...)
 	f.Loads.Cores += other.Loads.GetCores()
-	f.Loads.FrontWaitsUs = append(f.Loads.FrontWaitsUs, other.Loads.GetFrontWaitsUs()...)
-	f.Loads.BehindWaitsUs = append(f.Loads.BehindWaitsUs, other.Loads.GetBehindWaitsUs()...)
+	f.Loads.HighPriorityWaitsUs = append(f.Loads.HighPriorityWaitsUs, other.Loads.GetHighPriorityWaitsUs()...)
+	f.Loads.LowPriorityWaitsUs = append(f.Loads.LowPriorityWaitsUs, other.Loads.GetLowPriorityWaitsUs()...)
 	for _, scan := range other.Scans {
 		f.Work.Add(scan.Work)
 	}
@@ -51,7 +51,7 @@ func (f *Found) add(other *Found) {
 func newFound(shards, processes int) *Found {
 	return &Found{
 		Answered: make([]uint32, 0, shards), Work: &wire.Work{},
-		Loads: &wire.Loads{FrontWaitsUs: make([]uint64, 0, processes), BehindWaitsUs: make([]uint64, 0, processes)},
+		Loads: &wire.Loads{HighPriorityWaitsUs: make([]uint64, 0, processes), LowPriorityWaitsUs: make([]uint64, 0, processes)},
 	}
 }
 
@@ -64,19 +64,19 @@ func (f *Found) addProcess(p part[*wire.Scans]) {
 		f.Work.Add(scan.Work)
 	}
 	f.Loads.Cores += load.GetCores()
-	f.Loads.FrontWaitsUs = append(f.Loads.FrontWaitsUs, load.GetFrontWaitUs())
-	f.Loads.BehindWaitsUs = append(f.Loads.BehindWaitsUs, load.GetBehindWaitUs())
+	f.Loads.HighPriorityWaitsUs = append(f.Loads.HighPriorityWaitsUs, load.GetHighPriorityWaitUs())
+	f.Loads.LowPriorityWaitsUs = append(f.Loads.LowPriorityWaitsUs, load.GetLowPriorityWaitUs())
 	inside := microseconds(load.GetHandlerUs())
 	insideSeconds.Observe(inside.Seconds())
 	outsideSeconds.Observe((p.took - inside).Seconds())
-	queuedSeconds.Observe(microseconds(load.GetFrontWaitUs()).Seconds())
+	queuedSeconds.Observe(microseconds(load.GetHighPriorityWaitUs()).Seconds())
 	if p.took >= f.Slowest.Took {
 		f.Slowest = Wait{Process: p.peer.name, Took: p.took, Inside: inside}
 	}
 }
 
 // Processes counts those that answered.
-func (f *Found) Processes() int { return len(f.Loads.GetFrontWaitsUs()) }
+func (f *Found) Processes() int { return len(f.Loads.GetHighPriorityWaitsUs()) }
 
 func mergeFound(parts []*Found) *Found {
 	shards, processes := 0, 0

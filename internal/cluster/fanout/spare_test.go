@@ -16,7 +16,7 @@ func TestAGatewayWithNoRangeIsUsedAgainOnceItHasRecovered(t *testing.T) {
 		first := c.gateways[0].Owners
 		first.dial = func(string) wire.RangesClient { return gatewayLink{&c.gateways[3]} }
 		first.List([]string{"0", "1", "2", "3", "spare"})
-		first.judge(first.ownerAt("spare"), (*standing).fail)
+		first.judge(first.ownerAt("spare"), (*reputation).fail)
 		require.True(t, first.Bypasses("spare"))
 		c.traffic(t, trialTimeout+(trialsToReturn+2)*trialEvery)
 		require.False(t, first.Bypasses("spare"))

@@ -94,7 +94,7 @@ func sparingTheDisk(turn *sched.Turn, meter *disk.Meter) func(time.Duration) err
 
 // jobFor describes a view's work to the scheduler.
 func jobFor(view *wire.View) sched.Job {
-	return sched.Job{Owner: view.User, Allowance: cost.Allowance, Behind: view.Background || view.Behind}
+	return sched.Job{Owner: view.User, Allowance: cost.Allowance, LowPriority: view.Background || view.LowPriority}
 }
 
 // stopTime returns when to stop working on a request: after its budget, unless that is zero, and in time
@@ -133,7 +133,7 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans
 	asked := float64(len(resp.Answered)) / float64(max(1, n.servingReplicas()))
 	resp.Load = &wire.Load{
 		Cores: n.Cores * asked, HandlerUs: uint64(time.Since(began).Microseconds()),
-		FrontWaitUs: uint64(n.probe.Wait().Microseconds()), BehindWaitUs: uint64(sched.Process.BehindWait().Microseconds()),
+		HighPriorityWaitUs: uint64(n.probe.Wait().Microseconds()), LowPriorityWaitUs: uint64(sched.Process.LowPriorityWait().Microseconds()),
 	}
 	return resp, nil
 }

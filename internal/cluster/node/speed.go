@@ -22,7 +22,7 @@ type speedometer struct {
 // add takes a scan and the time of its turn. It counts only one that stayed within its allowance, and so never gave its core away.
 func (s *speedometer) add(job sched.Job, work *wire.Work, took time.Duration) {
 	charged := cost.Charged(work)
-	if job.Behind || charged >= job.Allowance {
+	if job.LowPriority || charged >= job.Allowance {
 		return
 	}
 	s.mu.Lock()

@@ -48,7 +48,7 @@ type recentQueries struct {
 // note passes over queries that name repositories, owners or refs, since those names would mean nothing to the replica that runs them.
 func (q *recentQueries) note(view *wire.View) {
 	hasNames := view.GetRefs() != nil || slices.ContainsFunc(view.GetNames(), func(id uint32) bool { return id != 0 })
-	if hasNames || view.GetBackground() || view.GetBehind() || len(view.GetQuery()) > longestKeptQuery {
+	if hasNames || view.GetBackground() || view.GetLowPriority() || len(view.GetQuery()) > longestKeptQuery {
 		return
 	}
 	text := strings.Clone(view.GetQuery())

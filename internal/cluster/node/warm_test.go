@@ -15,7 +15,7 @@ func TestOnlyTheNewestOrdinaryQueriesAreKeptForWarming(t *testing.T) {
 	var recent recentQueries
 	for _, view := range []*wire.View{
 		{Query: "repo:o/secret x", Names: []uint32{7, 0}}, {Query: "an export", Background: true},
-		{Query: "a flood", Behind: true}, {Query: strings.Repeat("x", longestKeptQuery+1)},
+		{Query: "a flood", LowPriority: true}, {Query: strings.Repeat("x", longestKeptQuery+1)},
 		{Query: "ref:v1 x", Names: []uint32{0, 0}, Refs: new(wire.RefScope)},
 	} {
 		recent.note(view)

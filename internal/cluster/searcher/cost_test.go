@@ -75,7 +75,7 @@ func TestAFetchThatTimesOutInOverloadIsNoMissingShard(t *testing.T) {
 		w.beforeFetch = func() {
 			for range 95 {
 				time.Sleep(10 * time.Millisecond)
-				queue.Report(admit.Load{Cores: 8, FrontWait: time.Second})
+				queue.Report(admit.Load{Cores: 8, HighPriorityWait: time.Second})
 			}
 			w.down[0] = true
 		}
@@ -180,7 +180,7 @@ type tokens struct {
 }
 
 func (w *tokens) Search(_ context.Context, req *wire.SearchRequest, _ fanout.Patience) (*fanout.Found, fanout.Verdict) {
-	if req.View.Behind {
+	if req.View.LowPriority {
 		w.behind.Add(1)
 	}
 	<-w.hold

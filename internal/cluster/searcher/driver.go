@@ -90,8 +90,10 @@ func (s *Searcher) parseAndEnter(d *driver, req *wire.BeginRequest, need admit.N
 	return j, d.reserve(need)
 }
 
-// stepView returns the view to send in the step in progress, which says whether the step runs behind others.
-func (d *driver) stepView(view *wire.View) *wire.View { return view.WithBehind(d.ticket.Behind()) }
+// stepView returns the view to send in the step in progress, which says whether the step has low priority.
+func (d *driver) stepView(view *wire.View) *wire.View {
+	return view.WithLowPriority(d.ticket.IsLowPriority())
+}
 
 // renew gives the request a new deadline, for a step that isn't bound by the first.
 func (d *driver) renew(timeout time.Duration) {
@@ -163,7 +165,7 @@ func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func
 	timedOut := !missing.IsEmpty() && ctx.Err() != nil
 	someLate := len(verdict.Late) > 0
 	// A heavy caller's step gets only spare cores. If no shard had any, none has reported the wait either.
-	hadNoTurn := d.ticket.Behind() && len(resp.GetAnswered()) == 0
+	hadNoTurn := d.ticket.IsLowPriority() && len(resp.GetAnswered()) == 0
 	switch {
 	case timedOut && d.queue.Overloaded(), someLate && (d.ticket.MayWait() || hadNoTurn):
 		return resp, nil, admit.ErrOverloaded

@@ -76,5 +76,5 @@ func (p *page) probe(within time.Duration) finding {
 	}
 }
 
-// probeLength returns the longest that a probe may take on the caller's share of the cores. It runs in front of other work.
+// probeLength returns the longest that a probe may take on the caller's share of the cores. It runs at high priority.
 func (p *page) probeLength() time.Duration { return max(p.timeout, defaultTimeout) / 20 }

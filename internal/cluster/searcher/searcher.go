@@ -189,17 +189,17 @@ func (j *job) report(found *fanout.Found) {
 		return
 	}
 	cluster := j.begin.Cluster
-	frontWaits, behindWaits := slices.Clone(loads.FrontWaitsUs), slices.Clone(loads.BehindWaitsUs)
-	for i, frontWait := range frontWaits {
-		behindWaits[i] += frontWait
+	highWaits, lowWaits := slices.Clone(loads.HighPriorityWaitsUs), slices.Clone(loads.LowPriorityWaitsUs)
+	for i, highWait := range highWaits {
+		lowWaits[i] += highWait
 	}
-	slices.Sort(frontWaits)
-	last := len(frontWaits) - 1
+	slices.Sort(highWaits)
+	last := len(highWaits) - 1
 	coresPerReplica := loads.Cores / float64(len(found.Answered))
 	j.Queue.Report(admit.Load{
-		Cores:     coresPerReplica * float64(cluster.Serving().Len()*int(cluster.Replicas)),
-		FrontWait: median(frontWaits), BehindWait: median(behindWaits),
-		BusierWait: microseconds(frontWaits[last*19/20]), LongestWait: microseconds(frontWaits[last]),
+		Cores:            coresPerReplica * float64(cluster.Serving().Len()*int(cluster.Replicas)),
+		HighPriorityWait: median(highWaits), LowPriorityWait: median(lowWaits),
+		BusierWait: microseconds(highWaits[last*19/20]), LongestWait: microseconds(highWaits[last]),
 	})
 }
 

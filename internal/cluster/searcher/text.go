@@ -62,7 +62,7 @@ func (s *Searcher) readText(ctx context.Context, who *wire.Credentials, text Tex
 		req := &wire.LookupRequest{
 			History: text.Cluster.History(), Epoch: text.Epoch, Hash: text.Hash,
 			Wants: []*wire.Want{want}, Text: true, MaxBytes: size,
-			User: admit.CallerOf(who).ID(), Background: background || d.ticket.Behind(),
+			User: admit.CallerOf(who).ID(), Background: background || d.ticket.IsLowPriority(),
 		}
 		resp, _, err := roundTrip(d, inLines, []uint32{want.Shard}, s.Shards.Lookup, req)
 		if err != nil {

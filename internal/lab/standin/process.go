@@ -87,8 +87,8 @@ func (p *process) Search(_ context.Context, req *wire.SearchRequest) (*wire.Scan
 	began := time.Now()
 	queued := p.work()
 	load := &wire.Load{
-		Cores:       cores * float64(len(req.Shards)) / float64(max(1, len(assignment.Shards))),
-		FrontWaitUs: uint64((queued + p.probe.Wait()).Microseconds()), HandlerUs: uint64(time.Since(began).Microseconds()),
+		Cores:              cores * float64(len(req.Shards)) / float64(max(1, len(assignment.Shards))),
+		HighPriorityWaitUs: uint64((queued + p.probe.Wait()).Microseconds()), HandlerUs: uint64(time.Since(began).Microseconds()),
 	}
 	found := scan(req, p.hitsByShard(req.View.Query, assignment.Cluster))
 	return &wire.Scans{Answered: req.Shards, List: []*wire.SearchResponse{found}, Load: load}, nil

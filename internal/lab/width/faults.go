@@ -215,7 +215,7 @@ func (c *cluster) playFault(ctx context.Context, player *load.Player, v victim) 
 
 // playOverload finds how many searches the gateways can answer. It then offers half of that, three times as many, and half again.
 func (c *cluster) playOverload(ctx context.Context, player *load.Player) error {
-	const clientsPerGateway = 64 // With fewer, the wait for departures would bound the rate.
+	const clientsPerGateway = 64 // With fewer, the wait for batches would bound the rate.
 	length := c.Traffic.Duration
 	// The load is everyone's, so that no caller's own share bounds it.
 	saturating := load.Traffic{Saturate: clientsPerGateway * c.Gateways, EvenUsers: true}

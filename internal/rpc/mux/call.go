@@ -13,8 +13,8 @@ type Call struct {
 	Request Message
 	// Deadline, unless it is zero, is passed on to the handler. It is for the caller to abandon the call then.
 	Deadline time.Time
-	// Departure, unless it is zero, is when the call is to leave, so that those for one peer share a packet, as do their answers.
-	Departure time.Time
+	// SendAt, unless it is zero, is when the call is to leave, so that those for one peer share a packet, as do their answers.
+	SendAt time.Time
 	// Insist has the call wait for another dial, where it would fail because the link was
 	// lost or an earlier dial failed. It is for a caller with nobody else to ask.
 	Insist bool

@@ -122,10 +122,10 @@ func (c *Client) queue(call *Call) {
 	c.lastID = max(1, c.lastID+1)
 	call.id = c.lastID
 	c.waiting[call.id] = call
-	if call.Departure.IsZero() {
+	if call.SendAt.IsZero() {
 		c.link.post(outgoing{kind: kindRequest, id: call.id, buffer: call.encoded})
 	} else {
-		c.link.hold(outgoing{kind: kindHeldRequest, id: call.id, buffer: call.encoded}, call.Departure)
+		c.link.hold(outgoing{kind: kindHeldRequest, id: call.id, buffer: call.encoded}, call.SendAt)
 	}
 	call.encoded = nil
 }
@@ -143,7 +143,7 @@ func (c *Client) Abandon(call *Call) {
 	cancel := outgoing{kind: kindCancel, id: call.id}
 	switch {
 	case queued && !begun: // The peer has none of it.
-	case call.Departure.IsZero():
+	case call.SendAt.IsZero():
 		c.link.post(cancel)
 	default:
 		c.link.hold(cancel, time.Now().Add(cancelWait))

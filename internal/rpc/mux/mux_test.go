@@ -128,8 +128,8 @@ func (c changed) Start(call *Call) {
 	c.Client.Start(call)
 }
 
-func leavingAt(ctx context.Context, departure time.Time) context.Context {
-	return context.WithValue(ctx, changeKey{}, func(call *Call) { call.Departure = departure })
+func leavingAt(ctx context.Context, sendAt time.Time) context.Context {
+	return context.WithValue(ctx, changeKey{}, func(call *Call) { call.SendAt = sendAt })
 }
 
 func insisting(ctx context.Context) context.Context {
@@ -184,11 +184,11 @@ func TestAnAnswerWaitsOnlyBrieflyForASlowFellow(t *testing.T) {
 			}
 			return nil
 		}
-		departure := time.Now().Add(10 * time.Millisecond)
-		slow := later(func() error { return p.ping(leavingAt(within1s(t), departure)) })
+		sendAt := time.Now().Add(10 * time.Millisecond)
+		slow := later(func() error { return p.ping(leavingAt(within1s(t), sendAt)) })
 		synctest.Wait()
-		require.NoError(t, p.ping(leavingAt(t.Context(), departure)))
-		require.Equal(t, groupWait, time.Since(departure))
+		require.NoError(t, p.ping(leavingAt(t.Context(), sendAt)))
+		require.Equal(t, groupWait, time.Since(sendAt))
 		require.NoError(t, <-slow)
 	})
 }
@@ -395,12 +395,12 @@ func TestAHeldCallsCancellationWaitsForTheNextPacket(t *testing.T) {
 			cancelled <- time.Now()
 			return nil
 		}
-		callAndLeave := func(wait time.Duration) (departure time.Time) {
-			departure = time.Now().Add(wait)
-			ctx, leave := context.WithCancel(leavingAt(t.Context(), departure))
+		callAndLeave := func(wait time.Duration) (sendAt time.Time) {
+			sendAt = time.Now().Add(wait)
+			ctx, leave := context.WithCancel(leavingAt(t.Context(), sendAt))
 			time.AfterFunc(wait+time.Millisecond, leave)
 			require.Equal(t, codes.Canceled, status.Code(p.ping(ctx)))
-			return departure
+			return sendAt
 		}
 		callAndLeave(time.Millisecond)
 		next := callAndLeave(cancelWait / 2)

@@ -65,7 +65,7 @@ func TestAGatewayThatMostOthersBypassGivesUpItsOwnRange(t *testing.T) {
 		}
 		setUse := func(by int, u use) {
 			other := &c.gateways[by]
-			other.judge(other.ownerAt("0"), func(s *standing) { s.use = u })
+			other.judge(other.ownerAt("0"), func(s *reputation) { s.use = u })
 		}
 		setUse(1, bypassedAsSlow)
 		require.Equal(t, leastRange, callsOnceItHasHeard())
@@ -118,7 +118,7 @@ func TestOnlyAnOwnerThatIsWorseThanTheRestIsBypassed(t *testing.T) {
 					time.Sleep(sameStall)
 				}
 				for _, winner := range slices.Repeat(addresses[1:], 9) {
-					o.judge(o.ownerAt(winner), (*standing).win)
+					o.judge(o.ownerAt(winner), (*reputation).win)
 				}
 			}
 			inUse := func(address string) bool { return !o.Bypasses(address) }

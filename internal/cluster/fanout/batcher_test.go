@@ -15,7 +15,7 @@ func TestALoneRequestLeavesAtOnceAndThoseSoonAfterItTogether(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		const routes = 60
 		gap := routes * gapPerRoute
-		var d departures
+		var d batcher
 		groups := make([]*group, routes)
 		for i := range groups {
 			groups[i] = &group{route: &Route{}}
@@ -34,7 +34,7 @@ func TestALoneRequestLeavesAtOnceAndThoseSoonAfterItTogether(t *testing.T) {
 }
 
 func TestOnlyAVeryLongRangeGetsALongerGapAndOnlyWhileTheCoresAreFull(t *testing.T) {
-	var d departures
+	var d batcher
 	settledGap := func(routes int, coreWait time.Duration) (gap time.Duration) {
 		d.routes, d.coreWait = routes, func() time.Duration { return coreWait }
 		for range mostStretch / easeStep {
@@ -49,8 +49,8 @@ func TestOnlyAVeryLongRangeGetsALongerGapAndOnlyWhileTheCoresAreFull(t *testing.
 
 func TestHedgesGoEarlyOnlyWithinTheirBudget(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		var d departures
-		require.Zero(t, d.forHedges(1), "no departure is pending")
+		var d batcher
+		require.Zero(t, d.forHedges(1), "no batch is pending")
 		const far = time.Hour
 		d.last = clock() + far
 		early := 0
@@ -78,24 +78,24 @@ func TestACancelledSearchDelaysNoOther(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(time.Millisecond/2, cancel)
 		searcher.Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: c.shards}, 0)
-		require.Equal(t, []int{1, leastRange}, []int{int(searcher.departures.count), searcher.departures.routes})
+		require.Equal(t, []int{1, leastRange}, []int{int(searcher.batcher.count), searcher.batcher.routes})
 	})
 }
 
-func TestSearchesThatAreNotWideWaitForADepartureOnlyInACrowd(t *testing.T) {
+func TestSearchesThatAreNotWideWaitForABatchOnlyInACrowd(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		p := newPairs()
-		departuresFor := func(together int) uint64 {
-			before := p.departures.count
+		batchesFor := func(together int) uint64 {
+			before := p.batcher.count
 			var searches sync.WaitGroup
 			for range together {
 				searches.Go(func() { p.searchTimes(t, 1) })
 			}
 			searches.Wait()
-			return p.departures.count - before
+			return p.batcher.count - before
 		}
-		require.EqualValues(t, 2, departuresFor(crowd+10), "the first past the crowd leaves at once, and the rest together")
+		require.EqualValues(t, 2, batchesFor(crowd+10), "the first past the crowd leaves at once, and the rest together")
 		time.Sleep(longestGap)
-		require.Zero(t, departuresFor(crowd))
+		require.Zero(t, batchesFor(crowd))
 	})
 }

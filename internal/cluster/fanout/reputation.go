@@ -34,7 +34,7 @@ var useNews = map[use]string{
 	bypassedAsFailed: "has failed or fallen silent, so this one has the rest ask its range of shards",
 }
 
-// standing is one gateway's opinion of an owner. It does no I/O, and reads no clock.
+// reputation is one gateway's opinion of an owner. It does no I/O, and reads no clock.
 //
 //	inUse            --loses many races--------> bypassedAsSlow, if it can be spared
 //	any              --fails, or falls silent--> bypassedAsFailed
@@ -47,7 +47,7 @@ var useNews = map[use]string{
 // quick in between. So its losses add up over its wins, which wear them off slowly. The other owners' losses do that
 // too, so that only one that is much worse than the rest is bypassed.
 // Few owners that deliver at all can be spared. If many are slow, the cluster is busy, and the rest would be busier still.
-type standing struct {
+type reputation struct {
 	use use
 	// losses counts the races against it, while it is in use.
 	losses float64
@@ -58,12 +58,12 @@ type standing struct {
 }
 
 // win takes a whole answer that came before this gateway's own.
-func (s *standing) win() { s.forgive(1.0 / winsPerLoss) }
+func (s *reputation) win() { s.forgive(1.0 / winsPerLoss) }
 
-func (s *standing) forgive(losses float64) { s.losses = max(0, s.losses-losses) }
+func (s *reputation) forgive(losses float64) { s.losses = max(0, s.losses-losses) }
 
 // lose takes a part of which this gateway did some or all, because the owner hadn't.
-func (s *standing) lose(began, now time.Duration, maySpare bool) (counted bool) {
+func (s *reputation) lose(began, now time.Duration, maySpare bool) (counted bool) {
 	if s.use != inUse || began < s.countsFrom {
 		return false
 	}
@@ -78,10 +78,10 @@ func (s *standing) lose(began, now time.Duration, maySpare bool) (counted bool) 
 	return true
 }
 
-func (s *standing) fail() { s.use, s.streak = bypassedAsFailed, 0 }
+func (s *reputation) fail() { s.use, s.streak = bypassedAsFailed, 0 }
 
 // beginTrial reports whether one is due.
-func (s *standing) beginTrial(now time.Duration) bool {
+func (s *reputation) beginTrial(now time.Duration) bool {
 	if now < s.nextTrial {
 		return false
 	}
@@ -98,7 +98,7 @@ const (
 	deliveredInTime
 )
 
-func (s *standing) endTrial(o trialEnd, now time.Duration, maySpare bool) {
+func (s *reputation) endTrial(o trialEnd, now time.Duration, maySpare bool) {
 	switch {
 	case s.use == inUse:
 	case o == undelivered:
