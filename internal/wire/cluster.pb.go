@@ -4169,8 +4169,8 @@ type ReplicaReport struct {
 	OutdatedBytes uint64 `protobuf:"varint,40,opt,name=outdated_bytes,json=outdatedBytes,proto3" json:"outdated_bytes,omitempty"`
 	// It answers from that content meanwhile, as long as the upgrade isn't finished.
 	AnswersOutdated bool `protobuf:"varint,541,opt,name=answers_outdated,json=answersOutdated,proto3" json:"answers_outdated,omitempty"`
-	// Of the entries up to applied, the first with a deferred change of access that it has yet to rehearse, or zero.
-	Unrehearsed   uint64 `protobuf:"varint,45,opt,name=unrehearsed,proto3" json:"unrehearsed,omitempty"`
+	// Of the entries up to applied, the first with a deferred change of access that it has yet to prepare, or zero.
+	Unprepared    uint64 `protobuf:"varint,45,opt,name=unprepared,proto3" json:"unprepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4296,9 +4296,9 @@ func (x *ReplicaReport) GetAnswersOutdated() bool {
 	return false
 }
 
-func (x *ReplicaReport) GetUnrehearsed() uint64 {
+func (x *ReplicaReport) GetUnprepared() uint64 {
 	if x != nil {
-		return x.Unrehearsed
+		return x.Unprepared
 	}
 	return 0
 }
@@ -5599,7 +5599,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\r\n" +
 	"\v_free_bytesB\r\n" +
-	"\v_table_room\"\xea\x04\n" +
+	"\v_table_room\"\xe8\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
@@ -5616,8 +5616,10 @@ const file_cluster_proto_rawDesc = "" +
 	"unreadable\x18\x14 \x03(\v2\x0e.spur.LostPushR\n" +
 	"unreadable\x12%\n" +
 	"\x0eoutdated_bytes\x18( \x01(\x04R\routdatedBytes\x12*\n" +
-	"\x10answers_outdated\x18\x9d\x04 \x01(\bR\x0fanswersOutdated\x12 \n" +
-	"\vunrehearsed\x18- \x01(\x04R\vunrehearsed\x1aJ\n" +
+	"\x10answers_outdated\x18\x9d\x04 \x01(\bR\x0fanswersOutdated\x12\x1e\n" +
+	"\n" +
+	"unprepared\x18- \x01(\x04R\n" +
+	"unprepared\x1aJ\n" +
 	"\vPushesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12%\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x0f.spur.PushStateR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b)\x10*J\x04\b*\x10+\"\xa9\x01\n" +

@@ -4048,8 +4048,8 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.Unrehearsed != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unrehearsed))
+	if m.Unprepared != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Unprepared))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -6590,8 +6590,8 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if m.UnderWayFrom != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnderWayFrom))
 	}
-	if m.Unrehearsed != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unrehearsed))
+	if m.Unprepared != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Unprepared))
 	}
 	if m.FailsSplitCheckpoint {
 		n += 3
@@ -17061,9 +17061,9 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 45:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unrehearsed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unprepared", wireType)
 			}
-			m.Unrehearsed = 0
+			m.Unprepared = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -17073,7 +17073,7 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Unrehearsed |= uint64(b&0x7F) << shift
+				m.Unprepared |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -70,7 +70,7 @@ type Batch struct {
 	// How many gateways reach this leader, or zero if it can't tell yet. A catalog that more keep calling takes over.
 	GatewaysHeard uint32 `protobuf:"varint,640,opt,name=gateways_heard,json=gatewaysHeard,proto3" json:"gateways_heard,omitempty"`
 	// This leader can't copy the log to the store, or can't checkpoint. A catalog whose store works takes over.
-	Ailing bool `protobuf:"varint,140,opt,name=ailing,proto3" json:"ailing,omitempty"`
+	Unhealthy bool `protobuf:"varint,140,opt,name=unhealthy,proto3" json:"unhealthy,omitempty"`
 	// If set: the leader's newest object of the archive, which the log hasn't named before.
 	Archived string `protobuf:"bytes,142,opt,name=archived,proto3" json:"archived,omitempty"`
 	// That object's stamp, or zero. It tells the store from a copy if the marker is lost.
@@ -290,9 +290,9 @@ func (x *Batch) GetGatewaysHeard() uint32 {
 	return 0
 }
 
-func (x *Batch) GetAiling() bool {
+func (x *Batch) GetUnhealthy() bool {
 	if x != nil {
-		return x.Ailing
+		return x.Unhealthy
 	}
 	return false
 }
@@ -5288,7 +5288,7 @@ type Refiling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Repo  uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
 	Filed uint32                 `protobuf:"fixed32,2,opt,name=filed,proto3" json:"filed,omitempty"`
-	// It holds at the epochs in [began, ended). ended is zero while shards rehearse it.
+	// It holds at the epochs in [began, ended). ended is zero while shards prepare it.
 	Began uint64 `protobuf:"varint,3,opt,name=began,proto3" json:"began,omitempty"`
 	Ended uint64 `protobuf:"varint,4,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Until it ends: the repository's own Word, and the epoch that gave it that.
@@ -5305,7 +5305,7 @@ type Refiling struct {
 	Since uint64 `protobuf:"varint,563,opt,name=since,proto3" json:"since,omitempty"`
 	// The last epoch at which something began to wait for it.
 	Awaited uint64 `protobuf:"varint,564,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// Shards don't rehearse it yet, for want of room.
+	// Shards don't prepare it yet, for want of room.
 	Postponed bool `protobuf:"varint,565,opt,name=postponed,proto3" json:"postponed,omitempty"`
 	// If it has been postponed: the Meta.age_us until which it may be, and that at which it was last resumed.
 	DueAgeUs      uint64 `protobuf:"varint,566,opt,name=due_age_us,json=dueAgeUs,proto3" json:"due_age_us,omitempty"`
@@ -5878,7 +5878,7 @@ type Meta struct {
 	Deaf          bool   `protobuf:"varint,129,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	GatewaysHeard uint32 `protobuf:"varint,640,opt,name=gateways_heard,json=gatewaysHeard,proto3" json:"gateways_heard,omitempty"`
 	// As in the newest Batch.
-	Ailing bool `protobuf:"varint,140,opt,name=ailing,proto3" json:"ailing,omitempty"`
+	Unhealthy bool `protobuf:"varint,140,opt,name=unhealthy,proto3" json:"unhealthy,omitempty"`
 	// As in the newest Batch of this generation that had one.
 	Archived string `protobuf:"bytes,142,opt,name=archived,proto3" json:"archived,omitempty"`
 	// The tokens that were added before this epoch have ended.
@@ -6189,9 +6189,9 @@ func (x *Meta) GetGatewaysHeard() uint32 {
 	return 0
 }
 
-func (x *Meta) GetAiling() bool {
+func (x *Meta) GetUnhealthy() bool {
 	if x != nil {
-		return x.Ailing
+		return x.Unhealthy
 	}
 	return false
 }
@@ -6526,7 +6526,7 @@ type AccessChange struct {
 	StaysFiled uint32 `protobuf:"fixed32,3,opt,name=stays_filed,json=staysFiled,proto3" json:"stays_filed,omitempty"`
 	// If not zero, the later change will be to this Word first.
 	Goal uint32 `protobuf:"fixed32,560,opt,name=goal,proto3" json:"goal,omitempty"`
-	// With stays_filed: shards rehearse nothing until another change without it.
+	// With stays_filed: shards prepare nothing until another change without it.
 	Postponed     bool `protobuf:"varint,565,opt,name=postponed,proto3" json:"postponed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6947,7 +6947,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\x04spur\x1a\x11permissions.proto\x1a\n" +
-	"sync.proto\"\xd2\b\n" +
+	"sync.proto\"\xd8\b\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -6984,8 +6984,8 @@ const file_log_proto_rawDesc = "" +
 	"\vexport_pins\x18< \x03(\x04R\n" +
 	"exportPins\x12\x13\n" +
 	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12&\n" +
-	"\x0egateways_heard\x18\x80\x05 \x01(\rR\rgatewaysHeard\x12\x17\n" +
-	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1b\n" +
+	"\x0egateways_heard\x18\x80\x05 \x01(\rR\rgatewaysHeard\x12\x1d\n" +
+	"\tunhealthy\x18\x8c\x01 \x01(\bR\tunhealthy\x12\x1b\n" +
 	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x12&\n" +
 	"\x0earchived_stamp\x18\xaf\x01 \x01(\x03R\rarchivedStamp\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12%\n" +
@@ -7492,7 +7492,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\x99\r\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\x9f\r\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -7535,8 +7535,8 @@ const file_log_proto_rawDesc = "" +
 	"\vexport_pins\x18= \x03(\x04R\n" +
 	"exportPins\x12\x13\n" +
 	"\x04deaf\x18\x81\x01 \x01(\bR\x04deaf\x12&\n" +
-	"\x0egateways_heard\x18\x80\x05 \x01(\rR\rgatewaysHeard\x12\x17\n" +
-	"\x06ailing\x18\x8c\x01 \x01(\bR\x06ailing\x12\x1b\n" +
+	"\x0egateways_heard\x18\x80\x05 \x01(\rR\rgatewaysHeard\x12\x1d\n" +
+	"\tunhealthy\x18\x8c\x01 \x01(\bR\tunhealthy\x12\x1b\n" +
 	"\barchived\x18\x8e\x01 \x01(\tR\barchived\x12\x1f\n" +
 	"\vtokens_from\x18F \x01(\x04R\n" +
 	"tokensFrom\x12)\n" +

@@ -118,9 +118,9 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.Ailing {
+	if m.Unhealthy {
 		i--
-		if m.Ailing {
+		if m.Unhealthy {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -5537,9 +5537,9 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
-	if m.Ailing {
+	if m.Unhealthy {
 		i--
-		if m.Ailing {
+		if m.Unhealthy {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -6585,7 +6585,7 @@ func (m *Batch) SizeVT() (n int) {
 	if m.Deaf {
 		n += 3
 	}
-	if m.Ailing {
+	if m.Unhealthy {
 		n += 3
 	}
 	l = len(m.Archived)
@@ -8859,7 +8859,7 @@ func (m *Meta) SizeVT() (n int) {
 	if m.Deaf {
 		n += 3
 	}
-	if m.Ailing {
+	if m.Unhealthy {
 		n += 3
 	}
 	l = len(m.Archived)
@@ -9922,7 +9922,7 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			m.Deaf = bool(v != 0)
 		case 140:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ailing", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unhealthy", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -9939,7 +9939,7 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Ailing = bool(v != 0)
+			m.Unhealthy = bool(v != 0)
 		case 142:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archived", wireType)
@@ -23439,7 +23439,7 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 			m.Deaf = bool(v != 0)
 		case 140:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ailing", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Unhealthy", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -23456,7 +23456,7 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Ailing = bool(v != 0)
+			m.Unhealthy = bool(v != 0)
 		case 142:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Archived", wireType)

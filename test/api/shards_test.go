@@ -75,7 +75,7 @@ func TestAPushThatWouldFillAShardsMemoryIsRefusedAndChangesNothing(t *testing.T)
 	})
 }
 
-func TestAHugeRepositorysChangesAreRehearsedAndHoldOnceAnswered(t *testing.T) {
+func TestAHugeRepositorysChangesArePreparedAndHoldOnceAnswered(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Up(t, "--shards", "1", "--nodes", "2", "--replicas", "2")
 	w := newWorld(t, cluster)
@@ -88,13 +88,13 @@ func TestAHugeRepositorysChangesAreRehearsedAndHoldOnceAnswered(t *testing.T) {
 	stranger.reads(true)
 	// The log waits only for a twin that keeps up, so one may miss a change on a busy machine.
 	stars := 0
-	harness.Eventually(t, "a rehearsal on each twin", func(ctx context.Context) error {
+	harness.Eventually(t, "a preparation on each twin", func(ctx context.Context) error {
 		for _, process := range cluster.Processes("shard") {
-			rehearsed, err := process.Metric(ctx, "spur_rehearsed_steps_total")
-			if err != nil || rehearsed == 0 {
+			prepared, err := process.Metric(ctx, "spur_rehearsed_steps_total")
+			if err != nil || prepared == 0 {
 				stars = 100 - stars
 				w.patch("r", contract.Patch{"stars": stars, "public": true}) // Naming its readers makes the answer wait for the refiling.
-				return errors.Join(errors.New("one has rehearsed nothing"), err)
+				return errors.Join(errors.New("one has prepared nothing"), err)
 			}
 		}
 		return nil

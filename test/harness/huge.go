@@ -8,7 +8,7 @@ import (
 )
 
 // AllHugeBinary returns the path of a spur to which every repository is huge, so that small ones meet deferred refilings.
-// One rehearsal in eight takes a while, as a huge repository's does.
+// One preparation in eight takes a while, as a huge repository's does.
 func AllHugeBinary(t testing.TB) string {
 	t.Helper()
 	path, err := buildAllHuge()
@@ -18,8 +18,8 @@ func AllHugeBinary(t testing.TB) string {
 
 var allHugeChanges = []sourceChange{
 	{"internal/cluster/catalog/state/refiling.go", `const HugeFiles = (\d+)`, func(string) string { return "0" }},
-	{"internal/index/shard/rehearse.go", `\t("slices")`, func(old string) string { return old + "\n\"time\"" }},
-	{"internal/index/shard/rehearse.go", `(defer letGo\(staged\))`, func(old string) string {
+	{"internal/index/shard/prepare.go", `\t("slices")`, func(old string) string { return old + "\n\"time\"" }},
+	{"internal/index/shard/prepare.go", `(defer letGo\(staged\))`, func(old string) string {
 		return old + "\nif snap.Epoch%8 == 0 { time.Sleep(300 * time.Millisecond) }"
 	}},
 }

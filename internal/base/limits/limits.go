@@ -42,7 +42,7 @@ const (
 	GrantWaitTime = 10 * time.Second
 	// LeastBacklogBytes of pushes may wait to be indexed in any cluster, before large ones are held back.
 	LeastBacklogBytes = 1 << 30
-	// RefilingTime is how long the log waits for shards to rehearse huge repositories' changes of access. A core rehearses 400,000 files a second.
+	// RefilingTime is how long the log waits for shards to prepare huge repositories' changes of access. A core prepares 400,000 files a second.
 	RefilingTime = 45 * time.Second
 	// RepoPage is the most repositories on one page of the list.
 	RepoPage = 1_000

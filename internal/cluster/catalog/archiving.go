@@ -65,7 +65,7 @@ func (r *replica) keepArchive() {
 		err := r.catchUpArchive(r.ctx)
 		if err == nil {
 			archivedAt.Store(new(lastTry))
-			r.ailment.noteArchived(time.Now())
+			r.leaderHealth.noteArchived(time.Now())
 			r.lookAfterGap(lastSuccess)
 			lastSuccess = time.Now()
 			continue
@@ -73,7 +73,7 @@ func (r *replica) keepArchive() {
 		if r.ctx.Err() != nil || errors.Is(err, errNotLeader) {
 			continue
 		}
-		r.ailment.noteArchiveFailed(lastTry)
+		r.leaderHealth.noteArchiveFailed(lastTry)
 		janitor.Failures.WithLabelValues("archive").Inc()
 		if time.Since(lastComplaint) > archiveTimeout {
 			lastComplaint = time.Now()

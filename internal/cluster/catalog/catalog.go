@@ -186,7 +186,7 @@ type replica struct {
 	questions    singleflight.Group
 	swapChecks   *rate.Limiter
 	checks       checks
-	ailment      ailment
+	leaderHealth leaderHealth
 	// storeKeepsTimes is nil until a stamp that differs has given cause to find out.
 	storeKeepsTimes atomic.Pointer[bool]
 	// lastBackup is as in wire.ClusterStatus.
@@ -304,7 +304,7 @@ func (r *replica) apply(entry log.Entry) error {
 		r.termStart.Store(meta.Epoch)
 		r.leader.TakeOffice(now)
 		r.recallTables(now)
-		r.ailment.beginTerm(now)
+		r.leaderHealth.beginTerm(now)
 		r.own.unlogged.Store(nil)
 		r.own.seen.forget()
 	}

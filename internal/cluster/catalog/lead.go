@@ -93,7 +93,7 @@ func (r *replica) campaign() {
 		if !r.founding {
 			return
 		}
-	case r.sought.outdoes(now, meta), meta.Ailing && r.ailment.canRelieve(now):
+	case r.sought.outdoes(now, meta), meta.Unhealthy && r.leaderHealth.canRelieve(now):
 	case still < due, r.yields(still):
 		return
 	}
@@ -160,7 +160,7 @@ func (r *replica) write() (nodes int, wrote written) {
 		// Objects are released at this horizon, and a recovery may go back to where the archive ends.
 		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.Secured())
 		batch.Closed, batch.StoreMarker = closed, r.markerToLog(v)
-		batch.Ailing = r.ailment.ails(now, r.CheckpointEvery)
+		batch.Unhealthy = r.leaderHealth.isUnhealthy(now, r.CheckpointEvery)
 		archived := r.own.unlogged.Swap(nil)
 		if archived != nil {
 			batch.Archived, batch.ArchivedStamp = archived.name, archived.stamp

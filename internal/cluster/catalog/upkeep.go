@@ -68,7 +68,7 @@ func (r *replica) keepCheckpoints() {
 		due = time.Now().Add(r.CheckpointEvery)
 		err := r.checkpoint(ctx, uploader)
 		if r.ownMarker() != nil { // None succeeds before that.
-			r.ailment.noteCheckpoint(time.Now(), err)
+			r.leaderHealth.noteCheckpoint(time.Now(), err)
 		}
 		if errors.Is(err, state.ErrDamaged) {
 			r.fail(err)

@@ -235,7 +235,7 @@ func (r *replica) apply(s step) bool {
 	if !r.applyOrAwaitContent(s) {
 		return false
 	}
-	r.offerRehearsals()
+	r.offerPreparations()
 	r.applied.Store(s.Epoch)
 	r.moved.Fire()
 	r.feed.progress.Fire()
@@ -322,14 +322,14 @@ func (r *replica) report() *wire.ReplicaReport {
 	stats := r.engine.Stats()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	applied := r.applied.Load() // First, so that the rehearsals that it calls for are known.
-	unrehearsed := r.engine.Unrehearsed()
-	pushes, underWayFrom := r.pushStates(unrehearsed.Pushes)
+	applied := r.applied.Load() // First, so that the preparations that it calls for are known.
+	unprepared := r.engine.Unprepared()
+	pushes, underWayFrom := r.pushStates(unprepared.Pushes)
 	return &wire.ReplicaReport{
 		Shard: r.number, Received: r.received.Load(), Pushes: pushes, UnderWayFrom: underWayFrom, Applied: applied,
 		FailsSplitCheckpoint: r.failsSplitCheckpoint.Load(),
 		Blobs:                stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.unreadable(),
 		OutdatedBytes: stats.OutdatedBytes, AnswersOutdated: stats.OutdatedBytes > 0 && !stats.Unsearchable,
-		Unrehearsed: unrehearsed.Refiling,
+		Unprepared: unprepared.Refiling,
 	}
 }

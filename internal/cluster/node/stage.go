@@ -173,7 +173,7 @@ func (r *replica) endShare(s *staging, pushIsStaged bool) {
 		// From here on the push may be searched. A disk that takes no writes doesn't hold it up, as it has the store's copy.
 		r.attempt("save", r.sliceLog.sync)
 		r.engine.FinishStaging(s.push)
-		r.offerRehearsals()
+		r.offerPreparations()
 		r.finish(s)
 	}
 	if s.abandoned.Load() {
@@ -201,7 +201,7 @@ func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool
 }
 
 // pushStates returns ReplicaReport.pushes and under_way_from. The caller holds mu.
-func (r *replica) pushStates(unrehearsed []uint64) (exceptions map[uint64]wire.PushState, underWayFrom uint64) {
+func (r *replica) pushStates(unprepared []uint64) (exceptions map[uint64]wire.PushState, underWayFrom uint64) {
 	if len(r.pending)+len(r.unstaged) == 0 {
 		return nil, 0
 	}
@@ -218,7 +218,7 @@ func (r *replica) pushStates(unrehearsed []uint64) (exceptions map[uint64]wire.P
 		case r.unstaged[seq] != nil:
 		case s.lacks.Load():
 			all = append(all, pushState{seq, wire.PushState_LACKS_CONTENT})
-		case slices.Contains(unrehearsed, seq):
+		case slices.Contains(unprepared, seq):
 			all = append(all, pushState{seq, wire.PushState_UNDER_WAY})
 		default:
 			all = append(all, pushState{seq, wire.PushState_STAGED})

@@ -363,7 +363,7 @@ func (h *history) append(after log.Position, leader string, batch *wire.Batch) (
 	batch.Leader = leader
 	batch.TimeMs = time.Now().UnixMilli()
 	batch.Closed = true
-	// No shard runs that could report a refiling as rehearsed, and its repository's pushes would wait for that.
+	// No shard runs that could report a refiling as prepared, and its repository's pushes would wait for that.
 	batch.RefileThrough = after.Epoch + 1
 	payload, err := batch.MarshalVT()
 	if err != nil {

@@ -51,7 +51,7 @@ func (w Word) InFormat1() Word {
 func Private(list uint32) Word { return Word(list) }
 
 // Opening makes the Word of a repository that has been made public while a push to it is pending. Anyone may read it, but
-// shards file it as private, under a list that no other repository has. So it is in sight only for the requests that are given that list.
+// shards file it as private, under a list that no other repository has. So it is visible only for the requests that are given that list.
 func Opening(list uint32) Word { return Word(openingBit | list) }
 
 // With sets the fork and archived flags.

@@ -11,7 +11,7 @@ const mostSieved = 512
 // fewPaths finds positions by their paths in a run that has too few paths to store an index of them.
 // Most searches find none, and are spared making a matcher and running it on each.
 type fewPaths struct {
-	// sieve has a line for each position, so a sight's positions say which to sift.
+	// sieve has a line for each position, so a mask's positions say which to sift.
 	sieve     *segment.Sieve
 	all, none segment.Subset
 }
@@ -29,7 +29,7 @@ func (r *Run) newFewPaths() *fewPaths {
 	return few
 }
 
-func (few *fewPaths) withPath(v *Sight, q *segment.Query, sc *segment.Scratch) segment.Iterator {
+func (few *fewPaths) withPath(v *Mask, q *segment.Query, sc *segment.Scratch) segment.Iterator {
 	among := &few.all
 	if v != nil {
 		among = &v.positions

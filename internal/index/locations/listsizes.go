@@ -8,7 +8,7 @@ import (
 	"github.com/spur-search/spur/internal/base/sched"
 )
 
-// longList is the length from which counting a list's positions in sight, for each request, costs more than keeping their number.
+// longList is the length from which counting a list's visible positions, for each request, costs more than keeping their number.
 const longList = 1024
 
 // listSizes counts the live public positions in a run's long lists of languages, extensions and properties.
@@ -28,7 +28,7 @@ type listKey uint64
 
 func keyOf(kind Kind, id uint32) listKey { return listKey(kind)<<32 | listKey(id) }
 
-func (r *Run) newListSizes(public *Sight, pacer *sched.Pacer) (sizes listSizes) {
+func (r *Run) newListSizes(public *Mask, pacer *sched.Pacer) (sizes listSizes) {
 	if r.Positions() < longList {
 		return sizes
 	}

@@ -13,7 +13,7 @@ import (
 // Its lines are the run's postings by reader list, so a caller's are together, and a few words of it cover them.
 type ownPaths struct {
 	*privatePaths
-	// lines are those of the sieve that are in sight.
+	// lines are those of the sieve that are visible.
 	lines segment.Subset
 	// found has the positions of each query that the request has asked, if the lines are worthKeeping.
 	found map[*segment.Query]segment.Iterator

@@ -21,8 +21,8 @@ func (r *Run) PreloadHeader() { prefetch.Value(r) }
 // PathIndex returns the segment that WithPath asks, or nil.
 func (r *Run) PathIndex() *segment.Segment { return r.pathIndex }
 
-// WithPath returns a superset of the positions in a sight whose path satisfies a plan. It has none that is out of sight.
-func (r *Run) WithPath(v *Sight, q *segment.Query, scratch *segment.Scratch) segment.Iterator {
+// WithPath returns a superset of the positions in a mask whose path satisfies a plan. It has none that is hidden.
+func (r *Run) WithPath(v *Mask, q *segment.Query, scratch *segment.Scratch) segment.Iterator {
 	if r.fewPaths != nil {
 		return r.fewPaths.withPath(v, q, scratch)
 	}
@@ -43,14 +43,14 @@ func (r *Run) WithPath(v *Sight, q *segment.Query, scratch *segment.Scratch) seg
 	}
 }
 
-func (r *Run) inLines(v *Sight, candidates *segment.Candidates) segment.Iterator {
+func (r *Run) inLines(v *Mask, candidates *segment.Candidates) segment.Iterator {
 	if candidates.Estimate() == 0 {
 		return segment.Empty
 	}
 	return &linePositions{lines: candidates, starts: r.lines, seen: r.Seen(v)}
 }
 
-// linePositions yields the positions in sight of some lines of the index of paths.
+// linePositions yields the visible positions of some lines of the index of paths.
 type linePositions struct {
 	lines      *segment.Candidates
 	starts     []uint32

@@ -16,7 +16,7 @@ import (
 
 // Several repositories share each path, so a line of the index has live, dead and unreadable positions together.
 // Their ids use all 32 bits.
-func TestPathsAreFoundAtJustThePositionsInSight(t *testing.T) {
+func TestPathsAreFoundAtJustTheVisiblePositions(t *testing.T) {
 	const firstRepo = 1<<31 - 2
 	words := []access.Word{access.Public(1, 0), access.Public(1, 0), access.Private(1), access.Private(2), access.Public(1, 0).With(true, false)}
 	for _, paths := range []int{10, 200, 2000} {
@@ -35,12 +35,12 @@ func TestPathsAreFoundAtJustThePositionsInSight(t *testing.T) {
 		query := segment.CompileForPaths(&planner.Plan{Op: planner.Literal, Literal: "dir3/"}, nil)
 		for _, epoch := range []uint64{1, 2} {
 			var scratch segment.Scratch
-			sight := lives.SightAt(r, epoch, List{1}, &scratch, func(int) bool { return true })
-			found := r.WithPath(&sight, query, &scratch)
+			mask := lives.MaskAt(r, epoch, List{1}, &scratch, func(int) bool { return true })
+			found := r.WithPath(&mask, query, &scratch)
 			for position := range r.Positions() {
 				at := r.At(position)
 				isSeen := at.Word().List() != 2 && at.LiveUnder(Stack{newer}, epoch)
-				require.Equal(t, isSeen, sight.Has(position))
+				require.Equal(t, isSeen, mask.Has(position))
 				if isFound := found.Seek(position) == position; !isSeen || bytes.HasPrefix(at.Path(), []byte("dir3/")) {
 					require.Equal(t, isSeen, isFound, "%s of %d at epoch %d", at.Path(), at.Repo(), epoch)
 				}
@@ -58,7 +58,7 @@ func TestARunWithoutAnIndexOfPathsStillRulesThemOut(t *testing.T) {
 	}
 }
 
-func TestALongListsSizeCountsOnlyWhatIsInSight(t *testing.T) {
+func TestALongListsSizeCountsOnlyWhatIsVisible(t *testing.T) {
 	sizeBeside := func(live, hidden int) int {
 		var born, died []Event
 		for n := range live {
@@ -70,9 +70,9 @@ func TestALongListsSizeCountsOnlyWhatIsInSight(t *testing.T) {
 			died = append(died, event(path, 1, 0, 2))
 		}
 		r, pacer := mustBuild(t, born...), sched.NewPacer(t.Context())
-		sight := r.NewLives(0, pacer).Under(r, mustBuild(t, died...), 0, pacer).SightAt(r, 2, nil, nil, func(int) bool { return true })
+		mask := r.NewLives(0, pacer).Under(r, mustBuild(t, died...), 0, pacer).MaskAt(r, 2, nil, nil, func(int) bool { return true })
 		label, _ := ExtensionLabel([]byte(".go"))
-		return new(r.Narrow(&sight, r.WithExtension(label))).Estimate()
+		return new(r.Narrow(&mask, r.WithExtension(label))).Estimate()
 	}
 	for _, live := range []int{0, 10, longList, 3 * longList} {
 		require.Equal(t, live, sizeBeside(live, 1))

@@ -19,7 +19,7 @@ func SizeClassOf(textBytes uint32) SizeClass {
 const (
 	// eventBytes are for any event, and positionBytes for one that isn't a tombstone, which is in about five lists.
 	eventBytes, positionBytes = 24, 24
-	// privateBytes are what sights and the sieve may keep for a private position.
+	// privateBytes are what masks and the sieve may keep for a private position.
 	privateBytes = 68
 	// groupBytes are for a group and its line in the index of paths, and blobBytes for a blob's row and its part of the fanout.
 	groupBytes, blobBytes = 24, 34

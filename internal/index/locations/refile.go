@@ -115,7 +115,7 @@ func (r *Run) borrowIndex(from *Run, lines []uint32) {
 	}
 }
 
-// BorrowsIndex reports whether the run's index has paths that aren't its own. A caller then needs a Sight of it, even to see all.
+// BorrowsIndex reports whether the run's index has paths that aren't its own. A caller then needs a Mask of it, even to see all.
 func (r *Run) BorrowsIndex() bool { return r.borrowsIndex }
 
 // NeedsIndex reports whether the run has many paths and no index of its own, and so should soon be merged.

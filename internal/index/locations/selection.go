@@ -6,7 +6,7 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// Selection is the positions in sight that some refs or repositories have in one run.
+// Selection is the visible positions that some refs or repositories have in one run.
 // A pointer to one is a segment.Iterator that keeps no place.
 type Selection struct {
 	positions segment.Subset
@@ -19,9 +19,9 @@ const costOfMatching = 50
 
 // Select finds the positions of some ids. It takes sc's memory, and tells sc.Spend of its work. If that says to stop, the result isn't whole.
 //
-// It goes through the ids, or through the positions in sight if those are fewer. Walking the ids and the run's own side by side
+// It goes through the ids, or through the visible positions if those are fewer. Walking the ids and the run's own side by side
 // would often be shorter, but its steps would count the hidden repositories that lie among the selected ones.
-func (r *Run) Select(v *Sight, ids List, sc *segment.Scratch) *Selection {
+func (r *Run) Select(v *Mask, ids List, sc *segment.Scratch) *Selection {
 	const costOfBlob = 30
 	empty := segment.NewSubset(r.Positions())
 	all := &Selection{positions: empty.Fork(sc)}
@@ -45,7 +45,7 @@ func (s *Selection) addByPosition(r *Run, seen segment.Iterator, ids List, sc *s
 	}
 }
 
-func (s *Selection) addByID(r *Run, v *Sight, ids List, sc *segment.Scratch) {
+func (s *Selection) addByID(r *Run, v *Mask, ids List, sc *segment.Scratch) {
 	const costOfPosition, positionsAtOnce = 3, 512
 	var space [positionsAtOnce]uint32
 	for _, id := range ids {

@@ -25,7 +25,7 @@ func (s *shardView) bunchedInScope() (count uint32) {
 			}
 		}
 		if len(inScope) > 0 {
-			count += s.Sights.lives[i].CountAt(run, s.view.ContentEpoch, inScope, &s.scratch)
+			count += s.Masks.lives[i].CountAt(run, s.view.ContentEpoch, inScope, &s.scratch)
 		}
 	}
 	return count
@@ -38,7 +38,7 @@ func (s *shardView) bunchedInScope() (count uint32) {
 type bunchSorter struct {
 	*shardView
 	in *locations.Run
-	// few has, by term, the oversized positions in sight that match it, or nil if the index leaves many.
+	// few has, by term, the visible oversized positions that match it, or nil if the index leaves many.
 	few map[int]*roaring.Bitmap
 }
 
@@ -105,7 +105,7 @@ type bunchKey struct {
 // keptMatches has room for eight terms on a million files, and for many more of those that match all of a bunch or none.
 var keptMatches = lru.New[bunchKey, *roaring.Bitmap](16 << 20)
 
-// matchesIn returns the positions of a bunch that match a path: term. It may leave out those that aren't in sight.
+// matchesIn returns the positions of a bunch that match a path: term. It may leave out those that aren't visible.
 func (b *bunchSorter) matchesIn(term int, bunch locations.Bunch) *roaring.Bitmap {
 	const bytesPerEntry = 256
 	if !b.spend(costOfTest + len(bunch.List)) {

@@ -105,7 +105,7 @@ func (c *counter) countAll() (stop bool) {
 		return false
 	}
 	c.startBlob()
-	c.auditor.audit(c.budget)
+	c.costMeter.audit(c.budget)
 	f.spans.Each(c.view.ContentEpoch, f.matchingFor(reader, true), c.add)
 	c.finishBlob()
 	return false
@@ -150,7 +150,7 @@ func (c *counter) countPick(at locations.Ref) bool {
 		return c.err == nil
 	}
 	if c.audited.CheckedAdd(f.Stack.Number(f.spans)) {
-		c.auditor.audit(c.budget)
+		c.costMeter.audit(c.budget)
 	}
 	if f.matchingFor(reader, true).Test(at) == locations.Accept {
 		c.add(at)

@@ -5,11 +5,11 @@ import (
 	"slices"
 )
 
-// Dated takes Sights of a stack whose last runs were segment.Undated, and now have an epoch.
-// It returns some that NewSights can go on from. Its work doesn't follow the size of those runs.
+// Dated takes Masks of a stack whose last runs were segment.Undated, and now have an epoch.
+// It returns some that NewMasks can go on from. Its work doesn't follow the size of those runs.
 //
-// Other runs may have come to lie under them meanwhile. A location that both end then stays in sight until the later epoch.
-func (all *Sights) Dated(epoch uint64) *Sights {
+// Other runs may have come to lie under them meanwhile. A location that both end then stays visible until the later epoch.
+func (all *Masks) Dated(epoch uint64) *Masks {
 	dated := *all
 	dated.lives, dated.contents = slices.Clone(all.lives), slices.Clone(all.contents)
 	for i, lives := range all.lives {

@@ -32,14 +32,14 @@ type audits struct {
 // The file in which the scan stopped may be huge, so it counts only once. least is for a refusal. It takes
 // no DFA's states to be built again, and doesn't let the sample's costliest file stand for others.
 func (s *search) remaining(reached key) (likely, least time.Duration) {
-	oneOff := s.auditor.account.oneOffWork()
+	oneOff := s.costMeter.account.oneOffWork()
 	rate, leastRate := 1.0, 1.0
 	if s.audits.expected > 0 {
 		rate = float64(s.charged()) / float64(s.audits.expected)
 		leastRate = float64(max(0, s.charged()-oneOff)) / float64(s.audits.expected)
 	}
 	rest := s.sampleRest(reached)
-	sure := max(0, rest.work-float64(s.auditor.account.oneOffWork()-oneOff))
+	sure := max(0, rest.work-float64(s.costMeter.account.oneOffWork()-oneOff))
 	once := 0.0
 	if rest.files >= manySampled {
 		once = min(sure, rest.costliest)
@@ -74,10 +74,10 @@ func (s *search) sampleRest(reached key) restSample {
 			due.rank = s.ranker.dueRank(hit, s.ranker.rankFrom(0, hit, false))
 		}
 		before := s.charged()
-		mayMatch := s.auditor.auditQualifiers(limit)
+		mayMatch := s.costMeter.auditQualifiers(limit)
 		work := s.charged() - before
 		if mayMatch && f.err == nil {
-			work += s.auditor.expectedWork()
+			work += s.costMeter.expectedWork()
 			matching++
 		}
 		if ahead := float64(work) * (shareBefore(s.to, due.rank) - shareBefore(reached, due.rank)); ahead > 0 {

@@ -41,7 +41,7 @@ func TimeStages(ctx context.Context, shard Replica, req *wire.SearchRequest, run
 			}
 			j.ranker.rankFrom(0, hit, false)
 			end(1)
-			j.auditor.audit(noLimit)
+			j.costMeter.audit(noLimit)
 			hit, ok = j.ranker.bestHit(true)
 			end(2)
 			if !ok {

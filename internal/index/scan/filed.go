@@ -8,7 +8,7 @@ import (
 )
 
 // A location has its repository's Word, except in the moments between a huge repository's change and its refiling: see wire.View.Filed.
-// Its rank then goes by the old Word, and veils.go hides it from former readers. Qualifiers go by the new one, which the access table has.
+// Its rank then goes by the old Word, and exclusions.go hides it from former readers. Qualifiers go by the new one, which the access table has.
 
 // filedWord returns the Word under which the shard has a repository's files.
 func (s *shardView) filedWord(repo uint32) access.Word {

@@ -11,9 +11,9 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 )
 
-// glance rules tiny shards out of a search before their sights are made.
+// glance rules tiny shards out of a search before their visibility masks are made.
 //
-// A wide cluster that is still filling has thousands of them, and few hold a match. Sights, a cover and cursors would
+// A wide cluster that is still filling has thousands of them, and few hold a match. Those masks, a cover and cursors would
 // take several times as long as the signatures that show that. So a search first tests the signatures alone, under its
 // caller's masks of each shard's outline. It may keep too many shards, never too few.
 //
@@ -51,12 +51,12 @@ func (r *request) ruleOutShards() {
 }
 
 // mayGlance reports whether outlines know all that the request needs. They leave out refs, files
-// with too many definitions, and which repositories are withheld. The admin has no sights to be spared.
+// with too many definitions, and which repositories are withheld. The admin has no visibility masks to be spared.
 func (r *request) mayGlance() bool {
 	if r.view.Refs != nil || r.readsCode() || r.run.Ranker.Admin {
 		return false
 	}
-	return !slices.ContainsFunc(r.view.Withheld, r.held[0].hasListOf) && len(r.veiledRepos()) == 0
+	return !slices.ContainsFunc(r.view.Withheld, r.held[0].hasListOf) && len(r.excludedRepos()) == 0
 }
 
 // lookAtRuledOut brings those shards back, for work that needs all of their locations.
@@ -103,7 +103,7 @@ func (g *glance) rulesOut(o *outline) bool {
 	if o == notTiny || !g.spend(costOfGlance*len(o.parts)) {
 		return false
 	}
-	g.outline, g.mask = o, g.masks.Make(o.maskWords)
+	g.outline, g.mask = o, g.outlineWords.Make(o.maskWords)
 	for i, readers := range o.readers {
 		if readers.list != 0 && !g.own.has(readers.list) {
 			continue

@@ -14,7 +14,7 @@ import (
 // A label belongs to a location, and a doc may have many. If a label that a doc has only where the caller can't
 // read let it pass, the work on that doc would tell them so. So a doc leaves a label's set when its last public
 // location with that label ends. A request adds what ended after its epoch, and its caller's own locations.
-// What it then has is a function of the locations in its sight, and of no others.
+// What it then has is a function of the locations in its mask, and of no others.
 type publicLabels map[locations.Label]*labelledDocs
 
 // labelledDocs are those that have one label now, and those that lately lost it.
@@ -108,7 +108,7 @@ func (s *shardView) labelledDocs(index int) segment.Within {
 	if len(s.labels) == 0 {
 		return nil
 	}
-	in := &s.Sights.contents[index]
+	in := &s.Masks.contents[index]
 	within := make(segment.Within, len(s.labels))
 	for i, choices := range s.labels {
 		others := s.ownDocsLabelled(in, choices)
@@ -121,21 +121,21 @@ func (s *shardView) labelledDocs(index int) segment.Within {
 		}
 		s.spend(len(others) * costOfTest)
 		within[i] = append(within[i], in.segment.SetOf(others))
-		if s.hasVeils {
+		if s.hasExclusions {
 			for j, set := range within[i] {
-				within[i][j] = set.InSight(s.contentSights[index])
+				within[i][j] = set.Masked(s.contentMasks[index])
 			}
 		}
 	}
 	return within
 }
 
-// ownDocsLabelled returns a segment's docs that have one of some labels at a private position in the caller's sight.
+// ownDocsLabelled returns a segment's docs that have one of some labels at a private position in the caller's mask.
 // It finds them all even if the request must stop, since a scan trusts its streams after that.
-func (s *shardView) ownDocsLabelled(in *contentSights, labels []locations.Label) (docs []uint32) {
+func (s *shardView) ownDocsLabelled(in *contentMasks, labels []locations.Label) (docs []uint32) {
 	const costOfDoc = 2
 	for run := range in.private {
-		private, sight := &in.private[run], s.runSights[run]
+		private, mask := &in.private[run], s.runMasks[run]
 		lists := private.lists
 		if s.ownLists != nil {
 			lists = s.ownLists[run]
@@ -143,7 +143,7 @@ func (s *shardView) ownDocsLabelled(in *contentSights, labels []locations.Label)
 		for first, end := range private.rangesOf(lists) {
 			for i := first; i < end; i++ {
 				own := private.labels[i]
-				if (slices.Contains(labels, own[0]) || slices.Contains(labels, own[1])) && sight.Has(private.docs[i].Position) {
+				if (slices.Contains(labels, own[0]) || slices.Contains(labels, own[1])) && mask.Has(private.docs[i].Position) {
 					docs = append(docs, private.docs[i].Extent.Doc())
 				}
 			}

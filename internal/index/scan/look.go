@@ -10,13 +10,13 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// How long a search takes must tell no more than its answer does. So a request reads every index through a sight, which
+// How long a search takes must tell no more than its answer does. So a request reads every index through a visibility mask, which
 // takes out what its caller can't read before anything is counted, intersected or planned. Above that, no code meets it.
 //
-// A request makes its own sights from the shard's Sights, in a few nanoseconds for each private file that the caller
+// A request makes its own masks from the shard's Masks, in a few nanoseconds for each private file that the caller
 // reads, and in at most a few bits for each file of the shard. Nothing of them outlasts it.
 
-// look finds the sights of some shards. They are those of the content epoch, which ranks go by. If the request must
+// look finds the masks of some shards. They are those of the content epoch, which ranks go by. If the request must
 // stop first, it is left blind: it has an error, and must read no index even after it resumes.
 func (r *request) look(shards []*shardView) {
 	// No query could spare this work, so it doesn't make a round less brief.
@@ -29,7 +29,7 @@ func (r *request) look(shards []*shardView) {
 		if r.refScope != nil && r.refScope.selectsRefs() {
 			s.guard(s.joinRefs)
 		}
-		s.runSights, s.contentSights = r.runSightLists.Make(len(s.Stack)), r.contentSightLists.Make(len(s.Contents))
+		s.runMasks, s.contentMasks = r.runMaskLists.Make(len(s.Stack)), r.contentMaskLists.Make(len(s.Contents))
 		if !r.run.Ranker.Admin && r.err == nil {
 			s.guard(s.lookAt)
 		}
@@ -39,9 +39,9 @@ func (r *request) look(shards []*shardView) {
 		var seen int64
 		for i, in := range s.Contents {
 			if r.run.Ranker.Admin {
-				s.contentSights[i] = s.Sights.contents[i].forAdmin
+				s.contentMasks[i] = s.Masks.contents[i].forAdmin
 			}
-			seen += in.TextInSight(s.contentSights[i])
+			seen += in.VisibleText(s.contentMasks[i])
 		}
 		s.fromDisk = r.run.MemoryPerShard > 0 && seen > r.run.MemoryPerShard
 	}
@@ -51,54 +51,54 @@ func (r *request) look(shards []*shardView) {
 	r.blind = r.err != nil
 }
 
-// lookAt shares the public sight of each part, unless the caller's differs from it. In most small parts it doesn't.
+// lookAt shares the public mask of each part, unless the caller's differs from it. In most small parts it doesn't.
 func (s *shardView) lookAt() {
 	epoch := s.view.ContentEpoch
 	s.ownLists = s.listArena.Make(len(s.Stack))
 	for i, run := range s.Stack {
-		lives := s.Sights.lives[i]
+		lives := s.Masks.lives[i]
 		s.ownLists[i] = s.ownListsAmong(lives)
 		if len(s.ownLists[i]) == 0 && len(s.view.Withheld) == 0 && !lives.ChangedAfter(epoch) {
-			s.runSights[i] = lives.Public()
+			s.runMasks[i] = lives.Public()
 			continue
 		}
-		s.runSights[i] = s.runSightArena.New()
-		*s.runSights[i] = lives.SightAt(run, epoch, s.ownLists[i], &s.scratch, s.scratch.Spend)
+		s.runMasks[i] = s.runMaskArena.New()
+		*s.runMasks[i] = lives.MaskAt(run, epoch, s.ownLists[i], &s.scratch, s.scratch.Spend)
 	}
 	s.withhold()
-	veiled := s.veilRuns()
-	s.hasVeils = len(veiled) > 0
+	excluded := s.excludeFromRuns()
+	s.hasExclusions = len(excluded) > 0
 	for i, in := range s.Contents {
-		if sight := s.contentSightOf(&s.Sights.contents[i], veiled); sight.Len() < int(in.Len()) {
-			s.contentSights[i] = sight
+		if mask := s.contentMaskOf(&s.Masks.contents[i], excluded); mask.Len() < int(in.Len()) {
+			s.contentMasks[i] = mask
 		}
 	}
 	for i, run := range s.Stack {
-		if s.runSights[i].Estimate() == int(run.Positions()) && !run.BorrowsIndex() {
-			s.runSights[i] = nil
+		if s.runMasks[i].Estimate() == int(run.Positions()) && !run.BorrowsIndex() {
+			s.runMasks[i] = nil
 		}
 	}
 }
 
-// contentSightOf returns the docs that have a location in the sights of the runs. It also has those that gained a public one later, and have it still.
-func (s *shardView) contentSightOf(in *contentSights, veiled []veiledRun) *segment.Sight {
+// contentMaskOf returns the docs that have a location in the masks of the runs. It also has those that gained a public one later, and have it still.
+func (s *shardView) contentMaskOf(in *contentMasks, excluded []excludedRun) *segment.Mask {
 	const costOfDoc, docsAtOnce = 5, 4096
-	sight := &in.public
-	ownSight := func() *segment.Sight {
-		if sight == &in.public {
-			sight = s.contentSightArena.New()
-			*sight = in.public.Fork(&s.scratch)
+	mask := &in.public
+	ownMask := func() *segment.Mask {
+		if mask == &in.public {
+			mask = s.contentMaskArena.New()
+			*mask = in.public.Fork(&s.scratch)
 		}
-		return sight
+		return mask
 	}
 	for doc := range in.endings.At(s.view.ContentEpoch) {
 		if !s.spend(costOfTest) {
-			return sight
+			return mask
 		}
-		ownSight().Add(in.segment.Extent(doc))
+		ownMask().Add(in.segment.Extent(doc))
 	}
-	for _, run := range veiled {
-		s.veilContent(ownSight(), in.segment, run)
+	for _, run := range excluded {
+		s.excludeFromContent(ownMask(), in.segment, run)
 	}
 	for run, lists := range s.ownLists {
 		if len(lists) == 0 {
@@ -108,13 +108,13 @@ func (s *shardView) contentSightOf(in *contentSights, veiled []veiledRun) *segme
 		for first, end := range private.rangesOf(lists) {
 			for docs := range slices.Chunk(private.docs[first:end], docsAtOnce) {
 				if !s.spend(len(docs) * costOfDoc) {
-					return sight
+					return mask
 				}
-				s.runSights[run].AddDocs(ownSight(), docs)
+				s.runMasks[run].AddDocs(ownMask(), docs)
 			}
 		}
 	}
-	return sight
+	return mask
 }
 
 // If a caller and a run each have up to fewLists, those are compared as plain numbers. Bitmaps are quicker only for more.
@@ -143,7 +143,7 @@ func commonLists(a, b *roaring.Bitmap) locations.List {
 	return roaring.And(a, b).ToArray()
 }
 
-// withhold takes the view's withheld repositories out of the sights of the runs of the shard, before the caller's own docs are found.
+// withhold takes the view's withheld repositories out of the masks of the runs of the shard, before the caller's own docs are found.
 // One that has been made public needs none of this: it is access.Opening, and the caller lacks its list.
 func (s *shardView) withhold() {
 	for _, repo := range s.view.Withheld {
@@ -155,8 +155,8 @@ func (s *shardView) withhold() {
 				if !s.spend(costOfTest) {
 					return
 				}
-				if s.runSights[i].Has(position) {
-					s.runSights[i].Remove(run, position)
+				if s.runMasks[i].Has(position) {
+					s.runMasks[i].Remove(run, position)
 				}
 			}
 		}
@@ -169,14 +169,14 @@ func (s *shardView) hasListOf(repo uint32) bool {
 	return own != nil && own.Contains(s.filedWord(repo).List())
 }
 
-// sightOf takes a run of the shard.
-func (s *shardView) sightOf(in *locations.Run) *locations.Sight {
-	return s.runSights[slices.Index(s.Stack, in)]
+// maskOf takes a run of the shard.
+func (s *shardView) maskOf(in *locations.Run) *locations.Mask {
+	return s.runMasks[slices.Index(s.Stack, in)]
 }
 
-// seen returns the positions in the caller's sight of a run of the shard.
-func (s *shardView) seen(in *locations.Run) segment.Iterator { return in.Seen(s.sightOf(in)) }
+// seen returns the positions in the caller's mask of a run of the shard.
+func (s *shardView) seen(in *locations.Run) segment.Iterator { return in.Seen(s.maskOf(in)) }
 
 func (s *shardView) seenWithPath(in *locations.Run, q *segment.Query) segment.Iterator {
-	return in.WithPath(s.sightOf(in), q, &s.scratch)
+	return in.WithPath(s.maskOf(in), q, &s.scratch)
 }

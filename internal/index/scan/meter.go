@@ -10,7 +10,7 @@ import (
 
 // A request's work goes on one meter, in one of two ways.
 //
-//   - Work is charged only if every plan would do it, whatever else the shard holds: see audit.go.
+//   - Work is charged only if every plan would do it, whatever else the shard holds: see costmeter.go.
 //     That uses up the budget, and is all that an estimate rests on.
 //   - All other work is spent. It moves the request back in the process's queue, and only the deadline or the end of a brief round stops it.
 const (

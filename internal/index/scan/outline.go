@@ -13,7 +13,7 @@ import (
 //
 // Each part of such a shard has signatures, of its blocks or of its paths. An outline has a mask for the public and one for each
 // reader list, with a bit for each signature. That is set if its block or path has a live location which they can read.
-// A caller's masks together stand for their sights. It is immutable, and the same for all callers.
+// The masks that a caller reads together stand for their visibility masks. It is immutable, and the same for all callers.
 type outline struct {
 	// still is the epochs for which it is right.
 	still locations.Period
@@ -90,7 +90,7 @@ func (s *shardView) newOutline() *outline {
 		if run.Len() > mostOutlined || !o.addPart(run.PathSignatures(&s.scratch)) {
 			return notTiny
 		}
-		s.shared = append(s.shared, s.Sights.lives[i].Lists()...)
+		s.shared = append(s.shared, s.Masks.lives[i].Lists()...)
 	}
 	slices.Sort(s.shared)
 	s.shared = slices.Compact(s.shared)
@@ -101,7 +101,7 @@ func (s *shardView) newOutline() *outline {
 	o.still = s.Stack.StillAround(s.view.ContentEpoch)
 	s.outlinePublicBlocks(o)
 	for i, run := range s.Stack {
-		live := s.Sights.lives[i].LiveAt(run, s.view.ContentEpoch, &s.scratch)
+		live := s.Masks.lives[i].LiveAt(run, s.view.ContentEpoch, &s.scratch)
 		s.outlinePaths(o, i, &live)
 		s.outlinePrivateBlocks(o, i, &live)
 		o.addObstacles(run, &live)
@@ -130,10 +130,10 @@ func (o *outline) seekReaders(from int, list uint32) int {
 	return from
 }
 
-// outlinePublicBlocks marks what an anonymous caller's sights of the segments have.
+// outlinePublicBlocks marks what an anonymous caller's masks of the segments have.
 func (s *shardView) outlinePublicBlocks(o *outline) {
 	for i := range s.Contents {
-		in, blocks := &s.Sights.contents[i], o.parts[i].in(o.mask(0))
+		in, blocks := &s.Masks.contents[i], o.parts[i].in(o.mask(0))
 		in.public.Mark(blocks)
 		for doc := range in.endings.At(s.view.ContentEpoch) {
 			in.segment.Extent(doc).Mark(blocks)
@@ -144,7 +144,7 @@ func (s *shardView) outlinePublicBlocks(o *outline) {
 // outlinePrivateBlocks marks the text at the live private positions of one of the runs.
 func (s *shardView) outlinePrivateBlocks(o *outline, run int, live *segment.Subset) {
 	for i := range s.Contents {
-		private, readers := &s.Sights.contents[i].private[run], 0
+		private, readers := &s.Masks.contents[i].private[run], 0
 		for n, list := range private.lists {
 			readers = o.seekReaders(readers, list)
 			for _, doc := range private.docs[private.starts[n]:private.starts[n+1]] {

@@ -9,8 +9,8 @@ import (
 
 // A doc with a private location may rank better for its readers than for others. A scan finds it in time in one of two ways.
 //
-//   - It walks the partition by its private bound. That meets every doc in sight there at the best tier of its role,
-//     so it suits the admin, and a member in private partitions, where their sight leaves little but their own docs.
+//   - It walks the partition by its private bound. That meets every visible doc there at the best tier of its role,
+//     so it suits the admin, and a member in private partitions, where their mask leaves little but their own docs.
 //   - It walks the partition by its public bound, and has the caller's own docs there as a source to themselves.
 //     So a page stops early among the public docs, and it makes no difference to anyone who else has a copy of those.
 
@@ -19,14 +19,14 @@ func (s *shardView) ownFrom(index int) uint8 {
 	if s.run.Ranker.Admin {
 		return publicPartitions
 	}
-	public, seen := s.Sights.contents[index].public.InNarrow(), s.Contents[index].NarrowInSight(s.contentSights[index])
-	if 2*public > seen { // Most of what is in sight in the private partitions has become public.
+	public, seen := s.Masks.contents[index].public.InNarrow(), s.Contents[index].VisibleInNarrow(s.contentMasks[index])
+	if 2*public > seen { // Most of what is visible in the private partitions has become public.
 		return refPartition
 	}
 	return privatePartitions
 }
 
-// ownDocs are a content's docs that have a private location in the caller's sight, in the partitions that are walked by their public bounds.
+// ownDocs are a content's docs that have a private location in the caller's mask, in the partitions that are walked by their public bounds.
 type ownDocs struct {
 	docs locations.List
 	// cursors keep to those.
@@ -44,10 +44,10 @@ func (s *shardView) ownDocsOf(index int) *ownDocs {
 	from, to := content.firstIn(sharedPartitions), content.firstIn(s.ownFrom(index))
 	extents := s.extents[:0]
 	for run, lists := range s.ownLists {
-		private := &s.Sights.contents[index].private[run]
+		private := &s.Masks.contents[index].private[run]
 		for first, end := range private.rangesOf(lists) {
 			for _, placed := range private.docs[first:end] {
-				if doc := placed.Extent.Doc(); from <= doc && doc < to && s.runSights[run].Has(placed.Position) {
+				if doc := placed.Extent.Doc(); from <= doc && doc < to && s.runMasks[run].Has(placed.Position) {
 					extents = append(extents, placed.Extent)
 				}
 			}

@@ -24,13 +24,13 @@ const mostPreloadedTerms = 4
 // preloadHeaders asks for what any request reads of its shards.
 func (r *request) preloadHeaders() {
 	for _, s := range r.shards {
-		prefetch.Value(s.Sights)
+		prefetch.Value(s.Masks)
 		prefetch.Slice(s.Contents)
 		prefetch.Slice(s.Stack)
 	}
 	for _, s := range r.shards {
-		prefetch.Slice(s.Sights.contents)
-		prefetch.Slice(s.Sights.lives)
+		prefetch.Slice(s.Masks.contents)
+		prefetch.Slice(s.Masks.lives)
 		for _, in := range s.Contents {
 			prefetch.Value(in.Segment)
 		}
@@ -41,11 +41,11 @@ func (r *request) preloadHeaders() {
 	for _, s := range r.shards {
 		for i, in := range s.Contents {
 			in.PreloadHeader()
-			prefetch.Slice(s.Sights.contents[i].private)
-			s.Sights.contents[i].public.PreloadTables()
+			prefetch.Slice(s.Masks.contents[i].private)
+			s.Masks.contents[i].public.PreloadTables()
 		}
 		for i, run := range s.Stack {
-			prefetch.Value(s.Sights.lives[i])
+			prefetch.Value(s.Masks.lives[i])
 			if index := run.PathIndex(); index != nil {
 				prefetch.Value(index)
 			}
@@ -53,10 +53,10 @@ func (r *request) preloadHeaders() {
 	}
 	for _, s := range r.shards {
 		for i := range s.Contents {
-			s.Sights.contents[i].public.PreloadPages()
+			s.Masks.contents[i].public.PreloadPages()
 		}
 		for i, run := range s.Stack {
-			s.Sights.lives[i].PreloadTables()
+			s.Masks.lives[i].PreloadTables()
 			if index := run.PathIndex(); index != nil {
 				index.PreloadHeader()
 			}
@@ -116,7 +116,7 @@ func (s *shardView) expect(term int) {
 	for i, run := range s.Stack {
 		if index := run.PathIndex(); index != nil && s.Terms[term].Kind == query.Text {
 			s.scratch.Expect(index, s.patterns[term].inPaths)
-			s.Sights.lives[i].PreloadPages()
+			s.Masks.lives[i].PreloadPages()
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (d *listedDocs) Seek(doc uint32) uint32 {
 	return segment.End
 }
 
-// seenDocs is a segment.Iterator over all docs in a view's sight.
+// seenDocs is a segment.Iterator over all docs in a view's mask.
 type seenDocs struct{ view *segment.Segment }
 
 func (d seenDocs) Seek(doc uint32) uint32 { return d.view.NextSeen(doc) }

@@ -66,7 +66,7 @@ var propertyOf = [...]locations.Kind{
 	query.Lossy: locations.IsLossy, query.CROnly: locations.IsCROnly, query.LFSPointer: locations.IsLFSPointer,
 }
 
-// positions returns a superset of a run's positions in sight for which holdsAt is true.
+// positions returns a superset of a run's visible positions for which holdsAt is true.
 func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 	if kind := s.Terms[term].Kind; kind == query.Ref || s.refScope != nil && kind.NamesRepos() && in.HoldsRefs() {
 		return s.positionsOfRef(in)

@@ -64,11 +64,11 @@ func (r *request) holdsForRef(term int, id uint32) bool {
 	return !wire.IsRef(id) && r.Terms[term].SelectsDefaults() && (scope.otherDefaults || scope.selected.Contains(id))
 }
 
-// selectRefs finds the positions of the selected ids in each run of the shard, once it has its sights.
+// selectRefs finds the positions of the selected ids in each run of the shard, once it has its masks.
 func (s *shardView) selectRefs() {
 	s.selections = make(map[*locations.Run]*locations.Selection, len(s.Stack))
 	for _, run := range s.Stack {
-		s.selections[run] = run.Select(s.sightOf(run), s.refScope.ids, &s.scratch)
+		s.selections[run] = run.Select(s.maskOf(run), s.refScope.ids, &s.scratch)
 	}
 }
 

@@ -203,7 +203,7 @@ func (s *search) judge(at Rank, b bounds) (own Rank, ok bool) {
 // audit is charged within the budget. Work on an interrupted file is lost, so the budget interrupts
 // a file only if that file alone has cost the whole budget. A scan that was resumed always finishes the file.
 func (s *search) audit() {
-	a, before := &s.auditor, s.charged()
+	a, before := &s.costMeter, s.charged()
 	limit := before + s.budget
 	switch {
 	case s.budgetIsUsed():

@@ -10,7 +10,7 @@ import (
 // seenList is what a request knows of one of a run's own lists, such as that of a language.
 //
 // Each reader of a long list steps over its hidden positions, and a query could name one list in hundreds of terms to
-// multiply that time. So once it has more than fewTerms, the request copies what is in sight, and later readers get that.
+// multiply that time. So once it has more than fewTerms, the request copies what is visible, and later readers get that.
 type seenList struct {
 	locations.SeenList
 	terms     [fewTerms]int
@@ -42,17 +42,17 @@ func (l *seenList) admits(term int) bool {
 	return true
 }
 
-// seenOf returns what is in sight of one of a run's own lists, for a term. It narrows each only once, whatever the query.
+// seenOf returns the visible part of one of a run's own lists, for a term. It narrows each only once, whatever the query.
 // An absent list takes the same steps as one that is wholly hidden, or each term would tell them apart.
 func (s *shardView) seenOf(term int, in *locations.Run, name locations.ListName) segment.Iterator {
-	sight := s.sightOf(in)
-	if sight == nil {
+	mask := s.maskOf(in)
+	if mask == nil {
 		return s.iteratorOf(in.Named(name))
 	}
 	key := listInRun{in, name}
 	seen, ok := s.seenLists[key]
 	if !ok {
-		seen.SeenList = in.Narrow(sight, in.Named(name))
+		seen.SeenList = in.Narrow(mask, in.Named(name))
 	}
 	if seen.copied == nil && !seen.admits(term) {
 		seen.copied = seen.Copy(in, s.scratch.Spend)

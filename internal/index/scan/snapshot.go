@@ -26,10 +26,10 @@ type Replica interface {
 type Snapshot struct {
 	Shard    uint32
 	Contents []Content
-	// Stack has the runs of default branches. Those of refs come with the Sights.
-	Stack  locations.Stack
-	Sights *Sights
-	Table  *access.Table
+	// Stack has the runs of default branches. Those of refs come with the Masks.
+	Stack locations.Stack
+	Masks *Masks
+	Table *access.Table
 	// Outlines belongs to these very Contents and Stack.
 	Outlines *Outlines
 	// ContentBytes is the size of the blobs that it stores.

@@ -71,7 +71,7 @@ func (f *file) usesOf(names []string, grammar symbols.Grammar, on *account) symb
 
 // auditUses settles the uses: terms for the best location that may match, and then for the next, until one still may.
 // Only the caller's locations choose the grammars.
-func (a *auditor) auditUses() {
+func (a *costMeter) auditUses() {
 	for a.err == nil {
 		best := a.best(false, 1)
 		if len(best) == 0 {
@@ -89,7 +89,7 @@ func (a *auditor) auditUses() {
 }
 
 // expectedForUses is what auditUses may be charged for one term.
-func (a *auditor) expectedForUses() time.Duration {
+func (a *costMeter) expectedForUses() time.Duration {
 	return time.Duration(a.cursors.segment.Info(a.doc).RawSize) * (cost.TextByte + stepsToLex*cost.MatchStep)
 }
 

@@ -5,14 +5,14 @@ import "github.com/spur-search/spur/internal/index/segment/postings"
 // copying keeps a query from multiplying the time that a list's hidden blocks take.
 //
 // Hidden blocks lie among the others, so each read of a stored list takes a little longer for them, and a query could
-// read one list hundreds of times. So a request that keeps coming back to a list copies what is in its sight, and reads
+// read one list hundreds of times. So a request that keeps coming back to a list copies what is in its mask, and reads
 // the stored one no more. A copy of a common list would cost more than the reads that it spares. So each use earns the
 // list some blocks, and a copy is given up once it has more than those. The next is tried when copyGrowth times as many are earned.
 //
 // A caller could publish enough files with a gram to keep its list from being copied. So a list that is in very many parts
-// of a query is overused, and is no longer decoded: each part only looks in it for blocks that are in sight.
+// of a query is overused, and is no longer decoded: each part only looks in it for blocks that are visible.
 //
-// What is earned, and what a copy holds, are both counted in blocks that are in sight. So no hidden block can tip the choice.
+// What is earned, and what a copy holds, are both counted in blocks that are visible. So no hidden block can tip the choice.
 type copying struct {
 	// sets counts the parts of the query that have the list.
 	sets int
@@ -54,16 +54,16 @@ func (c *copying) noteUses(blocks int) { c.earned += blocks / usesToEarn }
 
 func (c *copying) noteStretch(blocks int) { c.earned += blocks * earnedByProbe }
 
-// isDue takes the blocks that the list is expected to have in sight. A caller can bend that number, so it
+// isDue takes the blocks that the list is expected to have in the mask. A caller can bend that number, so it
 // holds back neither the first try, nor any for a list in more than usualSets.
 func (c *copying) isDue(expected int) bool {
 	isHopeless := c.tried > 0 && c.sets <= usualSets && expected > c.earned
 	return c.earned >= max(firstCopy, c.tried*copyGrowth) && !isHopeless
 }
 
-// tryCopy gives a list all its blocks in the view's sight, unless they are more than it has earned.
+// tryCopy gives a list all its blocks in the view's mask, unless they are more than it has earned.
 func (s *Segment) tryCopy(seen *seenList) {
-	// With more in sight it is stored as a bitmap, whatever is hidden. Reading that takes as long for a set bit as for a clear one.
+	// With more visible blocks it is stored as a bitmap, whatever is hidden. Reading that takes as long for a set bit as for a clear one.
 	longest := postings.LongestSparse(s.blocks)
 	wasTooLong := seen.tried >= longest
 	seen.tried = seen.earned
@@ -73,7 +73,7 @@ func (s *Segment) tryCopy(seen *seenList) {
 	sc, most := s.scratch, min(seen.earned, longest)
 	sc.work += costOfRead
 	blocks := sc.takeBlocks()
-	for p := range s.sight.regionsOf(0, s.blocks) {
+	for p := range s.mask.regionsOf(0, s.blocks) {
 		blocks = s.appendSome(blocks, &seen.openList, p, most-len(blocks))
 	}
 	if len(blocks) <= most {

@@ -8,25 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// everyOtherSeen returns a segment in which one doc in 19 has a word, and a sight of the even docs.
-func everyOtherSeen(t *testing.T, word string) (*Segment, *Sight) {
+// everyOtherSeen returns a segment in which one doc in 19 has a word, and a mask of the even docs.
+func everyOtherSeen(t *testing.T, word string) (*Segment, *Mask) {
 	const docs = 60_000
 	texts := slices.Repeat([][]byte{[]byte("other\n")}, docs)
 	for i := 0; i < docs; i += 19 {
 		texts[i] = []byte(word + "\n")
 	}
 	s := write(t, docsOf(texts))
-	sight := s.NewSight(DocRange{End: docs})
+	mask := s.NewMask(DocRange{End: docs})
 	for doc := uint32(0); doc < docs; doc += 2 {
-		sight.Add(s.Extent(doc))
+		mask.Add(s.Extent(doc))
 	}
-	return s, &sight
+	return s, &mask
 }
 
 func TestAListThatManyTermsShareIsCopied(t *testing.T) {
-	s, sight := everyOtherSeen(t, "qzj")
+	s, mask := everyOtherSeen(t, "qzj")
 	scratch := new(Scratch)
-	view := s.Seeing(scratch, sight)
+	view := s.Seeing(scratch, mask)
 	find := func() []uint32 { return blocksOf(view, Compile(literal("qzj"), false)) }
 	want := find()
 	require.Greater(t, len(want), earnedBySet)
@@ -51,9 +51,9 @@ func TestCopiesAreForgottenPastTheirBound(t *testing.T) {
 	require.Equal(t, 1, scratch.copiedBlocks)
 }
 
-// besidePublished returns a segment whose first docs have so many hidden ones with a word, and whose last have very many that are in sight.
-// It also returns the blocks in sight that have the word among the first.
-func besidePublished(t testing.TB, word string, hidden, first uint32) (_ *Segment, _ *Sight, found []uint32) {
+// besidePublished returns a segment whose first docs have so many hidden ones with a word, and whose last have very many that are visible.
+// It also returns the visible blocks that have the word among the first.
+func besidePublished(t testing.TB, word string, hidden, first uint32) (_ *Segment, _ *Mask, found []uint32) {
 	const docs, published = 100_000, 12_000
 	all := make([]Doc, docs)
 	isHidden := func(doc uint32) bool { return doc%2 == 1 && doc < first }
@@ -68,22 +68,22 @@ func besidePublished(t testing.TB, word string, hidden, first uint32) (_ *Segmen
 		}
 	}
 	s := write(t, all)
-	sight := s.NewSight(DocRange{End: docs})
+	mask := s.NewMask(DocRange{End: docs})
 	for doc := range uint32(docs) {
 		if !isHidden(doc) {
-			sight.Add(s.Extent(doc))
+			mask.Add(s.Extent(doc))
 		}
 	}
-	return s, &sight, found
+	return s, &mask, found
 }
 
 // The published files keep the list from being copied, and lie where the query doesn't look, so they cost it nothing.
 func TestPublishingAGuessBuysNoFurtherReadsOfItsHiddenBlocks(t *testing.T) {
 	const first = 200
 	workAfterEachPart := func(hidden uint32) (work []int) {
-		s, sight, want := besidePublished(t, "qzj", hidden, first)
+		s, mask, want := besidePublished(t, "qzj", hidden, first)
 		scratch := new(Scratch)
-		view := s.Seeing(scratch, sight)
+		view := s.Seeing(scratch, mask)
 		for part := range 4 * mostSets {
 			if part == 3*mostSets {
 				scratch.forgetCopies()

@@ -71,8 +71,8 @@ func (s *Segment) Changed(set DocSet, gained, lost []uint32) DocSet {
 	return s.SetOf(docs)
 }
 
-// InSight returns the docs of a set that are in a sight.
-func (set DocSet) InSight(v *Sight) DocSet {
+// Masked returns the docs of a set that are in a mask.
+func (set DocSet) Masked(v *Mask) DocSet {
 	if v == nil {
 		return set
 	}
@@ -129,7 +129,7 @@ func (set DocSet) keep(blocks []uint32) []uint32 {
 }
 
 // Within says which docs a search may keep to: those that are, for each element, in one of its sets.
-// Their sizes choose the plan, so the sets must be made from what is in the search's sight.
+// Their sizes choose the plan, so the sets must be made from what is in the search's mask.
 type Within [][]DocSet
 
 // gatherWithin is gather for those sets.
@@ -140,7 +140,7 @@ func (s *Segment) gatherWithin(within Within) bool {
 				return nil
 			}
 			set := s.scratch.docBlocks.New()
-			set.DocSet, set.sight = sets[i], s.sight
+			set.DocSet, set.mask = sets[i], s.mask
 			return set
 		})
 		if !some {
@@ -150,10 +150,10 @@ func (s *Segment) gatherWithin(within Within) bool {
 	return true
 }
 
-// docBlocks is a DocSet's blocks that are in a sight.
+// docBlocks is a DocSet's blocks that are in a mask.
 type docBlocks struct {
 	DocSet
-	sight *Sight
+	mask *Mask
 }
 
 func (d *docBlocks) most() int { return d.blocks }
@@ -167,8 +167,8 @@ func (d *docBlocks) appendRange(dst []uint32, from, to uint32) []uint32 {
 	} else {
 		dst = d.ranges.appendRange(dst, from, to)
 	}
-	if d.sight == nil {
+	if d.mask == nil {
 		return dst
 	}
-	return dst[:start+len(d.sight.blocks.keep(dst[start:]))]
+	return dst[:start+len(d.mask.blocks.keep(dst[start:]))]
 }

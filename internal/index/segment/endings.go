@@ -19,7 +19,7 @@ type Ending struct {
 
 // Endings are what a request at an earlier epoch puts back in a Subset. They are immutable.
 // They are kept in batches, so that adding a few copies little. Each batch is oldest first, and the batches are in the order of their last.
-// They may overlap, since a step that was rehearsed has its own endings before it adds those that came in between.
+// They may overlap, since a step that was prepared has its own endings before it adds those that came in between.
 type Endings []endingBatch
 
 type endingBatch struct {

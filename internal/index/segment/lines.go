@@ -18,7 +18,7 @@ const (
 // LineWriter builds an index of lines: a segment in which line n is both doc n and block n.
 //
 // It has only its lists or rows. Its owner keeps the text, so it stores none, and needs no table of docs or
-// of blocks. It gives Candidates for Rough queries, through a sight like any other segment, and nothing else.
+// of blocks. It gives Candidates for Rough queries, through a mask like any other segment, and nothing else.
 type LineWriter struct{ w *Writer }
 
 // CreateLines is Create for an index of lines. A small one is quicker to write, and has rows in place of lists.

@@ -169,17 +169,17 @@ func (s *stored) preload(at uint64, size int) {
 	}
 }
 
-// A sight of up to fewPages is asked for whole. Most of a larger one isn't read.
+// A mask of up to fewPages is asked for whole. Most of a larger one isn't read.
 const fewPages = 4
 
-// PreloadTables asks the processor for what leads to the sight's pages.
-func (v *Sight) PreloadTables() {
+// PreloadTables asks the processor for what leads to the mask's pages.
+func (v *Mask) PreloadTables() {
 	prefetch.Slice(v.regions)
 	prefetch.Slice(v.blocks.pages[:min(len(v.blocks.pages), fewPages)])
 }
 
-// PreloadPages asks for the start of each page of a small sight's blocks.
-func (v *Sight) PreloadPages() {
+// PreloadPages asks for the start of each page of a small mask's blocks.
+func (v *Mask) PreloadPages() {
 	if len(v.blocks.pages) <= fewPages {
 		for _, page := range v.blocks.pages {
 			prefetch.Value(&page.used)

@@ -42,12 +42,12 @@ func TestCachedListsAreTriedBeforeRarerOnesOnDisk(t *testing.T) {
 	require.EqualValues(t, 1, reads)
 }
 
-func sightOfAll(s *Segment) *Sight {
-	sight := s.NewSight(DocRange{End: s.Len()})
+func maskOfAll(s *Segment) *Mask {
+	mask := s.NewMask(DocRange{End: s.Len()})
 	for doc := range s.Len() {
-		sight.Add(s.Extent(doc))
+		mask.Add(s.Extent(doc))
 	}
-	return &sight
+	return &mask
 }
 
 func TestListsOnDiskAreAskedForTogether(t *testing.T) {
@@ -67,7 +67,7 @@ func TestListsOnDiskAreAskedForTogether(t *testing.T) {
 		fs.OnPrefetch = func(disk.Span) { steps += "a" }
 		fs.AfterRead = func([]byte) error { steps += "r"; return nil }
 		plan := &planner.Plan{Op: op, Kids: []*planner.Plan{literal("111"), literal("444"), literal("888")}}
-		require.Positive(t, s.Seeing(&Scratch{Meter: &meter}, sightOfAll(s)).Candidates(Compile(plan, false)).Estimate())
+		require.Positive(t, s.Seeing(&Scratch{Meter: &meter}, maskOfAll(s)).Candidates(Compile(plan, false)).Estimate())
 		return steps
 	}
 	require.Equal(t, "aaarrr", steps(planner.Or, disk.Meter{}))
@@ -85,7 +85,7 @@ func TestAWrongShareCostsASampleAndNoWalk(t *testing.T) {
 	work := 0
 	scratch := &Scratch{Spend: func(ns int) bool { work += ns; return true }}
 	both := Both(Compile(literal("qzj"), false), Compile(literal("mux"), false))
-	found := s.Seeing(scratch, sightOfAll(s)).Candidates(both)
+	found := s.Seeing(scratch, maskOfAll(s)).Candidates(both)
 	require.Equal(t, 1, found.Estimate())
 	require.Equal(t, "qzj mux\n", string(s.AppendText(nil, found.Seek(0))))
 	require.Less(t, work, docs*costOfDecode/10)

@@ -36,7 +36,7 @@ func sharesOf(ofLines bool) string {
 	return sharesInText
 }
 
-// expected returns a slot with the count that the tables give it in the view's sight.
+// expected returns a slot with the count that the tables give it in the view's mask.
 func (s *Segment) expected(slot uint32) listed {
 	share := sharesOf(s.ofLines)[slot]
 	return listed{slot: slot, share: share, count: 1 + uint32(decodedShares[share]*float32(s.seenBlocks()))}

@@ -54,8 +54,8 @@ func (e Extent) Mark(bitmap []uint64) {
 	}
 }
 
-// Mark sets the bits of the blocks in sight in such a bitmap.
-func (v *Sight) Mark(bitmap []uint64) {
+// Mark sets the bits of the visible blocks in such a bitmap.
+func (v *Mask) Mark(bitmap []uint64) {
 	for i := range bitmap {
 		bitmap[i] |= v.blocks.word(uint32(i))
 	}

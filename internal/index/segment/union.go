@@ -2,8 +2,8 @@ package segment
 
 import "math/bits"
 
-// AddSight adds the docs of another sight of the same segment. They count as a caller's own do.
-func (v *Sight) AddSight(other *Sight) {
+// AddMask adds the docs of another mask of the same segment. They count as a caller's own do.
+func (v *Mask) AddMask(other *Mask) {
 	v.docs.addSubset(&other.docs)
 	v.blocks.addSubset(&other.blocks)
 }
@@ -20,9 +20,9 @@ func (s *Subset) addSubset(other *Subset) {
 	}
 }
 
-// SightBefore returns a sight of all the docs before one.
-func (s *Segment) SightBefore(end uint32) Sight {
-	v := s.NewSight(DocRange{End: end})
+// MaskBefore returns a mask of all the docs before one.
+func (s *Segment) MaskBefore(end uint32) Mask {
+	v := s.NewMask(DocRange{End: end})
 	v.docs.AddRange(0, end)
 	v.blocks.AddRange(0, min(s.firstBlock(end), s.blocks))
 	v.countWide(0, 0)

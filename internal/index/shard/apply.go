@@ -45,7 +45,7 @@ func (s *Shard) Apply(step Step) error {
 		s.advance(step)
 		return nil
 	}
-	s.expireRehearsals()
+	s.expirePreparations()
 	c := change{Shard: s, ctx: context.Background(), step: step}
 	defer func() { letGo(c.made) }()
 	if err := locations.Guard(c.prepare); err != nil {
@@ -79,10 +79,10 @@ func (s *Shard) PassOver(step Step) bool {
 	return true
 }
 
-// isConcernedBy reports whether a change's repository has locations here, or may have a staged push that it ends, or a rehearsal. The caller holds write.
+// isConcernedBy reports whether a change's repository has locations here, or may have a staged push that it ends, or a preparation. The caller holds write.
 func (s *Shard) isConcernedBy(a *wire.AccessChange) bool {
 	hasLocations := func(r run) bool { return len(r.With(locations.ByRepo, a.Repo)) > 0 }
-	return a.IsDeferred() || len(s.rehearsals) > 0 || a.Word == 0 && len(s.staged) > 0 || slices.ContainsFunc(s.current.runs, hasLocations)
+	return a.IsDeferred() || len(s.preparations) > 0 || a.Word == 0 && len(s.staged) > 0 || slices.ContainsFunc(s.current.runs, hasLocations)
 }
 
 // advance moves progress and pending on. The caller holds write and mu.
@@ -106,7 +106,7 @@ func (s *Shard) advance(step Step) {
 }
 
 // change works out a step's version without touching the shard, whose write lock is held.
-// A rehearsal makes its runs with one too, which has neither a step nor the lock.
+// A preparation makes its runs with one too, which has neither a step nor the lock.
 type change struct {
 	*Shard
 	ctx  context.Context
@@ -118,13 +118,13 @@ type change struct {
 	// pushedTo has the repositories of the pushes that it publishes.
 	pushedTo []uint32
 
-	// rehearsed is the rehearsal whose outlook spares the step most work, by so many events. It may be nil.
-	rehearsed *rehearsal
-	spared    int
+	// prepared is the preparation whose outlook spares the step most work, by so many events. It may be nil.
+	prepared *preparation
+	spared   int
 
 	contents []content
 	runs     []run
-	sights   *scan.Sights
+	masks    *scan.Masks
 }
 
 func (c *change) prepare() error {
@@ -160,11 +160,11 @@ func (c *change) prepare() error {
 		}
 		c.runs = append(c.runs, stack...)
 	}
-	var prepared []*scan.Sights
-	if c.rehearsed != nil {
-		prepared = append(prepared, c.rehearsed.outlook.sights.Dated(c.step.Epoch))
+	var prepared []*scan.Masks
+	if c.prepared != nil {
+		prepared = append(prepared, c.prepared.outlook.masks.Dated(c.step.Epoch))
 	}
-	c.sights = c.nextSights(c.contents, c.runs, prepared...)
+	c.masks = c.nextMasks(c.contents, c.runs, prepared...)
 	return nil
 }
 
@@ -172,9 +172,9 @@ func (c *change) prepare() error {
 func (c *change) promote(in content) content {
 	var covered []run
 	hadDemotions := in.demoted != nil
-	if c.rehearsed != nil {
-		if gained, isKnown := c.rehearsed.outlook.gained[in.Segment]; isKnown {
-			in, covered = in.with(gained), c.rehearsed.runs
+	if c.prepared != nil {
+		if gained, isKnown := c.prepared.outlook.gained[in.Segment]; isKnown {
+			in, covered = in.with(gained), c.prepared.runs
 		}
 	}
 	for _, r := range c.added {
@@ -226,7 +226,7 @@ func (c *change) publish(seq uint64) error {
 	c.pushedTo = append(c.pushedTo, p.repo)
 	c.auditDue = c.auditDue || p.word.IsPublic() && !to.Word.IsPublic() // Its content was staged in public partitions.
 	runs := p.runs
-	if r := c.readyRehearsalOf(p); r != nil {
+	if r := c.readyPreparationOf(p); r != nil {
 		runs = runs[r.pushRuns:]
 		if err := c.perform(r); err != nil {
 			return err
@@ -304,7 +304,7 @@ func (c *change) commit() {
 			c.pushed.Add(r.Size())
 		}
 		c.keepFormer()
-		c.installWith(c.sights, c.contents, c.runs, func() {
+		c.installWith(c.masks, c.contents, c.runs, func() {
 			c.advance(c.step)
 			if horizon := c.table.Horizon(); horizon > c.step.Epoch {
 				c.progress.Floor = max(c.progress.Floor, horizon)
@@ -326,5 +326,5 @@ func (c *change) commit() {
 	for _, seq := range c.step.Published {
 		c.unstage(seq)
 	}
-	c.planRehearsals(c.step, append(c.pushedTo, c.step.Cleared...))
+	c.planPreparations(c.step, append(c.pushedTo, c.step.Cleared...))
 }

@@ -39,7 +39,7 @@ func BenchmarkHugeRepository(b *testing.B) {
 		b.ReportMetric(float64(spent.cpu.Milliseconds()), label+"-ms")
 	}
 	step := func(label string, u *wire.Update) {
-		timed(label+"-rehearsal", n.Rehearse)
+		timed(label+"-preparation", n.Prepare)
 		timed(label, func(context.Context) error { return n.log(u) })
 		clock = clock.Add(time.Minute)
 		timed(label+"-merges", func(ctx context.Context) error { return maintainNow(ctx, n.Shard) })

@@ -12,7 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// BenchmarkGuesses puts a clock to what the tests of sights count. It reports by how much the median time of each guess is
+// BenchmarkGuesses puts a clock to what the tests of visibility masks count. It reports by how much the median time of each guess is
 // longer where it is right. The control is the same gap between two shards where it is wrong.
 func BenchmarkGuesses(b *testing.B) {
 	hidden := map[string]func(*world, secret){

@@ -82,7 +82,7 @@ func (s *Shard) keepDemotions(snap snapshot, judged content, found *scan.Demotio
 
 // demotionsAfter returns demotions that hold with a new run too. After a large run it returns nil, and leaves the work to demote.
 func (c content) demotionsAfter(r *locations.Run) *scan.Demotions {
-	if c.demoted == nil || r.Blobs() >= rehearsedPush {
+	if c.demoted == nil || r.Blobs() >= preparedPush {
 		return nil
 	}
 	gained := scan.Promotions{}

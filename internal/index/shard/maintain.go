@@ -190,14 +190,14 @@ func (s *Shard) runMerge(inputs []run, quiet bool) job {
 			return err
 		}
 		defer merged.letGo()
-		sights, err := s.prepareSights(ctx, func(v *version) ([]content, []run) { return v.contents, replaced(v.runs, inputs, merged) })
+		masks, err := s.masksFor(ctx, func(v *version) ([]content, []run) { return v.contents, replaced(v.runs, inputs, merged) })
 		if err != nil {
 			return err
 		}
 
 		s.write.Lock()
 		defer s.write.Unlock()
-		s.install(s.current.contents, replaced(s.current.runs, inputs, merged), nil, sights)
+		s.install(s.current.contents, replaced(s.current.runs, inputs, merged), nil, masks)
 		s.auditDue = s.auditDue || expired(inputs, snap.Horizon) > 0
 		return nil
 	})
@@ -343,7 +343,7 @@ func (s *Shard) mergeContents(inputs []content, output mergeOutput) job {
 			}
 			seg.Find(blob.ID{}) // The first call builds a table, which a search or Apply would otherwise wait for.
 		}
-		sights, err := s.prepareSights(ctx, func(v *version) ([]content, []run) { return merged, v.runs })
+		masks, err := s.masksFor(ctx, func(v *version) ([]content, []run) { return merged, v.runs })
 		if err != nil {
 			return err
 		}
@@ -359,7 +359,7 @@ func (s *Shard) mergeContents(inputs []content, output mergeOutput) job {
 		s.demotionsDue = s.demotionsDue || slices.ContainsFunc(s.current.contents, hadDemotions)
 		contents := slices.DeleteFunc(slices.Concat(merged, s.current.contents), func(c content) bool { return slices.Contains(parts, c.part) })
 		slices.SortStableFunc(contents, func(a, b content) int { return int(b.Len()) - int(a.Len()) })
-		s.install(contents, s.current.runs, nil, sights)
+		s.install(contents, s.current.runs, nil, masks)
 		// An audit that ran meanwhile counted for the inputs.
 		s.auditDue = s.auditDue || slices.ContainsFunc(parts, func(p *part) bool { return p.dead > 0 })
 		return nil

@@ -48,7 +48,7 @@ func (c *change) changeAllAccess() error {
 			last[a.Repo] = a
 		}
 	}
-	for _, r := range slices.Clone(c.rehearsals) {
+	for _, r := range slices.Clone(c.preparations) {
 		if !r.isRefiling() || !r.isReady() || !c.makesAll(r.filings, last) {
 			continue
 		}
@@ -83,10 +83,10 @@ func (c *change) changeAccess(a *wire.AccessChange) error {
 	return c.refileRepos(c.current.stack, []uint32{a.Repo}, c.filingOf(a.Word, c.step.Epoch))
 }
 
-// clear ends all of a repository's locations, unless the rehearsal of the push that replaces them will.
+// clear ends all of a repository's locations, unless the preparation of the push that replaces them will.
 func (c *change) clear(repo uint32) error {
 	for _, seq := range c.step.Published {
-		if r := c.readyRehearsalOf(c.staged[seq]); r != nil && r.refiles(repo) && c.pendingPush(seq) != nil {
+		if r := c.readyPreparationOf(c.staged[seq]); r != nil && r.refiles(repo) && c.pendingPush(seq) != nil {
 			return nil
 		}
 	}

@@ -71,7 +71,7 @@ func (r *Relocator) flush(ctx context.Context) error {
 	}
 	// Both lack these locations.
 	s.setFormer(former{})
-	s.dropRehearsals(func(*rehearsal) bool { return true })
+	s.dropPreparations(func(*preparation) bool { return true })
 	s.install(contents, stacked(s.current.runs, built), nil)
 	return nil
 }

@@ -37,11 +37,11 @@ func (w *world) deferWord(repo uint32, word access.Word) {
 	w.apply(&wire.Update{Access: []*wire.AccessChange{w.deferred(repo, word)}})
 }
 
-// rehearse does all that can begin.
-func (w *world) rehearse() {
+// prepare does all that can begin.
+func (w *world) prepare() {
 	for _, s := range w.shards {
-		for s.Unrehearsed().CanBegin {
-			require.NoError(w.t, s.Rehearse(w.t.Context()))
+		for s.Unprepared().CanBegin {
+			require.NoError(w.t, s.Prepare(w.t.Context()))
 		}
 	}
 }
@@ -90,8 +90,8 @@ func TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository(t *testing.T) {
 		w.push(1, filesOfEveryRole(count, "alpha"))
 		for i, word := range words {
 			allocated := w.allocatedByStep(&wire.Update{Access: []*wire.AccessChange{w.deferred(1, word)}})
-			w.rehearse()
-			// Pushes and merges come between the rehearsal and its step.
+			w.prepare()
+			// Pushes and merges come between the preparation and its step.
 			if i == 0 {
 				w.clock.Add(int64(30 * time.Second))
 				require.NoError(t, maintainNow(t.Context(), w.shards[0]))
@@ -110,15 +110,15 @@ func TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository(t *testing.T) {
 
 func TestPublishingIsAShortStepHoweverLargeItsPush(t *testing.T) {
 	tier.Integration(t)
-	// Each comes between the push's first rehearsal and its entry, which it may add to.
+	// Each comes between the push's first preparation and its entry, which it may add to.
 	for name, meanwhile := range map[string]func(w *world, entry *wire.Update){
 		"as it was staged": func(*world, *wire.Update) {},
 		"after a change of access": func(w *world, _ *wire.Update) {
 			w.deferWord(1, access.Private(1))
-			w.rehearse()
-			require.Len(t, w.shards[0].Unrehearsed().Pushes, 1, "it waits for the refiling")
+			w.prepare()
+			require.Len(t, w.shards[0].Unprepared().Pushes, 1, "it waits for the refiling")
 			w.setWord(1, access.Private(1))
-			w.rehearse()
+			w.prepare()
 		},
 		"with one": func(w *world, entry *wire.Update) {
 			entry.Access = append(entry.Access, w.deferred(1, access.Private(1)))
@@ -132,42 +132,42 @@ func TestPublishingIsAShortStepHoweverLargeItsPush(t *testing.T) {
 			p.Replaces = name == "when it heals"
 			w.stage(p, p.ops)
 			w.shards[0].finishStaging(p.Push, 0)
-			w.rehearse()
+			w.prepare()
 			entry := &wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}}
 			meanwhile(w, entry)
-			require.Zero(t, w.shards[0].Unrehearsed())
+			require.Zero(t, w.shards[0].Unprepared())
 			allocated := w.allocatedByStep(entry)
 			w.checkPathsAndText(w.epoch())
 			return allocated
 		}
 		const slack = 1 << 17
-		require.Less(t, allocatedFor(unlessShort(rehearsedPush/2, maxLooseEvents)), allocatedFor(2)+slack, name)
+		require.Less(t, allocatedFor(unlessShort(preparedPush/2, maxLooseEvents)), allocatedFor(2)+slack, name)
 	}
 }
 
 // A file that is removed in between may be a secret that had to go before the repository was made public.
-func TestAChangeThatKeepsTheGoalKeepsTheRehearsal(t *testing.T) {
+func TestAChangeThatKeepsTheGoalKeepsThePreparation(t *testing.T) {
 	w := newWorld(t, 1)
 	s := w.shards[0]
 	w.reserve(1, 2)
 	w.push(1, numbered(10, "text"))
 	first, second := uint32(access.Private(1)), uint32(access.Private(2))
 	w.deferWord(1, access.Private(1))
-	w.rehearse()
+	w.prepare()
 	later := w.deferred(1, access.Private(2))
 	later.Goal = first
 	w.apply(&wire.Update{Access: []*wire.AccessChange{later}})
-	require.Zero(t, s.Unrehearsed())
+	require.Zero(t, s.Unprepared())
 
 	w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: first}, {Repo: 1, Word: second, StaysFiled: first}}})
-	require.Equal(t, w.epoch(), s.Unrehearsed().Refiling)
-	w.rehearse()
+	require.Equal(t, w.epoch(), s.Unprepared().Refiling)
+	w.prepare()
 	w.setWord(1, access.Private(2))
-	require.Empty(t, s.rehearsals)
+	require.Empty(t, s.preparations)
 	w.checkPathsAndText(w.epoch())
 }
 
-func TestALargePushIsRehearsedDuringARefilingThatFollowsAnother(t *testing.T) {
+func TestALargePushIsPreparedDuringARefilingThatFollowsAnother(t *testing.T) {
 	w := newWorld(t, 1)
 	s := w.shards[0]
 	w.reserve(1, 2, 3)
@@ -178,36 +178,36 @@ func TestALargePushIsRehearsedDuringARefilingThatFollowsAnother(t *testing.T) {
 	s.finishStaging(p.Push, 0)
 	first := uint32(access.Private(1))
 	w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: first}, {Repo: 1, Word: uint32(access.Private(2)), StaysFiled: first}}})
-	w.rehearse()
+	w.prepare()
 	w.deferWord(1, access.Private(3))
-	require.Empty(t, s.Unrehearsed().Pushes)
+	require.Empty(t, s.Unprepared().Pushes)
 
 	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}, Access: []*wire.AccessChange{w.deferred(1, access.Private(3))}})
-	w.rehearse()
+	w.prepare()
 	w.setWord(1, access.Private(3))
 	w.checkPathsAndText(w.epoch())
 }
 
-func TestEveryLargePushOfAQueueIsRehearsedInItsTurn(t *testing.T) {
+func TestEveryLargePushOfAQueueIsPreparedInItsTurn(t *testing.T) {
 	w := newWorld(t, 1)
 	s := w.shards[0]
 	var queue []*testPush
-	for i := range 2 * maxRehearsedPushes {
+	for i := range 2 * maxPreparedPushes {
 		p := w.newPush(1, numbered(10, fmt.Sprint("version", i)))
 		w.stage(p, p.ops)
 		s.finishStaging(p.Push, 0)
 		queue = append(queue, p)
 	}
 	for _, p := range queue {
-		require.Contains(t, s.Unrehearsed().Pushes, p.Seq)
-		w.rehearse()
-		require.NotContains(t, s.Unrehearsed().Pushes, p.Seq)
+		require.Contains(t, s.Unprepared().Pushes, p.Seq)
+		w.prepare()
+		require.NotContains(t, s.Unprepared().Pushes, p.Seq)
 		w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 	}
 	w.checkPathsAndText(w.epoch())
 }
 
-func TestARehearsedStepLeavesNothingMoreInSight(t *testing.T) {
+func TestAPreparedStepLeavesNothingMoreVisible(t *testing.T) {
 	t.Parallel()
 	for name, words := range map[string][2]access.Word{
 		"hidden": {public, access.Private(2)}, "shown": {access.Private(2), public}, "starred": {public, access.Public(1, 50_000)},
@@ -222,17 +222,17 @@ func TestARehearsedStepLeavesNothingMoreInSight(t *testing.T) {
 			w.push(1, files)
 			w.deferWord(1, words[1])
 			deferredAt := w.epoch()
-			w.rehearse()
+			w.prepare()
 			// The log holds the repository's own pushes back, but a shard doesn't count on that.
 			if words[1] != 0 {
 				w.push(1, map[string]string{"secret.go": deleted, "tests/f1202.py": "huge 11 again\n"})
-				require.Equal(t, deferredAt, w.shards[0].Unrehearsed().Refiling)
-				w.rehearse()
+				require.Equal(t, deferredAt, w.shards[0].Unprepared().Refiling)
+				w.prepare()
 			}
 			w.push(2, filesOfEveryRole(30, "other"))
-			require.True(t, w.shards[0].rehearsals[0].isReady())
+			require.True(t, w.shards[0].preparations[0].isReady())
 			w.setWord(1, words[1])
-			require.Empty(t, w.shards[0].rehearsals)
+			require.Empty(t, w.shards[0].preparations)
 
 			for _, run := range []scan.Run{{}, member(1)} {
 				found := w.search(all(w.now("content:swordfish")), run)
@@ -245,7 +245,7 @@ func TestARehearsedStepLeavesNothingMoreInSight(t *testing.T) {
 	}
 }
 
-func TestRefilingsAreRehearsedInTurnAndOnlyTowardsTheirLastWords(t *testing.T) {
+func TestRefilingsArePreparedInTurnAndOnlyTowardsTheirLastWords(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1)
 	s := w.shards[0]
@@ -253,17 +253,17 @@ func TestRefilingsAreRehearsedInTurnAndOnlyTowardsTheirLastWords(t *testing.T) {
 	w.push(2, filesOfEveryRole(20, "other"))
 	for owner := range uint32(20) {
 		w.deferWord(1, access.Public(2+owner, 0))
-		w.rehearse()
+		w.prepare()
 	}
-	require.Len(t, s.rehearsals, 1)
+	require.Len(t, s.preparations, 1)
 	w.deferWord(2, 0)
 	second := w.epoch()
-	require.Equal(t, Unrehearsed{Refiling: second}, s.Unrehearsed())
+	require.Equal(t, Unprepared{Refiling: second}, s.Unprepared())
 	w.checkPathsAndText(w.epoch())
 	w.setWord(1, w.word(1, w.epoch()))
-	require.Equal(t, Unrehearsed{Refiling: second, CanBegin: true}, s.Unrehearsed())
+	require.Equal(t, Unprepared{Refiling: second, CanBegin: true}, s.Unprepared())
 	w.setWord(2, 0)
-	require.Empty(t, s.rehearsals)
+	require.Empty(t, s.preparations)
 	w.checkPathsAndText(w.epoch())
 }
 
@@ -294,7 +294,7 @@ func TestWorkTellsNothingOfAPushToARepositoryThatIsStillFiledAsPublic(t *testing
 		p := w.newPush(guessed.repo, s.files())
 		w.stage(p, p.ops)
 		w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}})
-		w.rehearse()
+		w.prepare()
 		return w
 	}
 	assertSameWork(t, with(guessed), with(unguessed), func(w *world, source string) *wire.View {
@@ -320,15 +320,15 @@ func TestARepositoryThatIsStillFiledForTheCallerChangesNoAnswerOrCharge(t *testi
 	}
 }
 
-func TestRandomHistoriesWithRehearsalsAgreeWithTheModel(t *testing.T) {
+func TestRandomHistoriesWithPreparationsAgreeWithTheModel(t *testing.T) {
 	t.Parallel()
 	for _, seed := range seeds(unlessShort(*histories/2, 3)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			h := rehearsingHistory{history: newHistory(t, seed), rehearsed: map[*testPush]bool{}}
+			h := preparingHistory{history: newHistory(t, seed), prepared: map[*testPush]bool{}}
 			for range unlessShort(120, 30) {
 				h.act()
-				pick(h.Rand, h.deferChange, h.finishPush, h.rehearse, h.rehearse, h.endRefiling, h.heal, h.ask)()
+				pick(h.Rand, h.deferChange, h.finishPush, h.prepare, h.prepare, h.endRefiling, h.heal, h.ask)()
 			}
 			for len(h.refilingAt(h.epoch())) > 0 {
 				h.endRefiling()
@@ -338,13 +338,13 @@ func TestRandomHistoriesWithRehearsalsAgreeWithTheModel(t *testing.T) {
 	}
 }
 
-// rehearsingHistory also defers changes and rehearses steps. Those come any number of moves later, ready or not.
-type rehearsingHistory struct {
+// preparingHistory also defers changes and prepares steps. Those come any number of moves later, ready or not.
+type preparingHistory struct {
 	*history
-	rehearsed map[*testPush]bool
+	prepared map[*testPush]bool
 }
 
-func (h *rehearsingHistory) deferChange() {
+func (h *preparingHistory) deferChange() {
 	u := new(wire.Update)
 	for range min(len(h.repos), 1+h.IntN(3)) {
 		changed, word := pick(h.Rand, h.repos...), access.Word(pick(h.Rand, h.newWord(), h.newWord(), h.newWord(), 0))
@@ -358,7 +358,7 @@ func (h *rehearsingHistory) deferChange() {
 }
 
 // endRefiling ends one, with all that were last changed as early.
-func (h *rehearsingHistory) endRefiling() {
+func (h *preparingHistory) endRefiling() {
 	running := h.refilingAt(h.epoch())
 	if len(running) == 0 {
 		return
@@ -373,18 +373,18 @@ func (h *rehearsingHistory) endRefiling() {
 	h.apply(u)
 }
 
-func (h *rehearsingHistory) finishPush() {
+func (h *preparingHistory) finishPush() {
 	if len(h.pending) > 0 {
 		h.finishAsIfLarge(pick(h.Rand, h.pending...))
 	}
 }
 
 // finishAsIfLarge stages the rest of a push, and packs its events into a run.
-func (h *rehearsingHistory) finishAsIfLarge(p *testPush) {
-	if h.rehearsed[p] {
+func (h *preparingHistory) finishAsIfLarge(p *testPush) {
+	if h.prepared[p] {
 		return
 	}
-	h.rehearsed[p] = true
+	h.prepared[p] = true
 	h.stageSome(p, len(h.unstaged[p]))
 	for _, s := range h.shards {
 		if staged := s.staged[p.Seq]; len(staged.loose) > 0 {
@@ -397,7 +397,7 @@ func (h *rehearsingHistory) finishAsIfLarge(p *testPush) {
 }
 
 // heal replaces all files of a repository that has nothing under way. Some stay as they were.
-func (h *rehearsingHistory) heal() {
+func (h *preparingHistory) heal() {
 	if len(h.repos) == 0 {
 		return
 	}
@@ -415,12 +415,12 @@ func (h *rehearsingHistory) heal() {
 	p := h.newPush(repo, files)
 	p.Replaces, h.unstaged[p] = true, p.ops
 	h.finishAsIfLarge(p)
-	h.rehearse()
+	h.prepare()
 	h.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Cleared: []uint32{repo}, Published: []uint64{p.Seq}})
 }
 
-// The step then ends files at two epochs at once: one that a push has removed since the rehearsal, and one that its own push removes.
-func TestASearchFromBetweenARehearsalAndItsStepFindsEverything(t *testing.T) {
+// The step then ends files at two epochs at once: one that a push has removed since the preparation, and one that its own push removes.
+func TestASearchFromBetweenAPreparationAndItsStepFindsEverything(t *testing.T) {
 	t.Parallel()
 	for _, word := range []access.Word{public, access.Private(1)} {
 		for _, ids := range [][2]uint32{{1, 3}, {ref(1), ref(3)}} {
@@ -432,7 +432,7 @@ func TestASearchFromBetweenARehearsalAndItsStepFindsEverything(t *testing.T) {
 			w.push(other, map[string]string{"first.go": "alpha 2\n", "second.go": "alpha 3\n"})
 			w.settle(w.shards[0])
 			w.deferWord(repo, access.Private(2))
-			w.rehearse()
+			w.prepare()
 			w.push(other, map[string]string{"first.go": deleted})
 			between := w.epoch()
 			p := w.newPush(other, map[string]string{"second.go": deleted})
@@ -459,7 +459,7 @@ func (w *world) exactCount(at *wire.View, run scan.Run) (files int) {
 
 // The checker met this: an exact count had three of a ref's four files, while the removal of its reader was landing.
 // The step merges its few events with those from before it, so one run ends files at two epochs.
-func TestACountFromBetweenARehearsalAndItsStepHasEveryFileOfARef(t *testing.T) {
+func TestACountFromBetweenAPreparationAndItsStepHasEveryFileOfARef(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1)
 	w.reserve(1, 2)
@@ -470,7 +470,7 @@ func TestACountFromBetweenARehearsalAndItsStepHasEveryFileOfARef(t *testing.T) {
 	w.settle(w.shards[0])
 	w.push(ref(1), filesWith("needle", 3, "new"))
 	w.deferWord(ref(1), access.Private(2))
-	w.rehearse()
+	w.prepare()
 	w.push(ref(2), map[string]string{"dir/f1.go": deleted})
 	between := w.epoch()
 	p := w.newPush(ref(2), map[string]string{"dir/f2.go": "changed\n", "dir/f3.go": deleted})
@@ -481,7 +481,7 @@ func TestACountFromBetweenARehearsalAndItsStepHasEveryFileOfARef(t *testing.T) {
 }
 
 // Few files and few repositories make steps meet in every order. Each epoch is then counted again, after each later step.
-func TestCountsAtEveryEpochAroundSmallRehearsedSteps(t *testing.T) {
+func TestCountsAtEveryEpochAroundSmallPreparedSteps(t *testing.T) {
 	t.Parallel()
 	const steps, epochsBack, files = 12, 5, 6
 	ids, words := []uint32{1, 2, ref(1), ref(2)}, []access.Word{public, access.Public(1, 5000), access.Private(1), access.Private(2)}
@@ -504,7 +504,7 @@ func TestCountsAtEveryEpochAroundSmallRehearsedSteps(t *testing.T) {
 		for range steps {
 			id, word := pick(random, ids...), pick(random, words...)
 			w.deferWord(id, word)
-			w.rehearse()
+			w.prepare()
 			others := slices.DeleteFunc(slices.Clone(ids), func(other uint32) bool { return other == id || wire.IsRef(other) != wire.IsRef(id) })
 			for range random.IntN(4) {
 				w.apply(withPush(new(wire.Update), others))

@@ -90,18 +90,18 @@ type Shard struct {
 	former   former
 	progress progress
 	pending  map[uint64]*wire.Push
-	// unrehearsed sums up rehearsals.
-	unrehearsed Unrehearsed
+	// unprepared sums up preparations.
+	unprepared Unprepared
 
 	// Under write.
-	pins       map[blob.ID]int // counts the staged pushes' pins
-	staged     map[uint64]*stagedPush
-	awaiting   map[uint64]*stagedPush // those of staged that have lacked content
-	rehearsals []*rehearsal
-	changed    time.Time // when content or locations last came
-	copied     time.Time // when a merge of segments last began
-	lastSearch time.Time // as of the last look at searched
-	auditDue   bool      // blobs may have lost their last location
+	pins         map[blob.ID]int // counts the staged pushes' pins
+	staged       map[uint64]*stagedPush
+	awaiting     map[uint64]*stagedPush // those of staged that have lacked content
+	preparations []*preparation
+	changed      time.Time // when content or locations last came
+	copied       time.Time // when a merge of segments last began
+	lastSearch   time.Time // as of the last look at searched
+	auditDue     bool      // blobs may have lost their last location
 	// chained has the filing that a repository's files keep, if its refiling follows another at once or is postponed. Its pushes go before that refiling.
 	chained map[uint32]locations.Filing
 	// demotionsDue says that many docs may rank worse than their segments know. refiled counts towards that.
@@ -187,10 +187,10 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 	}
 	given := scan.Snapshot{Shard: snap.Shard, Stack: snap.defaultStack, Table: snap.table, ContentBytes: snap.stats.ContentBytes}
 	if view.GetRefs() == nil {
-		given.Contents, given.Sights, given.Holder = snap.placed, snap.placedSights, searched{snap}
+		given.Contents, given.Masks, given.Holder = snap.placed, snap.placedMasks, searched{snap}
 		given.Outlines = &snap.outlines
 	} else {
-		given.Contents, given.Sights, given.Holder = snap.searchable, snap.sights, snap
+		given.Contents, given.Masks, given.Holder = snap.searchable, snap.masks, snap
 	}
 	return given, nil
 }
@@ -201,7 +201,7 @@ type searched struct{ snapshot }
 // Find implements scan.Holder.
 func (s searched) Find(id blob.ID) (index int, doc uint32, ok bool) {
 	for i := range s.contents {
-		if !s.sights.IsOnDefaults(i) {
+		if !s.masks.IsOnDefaults(i) {
 			continue
 		}
 		if doc, ok := s.contents[i].Find(id); ok && !s.contents[i].isDropping(doc) {
@@ -253,7 +253,7 @@ func (s *Shard) Close() error {
 	for seq := range s.staged {
 		s.unstage(seq)
 	}
-	s.dropRehearsals(func(*rehearsal) bool { return true })
+	s.dropPreparations(func(*preparation) bool { return true })
 	s.setFormer(former{})
 	s.mu.Lock()
 	v := s.current

@@ -439,7 +439,7 @@ func (s *Shard) unstage(seq uint64) {
 	}
 	delete(s.staged, seq)
 	delete(s.awaiting, seq)
-	s.dropRehearsals(func(r *rehearsal) bool { return r.push == p })
+	s.dropPreparations(func(r *preparation) bool { return r.push == p })
 	if p.isHuge {
 		s.hugePushes--
 	}

@@ -19,7 +19,7 @@ func (s *Shard) isKeptApart(index int) bool {
 	c := &s.current.contents[index]
 	// Only Maintain collects what a push that was given up has left, or frees memory by writing files.
 	needsMaintain := s.hugePushes == 0 || c.dead > 0 || s.current.unwritten > maxUnwritten/2
-	return c.ofHugePush && !needsMaintain && !s.current.sights.IsPlaced(index)
+	return c.ofHugePush && !needsMaintain && !s.current.masks.IsPlaced(index)
 }
 
 // unclaimed returns the segments that no merge has, and that are kept apart or not, largest first.

@@ -144,13 +144,13 @@ type version struct {
 	stack, defaultStack locations.Stack
 	// searchable has one for each of contents.
 	searchable []scan.Content
-	// sights is nil until the shard is open.
-	sights *scan.Sights
-	// placed and placedSights are what searches get of those two.
-	placed       []scan.Content
-	placedSights *scan.Sights
-	outlines     scan.Outlines
-	stats        Stats
+	// masks is nil until the shard is open.
+	masks *scan.Masks
+	// placed and placedMasks are what searches get of those two.
+	placed      []scan.Content
+	placedMasks *scan.Masks
+	outlines    scan.Outlines
+	stats       Stats
 	// outdated means that some segment is of an earlier release.
 	outdated bool
 	// unwritten is the size of the segments that are only in memory.
@@ -246,28 +246,28 @@ func (v *version) grammarsOf(id blob.ID) (grammars segment.Grammars) {
 }
 
 // install makes a new current version, and runs also, if set, at the same instant.
-// Large new parts should come with sights that were prepared for them. The caller holds write.
-func (s *Shard) install(contents []content, runs []run, also func(), prepared ...*scan.Sights) {
-	s.installWith(s.nextSights(contents, runs, prepared...), contents, runs, also)
+// Large new parts should come with masks that were prepared for them. The caller holds write.
+func (s *Shard) install(contents []content, runs []run, also func(), prepared ...*scan.Masks) {
+	s.installWith(s.nextMasks(contents, runs, prepared...), contents, runs, also)
 }
 
-// nextSights is the part of install that may read from disk, and so must be inside a Guard. It changes nothing.
-func (s *Shard) nextSights(contents []content, runs []run, prepared ...*scan.Sights) *scan.Sights {
-	if s.current.sights != nil {
-		prepared = append(prepared, s.current.sights)
+// nextMasks is the part of install that may read from disk, and so must be inside a Guard. It changes nothing.
+func (s *Shard) nextMasks(contents []content, runs []run, prepared ...*scan.Masks) *scan.Masks {
+	if s.current.masks != nil {
+		prepared = append(prepared, s.current.masks)
 	}
 	if len(prepared) == 0 {
 		return nil
 	}
-	return scan.NewSights(searchable(contents), stackOf(runs), s.progress.Horizon, sched.NewPacer(context.Background()), prepared...)
+	return scan.NewMasks(searchable(contents), stackOf(runs), s.progress.Horizon, sched.NewPacer(context.Background()), prepared...)
 }
 
 // installWith is the rest of install.
-func (s *Shard) installWith(sights *scan.Sights, contents []content, runs []run, also func()) {
+func (s *Shard) installWith(masks *scan.Masks, contents []content, runs []run, also func()) {
 	old, next := s.current, newVersion(contents, runs)
-	next.sights = sights
-	if sights != nil {
-		next.placed, next.placedSights = sights.Placed(next.searchable)
+	next.masks = masks
+	if masks != nil {
+		next.placed, next.placedMasks = masks.Placed(next.searchable)
 	}
 	for p := range next.parts() {
 		p.hold()
@@ -284,15 +284,15 @@ func (s *Shard) installWith(sights *scan.Sights, contents []content, runs []run,
 	old.Release()
 }
 
-// prepareSights returns those that the shard would have with other parts. It spares install that work, so the caller mustn't hold write.
-func (s *Shard) prepareSights(ctx context.Context, change func(*version) ([]content, []run)) (*scan.Sights, error) {
+// masksFor returns those that the shard would have with other parts. It spares install that work, so the caller mustn't hold write.
+func (s *Shard) masksFor(ctx context.Context, change func(*version) ([]content, []run)) (*scan.Masks, error) {
 	snap, err := s.snapshot()
 	if err != nil {
 		return nil, err
 	}
 	defer snap.Release()
 	contents, runs := change(snap.version)
-	return scan.NewSights(searchable(contents), stackOf(runs), snap.Horizon, sched.NewPacer(ctx), snap.sights), ctx.Err()
+	return scan.NewMasks(searchable(contents), stackOf(runs), snap.Horizon, sched.NewPacer(ctx), snap.masks), ctx.Err()
 }
 
 // with returns c with more promotions.
@@ -313,7 +313,7 @@ func (c content) promotionsFor(runs locations.Stack, pacer *sched.Pacer) scan.Pr
 	gained, unpromoted := scan.Promotions{}, scan.Content{Segment: c.Segment}
 	for _, r := range runs {
 		switch {
-		case r.Positions() == 0, r.HoldsRefs(): // The promotions of refs are part of their sights.
+		case r.Positions() == 0, r.HoldsRefs(): // The promotions of refs are part of their masks.
 		case int(c.Len()) < r.Blobs()/lookupsPerProbe:
 			for doc := range c.Len() {
 				pacer.Did(perBlob)

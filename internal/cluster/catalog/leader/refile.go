@@ -1,6 +1,6 @@
 package leader
 
-// refileThrough returns Batch.refile_through: the last change for which every replica that is in sync has rehearsed the refiling, or 0.
+// refileThrough returns Batch.refile_through: the last change for which every replica that is in sync has prepared the refiling, or 0.
 // Those that haven't been heard from count as not ready, and the fold bounds the wait.
 func (s *survey) refileThrough() (through uint64) {
 	if len(s.refilings) == 0 {
@@ -10,8 +10,8 @@ func (s *survey) refileThrough() (through uint64) {
 	for _, shard := range s.synced.All() {
 		for _, replica := range shard.reports {
 			ready = min(ready, replica.GetApplied())
-			if unrehearsed := replica.GetUnrehearsed(); unrehearsed != 0 {
-				ready = min(ready, unrehearsed-1)
+			if unprepared := replica.GetUnprepared(); unprepared != 0 {
+				ready = min(ready, unprepared-1)
 			}
 		}
 	}

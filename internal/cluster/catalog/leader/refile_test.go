@@ -9,7 +9,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-func TestARefilingEndsOnceEveryTwinHasRehearsedIt(t *testing.T) {
+func TestARefilingEndsOnceEveryTwinHasPreparedIt(t *testing.T) {
 	f := newFarm(t, 1, 2)
 	f.add(1, 1)
 	f.settle(2)
@@ -19,10 +19,10 @@ func TestARefilingEndsOnceEveryTwinHasRehearsedIt(t *testing.T) {
 	s.findInSync()
 	quick, slow := s.synced.At(0).reports[0], s.synced.At(0).reports[1]
 	quick.Applied = f.meta.Epoch
-	for _, state := range []struct{ applied, unrehearsed, want uint64 }{
+	for _, state := range []struct{ applied, unprepared, want uint64 }{
 		{first - 1, 0, 0}, {second, first, 0}, {first, 0, first}, {second, second, first}, {f.meta.Epoch, 0, second},
 	} {
-		slow.Applied, slow.Unrehearsed = state.applied, state.unrehearsed
+		slow.Applied, slow.Unprepared = state.applied, state.unprepared
 		require.Equal(t, state.want, s.refileThrough(), state)
 	}
 

@@ -25,7 +25,7 @@ func isLight(push *state.Pending) bool { return weightOf(push) <= lightWeight }
 // steps bounds the work that is published and not yet visible.
 //
 // A replica applies entries in order, and is left behind if that takes it over applyGrace. Pushes that have queued behind a slow one all
-// become ready at once, so they are let through a step at a time. One push may be larger than a step, since replicas rehearse it.
+// become ready at once, so they are let through a step at a time. One push may be larger than a step, since replicas prepare it.
 // Light pushes have a bound of their own, so that they don't wait for the others.
 type steps struct {
 	invisible    []publication

@@ -23,7 +23,7 @@ import (
 // That depends on the teams of that time, and not of today. Teams are taken as they were before the
 // change's entry, whose commands were all in flight together, and so may count in any order.
 //
-// What is public is in everyone's sight, and a search's time tells of what is in sight. So a repository that is
+// What is public is visible to everyone, and a search's time tells of what is visible. So a repository that is
 // made public has an access.Opening Word until its embargoes have ended, and the replaced commit is never filed as public.
 
 // embargoes indexes the rows of tableEmbargo. Readers share its slices, so no element is ever changed.

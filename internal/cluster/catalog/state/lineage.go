@@ -167,7 +167,7 @@ func (t *txn) recordLineage() {
 	if t.HasFormat(6) {
 		t.meta.GatewaysHeard = t.batch.GatewaysHeard
 	}
-	t.meta.Ailing = t.batch.Ailing
+	t.meta.Unhealthy = t.batch.Unhealthy
 	t.meta.Resigned = t.batch.Resigns
 	t.setWriterEnd(archive.WriterOf(t.batch.Leader), t.meta.Epoch)
 	t.update.Writer = archive.WriterOf(t.batch.Leader)

@@ -14,13 +14,13 @@ import (
 // Each refiling gives every file another row in a shard's memory, and the old rows stay until the snapshot horizon passes. A change
 // can't be refused for that, since it may be a removal. So where room is short, the leader has a repository's second change postponed.
 //
-// Such a change is deferred like a huge repository's, and holds at once in the same way. But shards rehearse nothing until the earlier
+// Such a change is deferred like a huge repository's, and holds at once in the same way. But shards prepare nothing until the earlier
 // rows have expired. All changes until then share one refiling, and only new readers and the repository's rank wait for it.
 
 // postponeFormat is the first in which a refiling can be postponed.
 const postponeFormat = 6
 
-// lastResumption leaves a refiling the time to be rehearsed before longestUnbroken ends it.
+// lastResumption leaves a refiling the time to be prepared before longestUnbroken ends it.
 const lastResumption = longestUnbroken - limits.RefilingTime
 
 // Refiled describes the work that a change of settings would give shards.
@@ -75,7 +75,7 @@ func (t *txn) dueAfter(waitUs uint64) uint64 {
 	return min(due, last)
 }
 
-// mayStayFiled reports whether files can wait long for a Word. Deleted code must go, and closed code must leave everyone's sight.
+// mayStayFiled reports whether files can wait long for a Word. Deleted code must go, and closed code must stop being visible to everyone.
 // Neither can happen again and again, since the way back can wait.
 func mayStayFiled(filed, word uint32) bool {
 	closes := access.Word(filed).IsPublic() && !access.Word(word).IsPublic()
@@ -97,7 +97,7 @@ func (v *View) hasNewReaders(r *wire.Refiling) bool {
 	return !listsAll(before.Principals, after.Principals)
 }
 
-// resumeRefilings has shards rehearse the postponed refilings that are due.
+// resumeRefilings has shards prepare the postponed refilings that are due.
 func (t *txn) resumeRefilings() {
 	for _, repo := range slices.Sorted(maps.Keys(t.refilings.running)) {
 		if r := t.refilings.running[repo]; !r.Postponed || t.meta.AgeUs < r.DueAgeUs {

@@ -39,7 +39,7 @@ func TestPostponedChangesHoldAtOnceAndShareOneRefiling(t *testing.T) {
 	require.True(t, h.lastChanges()[0].IsDeferred())
 	require.False(t, h.lastChanges()[0].Postponed)
 	h.idleFor(limits.RefilingTime - time.Second)
-	require.NotEmpty(t, h.refilingRepos(), "shards get their time to rehearse")
+	require.NotEmpty(t, h.refilingRepos(), "shards get their time to prepare")
 	h.refile()
 	require.Equal(t, "c2 - c2", h.sees(0, "ann", "bob", "cy"))
 }
@@ -56,7 +56,7 @@ func TestDeletingOrClosingARepositoryIsNeverPostponed(t *testing.T) {
 	}
 }
 
-func TestALongPostponementLeavesTimeToRehearse(t *testing.T) {
+func TestALongPostponementLeavesTimeToPrepare(t *testing.T) {
 	h := withFiles(t, 10)
 	change := setReaders("o/r", "user:bob")
 	change.GetSetRepo().PostponeRefilingUs = uint64(time.Hour.Microseconds())

@@ -240,7 +240,7 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 
 	t.meta.LastPush++
 	push := &wire.Push{Seq: t.meta.LastPush, Repo: repo.Id, Bundles: c.Bundles, Shards: c.Shards, Bytes: c.Bytes, SelfContained: c.SelfContained}
-	push.Refill, push.Replaces = c.Commit.RefillOf != 0, c.Replaces && t.isRehearsed
+	push.Refill, push.Replaces = c.Commit.RefillOf != 0, c.Replaces && t.preparesLargeSteps
 	row := &wire.PushRow{Push: push, Commit: c.Commit, ReuseEpoch: c.ReuseEpoch, Replaces: c.Replaces, AcceptedEpoch: t.meta.Epoch, AcceptedMs: t.batch.TimeMs}
 	row.SharesHolds, row.AcceptedAgeUs = true, t.meta.AgeUs
 	if t.HasFormat(6) {

@@ -19,7 +19,7 @@ import (
 // wait for that. A huge repository's change therefore takes two entries.
 //
 // The first is an ordinary change of the settings and the access tables, and holds at once. But it tells shards to leave the files as they
-// are filed, and to rehearse their refiling beside other work. Once they report that they have, the leader ends the refiling in a second entry.
+// are filed, and to prepare their refiling beside other work. Once they report that they have, the leader ends the refiling in a second entry.
 //
 // At a snapshot between the two:
 //   - The repository is withheld from whoever may read only one of the two Words. So a removal needs no work on its files. New readers wait, as in an embargo.
@@ -129,7 +129,7 @@ func (t *txn) changeWordsPostponing(waitUs uint64, repos []*wire.Repo, change fu
 	}
 	first := len(t.update.Access)
 	change()
-	isHuge := t.isRehearsed && files >= HugeFiles*uint64(t.meta.Cluster.Serving().Len())
+	isHuge := t.preparesLargeSteps && files >= HugeFiles*uint64(t.meta.Cluster.Serving().Len())
 	var due uint64
 	if waitUs > 0 && t.HasFormat(postponeFormat) && t.isWorthPostponing(files, len(repos)) {
 		due = t.dueAfter(waitUs)
@@ -193,7 +193,7 @@ func (t *txn) isRefilingAwaited(c *wire.AccessChange) bool {
 	return r != nil && (r.Awaited != 0 || len(t.pushes.byRepo[c.Repo]) > 0)
 }
 
-// keepGoal lets shards go on with what they were rehearsing before a change.
+// keepGoal lets shards go on with what they were preparing before a change.
 func (t *txn) keepGoal(row, earlier *wire.Refiling) {
 	goal := cmp.Or(earlier.Goal, earlier.Word)
 	if !areFiledAlike(goal, row.Word) {
@@ -207,7 +207,7 @@ func (t *txn) keepGoal(row, earlier *wire.Refiling) {
 }
 
 // areFiledAlike reports whether two Words are both public or both private. Only then does filing code under one of
-// them, in place of the other, put nothing private in everyone's sight.
+// them, in place of the other, make nothing private visible to everyone.
 func areFiledAlike(first, second uint32) bool {
 	a, b := access.Word(first), access.Word(second)
 	return a != 0 && b != 0 && a.IsPublic() == b.IsPublic() && !a.IsOpening() && !b.IsOpening()
@@ -243,7 +243,7 @@ func (t *txn) endRefilings() {
 	t.resumeRefilings()
 }
 
-// isOverdue reports whether a refiling must end unrehearsed, so that neither a stuck replica nor a stream of changes holds pushes and the horizon back.
+// isOverdue reports whether a refiling must end unprepared, so that neither a stuck replica nor a stream of changes holds pushes and the horizon back.
 func (t *txn) isOverdue(r *wire.Refiling) bool {
 	unbroken := t.timeSince(t.meta.RefilingSinceUs)
 	if !t.HasFormat(chainFormat) {
@@ -272,17 +272,17 @@ func (p *Pending) WaitsFor(r *wire.Refiling) bool {
 		return false
 	}
 	if filed := access.Word(r.Filed); r.Postponed && !filed.IsPublic() && !filed.IsOpening() {
-		return p.Replaces // Whatever the goal, private files are in no stranger's sight.
+		return p.Replaces // Whatever the goal, private files are visible to no stranger.
 	}
 	hasWaitedForAnother := r.Since != 0 && p.AcceptedEpoch <= r.Began
 	mayGoFirst := hasWaitedForAnother || r.Postponed
 	return !mayGoFirst || p.Replaces || !areFiledAlike(r.Filed, r.Word)
 }
 
-// fileWithTheRest has shards file a push that this entry publishes like its repository's other files, and rehearse their refiling again.
+// fileWithTheRest has shards file a push that this entry publishes like its repository's other files, and prepare their refiling again.
 func (t *txn) fileWithTheRest(repo uint32) { t.changeRefiling(repo, t.restate) }
 
-// restate tells shards of a running refiling anew, which ends any rehearsal of it that they have.
+// restate tells shards of a running refiling anew, which ends any preparation of it that they have.
 func (t *txn) restate(r *wire.Refiling) {
 	r.Changed, r.Goal = t.meta.Epoch, 0
 	t.update.Access = append(t.update.Access, &wire.AccessChange{Repo: r.Repo, Word: r.Word, StaysFiled: r.Filed, Postponed: r.Postponed})

@@ -16,11 +16,11 @@ func TestLaterChangesHoldUpNeitherANewReaderNorAPush(t *testing.T) {
 	h := withFiles(t, HugeFiles)
 	toBob, toCy := setReaders("o/r", "user:ann", "user:bob"), setReaders("o/r", "user:bob", "user:cy")
 	h.write(&wire.Batch{}, toBob)
-	rehearsed := h.Meta().Epoch
+	prepared := h.Meta().Epoch
 	push := h.push("o/r", "c2", 0)
 	h.write(&wire.Batch{}, toCy)
 
-	h.write(&wire.Batch{RefileThrough: rehearsed})
+	h.write(&wire.Batch{RefileThrough: prepared})
 	require.Equal(t, "- c1 wait", h.sees(0, "ann", "bob", "cy"))
 	require.True(t, h.isAnswered(toBob))
 	h.publish(push)
@@ -36,9 +36,9 @@ func TestLaterChangesHoldUpNeitherANewReaderNorAPush(t *testing.T) {
 func TestARepositoryThatHasClosedAgainIsNeverFiledAsPublic(t *testing.T) {
 	h := withFiles(t, HugeFiles)
 	h.write(&wire.Batch{}, setPublic("o/r"))
-	rehearsed := h.Meta().Epoch
+	prepared := h.Meta().Epoch
 	h.write(&wire.Batch{}, setPrivate("user:ann"))
-	h.write(&wire.Batch{RefileThrough: rehearsed})
+	h.write(&wire.Batch{RefileThrough: prepared})
 	require.Empty(t, h.lastChanges())
 }
 

@@ -12,10 +12,10 @@ func TestAGrantWaitsForARefThatIsRefiledAfterItsRepository(t *testing.T) {
 	h := withFiles(t, HugeFiles)
 	h.index(&wire.Commit{Id: "d1"}, dev)
 	h.write(&wire.Batch{}, setReaders("o/r", "user:bob"))
-	rehearsed := h.Meta().Epoch
+	prepared := h.Meta().Epoch
 	push := h.push("o/r", "c2", 0)
 	h.write(&wire.Batch{}, setReaders("o/r", "user:cy"))
-	h.write(&wire.Batch{RefileThrough: rehearsed})
+	h.write(&wire.Batch{RefileThrough: prepared})
 	grant := setReaders("o/r", "user:dee")
 	h.write(&wire.Batch{}, grant)
 	h.publish(push)

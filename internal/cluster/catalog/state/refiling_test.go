@@ -29,7 +29,7 @@ func (h *history) withFiles(perShard uint64) *history {
 	return h
 }
 
-// refile logs that shards have rehearsed every change so far.
+// refile logs that shards have prepared every change so far.
 func (h *history) refile() { h.write(&wire.Batch{RefileThrough: h.Meta().Epoch}) }
 
 // lastChanges returns the newest entry's changes of access, as shards get them.

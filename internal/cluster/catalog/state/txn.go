@@ -34,8 +34,8 @@ type txn struct {
 	queued map[byte][]byte
 	// maxStep returns about how many chores, pushes or updates of a table this entry may pass.
 	maxStep func(table byte) int
-	// isRehearsed says that shards prepare for large steps as the log tells them to. Only run sets it.
-	isRehearsed bool
+	// preparesLargeSteps says that shards prepare for large steps as the log tells them to. Only run sets it.
+	preparesLargeSteps bool
 	// listRowsAdded counts the entry's new reader lists and their readers.
 	listRowsAdded int
 	// serial counts the commands before the one that is running.
@@ -76,7 +76,7 @@ func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
 
 // run applies the entry, and returns the results of its commands.
 func (t *txn) run() map[string]*wire.Result {
-	t.isRehearsed = true
+	t.preparesLargeSteps = true
 	t.found()
 	t.extendTrail()
 	t.recordLineage()

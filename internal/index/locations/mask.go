@@ -6,16 +6,16 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// Sight is the positions of a run that a caller may learn of: the live ones that are public, or have one of their reader lists.
+// Mask is a visibility mask. It has the positions of a run that a caller may learn of: the live ones that are public, or have one of their reader lists.
 // A pointer to one is a segment.Iterator that keeps no place. Nil stands for all positions.
 //
-// The index of paths has a line for each stretch of positions that have one blob, path and tier. A public line is in sight
+// The index of paths has a line for each stretch of positions that have one blob, path and tier. A public line is visible
 // while any of its positions is, so it holds no text that the caller can't read. A search reads that index as it does a
-// segment, through the sight of its lines. So a death clears a bit or two, and costs later searches nothing.
-type Sight struct {
+// segment, through the mask of its lines. So a death clears a bit or two, and costs later searches nothing.
+type Mask struct {
 	positions segment.Subset
 	// lines and own are unset if the run has no index of paths.
-	lines segment.Sight
+	lines segment.Mask
 	own   ownPaths
 	// private counts the positions that aren't public.
 	private int
@@ -23,9 +23,9 @@ type Sight struct {
 	sizes listSizes
 }
 
-// newPublicSight has all public positions.
-func (r *Run) newPublicSight() Sight {
-	v := Sight{positions: segment.NewSubset(r.Positions())}
+// newPublicMask has all public positions.
+func (r *Run) newPublicMask() Mask {
+	v := Mask{positions: segment.NewSubset(r.Positions())}
 	var public []segment.DocRange
 	for tier := uint8(0); tier < Tiers; tier++ {
 		from, _ := r.InTier(tier)
@@ -38,45 +38,45 @@ func (r *Run) newPublicSight() Sight {
 		}
 	}
 	if r.pathIndex != nil {
-		v.lines, v.own = r.newSightOfLines(public), r.newOwnPaths()
+		v.lines, v.own = r.newMaskOfLines(public), r.newOwnPaths()
 	}
 	return v
 }
 
-// newSightOfLines has the lines of some ranges of positions, which it overwrites.
-func (r *Run) newSightOfLines(ranges []segment.DocRange) segment.Sight {
+// newMaskOfLines has the lines of some ranges of positions, which it overwrites.
+func (r *Run) newMaskOfLines(ranges []segment.DocRange) segment.Mask {
 	for i, positions := range ranges {
 		ranges[i] = segment.DocRange{First: r.lineOf(positions.First), End: r.lineOf(positions.End-1) + 1}
 	}
-	sight := r.pathIndex.NewSight(ranges...)
+	mask := r.pathIndex.NewMask(ranges...)
 	for _, lines := range ranges {
 		if !r.borrowsIndex {
-			sight.AddLineRange(lines)
+			mask.AddLineRange(lines)
 			continue
 		}
 		for line := lines.First; line < lines.End; line++ {
 			if r.lines[line] < r.lines[line+1] {
-				sight.Add(r.pathIndex.Extent(line))
+				mask.Add(r.pathIndex.Extent(line))
 			}
 		}
 	}
-	return sight
+	return mask
 }
 
-func (v *Sight) fork(sc *segment.Scratch) Sight {
-	return Sight{positions: v.positions.Fork(sc), lines: v.lines.Fork(sc), own: v.own.fork(sc), private: v.private, sizes: v.sizes}
+func (v *Mask) fork(sc *segment.Scratch) Mask {
+	return Mask{positions: v.positions.Fork(sc), lines: v.lines.Fork(sc), own: v.own.fork(sc), private: v.private, sizes: v.sizes}
 }
 
 // addPublic puts a public position back.
-func (v *Sight) addPublic(r *Run, position uint32) {
+func (v *Mask) addPublic(r *Run, position uint32) {
 	v.positions.Add(position)
 	if r.pathIndex != nil {
 		v.lines.Add(r.pathIndex.Extent(r.lineOf(position)))
 	}
 }
 
-// Remove takes a position out of a sight that nothing else has yet.
-func (v *Sight) Remove(r *Run, position uint32) {
+// Remove takes a position out of a mask that nothing else has yet.
+func (v *Mask) Remove(r *Run, position uint32) {
 	if !v.positions.Has(position) {
 		return
 	}
@@ -94,28 +94,28 @@ func (v *Sight) Remove(r *Run, position uint32) {
 	}
 }
 
-// AddDocs adds to a segment's sight those of some docs whose positions, which are private, are in this one.
-func (v *Sight) AddDocs(to *segment.Sight, docs []segment.Placed) { to.AddPlaced(docs, &v.positions) }
+// AddDocs adds to a segment's mask those of some docs whose positions, which are private, are in this one.
+func (v *Mask) AddDocs(to *segment.Mask, docs []segment.Placed) { to.AddPlaced(docs, &v.positions) }
 
-// Has reports whether a position is in sight.
-func (v *Sight) Has(position uint32) bool { return v == nil || v.positions.Has(position) }
+// Has reports whether a position is visible.
+func (v *Mask) Has(position uint32) bool { return v == nil || v.positions.Has(position) }
 
 // Seek implements segment.Iterator.
-func (v *Sight) Seek(position uint32) uint32 { return v.positions.Seek(position) }
+func (v *Mask) Seek(position uint32) uint32 { return v.positions.Seek(position) }
 
 // Estimate implements segment.Iterator. It is exact.
-func (v *Sight) Estimate() int { return v.positions.Estimate() }
+func (v *Mask) Estimate() int { return v.positions.Estimate() }
 
-// Seen returns the positions in a sight.
-func (r *Run) Seen(v *Sight) segment.Iterator {
+// Seen returns the positions in a mask.
+func (r *Run) Seen(v *Mask) segment.Iterator {
 	if v == nil {
 		return r.All()
 	}
 	return v
 }
 
-// SeesPrivate reports whether a sight has any private position.
-func (r *Run) SeesPrivate(v *Sight) bool {
+// SeesPrivate reports whether a mask has any private position.
+func (r *Run) SeesPrivate(v *Mask) bool {
 	if v != nil {
 		return v.private > 0
 	}
@@ -127,16 +127,16 @@ func (r *Run) SeesPrivate(v *Sight) bool {
 	return false
 }
 
-// SeenList is what is in sight of a list. A pointer to one is a segment.Iterator, which leaves copies of it as they were.
+// SeenList is the visible part of a list. A pointer to one is a segment.Iterator, which leaves copies of it as they were.
 type SeenList struct {
 	list List
-	// sight is nil if the list has nothing else.
-	sight *Sight
+	// mask is nil if the list has nothing else.
+	mask  *Mask
 	count int
 }
 
-// Narrow returns what is in a sight of one of the run's lists. If that is much, its size is estimated, from nothing that is out of sight.
-func (r *Run) Narrow(v *Sight, list List) SeenList {
+// Narrow returns what is in a mask of one of the run's lists. If that is much, its size is estimated, from nothing that is hidden.
+func (r *Run) Narrow(v *Mask, list List) SeenList {
 	const sampledInTier = 64
 	if v != nil && len(list) > 0 {
 		// Taking all of the caller's own positions to be in the list at most doubles its size.
@@ -145,7 +145,7 @@ func (r *Run) Narrow(v *Sight, list List) SeenList {
 		}
 	}
 	var found List
-	rest, count, isExact := SeenList{list: list, sight: v}, 0, true
+	rest, count, isExact := SeenList{list: list, mask: v}, 0, true
 	for position := rest.Seek(0); position != segment.End; {
 		first, end := r.tierAround(position)
 		before := len(found)
@@ -165,18 +165,18 @@ func (r *Run) Narrow(v *Sight, list List) SeenList {
 	return SeenList{list, v, min(count, v.Estimate())}
 }
 
-// Copy returns the list's positions in sight, in a form that takes no longer to read for what is hidden. It tells spend of its work.
+// Copy returns the list's visible positions, in a form that takes no longer to read for what is hidden. It tells spend of its work.
 // It is nil if the list has only those already.
 func (l *SeenList) Copy(r *Run, spend func(ns int) bool) *segment.Subset {
 	const costOfPosition, positionsAtOnce = 2, 4096
-	if l.sight == nil {
+	if l.mask == nil {
 		return nil
 	}
 	seen := segment.NewSubset(r.Positions())
 	for some := range slices.Chunk(l.list, positionsAtOnce) {
 		spend(costOfPosition * len(some)) // Even if that says to stop, the request may resume, and must find the copy whole.
 		for _, position := range some {
-			if l.sight.Has(position) {
+			if l.mask.Has(position) {
 				seen.Add(position)
 			}
 		}
@@ -187,8 +187,8 @@ func (l *SeenList) Copy(r *Run, spend func(ns int) bool) *segment.Subset {
 // Seek implements segment.Iterator.
 func (l *SeenList) Seek(position uint32) uint32 {
 	position = l.list.Seek(position)
-	for position != segment.End && !l.sight.Has(position) {
-		position = l.list.Seek(l.sight.Seek(position))
+	for position != segment.End && !l.mask.Has(position) {
+		position = l.list.Seek(l.mask.Seek(position))
 	}
 	return position
 }

@@ -7,18 +7,18 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// Veil is what takes some repositories that are filed as public out of a run's sights. It is immutable.
-type Veil struct {
+// Exclusion is an exclusion mask: it takes some repositories that are filed as public out of a run's masks. It is immutable.
+type Exclusion struct {
 	// List has their public positions, live or not, by repository.
 	List      []uint32
 	positions segment.Subset
 	// lines are those of the index of paths that have no other position.
-	lines segment.Sight
+	lines segment.Mask
 }
 
-// NewVeil takes a few nanoseconds for each of their positions.
-func (r *Run) NewVeil(repos []uint32) *Veil {
-	v := &Veil{positions: segment.NewSubset(r.Positions())}
+// NewExclusion takes a few nanoseconds for each of their positions.
+func (r *Run) NewExclusion(repos []uint32) *Exclusion {
+	v := &Exclusion{positions: segment.NewSubset(r.Positions())}
 	for _, repo := range repos {
 		for tier := range Tiers {
 			if !Private.Has(tier) {
@@ -30,7 +30,7 @@ func (r *Run) NewVeil(repos []uint32) *Veil {
 	if r.pathIndex == nil {
 		return v
 	}
-	v.lines = r.pathIndex.NewSight()
+	v.lines = r.pathIndex.NewMask()
 	others := v.positions.Complement(r.Positions(), nil)
 	for _, position := range v.List {
 		line := r.lineOf(position)
@@ -41,10 +41,10 @@ func (r *Run) NewVeil(repos []uint32) *Veil {
 	return v
 }
 
-// Hide takes a veil's positions out of a sight that nothing else has yet.
-func (v *Sight) Hide(veil *Veil) {
-	v.positions.RemoveAll(&veil.positions, 0, segment.End)
-	v.lines.RemoveSight(&veil.lines)
+// Hide takes an exclusion mask's positions out of a mask that nothing else has yet.
+func (v *Mask) Hide(exclusion *Exclusion) {
+	v.positions.RemoveAll(&exclusion.positions, 0, segment.End)
+	v.lines.RemoveMask(&exclusion.lines)
 	v.sizes = listSizes{} // They count those positions.
 }
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// Sight is the docs of a segment that a caller may learn of. A view that has one finds, counts and costs as if the
+// Mask is a visibility mask: the docs of a segment that a caller may learn of. A view that has one finds, counts and costs as if the
 // segment held no others, but for a few looks at each slot's list in a request (see copying). Nil stands for all docs.
-type Sight struct {
+type Mask struct {
 	// In an index of lines, blocks serves as docs too.
 	docs, blocks Subset
 	ofLines      bool
@@ -17,7 +17,7 @@ type Sight struct {
 	inWide, narrowBlocks int
 }
 
-// region is the blocks in [first, end). Most of a wide one's are likely to be in sight.
+// region is the blocks in [first, end). Most of a wide one's are likely to be visible.
 type region struct {
 	first, end uint32
 	wide       bool
@@ -26,9 +26,9 @@ type region struct {
 // DocRange is the docs in [First, End).
 type DocRange struct{ First, End uint32 }
 
-// NewSight returns an empty one. It will be quickest if it gets most docs of some ranges, which must be in order, and few others.
-func (s *Segment) NewSight(wide ...DocRange) Sight {
-	v := Sight{blocks: NewSubset(s.blocks), ofLines: s.ofLines, narrowBlocks: int(s.blocks)}
+// NewMask returns an empty one. It will be quickest if it gets most docs of some ranges, which must be in order, and few others.
+func (s *Segment) NewMask(wide ...DocRange) Mask {
+	v := Mask{blocks: NewSubset(s.blocks), ofLines: s.ofLines, narrowBlocks: int(s.blocks)}
 	if !s.ofLines {
 		v.docs = NewSubset(s.docs)
 	}
@@ -50,7 +50,7 @@ func (s *Segment) NewSight(wide ...DocRange) Sight {
 }
 
 // Fork is as Subset's.
-func (v *Sight) Fork(sc *Scratch) Sight {
+func (v *Mask) Fork(sc *Scratch) Mask {
 	fork := *v
 	fork.docs, fork.blocks = v.docs.Fork(sc), v.blocks.Fork(sc)
 	return fork
@@ -68,8 +68,8 @@ func (s *Segment) Extent(doc uint32) Extent {
 // Doc returns the doc's number.
 func (e Extent) Doc() uint32 { return e.doc }
 
-// Add puts a doc in sight.
-func (v *Sight) Add(e Extent) {
+// Add makes a doc visible.
+func (v *Mask) Add(e Extent) {
 	if !v.ofLines {
 		v.docs.Add(e.doc)
 	}
@@ -78,11 +78,11 @@ func (v *Sight) Add(e Extent) {
 	v.countWide(e.first, before)
 }
 
-// AddLineRange is Add for some lines of an index of lines, which all lie in one of the ranges that NewSight was given.
-func (v *Sight) AddLineRange(lines DocRange) { v.Add(Extent{first: lines.First, end: lines.End}) }
+// AddLineRange is Add for some lines of an index of lines, which all lie in one of the ranges that NewMask was given.
+func (v *Mask) AddLineRange(lines DocRange) { v.Add(Extent{first: lines.First, end: lines.End}) }
 
-// countWide notes a change of the blocks from one on, before which so many were in sight.
-func (v *Sight) countWide(block uint32, before int) {
+// countWide notes a change of the blocks from one on, before which so many were visible.
+func (v *Mask) countWide(block uint32, before int) {
 	for _, p := range v.regions {
 		if p.wide && p.first <= block && block < p.end {
 			v.inWide += v.blocks.size - before
@@ -90,7 +90,7 @@ func (v *Sight) countWide(block uint32, before int) {
 	}
 }
 
-func (v *Sight) docSubset() *Subset {
+func (v *Mask) docSubset() *Subset {
 	if v.ofLines {
 		return &v.blocks
 	}
@@ -104,7 +104,7 @@ type Placed struct {
 }
 
 // AddPlaced adds the docs whose positions are among some.
-func (v *Sight) AddPlaced(all []Placed, positions *Subset) {
+func (v *Mask) AddPlaced(all []Placed, positions *Subset) {
 	var space [256]uint32
 	for some := range slices.Chunk(all, len(space)) {
 		docs := space[:0]
@@ -118,8 +118,8 @@ func (v *Sight) AddPlaced(all []Placed, positions *Subset) {
 	}
 }
 
-// Remove takes a doc out of sight.
-func (v *Sight) Remove(e Extent) {
+// Remove hides a doc.
+func (v *Mask) Remove(e Extent) {
 	if !v.ofLines {
 		v.docs.Remove(e.doc)
 	}
@@ -128,8 +128,8 @@ func (v *Sight) Remove(e Extent) {
 	v.countWide(e.first, before)
 }
 
-// RemoveSight takes out the docs of another sight of the same segment.
-func (v *Sight) RemoveSight(other *Sight) {
+// RemoveMask takes out the docs of another mask of the same segment.
+func (v *Mask) RemoveMask(other *Mask) {
 	v.docs.RemoveAll(&other.docs, 0, End)
 	for _, p := range v.regions {
 		before := v.blocks.size
@@ -138,14 +138,14 @@ func (v *Sight) RemoveSight(other *Sight) {
 	}
 }
 
-// Has reports whether a doc is in sight.
-func (v *Sight) Has(doc uint32) bool { return v == nil || v.docSubset().Has(doc) }
+// Has reports whether a doc is visible.
+func (v *Mask) Has(doc uint32) bool { return v == nil || v.docSubset().Has(doc) }
 
-// Len counts the docs in a sight that isn't nil.
-func (v *Sight) Len() int { return v.docSubset().size }
+// Len counts the docs in a mask that isn't nil.
+func (v *Mask) Len() int { return v.docSubset().size }
 
-// regionsOf divides [from, to), and leaves out what surely has nothing in sight.
-func (v *Sight) regionsOf(from, to uint32) iter.Seq[region] {
+// regionsOf divides [from, to), and leaves out what surely has nothing visible.
+func (v *Mask) regionsOf(from, to uint32) iter.Seq[region] {
 	return func(yield func(region) bool) {
 		for _, p := range v.regions {
 			p.first, p.end = max(p.first, from), min(p.end, to)
@@ -157,7 +157,7 @@ func (v *Sight) regionsOf(from, to uint32) iter.Seq[region] {
 }
 
 // samples yields the wide regions, or the others, cut into a few each. A list is sampled in each, since tiers differ in what they hold.
-func (v *Sight) samples(wide bool) iter.Seq[region] {
+func (v *Mask) samples(wide bool) iter.Seq[region] {
 	const inAll, shortest = 4, 8192
 	return func(yield func(region) bool) {
 		length := max(v.regions[len(v.regions)-1].end/inAll+1, shortest)
@@ -172,59 +172,59 @@ func (v *Sight) samples(wide bool) iter.Seq[region] {
 	}
 }
 
-// InNarrow counts the blocks in sight outside the wide regions, and the caller's own inside them.
-func (v *Sight) InNarrow() int { return v.blocks.size - v.inWide }
+// InNarrow counts the visible blocks outside the wide regions, and the caller's own inside them.
+func (v *Mask) InNarrow() int { return v.blocks.size - v.inWide }
 
-// share guesses what part of a region is in sight, given that some of it is.
-func (v *Sight) share(p region) float64 {
+// share guesses what part of a region is visible, given that some of it is.
+func (v *Mask) share(p region) float64 {
 	if p.wide {
 		return 1
 	}
 	return min(1, float64(max(1, v.InNarrow()))/float64(v.narrowBlocks))
 }
 
-// TextInSight returns roughly the bytes of text in a sight. It goes by nothing that is outside it.
-func (s *Segment) TextInSight(v *Sight) int64 {
+// VisibleText returns roughly the bytes of text in a mask. It goes by nothing that is outside it.
+func (s *Segment) VisibleText(v *Mask) int64 {
 	if v == nil {
 		return int64(s.blocks) * blockSize
 	}
 	return int64(v.blocks.size) * blockSize
 }
 
-// NarrowInSight is a sight's InNarrow. For all docs it is every block.
-func (s *Segment) NarrowInSight(v *Sight) int {
+// VisibleInNarrow is a mask's InNarrow. For all docs it is every block.
+func (s *Segment) VisibleInNarrow(v *Mask) int {
 	if v == nil {
 		return int(s.blocks)
 	}
 	return v.InNarrow()
 }
 
-// Seeing is Using for a caller with a sight. One request must use only one for a segment.
-func (s *Segment) Seeing(sc *Scratch, sight *Sight) *Segment {
+// Seeing is Using for a caller with a mask. One request must use only one for a segment.
+func (s *Segment) Seeing(sc *Scratch, mask *Mask) *Segment {
 	view := s.Using(sc)
-	view.sight = sight
+	view.mask = mask
 	return view
 }
 
-// Seen counts the docs in the view's sight.
+// Seen counts the docs in the view's mask.
 func (s *Segment) Seen() int {
-	if s.sight == nil {
+	if s.mask == nil {
 		return int(s.docs)
 	}
-	return s.sight.Len()
+	return s.mask.Len()
 }
 
-// NextSeen returns the first doc in the view's sight from one on, or End.
+// NextSeen returns the first doc in the view's mask from one on, or End.
 func (s *Segment) NextSeen(doc uint32) uint32 {
-	if s.sight == nil {
+	if s.mask == nil {
 		return doc
 	}
-	return s.sight.docSubset().Seek(doc)
+	return s.mask.docSubset().Seek(doc)
 }
 
 func (s *Segment) seenBlocks() int {
-	if s.sight == nil {
+	if s.mask == nil {
 		return int(s.blocks)
 	}
-	return s.sight.blocks.size
+	return s.mask.blocks.size
 }

@@ -8,26 +8,26 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// Branches and tags share a shard's segments with the default branches, and nothing else. They have runs and Sights of their own.
+// Branches and tags share a shard's segments with the default branches, and nothing else. They have runs and Masks of their own.
 //
 //   - A segment files a blob by its locations on default branches alone. One that has none goes in the refPartition.
-//   - So a search without ref: has no location of a ref in its stack, and no doc of one in its sight. Even the admin's sight ends before that partition.
-//   - The refs' Sights list the docs that rank better on a ref than their partition says, as a Content's Promoted does for default branches.
-//   - A search with ref: joins the two stacks, sights and lists. From there on it is like any other: it
+//   - So a search without ref: has no location of a ref in its stack, and no doc of one in its mask. Even the admin's mask ends before that partition.
+//   - The refs' Masks list the docs that rank better on a ref than their partition says, as a Content's Promoted does for default branches.
+//   - A search with ref: joins the two stacks, masks and lists. From there on it is like any other: it
 //     meets candidates in the order of their bounds, stops when its page is full, and is charged the same audits.
 
-// forRefs is what a contentSights has because of branches and tags.
+// forRefs is what a contentMasks has because of branches and tags.
 type forRefs struct {
 	// forAdmin has all docs, but for those in the refPartition that no default branch has had. It is nil if the segment has no such partition.
-	forAdmin *segment.Sight
-	// promoted is in the refs' Sights. Unlike a Content's, it isn't stored.
+	forAdmin *segment.Mask
+	// promoted is in the refs' Masks. Unlike a Content's, it isn't stored.
 	promoted Promotions
-	// joined is the refs' part for the same segment, in the Sights of a request that has joined them.
-	joined *contentSights
+	// joined is the refs' part for the same segment, in the Masks of a request that has joined them.
+	joined *contentMasks
 }
 
-// sightsOfRefs returns those that some Sights have.
-func sightsOfRefs(all []*Sights) (refs []*Sights) {
+// masksOfRefs returns those that some Masks have.
+func masksOfRefs(all []*Masks) (refs []*Masks) {
 	for _, one := range all {
 		if one.refs != nil {
 			refs = append(refs, one.refs)
@@ -36,13 +36,13 @@ func sightsOfRefs(all []*Sights) (refs []*Sights) {
 	return refs
 }
 
-// newAdminSight returns a segment's first forAdmin.
-func (c *Content) newAdminSight() *segment.Sight {
+// newAdminMask returns a segment's first forAdmin.
+func (c *Content) newAdminMask() *segment.Mask {
 	first := c.firstIn(refPartition)
 	if first == c.Len() {
 		return nil
 	}
-	return new(c.SightBefore(first))
+	return new(c.MaskBefore(first))
 }
 
 // refChanges gathers what new runs mean for a segment's forRefs.
@@ -98,20 +98,20 @@ func (p Promotions) With(gained Promotions) Promotions {
 	return all
 }
 
-// joinRefs adds the shard's branches and tags to what the request has of it. It must come before any sight is made.
+// joinRefs adds the shard's branches and tags to what the request has of it. It must come before any mask is made.
 func (s *shardView) joinRefs() {
-	defaults, refs := s.Sights, s.Sights.refs
+	defaults, refs := s.Masks, s.Masks.refs
 	if refs == nil {
 		return
 	}
 	s.Stack = slices.Concat(defaults.stack, refs.stack)
-	s.Sights = &Sights{stack: s.Stack, lives: slices.Concat(defaults.lives, refs.lives), contents: slices.Clone(defaults.contents)}
-	for i := range s.Sights.contents {
-		both, theirs := &s.Sights.contents[i], &refs.contents[i]
+	s.Masks = &Masks{stack: s.Stack, lives: slices.Concat(defaults.lives, refs.lives), contents: slices.Clone(defaults.contents)}
+	for i := range s.Masks.contents {
+		both, theirs := &s.Masks.contents[i], &refs.contents[i]
 		both.forRefs = forRefs{promoted: theirs.promoted, joined: theirs}
 		both.private = slices.Concat(both.private, theirs.private)
 		both.public = both.public.Fork(&s.scratch)
-		both.public.AddSight(&theirs.public)
+		both.public.AddMask(&theirs.public)
 		for doc := range theirs.endings.At(s.view.ContentEpoch) {
 			s.spend(costOfTest)
 			both.public.Add(both.segment.Extent(doc))

@@ -11,27 +11,27 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// Sights is what every caller's sights of a shard are made from, for any epoch from a horizon on. It says which locations
+// Masks is what every caller's masks of a shard are made from, for any epoch from a horizon on. It says which locations
 // are live, and where their content is. A shard derives it as it changes, so no request builds anything that is kept for a caller.
 //
-// It is immutable, and shares with the Sights before it all that hasn't changed.
-type Sights struct {
+// It is immutable, and shares with the Masks before it all that hasn't changed.
+type Masks struct {
 	stack locations.Stack
 	// lives is by run.
 	lives     []*locations.Lives
 	lastEpoch uint64
-	contents  []contentSights
+	contents  []contentMasks
 	// All of that is for default branches. refs has the same for branches and tags, unless there are none.
-	refs *Sights
+	refs *Masks
 }
 
-// contentSights is the part of Sights for one segment.
-type contentSights struct {
+// contentMasks is the part of Masks for one segment.
+type contentMasks struct {
 	segment *segment.Segment
 	// isPlaced is set once some doc has had a location.
 	isPlaced bool
 	// public has the docs that have a live public location at the newest epoch.
-	public  segment.Sight
+	public  segment.Mask
 	endings segment.Endings
 	// labelled divides those by the languages and extensions of their public locations.
 	labelled publicLabels
@@ -85,22 +85,22 @@ func newPrivateDocs(all []listedDoc, pacer *sched.Pacer) privateDocs {
 	return p
 }
 
-// NewSights returns those of some parts. For each, it goes on from the first of some earlier Sights that has it.
+// NewMasks returns those of some parts. For each, it goes on from the first of some earlier Masks that has it.
 // So its work follows the size of the parts that those lack.
-func NewSights(contents []Content, stack locations.Stack, horizon uint64, pacer *sched.Pacer, earlier ...*Sights) *Sights {
+func NewMasks(contents []Content, stack locations.Stack, horizon uint64, pacer *sched.Pacer, earlier ...*Masks) *Masks {
 	defaults, refs := stack.Split()
 	d := derivation{horizon: horizon, pacer: pacer, earlier: earlier}
 	all := d.derive(contents, defaults)
 	if len(refs) > 0 {
-		d.ofRefs, d.earlier = true, sightsOfRefs(earlier)
+		d.ofRefs, d.earlier = true, masksOfRefs(earlier)
 		all.refs = d.derive(contents, refs)
 	}
 	return all
 }
 
-func (d *derivation) derive(contents []Content, stack locations.Stack) *Sights {
-	all := &Sights{stack: stack, lives: make([]*locations.Lives, len(stack)), contents: make([]contentSights, len(contents))}
-	d.Sights = all
+func (d *derivation) derive(contents []Content, stack locations.Stack) *Masks {
+	all := &Masks{stack: stack, lives: make([]*locations.Lives, len(stack)), contents: make([]contentMasks, len(contents))}
+	d.Masks = all
 	for i, run := range stack {
 		all.lives[i] = d.livesOf(run, stack[i+1:])
 		if epoch := run.LastEpoch(); epoch != segment.Undated {
@@ -108,26 +108,26 @@ func (d *derivation) derive(contents []Content, stack locations.Stack) *Sights {
 		}
 	}
 	for i := range contents {
-		all.contents[i] = d.sightsOf(&contents[i])
+		all.contents[i] = d.masksOf(&contents[i])
 	}
 	return all
 }
 
 // IsPlaced reports whether a doc of one of the segments may have a location. If none has, it is only staged.
-func (all *Sights) IsPlaced(index int) bool {
+func (all *Masks) IsPlaced(index int) bool {
 	return all.IsOnDefaults(index) || all.refs != nil && all.refs.contents[index].isPlaced
 }
 
 // IsOnDefaults is IsPlaced for the locations on default branches alone.
-func (all *Sights) IsOnDefaults(index int) bool { return all.contents[index].isPlaced }
+func (all *Masks) IsOnDefaults(index int) bool { return all.contents[index].isPlaced }
 
-// Placed takes the segments that the Sights are of. It returns both without those in which a search of default branches can find nothing.
-func (all *Sights) Placed(contents []Content) ([]Content, *Sights) {
-	if !slices.ContainsFunc(all.contents, func(in contentSights) bool { return !in.isPlaced }) {
+// Placed takes the segments that the Masks are of. It returns both without those in which a search of default branches can find nothing.
+func (all *Masks) Placed(contents []Content) ([]Content, *Masks) {
+	if !slices.ContainsFunc(all.contents, func(in contentMasks) bool { return !in.isPlaced }) {
 		return contents, all
 	}
 	placed, own := make([]Content, 0, len(contents)), *all
-	own.contents, own.refs = make([]contentSights, 0, len(contents)), nil
+	own.contents, own.refs = make([]contentMasks, 0, len(contents)), nil
 	for i, in := range all.contents {
 		if in.isPlaced {
 			placed, own.contents = append(placed, contents[i]), append(own.contents, in)
@@ -136,12 +136,12 @@ func (all *Sights) Placed(contents []Content) ([]Content, *Sights) {
 	return placed, &own
 }
 
-// derivation is the state of NewSights.
+// derivation is the state of NewMasks.
 type derivation struct {
-	*Sights
+	*Masks
 	horizon uint64
 	pacer   *sched.Pacer
-	earlier []*Sights
+	earlier []*Masks
 	ofRefs  bool
 	spans   locations.Spans
 }
@@ -165,8 +165,8 @@ func (d *derivation) livesOf(run *locations.Run, newer locations.Stack) *locatio
 	return lives
 }
 
-// earlierOf returns what is known of a segment, and the Sights that it is from.
-func (d *derivation) earlierOf(in *Content) (contentSights, *Sights) {
+// earlierOf returns what is known of a segment, and the Masks that it is from.
+func (d *derivation) earlierOf(in *Content) (contentMasks, *Masks) {
 	for _, old := range d.earlier {
 		for _, known := range old.contents {
 			if known.segment == in.Segment {
@@ -176,16 +176,16 @@ func (d *derivation) earlierOf(in *Content) (contentSights, *Sights) {
 	}
 	// The empty range divides the refs' docs from the private ones, so that those who read the latter needn't go through the former.
 	firstOfRefs := in.firstIn(refPartition)
-	fresh := contentSights{segment: in.Segment, public: in.NewSight(segment.DocRange{End: in.firstPrivate()}, segment.DocRange{First: firstOfRefs, End: firstOfRefs})}
+	fresh := contentMasks{segment: in.Segment, public: in.NewMask(segment.DocRange{End: in.firstPrivate()}, segment.DocRange{First: firstOfRefs, End: firstOfRefs})}
 	if !d.ofRefs {
-		fresh.forAdmin = in.newAdminSight()
+		fresh.forAdmin = in.newAdminMask()
 	}
-	return fresh, new(Sights)
+	return fresh, new(Masks)
 }
 
-func (d *derivation) sightsOf(in *Content) contentSights {
+func (d *derivation) masksOf(in *Content) contentMasks {
 	known, from := d.earlierOf(in)
-	next := contentSights{segment: in.Segment, isPlaced: known.isPlaced, public: known.public.Fork(nil), private: make([]privateDocs, len(d.stack))}
+	next := contentMasks{segment: in.Segment, isPlaced: known.isPlaced, public: known.public.Fork(nil), private: make([]privateDocs, len(d.stack))}
 	var endings []segment.Ending
 	labels := labeller{segment: in.Segment, known: known.labelled, knownUntil: from.lastEpoch}
 	forRefs := refChanges{in: in, known: known.forRefs, ofRefs: d.ofRefs}
@@ -223,8 +223,8 @@ func (d *derivation) sightsOf(in *Content) contentSights {
 	return next
 }
 
-// updatePublic puts a doc in public sight, or takes it out. It appends its ending, unless that was known by an epoch.
-func (in *contentSights) updatePublic(doc uint32, period locations.Period, known uint64, endings []segment.Ending) []segment.Ending {
+// updatePublic adds a doc to the public mask, or takes it out. It appends its ending, unless that was known by an epoch.
+func (in *contentMasks) updatePublic(doc uint32, period locations.Period, known uint64, endings []segment.Ending) []segment.Ending {
 	if period.IsOpen() {
 		in.public.Add(in.segment.Extent(doc))
 	} else if in.public.Has(doc) || period.Until > known {

@@ -263,7 +263,7 @@ func TestPathsAreSievedInShortStepsThatAreKept(t *testing.T) {
 	})
 }
 
-func TestCallersWithOtherListsShareTheSightOfALargeOne(t *testing.T) {
+func TestCallersWithOtherListsShareTheMaskOfALargeOne(t *testing.T) {
 	tier.Integration(t)
 	t.Parallel()
 	w := newWorld(t, 1)
@@ -288,7 +288,7 @@ func TestCallersWithOtherListsShareTheSightOfALargeOne(t *testing.T) {
 	}
 }
 
-func TestCallersShareTheSightOfManySmallLists(t *testing.T) {
+func TestCallersShareTheMaskOfManySmallLists(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1)
 	w.push(1, babbledFiles(rand.New(rand.NewPCG(5, 5)), 50))

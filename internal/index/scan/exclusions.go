@@ -12,31 +12,31 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// A huge repository that stops being public stays filed as public for a moment, and so stays in the shard's public sights.
-// A request of its former readers takes it out of its own with veils: bitmaps of what only that repository has in a run or a segment.
+// A huge repository that stops being public stays filed as public for a moment, and so stays in the shard's public masks.
+// A request of its former readers takes it out of its own with exclusion masks: bitmaps of what only that repository has in a run or a segment.
 //
 // Making them takes work for each of its files, which neither the change nor each search can afford.
 // So they are the same for all those callers, who make them together and keep them.
 
-// veilKey names a run's veil for some repositories, and with a segment, the veil for the blobs at those positions.
-type veilKey struct {
+// exclusionKey names a run's exclusion mask for some repositories, and with a segment, the exclusion mask for the blobs at those positions.
+type exclusionKey struct {
 	repos   string
 	run     weak.Pointer[locations.Run]
 	segment weak.Pointer[segment.Segment]
-	// withRefs says that a copy on a public branch keeps a doc in sight.
+	// withRefs says that a copy on a public branch keeps a doc visible.
 	withRefs bool
 }
 
-// keptVeilBytes holds the positions of about seven million files.
-const keptVeilBytes = 32 << 20
+// keptExclusionBytes holds the positions of about seven million files.
+const keptExclusionBytes = 32 << 20
 
 var (
-	runVeils     = lru.New[veilKey, *locations.Veil](keptVeilBytes)
-	contentVeils = lru.New[veilKey, *contentVeil](keptVeilBytes)
+	runExclusions     = lru.New[exclusionKey, *locations.Exclusion](keptExclusionBytes)
+	contentExclusions = lru.New[exclusionKey, *contentExclusion](keptExclusionBytes)
 )
 
-// veiledRepos returns, in order, those that are filed as public and withheld from the caller.
-func (r *request) veiledRepos() (repos []uint32) {
+// excludedRepos returns, in order, those that are filed as public and withheld from the caller.
+func (r *request) excludedRepos() (repos []uint32) {
 	for _, repo := range r.view.Filed {
 		if access.Word(repo.Word).IsPublic() && r.view.Withholds(repo.Id) {
 			repos = append(repos, repo.Id)
@@ -45,17 +45,17 @@ func (r *request) veiledRepos() (repos []uint32) {
 	return repos
 }
 
-// veiledRun is a run that has positions of some such repositories.
-type veiledRun struct {
-	*locations.Veil
+// excludedRun is a run that has positions of some such repositories.
+type excludedRun struct {
+	*locations.Exclusion
 	run   *locations.Run
 	repos []uint32
-	key   veilKey
+	key   exclusionKey
 }
 
-// veilRuns takes those repositories out of the sights of the shard's runs.
-func (s *shardView) veilRuns() (veiled []veiledRun) {
-	repos := s.veiledRepos()
+// excludeFromRuns takes those repositories out of the masks of the shard's runs.
+func (s *shardView) excludeFromRuns() (excluded []excludedRun) {
+	repos := s.excludedRepos()
 	for i, run := range s.Stack {
 		positions := 0
 		for _, repo := range repos {
@@ -64,45 +64,45 @@ func (s *shardView) veilRuns() (veiled []veiledRun) {
 		if positions == 0 {
 			continue
 		}
-		key := veilKey{repos: fmt.Sprint(repos), run: weak.Make(run)}
-		veil, ok := runVeils.Get(key)
+		key := exclusionKey{repos: fmt.Sprint(repos), run: weak.Make(run)}
+		exclusion, ok := runExclusions.Get(key)
 		if !ok {
-			veil = run.NewVeil(repos)
-			runVeils.Add(key, veil, 4*cap(veil.List)+int(run.Positions())/4+len(key.repos)+bytesPerVeil)
+			exclusion = run.NewExclusion(repos)
+			runExclusions.Add(key, exclusion, 4*cap(exclusion.List)+int(run.Positions())/4+len(key.repos)+bytesPerExclusion)
 		}
-		s.spend(positions * costOfVeiled)
-		s.runSights[i].Hide(veil)
-		veiled = append(veiled, veiledRun{veil, run, repos, key})
+		s.spend(positions * costOfExcluded)
+		s.runMasks[i].Hide(exclusion)
+		excluded = append(excluded, excludedRun{exclusion, run, repos, key})
 	}
-	return veiled
+	return excluded
 }
 
 const (
-	// bytesPerVeil is about the least that its bitmaps take.
-	bytesPerVeil = 2048
-	// costOfVeiled is that of taking one position or doc out of a sight.
-	costOfVeiled = 1
+	// bytesPerExclusion is about the least that its bitmaps take.
+	bytesPerExclusion = 2048
+	// costOfExcluded is that of taking one position or doc out of a mask.
+	costOfExcluded = 1
 	// lookupsPerStep take a few tens of microseconds.
 	lookupsPerStep = 256
 )
 
-// contentVeil has a segment's docs that are public only at a veiledRun's positions.
+// contentExclusion has a segment's docs that are public only at an excludedRun's positions.
 //
 // It starts with all of their docs. Then, for each run that any request has, it drops the docs that this run makes public elsewhere.
 // A request uses it only once that is done for all of its own runs. So it may hide too little, but never a doc that the caller can find.
 // Each request that needs it does short steps of that work, from where the last one stopped.
-type contentVeil struct {
+type contentExclusion struct {
 	// since is the first epoch that it is right for.
 	since uint64
 
 	mu   sync.Mutex
-	docs segment.Sight
+	docs segment.Mask
 	// added counts the blobs whose docs it has taken in.
 	added  int
 	checks map[weak.Pointer[locations.Run]]*runCheck
 }
 
-// runCheck is how far a contentVeil has got with one run.
+// runCheck is how far a contentExclusion has got with one run.
 type runCheck struct {
 	blobs int
 	// asked has the docs so far, since one blob may have a million paths.
@@ -122,19 +122,19 @@ func (l blobList) orShorter(other blobList) blobList {
 	return l
 }
 
-// veilContent takes a run's veiled docs out of a sight that nothing else has yet. It doesn't if the request must stop.
-func (s *shardView) veilContent(sight *segment.Sight, seg *segment.Segment, veiled veiledRun) {
-	key := veiled.key
+// excludeFromContent takes a run's excluded docs out of a mask that nothing else has yet. It doesn't if the request must stop.
+func (s *shardView) excludeFromContent(mask *segment.Mask, seg *segment.Segment, excluded excludedRun) {
+	key := excluded.key
 	key.segment, key.withRefs = weak.Make(seg), s.refScope != nil && s.refScope.selectsRefs()
-	veil, ok := contentVeils.Get(key)
-	if !ok || veil.since > s.view.ContentEpoch {
-		veil = &contentVeil{since: s.view.ContentEpoch, docs: seg.NewSight(), checks: map[weak.Pointer[locations.Run]]*runCheck{}}
-		contentVeils.Add(key, veil, int(seg.Len())/2+len(key.repos)+bytesPerVeil)
+	exclusion, ok := contentExclusions.Get(key)
+	if !ok || exclusion.since > s.view.ContentEpoch {
+		exclusion = &contentExclusion{since: s.view.ContentEpoch, docs: seg.NewMask(), checks: map[weak.Pointer[locations.Run]]*runCheck{}}
+		contentExclusions.Add(key, exclusion, int(seg.Len())/2+len(key.repos)+bytesPerExclusion)
 	}
 	for s.err == nil {
-		lookups := veil.step(seg, veiled, s.Stack)
+		lookups := exclusion.step(seg, excluded, s.Stack)
 		if lookups == 0 {
-			s.spend(veil.hideFrom(sight) * costOfVeiled)
+			s.spend(exclusion.hideFrom(mask) * costOfExcluded)
 			return
 		}
 		s.spend(lookups * costOfTest)
@@ -142,12 +142,12 @@ func (s *shardView) veilContent(sight *segment.Sight, seg *segment.Segment, veil
 }
 
 // step does some of what is left to do for a stack. It returns 0 if nothing is.
-func (v *contentVeil) step(seg *segment.Segment, veiled veiledRun, stack locations.Stack) (lookups int) {
+func (v *contentExclusion) step(seg *segment.Segment, excluded excludedRun, stack locations.Stack) (lookups int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	// Taking in other docs does no harm: those that are public are dropped again.
 	ofSegment := blobList{int(seg.Len()), func(i int) blob.ID { return seg.Key(uint32(i)).ID }}
-	all := ofSegment.orShorter(blobList{len(veiled.List), func(i int) blob.ID { return veiled.run.At(veiled.List[i]).Blob() }})
+	all := ofSegment.orShorter(blobList{len(excluded.List), func(i int) blob.ID { return excluded.run.At(excluded.List[i]).Blob() }})
 	for v.added < all.count && lookups < lookupsPerStep {
 		for doc := range seg.Copies(all.at(v.added)) {
 			v.docs.Add(seg.Extent(doc))
@@ -159,7 +159,7 @@ func (v *contentVeil) step(seg *segment.Segment, veiled veiledRun, stack locatio
 		blobs := all.orShorter(blobList{int(run.Positions()), func(i int) blob.ID { return run.At(uint32(i)).Blob() }})
 		check := v.checkOf(run, seg)
 		for check.blobs < blobs.count && lookups < lookupsPerStep {
-			lookups += v.dropIfPublic(seg, blobs.at(check.blobs), stack[i:], veiled.repos, &check.asked)
+			lookups += v.dropIfPublic(seg, blobs.at(check.blobs), stack[i:], excluded.repos, &check.asked)
 			check.blobs++
 		}
 		if check.blobs == blobs.count {
@@ -169,7 +169,7 @@ func (v *contentVeil) step(seg *segment.Segment, veiled veiledRun, stack locatio
 	return lookups
 }
 
-func (v *contentVeil) checkOf(run *locations.Run, seg *segment.Segment) *runCheck {
+func (v *contentExclusion) checkOf(run *locations.Run, seg *segment.Segment) *runCheck {
 	name := weak.Make(run)
 	if v.checks[name] == nil {
 		v.checks[name] = &runCheck{asked: segment.NewSubset(seg.Len())}
@@ -178,7 +178,7 @@ func (v *contentVeil) checkOf(run *locations.Run, seg *segment.Segment) *runChec
 }
 
 // dropIfPublic asks the first run of a stack about a blob.
-func (v *contentVeil) dropIfPublic(seg *segment.Segment, id blob.ID, stack locations.Stack, repos []uint32, asked *segment.Subset) (lookups int) {
+func (v *contentExclusion) dropIfPublic(seg *segment.Segment, id blob.ID, stack locations.Stack, repos []uint32, asked *segment.Subset) (lookups int) {
 	for doc := range seg.Copies(id) {
 		if !v.docs.Has(doc) || asked.Has(doc) {
 			continue
@@ -193,9 +193,9 @@ func (v *contentVeil) dropIfPublic(seg *segment.Segment, id blob.ID, stack locat
 	return 1 + lookups
 }
 
-func (v *contentVeil) hideFrom(sight *segment.Sight) (docs int) {
+func (v *contentExclusion) hideFrom(mask *segment.Mask) (docs int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	sight.RemoveSight(&v.docs)
+	mask.RemoveMask(&v.docs)
 	return v.docs.Len()
 }

@@ -10,37 +10,37 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// This file keeps the list of a shard's rehearsals. The callers of its unexported methods hold Shard.write.
+// This file keeps the list of a shard's preparations. The callers of its unexported methods hold Shard.write.
 
 const (
 	// A push of so many events would take about 30 ms to publish.
-	rehearsedPush = 4 * largeStep
-	// Each rehearsal repeats the work of every large step or merge that comes before its own.
+	preparedPush = 4 * largeStep
+	// Each preparation repeats the work of every large step or merge that comes before its own.
 	// So refilings take turns, as do one repository's pushes, and only so many pushes are worked on at once.
-	maxRehearsedPushes = 4
+	maxPreparedPushes = 4
 )
 
-// Unrehearsed says what the log should wait for. It is immutable.
-type Unrehearsed struct {
+// Unprepared says what the log should wait for. It is immutable.
+type Unprepared struct {
 	// Refiling is the epoch of the oldest deferred change that isn't ready, or 0.
 	Refiling uint64
 	// Pushes are staged, and not yet ready to publish.
 	Pushes []uint64
-	// CanBegin means that Rehearse has work.
+	// CanBegin means that Prepare has work.
 	CanBegin bool
 }
 
-// Unrehearsed is up to date once Apply or FinishStaging has returned. It waits for nothing.
-func (s *Shard) Unrehearsed() Unrehearsed {
+// Unprepared is up to date once Apply or FinishStaging has returned. It waits for nothing.
+func (s *Shard) Unprepared() Unprepared {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.unrehearsed
+	return s.unprepared
 }
 
-// sumUpRehearsals follows each change to the list or to one of its members.
-func (s *Shard) sumUpRehearsals() {
-	sum := Unrehearsed{CanBegin: s.nextRehearsal() != nil}
-	for _, r := range slices.Backward(s.rehearsals) {
+// sumUpPreparations follows each change to the list or to one of its members.
+func (s *Shard) sumUpPreparations() {
+	sum := Unprepared{CanBegin: s.nextPreparation() != nil}
+	for _, r := range slices.Backward(s.preparations) {
 		switch {
 		case r.isReady():
 		case r.push != nil:
@@ -51,15 +51,15 @@ func (s *Shard) sumUpRehearsals() {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unrehearsed = sum
+	s.unprepared = sum
 }
 
-// nextRehearsal returns one that may begin, or nil.
-func (s *Shard) nextRehearsal() *rehearsal {
-	for i, r := range s.rehearsals {
-		waits := slices.ContainsFunc(s.rehearsals[:i], (*rehearsal).isRefiling) || s.yieldsToPush(r)
+// nextPreparation returns one that may begin, or nil.
+func (s *Shard) nextPreparation() *preparation {
+	for i, r := range s.preparations {
+		waits := slices.ContainsFunc(s.preparations[:i], (*preparation).isRefiling) || s.yieldsToPush(r)
 		if r.push != nil {
-			waits = s.waitsToRehearse(r.push)
+			waits = s.waitsToPrepare(r.push)
 		}
 		if !waits && !r.hasBegun() {
 			return r
@@ -88,21 +88,21 @@ func (s *Shard) noteChains(changes []*wire.AccessChange) {
 	}
 }
 
-// yieldsToPush reports whether a chained refiling must let a push be rehearsed first. Its end would make that start again.
-func (s *Shard) yieldsToPush(r *rehearsal) bool {
-	return r.isRefiling() && slices.ContainsFunc(s.rehearsals, func(other *rehearsal) bool {
+// yieldsToPush reports whether a chained refiling must let a push be prepared first. Its end would make that start again.
+func (s *Shard) yieldsToPush(r *preparation) bool {
+	return r.isRefiling() && slices.ContainsFunc(s.preparations, func(other *preparation) bool {
 		if other.isRefiling() || other.isReady() || !r.refiles(other.push.repo) || !s.isChained(other.push.repo) {
 			return false
 		}
-		return other.hasBegun() || !s.waitsToRehearse(other.push)
+		return other.hasBegun() || !s.waitsToPrepare(other.push)
 	})
 }
 
-// waitsToRehearse reports whether a push's publication will follow another rehearsed step of its repository, or enough pushes are being worked on.
+// waitsToPrepare reports whether a push's publication will follow another prepared step of its repository, or enough pushes are being worked on.
 // Those that are ready don't count, since they may wait long for other shards.
-func (s *Shard) waitsToRehearse(p *stagedPush) bool {
+func (s *Shard) waitsToPrepare(p *stagedPush) bool {
 	atWork := 0
-	for _, other := range s.rehearsals {
+	for _, other := range s.preparations {
 		switch {
 		case other.isRefiling():
 			if other.refiles(p.repo) && !s.isChained(p.repo) {
@@ -114,11 +114,11 @@ func (s *Shard) waitsToRehearse(p *stagedPush) bool {
 			atWork++
 		}
 	}
-	return atWork >= maxRehearsedPushes
+	return atWork >= maxPreparedPushes
 }
 
-// FinishStaging follows a push's last call of Stage. It lists a rehearsal if publishing the push would be a large step.
-func (s *Shard) FinishStaging(push *wire.Push) { s.finishStaging(push, rehearsedPush) }
+// FinishStaging follows a push's last call of Stage. It lists a preparation if publishing the push would be a large step.
+func (s *Shard) FinishStaging(push *wire.Push) { s.finishStaging(push, preparedPush) }
 
 func (s *Shard) finishStaging(push *wire.Push, leastEvents int) {
 	s.write.Lock()
@@ -137,12 +137,12 @@ func (s *Shard) finishStaging(push *wire.Push, leastEvents int) {
 	if events < leastEvents {
 		return
 	}
-	s.rehearsals = append(s.rehearsals, &rehearsal{plan: wanted})
-	s.sumUpRehearsals()
+	s.preparations = append(s.preparations, &preparation{plan: wanted})
+	s.sumUpPreparations()
 }
 
-// planRehearsals brings the list up to a step that has been applied, and has given some repositories new files.
-func (s *Shard) planRehearsals(step Step, pushedTo []uint32) {
+// planPreparations brings the list up to a step that has been applied, and has given some repositories new files.
+func (s *Shard) planPreparations(step Step, pushedTo []uint32) {
 	deferred := map[uint32]locations.Filing{}
 	s.noteChains(step.Access)
 	changes := s.changesOfGoals(step.Access)
@@ -152,32 +152,32 @@ func (s *Shard) planRehearsals(step Step, pushedTo []uint32) {
 			deferred[a.Repo] = s.filingOf(cmp.Or(a.Goal, a.Word), segment.Undated)
 		}
 	}
-	if len(s.rehearsals)+len(deferred) == 0 {
+	if len(s.preparations)+len(deferred) == 0 {
 		return
 	}
-	for i, r := range s.rehearsals {
+	for i, r := range s.preparations {
 		isOutdatedBy := func(a *wire.AccessChange) bool {
 			keepsFiling := a.IsDeferred() && s.isChained(a.Repo)
 			return r.refiles(a.Repo) || r.push != nil && r.push.repo == a.Repo && !keepsFiling
 		}
 		if slices.ContainsFunc(changes, isOutdatedBy) || slices.ContainsFunc(pushedTo, r.refiles) {
 			r.end()
-			s.rehearsals[i] = &rehearsal{plan: r.after(changes)}
+			s.preparations[i] = &preparation{plan: r.after(changes)}
 		}
 	}
 	if len(deferred) > 0 {
-		s.rehearsals = append(s.rehearsals, &rehearsal{plan: plan{filings: deferred, deferredAt: step.Epoch}})
+		s.preparations = append(s.preparations, &preparation{plan: plan{filings: deferred, deferredAt: step.Epoch}})
 	}
-	s.dropRehearsals(func(r *rehearsal) bool { return r.isRefiling() && len(r.filings) == 0 })
+	s.dropPreparations(func(r *preparation) bool { return r.isRefiling() && len(r.filings) == 0 })
 }
 
 // changesOfGoals leaves out the changes whose goal a refiling has already.
 func (s *Shard) changesOfGoals(all []*wire.AccessChange) (changes []*wire.AccessChange) {
 	for _, a := range all {
-		hasGoal := func(r *rehearsal) bool {
+		hasGoal := func(r *preparation) bool {
 			return r.isRefiling() && r.filings[a.Repo] == s.filingOf(a.Goal, segment.Undated)
 		}
-		if a.Goal == 0 || !slices.ContainsFunc(s.rehearsals, hasGoal) {
+		if a.Goal == 0 || !slices.ContainsFunc(s.preparations, hasGoal) {
 			changes = append(changes, a)
 		}
 	}
@@ -196,21 +196,21 @@ func (p plan) after(changes []*wire.AccessChange) plan {
 	return p
 }
 
-// expireRehearsals drops those that the horizon has passed. Behind it, a merge may drop a tombstone that the rehearsal never met.
-func (s *Shard) expireRehearsals() {
-	s.dropRehearsals(func(r *rehearsal) bool { return r.hasBegun() && r.epoch < s.progress.Horizon })
+// expirePreparations drops those that the horizon has passed. Behind it, a merge may drop a tombstone that the preparation never met.
+func (s *Shard) expirePreparations() {
+	s.dropPreparations(func(r *preparation) bool { return r.hasBegun() && r.epoch < s.progress.Horizon })
 }
 
-func (s *Shard) dropRehearsals(isOver func(*rehearsal) bool) {
-	if len(s.rehearsals) == 0 {
+func (s *Shard) dropPreparations(isOver func(*preparation) bool) {
+	if len(s.preparations) == 0 {
 		return
 	}
-	s.rehearsals = slices.DeleteFunc(s.rehearsals, func(r *rehearsal) bool {
+	s.preparations = slices.DeleteFunc(s.preparations, func(r *preparation) bool {
 		if !isOver(r) {
 			return false
 		}
 		r.end()
 		return true
 	})
-	s.sumUpRehearsals()
+	s.sumUpPreparations()
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/spur-search/spur/internal/search/rank"
 )
 
-// auditor decides what a file is charged.
+// costMeter decides what a file is charged.
 //
 // A charge decides refusals, reasons and each caller's share, so it must tell nothing of what the caller can't read.
-// Sights hide such files from a plan, but not how pushes, private ones too, have divided the shard into segments and runs.
+// Masks hide such files from a plan, but not how pushes, private ones too, have divided the shard into segments and runs.
 // Plans follow that division. So only this is charged, which is the same under every plan:
 //
 //   - The audit of each candidate: a file that has a live, readable location where the query may hold, going by
@@ -24,7 +24,7 @@ import (
 //   - Each hit, and what it shows.
 //
 // A search audits a file when it reaches the file's due key, wherever it first met it. So a budget stops every plan at the same key.
-type auditor struct {
+type costMeter struct {
 	*file
 	account account
 }
@@ -52,21 +52,21 @@ func (k *ranker) dueRank(hit locations.Ref, best Rank) Rank {
 }
 
 // audit settles a candidate's terms, until it can't match. It stops the request once that has been charged over a limit.
-func (a *auditor) audit(limit time.Duration) {
+func (a *costMeter) audit(limit time.Duration) {
 	if a.auditQualifiers(limit) {
 		a.auditText()
 	}
 }
 
 // auditQualifiers is the first part of an audit. It reports whether to go on with the rest.
-func (a *auditor) auditQualifiers(limit time.Duration) bool {
+func (a *costMeter) auditQualifiers(limit time.Duration) bool {
 	a.account.limit, a.buffered = limit, noText
 	return (!a.hasSymbol || a.auditSymbols()) && (!a.hasWeakPath || a.auditPaths())
 }
 
 // auditSymbols goes through the locations that the file is due for. The lists of definitions don't
 // make a candidate, so only if one of those passes does every plan come to the file in time.
-func (a *auditor) auditSymbols() bool {
+func (a *costMeter) auditSymbols() bool {
 	dueTier := locations.Tiers
 	for {
 		best := a.best(false, 1)
@@ -97,7 +97,7 @@ func (a *auditor) auditSymbols() bool {
 
 // lookUpSymbol settles a symbol: term that is looked up by name. It rules another out if the
 // lists would, had the copy been read by the location's grammar alone.
-func (a *auditor) lookUpSymbol(term int, at locations.Ref) {
+func (a *costMeter) lookUpSymbol(term int, at locations.Ref) {
 	if a.patterns[term].byName {
 		a.verifySymbol(term, at, &a.uncharged)
 		return
@@ -113,7 +113,7 @@ func (a *auditor) lookUpSymbol(term int, at locations.Ref) {
 }
 
 // auditPaths tests the candidate locations in order of path, until one passes.
-func (a *auditor) auditPaths() bool {
+func (a *costMeter) auditPaths() bool {
 	var last locations.Event
 	for {
 		a.refs = a.spans.Page(a.view.ContentEpoch, a.matchingFor(reader, false), last, pathsPerBatch, a.refs)
@@ -129,7 +129,7 @@ func (a *auditor) auditPaths() bool {
 	}
 }
 
-func (a *auditor) auditText() {
+func (a *costMeter) auditText() {
 	before := a.blocksRead
 	ruledOut := false
 	for _, term := range a.contentTerms {
@@ -151,7 +151,7 @@ func (a *auditor) auditText() {
 }
 
 // expectedWork guesses from the index what auditText would be charged, if no term matched.
-func (a *auditor) expectedWork() time.Duration {
+func (a *costMeter) expectedWork() time.Duration {
 	if len(a.contentTerms) == 0 || !a.locate() {
 		return cost.Candidate
 	}

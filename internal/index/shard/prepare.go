@@ -14,22 +14,22 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-var rehearsedSteps = promauto.NewCounter(prometheus.CounterOpts{
+var preparedSteps = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "spur_rehearsed_steps_total", Help: "Huge pushes and changes of access that a replica had prepared before the log brought them.",
 })
 
-// rehearsal is the work of a large step, done before the log has it: huge repositories' refiling, or a huge push's publication.
+// preparation is the work of a large step, done before the log has it: huge repositories' refiling, or a huge push's publication.
 //
 // Such a step adds an event for each of very many locations, and every later step waits for it. Ranks at its epoch must be the same on every
 // replica, so its work can't come after it. Instead the log waits until replicas report that they have done it, beside searches and other steps.
-// The runs are made with the epoch segment.Undated, and the promotions and sights are derived as if those lay on top of the stack. The step
-// then dates them. If another step changes the same repositories first, the rehearsal starts again.
+// The runs are made with the epoch segment.Undated, and the promotions and masks are derived as if those lay on top of the stack. The step
+// then dates them. If another step changes the same repositories first, the preparation starts again.
 //
-// No search sees a rehearsal, and a step comes to the same answers with or without one. So it may be dropped at any time.
+// No search sees a preparation, and a step comes to the same answers with or without one. So it may be dropped at any time.
 // Its fields are under Shard.write.
-type rehearsal struct {
+type preparation struct {
 	plan
-	// epoch is the shard's as the rehearsal began. A push had so many runs then, which get a filing.
+	// epoch is the shard's as the preparation began. A push had so many runs then, which get a filing.
 	epoch    uint64
 	pushRuns int
 	filing   locations.Filing
@@ -43,7 +43,7 @@ type rehearsal struct {
 	cancel context.CancelFunc
 }
 
-// plan is what a rehearsal's step will do. It is immutable.
+// plan is what a preparation's step will do. It is immutable.
 type plan struct {
 	// filings has what becomes of some repositories' live locations. For a push, that is their end if it replaces them all.
 	filings map[uint32]locations.Filing
@@ -59,23 +59,23 @@ func (p plan) refiles(repo uint32) bool {
 	return found
 }
 
-func (r *rehearsal) hasBegun() bool { return r.cancel != nil }
+func (r *preparation) hasBegun() bool { return r.cancel != nil }
 
 // isReady reports whether a step can use it.
-func (r *rehearsal) isReady() bool { return r.outlook != nil }
+func (r *preparation) isReady() bool { return r.outlook != nil }
 
 // end frees it.
-func (r *rehearsal) end() {
+func (r *preparation) end() {
 	if r.hasBegun() {
 		r.cancel()
 		letGo(r.runs)
 	}
 }
 
-// outlook is what one version would be with a rehearsal's runs. It is immutable, and reads none of that version's parts.
+// outlook is what one version would be with a preparation's runs. It is immutable, and reads none of that version's parts.
 type outlook struct {
-	stack  locations.Stack
-	sights *scan.Sights
+	stack locations.Stack
+	masks *scan.Masks
 	// gained has the promotions that the runs call for, for each segment.
 	gained map[*segment.Segment]scan.Promotions
 }
@@ -101,14 +101,14 @@ func (o *outlook) isBehind(v *version) bool {
 	return unknown >= largeStep
 }
 
-// Rehearse does the next rehearsal that can begin, if there is one. One that fails is dropped.
-func (s *Shard) Rehearse(ctx context.Context) error {
-	// Pushes and new readers are waiting, and code that has been withdrawn is still in sight.
+// Prepare does the next preparation that can begin, if there is one. One that fails is dropped.
+func (s *Shard) Prepare(ctx context.Context) error {
+	// Pushes and new readers are waiting, and code that has been withdrawn is still visible.
 	urgent := sched.WithUrgency(ctx, func() float64 { return 1 })
 	return s.call(urgent, func(ctx context.Context) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		r, snap, staged := s.beginRehearsal(cancel)
+		r, snap, staged := s.beginPreparation(cancel)
 		if r == nil {
 			return nil
 		}
@@ -126,11 +126,11 @@ func (s *Shard) Rehearse(ctx context.Context) error {
 	})
 }
 
-// beginRehearsal returns the next one, or nil. The caller must release what that starts from: a snapshot, and its push's runs.
-func (s *Shard) beginRehearsal(cancel context.CancelFunc) (r *rehearsal, snap snapshot, staged []run) {
+// beginPreparation returns the next one, or nil. The caller must release what that starts from: a snapshot, and its push's runs.
+func (s *Shard) beginPreparation(cancel context.CancelFunc) (r *preparation, snap snapshot, staged []run) {
 	s.write.Lock()
 	defer s.write.Unlock()
-	r = s.nextRehearsal()
+	r = s.nextPreparation()
 	if r == nil {
 		return nil, snapshot{}, nil
 	}
@@ -142,14 +142,14 @@ func (s *Shard) beginRehearsal(cancel context.CancelFunc) (r *rehearsal, snap sn
 		if s.isChained(r.push.repo) {
 			r.filing = s.chained[r.push.repo]
 		}
-		stamp(staged, segment.Undated) // Under the lock, since a step that doesn't wait for the rehearsal stamps them too.
+		stamp(staged, segment.Undated) // Under the lock, since a step that doesn't wait for the preparation stamps them too.
 	}
-	s.sumUpRehearsals()
+	s.sumUpPreparations()
 	snap, _ = s.snapshot() // Close waits for this call.
 	return r, snap, staged
 }
 
-func (c *change) addRunsOf(r *rehearsal, stack locations.Stack, staged []run) error {
+func (c *change) addRunsOf(r *preparation, stack locations.Stack, staged []run) error {
 	alike := map[locations.Filing][]uint32{}
 	for repo, to := range r.filings {
 		alike[to] = append(alike[to], repo)
@@ -171,9 +171,9 @@ func stamp(runs []run, epoch uint64) {
 	}
 }
 
-// nextOutlook returns a job for a rehearsal that large steps or merges have left behind. The caller holds write.
+// nextOutlook returns a job for a preparation that large steps or merges have left behind. The caller holds write.
 func (s *Shard) nextOutlook() job {
-	for _, r := range s.rehearsals {
+	for _, r := range s.preparations {
 		if r.isBusy || !r.isReady() || !r.outlook.isBehind(s.current) {
 			continue
 		}
@@ -188,16 +188,16 @@ func (s *Shard) nextOutlook() job {
 	return nil
 }
 
-// endJob drops a rehearsal whose first job has failed.
-func (s *Shard) endJob(r *rehearsal) {
+// endJob drops a preparation whose first job has failed.
+func (s *Shard) endJob(r *preparation) {
 	s.write.Lock()
 	defer s.write.Unlock()
 	r.isBusy = false
-	s.dropRehearsals(func(other *rehearsal) bool { return other == r && !r.isReady() })
+	s.dropPreparations(func(other *preparation) bool { return other == r && !r.isReady() })
 }
 
-// lookAhead derives a rehearsal's outlook, going on from one that may be nil, until it isn't behind the current version.
-func (s *Shard) lookAhead(ctx context.Context, r *rehearsal, runs []run, known *outlook) (err error) {
+// lookAhead derives a preparation's outlook, going on from one that may be nil, until it isn't behind the current version.
+func (s *Shard) lookAhead(ctx context.Context, r *preparation, runs []run, known *outlook) (err error) {
 	for isBehind := true; isBehind; {
 		known, err = s.deriveOutlook(ctx, runs, known)
 		if err != nil {
@@ -215,7 +215,7 @@ func (s *Shard) deriveOutlook(ctx context.Context, runs []run, known *outlook) (
 	}
 	defer snap.Release()
 	if known == nil {
-		known = &outlook{sights: snap.sights}
+		known = &outlook{masks: snap.masks}
 	}
 	pacer := sched.NewPacer(ctx)
 	next := &outlook{stack: slices.Concat(snap.stack, stackOf(runs)), gained: map[*segment.Segment]scan.Promotions{}}
@@ -226,15 +226,15 @@ func (s *Shard) deriveOutlook(ctx context.Context, runs []run, known *outlook) (
 		}
 		next.gained[c.Segment] = gained
 	}
-	next.sights = scan.NewSights(snap.searchable, next.stack, snap.Horizon, pacer, known.sights, snap.sights)
+	next.masks = scan.NewMasks(snap.searchable, next.stack, snap.Horizon, pacer, known.masks, snap.masks)
 	return next, ctx.Err()
 }
 
-// keepOutlook reports whether the rehearsal is still wanted, and is behind again.
-func (s *Shard) keepOutlook(r *rehearsal, runs []run, derived *outlook) (isBehind bool) {
+// keepOutlook reports whether the preparation is still wanted, and is behind again.
+func (s *Shard) keepOutlook(r *preparation, runs []run, derived *outlook) (isBehind bool) {
 	s.write.Lock()
 	defer s.write.Unlock()
-	if !slices.Contains(s.rehearsals, r) {
+	if !slices.Contains(s.preparations, r) {
 		return false
 	}
 	if !r.isReady() {
@@ -244,13 +244,13 @@ func (s *Shard) keepOutlook(r *rehearsal, runs []run, derived *outlook) (isBehin
 	return derived.isBehind(s.current)
 }
 
-// readyRehearsalOf returns one by which the step can publish a push, or nil.
-func (c *change) readyRehearsalOf(p *stagedPush) *rehearsal {
-	i := slices.IndexFunc(c.rehearsals, func(r *rehearsal) bool { return !r.isRefiling() && r.push == p && r.isReady() })
+// readyPreparationOf returns one by which the step can publish a push, or nil.
+func (c *change) readyPreparationOf(p *stagedPush) *preparation {
+	i := slices.IndexFunc(c.preparations, func(r *preparation) bool { return !r.isRefiling() && r.push == p && r.isReady() })
 	if i < 0 {
 		return nil
 	}
-	r, to := c.rehearsals[i], c.filingOfPush(p)
+	r, to := c.preparations[i], c.filingOfPush(p)
 	to.Epoch = segment.Undated
 	// If it ends the old files, those must be all that the step has to end.
 	isFirstChange := !slices.ContainsFunc(c.step.Access, func(a *wire.AccessChange) bool { return a.Repo == p.repo && !a.IsDeferred() })
@@ -260,18 +260,18 @@ func (c *change) readyRehearsalOf(p *stagedPush) *rehearsal {
 	return r
 }
 
-// perform adds the runs of a rehearsal that is ready, and uses it up.
-func (c *change) perform(r *rehearsal) error {
+// perform adds the runs of a preparation that is ready, and uses it up.
+func (c *change) perform(r *preparation) error {
 	if err := c.seal(); err != nil {
 		return err
 	}
 	stamp(r.runs, c.step.Epoch)
 	c.added, c.made = append(c.added, r.runs...), append(c.made, retained(r.runs)...)
-	// Sights can go on from only one outlook. If that has just missed a large merge, the current ones are nearer.
+	// Masks can go on from only one outlook. If that has just missed a large merge, the current ones are nearer.
 	if spared := eventCount(r.runs) - r.outlook.newEvents(c.current); spared > c.spared {
-		c.rehearsed, c.spared = r, spared
+		c.prepared, c.spared = r, spared
 	}
-	c.dropRehearsals(func(other *rehearsal) bool { return other == r })
-	rehearsedSteps.Inc()
+	c.dropPreparations(func(other *preparation) bool { return other == r })
+	preparedSteps.Inc()
 	return nil
 }
