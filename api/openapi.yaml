@@ -706,13 +706,14 @@ components:
         sync: {type: string, description: "Identifies the list, folder or URL from which spur sync pushed."}
         runner: {type: string, description: Identifies that sync's machine.}
         former: {type: boolean, description: The place now holds another repository.}
+        trusted: {type: boolean, description: "The admin's word that whatever is at the place is this repository. It is refused until an upgrade is finished."}
         remote_closed_ms: {type: integer, description: When a sync found that the remote needs a login.}
         host_closed_ms: {type: integer, description: When a sync heard the host call it private.}
         closed_epoch: {type: integer, description: The cluster's epoch when a sync last vouched for those two.}
         held: {type: string, description: The commit that it had when it was last emptied.}
         branch: {type: string, description: A hash of the indexed branch's name.}
         remote: {type: string, description: "A hash of the remote of the clone that was pushed, or of a plain folder's inode and birth."}
-        doubted: {type: string, description: The commit that it had when a sync saw a sign of a fork at its place. A sync that wasn't in step gives 12 digits of it. It is refused until an upgrade is finished.}
+        doubted: {type: string, description: The commit that it had when a sync saw a sign of a fork at its place. A sync that wasn't in step gives 12 digits of it.}
     Version: {type: string, description: "For If-Match. The ETag is this, in quotes."}
     Readers: {type: array, items: {type: string, pattern: "^(user|team):.+"}}
 

@@ -18,6 +18,9 @@ type Origin struct {
 	Runner string `json:"runner,omitempty"`
 	// Former says that the place now holds another repository than the one that was pushed.
 	Former bool `json:"former,omitzero"`
+	// Trusted is the admin's word that whatever is at Place is this repository, so its commits may reach readers
+	// without a host's confirmation. A token that can only push can neither set it nor take it to another place.
+	Trusted bool `json:"trusted,omitzero"`
 	Notes
 }
 

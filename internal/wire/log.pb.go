@@ -2165,7 +2165,9 @@ type Origin struct {
 	Branch         string                 `protobuf:"bytes,10,opt,name=branch,proto3" json:"branch,omitempty"`
 	Remote         string                 `protobuf:"bytes,11,opt,name=remote,proto3" json:"remote,omitempty"`
 	// Since format 6.
-	Doubted       string `protobuf:"bytes,12,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted string `protobuf:"bytes,12,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// Since format 7.
+	Trusted       bool `protobuf:"varint,13,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2282,6 +2284,13 @@ func (x *Origin) GetDoubted() string {
 		return x.Doubted
 	}
 	return ""
+}
+
+func (x *Origin) GetTrusted() bool {
+	if x != nil {
+		return x.Trusted
+	}
+	return false
 }
 
 // Readers lists principals: "user:NAME" or "team:NAME".
@@ -7158,7 +7167,7 @@ const file_log_proto_rawDesc = "" +
 	"\t_new_nameB\t\n" +
 	"\a_sourceB\n" +
 	"\n" +
-	"\b_web_url\"\xd9\x02\n" +
+	"\b_web_url\"\xf3\x02\n" +
 	"\x06Origin\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\tR\x06hostId\x12!\n" +
 	"\fhost_created\x18\x02 \x01(\x03R\vhostCreated\x12\x12\n" +
@@ -7172,7 +7181,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06branch\x18\n" +
 	" \x01(\tR\x06branch\x12\x16\n" +
 	"\x06remote\x18\v \x01(\tR\x06remote\x12\x18\n" +
-	"\adoubted\x18\f \x01(\tR\adoubted\")\n" +
+	"\adoubted\x18\f \x01(\tR\adoubted\x12\x18\n" +
+	"\atrusted\x18\r \x01(\bR\atrusted\")\n" +
 	"\aReaders\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +

@@ -14,9 +14,9 @@ import (
 
 const (
 	// LastRelease is the commit of the newest release. It must be in the clone's history.
-	LastRelease = "fed33ff0"
+	LastRelease = "5d20ddae"
 	// LastFormat is its cluster's format.
-	LastFormat = 5
+	LastFormat = 6
 )
 
 // LastBinary returns the path of LastRelease's spur.

@@ -35,7 +35,7 @@ func TestAPushTokenWritesNothingThatASyncTrusts(t *testing.T) {
 	for _, claim := range []string{
 		`"origin": {"place": "host/hr/pay", "host_id": "2"}`, `"origin": {"place": "host/hr/pay", "sync": "ab", "runner": "cd"}`,
 		`"origin": {"place": "ci", "remote_closed_ms": 1}`, `"origin": {"place": "ci", "host_closed_ms": 1}`, `"origin": {"place": "ci", "former": true}`,
-		`"origin": {"place": "ci", "doubted": "c1"}`,
+		`"origin": {"place": "ci", "doubted": "c1"}`, `"origin": {"place": "ci", "trusted": true}`,
 		`"source": "host/hr/pay (id 2)"`, `"source": "host/hr/pay (sync ab)"`,
 	} {
 		for _, repo := range []string{"o/mirrored", "o/plain"} {

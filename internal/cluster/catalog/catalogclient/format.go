@@ -3,23 +3,21 @@ package catalogclient
 import (
 	"context"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// checkIsUnderstood refuses a command of which a leader of an earlier release would carry out only a part.
+// trustFormat is the first format in which every catalog knows Origin.Trusted.
+const trustFormat = 7
+
+// checkIsUnderstood refuses a command that a catalog of the last release would fold differently.
 func (c *Client) checkIsUnderstood(ctx context.Context, cmd *wire.Command) error {
-	saysRefFate := cmd.GetAccept().GetDropRefs() || cmd.GetAccept().GetKeepRefs() || cmd.GetSetRepo().GetDropRefs()
-	notesDoubt := cmd.GetAccept().GetOrigin().GetDoubted() != "" || cmd.GetSetRepo().GetOrigin().GetDoubted() != ""
-	if !saysRefFate && !notesDoubt {
+	if !cmd.GetAccept().GetOrigin().GetTrusted() && !cmd.GetSetRepo().GetOrigin().GetTrusted() {
 		return nil
 	}
 	status, err := c.Status(ctx, &wire.Empty{})
-	if err != nil {
+	if err != nil || status.Format >= trustFormat {
 		return err
 	}
-	if notesDoubt {
-		return state.CheckKnowsDoubts(status.Format)
-	}
-	return state.CheckKnowsRefFate(status.Format)
+	return api.Errorf(api.CodeInvalidRequest, "Run 'spur upgrade finish'.", "until its upgrade is finished, this cluster can't record that a source is trusted")
 }

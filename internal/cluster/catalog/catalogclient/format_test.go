@@ -25,16 +25,14 @@ func (leaderOfFormat) Submit(context.Context, *wire.Command, ...grpc.CallOption)
 	return &wire.Result{}, nil
 }
 
-func TestAnEarlierLeaderIsSentNoDropOfRefs(t *testing.T) {
+func TestAnEarlierLeaderIsSentNoTrustedOrigin(t *testing.T) {
 	for _, cmd := range []*wire.Command{
-		{Kind: &wire.Command_Accept{Accept: &wire.Accept{DropRefs: true}}},
-		{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{DropRefs: true}}},
-		{Kind: &wire.Command_Accept{Accept: &wire.Accept{Origin: &wire.Origin{Doubted: "c1"}}}},
-		{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Origin: &wire.Origin{Doubted: "c1"}}}},
+		{Kind: &wire.Command_Accept{Accept: &wire.Accept{Origin: &wire.Origin{Trusted: true}}}},
+		{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Origin: &wire.Origin{Trusted: true}}}},
 	} {
-		_, err := NewFromStubs([]wire.CatalogClient{leaderOfFormat{format: 5}}, 0).Submit(t.Context(), cmd)
+		_, err := NewFromStubs([]wire.CatalogClient{leaderOfFormat{format: 6}}, 0).Submit(t.Context(), cmd)
 		require.True(t, api.HasCode(err, api.CodeInvalidRequest), err)
-		_, err = NewFromStubs([]wire.CatalogClient{leaderOfFormat{format: 6}}, 0).Submit(t.Context(), cmd)
+		_, err = NewFromStubs([]wire.CatalogClient{leaderOfFormat{format: 7}}, 0).Submit(t.Context(), cmd)
 		require.NoError(t, err)
 	}
 }

@@ -13,15 +13,6 @@ import (
 // refFateFormat is the first in which a command says what becomes of the refs.
 const refFateFormat = 6
 
-// CheckKnowsRefFate refuses drop_refs, and a push's keep_refs, in a cluster whose leader may not know it, and would then do the rest of the write.
-func CheckKnowsRefFate(format uint32) error {
-	if format >= refFateFormat {
-		return nil
-	}
-	return api.Errorf(api.CodeInvalidRequest, "Run 'spur upgrade finish', or first remove each ref with 'spur repo delete'.",
-		"until its upgrade is finished, this cluster can't keep or drop a repository's refs as its code is replaced")
-}
-
 // CheckRefFate refuses a command that would leave a repository with refs that may be of other code.
 // The leader asks this before the log, in any format. From refFateFormat, the fold asks again.
 func (v *View) CheckRefFate(cmd *wire.Command) *api.Error {

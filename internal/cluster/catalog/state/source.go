@@ -20,7 +20,7 @@ func OriginOf(s sourced) api.Origin {
 		return originOfText(s.GetSource())
 	}
 	return api.Origin{
-		Place: s.GetSource(), HostID: o.HostId, Created: o.HostCreated, Sync: o.Sync, Runner: o.Runner, Former: o.Former,
+		Place: s.GetSource(), HostID: o.HostId, Created: o.HostCreated, Sync: o.Sync, Runner: o.Runner, Former: o.Former, Trusted: o.Trusted,
 		Notes: api.Notes{
 			Closed: o.RemoteClosedMs, Private: o.HostClosedMs, Epoch: o.ClosedEpoch, Held: o.Held, Branch: o.Branch, Remote: o.Remote, Doubted: o.Doubted,
 		},
@@ -30,17 +30,9 @@ func OriginOf(s sourced) api.Origin {
 // EncodeOrigin returns all of an origin but its place, which is the command's source.
 func EncodeOrigin(o api.Origin) *wire.Origin {
 	return &wire.Origin{
-		HostId: o.HostID, HostCreated: o.Created, Sync: o.Sync, Runner: o.Runner, Former: o.Former, Doubted: o.Doubted,
+		HostId: o.HostID, HostCreated: o.Created, Sync: o.Sync, Runner: o.Runner, Former: o.Former, Trusted: o.Trusted, Doubted: o.Doubted,
 		RemoteClosedMs: o.Closed, HostClosedMs: o.Private, ClosedEpoch: o.Epoch, Held: o.Held, Branch: o.Branch, Remote: o.Remote,
 	}
-}
-
-// CheckKnowsDoubts refuses Origin.Doubted in a cluster where a catalog may not know it, and would fold later pushes differently.
-func CheckKnowsDoubts(format uint32) error {
-	if format >= 6 {
-		return nil
-	}
-	return api.Errorf(api.CodeInvalidRequest, "Run 'spur upgrade finish'.", `until its upgrade is finished, this cluster can't keep an origin's "doubted"`)
 }
 
 // CheckSource refuses a push that may not belong in a repository, which may be nil: one from
