@@ -1015,6 +1015,7 @@ components:
         commit: {type: string}
         base: {type: string, description: "The last acknowledged commit, or empty for none. A full push may leave it out."}
         full: {type: boolean, description: The lines are the whole tree.}
+        key: {type: string, description: "A random string. A token that can only push must give it again to repeat this push."}
         files: {type: integer, minimum: 0, description: The number of lines that follow.}
         source: {$ref: "#/components/schemas/Source"}
         origin: {$ref: "#/components/schemas/Origin"}

@@ -20,6 +20,9 @@ type PushHeader struct {
 	Full bool `json:"full"`
 	// Files counts the lines that follow, so that a cut-off body is refused.
 	Files int `json:"files"`
+	// Key is a random string, which is the same each time that this push is sent. A token that can only push
+	// can repeat no push but its own, and must then give that push's key, if it had one.
+	Key string `json:"key,omitempty"`
 	// Source says where the files come from, and is opaque to Spur. A repository without a
 	// source takes this one. One with another refuses the push, unless TakeOver is set.
 	Source string `json:"source,omitempty"`

@@ -78,12 +78,12 @@ const loopback = "http://127.0.0.1:7070"
 
 func onePush(base *string) client.Push {
 	return client.Push{
-		Header: api.PushHeader{Repo: "o/r", Commit: "c", Base: base, Full: true, Files: 1},
+		Header: api.PushHeader{Repo: "o/r", Commit: "c", Base: base, Full: true, Files: 1, Key: "k"},
 		Lines:  func(yield func(api.PushLine, error) bool) { yield(api.PushLine{Path: "a", Content: new("")}, nil) },
 	}
 }
 
-const onePushBody = `{"repo":"o/r","commit":"c","base":"","full":true,"files":1}` + "\n" + `{"path":"a","content":""}` + "\n"
+const onePushBody = `{"repo":"o/r","commit":"c","base":"","full":true,"files":1,"key":"k"}` + "\n" + `{"path":"a","content":""}` + "\n"
 
 func TestWaitsAsToldAndThenGivesUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // The clock is a fake one.
@@ -226,4 +226,18 @@ func TestAProxysOwn429IsWaitedFor(t *testing.T) {
 			require.Equal(t, 3*time.Second, time.Since(began))
 		})
 	}
+}
+
+func TestEachPushHasAKeyOfItsOwnThatItsRetriesShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, s := scripted(t, loopback, refuse(api.CodeRateLimited, "1"), ok)
+		push := onePush(new(""))
+		push.Header.Key = ""
+		require.NoError(t, errorOf(c.Push(t.Context(), push)))
+		require.NoError(t, errorOf(c.Push(t.Context(), push)))
+		require.Len(t, s.bodies, 3)
+		require.Regexp(t, `"key":"\w{26}"`, s.bodies[0])
+		require.Equal(t, s.bodies[0], s.bodies[1])
+		require.NotEqual(t, s.bodies[0], s.bodies[2])
+	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"iter"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json"
@@ -34,7 +36,8 @@ var (
 
 // Push is a commit to send.
 type Push struct {
-	// Header.Files must count what Lines yields.
+	// Header.Files must count what Lines yields. If Header.Key is empty, the push gets a random one.
+	// So set it if you may send the push again yourself, with a token that can only push.
 	Header api.PushHeader
 	// Lines is ranged over once for each attempt, and never after Client.Push
 	// returns. An error from it abandons the push, which then changes nothing.
@@ -49,6 +52,23 @@ type sourceError struct{ error }
 // Push streams a commit to the server, holding one line in memory at a time.
 // Once it returns without an error, the push is durable.
 func (c *Client) Push(ctx context.Context, push Push) (*api.PushResponse, error) {
+	if push.Header.Key == "" {
+		push.Header.Key = rand.Text()
+	}
+	answer, err := c.sendPush(ctx, push)
+	if isKeyUnknown(err) {
+		push.Header.Key = ""
+		return c.sendPush(ctx, push)
+	}
+	return answer, err
+}
+
+// isKeyUnknown reports how a gateway of the last release refuses a header with a key. It serves beside this one during an upgrade.
+func isKeyUnknown(err error) bool {
+	return api.HasCode(err, api.CodeInvalidRequest) && strings.Contains(err.Error(), `unknown object member name "key"`)
+}
+
+func (c *Client) sendPush(ctx context.Context, push Push) (*api.PushResponse, error) {
 	req := request{
 		method:   http.MethodPost,
 		path:     "push",

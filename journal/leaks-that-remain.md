@@ -36,6 +36,8 @@ On a shard of a few thousand files it cost nothing that we could measure: 172 to
 
 ## A push token confirms a guess at a whole push
 
+This argument was wrong, and the leak [is closed](bugs/a-push-token-confirmed-its-first-guesses.md).
+
 A repeated push must get 200, so that a lost answer can be retried. The same commit with other files must get 400, or a push would be acknowledged and lost. That difference is the confirmation, so no design keeps both promises and hides it.
 A bound of no guesses was built and run: it refused a token's true repeat, in `TestAPushTokenNamesWhatItHasSentAndRepeatsItsPushes`.
 So the guesses are [bounded](bugs/a-push-token-guessed-without-end.md) instead. Answering only the token that sent the push would break a retry after a rotation, and a stolen token is usually that very one. [The room for files](bugs/the-room-for-files-confirmed-a-guess.md) is alike: a full cluster must say so.

@@ -5,13 +5,20 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"slices"
 
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
+// These parts of a digest are short, since every repository's row has two digests.
+const (
+	attributeBytes = 8
+	markBytes      = 8
+)
+
 // digester makes a push's digest, which doesn't depend on the order of its lines or on how their content was given.
-// That is a byte that says whether the push is full, a hash of its attributes, and a hash of its paths and contents.
-// Earlier releases stored digests without the second part.
+// It is a byte that says whether the push is full, a hash of its attributes, its pusher's mark, and a hash of its paths and contents.
+// The admin's pushes have no mark, and earlier releases stored digests without the two middle parts.
 type digester struct {
 	attributes, contents hash.Hash
 	record               []byte
@@ -27,11 +34,38 @@ func (d *digester) add(e tree.Entry) {
 	d.attributes.Write(d.record)
 }
 
-func (d *digester) sum(full bool) []byte {
-	const attributeBytes = 8 // Every repository's row has two digests.
-	digest := append([]byte{byte(count(full))}, d.attributes.Sum(nil)[:attributeBytes]...)
-	return d.contents.Sum(digest)
+func (d *digester) sum(full bool, mark []byte) []byte {
+	return slices.Concat([]byte{byte(count(full))}, d.attributes.Sum(nil)[:attributeBytes], mark, d.contents.Sum(nil))
 }
+
+// mark identifies a token that can only push, together with the key that it gave a push. It is nil for the admin.
+//
+// The catalog compares whole digests when a push has been overtaken by one of the same commit. So the mark also
+// keeps a token from testing a guess by stalling its upload until the true push has landed.
+func (s Sender) mark(key string) []byte {
+	if s.Owners == nil {
+		return nil
+	}
+	sum := sha256.Sum256(slices.Concat(s.TokenHash, []byte(key)))
+	return sum[:markBytes]
+}
+
+// mayRepeat reports whether a sender may learn if its files are those of the push with a stored digest.
+// A token that can only push must have made that push, and must give its key if it had one.
+func (s Sender) mayRepeat(stored []byte, key string) bool {
+	if s.Owners == nil {
+		return true
+	}
+	const markStart = 1 + attributeBytes
+	if len(stored) != markStart+markBytes+sha256.Size {
+		return false
+	}
+	mark := stored[markStart:][:markBytes]
+	return bytes.Equal(mark, s.mark(key)) || bytes.Equal(mark, s.mark(""))
+}
+
+// isFull reports whether a digest is that of a full push, which listed every file.
+func isFull(digest []byte) bool { return bytes.HasPrefix(digest, []byte{1}) }
 
 // sameContents reports whether two pushes had the same paths and contents, whatever their attributes.
 func sameContents(stored, digest []byte) bool {

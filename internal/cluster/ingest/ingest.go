@@ -76,7 +76,6 @@ type Ingester struct {
 	lookups *sharedLookups
 	prover  *storeproof.Prover
 	budget  *budget
-	guesses *guesses
 }
 
 // New returns an Ingester.
@@ -88,7 +87,6 @@ func New(cfg Config) *Ingester {
 		cfg.AwaitSearches = context.Context.Err
 	}
 	in := &Ingester{cfg: cfg, budget: newBudget(cfg.AwaitIdle, cfg.AwaitSearches)}
-	in.guesses = newGuesses()
 	in.lookups = &sharedLookups{blobs: cfg.Blobs}
 	in.packers = &packers{self: cfg.Holder, dial: cfg.PackerAt, store: cfg.Store, isSlow: cfg.IsSlow, avoided: map[string]time.Time{}}
 	in.groups.leastInterval = in.packers.leastInterval

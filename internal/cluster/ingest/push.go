@@ -104,6 +104,9 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 	if header.Full && before.NeedsFullPush {
 		p.replaceAll()
 	}
+	if p.repeat && !p.changesNothing() && !p.sender.mayRepeat(last.Digest, header.Key) {
+		return nil, p.errNotItsPush()
+	}
 	return p, nil
 }
 
@@ -148,11 +151,7 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 		return nil, err
 	}
 	if p.repeat {
-		err := p.checkRepeat(commit.Digest)
-		if p.sender.Owners != nil && p.header.Files > 0 {
-			err = p.in.guesses.answer(acknowledgedPush{p.before.Repo.GetId(), p.last.GetNumber()}, err)
-		}
-		if err != nil {
+		if err := p.checkRepeat(commit.Digest); err != nil {
 			return nil, err
 		}
 		// It is logged, so that no write that was abandoned before it can land after it.
@@ -438,30 +437,10 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 		// The seed is random, so a retry succeeds. At 2 M files it happens to one push in millions, for each set of attributes in the tree.
 		err = fmt.Errorf("two files have the same fingerprint: %d adds and %d kept blobs, not %d and %d", p.adds, p.sameBlobs, adds, sameBlobs)
 	}
-	return digest.sum(p.header.Full), err
-}
-
-// checkRepeat lets a push name the last acknowledged commit only if it would leave every file as it is.
-func (p *push) checkRepeat(digest []byte) error {
-	sameLines := sameContents(p.last.Digest, digest)
-	// A token that can only push may compare a whole push, and not a file of its choice. See Owners.
-	comparesSome := p.base() == p.header.Commit && (p.sender.Owners == nil || p.header.Files == 0)
-	if p.adds+p.removes == 0 && (sameLines || p.header.Full || comparesSome) {
-		return nil
-	}
-	// Changes from an earlier commit can contradict the tree, but can't be shown to lead to it.
-	if !p.header.Full && p.base() != p.header.Commit && (p.adds+p.removes == 0 || p.sender.Owners != nil) {
-		return p.errOldBase()
-	}
-	return p.errOtherFiles()
+	return digest.sum(p.header.Full, p.sender.mark(p.header.Key)), err
 }
 
 func (p *push) errOldBase() error {
 	return api.Errorf(api.CodeBaseMismatch, "Send the changes from the last acknowledged commit, or a full push.",
 		"the base is %.80q, but the last acknowledged commit of %s is %q", p.base(), p.header.Repo, p.last.GetId())
-}
-
-func (p *push) errOtherFiles() error {
-	return api.Errorf(api.CodeInvalidRequest, "Give each new state of the tree its own commit.",
-		"%s is at commit %q already, with other files", p.header.Repo, p.header.Commit)
 }

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -64,22 +63,29 @@ func (p *push) refuseForTree(ctx context.Context, damage error) error {
 
 // checkSameFiles refuses a replacing push that gives the acknowledged commit other files,
 // as far as that can still be told. Attributes may differ, since no shard keeps the old ones.
+//
+// A token that can only push is held only to what it sent itself, since any other refusal would test its guess. It can replace every file anyway.
 func (p *push) checkSameFiles(ctx context.Context, digest []byte) error {
-	if p.header.Commit != p.last.GetId() {
+	if p.header.Commit != p.last.GetId() || !p.sender.mayRepeat(p.last.Digest, p.header.Key) {
 		return nil
 	}
-	err := pair(p.in.cfg.Trees.Open(p.last.Tree).Scan(ctx), p.changes.Sorted(ctx), func(old, next tree.Entry) error {
+	if p.sender.Owners == nil {
+		err := p.compareWithTree(ctx)
+		if !p.isTreesFault(ctx, err) {
+			return err
+		}
+	}
+	if isFull(p.last.Digest) && !sameContents(p.last.Digest, digest) {
+		return p.errOtherFiles()
+	}
+	return nil
+}
+
+func (p *push) compareWithTree(ctx context.Context) error {
+	return pair(p.in.cfg.Trees.Open(p.last.Tree).Scan(ctx), p.changes.Sorted(ctx), func(old, next tree.Entry) error {
 		if (old.Path == nil) != (next.Path == nil || next.Deleted) || old.Blob != next.Blob {
 			return p.errOtherFiles()
 		}
 		return nil
 	})
-	if !p.isTreesFault(ctx, err) {
-		return err
-	}
-	// A digest's first byte says whether its push was full, and so listed every file.
-	if bytes.HasPrefix(p.last.Digest, digest[:1]) && !sameContents(p.last.Digest, digest) {
-		return p.errOtherFiles()
-	}
-	return nil
 }
