@@ -3,7 +3,11 @@
 Each page tells of one bug: how it showed, its cause, the fix, its test and what the fix cost.
 A page describes the code of its time. [The decisions](../README.md) say which designs are current.
 
-## Since fed33ff0
+## Since 5d20ddae
+
+- [A push token confirmed its first twenty guesses](a-push-token-confirmed-its-first-guesses.md)
+
+## From fed33ff0 to 5d20ddae
 
 - [A rename made a stale mirror fresh](a-rename-made-a-stale-mirror-fresh.md)
 - [A repeated webhook stopped another repository's mirror](a-repeated-webhook-stopped-a-mirror.md)

@@ -16,15 +16,13 @@ var (
 )
 
 func TestTheKnownIssuesAreThoseOfTheMarkedTests(t *testing.T) {
-	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	var listed []string
-	for _, match := range namedTest.FindAllStringSubmatch(section, -1) {
+	for _, match := range namedTest.FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
 		listed = append(listed, match[1])
 	}
 	marked := markedTests(t)
-	assert.Subset(t, listed, marked, "a marked test has no known issue in the README")
-	assert.Subset(t, marked, listed, "a known issue in the README has no marked test")
+	assert.Subset(t, listed, marked, "a marked test is not among the known issues")
+	assert.Subset(t, marked, listed, "a known issue has no marked test")
 }
 
 // markedTests returns the names of the tests that are expected to fail, in whole or in part.
