@@ -24,6 +24,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/base/wait"
 )
 
@@ -66,6 +67,9 @@ type Client struct {
 // New checks the configuration. It makes no connection.
 func New(config Config) (*Client, error) {
 	server, err := url.Parse(strings.TrimRight(config.Server, "/"))
+	if secret.HasMalformedLogin(config.Server) {
+		return nil, errors.New("the server's URL has a malformed login; " + secret.EscapeHint)
+	}
 	if err != nil || (server.Scheme != "http" && server.Scheme != "https") || server.Host == "" {
 		return nil, fmt.Errorf("the server %q is not a URL such as http://127.0.0.1:7070", config.Server)
 	}

@@ -10,12 +10,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/base/terminal"
 )
 
@@ -110,7 +113,8 @@ func outputError(err error) error {
 
 func report(cmd *cobra.Command, err error) {
 	stderr := cmd.ErrOrStderr()
-	notef(stderr, "%v", err)
+	// Any argument or variable may be a URL with a password, and any error may repeat it.
+	notef(stderr, "%s", secret.HideLogins(err.Error(), slices.Concat(os.Args, os.Environ())))
 	refusal, ok := errors.AsType[*api.Error](err)
 	if ok && refusal.Hint != "" {
 		notef(stderr, "%s", refusal.Hint)

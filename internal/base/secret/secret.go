@@ -1,7 +1,7 @@
 // Package secret reads files of tokens, secrets and keys, however an editor
 // saved them: with CRLF, and with a UTF-8 or UTF-16 byte-order mark.
 //
-// No error repeats a file's content.
+// No error repeats a file's content. The package also keeps the logins of URLs out of messages.
 package secret
 
 import (

@@ -16,6 +16,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/secret"
 )
 
 // clockSkew is how far the code host's clock may be from ours.
@@ -40,6 +41,8 @@ func (cfg JWTConfig) Check() error {
 	switch {
 	case cfg.Issuer == "" || cfg.Audience == "":
 		return errors.New("a JWKS URL needs an issuer and an audience, or a JWT made for any other service would pass")
+	case secret.HasMalformedLogin(cfg.KeysURL):
+		return errors.New("the JWKS URL has a malformed login; " + secret.EscapeHint)
 	case !private(cfg.KeysURL):
 		return fmt.Errorf("the JWKS URL %q must be https, or http on loopback", cfg.KeysURL)
 	case !slices.Contains(userClaims, cfg.UserClaim):

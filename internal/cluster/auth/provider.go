@@ -54,7 +54,7 @@ func (cfg ProviderConfig) Check() error {
 	switch {
 	case !slices.Contains([]string{Gitea, GitHub, GitLab, OIDC}, cfg.Kind):
 		return fmt.Errorf("--sign-in is %q, but must be gitea, github, gitlab or oidc", cfg.Kind)
-	case err != nil || u.User != nil || u.RawQuery != "" || u.Fragment != "":
+	case err != nil || strings.Contains(cfg.URL, "@") || u.RawQuery != "" || u.Fragment != "":
 		// It isn't shown, since it may hold a password.
 		return errors.New("--sign-in-url must be the provider's plain address, such as https://git.example.com")
 	case u.Host == "" || !private(cfg.URL):

@@ -47,6 +47,9 @@ type S3Config struct {
 
 // OpenS3 opens an existing bucket, without waiting for it. It goes through the proxy that the environment names, if any.
 func OpenS3(config S3Config) (Store, error) {
+	if strings.ContainsAny(config.Bucket, ":@") {
+		return nil, errors.New("a bucket's URL can't hold keys; give them in the environment")
+	}
 	if err := s3utils.CheckValidBucketName(config.Bucket); err != nil {
 		return nil, fmt.Errorf("bucket %q: %w", config.Bucket, err)
 	}

@@ -137,7 +137,7 @@ func splitAddress(kind Kind, address string) (root url.URL, name string, err err
 	if err != nil || u.Host == "" || (u.Scheme != "https" && u.Scheme != "http") || u.RawQuery != "" || u.Fragment != "" {
 		return root, "", invalid
 	}
-	if u.User != nil {
+	if strings.Contains(address, "@") {
 		return root, "", errors.New("an organisation's URL can't hold a login; put the token in --host-token-file")
 	}
 	parts := strings.FieldsFunc(u.Path, func(c rune) bool { return c == '/' })

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -32,8 +33,7 @@ type remote struct {
 var scpLike = regexp.MustCompile(`^(?:([\w.-]+)@)?(\w[\w.-]*):([^:@\s]+)$`)
 
 // errNotURL doesn't repeat the text, which may hold a password.
-var errNotURL = errors.New("expected a git URL, such as https://host/owner/name.git, git@host:owner/name.git or /srv/git/name.git; " +
-	"in a password, write / ? # and % as %2F %3F %23 and %25")
+var errNotURL = errors.New("expected a git URL, such as https://host/owner/name.git, git@host:owner/name.git or /srv/git/name.git; " + secret.EscapeHint)
 
 func parseRemote(text string) (remote, error) {
 	r := remote{url: text}

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
@@ -86,7 +87,8 @@ func newSource(ctx context.Context, arg string, config Config) (*source, error) 
 	default:
 		r, err := parseRemote(arg)
 		if err != nil {
-			s.list = failing(err) // It may be an absent list all the same.
+			s.label = secret.WithoutLogin(arg)
+			s.list = failing(fmt.Errorf("%s is no file or folder: %w", s.label, err))
 			break
 		}
 		s.label, s.single, s.list = r.url, true, only(target{name: r.name(), remote: r})
