@@ -17,16 +17,16 @@ import (
 
 func widthCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "width", Short: "Start a cluster of many shard processes on this machine, and measure it under traffic"}
-	cmd.AddCommand(realWidthCommand(), standInsCommand())
+	cmd.AddCommand(realWidthCommand(), standInsCommand(), machinesCommand())
 	return cmd
 }
 
 // onTrial gives a command the flags of a trial, and runs it in a temporary folder.
-func onTrial(cmd *cobra.Command, processes int, run func(cmd *cobra.Command, t *width.Trial, args []string) error) *cobra.Command {
+func onTrial(cmd *cobra.Command, shards, processes int, run func(cmd *cobra.Command, t *width.Trial, args []string) error) *cobra.Command {
 	t := &width.Trial{Traffic: load.Peak}
 	rateFlags(cmd, &t.Traffic)
 	flags := cmd.Flags()
-	flags.IntVar(&t.Shards, "shards", 2000, "how many shards")
+	flags.IntVar(&t.Shards, "shards", shards, "how many shards")
 	flags.IntVar(&t.Processes, "processes", processes, "how many shard processes")
 	flags.DurationVar(&t.Traffic.Duration, "duration", 15*time.Second, "the length of each phase")
 	flags.Float64Var(&t.Traffic.WeakShare, "weak", 0, "add this share of weak regexes from many users, such as 0.05")
@@ -52,7 +52,7 @@ func realWidthCommand() *cobra.Command {
 		Short: "Measure a spur up of many processes: idle, with searches, and with writes too",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	return onTrial(cmd, 64, func(cmd *cobra.Command, t *width.Trial, upFlags []string) error {
+	return onTrial(cmd, 2000, 64, func(cmd *cobra.Command, t *width.Trial, upFlags []string) error {
 		return width.Real(cmd.Context(), t, upFlags)
 	})
 }
@@ -71,8 +71,28 @@ func standInsCommand() *cobra.Command {
 	flags.IntVar(&shape.GatewayCores, "gateway-cores", shape.GatewayCores, "the cores that each has to itself")
 	flags.DurationVar(&shape.PacketCost, "packet-cost", shape.PacketCost, "what each packet takes of those cores")
 	flags.StringVar(&shape.Fault, "fault", "", "one of "+strings.Join(width.Faults(), ", "))
-	return onTrial(cmd, 1000, func(cmd *cobra.Command, t *width.Trial, _ []string) error {
+	return onTrial(cmd, 2000, 1000, func(cmd *cobra.Command, t *width.Trial, _ []string) error {
 		return width.StandIns(cmd.Context(), t, shape)
+	})
+}
+
+func machinesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "machines SPUR",
+		Short: "Measure real gateways and stand-ins on simulated machines: at the peak, in overload, and through the loss of a zone",
+		Long: "Measure real gateways and stand-ins on simulated machines, which differ in speed, stall, and pay for each packet.\n" +
+			"SPUR must be of this release or the one before. The defaults need 32 idle cores.",
+		Args: cobra.ExactArgs(1),
+	}
+	site := width.TestSite
+	flags := cmd.Flags()
+	flags.IntVar(&site.Gateways, "gateways", site.Gateways, "how many gateways")
+	flags.IntVar(&site.PerMachine, "per-machine", site.PerMachine, "the shard processes of a machine, which has a core for every two, and at least one")
+	flags.DurationVar(&site.PacketCost, "packet-cost", site.PacketCost, "how long each packet holds up a gateway")
+	flags.StringSliceVar(&site.Scenes, "scenes", site.Scenes, "what to play, in this order")
+	flags.Float64SliceVar(&site.Ramp, "ramp", site.Ramp, "the searches a second in each step of the ramp")
+	return onTrial(cmd, 2016, 1008, func(cmd *cobra.Command, t *width.Trial, _ []string) error {
+		return width.Machines(cmd.Context(), t, site)
 	})
 }
 

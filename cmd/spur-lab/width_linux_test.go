@@ -31,4 +31,5 @@ func TestTrialsOfWidthAnswerAndCheckSearches(t *testing.T) {
 	}
 	require.Regexp(t, `(?m)^with writes +[1-9]`, trial("real", "--processes 2"))
 	require.Regexp(t, `(?m)^machine-dead +[1-9]`, trial("stand-ins", "--processes 16 --gateways 1 --gateway-cores 1 --fault machine-dead"))
+	require.Regexp(t, `(?ms)^peak +[1-9].*^ramp to 60 +[1-9].*^zone back`, trial("machines", "--processes 12 --per-machine 2 --gateways 3 --ramp 60"))
 }

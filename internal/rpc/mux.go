@@ -92,8 +92,13 @@ type socket struct {
 	way io.ReadWriter
 }
 
-func quietly(raw net.Conn) (*socket, error) {
-	way, err := quiet.Over(raw.(quiet.Conn))
+// quietly leaves a connection as it is if it has no descriptor.
+func quietly(raw net.Conn) (net.Conn, error) {
+	descriptor, hasOne := raw.(quiet.Conn)
+	if !hasOne {
+		return raw, nil
+	}
+	way, err := quiet.Over(descriptor)
 	return &socket{Conn: raw, way: way}, err
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,8 +33,6 @@ type follower struct {
 	// feeders is in order of preference, and failed says when each last failed.
 	feeders []string
 	failed  map[string]time.Time
-	epoch   atomic.Uint64
-	ticked  wait.Signal
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -86,21 +83,28 @@ func (f *follower) follow(ctx context.Context, address string) error {
 
 func (f *follower) takeTicks(ctx context.Context, client wire.FeederClient, shards []uint32) error {
 	open := func(ctx context.Context) (grpc.ServerStreamingClient[wire.Tick], error) {
-		return client.Follow(ctx, &wire.FollowRequest{After: f.epoch.Load(), Shards: shards})
+		return client.Follow(ctx, &wire.FollowRequest{After: f.applied.epoch.Load(), Shards: shards})
 	}
 	return rpc.Listen(ctx, feeder.Silence, open, func(tick *wire.Tick) error {
-		if len(tick.Updates) > 0 {
-			f.epoch.Store(tick.Updates[len(tick.Updates)-1].Epoch)
-			f.ticked.Fire()
+		if len(tick.Updates) == 0 {
+			return nil
 		}
+		if f.machine != nil && len(tick.Updates) >= farBehind {
+			return f.catchUp(ctx, client, tick, shards)
+		}
+		if f.machine != nil {
+			done, _ := f.machine.Book(2*PacketCost + time.Duration(len(tick.Slices))*sliceWork)
+			sleepUntil(done)
+		}
+		f.applied.advance(tick.Updates[len(tick.Updates)-1].Epoch)
 		return nil
 	})
 }
 
 func (f *follower) report(ctx context.Context, send func(*wire.NodeReport) error) {
 	for ctx.Err() == nil {
-		ticked := f.ticked.Next()
-		assignment, epoch := f.assignment.Load(), f.epoch.Load()
+		ticked := f.applied.moved.Next()
+		assignment, epoch := f.assignment.Load(), f.applied.epoch.Load()
 		report := &wire.NodeReport{Node: f.self, History: assignment.GetCluster().History()}
 		for _, shard := range assignment.GetShards() {
 			report.Replicas = append(report.Replicas, &wire.ReplicaReport{Shard: shard, Received: epoch, Applied: epoch})

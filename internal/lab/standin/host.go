@@ -21,6 +21,8 @@ type Host struct {
 	Nodes      []*wire.Node
 	// Gateways are the addresses at which they feed shard processes.
 	Gateways []string
+	// Hardware has the machines by name. Stand-ins on any other share no cores, and pay nothing for packets.
+	Hardware map[string]Hardware
 }
 
 // Run serves until ctx ends, or a port can't be had.
@@ -39,6 +41,10 @@ func (h Host) Run(ctx context.Context) error {
 		return err
 	}
 	defer stopProbe()
+	machines := map[string]*Machine{}
+	for name, hardware := range h.Hardware {
+		machines[name] = NewMachine(hardware)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range h.Nodes {
 		group.Go(func() error {
@@ -46,13 +52,16 @@ func (h Host) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			p, server, pool := &process{hits: hits, probe: &probe}, trust.NewServer(), trust.NewPool()
+			p, server, pool := &process{hits: hits, probe: &probe, machine: machines[node.Machine]}, trust.NewServer(), trust.NewPool()
 			defer pool.Close()
 			wire.RegisterShardsServer(server, p)
 			wire.RegisterTablesServer(server, p)
 			context.AfterFunc(ctx, server.Stop)
 			f := &follower{process: p, self: node, pool: pool, feeders: h.Gateways}
 			go f.run(ctx)
+			if p.machine != nil {
+				listener = machineListener{listener, p.machine}
+			}
 			return server.Serve(listener)
 		})
 	}

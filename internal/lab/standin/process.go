@@ -25,6 +25,9 @@ const (
 	meanStall  = 10 * time.Millisecond
 	// cores is what a stand-in says that it has. Eight share a machine of four.
 	cores = 0.5
+	// On a Machine, where packets are charged apart, a call has less work and a longer tail. A real process used 0.15 cores for 200 calls a second.
+	medianWorkOnMachine = 300 * time.Microsecond
+	workSigmaOnMachine  = 1.0
 )
 
 // hitCache holds the hits of recent queries by shard, for all stand-ins of one host.
@@ -39,6 +42,9 @@ type process struct {
 	probe *sched.Probe
 	// assignment is nil until the first placement.
 	assignment atomic.Pointer[wire.Assignment]
+	// machine is nil for a stand-in that has a steady core to itself, and is never behind the log.
+	machine *Machine
+	applied progress
 
 	mu sync.Mutex
 	// busyUntil is when it will have done the calls that have come, one after another.
@@ -47,17 +53,40 @@ type process struct {
 
 // work sleeps until a call's work would be done. It returns how long the call waited for earlier ones.
 func (p *process) work() (queued time.Duration) {
-	took := time.Duration(float64(medianWork) * math.Exp(workSigma*rand.NormFloat64()))
+	if p.machine != nil {
+		return Work(p.machine)
+	}
+	took := logNormal(medianWork, workSigma)
 	now := time.Now()
 	p.mu.Lock()
 	queued = max(0, p.busyUntil.Sub(now))
 	p.busyUntil = now.Add(queued + took)
 	p.mu.Unlock()
-	if rand.IntN(stallEvery) == 0 {
-		took += time.Duration(float64(meanStall) * rand.ExpFloat64())
-	}
-	time.Sleep(queued + took)
+	time.Sleep(queued + took + upkeepWait())
 	return queued
+}
+
+// Work sleeps until a machine would have done a call's work. It returns how long the call waited for a core.
+func Work(m *Machine) (queued time.Duration) {
+	done, queued := m.Book(logNormal(medianWorkOnMachine, workSigmaOnMachine))
+	sleepUntil(done.Add(upkeepWait()))
+	return queued
+}
+
+func logNormal(median time.Duration, sigma float64) time.Duration {
+	return time.Duration(float64(median) * math.Exp(sigma*rand.NormFloat64()))
+}
+
+func upkeepWait() time.Duration {
+	if rand.IntN(stallEvery) != 0 {
+		return 0
+	}
+	return time.Duration(float64(meanStall) * rand.ExpFloat64())
+}
+
+// hasReached reports whether it can answer at an epoch, after the short wait that a real process would make.
+func (p *process) hasReached(ctx context.Context, epoch uint64) bool {
+	return p.machine == nil || p.applied.reach(ctx, epoch)
 }
 
 func (p *process) hitsByShard(query string, cluster *wire.Cluster) map[uint32][]key {
@@ -79,9 +108,9 @@ func (p *process) hitsByShard(query string, cluster *wire.Cluster) map[uint32][]
 }
 
 // Search implements wire.ShardsServer.
-func (p *process) Search(_ context.Context, req *wire.SearchRequest) (*wire.Scans, error) {
+func (p *process) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans, error) {
 	assignment := p.assignment.Load()
-	if assignment == nil {
+	if assignment == nil || !p.hasReached(ctx, req.View.AccessEpoch) {
 		return &wire.Scans{}, nil
 	}
 	began := time.Now()
@@ -129,7 +158,10 @@ func scan(req *wire.SearchRequest, byShard map[uint32][]key) *wire.SearchRespons
 }
 
 // Fetch implements wire.ShardsServer.
-func (p *process) Fetch(_ context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
+func (p *process) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
+	if !p.hasReached(ctx, req.View.AccessEpoch) {
+		return &wire.FetchResponse{}, nil
+	}
 	p.work()
 	resp := &wire.FetchResponse{Answered: wire.ShardsOf(req.Wants)}
 	for _, want := range req.Wants {
@@ -141,7 +173,10 @@ func (p *process) Fetch(_ context.Context, req *wire.FetchRequest) (*wire.FetchR
 }
 
 // Lookup implements wire.ShardsServer. It finds no blob, so pushes send all of their content.
-func (p *process) Lookup(_ context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
+func (p *process) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
+	if len(req.Wants) > 0 && !p.hasReached(ctx, req.Epoch) {
+		return &wire.LookupResponse{}, nil
+	}
 	return &wire.LookupResponse{Answered: wire.ShardsOf(req.Wants)}, nil
 }
 

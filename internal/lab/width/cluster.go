@@ -52,14 +52,19 @@ const ChildCommand = "width-child"
 type Child struct {
 	Host    *standin.Host
 	Network *Network
+	Tenant  *Tenant
 }
 
 // Run returns when ctx ends.
 func (c Child) Run(ctx context.Context) error {
-	if c.Host != nil {
+	switch {
+	case c.Host != nil:
 		return c.Host.Run(ctx)
+	case c.Tenant != nil:
+		return c.Tenant.Run(ctx)
+	default:
+		return c.Network.Run(ctx)
 	}
-	return c.Network.Run(ctx)
 }
 
 // cluster is the programs of a trial with stand-ins. Nothing restarts one.
@@ -85,7 +90,6 @@ func newCluster(t *Trial, shape Shape) (*cluster, error) {
 	return c, errors.Join(
 		os.WriteFile(c.path("secret"), []byte(rpc.NewSecret()), 0o600),
 		os.WriteFile(c.path("admin-token"), []byte(c.adminToken), 0o600),
-		c.divideCores(),
 	)
 }
 
@@ -186,17 +190,20 @@ func (c *cluster) startCatalogs() {
 
 func (c *cluster) startGateways(ctx context.Context) {
 	for i, cores := range c.cores {
-		p := c.newProcess(roleGateway, i, gatewayPort)
-		listen, http := p.Addr, c.address(httpPort+i)
-		p.URL = "http://" + http
-		if c.Fault == gatewayCut && i == c.Gateways-1 {
-			p.Addr = c.startCuttable(ctx, listen)
-		}
 		// It yields to the network on its cores, as a program does to the kernel.
-		pinned := []string{"taskset", "--cpu-list", strings.Join(cores, ","), "nice"}
-		c.start(p, nil, append(pinned, c.spur(p, "--listen", listen, "--http", http, "--store", c.path("store"),
-			"--admin-token-file", c.path("admin-token"), "--catalogs", strings.Join(c.addresses(roleCatalog), ","))...)...)
+		c.startGateway(ctx, i, "taskset", "--cpu-list", strings.Join(cores, ","), "nice")
 	}
+}
+
+func (c *cluster) startGateway(ctx context.Context, index int, wrapper ...string) {
+	p := c.newProcess(roleGateway, index, gatewayPort)
+	listen, http := p.Addr, c.address(httpPort+index)
+	p.URL = "http://" + http
+	if c.Fault == gatewayCut && index == c.Gateways-1 {
+		p.Addr = c.startCuttable(ctx, listen)
+	}
+	c.start(p, nil, append(wrapper, c.spur(p, "--listen", listen, "--http", http, "--store", c.path("store"),
+		"--admin-token-file", c.path("admin-token"), "--catalogs", strings.Join(c.addresses(roleCatalog), ","))...)...)
 }
 
 // startCuttable returns the address that leads to a gateway's, until ctx ends.
@@ -213,7 +220,7 @@ func (c *cluster) startCuttable(ctx context.Context, target string) string {
 }
 
 func (c *cluster) startNetwork() {
-	for i, gateway := range c.withRole(roleGateway) {
+	for i, gateway := range c.withRole(roleGateway)[:len(c.cores)] {
 		network := &Network{PID: gateway.PID, Charge: c.PacketCost / time.Duration(c.GatewayCores)}
 		for _, core := range c.cores[i] {
 			c.startChild(local.Process{Role: roleNetwork, Name: roleNetwork + core}, Child{Network: network}, "taskset", "--cpu-list", core)

@@ -168,11 +168,7 @@ func stallEach(ctx context.Context, programs []local.Process, length, meanGap ti
 // stall stops a program for some time, again and again, with random gaps of some mean.
 func stall(ctx context.Context, p local.Process, length, meanGap time.Duration) error {
 	for wait.Sleep(ctx, rand.N(2*meanGap)) {
-		if err := p.Pause(); err != nil {
-			return err
-		}
-		time.Sleep(length)
-		if err := p.Resume(); err != nil {
+		if err := pause(p, length); err != nil {
 			return err
 		}
 	}

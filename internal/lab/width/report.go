@@ -2,7 +2,7 @@
 //
 // Real runs real processes, of which a machine holds about a hundred. StandIns runs real gateways and
 // catalogs with a thousand stand-ins, and charges the gateways for their packets as a real network does.
-// Both play the traffic of package load, and check every answer. They need Linux.
+// Machines also gives them uneven machines that stall, in three zones. All play the traffic of package load, and check every answer. They need Linux.
 package width
 
 import (
@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/lab/corpus"
@@ -54,6 +56,8 @@ type phase struct {
 type reading struct {
 	cpu            map[string]time.Duration // by role
 	gatewayPackets float64
+	// hostBusy is the time of all of this machine's cores, without that in which they were idle.
+	hostBusy float64
 }
 
 // meter keeps each process's last reading, so that one which has ended still counts.
@@ -64,7 +68,7 @@ type meter struct {
 }
 
 func (m *meter) read() reading {
-	r := reading{cpu: map[string]time.Duration{}}
+	r := reading{cpu: map[string]time.Duration{}, hostBusy: hostBusySeconds()}
 	for _, p := range m.processes {
 		usage, _ := p.Usage()
 		packets, _ := countPackets(p.PID)
@@ -77,6 +81,14 @@ func (m *meter) read() reading {
 	return r
 }
 
+// hostBusySeconds returns zero if /proc doesn't say.
+func hostBusySeconds() float64 {
+	fs, _ := procfs.NewDefaultFS()
+	stat, _ := fs.Stat()
+	all := stat.CPUTotal
+	return all.User + all.Nice + all.System + all.IRQ + all.SoftIRQ + all.Steal
+}
+
 // The roles whose cores a row shows.
 const (
 	roleGateway = "gateway"
@@ -85,11 +97,11 @@ const (
 	roleShard   = "shard"
 )
 
-const rowFormat = "%-16s %7s %7s %7s %9s %9s %9s %9s %9s %9s %9s %9s %7s\n"
+const rowFormat = "%-16s %7s %7s %7s %9s %9s %9s %9s %9s %9s %9s %9s %7s %5s\n"
 
 func (t *Trial) printHeading() {
 	fmt.Fprintf(t.Out, "%-16s %-43s %-19s %-9s %s\n", "", "searches", "pushes' p99, ms", "gateways'", "cores of")
-	fmt.Fprintf(t.Out, rowFormat, "phase", "good/s", "p50 ms", "p99 ms", "given up", "with gaps", "accepted", "visible", "packets/s", "gateways", "network", "catalogs", "shards")
+	fmt.Fprintf(t.Out, rowFormat, "phase", "good/s", "p50 ms", "p99 ms", "given up", "with gaps", "accepted", "visible", "packets/s", "gateways", "network", "catalogs", "shards", "host")
 }
 
 // play plays traffic without a break through some phases, and prints their rows. A wrong answer is an error.
@@ -134,7 +146,7 @@ func (t *Trial) printRow(p phase, samples []load.Sample, before, after reading) 
 	cores := func(role string) string { return perSecond((after.cpu[role] - before.cpu[role]).Seconds()) }
 	fmt.Fprintf(t.Out, rowFormat, p.name, perSecond(float64(searches.Count()-searches.Bad)), load.Number(searches.MS(0.5)), p99(load.ClassOrdinary),
 		percent(searches.Bad), percent(len(withGaps)), p99(load.ClassAcknowledged), p99(load.ClassSearchable),
-		perSecond(after.gatewayPackets-before.gatewayPackets), cores(roleGateway), cores(roleNetwork), cores(roleCatalog), cores(roleShard))
+		perSecond(after.gatewayPackets-before.gatewayPackets), cores(roleGateway), cores(roleNetwork), cores(roleCatalog), cores(roleShard), perSecond(after.hostBusy-before.hostBusy))
 	if searches.Bad > 0 {
 		fmt.Fprintf(t.Out, "  %s; p99 of those given up %s ms\n", load.Reasons(samples, load.ClassOrdinary), load.Number(searches.BadMS(0.99)))
 	}

@@ -33,10 +33,11 @@ const (
 	setupTime = 5 * time.Minute
 	// warmUp opens the links, and has the gateways learn the callers' tokens.
 	warmUp = 4 * time.Second
+
+	mostGateways, mostProcesses = 256, 10_000
 )
 
 func (s Shape) validate(t *Trial) error {
-	const mostGateways, mostProcesses = 256, 10_000
 	switch {
 	case s.Gateways < 1 || s.Gateways > mostGateways || s.GatewayCores < 1:
 		return fmt.Errorf("there must be 1 to %d gateways, with at least one core each", mostGateways)
@@ -57,6 +58,9 @@ func StandIns(ctx context.Context, t *Trial, shape Shape) error {
 	}
 	c, err := newCluster(t, shape)
 	if err != nil {
+		return err
+	}
+	if err := c.divideCores(); err != nil {
 		return err
 	}
 	defer c.stop()

@@ -1,0 +1,220 @@
+package width
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/lab/load"
+	"github.com/spur-search/spur/internal/lab/local"
+	"github.com/spur-search/spur/internal/lab/stages"
+	"github.com/spur-search/spur/internal/lab/standin"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	zones = 3
+	// These bound a program's threads, which would otherwise be as many as this machine's cores.
+	gatewayThreads, zoneThreads = 3, 6
+)
+
+// Site is a cluster on simulated machines, and what is played on it.
+type Site struct {
+	Gateways int
+	// PerMachine is how many shard processes share a machine.
+	PerMachine int
+	// PacketCost is how long each packet holds up a gateway.
+	PacketCost time.Duration
+	Scenes     []string
+	// Ramp has the searches a second in each step of that scene.
+	Ramp []float64
+}
+
+// TestSite is fitted to a run on 165 virtual machines. See journal/simulated-machines.md.
+var TestSite = Site{Gateways: 15, PerMachine: 8, PacketCost: 28 * time.Microsecond, Scenes: []string{"peak", "ramp", "zone"}, Ramp: []float64{700, 1240}}
+
+var scenes = map[string]func(*site, context.Context, *load.Player) error{
+	"peak": (*site).playPeak,
+	"ramp": (*site).playRamp,
+	"zone": (*site).playZoneLoss,
+}
+
+func (s Site) validate(t *Trial) error {
+	for _, scene := range s.Scenes {
+		if scenes[scene] == nil {
+			return fmt.Errorf("there is no scene %q; choose among %q", scene, slices.Sorted(maps.Keys(scenes)))
+		}
+	}
+	switch {
+	case s.Gateways < zones || s.Gateways > mostGateways:
+		return fmt.Errorf("there must be %d to %d gateways", zones, mostGateways)
+	case s.PerMachine < 1 || t.Processes < 1 || t.Processes > mostProcesses || t.Processes%(zones*s.PerMachine) != 0:
+		return fmt.Errorf("the processes must fill the same number of machines in each of %d zones, and be at most %d", zones, mostProcesses)
+	}
+	return nil
+}
+
+// site is the programs of a Site.
+type site struct {
+	Site
+	cluster *cluster
+	// lastZone has the programs that a zone's loss stops.
+	lastZone []local.Process
+}
+
+// Machines measures real gateways and catalogs, and stand-ins, on simulated machines in three zones.
+func Machines(ctx context.Context, t *Trial, config Site) error {
+	if err := config.validate(t); err != nil {
+		return err
+	}
+	c, err := newCluster(t, Shape{Gateways: config.Gateways})
+	if err != nil {
+		return err
+	}
+	defer c.stop()
+	s := &site{Site: config, cluster: c}
+	c.startCatalogs()
+	for i := range s.Gateways {
+		c.startGateway(ctx, i, "env", fmt.Sprint("GOMAXPROCS=", gatewayThreads), "nice")
+	}
+	s.startZones()
+	gateways, err := c.connect(c.withRole(roleGateway))
+	if err != nil {
+		return err
+	}
+	defer gateways.Close()
+	player, _, err := c.prepare(ctx, gateways)
+	if err != nil {
+		return err
+	}
+	if err := s.startTenants(ctx); err != nil {
+		return err
+	}
+	t.printHeading()
+	for _, scene := range s.Scenes {
+		if err := scenes[scene](s, ctx, player); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startZones starts a program for the stand-ins of each zone.
+func (s *site) startZones() {
+	c := s.cluster
+	pool := standin.Pool(c.Processes/s.PerMachine, max(1, s.PerMachine/2), c.Corpus.Seed)
+	var hosts [zones]standin.Host
+	for i, hardware := range pool {
+		zone, machine := i*zones/len(pool), fmt.Sprintf("machine%04d", i)
+		host := &hosts[zone]
+		if host.Hardware == nil {
+			*host = standin.Host{SecretFile: c.path("secret"), Gateways: c.addresses(roleGateway), Hardware: map[string]standin.Hardware{}}
+		}
+		host.Hardware[machine] = hardware
+		for j := range s.PerMachine {
+			number := i*s.PerMachine + j
+			host.Nodes = append(host.Nodes, &wire.Node{
+				Name: fmt.Sprintf("shard%04d", number), Machine: machine, Zone: fmt.Sprint("zone", zone), Address: c.address(standInPort + number),
+			})
+		}
+	}
+	for _, host := range hosts {
+		p := local.Process{Role: roleShard, Name: host.Nodes[0].Zone}
+		s.lastZone = []local.Process{c.startChild(p, Child{Host: &host}, "env", fmt.Sprint("GOMAXPROCS=", zoneThreads), "nice")}
+	}
+}
+
+// startTenants puts the gateways and catalogs on simulated machines. The last zone gets a third of the gateways, and the leader.
+func (s *site) startTenants(ctx context.Context) error {
+	c := s.cluster
+	leading, err := leader(ctx, c)
+	if err != nil {
+		return err
+	}
+	lost := append(c.withRole(roleGateway)[s.survivingGateways():], leading.Process)
+	for _, role := range []string{roleGateway, roleCatalog} {
+		programs := c.withRole(role)
+		for i, hardware := range standin.Pool(len(programs), 1, c.Corpus.Seed) {
+			tenant := &Tenant{Program: programs[i], Hardware: hardware, PacketCost: s.PacketCost}
+			started := c.startChild(local.Process{Role: roleNetwork, Name: "tenant-" + programs[i].Name}, Child{Tenant: tenant}, "env", "GOMAXPROCS=1")
+			if slices.Contains(lost, programs[i]) {
+				s.lastZone = append(s.lastZone, started)
+			}
+		}
+	}
+	s.lastZone = append(s.lastZone, lost...)
+	return c.err
+}
+
+func (s *site) survivingGateways() int { return s.Gateways - s.Gateways/zones }
+
+// playPeak also reports where the searches' time went.
+func (s *site) playPeak(ctx context.Context, player *load.Player) error {
+	c := s.cluster
+	var metrics []string
+	for _, p := range slices.Concat(c.withRole(roleGateway), c.withRole(roleCatalog)) {
+		metrics = append(metrics, p.Metrics)
+	}
+	var watching sync.WaitGroup
+	var unwatched error
+	watching.Go(func() { unwatched = stages.Report(ctx, c.Progress, metrics, c.Traffic.Duration, false) })
+	_, err := c.play(ctx, player, c.Traffic, c.processes, phase{"peak", c.Traffic.Duration})
+	watching.Wait()
+	return errors.Join(err, unwatched)
+}
+
+func (s *site) playRamp(ctx context.Context, player *load.Player) error {
+	c := s.cluster
+	traffic := c.Traffic
+	for _, searches := range s.Ramp {
+		traffic.Searches = searches
+		if _, err := c.play(ctx, player, traffic, c.processes, phase{fmt.Sprint("ramp to ", traffic.Searches), traffic.Duration / 2}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// playZoneLoss stops the last zone for one phase. Clients use only the other zones' gateways, so that no wait is a client's own.
+func (s *site) playZoneLoss(ctx context.Context, player *load.Player) error {
+	c, length := s.cluster, s.cluster.Traffic.Duration
+	survivors, err := c.connect(c.withRole(roleGateway)[:s.survivingGateways()])
+	if err != nil {
+		return err
+	}
+	defer survivors.Close()
+	all := player.Cluster
+	player.Cluster = survivors
+	defer func() { player.Cluster = all }()
+	var striking sync.WaitGroup
+	var failure error
+	striking.Go(func() { failure = s.loseZone(ctx, onset, length) })
+	// Requests that are due just before the loss are in flight when it comes.
+	_, err = c.play(ctx, player, c.Traffic, c.processes,
+		phase{"before the loss", onset - time.Second}, phase{"zone going", onset}, phase{"zone lost", max(length-onset, 0) + time.Second},
+		phase{"zone back", length / 2}, phase{"afterwards", length / 2})
+	striking.Wait()
+	return errors.Join(err, failure)
+}
+
+func (s *site) loseZone(ctx context.Context, after, length time.Duration) (err error) {
+	wait.Sleep(ctx, after)
+	for _, p := range s.lastZone {
+		err = errors.Join(err, p.Pause())
+	}
+	// A tenant may have been waking its program just then.
+	wait.Sleep(ctx, chargeEvery)
+	for _, p := range s.lastZone {
+		err = errors.Join(err, p.Pause())
+	}
+	wait.Sleep(ctx, length)
+	for _, p := range s.lastZone {
+		err = errors.Join(err, p.Resume())
+	}
+	return err
+}
