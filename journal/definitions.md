@@ -77,8 +77,8 @@ backquotes, or with both `/*` and a backquote.
 
 ## Left out on purpose
 
-C#'s properties, because `public Logger Logger { get; }` would rank with the class. The methods of a Go
-interface, pure virtual functions and Rust's `extern` blocks, which are prototypes. Namespaces and packages, which every file repeats.
+C#'s properties, because `public Logger Logger { get; }` would rank with the class. Namespaces and packages, which every file repeats.
+The methods of a Go interface, pure virtual functions and Rust's `extern` blocks were left out as prototypes, [which was wrong](bugs/symbol-missed-whole-kinds-of-definitions.md).
 
 ## Why Spur and Ctags disagree
 

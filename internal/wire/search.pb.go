@@ -98,8 +98,10 @@ type View struct {
 	// A location gets only its own lines: a side of an OR gives them only where it holds, and a File may have parts.
 	// Set from format 6 on, since twins must answer alike, and an earlier gateway would lose the parts.
 	LinesByLocation bool `protobuf:"varint,552,opt,name=lines_by_location,json=linesByLocation,proto3" json:"lines_by_location,omitempty"`
-	// The order is by rank.Current. Set from format 6 on, unless the search began before that.
+	// Always set, since a process of format 6 would otherwise rank as format 5 did.
 	RanksByAllNames bool `protobuf:"varint,553,opt,name=ranks_by_all_names,json=ranksByAllNames,proto3" json:"ranks_by_all_names,omitempty"`
+	// The cluster's format at the search's first page, which chooses its rules: see package edition.
+	Format uint32 `protobuf:"varint,562,opt,name=format,proto3" json:"format,omitempty"`
 	// For each of the query's terms: the id that a repo: or org: term names, else 0.
 	Names []uint32 `protobuf:"varint,6,rep,packed,name=names,proto3" json:"names,omitempty"`
 	// Who the work is charged to.
@@ -226,6 +228,13 @@ func (x *View) GetRanksByAllNames() bool {
 		return x.RanksByAllNames
 	}
 	return false
+}
+
+func (x *View) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 func (x *View) GetNames() []uint32 {
@@ -2686,7 +2695,8 @@ type Cursor struct {
 	FirstPageEpoch     uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
 	FirstPageSignature []byte `protobuf:"bytes,551,opt,name=first_page_signature,json=firstPageSignature,proto3" json:"first_page_signature,omitempty"`
 	// The View's, at the first page.
-	RanksByAllNames bool `protobuf:"varint,553,opt,name=ranks_by_all_names,json=ranksByAllNames,proto3" json:"ranks_by_all_names,omitempty"`
+	RanksByAllNames bool   `protobuf:"varint,553,opt,name=ranks_by_all_names,json=ranksByAllNames,proto3" json:"ranks_by_all_names,omitempty"`
+	Format          uint32 `protobuf:"varint,562,opt,name=format,proto3" json:"format,omitempty"`
 	// The Work's, of earlier pages.
 	LostRepos []uint32 `protobuf:"varint,554,rep,packed,name=lost_repos,json=lostRepos,proto3" json:"lost_repos,omitempty"`
 	// An earlier page has found one of those readable again.
@@ -2807,6 +2817,13 @@ func (x *Cursor) GetRanksByAllNames() bool {
 		return x.RanksByAllNames
 	}
 	return false
+}
+
+func (x *Cursor) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 func (x *Cursor) GetLostRepos() []uint32 {
@@ -3085,7 +3102,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xa2\x06\n" +
+	"\fsearch.proto\x12\x04spur\"\xbb\x06\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -3097,7 +3114,8 @@ const file_search_proto_rawDesc = "" +
 	"\n" +
 	"notes_lost\x18\xaf\x04 \x01(\bR\tnotesLost\x12+\n" +
 	"\x11lines_by_location\x18\xa8\x04 \x01(\bR\x0flinesByLocation\x12,\n" +
-	"\x12ranks_by_all_names\x18\xa9\x04 \x01(\bR\x0franksByAllNames\x12\x14\n" +
+	"\x12ranks_by_all_names\x18\xa9\x04 \x01(\bR\x0franksByAllNames\x12\x17\n" +
+	"\x06format\x18\xb2\x04 \x01(\rR\x06format\x12\x14\n" +
 	"\x05names\x18\x06 \x03(\rR\x05names\x12\x12\n" +
 	"\x04user\x18\a \x01(\x06R\x04user\x12\x1e\n" +
 	"\n" +
@@ -3346,7 +3364,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xcc\x03\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xe5\x03\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -3360,7 +3378,8 @@ const file_search_proto_rawDesc = "" +
 	"\tranked_at\x18y \x01(\x04R\brankedAt\x12)\n" +
 	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x121\n" +
 	"\x14first_page_signature\x18\xa7\x04 \x01(\fR\x12firstPageSignature\x12,\n" +
-	"\x12ranks_by_all_names\x18\xa9\x04 \x01(\bR\x0franksByAllNames\x12\x1e\n" +
+	"\x12ranks_by_all_names\x18\xa9\x04 \x01(\bR\x0franksByAllNames\x12\x17\n" +
+	"\x06format\x18\xb2\x04 \x01(\rR\x06format\x12\x1e\n" +
 	"\n" +
 	"lost_repos\x18\xaa\x04 \x03(\rR\tlostRepos\x12(\n" +
 	"\x0fpassed_readable\x18\xab\x04 \x01(\bR\x0epassedReadable\"\x85\x02\n" +

@@ -17,6 +17,8 @@ A model that tested it found that a later copy in another language lost the mark
 **What remains.** A file that a new replica is the first to index has no such record. That is one pushed before the finish, also in a second language, or one that is healed while such a cursor lasts.
 Its twin may have had it from the old release, and a cursor that passes between them can skip or repeat it. `TestAMisreadFileRanksAsItDidUntilTheUpgradeIsFinished` stays marked, and this fix doesn't pass it.
 
+The next upgrade [stores both readings of every file](../editions.md), and passes that test.
+
 **An attempt to end such cursors.** An error is better than a silent gap. So we had a gateway answer 410 to each cursor from before the finish whose query ranks by definitions.
 The cluster had one gateway and one shard process of each release. We pushed 20 files that define `last`, of which fed33ff0 misreads ten, and stopped a process between the pages of a walk.
 

@@ -16,7 +16,7 @@ const (
 	OldestFormat = 6
 	// ShardFormat is the format with which a shard's files last changed. A replica writes only those files, whatever
 	// the cluster's format. But they stay on its own disk until the cluster has reached this one.
-	ShardFormat = 6
+	ShardFormat = 7
 )
 
 var (

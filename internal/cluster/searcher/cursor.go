@@ -62,7 +62,7 @@ func parseCursor(req *api.SearchRequest) (*wire.Cursor, error) {
 	if !unseal(req.Cursor, cursor) || cursor.Epoch == 0 {
 		return nil, errCursor("is malformed")
 	}
-	if cursor.Classes != uint32(rank.Classes) {
+	if cursor.Classes != uint32(rank.Classes) || !cursor.RanksByAllNames {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "the cursor is from an earlier release, which ranked results differently")
 	}
 	if len(cursor.After) != wire.KeyLen {
@@ -96,7 +96,7 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	j.gaps.missing = roaring.Or(j.gaps.missing, serving.Overlapping(missing)) // A shard may have been split since.
 	j.gaps.outOfBudget = cursor.OutOfBudget
 	j.rankedAt = cursor.RankedAt
-	j.begin.View.RanksByAllNames = j.begin.View.RanksByAllNames && cursor.RanksByAllNames
+	j.begin.View.Format = min(j.begin.View.Format, cursor.Format)
 	return nil
 }
 
@@ -135,8 +135,7 @@ func (j *job) position(after []byte) *wire.Cursor {
 	return &wire.Cursor{
 		Cluster: j.begin.Cluster.Id, Epoch: j.begin.View.ContentEpoch, Hash: j.begin.ContentHash, QueryHash: xxhash.Sum64String(j.begin.View.Query),
 		After: after, Missing: wire.EncodeBitmap(j.gaps.missing), OutOfBudget: j.gaps.outOfBudget, Classes: uint32(rank.Classes),
-		RanksByAllNames: j.begin.View.RanksByAllNames,
-		RankedAt:        cmp.Or(j.rankedAt, j.begin.Head),
+		RanksByAllNames: true, Format: j.begin.View.Format, RankedAt: cmp.Or(j.rankedAt, j.begin.Head),
 	}
 }
 

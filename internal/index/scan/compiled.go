@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/planner"
@@ -50,7 +51,7 @@ type compiled struct {
 	// spansLines means that some term that gives lines needs the whole text: a Multiline one, or uses:.
 	spansLines  bool
 	hasUses     bool
-	rules       rank.Rules
+	edition     edition.Edition
 	hasSymbol   bool
 	hasWeakPath bool
 }
@@ -74,15 +75,12 @@ type pattern struct {
 }
 
 type queryKey struct {
-	source string
-	rules  rank.Rules
+	source  string
+	edition edition.Edition
 }
 
 func compile(view *wire.View) (*compiled, error) {
-	key := queryKey{view.GetQuery(), rank.Format5}
-	if view.GetRanksByAllNames() {
-		key.rules = rank.Current
-	}
+	key := queryKey{view.GetQuery(), edition.Of(view.GetFormat())}
 	if c, ok := compiledQueries.Get(key); ok {
 		return c, nil
 	}
@@ -91,7 +89,7 @@ func compile(view *wire.View) (*compiled, error) {
 		return nil, err
 	}
 	c := &compiled{Query: q, patterns: make([]pattern, len(q.Terms)), dialects: make([][]string, len(q.Terms)), obstacles: q.Obstacles()}
-	c.rules, c.ranking = key.rules, rank.For(q, key.rules)
+	c.edition, c.ranking = key.edition, rank.For(q)
 	c.namePlans = sync.OnceValue(func() *namePlans { return planNames(c) })
 	c.phraseMatcher = sync.OnceValue(func() *match.Matcher { return match.Compile(c.ranking.Phrase) })
 	for term := range c.wholePassage() + 1 {

@@ -41,15 +41,9 @@ func (t *symbolTruth) settle(grammar symbols.Grammar, holds bool) {
 	}
 }
 
-// counting returns the definitions that count by the query's rules. The release before knew no shell's globals, and misread
-// some files. Its replicas and its cursors must meet the same order here.
+// counting returns the definitions that the search's edition has.
 func (c *compiled) counting(all []segment.Definition) []segment.Definition {
-	isLeftOut := func(d segment.Definition) bool {
-		if c.rules == rank.Format5 {
-			return d.Change == segment.Added || d.Grammar == symbols.Shell && d.Kind == symbols.Variable
-		}
-		return d.Change == segment.Dropped
-	}
+	isLeftOut := func(d segment.Definition) bool { return !d.IsIn(c.edition) }
 	if !slices.ContainsFunc(all, isLeftOut) {
 		return all
 	}

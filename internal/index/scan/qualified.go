@@ -67,7 +67,7 @@ func (f *file) findOwned(term int, grammar symbols.Grammar, on *account) {
 	}
 	name := f.Terms[term].Qualified
 	line, counted := uint32(1), 0
-	for i, owners := range symbols.OwnersOf(grammar, f.text, all) {
+	for i, owners := range symbols.OwnersOf(grammar, f.edition, f.text, all) {
 		if len(named) == 0 || !f.spend(costOfTest) {
 			break
 		}

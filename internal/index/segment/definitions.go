@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/symbols"
 )
 
@@ -15,16 +16,22 @@ type Definition struct {
 	Change  Change
 }
 
-// Change says how a definition differs from what a segment of version 4 had for the same doc.
+// Change says which editions find a definition. A doc has those of both, so that any replica can answer by either.
 type Change uint8
 
-// The changes. A doc that no such segment had has only Unchanged ones.
+// The changes.
 const (
 	Unchanged Change = iota
+	// Added marks a definition that only the current edition finds.
 	Added
-	// Dropped marks a name that is no definition, but was taken for one.
+	// Dropped marks one that only the previous edition finds.
 	Dropped
 )
+
+// IsIn reports whether an edition finds the definition.
+func (d Definition) IsIn(e edition.Edition) bool {
+	return d.Change == Unchanged || (d.Change == Added) == (e == edition.Current)
+}
 
 // From the lowest up, the bits of a stored definition's last number are its kind, its grammar and its change.
 const kindBits, grammarBits = 3, 5
@@ -49,13 +56,10 @@ func (d *Doc) Define(grammars Grammars) {
 		if !grammars.Covers(one) || d.Grammars.Covers(one) {
 			continue
 		}
-		found := symbols.Find(g, d.Text, nil)
-		if len(found) == symbols.MaxDefinitions {
+		before := len(d.Definitions)
+		d.Definitions = appendBothEditions(d.Definitions, g, d.Text)
+		if len(d.Definitions)-before == symbols.MaxDefinitions {
 			d.Flags |= Crowded
-		}
-		d.Definitions = slices.Grow(d.Definitions, len(found))
-		for _, definition := range found {
-			d.Definitions = append(d.Definitions, Definition{Definition: definition, Grammar: g})
 		}
 		if several {
 			d.sortDefinitions()
@@ -63,6 +67,31 @@ func (d *Doc) Define(grammars Grammars) {
 		d.Grammars |= one
 		several = true
 	}
+}
+
+// appendBothEditions appends the definitions that either edition finds by a grammar, in order. If they are more than
+// symbols.MaxDefinitions, the last added ones are left out, since the previous edition's must be what its release stored.
+func appendBothEditions(all []Definition, g symbols.Grammar, text []byte) []Definition {
+	current, previous := symbols.FindInBothEditions(g, text)
+	all = slices.Grow(all, len(current))
+	room := symbols.MaxDefinitions - len(previous)
+	for len(current) > 0 || len(previous) > 0 {
+		switch {
+		case len(current) > 0 && len(previous) > 0 && current[0] == previous[0]:
+			all = append(all, Definition{current[0], g, Unchanged})
+			current, previous = current[1:], previous[1:]
+		case len(current) == 0 || len(previous) > 0 && previous[0].Start <= current[0].Start:
+			all = append(all, Definition{previous[0], g, Dropped})
+			previous = previous[1:]
+		default:
+			if room > 0 {
+				all = append(all, Definition{current[0], g, Added})
+				room--
+			}
+			current = current[1:]
+		}
+	}
+	return all
 }
 
 func (d *Doc) sortDefinitions() {
@@ -109,6 +138,12 @@ func (s *Segment) decodeDefinitions(d *definitionDecoder, stored []byte, spare i
 			continue
 		}
 		d.counts[grammar]++
+		if s.Outdated() { // Its changes are from the edition before its own.
+			if Change(change) == Dropped {
+				continue
+			}
+			change = uint64(Unchanged)
+		}
 		if d.into != nil {
 			start := d.offset + int(d.start)
 			name := symbols.Definition{Start: start, End: start + int(length), Kind: symbols.Kind(tag % (1 << kindBits))}

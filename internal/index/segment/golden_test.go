@@ -40,7 +40,7 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 	docs := goldenDocs()
 	defineSome(docs)
 	for name, fresh := range map[string]*Segment{"small": build(t, docs), "indexed": write(t, docs)} {
-		path := "testdata/v5-" + name + ".segment"
+		path := "testdata/v6-" + name + ".segment"
 		if *update {
 			require.NoError(t, os.WriteFile(path, bytesOf(t, fresh), 0o644))
 		}
@@ -55,16 +55,16 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 	}
 }
 
-// Versions before 4 are read only to be indexed again.
-func TestSegmentsOfVersions2To4StillRead(t *testing.T) {
+// Versions before 5 are read only to be indexed again.
+func TestSegmentsOfVersions2To5StillRead(t *testing.T) {
 	docs := goldenDocs()
 	defineSome(docs)
-	for _, name := range []string{"v2-small", "v2-indexed", "v3-small", "v3-indexed", "v4-small", "v4-indexed"} {
+	for _, name := range []string{"v2-small", "v2-indexed", "v3-small", "v3-indexed", "v4-small", "v4-indexed", "v5-small", "v5-indexed"} {
 		s, err := Open(disk.Local().Path("testdata/" + name + ".segment"))
 		require.NoError(t, err)
 		require.True(t, s.Outdated())
 		requireDocs(t, s, docs)
-		require.Equal(t, strings.HasPrefix(name, "v4"), s.Searchable())
+		require.Equal(t, strings.HasPrefix(name, "v5"), s.Searchable())
 		if s.Searchable() {
 			requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
 			require.NotZero(t, s.Candidates(HoldingWord("привет", true)).Estimate())

@@ -17,9 +17,9 @@ func requiring(literal grams.Literal) *clause {
 // HoldingWord finds the blocks that have a whole word.
 func HoldingWord(word string, exactCase bool) *Query {
 	if exactCase {
-		return &Query{root: &clause{op: planner.Literal, literal: grams.ForWord(word), word: word}}
+		return &Query{root: requiring(grams.ForWord(word))}
 	}
-	root := &clause{op: planner.Or, word: word}
+	root := &clause{op: planner.Or}
 	for _, spelling := range grams.ForSpellings(word) {
 		root.kids = append(root.kids, requiring(spelling))
 	}

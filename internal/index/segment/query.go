@@ -47,8 +47,6 @@ type clause struct {
 	op      planner.Op
 	literal grams.Literal
 	kids    []*clause
-	// It stands for this text, or for this whole word, if either is set.
-	text, word string
 	// unusual marks the literal planner.Unusual. A filter ignores that branch of an Or, since it also has the usual spelling.
 	unusual bool
 	// These keep what leadsIn has found for a root.
@@ -84,7 +82,7 @@ func compile(plan *planner.Plan, sample grams.Sample) *clause {
 func compileLiteral(plan *planner.Plan, sample grams.Sample) *clause {
 	switch plan.Kind {
 	case planner.Folded, planner.Spaced: // A space and a tab have the same code.
-		return &clause{op: planner.Literal, literal: grams.ForLiteral(plan.Literal, sharesInText, sample), text: plan.Literal}
+		return &clause{op: planner.Literal, literal: grams.ForLiteral(plan.Literal, sharesInText, sample)}
 	case planner.Word, planner.AnyCaseWord:
 		return HoldingWord(plan.Literal, plan.Kind == planner.Word).root
 	}

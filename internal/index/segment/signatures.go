@@ -29,7 +29,7 @@ const (
 // Signatures is not ok for a segment that has none.
 func (s *Segment) Signatures() (_ Signatures, ok bool) {
 	width := (s.blocks + 7) / 8
-	if !s.small() || s.listBytes < uint64(width) || s.lacksSomeGrams() {
+	if !s.small() || s.listBytes < uint64(width) {
 		return Signatures{}, false
 	}
 	if width == 0 {

@@ -47,7 +47,7 @@ type savedRun struct {
 }
 
 const (
-	manifestVersion = 3
+	manifestVersion = 4
 	// manifestHeader gives the version, and a CRC-32 that covers the JSON that follows.
 	manifestHeader = "spur-shard %d %08x\n"
 )

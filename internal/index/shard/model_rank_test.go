@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/search/symbols"
@@ -52,7 +53,7 @@ func (q *modelQuery) definitions(p *modelPlace, term int) (wanted []modelDefinit
 	}
 	content := q.contents[p.id].Bytes
 	found := symbols.Find(key.grammar, content, nil)
-	for i, owners := range symbols.OwnersOf(key.grammar, content, found) {
+	for i, owners := range symbols.OwnersOf(key.grammar, edition.Current, content, found) {
 		d := found[i]
 		name, exact := string(content[d.Start:d.End]), rank.DefinesMinorExactly
 		if d.Kind.IsMajor() {

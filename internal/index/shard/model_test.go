@@ -122,7 +122,7 @@ func (m *model) ask(view *wire.View) *modelQuery {
 	if err != nil {
 		panic(err)
 	}
-	mq := &modelQuery{m, q, view, map[int]*regexp.Regexp{}, map[blob.ID]map[int][]uint32{}, rank.For(q, rank.Current), map[definitionsKey][]modelDefinition{}, map[blob.ID]rank.Class{}, nil}
+	mq := &modelQuery{m, q, view, map[int]*regexp.Regexp{}, map[blob.ID]map[int][]uint32{}, rank.For(q), map[definitionsKey][]modelDefinition{}, map[blob.ID]rank.Class{}, nil}
 	if mq.ranking.Phrase != nil {
 		mq.phrase = regexp.MustCompile(mq.ranking.Phrase.Regexp.String())
 	}

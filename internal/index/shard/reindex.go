@@ -60,7 +60,6 @@ func (x *reindexer) add(ctx context.Context, d keptDoc) (segment.Source, error) 
 	doc := space.read(from, d.doc)
 	doc.Key, doc.Grammars = d.key, 0
 	doc.Define(d.grammars)
-	from.NoteChanges(d.doc, &doc)
 	source := segment.Source{Segment: len(x.pieces), Doc: uint32(len(x.waiting)), Tier: d.key.Tier}
 	if !from.Outdated() {
 		source.Segment += len(x.segments)

@@ -15,7 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v6, which must not exist")
+var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v7, which must not exist")
 
 func listDir(t testing.TB, dir string) (names []string) {
 	entries, err := os.ReadDir(dir)
@@ -74,8 +74,8 @@ func TestStoredVersion3Opens(t *testing.T) {
 	w.checkThroughUpgrade(fixtureQueries...)
 }
 
-func TestStoredVersions4And5Open(t *testing.T) {
-	for _, stored := range []string{"testdata/v4", "testdata/v5"} {
+func TestStoredVersions4To6Open(t *testing.T) {
+	for _, stored := range []string{"testdata/v4", "testdata/v5", "testdata/v6"} {
 		w := fixtureWorld(t)
 		w.openFixture(stored)
 		w.checkThroughUpgrade()
@@ -86,9 +86,9 @@ func TestStoredVersions4And5Open(t *testing.T) {
 func TestAStoredFolderOfThisReleaseAnswersAtOnce(t *testing.T) {
 	w := fixtureWorld(t)
 	if *writeFixture {
-		require.NoError(t, os.CopyFS("testdata/v6", os.DirFS(w.checkpoint(w.shards[0]))))
+		require.NoError(t, os.CopyFS("testdata/v7", os.DirFS(w.checkpoint(w.shards[0]))))
 	}
-	w.openFixture("testdata/v6")
+	w.openFixture("testdata/v7")
 	require.Zero(t, w.shards[0].Stats().OutdatedBytes)
 	w.checkFixture()
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -180,8 +181,8 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 	if err != nil {
 		return scan.Snapshot{}, err
 	}
-	// Until the upgrade is finished, the definitions that the release before found are good enough.
-	if snap.stats.Unsearchable || snap.outdated && view.GetRanksByAllNames() {
+	// An outdated segment has only the definitions of the previous edition.
+	if snap.stats.Unsearchable || snap.outdated && edition.Of(view.GetFormat()) == edition.Current {
 		snap.Release()
 		return scan.Snapshot{}, ErrEpoch
 	}

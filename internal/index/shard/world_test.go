@@ -19,6 +19,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/linguist"
@@ -258,7 +259,7 @@ func (w *world) checkpoint(s *Shard) string {
 
 // view resolves repo:o/N and org:N to the id N.
 func view(source string, content, accessEpoch uint64) *wire.View {
-	v := &wire.View{Query: source, ContentEpoch: content, AccessEpoch: accessEpoch, LinesByLocation: true, RanksByAllNames: true}
+	v := &wire.View{Query: source, ContentEpoch: content, AccessEpoch: accessEpoch, LinesByLocation: true, Format: release.Format}
 	if content != accessEpoch {
 		v.Ranker = new(wire.Caller)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
@@ -108,7 +109,7 @@ func (e *Engine) Stats() shard.Stats { return e.shards[0].Stats() }
 
 func (e *Engine) request(q Query) (*wire.SearchRequest, scan.Run) {
 	epoch := e.shards[0].Position().Epoch
-	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch, LinesByLocation: true, RanksByAllNames: true}
+	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch, LinesByLocation: true, Format: release.Format}
 	return firstRound(view), scan.Run{Reader: access.Reader{Lists: e.lists[q.User]}, MemoryPerShard: replicaCache}
 }
 

@@ -40,7 +40,7 @@ func (c ctagsLine) tag(parser string, source []byte) (tag Tag, isDefinition bool
 		return tag, true // Spur may find it, but needn't.
 	}
 	switch c.Kind {
-	case "function", "func", "method", "singletonMethod", "generator", "getter", "setter", "macro", "define",
+	case "function", "func", "method", "methodSpec", "singletonMethod", "generator", "getter", "setter", "macro", "define",
 		"class", "struct", "union", "enum", "interface", "trait", "object", "annotation", "typedef", "type", "talias", "typealias",
 		"const", "enumerator", "enumConstant":
 		tag.Required = true

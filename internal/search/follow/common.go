@@ -45,7 +45,7 @@ func (c *commonRules) declareOutline(s *source) {
 		for name < len(s.list) && (int(s.at(name).start) < symbol.Start || !s.isAny(name, word, embedded)) {
 			name++
 		}
-		if int(s.at(name).start) != symbol.Start || name == len(s.list) {
+		if int(s.at(name).start) != symbol.Start || name == len(s.list) || roleOf(symbol.Kind) == variable && s.isCommonJSExport(name) {
 			continue
 		}
 		s.list[name].kind = word // A macro's name is within its directive.

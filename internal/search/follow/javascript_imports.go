@@ -5,6 +5,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // declareJavaScriptImports reads import, export and require.
@@ -188,6 +190,11 @@ func exportAt(r *resolver, s *source, at int) []target {
 		return nil
 	}
 	return r.bindings(s, value)
+}
+
+// isCommonJSExport reports the a of "exports.a = b" and of "module.exports = { a: b }", which exportAt follows to b.
+func (s *source) isCommonJSExport(name int) bool {
+	return s.grammar == symbols.JavaScript && (s.isMember(name) && s.is(name-1, "exports") || s.is(s.around(name)-2, "exports"))
 }
 
 // followsExport reports the a of "export async function a" and of "export const { a }".

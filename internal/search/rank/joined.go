@@ -18,7 +18,7 @@ var (
 )
 
 // addPhrase takes a query of several bare words for a phrase, and for a name: skip list for SkipList, skip_list and skip-list.
-func (r *Ranking) addPhrase(q *query.Query, rules Rules) {
+func (r *Ranking) addPhrase(q *query.Query) {
 	phrase, words := q.Phrase()
 	if phrase == nil {
 		return
@@ -38,7 +38,7 @@ func (r *Ranking) addPhrase(q *query.Query, rules Rules) {
 		r.dropProse(q, words[0])
 	}
 	joined := strings.Join(words, "")
-	if len(words) > mostJoined || !rules.isWord(joined) || text != strings.Join(words, " ") {
+	if len(words) > mostJoined || !isWord(joined) || text != strings.Join(words, " ") {
 		return
 	}
 	// Whoever types func NewHead doesn't mean func NewHeadReader.

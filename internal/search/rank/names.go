@@ -34,12 +34,12 @@ var keywords = func() map[string]bool {
 
 // namesOf returns the names of each term. Only positive terms that read content have any.
 // A uses: term has none, since every use is as good as another.
-func (r Rules) namesOf(q *query.Query) []Names {
+func namesOf(q *query.Query) []Names {
 	spellings := make([][]string, len(q.Terms))
 	var skipped map[string]bool
 	for i, term := range q.Terms {
 		if term.Positive && term.Kind.ReadsContent() && term.Kind != query.Uses {
-			spellings[i] = r.spellingsOf(term.Pattern)
+			spellings[i] = spellingsOf(term.Pattern)
 		}
 		for _, spelling := range spellings[i] {
 			if len(identifiers(spelling, keywords)) > 0 {
@@ -49,7 +49,6 @@ func (r Rules) namesOf(q *query.Query) []Names {
 	}
 	all := make([]Names, len(q.Terms))
 	for i, term := range q.Terms {
-		all[i].rules = r
 		for _, spelling := range spellings[i] {
 			all[i].add(term, spelling, skipped)
 			all[i].onlyExact = !term.Pattern.IgnoresCase()
@@ -77,7 +76,7 @@ func (n *Names) add(term query.Term, spelling string, skipped map[string]bool) {
 	}
 	// Only the last name must be a whole word, since a match most often runs into a longer word at its end.
 	last := found[len(found)-1]
-	if term.Kind != query.Symbol && n.rules.isWord(last) {
+	if term.Kind != query.Symbol && isWord(last) {
 		n.Words = appendNew(n.Words, last)
 	}
 	if term.Kind == query.Text {
@@ -113,32 +112,27 @@ func identifiers(spelling string, skipped map[string]bool) []string {
 	return slices.DeleteFunc(found, func(name string) bool { return skipped[name] || strings.Contains(name, unknown) })
 }
 
-func (r Rules) spellingsOf(p *query.Pattern) []string {
-	if p.Multiline && r == Format5 {
-		return nil
-	}
-	literal, ok := p.Literal()
-	switch {
-	case ok && r == Format5:
-		return []string{literal}
-	case ok: // It matches whether its letters are composed or not.
-		return appendNew(appendNew([]string{literal}, norm.NFC.String(literal)), norm.NFD.String(literal))
-	case r == Format5:
-		return r.expand(p.AsTyped())
-	}
-	return r.expand(p.WithAlternativesApart())
+func isWord(text string) bool {
+	return text != "" && !strings.ContainsFunc(text, func(letter rune) bool { return !query.InWord(letter) })
 }
 
-func (r Rules) expand(re *syntax.Regexp) []string {
+func spellingsOf(p *query.Pattern) []string {
+	if literal, ok := p.Literal(); ok { // It matches whether its letters are composed or not.
+		return appendNew(appendNew([]string{literal}, norm.NFC.String(literal)), norm.NFD.String(literal))
+	}
+	return expand(p.WithAlternativesApart())
+}
+
+func expand(re *syntax.Regexp) []string {
 	switch re.Op {
 	case syntax.OpLiteral:
 		return []string{string(re.Rune)}
 	case syntax.OpEmptyMatch:
 		return []string{""}
 	case syntax.OpCapture, syntax.OpPlus:
-		return r.expand(re.Sub[0])
+		return expand(re.Sub[0])
 	case syntax.OpQuest, syntax.OpStar, syntax.OpRepeat:
-		return r.expandRepeat(re)
+		return expandRepeat(re)
 	case syntax.OpCharClass:
 		if onlyWordCharacters(re.Rune) {
 			return []string{unknown}
@@ -146,24 +140,21 @@ func (r Rules) expand(re *syntax.Regexp) []string {
 	case syntax.OpAlternate:
 		var all []string
 		for _, sub := range re.Sub {
-			all = append(all, r.expand(sub)...)
-		}
-		if r == Format5 && len(all) > format5Spellings {
-			return []string{unknown}
+			all = append(all, expand(sub)...)
 		}
 		return all[:min(len(all), maxSpellings)]
 	case syntax.OpConcat:
 		all := []string{""}
 		for _, sub := range re.Sub {
-			all = r.product(all, r.expand(sub))
+			all = product(all, expand(sub))
 		}
 		return all
 	}
 	return []string{gap}
 }
 
-func (r Rules) expandRepeat(re *syntax.Regexp) []string {
-	once := r.expand(re.Sub[0])
+func expandRepeat(re *syntax.Regexp) []string {
+	once := expand(re.Sub[0])
 	switch {
 	case re.Op == syntax.OpRepeat && re.Min > 0:
 		return once
@@ -175,10 +166,7 @@ func (r Rules) expandRepeat(re *syntax.Regexp) []string {
 	return []string{""} // Reader\w* is looking for Reader, among others.
 }
 
-func (r Rules) product(heads, tails []string) (all []string) {
-	if r == Format5 && len(heads)*len(tails) > format5Spellings {
-		tails = []string{unknown}
-	}
+func product(heads, tails []string) (all []string) {
 	if len(heads)*len(tails) > maxSpellings {
 		// There are too many pairs, but each head and each tail is still in one.
 		for i := range max(len(heads), len(tails)) {

@@ -43,7 +43,6 @@ type Names struct {
 	isJoined, hasEarlier bool
 	// onlyExact says that the names count in no other case.
 	onlyExact bool
-	rules     Rules
 }
 
 // For returns the names that can put a file in a class.
@@ -67,10 +66,10 @@ func (n *Names) For(class Class) []string {
 }
 
 // For returns a query's ranking.
-func For(q *query.Query, rules Rules) *Ranking {
-	r := &Ranking{Terms: rules.namesOf(q)}
+func For(q *query.Query) *Ranking {
+	r := &Ranking{Terms: namesOf(q)}
 	r.Words = r.withWords(q.Root)
-	r.addPhrase(q, rules)
+	r.addPhrase(q)
 	for class := range Other {
 		// Names in exact case alone make no class for another case.
 		hasNames := func(n Names) bool {
@@ -187,11 +186,11 @@ func (n *Names) OfMatch(text []byte, start, end int) Class {
 	}
 	before, _ := utf8.DecodeLastRune(text[:start])
 	// first is where the present word begins. One that began before the match isn't whole.
-	first, isWhole := start, !n.rules.inWord(before)
+	first, isWhole := start, !query.InWord(before)
 	for at := start; at <= end && class != WordExactly; {
 		letter, size := utf8.DecodeRune(text[at:])
 		next := at + max(size, 1)
-		if !n.rules.inWord(letter) {
+		if !query.InWord(letter) {
 			if first < at && isWhole {
 				class = min(class, n.classOf(text[first:at], n.Words, WordExactly))
 			}

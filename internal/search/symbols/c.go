@@ -5,9 +5,10 @@ import "bytes"
 // cScope is a place where C or C++ declares things: a file, a namespace, a class, or one statement of a function.
 type cScope struct {
 	*lexer
-	class   token // the name of the enclosing class, if it has one
-	inClass bool
-	isLocal bool // It is a function's statement, where only types count.
+	class      token // the name of the enclosing class, if it has one
+	inClass    bool
+	inProtocol bool // It is between Objective-C's @protocol and @end, where no method has a body.
+	isLocal    bool // It is a function's statement, where only types count.
 	// oldStyle is a function whose parameters may be declared between its ) and its {, as before ANSI C.
 	oldStyle            token
 	foundBeforeOldStyle int
@@ -262,6 +263,11 @@ func (s *cScope) readOperator() {
 func (s *cScope) readInitializer() {
 	if s.functionIsMacroCall() && s.words > s.functionWords {
 		s.function = token{}
+	}
+	// Unlike a prototype, a pure virtual function has no body elsewhere.
+	isPureVirtual := s.inClass && s.function.kind == word && !s.functionIsMacroCall() && s.peek() == '0'
+	if isPureVirtual && s.hasNewRules() {
+		s.define(s.function, Function)
 	}
 	s.endDeclarator(true)
 	s.skipExpression()

@@ -1,11 +1,11 @@
 package symbols
 
-// findGo reads a package's declarations. Bodies of functions and of types are skipped.
+// findGo reads a package's declarations. Bodies of functions and of structs are skipped.
 func findGo(l *lexer) {
 	for l.next() {
 		switch {
 		case l.kind == '{':
-			l.skipBlock()
+			readGoBlock(l)
 		case l.kind == '(':
 			l.skipGroup()
 		case !l.startsLine && l.previous.kind != ';':
@@ -41,7 +41,7 @@ func findGoSpecs(l *lexer, kind Kind) {
 	for l.next() && l.kind != ')' {
 		switch l.kind {
 		case '{':
-			l.skipBlock()
+			readGoBlock(l)
 		case '(', '[':
 			l.skipGroup()
 		case word:
@@ -65,5 +65,25 @@ func findGoNames(l *lexer, kind Kind) {
 	for l.peek() == ',' {
 		l.next()
 		l.defineNext(kind)
+	}
+}
+
+// readGoBlock moves from a { to its }. If those are an interface's, it finds the methods.
+func readGoBlock(l *lexer) {
+	if !l.follows("interface") || l.peek() == '}' || !l.hasNewRules() {
+		l.skipBlock()
+		return
+	}
+	depth := l.depth
+	for l.next() && l.depth >= depth {
+		startsElement := l.startsLine || l.previous.kind == '{' || l.previous.kind == ';'
+		switch {
+		case l.kind == '(' || l.kind == '[':
+			l.skipGroup()
+		case l.kind == '{' && !l.follows("interface"):
+			l.skipBlock()
+		case startsElement && l.peek() == '(' && !l.is("func"):
+			l.define(l.token, Function)
+		}
 	}
 }

@@ -42,7 +42,12 @@ func startsJavaType(l *lexer, i int) bool {
 	case 'a', 'f':
 		return l.hasAt(i, "final class ") || l.hasAt(i, "abstract class ")
 	case 'r':
-		return l.hasAt(i, "record ") && isUpper(l.at(i+len("record ")))
+		return l.hasAt(i, "record ") && isJavaRecordName(l, i+len("record "))
 	}
 	return false
+}
+
+// isJavaRecordName tells "record point(int x)" from a variable's "record instanceof Row".
+func isJavaRecordName(l *lexer, i int) bool {
+	return isUpper(l.at(i)) || l.classes[l.at(i)] == letter && isAnyOf(l.at(l.wordEnd(i)), '(', '<') && l.hasNewRules()
 }

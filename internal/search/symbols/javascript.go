@@ -20,6 +20,13 @@ type jsFrame struct {
 	method token
 	// assigned is the name whose value begins with this (. The value is an arrow function if => follows the ).
 	assigned assignment
+	// wrapped is the name whose value is the call that this ( belongs to. It is a definition if the first argument is a function.
+	wrapped token
+	// isKept marks a bracket outside all blocks, one that is returned or assigned, and the brackets within those.
+	// An object in any other is being passed to a call, so its functions are callbacks.
+	isKept bool
+	// isExported marks the object that is assigned to module.exports.
+	isExported bool
 	// nextBrace is what the next { directly inside this bracket will hold, if that is known.
 	nextBrace jsBracket
 	// signature is 1 more than the index in found of the last function here, until its body begins.
@@ -35,10 +42,14 @@ type jsReader struct {
 	open   int // It may exceed the number of frames.
 	// upcoming is for the bracket that is about to open.
 	upcoming jsFrame
+	// exportsValue is the offset of the last value that was assigned to module.exports.
+	exportsValue int
+	chain        exportChain
 }
 
 func findJavaScript(l *lexer) {
 	r := jsReader{lexer: l}
+	r.top().isKept = true
 	for r.next() {
 		// A rule that stops at a token which it can't use has that token read again.
 		lastRead := -1
@@ -52,6 +63,8 @@ func findJavaScript(l *lexer) {
 func (r *jsReader) top() *jsFrame { return &r.frames[min(r.open, maxNesting-1)] }
 
 func (r *jsReader) push(frame jsFrame) {
+	isResult := r.previous.kind == arrow || r.previous.kind == '=' || r.follows("return")
+	frame.isKept = frame.holds != jsBlock && (isResult || r.top().isKept)
 	r.open++
 	*r.top() = frame
 	r.upcoming = jsFrame{}
@@ -66,11 +79,14 @@ func (r *jsReader) readToken() {
 	case '(', '[':
 		r.upcoming.holds = jsGroup
 		r.push(r.upcoming)
+		if name := r.top().wrapped; name.kind == word {
+			r.readValue(assignment{name: name, ifFunction: Variable, ifArrow: Variable, isKept: true})
+		}
 	case '{':
 		if !r.followsTypeOperator() {
 			r.top().signature = 0
 		}
-		r.push(jsFrame{holds: r.braceHolds()})
+		r.push(jsFrame{holds: r.braceHolds(), isExported: r.start == r.exportsValue})
 	case ')', ']':
 		if r.top().holds == jsGroup {
 			r.closeGroup()
@@ -106,6 +122,9 @@ func (r *jsReader) braceHolds() jsBracket {
 	case '|', '&':
 		if r.at(r.previous.start-1) == r.previous.kind {
 			return jsObject
+		}
+		if r.hasNewRules() { // a part of a union or an intersection of types
+			return jsInterface
 		}
 	case ':':
 		if top.holds == jsObject {
@@ -145,8 +164,8 @@ func (r *jsReader) readWord() {
 		r.readMember(holds)
 		return
 	case r.previous.kind == '.':
-		if r.peekAssignment() && !r.is("exports") {
-			r.readProperty(r.token, r.kindsOfAssigned())
+		if r.peekAssignment() {
+			r.readAssignedMember()
 		}
 		return
 	}
@@ -179,7 +198,7 @@ func (r *jsReader) readWord() {
 			r.readAlias()
 		}
 	case "const", "let", "var":
-		if r.classes[r.peek()] == letter && !r.hasAt(r.pastBlanks(r.end), "enum ") && !r.follows("as") {
+		if r.classes[r.peek()] == letter && !r.precedesEnum() && !r.follows("as") {
 			r.readVariable()
 		} else if r.follows("export") && (r.peek() == '{' || r.peek() == '[') {
 			r.readExportedPattern()
@@ -191,9 +210,14 @@ func (r *jsReader) readWord() {
 		if r.previous.kind == ',' { // a later name of a declaration, as in "const a = 1, B = 2"
 			r.readDeclarator(r.token, r.top().declares)
 		} else {
-			r.readProperty(r.token, propertyKinds{Function, Variable})
+			r.readProperty(assignment{name: r.token, ifFunction: Function, ifArrow: Variable})
 		}
 	}
+}
+
+func (r *jsReader) precedesEnum() bool {
+	next := r.pastBlanks(r.end)
+	return r.hasAt(next, "enum ") || r.hasAt(next, "enum") && r.wordEnd(next) == next+len("enum") && r.hasNewRules()
 }
 
 // takeName moves to the next token if that is a name, and reports whether it did.
@@ -271,7 +295,7 @@ func (r *jsReader) readQuotedMember() {
 	case '(':
 		r.upcoming.method = name
 	case ':':
-		r.readProperty(name, r.kindsOfMember())
+		r.readObjectMember(name)
 	}
 }
 
@@ -285,7 +309,8 @@ func (r *jsReader) isWordsToEnd(name token) bool {
 }
 
 func (r *jsReader) readMember(holds jsBracket) {
-	if r.follows("abstract") { // It is a prototype.
+	isAbstract := r.follows("abstract")
+	if isAbstract && !r.hasNewRules() {
 		return
 	}
 	name := r.token
@@ -308,10 +333,17 @@ func (r *jsReader) readMember(holds jsBracket) {
 			r.upcoming.method = name
 		}
 	case c == ':' && holds == jsObject:
-		r.readProperty(name, r.kindsOfMember())
+		r.readObjectMember(name)
+	case c == ':' && (holds == jsInterface || isAbstract) && r.precedesFunctionType() && r.hasNewRules():
+		r.readProperty(assignment{name: name, ifFunction: Property, ifArrow: Property})
 	case holds == jsClass && (c == ':' || c == '='):
 		r.readDeclarator(name, 0)
 	}
+}
+
+// precedesFunctionType reports whether the type after the next token, a colon, begins as a function's does.
+func (r *jsReader) precedesFunctionType() bool {
+	return isAnyOf(r.at(r.pastBlanks(r.pastBlanks(r.end)+1)), '(', '<')
 }
 
 // readTypeHeader reads the name of a class or an interface. What it extends is read as ordinary code.

@@ -10,35 +10,83 @@ type assignment struct {
 	name token
 	// These are the name's kind if the value is a function, if it is an arrow function, and if it is anything else. 0 defines nothing.
 	ifFunction, ifArrow, otherwise Kind
+	// isKept says that the value is no callback, whatever its kind.
+	isKept bool
 }
 
-// propertyKinds are a property's kinds if it holds a function, and an arrow function. Below the top of a file, the
-// second is usually a callback that is being passed, such as "onError: (e) => ...". That makes it only a variable.
-type propertyKinds struct{ ifFunction, ifArrow Kind }
-
-func (r *jsReader) kindsOfMember() propertyKinds {
+// readObjectMember reads the value after the name of an object's member. Below the top of a file, an arrow
+// function is usually a callback that is being passed, such as "onError: (e) => ...". That makes it only a variable.
+func (r *jsReader) readObjectMember(name token) {
+	a := assignment{name: name, ifFunction: Property, ifArrow: Variable, isKept: r.top().isKept}
 	if r.open == 1 {
-		return propertyKinds{Property, Property}
+		a.ifArrow = Property
 	}
-	return propertyKinds{Property, Variable}
+	if r.top().isExported && r.hasNewRules() {
+		a.otherwise = r.kindOfExport(name)
+	}
+	r.readProperty(a)
 }
 
-// kindsOfAssigned is for the name after a dot. Older code exports its functions so, and gives its classes their methods.
-func (r *jsReader) kindsOfAssigned() propertyKinds {
-	before := r.text[:r.previous.start]
-	switch {
-	case bytes.HasSuffix(before, []byte("exports")), bytes.HasSuffix(before, []byte("prototype")):
-		return propertyKinds{Function, Function}
-	case r.open == 0:
-		return propertyKinds{Property, Property}
+// readAssignedMember reads what is assigned to the name after a dot. Older code exports its values so, and gives its classes their methods.
+func (r *jsReader) readAssignedMember() {
+	if r.is("exports") {
+		r.exportsValue = r.pastBlanks(r.pastBlanks(r.end) + 1)
+		return
 	}
-	return propertyKinds{Property, Variable}
+	dot := r.previous.start
+	a := assignment{name: r.token, ifFunction: Property, ifArrow: Variable, isKept: r.followsWord(dot, "this")}
+	switch {
+	case bytes.HasSuffix(r.text[:dot], []byte("exports")), bytes.HasSuffix(r.text[:dot], []byte("prototype")):
+		a.ifFunction, a.ifArrow = Function, Function
+	case r.open == 0:
+		a.ifArrow = Property
+	}
+	if r.followsWord(dot, "exports") && r.hasNewRules() {
+		r.readExport(a)
+	} else {
+		r.readProperty(a)
+	}
+}
+
+// exportChain is a statement such as "exports.a = exports.b = 1".
+type exportChain struct {
+	// foundBefore counts the definitions before it, and nextName is the offset at which its next name may come.
+	foundBefore, nextName int
+}
+
+// readExport reads "exports.name = value". Compilers begin a module with "exports.a = exports.b = void 0", which defines nothing.
+func (r *jsReader) readExport(a assignment) {
+	if a.name.start != r.chain.nextName {
+		r.chain.foundBefore = len(r.found)
+	}
+	a.otherwise = r.kindOfExport(a.name)
+	r.readProperty(a)
+	switch {
+	case r.is("exports"):
+		r.chain.nextName = r.end + len(".")
+	case r.is("void"):
+		r.found = r.found[:r.chain.foundBefore]
+	}
+}
+
+// kindOfExport returns the kind of a value that CommonJS exports. It is 0 if the name only repeats a definition, as in "exports.a = a".
+func (r *jsReader) kindOfExport(name token) Kind {
+	value := r.pastBlanks(r.pastBlanks(r.end) + 1)
+	valueEnd := r.wordEnd(value)
+	isRepeated := bytes.Equal(r.text[value:valueEnd], r.bytesOf(name)) && !isAnyOf(r.at(valueEnd), '(', '.', '[')
+	switch {
+	case isRepeated, r.is("default"), r.is("__esModule"):
+		return 0
+	case r.isAllCaps(name):
+		return Constant
+	}
+	return Variable
 }
 
 // readProperty reads what is assigned to an object's property or to a variable.
-func (r *jsReader) readProperty(name token, kinds propertyKinds) {
+func (r *jsReader) readProperty(a assignment) {
 	r.next()
-	r.readValue(assignment{name: name, ifFunction: kinds.ifFunction, ifArrow: kinds.ifArrow})
+	r.readValue(a)
 }
 
 // readExportedPattern reads the names of "export const { a, b: c, d = 1 } = x".
@@ -91,7 +139,7 @@ func (r *jsReader) readDeclarator(name token, otherwise Kind) {
 		r.skipType()
 	}
 	if r.kind == '=' {
-		r.readValue(assignment{name, Function, Function, otherwise})
+		r.readValue(assignment{name: name, ifFunction: Function, ifArrow: Function, otherwise: otherwise})
 	} else {
 		r.define(name, otherwise)
 	}
@@ -139,6 +187,8 @@ func (r *jsReader) readValue(a assignment) {
 	case r.is("class"):
 		r.define(a.name, Type)
 	case r.is("require"), r.is("import") && r.peek() == '(':
+	case r.kind == word && !r.follows("await"):
+		r.readCall(a)
 	default:
 		r.define(a.name, a.otherwise)
 	}
@@ -147,7 +197,7 @@ func (r *jsReader) readValue(a assignment) {
 // defineArrow records an arrow function, at its => or at the colon of its return type. A callback counts only if it
 // has a block: those of one expression are too many and too slight.
 func (r *jsReader) defineArrow(a assignment) {
-	if a.ifArrow != Variable || r.kind == arrow && r.peek() == '{' {
+	if a.ifArrow != Variable || r.kind == arrow && r.peek() == '{' || a.isKept && r.hasNewRules() {
 		r.define(a.name, a.ifArrow)
 	}
 }

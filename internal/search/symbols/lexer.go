@@ -1,6 +1,13 @@
 package symbols
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/spur-search/spur/internal/search/edition"
+)
 
 // A token's kind is one of these, or else the punctuation character itself.
 const (
@@ -35,6 +42,10 @@ type lexer struct {
 	previous token // the one before it
 	depth    int   // braces that are open after the current token
 
+	// editionMattered says that hasNewRules has been called.
+	edition         edition.Edition
+	editionMattered bool
+
 	grammar Grammar
 	classes *[256]byteClass
 	text    []byte
@@ -52,8 +63,15 @@ type lexer struct {
 	names *nameReader
 }
 
-func newLexer(g Grammar, text []byte) *lexer {
-	return &lexer{grammar: g, classes: &byteClasses[g], text: text}
+func newLexer(g Grammar, e edition.Edition, text []byte) *lexer {
+	return &lexer{grammar: g, edition: e, classes: &byteClasses[g], text: text}
+}
+
+// hasNewRules guards each rule that the previous edition lacks. Call it last in a condition, since a text
+// for which it is called is read once more.
+func (l *lexer) hasNewRules() bool {
+	l.editionMattered = true
+	return l.edition == edition.Current
 }
 
 // readCode calls read at the start of the text's code, or of each script of a component.
@@ -142,6 +160,10 @@ func (l *lexer) next() bool {
 			}
 			continue
 		case letter:
+			if kind >= utf8.RuneSelf && l.rareBlankAt(i) > 0 {
+				i += l.rareBlankAt(i)
+				continue
+			}
 			kind, end = word, l.wordEnd(end)
 		case digit:
 			kind, end = literal, l.wordEnd(end)
@@ -170,9 +192,27 @@ func (l *lexer) next() bool {
 func (l *lexer) wordEnd(i int) int {
 	text, classes := l.text, l.classes
 	for i < len(text) && classes[text[i]] <= digit {
+		if text[i] >= utf8.RuneSelf && l.rareBlankAt(i) > 0 {
+			break
+		}
 		i++
 	}
 	return i
+}
+
+// rareBlankAt returns the size of a blank other than a space or a tab at an offset, such as a no-break space, or else 0.
+// Those outside ASCII are letters in PHP, Ruby and shell. Every other language takes them for blanks or refuses them.
+func (l *lexer) rareBlankAt(i int) int {
+	c, size := utf8.DecodeRune(l.text[i:])
+	isBlank := c == '\f' || c == '\v'
+	if c >= utf8.RuneSelf && l.grammar != PHP && l.grammar != Ruby && l.grammar != Shell {
+		const byteOrderMark, leftToRightMark, rightToLeftMark = '\ufeff', '\u200e', '\u200f'
+		isBlank = unicode.IsSpace(c) || c == byteOrderMark || c == leftToRightMark || c == rightToLeftMark
+	}
+	if isBlank && l.hasNewRules() {
+		return size
+	}
+	return 0
 }
 
 func (l *lexer) operatorAt(i int) (kind byte, end int) {
@@ -240,10 +280,16 @@ func (l *lexer) lineEnd(i int) int {
 }
 
 func (l *lexer) pastBlanks(i int) int {
-	for l.at(i) == ' ' || l.at(i) == '\t' {
-		i++
+	for {
+		switch c := l.at(i); {
+		case c == ' ' || c == '\t':
+			i++
+		case (c == '\f' || c == '\v' || c >= utf8.RuneSelf) && l.rareBlankAt(i) > 0:
+			i += l.rareBlankAt(i)
+		default:
+			return i
+		}
 	}
-	return i
 }
 
 // peek returns the first byte after the current token that isn't blank.
@@ -289,10 +335,36 @@ func isUpper(c byte) bool { return 'A' <= c && c <= 'Z' }
 
 func isLower(c byte) bool { return 'a' <= c && c <= 'z' }
 
+// peekName returns the name that follows the current token on its line, and the first byte after it that isn't blank.
+// That byte is 0 if no name follows.
+func (l *lexer) peekName() (name token, after byte) {
+	start := l.pastBlanks(l.end)
+	if l.classes[l.at(start)] != letter {
+		return token{}, 0
+	}
+	name = token{start: start, end: l.wordEnd(start), kind: word}
+	return name, l.at(l.pastBlanks(name.end))
+}
+
+// precedesNameAnd reports whether a name follows the current token, and one of some signs follows the name.
+// That tells a keyword from a variable of the same spelling, whatever the name's case.
+func (l *lexer) precedesNameAnd(signs ...byte) bool {
+	_, after := l.peekName()
+	return isAnyOf(after, signs...)
+}
+
+// isCapitalAt reports whether a capital begins at an offset.
+func (l *lexer) isCapitalAt(i int) bool {
+	c, _ := utf8.DecodeRune(l.text[i:])
+	return unicode.IsUpper(c) && (c < utf8.RuneSelf || l.hasNewRules())
+}
+
+func (l *lexer) precedesCapital() bool { return l.isCapitalAt(l.pastBlanks(l.end)) }
+
 // isCapitalized reports whether a name begins with a capital, after any underscores.
 func (l *lexer) isCapitalized(t token) bool {
 	name := bytes.TrimLeft(l.bytesOf(t), "_")
-	return len(name) > 0 && isUpper(name[0])
+	return len(name) > 0 && l.isCapitalAt(t.end-len(name))
 }
 
 // isAllCaps reports whether a name is written as macros and constants usually are.
@@ -300,10 +372,9 @@ func (l *lexer) isAllCaps(t token) bool {
 	if t.end-t.start > maxName {
 		return false
 	}
-	for _, c := range l.bytesOf(t) {
-		if isLower(c) {
-			return false
-		}
+	name := l.bytesOf(t)
+	if slices.ContainsFunc(name, isLower) || !l.isCapitalized(t) {
+		return false
 	}
-	return l.isCapitalized(t)
+	return !bytes.ContainsFunc(name, unicode.IsLower) || !l.hasNewRules()
 }

@@ -3,9 +3,13 @@ package symbols
 // readObjectiveCKeyword reads what follows an @.
 func (s *cScope) readObjectiveCKeyword() {
 	s.next()
+	if s.is("end") {
+		s.inProtocol = false
+	}
 	if s.is("interface") || s.is("implementation") || s.is("protocol") {
 		s.next()
 		c := s.peek()
+		s.inProtocol = s.follows("protocol") && s.kind == word && c != ';' && c != ','
 		if c != ';' && c != ',' && c != '(' { // not a forward declaration or a category
 			s.define(s.token, Type)
 		}
@@ -21,7 +25,7 @@ func (s *cScope) readObjectiveCMethod() {
 	s.reset()
 	name := s.token
 	s.skipToBody()
-	if s.kind == '{' {
+	if s.kind == '{' || s.inProtocol && s.hasNewRules() {
 		s.define(name, Function)
 	}
 }

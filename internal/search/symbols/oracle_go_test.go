@@ -45,6 +45,13 @@ func eachDeclared(declaration ast.Decl, visit func(name *ast.Ident, whole ast.No
 			} else {
 				visit(spec.Name, spec, kind, "")
 			}
+			if methods, ok := spec.Type.(*ast.InterfaceType); ok {
+				for _, method := range methods.Methods.List {
+					for _, name := range method.Names {
+						visit(name, method, Function, spec.Name.Name)
+					}
+				}
+			}
 		case *ast.ValueSpec:
 			for _, name := range spec.Names {
 				visit(name, spec, kind, "")

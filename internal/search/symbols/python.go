@@ -43,16 +43,40 @@ func findPython(l *lexer) {
 				classIndent = indent
 			}
 			l.defineNext(Type)
-		case l.is("type") && isUpper(l.peek()):
+		case l.is("type") && (isUpper(l.peek()) || isPythonAlias(l) && l.hasNewRules()):
 			l.defineNext(Alias)
 		case l.is("cdef") || l.is("cpdef"):
 			findCythonFunction(l)
 		case l.peekAssignment() && l.hasAt(l.pastBlanks(l.pastBlanks(l.end)+1), "lambda") && functionIndent < 0:
 			l.define(l.token, Function)
+		case functionIndent < 0 && classIndent >= 0 && isWrappedPythonMethod(l) && l.hasNewRules():
+			l.define(l.token, Function)
 		case functionIndent < 0:
 			findPythonAssignment(l, classIndent < 0)
 		}
 	}
+}
+
+// isPythonAlias tells "type row = …" and "type row[T] = …" from a variable's "type in [a, b]".
+func isPythonAlias(l *lexer) bool {
+	name, after := l.peekName()
+	return after == '=' && l.at(l.pastBlanks(name.end)+1) != '=' || after == '[' && l.at(name.end) == '['
+}
+
+// isWrappedPythonMethod reports whether the current name is assigned what a decorator makes of a method, as in "size = property(get_size)".
+func isWrappedPythonMethod(l *lexer) bool {
+	if !l.peekAssignment() {
+		return false
+	}
+	value := l.pastBlanks(l.pastBlanks(l.end) + 1)
+	if l.hasAt(value, "functools.") {
+		value += len("functools.")
+	}
+	switch string(l.text[value:l.wordEnd(value)]) {
+	case "property", "cached_property", "staticmethod", "classmethod", "partialmethod":
+		return l.at(l.wordEnd(value)) == '('
+	}
+	return false
 }
 
 // findPythonAssignment reads "a = 1", "a: int", "a, b = 1, 2" and "a = b = 1".

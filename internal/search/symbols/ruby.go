@@ -30,6 +30,10 @@ func findRuby(l *lexer) {
 			}
 		case "alias_method", "define_method":
 			defineRubySymbol(l, Function)
+		case "define_singleton_method":
+			if l.hasNewRules() {
+				defineRubySymbol(l, Function)
+			}
 		case "alias":
 			if !defineRubySymbol(l, Function) && l.kind == word && !l.startsLine {
 				defineRubyMethod(l, Function)
@@ -39,7 +43,7 @@ func findRuby(l *lexer) {
 				return
 			}
 		default:
-			if isUpper(l.text[l.start]) && l.peekAssignment() {
+			if l.peekAssignment() && l.isCapitalAt(l.start) {
 				l.define(l.token, Constant)
 			}
 		}
@@ -70,7 +74,7 @@ func defineRubySymbol(l *lexer, kind Kind) bool {
 
 // findRubyClass records the last part of Outer::Name.
 func findRubyClass(l *lexer) {
-	if !isUpper(l.peek()) && l.peek() != ':' {
+	if !l.precedesCapital() && l.peek() != ':' {
 		return
 	}
 	l.next()

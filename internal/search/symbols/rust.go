@@ -2,19 +2,27 @@ package symbols
 
 // findRust finds items wherever they are, since functions and macro calls often hold some.
 func findRust(l *lexer) {
+	foreignDepth := -1 // that of the items of an extern block, while it is open
 	for l.next() {
+		if l.depth < foreignDepth {
+			foreignDepth = -1
+		}
 		if l.kind != word || l.previous.kind == '$' || l.previous.kind == '#' { // not $type or r#type
 			continue
 		}
 		switch string(l.bytesOf(l.token)) {
 		case "fn":
-			defineRustName(l, Function)
+			if l.depth == foreignDepth {
+				defineRustName(l, Alias) // The function itself, in another language, should rank first.
+			} else {
+				defineRustName(l, Function)
+			}
 		case "struct", "trait":
 			defineRustName(l, Type)
 		case "type":
 			defineRustName(l, Alias)
 		case "union":
-			if l.classes[l.peek()] == letter && isUpper(l.peek()) {
+			if isUpper(l.peek()) || l.precedesNameAnd('{', '<') && isRustItemStart(l) && l.hasNewRules() {
 				defineRustName(l, Type)
 			}
 		case "enum":
@@ -27,16 +35,24 @@ func findRust(l *lexer) {
 				defineRustName(l, Macro)
 			}
 		case "extern":
-			// A block of foreign items holds only prototypes.
 			if l.peek() == '"' {
 				l.next()
 			}
 			if l.peek() == '{' {
 				l.next()
-				l.skipBlock()
+				foreignDepth = l.depth
+				if !l.hasNewRules() {
+					l.skipBlock()
+					foreignDepth = -1
+				}
 			}
 		}
 	}
+}
+
+// isRustItemStart tells the keyword of "union bits {" from the variable of "for union in <T>::all()".
+func isRustItemStart(l *lexer) bool {
+	return l.startsLine || l.follows("pub") || isAnyOf(l.previous.kind, ')', ']', '}', '{', ';')
 }
 
 func defineRustName(l *lexer, kind Kind) {

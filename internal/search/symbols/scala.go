@@ -23,21 +23,22 @@ func findScala(l *lexer) {
 		case "type":
 			l.defineNext(Alias)
 		case "enum":
-			if isUpper(l.peek()) {
+			if l.precedesCapital() || l.precedesNameAnd(':', '{', '[', '(') && l.startsLine && l.hasNewRules() {
 				enumIndent = indent
 				l.defineNext(Type)
 			}
 		case "case":
-			if enumIndent >= 0 && isUpper(l.peek()) {
+			if enumIndent >= 0 && (l.precedesCapital() || l.precedesNameAnd(',', '\n', '\r', '}', '(') && l.hasNewRules()) {
 				l.findCases()
 			}
 		case "val":
 			// Constants are capitalized by convention. With parentheses, the name is a pattern's.
-			if isUpper(l.peek()) && l.next() && l.peek() != '(' && l.peek() != '.' {
+			if l.precedesCapital() && l.next() && l.peek() != '(' && l.peek() != '.' {
 				l.define(l.token, Constant)
 			}
 		case "given":
-			if isLower(l.peek()) && l.next() && strings.IndexByte(":[(", l.peek()) >= 0 {
+			isNamed := isLower(l.peek()) || l.precedesNameAnd(':') && l.hasNewRules()
+			if isNamed && l.next() && strings.IndexByte(":[(", l.peek()) >= 0 {
 				l.define(l.token, Constant)
 			}
 		}

@@ -27,7 +27,8 @@ func findSwift(l *lexer) {
 		case "class", "struct", "enum", "protocol", "actor":
 			// A lowercase word would be the rest of "class func" or of "actor in".
 			c := l.peek()
-			if isUpper(c) || c == '_' || c == '`' || c >= 0x80 || isLower(c) && !l.is("class") && !l.is("actor") && !l.is("protocol") {
+			isPlainlyNamed := isUpper(c) || c == '_' || c == '`' || c >= 0x80 || isLower(c) && (l.is("struct") || l.is("enum"))
+			if isPlainlyNamed || precedesSwiftTypeName(l) && l.hasNewRules() {
 				enumFollows = l.is("enum")
 				l.defineNext(Type)
 			}
@@ -49,6 +50,16 @@ func findSwift(l *lexer) {
 			}
 		}
 	}
+}
+
+// precedesSwiftTypeName goes by what follows the name. "class subscript<T>(…)" and "for actor in {" have keywords there.
+func precedesSwiftTypeName(l *lexer) bool {
+	name, after := l.peekName()
+	switch string(l.bytesOf(name)) {
+	case "subscript", "in", "else":
+		return false
+	}
+	return isAnyOf(after, '{', ':', '<')
 }
 
 func isSwiftGlobal(l *lexer) bool {

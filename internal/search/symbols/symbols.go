@@ -3,13 +3,15 @@
 // It doesn't parse. One lexer skips comments and strings, and a few rules for each family of languages read the
 // remaining tokens. So a file with syntax errors or unknown macros still yields most of its definitions.
 //
-// Replicas index for themselves, so the answer is a function of the grammar and the text alone, and a change of the
-// rules needs a new version of the stored index. Time is linear in the text. Memory is bounded.
+// Replicas index for themselves, so the answer is a function of the grammar, the edition and the text alone. A new rule
+// goes behind lexer.hasNewRules, and needs a new version of the stored index. Time is linear in the text. Memory is bounded.
 package symbols
 
 import (
 	"cmp"
 	"slices"
+
+	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Definition is the place where a name is defined.
@@ -29,7 +31,7 @@ const (
 	Macro    Kind = 3
 	Constant Kind = 4 // also a member of an enumeration
 	Variable Kind = 5 // a global one, or a JavaScript property that holds a callback
-	Alias    Kind = 6 // another name for a type
+	Alias    Kind = 6 // another name for a type, or for a foreign function
 	Property Kind = 7 // a function in a JavaScript object or interface, or one of Ruby's attributes
 )
 
@@ -119,10 +121,25 @@ const MaxDefinitions = 1 << 18
 
 // Find appends the first MaxDefinitions definitions in a decoded text to into, sorted by Start. No two of them overlap.
 func Find(g Grammar, text []byte, into []Definition) []Definition {
-	if g == None || g > Component {
-		return into
+	found, _ := find(g, edition.Current, text, into)
+	return found
+}
+
+// FindInBothEditions is Find for the current edition and for the previous one. It reads a text twice only if they may differ.
+func FindInBothEditions(g Grammar, text []byte) (current, previous []Definition) {
+	current, mayDiffer := find(g, edition.Current, text, nil)
+	if !mayDiffer {
+		return current, current
 	}
-	l := lexer{grammar: g, classes: &byteClasses[g], text: text, found: into, foundEarlier: len(into)}
+	previous, _ = find(g, edition.Previous, text, nil)
+	return current, previous
+}
+
+func find(g Grammar, e edition.Edition, text []byte, into []Definition) (found []Definition, editionMattered bool) {
+	if g == None || g > Component {
+		return into, false
+	}
+	l := lexer{grammar: g, edition: e, classes: &byteClasses[g], text: text, found: into, foundEarlier: len(into)}
 	l.begin()
 	switch g {
 	case C:
@@ -157,5 +174,5 @@ func Find(g Grammar, text []byte, into []Definition) []Definition {
 	added := l.found[len(into):]
 	slices.SortStableFunc(added, func(a, b Definition) int { return cmp.Compare(a.Start, b.Start) })
 	added = slices.CompactFunc(added, func(a, b Definition) bool { return a.Start == b.Start })
-	return l.found[:len(into)+min(len(added), MaxDefinitions)]
+	return l.found[:len(into)+min(len(added), MaxDefinitions)], l.editionMattered
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -84,7 +85,7 @@ func TestDialectsShareAGrammar(t *testing.T) {
 func checkInvariants(t *testing.T, g Grammar, text []byte) {
 	done := 0
 	found, owned := Find(g, text, nil), 0
-	for range OwnersOf(g, text, found) {
+	for range OwnersOf(g, edition.Current, text, found) {
 		owned++
 	}
 	if owned != len(found) {
@@ -118,6 +119,7 @@ var repetitions = []string{
 	"class A{", "namespace a{", "struct a{", "f(){\nstruct a{", "enum A{", "fun a.", "case A,", "const a:", "int a=b,", "\n", ",\n", "\n ",
 	"<script>", "<script ", ">/*", ">a/*", "{public a(){", "(*a(", "impl ", "namespace a.", "export const {a=",
 	"<<a>b", "< <a>b", "< <a>b;", "a=b,", "a=b.",
+	"a\u00a0", "a=b(", "a=b<", "exports.a=", "type A interface{", "a\f",
 	"f\"{", "f'{a:{", "\"{$", "\"`", "$a", "<<A\n#{", "<<A\n$(", " :a", " :a=\"", "<!--", "#define a\\\n", "1.e",
 }
 

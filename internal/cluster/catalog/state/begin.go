@@ -74,7 +74,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		view.Reader, view.Ranker = encodeCaller(s.reader), view.Reader
 	}
 	if v.HasFormat(6) {
-		view.LinesByLocation, view.RanksByAllNames = true, true
+		view.LinesByLocation, view.RanksByAllNames, view.Format = true, true, v.meta.Format
 		s.addFirstPage(view, who, s.firstPageEpoch(req))
 	}
 	s.repoIDs = req.RepoIds
