@@ -5,6 +5,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since 5d20ddae
 
+- [A malformed URL kept its password](a-malformed-url-kept-its-password.md)
+- [A listing skipped a row when another left between its pages](a-listing-skipped-a-row.md)
 - [A push token confirmed its first twenty guesses](a-push-token-confirmed-its-first-guesses.md)
 
 ## From fed33ff0 to 5d20ddae

@@ -118,7 +118,9 @@ func (h *mockHost) servePage(w http.ResponseWriter, r *http.Request) {
 	}
 	end := min(page*mockPageSize, len(listed))
 	if end < len(listed) {
-		w.Header().Set("Link", fmt.Sprintf(`<http://%s%s?page=%d>; rel="next"`, r.Host, r.URL.Path, page+1))
+		query := r.URL.Query()
+		query.Set("page", strconv.Itoa(page+1))
+		w.Header().Set("Link", fmt.Sprintf(`<http://%s%s?%s>; rel="next"`, r.Host, r.URL.Path, query.Encode()))
 		if h.kind == "gitlab" {
 			w.Header().Set("X-Next-Page", strconv.Itoa(page+1))
 		}

@@ -54,6 +54,13 @@ func (o *Org) rest(owner string, sent *atomic.Int64) rest {
 	return rest{base: endpoint.String(), client: &http.Client{Transport: o.transportFor(owner, sent)}, kind: o.Kind}
 }
 
+// polling is rest for a listing that each pass repeats. While no row leaves, its pages are read only once a pass.
+func (o *Org) polling(owner string) rest {
+	api := o.rest(owner, nil)
+	api.lastReadings = &o.lastReadings
+	return api
+}
+
 // graph is rest for GitHub's GraphQL API, which has a rate limit of its own.
 func (o *Org) graph(owner string, sent *atomic.Int64) rest {
 	endpoint, t := o.endpoint(), o.transportFor(owner, sent)

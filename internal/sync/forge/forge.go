@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -100,6 +101,8 @@ type Org struct {
 	name    string
 	account *Account
 	api     hostAPI
+	// lastReadings is rest.lastReadings for the listings of each pass.
+	lastReadings sync.Map
 }
 
 // Open reads the URL of an organisation's web page, or of the host. It sends no request.
@@ -216,8 +219,8 @@ func (o *Org) ListingTime(repos int) time.Duration {
 	return time.Duration(repos/pageSize) * requestTimes[o.Kind]
 }
 
-// List returns every repository that the token can see. One may be missed
-// if another is deleted between two pages, so an absence needs a second listing.
+// List returns every repository that the token has been able to see since the last listing began. One may still be
+// missed while it moves from one owner to another, so an absence needs a second listing.
 func (o *Org) List(ctx context.Context) ([]Repo, error) {
 	repos, err := o.api.list(ctx)
 	if err != nil {
@@ -230,21 +233,6 @@ func (o *Org) List(ctx context.Context) ([]Repo, error) {
 }
 
 var errEndlessPages = errors.New("its pages don't come to an end")
-
-// allPages joins a listing's pages. page also returns the number of the next, or 0.
-func allPages(page func(number int) (repos []Repo, next int, err error)) (all []Repo, _ error) {
-	for number := 1; ; {
-		repos, next, err := page(number)
-		all = append(all, repos...)
-		if err != nil || next == 0 {
-			return all, err
-		}
-		if next <= number || next > maxPages {
-			return nil, errEndlessPages
-		}
-		number = next
-	}
-}
 
 // Get returns the repository that a path leads to now.
 func (o *Org) Get(ctx context.Context, path string) (Repo, error) {

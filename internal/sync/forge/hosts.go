@@ -59,31 +59,17 @@ func (a gitHubAPI) list(ctx context.Context) (all []Repo, _ error) {
 		return nil, err
 	}
 	for _, owner := range owners {
-		repos, err := allPages(func(number int) ([]Repo, int, error) { return a.page(ctx, owner, number) })
+		// Oldest first, so that a new repository doesn't shift the pages.
+		path := "orgs/" + url.PathEscape(owner) + "/repos?type=all&sort=created&direction=asc"
+		listed, err := list[*github.Repository](ctx, a.polling(owner), path)
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, repos...)
+		for _, r := range listed {
+			all = append(all, fromGitHub(r))
+		}
 	}
 	return all, nil
-}
-
-func (a gitHubAPI) page(ctx context.Context, org string, number int) (repos []Repo, next int, err error) {
-	client, err := a.clientFor(org)
-	if err != nil {
-		return nil, 0, err
-	}
-	// Oldest first, so that a new repository doesn't shift the pages.
-	options := &github.RepositoryListByOrgOptions{Type: "all", Sort: "created", Direction: "asc"}
-	options.Page, options.PerPage = number, pageSize
-	listed, response, err := client.Repositories.ListByOrg(ctx, org, options)
-	if err != nil {
-		return nil, 0, err
-	}
-	for _, r := range listed {
-		repos = append(repos, fromGitHub(r))
-	}
-	return repos, response.NextPage, nil
 }
 
 func (a gitHubAPI) get(ctx context.Context, path string) (Repo, error) {
@@ -130,22 +116,25 @@ func gitLabProjectsPath(group string) string {
 }
 
 func (a gitLabAPI) list(ctx context.Context) ([]Repo, error) {
-	if !a.isWholeHost() {
-		return allPages(func(number int) ([]Repo, int, error) { return a.page(ctx, number) })
+	if a.isWholeHost() {
+		if err := a.requireAdmin(ctx); err != nil {
+			return nil, err
+		}
 	}
-	// Any other token would be shown every public project, which on GitLab.com is millions.
+	listed, err := list[*gitlab.Project](ctx, a.polling(""), gitLabProjectsPath(a.name))
+	return a.withCode(listed), err
+}
+
+// requireAdmin refuses a token that would be shown every public project, which on GitLab.com is millions.
+func (a gitLabAPI) requireAdmin(ctx context.Context) error {
 	self, _, err := a.client.Users.CurrentUser(gitlab.WithContext(ctx))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if !self.IsAdmin {
-		return nil, errors.New("only an admin's token lists a whole GitLab; give each group's URL")
+		return errors.New("only an admin's token lists a whole GitLab; give each group's URL")
 	}
-	if err := requireAdminMode(ctx, a.rest("", nil)); err != nil {
-		return nil, err
-	}
-	listed, err := list[*gitlab.Project](ctx, a.rest("", nil), gitLabProjectsPath(""))
-	return a.withCode(listed), err
+	return requireAdminMode(ctx, a.rest("", nil))
 }
 
 // requireAdminMode makes a call that only a GitLab's admins may make. Under Admin Mode, an admin's
@@ -156,16 +145,6 @@ func requireAdminMode(ctx context.Context, api rest) error {
 		return fmt.Errorf("%w, since it lacks the scope admin_mode", ErrLowRank)
 	}
 	return err
-}
-
-func (a gitLabAPI) page(ctx context.Context, number int) (repos []Repo, next int, err error) {
-	options := &gitlab.ListGroupProjectsOptions{IncludeSubGroups: new(true), WithShared: new(false), OrderBy: new("id"), Sort: new("asc")}
-	options.Page, options.PerPage = int64(number), pageSize
-	listed, response, err := a.client.Groups.ListGroupProjects(a.name, options, gitlab.WithContext(ctx))
-	if err != nil {
-		return nil, 0, err
-	}
-	return a.withCode(listed), int(response.NextPage), nil
 }
 
 func (a gitLabAPI) withCode(listed []*gitlab.Project) (repos []Repo) {
@@ -217,7 +196,7 @@ type giteaDetails struct {
 
 // listings is the API for any token's listings.
 func (a giteaAPI) listings() rest {
-	api := a.rest("", nil)
+	api := a.polling("")
 	api.ignoresTotals = true
 	return api
 }

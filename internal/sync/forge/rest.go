@@ -14,15 +14,17 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/time/rate"
 )
 
-// listingTries lets a listing begin again when it has changed under its pages.
-const listingTries = 3
+// listingTries lets a listing begin again when it has changed under its pages. One of several pages takes two tries at best.
+const listingTries = 5
 
 var (
 	errWrongTotal = errors.New("its pages don't add up to its total")
+	errShifting   = errors.New("rows keep leaving it while its pages are read")
 	nextLink      = regexp.MustCompile(`<([^>]*)>;\s*rel="next"`)
 )
 
@@ -40,6 +42,8 @@ type rest struct {
 	pace *rate.Limiter
 	// onPage is given the header of each page of a listing, unless it is nil.
 	onPage func(http.Header)
+	// lastReadings, unless it is nil, keeps the ids of each listing by its path, to stand for the first reading of the next.
+	lastReadings *sync.Map
 }
 
 // call sends a request, which has JSON as its body unless that is nil.
@@ -78,14 +82,62 @@ func get[T any](ctx context.Context, r rest, path string) (object T, _ http.Head
 }
 
 // list reads every page of a listing of objects that have ids. It has all that exist throughout, or it is an error.
-func list[T any](ctx context.Context, r rest, path string) (items []T, err error) {
+//
+// When a row leaves between two numbered pages, another moves to the page that has been read. Totals don't always show that:
+// GitHub gives none, and a new row can make up for the lost one. So such a listing counts only once it has every row
+// of the reading before it. No row left during that reading, which was therefore whole.
+func list[T any](ctx context.Context, r rest, path string) (_ []T, err error) {
+	before := r.lastReading(path)
 	for range listingTries {
-		items, err = listOnce[T](ctx, r, path)
-		if !errors.Is(err, errWrongTotal) {
+		var now reading[T]
+		now, err = listOnce[T](ctx, r, path)
+		if errors.Is(err, errWrongTotal) {
+			continue
+		}
+		if err != nil {
 			break
 		}
+		if !now.mayShift || (before != nil && includes(now.ids, before)) {
+			r.noteReading(path, now.ids)
+			return now.items, nil
+		}
+		before, err = now.ids, errShifting
 	}
-	return items, atPath(path, err)
+	return nil, atPath(path, err)
+}
+
+// reading is one pass through a listing's pages.
+type reading[T any] struct {
+	items []T
+	ids   idSet
+	// mayShift says that it has numbered pages, and more than one.
+	mayShift bool
+}
+
+type idSet map[int64]bool
+
+func includes(all, some idSet) bool {
+	for id := range some {
+		if !all[id] {
+			return false
+		}
+	}
+	return true
+}
+
+func (r rest) lastReading(path string) idSet {
+	if r.lastReadings == nil {
+		return nil
+	}
+	stored, _ := r.lastReadings.Load(path)
+	ids, _ := stored.(idSet)
+	return ids
+}
+
+func (r rest) noteReading(path string, ids idSet) {
+	if r.lastReadings != nil {
+		r.lastReadings.Store(path, ids)
+	}
 }
 
 func atPath(path string, err error) error {
@@ -101,7 +153,7 @@ type identified struct {
 	ID int64 `json:"id" need:"true"`
 }
 
-func listOnce[T any](ctx context.Context, r rest, first string) (items []T, _ error) {
+func listOnce[T any](ctx context.Context, r rest, first string) (read reading[T], _ error) {
 	path, own, _ := strings.Cut(first, "?")
 	sizeParam := "per_page"
 	if r.kind == Gitea {
@@ -109,49 +161,54 @@ func listOnce[T any](ctx context.Context, r rest, first string) (items []T, _ er
 	}
 	firstQuery := strings.TrimPrefix(fmt.Sprintf("%s&%s=%d", own, sizeParam, pageSize), "&")
 	// Gitea gives some listings whole, and with no bound, unless a page is named.
-	query, seen := firstQuery+"&page=1", map[int64]bool{}
+	query := firstQuery + "&page=1"
+	read.ids = idSet{}
 	var firstTotal, lastTotal, rows int
 	for number := 1; number <= maxPages; number++ {
 		page, err := r.readPage(ctx, path+"?"+query)
 		if err != nil {
-			return nil, err
+			return read, err
 		}
 		if number == 1 {
 			firstTotal, lastTotal = page.total, page.total
 		}
-		before := len(items)
+		before := len(read.items)
 		for _, text := range page.items {
 			var key identified
 			var item T
 			if err := cmp.Or(json.Unmarshal(text, &key), decodeWhole(text, &item)); err != nil {
-				return nil, err
+				return read, err
 			}
 			if key.ID == 0 {
-				return nil, fmt.Errorf("it lists something with no id; is it a %s host?", r.kind)
+				return read, fmt.Errorf("it lists something with no id; is it a %s host?", r.kind)
 			}
-			if !seen[key.ID] {
-				seen[key.ID], items = true, append(items, item)
+			if !read.ids[key.ID] {
+				read.ids[key.ID], read.items = true, append(read.items, item)
 			}
 		}
 		rows += len(page.items)
 		hasTotal := page.total != noTotal
+		// An empty page under the same total only shows where the listing ends.
+		if number > 1 && !strings.Contains(own, gitLabKeyset) && (len(page.items) > 0 || !hasTotal) {
+			read.mayShift = true
+		}
 		// A deletion moves a row to a page that has been read. An insertion only repeats one, so the total may grow.
 		switch {
 		case page.total < lastTotal:
-			return nil, errWrongTotal
-		case r.totalsDrift && len(items) == before && page.total == lastTotal:
-			return items, nil
+			return read, errWrongTotal
+		case r.totalsDrift && len(read.items) == before && page.total == lastTotal:
+			return read, nil
 		case r.totalsDrift:
-		case !hasTotal && page.next == "", rows == page.total && len(items) >= firstTotal:
-			return items, nil
+		case !hasTotal && !page.hasNext, rows == page.total && len(read.items) >= firstTotal:
+			return read, nil
 		case hasTotal && (rows >= page.total || len(page.items) == 0):
-			return nil, errWrongTotal
+			return read, errWrongTotal
 		}
 		lastTotal = page.total
 		// Gitea has no link from a page of teams, members or collaborators.
 		query = cmp.Or(page.next, firstQuery+"&page="+strconv.Itoa(number+1))
 	}
-	return nil, errEndlessPages
+	return read, errEndlessPages
 }
 
 // noTotal is that of GitHub's listings, and of GitLab's long ones.
@@ -162,6 +219,8 @@ type restPage struct {
 	total int
 	// next is the query of the next page, if the host links to one. The rest of the link isn't used, since a proxy may have hidden the host's address.
 	next string
+	// hasNext is also set by GitLab's own header, which a proxy that drops links leaves.
+	hasNext bool
 }
 
 func (r rest) readPage(ctx context.Context, path string) (page restPage, _ error) {
@@ -189,6 +248,7 @@ func (r rest) readPage(ctx context.Context, path string) (page restPage, _ error
 	if link := nextLink.FindStringSubmatch(header.Get("Link")); link != nil {
 		_, page.next, _ = strings.Cut(link[1], "?")
 	}
+	page.hasNext = page.next != "" || header.Get("X-Next-Page") != ""
 	return page, nil
 }
 
