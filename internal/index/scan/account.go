@@ -4,13 +4,15 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/search/match"
 )
 
 // account is where the work of verifying goes. Whoever asks for that work names one: an audit its own, which
 // charges, and all others the request's uncharged one, which spends.
 type account struct {
-	request *request
+	query   *compiled
+	meter   *meter.Meter
 	charges bool
 	// limit is the request's charge past which one that charges stops it.
 	limit time.Duration
@@ -20,18 +22,18 @@ type account struct {
 	inText func() error
 }
 
-func (a *account) open(r *request, charges bool) {
-	*a = account{request: r, charges: charges, inText: a.yieldInText}
+func (a *account) open(q *compiled, m *meter.Meter, charges bool) {
+	*a = account{query: q, meter: m, charges: charges, inText: a.yieldInText}
 }
 
 // matcher returns a term's.
 func (a *account) matcher(term int) *match.Matcher {
-	shared := a.request.patterns[term].matcher()
+	shared := a.query.patterns[term].matcher()
 	if !a.charges {
 		return shared
 	}
 	if a.matchers == nil {
-		a.matchers = make([]*match.Matcher, len(a.request.Terms))
+		a.matchers = make([]*match.Matcher, len(a.query.Terms))
 	}
 	if a.matchers[term] == nil {
 		a.matchers[term] = shared.Anew()
@@ -41,27 +43,26 @@ func (a *account) matcher(term int) *match.Matcher {
 
 // count adds so many things of one price to a counter of the request's work, or else spends as much.
 func (a *account) count(counter *uint64, things int, price time.Duration) {
-	r := a.request
 	if !a.charges {
-		r.spend(things * int(price))
+		a.meter.Spend(things * int(price))
 		return
 	}
 	*counter += uint64(things)
-	if r.charged() > a.limit {
-		r.stop(errBudget)
+	if a.meter.Charged() > a.limit {
+		a.meter.Stop(meter.ErrBudget)
 	}
-	r.tick(time.Duration(things) * price)
+	a.meter.Tick(time.Duration(things) * price)
 }
 
 // countTest counts the query's evaluation on a location.
-func (a *account) countTest() { a.count(&a.request.work.Tests, len(a.request.Terms), cost.Test) }
+func (a *account) countTest() { a.count(&a.meter.Work().Tests, len(a.query.Terms), cost.Test) }
 
 // countSteps counts a matcher's steps on a path or a text.
-func (a *account) countSteps(steps int) { a.count(&a.request.work.MatchSteps, steps, cost.MatchStep) }
+func (a *account) countSteps(steps int) { a.count(&a.meter.Work().MatchSteps, steps, cost.MatchStep) }
 
 // countVerified counts a text that was read to find out whether or how a file matches.
 func (a *account) countVerified(text []byte) {
-	a.count(&a.request.work.VerifiedBytes, len(text), cost.TextByte)
+	a.count(&a.meter.Work().VerifiedBytes, len(text), cost.TextByte)
 }
 
 // matches runs a matcher over a text. It finds nothing if the request must stop.
@@ -74,7 +75,7 @@ func (a *account) matches(m *match.Matcher, text []byte) bool {
 // yieldInText is called by matchers inside a huge text.
 func (a *account) yieldInText() error {
 	a.countSteps(match.StepsPerYield)
-	return a.request.err
+	return a.meter.Err()
 }
 
 // oneOffWork is the part of its charges that further files may not repeat.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/search/query"
 )
 
@@ -31,17 +32,19 @@ func (c *compiled) addAlternatives(e *query.Expr) (lineTerms []int) {
 	return lineTerms
 }
 
-func (r *request) hasAlternatives() bool { return r.view.LinesByLocation && len(r.alternatives) > 0 }
+func (d *describer) hasAlternatives() bool {
+	return d.file.view.LinesByLocation && len(d.query.alternatives) > 0
+}
 
 // termsShownAt returns the terms that give lines at a matching location.
 func (d *describer) termsShownAt(at locations.Ref) []int {
 	if !d.hasAlternatives() {
-		return d.lineTerms
+		return d.query.lineTerms
 	}
-	d.probe()
-	shown := slices.Clone(d.lineTerms)
-	for _, side := range d.alternatives {
-		if d.spend(costOfTest) && d.verifyAt(side.Expr, at) == query.No {
+	d.file.probe()
+	shown := slices.Clone(d.query.lineTerms)
+	for _, side := range d.query.alternatives {
+		if d.meter.Spend(meter.CostOfTest) && d.file.verifyAt(side.Expr, at) == query.No {
 			shown = slices.DeleteFunc(shown, func(term int) bool { return slices.Contains(side.lineTerms, term) })
 		}
 	}

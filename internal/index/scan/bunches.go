@@ -7,17 +7,18 @@ import (
 
 	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
 )
 
 // bunchedInScope counts the oversized files of repositories that have many.
 func (s *shardView) bunchedInScope() (count uint32) {
-	for i, run := range s.Stack {
-		sorter := bunchSorter{shardView: s, in: run}
+	for i, run := range s.parts.Stack {
+		sorter := bunchSorter{shard: s, query: s.query, in: run}
 		var inScope []locations.List
 		for _, bunch := range run.OversizedBunches() {
-			if !s.spend(costOfTest) {
+			if !s.meter.Spend(meter.CostOfTest) {
 				return count
 			}
 			if list := sorter.inScopeOf(bunch); len(list) > 0 {
@@ -25,7 +26,7 @@ func (s *shardView) bunchedInScope() (count uint32) {
 			}
 		}
 		if len(inScope) > 0 {
-			count += s.Masks.lives[i].CountAt(run, s.view.ContentEpoch, inScope, &s.scratch)
+			count += s.visible.CountLive(i, inScope)
 		}
 	}
 	return count
@@ -36,17 +37,18 @@ func (s *shardView) bunchedInScope() (count uint32) {
 // For most of those, the index leaves few oversized files to match. If it leaves many, all paths of each readable bunch are
 // matched, and the result is kept for any later query with that term. If the request must stop, its results aren't whole.
 type bunchSorter struct {
-	*shardView
-	in *locations.Run
+	shard *shardView
+	query *compiled
+	in    *locations.Run
 	// few has, by term, the visible oversized positions that match it, or nil if the index leaves many.
 	few map[int]*roaring.Bitmap
 }
 
 func (b *bunchSorter) inScopeOf(bunch locations.Bunch) locations.List {
-	if !b.canRead(b.in.At(bunch.List[0])) {
+	if !b.shard.visible.CanRead(b.in.At(bunch.List[0])) {
 		return nil
 	}
-	set := b.mayGive(b.Root, true, bunch)
+	set := b.mayGive(b.query.Root, true, bunch)
 	if set == bunch.Set {
 		return bunch.List
 	}
@@ -83,12 +85,12 @@ func (b *bunchSorter) mayGive(e *query.Expr, value bool, bunch locations.Bunch) 
 }
 
 func (b *bunchSorter) termMayGive(term int, value bool, bunch locations.Bunch) *roaring.Bitmap {
-	switch kind := b.Terms[term].Kind; {
+	switch kind := b.query.Terms[term].Kind; {
 	case kind == query.Path && value:
 		return b.matchesIn(term, bunch)
 	case kind == query.Path:
 		return roaring.AndNot(bunch.Set, b.matchesIn(term, bunch))
-	case readsContent(kind) || b.holdsAt(term, b.in.At(bunch.List[0])) == value:
+	case readsContent(kind) || b.shard.request.tester.holdsAt(term, b.in.At(bunch.List[0])) == value:
 		return bunch.Set
 	}
 	return noPositions
@@ -108,18 +110,18 @@ var keptMatches = lru.New[bunchKey, *roaring.Bitmap](16 << 20)
 // matchesIn returns the positions of a bunch that match a path: term. It may leave out those that aren't visible.
 func (b *bunchSorter) matchesIn(term int, bunch locations.Bunch) *roaring.Bitmap {
 	const bytesPerEntry = 256
-	if !b.spend(costOfTest + len(bunch.List)) {
+	if !b.shard.meter.Spend(meter.CostOfTest + len(bunch.List)) {
 		return noPositions
 	}
 	if few := b.fewMatches(term); few != nil {
 		return roaring.And(bunch.Set, few)
 	}
-	key := bunchKey{weak.Make(b.in), bunch.List[0], b.Terms[term].String(), b.ExactCase}
+	key := bunchKey{weak.Make(b.in), bunch.List[0], b.query.Terms[term].String(), b.query.ExactCase}
 	if matches, ok := keptMatches.Get(key); ok {
 		return matches
 	}
 	matches := b.matchEach(term, bunch.List)
-	if b.err == nil {
+	if b.shard.meter.Err() == nil {
 		keptMatches.Add(key, matches, int(matches.GetSizeInBytes())+len(key.term)+bytesPerEntry)
 	}
 	return matches
@@ -133,8 +135,8 @@ func (b *bunchSorter) fewMatches(term int) *roaring.Bitmap {
 	if b.few == nil {
 		b.few = map[int]*roaring.Bitmap{}
 	}
-	oversized := b.seenOf(term, b.in, locations.ListOf(locations.IsOversized, 0))
-	admitted := segment.And(oversized, b.positions(term, b.in))
+	oversized := b.shard.visible.SeenOf(term, b.in, locations.ListOf(locations.IsOversized, 0))
+	admitted := segment.And(oversized, b.shard.positions(term, b.in))
 	var candidates locations.List
 	for at := admitted.Seek(0); at != segment.End; at = admitted.Seek(at + 1) {
 		if len(candidates) == manyCandidates {
@@ -150,7 +152,7 @@ func (b *bunchSorter) fewMatches(term int) *roaring.Bitmap {
 func (b *bunchSorter) matchEach(term int, positions locations.List) *roaring.Bitmap {
 	matches := roaring.New()
 	for _, position := range positions {
-		if b.spend(costOfTest) && b.holdsAt(term, b.in.At(position)) {
+		if b.shard.meter.Spend(meter.CostOfTest) && b.shard.request.tester.holdsAt(term, b.in.At(position)) {
 			matches.Add(position)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
@@ -91,7 +92,7 @@ func choosesLanguage(kind query.Kind) bool { return kind == query.Language }
 func (r *request) needsQualifier(e *query.Expr, isOfKind func(query.Kind) bool) bool {
 	switch e.Op {
 	case query.Leaf:
-		return isOfKind(r.Terms[e.Term].Kind)
+		return isOfKind(r.query.Terms[e.Term].Kind)
 	case query.And:
 		return slices.ContainsFunc(e.Kids, func(kid *query.Expr) bool { return r.needsQualifier(kid, isOfKind) })
 	case query.Or:
@@ -110,7 +111,7 @@ func (r *request) takeCensus(whole bool) *wire.Census {
 	}
 	sample := sampledCensus{onlyFew: !whole}
 	for _, shard := range r.shards {
-		for run := range shard.Stack {
+		for run := range shard.parts.Stack {
 			shard.guard(func() { shard.sampleRun(run, &sample) })
 			if sample.gaveUp() {
 				return c
@@ -125,15 +126,15 @@ func (r *request) takeCensus(whole bool) *wire.Census {
 
 // sampleRun adds one of the runs of the shard. Each of its tiers is in order of id.
 func (s *shardView) sampleRun(run int, sample *sampledCensus) {
-	in, newer := s.Stack[run], s.Stack[run+1:]
+	in, newer := s.parts.Stack[run], s.parts.Stack[run+1:]
 	positions := s.inQualifiers(in)
-	for position := positions.Seek(0); position != segment.End && !sample.gaveUp() && s.spend(costOfTest); position = positions.Seek(position) {
+	for position := positions.Seek(0); position != segment.End && !sample.gaveUp() && s.meter.Spend(meter.CostOfTest); position = positions.Seek(position) {
 		at := in.At(position)
 		if leadingZeros(at) < sample.zeros {
 			_, position = in.InTier(at.Tier())
 			continue
 		}
-		if s.inScope(at) && at.LiveUnder(newer, s.view.ContentEpoch) {
+		if s.inScope(at) && at.LiveUnder(newer, s.request.view.ContentEpoch) {
 			sample.add(at)
 		}
 		position++

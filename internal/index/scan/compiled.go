@@ -2,11 +2,11 @@ package scan
 
 import (
 	"regexp/syntax"
-	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/spur-search/spur/internal/index/lines"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/edition"
@@ -46,14 +46,13 @@ type compiled struct {
 	// qualifiedTerms are the positive symbol: terms with a qualified name.
 	qualifiedTerms []int
 	phraseMatcher  func() *match.Matcher
-	// longestFirst has the lineTerms that have a matcher of lines.
-	longestFirst []int
-	// spansLines means that some term that gives lines needs the whole text: a Multiline one, or uses:.
-	spansLines  bool
-	hasUses     bool
-	edition     edition.Edition
-	hasSymbol   bool
-	hasWeakPath bool
+	// wantsDefinitions means that reading a block must also read its definitions.
+	wantsDefinitions bool
+	forLines         lines.Query
+	hasUses          bool
+	edition          edition.Edition
+	hasSymbol        bool
+	hasWeakPath      bool
 }
 
 type pattern struct {
@@ -126,27 +125,20 @@ func compile(view *wire.View) (*compiled, error) {
 			c.contentTerms = append(c.contentTerms, i)
 			if term.Positive {
 				c.lineTerms = append(c.lineTerms, i)
-				c.spansLines = c.spansLines || term.Pattern.Multiline || term.Kind == query.Uses
 			}
 		}
 		c.readsRepo = c.readsRepo || readsRepo(term.Kind)
 	}
 	c.addAlternatives(q.Root)
-	c.longestFirst = slices.DeleteFunc(slices.Clone(c.lineTerms), c.dependsOnGrammar)
-	slices.SortStableFunc(c.longestFirst, func(a, b int) int {
-		return len(q.Terms[b].Pattern.String()) - len(q.Terms[a].Pattern.String())
-	})
+	c.wantsDefinitions = c.readsCode() || len(c.ranking.Widest) > 0
+	c.forLines = lines.Query{Terms: q.Terms, LineTerms: c.lineTerms, Ranking: c.ranking, Patterns: c}
+	c.forLines.Prepare()
 	c.labels = c.labelsFor(q.Root)
 	compiledQueries.Add(key, c)
 	return c, nil
 }
 
-// dependsOnGrammar reports whether a location's language decides where a term matches. Its matcher alone doesn't give its lines.
-func (c *compiled) dependsOnGrammar(term int) bool {
-	return c.Terms[term].Kind == query.Symbol || c.Terms[term].Kind == query.Uses
-}
-
-// readsCode reports whether any term dependsOnGrammar.
+// readsCode reports whether a location's language decides where some term matches.
 func (c *compiled) readsCode() bool { return c.hasSymbol || c.hasUses }
 
 // preparePath adds what a path: term needs.

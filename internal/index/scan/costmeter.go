@@ -7,6 +7,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
@@ -25,7 +26,9 @@ import (
 //
 // A search audits a file when it reaches the file's due key, wherever it first met it. So a budget stops every plan at the same key.
 type costMeter struct {
-	*file
+	query   *compiled
+	meter   *meter.Meter
+	file    *file
 	account account
 }
 
@@ -43,8 +46,8 @@ const (
 // Few of the files that may have a phrase do, so they aren't read whole for it.
 func (k *ranker) dueRank(hit locations.Ref, best Rank) Rank {
 	switch {
-	case k.hasSymbol:
-		return RankOf(rank.Other, k.Tier(hit))
+	case k.query.hasSymbol:
+		return RankOf(rank.Other, k.file.tierOf(hit))
 	case best.class() == rank.Phrase:
 		return k.rankFrom(rank.Phrase+1, hit, false)
 	}
@@ -60,8 +63,8 @@ func (a *costMeter) audit(limit time.Duration) {
 
 // auditQualifiers is the first part of an audit. It reports whether to go on with the rest.
 func (a *costMeter) auditQualifiers(limit time.Duration) bool {
-	a.account.limit, a.buffered = limit, noText
-	return (!a.hasSymbol || a.auditSymbols()) && (!a.hasWeakPath || a.auditPaths())
+	a.account.limit, a.file.buffered = limit, noText
+	return (!a.query.hasSymbol || a.auditSymbols()) && (!a.query.hasWeakPath || a.auditPaths())
 }
 
 // auditSymbols goes through the locations that the file is due for. The lists of definitions don't
@@ -69,46 +72,46 @@ func (a *costMeter) auditQualifiers(limit time.Duration) bool {
 func (a *costMeter) auditSymbols() bool {
 	dueTier := locations.Tiers
 	for {
-		best := a.best(false, 1)
-		if len(best) == 0 || a.Tier(best[0]) > dueTier {
+		best := a.file.best(false, 1)
+		if len(best) == 0 || a.file.tierOf(best[0]) > dueTier {
 			return false
 		}
 		at := best[0]
-		dueTier = a.Tier(at)
+		dueTier = a.file.tierOf(at)
 		isOpen := func(term int) bool {
-			return a.Terms[term].Kind == query.Symbol && a.symbolKnown(term, at) == query.Maybe
+			return a.query.Terms[term].Kind == query.Symbol && a.file.symbolKnown(term, at) == query.Maybe
 		}
-		next := slices.IndexFunc(a.contentTerms, isOpen)
+		next := slices.IndexFunc(a.query.contentTerms, isOpen)
 		if next < 0 {
-			return a.err == nil
+			return a.meter.Err() == nil
 		}
 		// A plan may pass over a file for any term's lists, so nothing is charged until all of those admit it.
-		unlisted := slices.IndexFunc(a.contentTerms, func(term int) bool {
-			return isOpen(term) && !a.symbols[term].listed.Covers(segment.GrammarsOf(grammarAt(at)))
+		unlisted := slices.IndexFunc(a.query.contentTerms, func(term int) bool {
+			return isOpen(term) && !a.file.symbols[term].listed.Covers(segment.GrammarsOf(grammarAt(at)))
 		})
 		if unlisted >= 0 {
-			a.lookUpSymbol(a.contentTerms[unlisted], at)
+			a.lookUpSymbol(a.query.contentTerms[unlisted], at)
 		} else {
-			a.verifySymbol(a.contentTerms[next], at, &a.account)
+			a.file.verifySymbol(a.query.contentTerms[next], at, &a.account)
 		}
-		a.buffered = noText
+		a.file.buffered = noText
 	}
 }
 
 // lookUpSymbol settles a symbol: term that is looked up by name. It rules another out if the
 // lists would, had the copy been read by the location's grammar alone.
 func (a *costMeter) lookUpSymbol(term int, at locations.Ref) {
-	if a.patterns[term].byName {
-		a.verifySymbol(term, at, &a.uncharged)
+	if a.query.patterns[term].byName {
+		a.file.verifySymbol(term, at, a.file.uncharged)
 		return
 	}
 	grammar := segment.GrammarsOf(grammarAt(at))
-	a.symbols[term].listed |= grammar
-	admitted := a.readBy(grammar) && slices.ContainsFunc(a.termBlocks(term), func(block uint32) bool {
-		return a.cursors.segment.Info(a.doc).Grammars == grammar || !a.readToVerify(block, &a.uncharged) || a.definesAnyBy(grammarAt(at))
+	a.file.symbols[term].listed |= grammar
+	admitted := a.file.readBy(grammar) && slices.ContainsFunc(a.file.termBlocks(term), func(block uint32) bool {
+		return a.file.cursors.segment.Info(a.file.doc).Grammars == grammar || !a.file.readToVerify(block, a.file.uncharged) || a.file.definesAnyBy(grammarAt(at))
 	})
-	if !admitted && a.err == nil {
-		a.symbols[term].asked |= grammar
+	if !admitted && a.meter.Err() == nil {
+		a.file.symbols[term].asked |= grammar
 	}
 }
 
@@ -116,55 +119,55 @@ func (a *costMeter) lookUpSymbol(term int, at locations.Ref) {
 func (a *costMeter) auditPaths() bool {
 	var last locations.Event
 	for {
-		a.refs = a.spans.Page(a.view.ContentEpoch, a.matchingFor(reader, false), last, pathsPerBatch, a.refs)
-		a.path = nil
-		passes := slices.ContainsFunc(a.refs, func(at locations.Ref) bool {
+		a.file.buffers.refs = a.file.spans.Page(a.file.view.ContentEpoch, a.file.matchingFor(reader, false), last, pathsPerBatch, a.file.buffers.refs)
+		a.file.path = nil
+		passes := slices.ContainsFunc(a.file.buffers.refs, func(at locations.Ref) bool {
 			a.account.countTest()
-			return a.err != nil || a.matchingFor(reader, true).evalKnown(at, true, &a.account) != query.No
+			return a.meter.Err() != nil || a.file.matchingFor(reader, true).evalKnown(at, true, &a.account) != query.No
 		})
-		if passes || len(a.refs) < pathsPerBatch {
-			return passes && a.err == nil
+		if passes || len(a.file.buffers.refs) < pathsPerBatch {
+			return passes && a.meter.Err() == nil
 		}
-		last = a.refs[len(a.refs)-1].Event()
+		last = a.file.buffers.refs[len(a.file.buffers.refs)-1].Event()
 	}
 }
 
 func (a *costMeter) auditText() {
-	before := a.blocksRead
+	before := a.file.blocksRead
 	ruledOut := false
-	for _, term := range a.contentTerms {
-		if a.Terms[term].Kind == query.Symbol || a.truth[term] != query.Maybe {
+	for _, term := range a.query.contentTerms {
+		if a.query.Terms[term].Kind == query.Symbol || a.file.truth[term] != query.Maybe {
 			continue
 		}
-		if ruledOut && len(a.best(false, 1)) == 0 {
+		if ruledOut && len(a.file.best(false, 1)) == 0 {
 			break
 		}
-		ruledOut = a.verify(term, &a.account) != tri(a.Terms[term].Positive)
+		ruledOut = a.file.verify(term, &a.account) != tri(a.query.Terms[term].Positive)
 	}
 	// Which reads the cache serves depends on what else is stored, so they go by a rule.
-	if blocks := a.blocksRead - before; blocks > 0 && a.fromDisk {
-		a.work.DiskReads += uint64(1 + blocks/blocksPerRead)
+	if blocks := a.file.blocksRead - before; blocks > 0 && a.file.shard.fromDisk {
+		a.meter.Work().DiskReads += uint64(1 + blocks/blocksPerRead)
 	}
-	if a.hasUses {
+	if a.query.hasUses {
 		a.auditUses()
 	}
 }
 
 // expectedWork guesses from the index what auditText would be charged, if no term matched.
 func (a *costMeter) expectedWork() time.Duration {
-	if len(a.contentTerms) == 0 || !a.locate() {
+	if len(a.query.contentTerms) == 0 || !a.file.locate() {
 		return cost.Candidate
 	}
 	blocks, lexing := 0, time.Duration(0)
-	for _, term := range a.contentTerms {
-		if a.Terms[term].Kind != query.Symbol {
-			blocks += len(a.cursors.term(term).Blocks(a.doc))
+	for _, term := range a.query.contentTerms {
+		if a.query.Terms[term].Kind != query.Symbol {
+			blocks += len(a.file.cursors.term(term).Blocks(a.file.doc))
 		}
-		if a.Terms[term].Kind == query.Uses && a.truth[term] != query.No {
+		if a.query.Terms[term].Kind == query.Uses && a.file.truth[term] != query.No {
 			lexing += a.expectedForUses()
 		}
 	}
-	first, end := a.cursors.segment.Blocks(a.doc)
-	blockSize := a.cursors.segment.Info(a.doc).RawSize / max(1, end-first)
+	first, end := a.file.cursors.segment.Blocks(a.file.doc)
+	blockSize := a.file.cursors.segment.Info(a.file.doc).RawSize / max(1, end-first)
 	return cost.Candidate + time.Duration(blocks)*time.Duration(blockSize)*expectedPerByte + lexing
 }

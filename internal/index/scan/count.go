@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -23,7 +24,10 @@ func Count[R Replica](ctx context.Context, shards []R, req *wire.CountRequest, b
 	}
 	resp := new(wire.CountResponse)
 	answered, err := serve(ctx, shards, req.View, run, func(j *job) error {
-		c := counter{job: j, budget: cmp.Or(budget, noLimit), rate: req.Rate, audited: roaring.New(), tally: tally{by: req.By, room: int(req.GroupsPerShard) * len(j.shards)}}
+		c := counter{
+			job: j, request: j.request, meter: &j.request.meter, budget: cmp.Or(budget, noLimit), rate: req.Rate, audited: roaring.New(),
+			tally: tally{by: req.By, room: int(req.GroupsPerShard) * len(j.request.shards)},
+		}
 		if req.Rate < 1 {
 			c.sample = locations.NewSample(req.Rate)
 		}
@@ -38,11 +42,13 @@ func Count[R Replica](ctx context.Context, shards []R, req *wire.CountRequest, b
 
 // counter is the state of one Count.
 type counter struct {
-	*job
-	budget time.Duration
-	rate   float64
-	sample *locations.Sample // nil if every location counts
-	tally  tally
+	job     *job
+	request *request
+	meter   *meter.Meter
+	budget  time.Duration
+	rate    float64
+	sample  *locations.Sample // nil if every location counts
+	tally   tally
 	// audited holds the blobs of this shard that a sample has met. Several runs may offer the same one.
 	audited *roaring.Bitmap
 	blob    blobCount
@@ -51,35 +57,35 @@ type counter struct {
 }
 
 func (c *counter) serve(resp *wire.CountResponse) error {
-	for _, shard := range c.shards {
-		if !c.spend(costOfSeek) {
+	for _, shard := range c.request.shards {
+		if !c.meter.Spend(meter.CostOfSeek) {
 			break
 		}
 		shard.guard(func() { c.countShard(shard) })
-		if counts := c.tally.take(shard.Shard); counts != nil {
+		if counts := c.tally.take(shard.number); counts != nil {
 			resp.Counts = append(resp.Counts, counts)
 		}
 	}
-	if c.stoppedEarly() {
+	if c.meter.StoppedEarly() {
 		resp.Counts, resp.OutOfBudget = nil, true
-		c.resume()
-	} else if c.err == nil && len(c.contentTerms) > 0 {
+		c.request.resume()
+	} else if c.meter.Err() == nil && len(c.request.query.contentTerms) > 0 {
 		c.noteUnsearched(resp)
 	}
 	if c.sample == nil {
-		c.exactCost = float64(c.charged())
+		c.exactCost = float64(c.meter.Charged())
 	}
 	resp.ExactUs = uint64(c.exactCost / float64(time.Microsecond))
-	resp.Work = c.finishWork()
-	return c.err
+	resp.Work = c.meter.Finish()
+	return c.meter.Err()
 }
 
 // noteUnsearched reports the files in scope whose text wasn't searched, as a search does.
 func (c *counter) noteUnsearched(resp *wire.CountResponse) {
-	c.deadline = time.Time{}
-	resp.Oversized = c.countOversized()
+	c.meter.LiftDeadline()
+	resp.Oversized = c.request.countOversized()
 	if len(resp.Counts) == 0 {
-		resp.Obstacles = uint32(c.findObstacles(true))
+		resp.Obstacles = uint32(c.request.findObstacles(true))
 	}
 }
 
@@ -90,30 +96,30 @@ func (c *counter) countShard(shard *shardView) {
 	c.audited.Clear()
 	switch {
 	case c.sample == nil:
-		c.eachByID(alone, c.countAll)
-	case c.rate*float64(shard.Stack.Len())*locationWeight < float64(shard.newCoverer().cover(c.Root).cost()):
+		c.job.eachByID(alone, c.countAll)
+	case c.rate*float64(shard.parts.Stack.Len())*locationWeight < float64(shard.newCoverer().cover(c.request.query.Root).cost()):
 		c.countPicks(shard)
 	default:
-		c.eachByID(alone, c.countPicksOfBlob)
+		c.job.eachByID(alone, c.countPicksOfBlob)
 	}
 }
 
 // countAll counts every location of the job's file.
 func (c *counter) countAll() (stop bool) {
-	f := &c.file
-	if _, ok := c.ranker.bestCandidate(); !ok {
+	f := &c.job.file
+	if _, ok := c.job.ranker.bestCandidate(); !ok {
 		return false
 	}
 	c.startBlob()
-	c.costMeter.audit(c.budget)
-	f.spans.Each(c.view.ContentEpoch, f.matchingFor(reader, true), c.add)
+	c.job.costMeter.audit(c.budget)
+	f.spans.Each(c.request.view.ContentEpoch, f.matchingFor(reader, true), c.add)
 	c.finishBlob()
 	return false
 }
 
 func (c *counter) countPicksOfBlob() (stop bool) {
 	c.startBlob()
-	for at := range c.sample.OfBlob(c.file.spans, c.view.ContentEpoch) {
+	for at := range c.sample.OfBlob(c.job.file.spans, c.request.view.ContentEpoch) {
 		if !c.countPick(at) {
 			break
 		}
@@ -124,16 +130,16 @@ func (c *counter) countPicksOfBlob() (stop bool) {
 
 func (c *counter) countPicks(shard *shardView) {
 	started := false
-	for at := range c.sample.OfStack(shard.Stack, c.view.ContentEpoch) {
-		if !started || at.Blob() != c.file.id {
+	for at := range c.sample.OfStack(shard.parts.Stack, c.request.view.ContentEpoch) {
+		if !started || at.Blob() != c.job.file.id {
 			if started {
 				c.finishBlob()
 			}
-			c.file.start(shard, at.Blob(), found{})
+			c.job.file.start(shard, at.Blob(), found{})
 			c.startBlob()
 			started = true
 		}
-		if !c.spend(costOfSeek) || !c.countPick(at) {
+		if !c.meter.Spend(meter.CostOfSeek) || !c.countPick(at) {
 			break
 		}
 	}
@@ -144,18 +150,18 @@ func (c *counter) countPicks(shard *shardView) {
 
 // countPick counts a location of the job's file if it matches, and reports whether to go on.
 func (c *counter) countPick(at locations.Ref) bool {
-	f := &c.file
+	f := &c.job.file
 	byIndex := f.matchingFor(reader, false)
 	if byIndex.Test(at) != locations.Accept || f.probe() && byIndex.Test(at) != locations.Accept {
-		return c.err == nil
+		return c.meter.Err() == nil
 	}
-	if c.audited.CheckedAdd(f.Stack.Number(f.spans)) {
-		c.costMeter.audit(c.budget)
+	if c.audited.CheckedAdd(f.shard.parts.Stack.Number(f.spans)) {
+		c.job.costMeter.audit(c.budget)
 	}
 	if f.matchingFor(reader, true).Test(at) == locations.Accept {
 		c.add(at)
 	}
-	return c.err == nil
+	return c.meter.Err() == nil
 }
 
 // blobCount is the count of one blob.
@@ -166,21 +172,23 @@ type blobCount struct {
 	files, mostFiles, groups int
 }
 
-func (c *counter) perFile() time.Duration { return time.Duration(len(c.Terms)) * cost.Test }
+func (c *counter) perFile() time.Duration {
+	return time.Duration(len(c.request.query.Terms)) * cost.Test
+}
 
-func (c *counter) startBlob() { c.blob = blobCount{before: c.charged()} }
+func (c *counter) startBlob() { c.blob = blobCount{before: c.meter.Charged()} }
 
 func (c *counter) add(at locations.Ref) {
 	if c.blob.files == 0 {
-		c.blob.mostFiles = int((c.budget - c.charged()) / c.perFile())
+		c.blob.mostFiles = int((c.budget - c.meter.Charged()) / c.perFile())
 	}
 	c.blob.files++
-	if _, owner := c.settingsOf(at); c.tally.add(at, owner) {
+	if _, owner := c.request.tester.settingsOf(at); c.tally.add(at, owner) {
 		c.blob.groups++
 	}
-	if c.err == nil && (c.blob.files > c.blob.mostFiles || c.tally.room < 0) {
+	if c.meter.Err() == nil && (c.blob.files > c.blob.mostFiles || c.tally.room < 0) {
 		// Locations come in no fixed order, so the charge must not say how many there had been.
-		c.stop(errBudget)
+		c.meter.Stop(meter.ErrBudget)
 		c.blob.files, c.blob.groups = max(0, min(c.blob.mostFiles, int(cost.Allowance/c.perFile()))), 0
 	}
 }
@@ -191,18 +199,18 @@ const copiesToWeigh = 32
 // finishBlob charges for a blob that matched or was read, and adds what it stands for to exactCost.
 func (c *counter) finishBlob() {
 	files := c.blob.files
-	if files == 0 && c.charged() == c.blob.before {
+	if files == 0 && c.meter.Charged() == c.blob.before {
 		return
 	}
-	c.chargeCandidate()
-	c.work.AnswerBytes += uint64(c.blob.groups) * uint64(cost.Group/cost.AnswerByte)
+	c.meter.ChargeCandidate()
+	c.meter.Work().AnswerBytes += uint64(c.blob.groups) * uint64(cost.Group/cost.AnswerByte)
 	// Each location costs something, but a blob is read once, however many it has.
-	forBlob, forLocations := c.charged()-c.blob.before, time.Duration(files)*c.perFile()
-	c.work.Tests += uint64(files * len(c.Terms))
+	forBlob, forLocations := c.meter.Charged()-c.blob.before, time.Duration(files)*c.perFile()
+	c.meter.Work().Tests += uint64(files * len(c.request.query.Terms))
 	if c.sample == nil {
 		return
 	}
-	copies := max(1, float64(len(c.file.best(false, copiesToWeigh))))
+	copies := max(1, float64(len(c.job.file.best(false, copiesToWeigh))))
 	if copies == copiesToWeigh {
 		copies = max(copies, float64(files)/c.rate)
 	}

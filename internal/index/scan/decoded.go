@@ -36,24 +36,24 @@ func (d *decodedTexts) forget() {
 }
 
 func (f *file) readBlock(block uint32) {
-	seg, kept := f.cursors.segment, &f.decoded.blocks[block%keptBlocks]
+	seg, kept := f.cursors.segment, &f.buffers.decoded.blocks[block%keptBlocks]
 	if kept.segment != seg || kept.block != block {
 		kept.text = seg.AppendDefining(kept.text[:0], block, f.emptyDefinitions(kept))
 		kept.segment, kept.block = seg, block
 	}
-	f.text, f.definitions = kept.text, f.counting(kept.definitions)
+	f.text, f.definitions = kept.text, f.query.counting(kept.definitions)
 }
 
 func (f *file) readWhole() {
-	whole := &f.decoded.whole
+	whole := &f.buffers.decoded.whole
 	whole.text = f.cursors.segment.AppendDefiningText(whole.text[:0], f.doc, f.emptyDefinitions(whole))
-	f.text, f.definitions = whole.text, f.counting(whole.definitions)
+	f.text, f.definitions = whole.text, f.query.counting(whole.definitions)
 }
 
 // emptyDefinitions returns the buffer for the definitions of a text that is to be read, or nil if none are wanted.
-func (r *request) emptyDefinitions(of *decodedText) *[]segment.Definition {
+func (f *file) emptyDefinitions(of *decodedText) *[]segment.Definition {
 	of.definitions = of.definitions[:0]
-	if !r.wantsDefinitions {
+	if !f.query.wantsDefinitions {
 		return nil
 	}
 	return &of.definitions

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
@@ -58,7 +59,7 @@ func (f *file) symbolKnown(term int, at locations.Ref) query.Tri {
 	if !f.symbols[term].asked.Covers(grammar) {
 		return query.Maybe
 	}
-	return tri(f.symbols[term].holds&grammar != 0 && (f.Terms[term].Qualified == nil || f.hasOwned(term, at)))
+	return tri(f.symbols[term].holds&grammar != 0 && (f.query.Terms[term].Qualified == nil || f.hasOwned(term, at)))
 }
 
 // verifySymbol settles a symbol: term for a location's language.
@@ -70,10 +71,10 @@ func (f *file) verifySymbol(term int, at locations.Ref, on *account) query.Tri {
 	holds := f.readBy(segment.GrammarsOf(grammar)) && slices.ContainsFunc(f.termBlocks(term), func(block uint32) bool {
 		return f.blockDefines(term, grammar, block, on)
 	})
-	if holds && f.Terms[term].Qualified != nil {
+	if holds && f.query.Terms[term].Qualified != nil {
 		f.findOwned(term, grammar, on)
 	}
-	if f.err != nil {
+	if f.meter.Err() != nil {
 		return query.Maybe
 	}
 	f.symbols[term].settle(grammar, holds)
@@ -87,9 +88,9 @@ func (f *file) blockDefines(term int, grammar symbols.Grammar, block uint32, on 
 	if f.definesAnyBy(grammar) {
 		on.countVerified(f.text)
 	} else {
-		f.spend(len(f.text))
+		f.meter.Spend(len(f.text))
 	}
-	return f.err != nil || slices.ContainsFunc(f.definitions, func(d segment.Definition) bool {
+	return f.meter.Err() != nil || slices.ContainsFunc(f.definitions, func(d segment.Definition) bool {
 		return d.Grammar == grammar && f.symbolMatches(term, d, on)
 	})
 }
@@ -100,19 +101,19 @@ func (f *file) definesAnyBy(grammar symbols.Grammar) bool {
 }
 
 func (f *file) symbolMatches(term int, d segment.Definition, on *account) bool {
-	sign := []byte(f.Terms[term].Sign)
+	sign := []byte(f.query.Terms[term].Sign)
 	hasSign := bytes.HasSuffix(f.text[:d.Start], sign) || bytes.HasPrefix(f.text[d.Start:], sign) // A shell's function may be called @go.
-	return f.spend(costOfTest) && hasSign && on.matches(on.matcher(term), f.text[d.Start:d.End])
+	return f.meter.Spend(meter.CostOfTest) && hasSign && on.matches(on.matcher(term), f.text[d.Start:d.End])
 }
 
 // bestDefinition returns rank.Other if the file has none of a class of definitions. It leaves out the qualified terms.
 func (k *ranker) bestDefinition(grammar symbols.Grammar) rank.Class {
-	best := &k.definitionOf[grammar]
+	best := &k.file.definitionOf[grammar]
 	if best.known {
 		return best.class
 	}
 	*best = bestDefinition{known: true, class: rank.Other}
-	if len(k.qualifiedTerms) == len(k.lineTerms) || !k.readBy(segment.GrammarsOf(grammar)) {
+	if len(k.query.qualifiedTerms) == len(k.query.lineTerms) || !k.file.readBy(segment.GrammarsOf(grammar)) {
 		return best.class
 	}
 	for _, class := range k.classes {
@@ -133,16 +134,16 @@ func (k *ranker) bestDefinition(grammar symbols.Grammar) rank.Class {
 // bestInBlocksOf reads the blocks that the lists of a class admit, until one has a definition of it.
 func (k *ranker) bestInBlocksOf(class rank.Class, grammar symbols.Grammar) rank.Class {
 	var blocks []uint32
-	for _, term := range k.termsOf[class] {
-		blocks = append(blocks, k.nameTexts(term, class)...)
+	for _, term := range k.query.termsOf[class] {
+		blocks = append(blocks, k.file.nameTexts(term, class)...)
 	}
 	slices.Sort(blocks)
 	best := rank.Other
 	for _, block := range slices.Compact(blocks) {
-		if best <= class || !k.readToVerify(block, &k.uncharged) {
+		if best <= class || !k.file.readToVerify(block, k.file.uncharged) {
 			break
 		}
-		for _, own := range k.classifyDefinitions(k.lineTerms, grammar, true) {
+		for _, own := range k.file.classifyDefinitions(k.query.lineTerms, grammar, true) {
 			best = min(best, own)
 		}
 	}
@@ -152,25 +153,25 @@ func (k *ranker) bestInBlocksOf(class rank.Class, grammar symbols.Grammar) rank.
 // classifyDefinitions returns the class of each definition in the text buffer. Unless byName is set,
 // only symbol: terms want any. The result lasts until the next call.
 func (f *file) classifyDefinitions(terms []int, grammar symbols.Grammar, byName bool) []rank.Class {
-	f.definitionClasses = f.definitionClasses[:0]
+	f.buffers.definitionClasses = f.buffers.definitionClasses[:0]
 	for range f.definitions {
-		f.definitionClasses = append(f.definitionClasses, unwanted)
+		f.buffers.definitionClasses = append(f.buffers.definitionClasses, unwanted)
 	}
 	for _, term := range terms {
 		switch {
-		case f.Terms[term].Qualified != nil:
+		case f.query.Terms[term].Qualified != nil:
 			f.wantOwned(term, grammar)
-		case f.Terms[term].Kind == query.Symbol:
+		case f.query.Terms[term].Kind == query.Symbol:
 			f.classifyBySymbol(term, grammar)
-		case f.Terms[term].Pattern.Multiline && f.buffered != wholeText:
-		case byName && len(f.ranking.Terms[term].Defined) > 0:
+		case f.query.Terms[term].Pattern.Multiline && f.buffered != wholeText:
+		case byName && len(f.query.ranking.Terms[term].Defined) > 0:
 			f.classifyByMatches(term, grammar)
 		}
 	}
-	if byName && len(f.ranking.Joined.Defined) > 0 {
+	if byName && len(f.query.ranking.Joined.Defined) > 0 {
 		f.classifyByJoinedName(grammar)
 	}
-	return f.definitionClasses
+	return f.buffers.definitionClasses
 }
 
 func (f *file) classifyByJoinedName(grammar symbols.Grammar) {
@@ -178,22 +179,22 @@ func (f *file) classifyByJoinedName(grammar symbols.Grammar) {
 		if d.Grammar != grammar {
 			continue
 		}
-		class := f.ranking.Joined.OfDefinition(f.text[d.Start:d.End], d.Kind)
+		class := f.query.ranking.Joined.OfDefinition(f.text[d.Start:d.End], d.Kind)
 		if class != rank.Other {
-			f.definitionClasses[i] = class
+			f.buffers.definitionClasses[i] = class
 		}
 	}
 }
 
 func (f *file) classOfDefinition(term, i int) rank.Class {
 	d := f.definitions[i]
-	return f.namesOf(term).OfDefinition(f.text[d.Start:d.End], d.Kind)
+	return f.query.namesOf(term).OfDefinition(f.text[d.Start:d.End], d.Kind)
 }
 
 func (f *file) classifyBySymbol(term int, grammar symbols.Grammar) {
 	for i, d := range f.definitions {
-		if d.Grammar == grammar && f.symbolMatches(term, d, &f.uncharged) {
-			f.definitionClasses[i] = min(f.definitionClasses[i], f.classOfDefinition(term, i))
+		if d.Grammar == grammar && f.symbolMatches(term, d, f.uncharged) {
+			f.buffers.definitionClasses[i] = min(f.buffers.definitionClasses[i], f.classOfDefinition(term, i))
 		}
 	}
 }
@@ -215,7 +216,7 @@ func (f *file) classifyByMatches(term int, grammar symbols.Grammar) {
 	f.eachMatch(term, func(start, end int) bool {
 		for f.definitions[next].End <= end {
 			if f.definitions[next].Start >= start {
-				f.definitionClasses[next] = min(f.definitionClasses[next], f.classOfDefinition(term, next))
+				f.buffers.definitionClasses[next] = min(f.buffers.definitionClasses[next], f.classOfDefinition(term, next))
 			}
 			if !advance() {
 				return false

@@ -3,7 +3,9 @@ package scan
 import (
 	"bytes"
 
+	"github.com/spur-search/spur/internal/index/lines"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/symbols"
@@ -12,17 +14,18 @@ import (
 
 // describer chooses the locations and the lines that a hit shows.
 type describer struct {
-	*ranker
-	*lineBuffers
+	query   *compiled
+	meter   *meter.Meter
+	file    *file
+	ranker  *ranker
+	chooser *lines.Chooser
 	// room is the bytes of files that the response may still take.
 	room int
-	// shownTerms are those that give the file its lines.
-	shownTerms []int
 }
 
 // describe returns a piece of the file's locations and lines, or nil if it is no hit. want may be nil.
 func (d *describer) describe(want *wire.Want, detail *wire.Detail) *wire.File {
-	if !d.locate() {
+	if !d.file.locate() {
 		return nil
 	}
 	out := d.newPiece()
@@ -38,12 +41,12 @@ func (d *describer) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 	if !isHit {
 		return nil
 	}
-	d.chargeAnswer(out)
+	d.meter.ChargeAnswer(out)
 	return out
 }
 
 func (d *describer) newPiece() *wire.File {
-	return &wire.File{Blob: bytes.Clone(d.id[:]), Lossy: d.cursors.segment.Info(d.doc).Flags&segment.Lossy != 0}
+	return &wire.File{Blob: bytes.Clone(d.file.id[:]), Lossy: d.file.cursors.segment.Info(d.file.doc).Flags&segment.Lossy != 0}
 }
 
 // describeUnranked gives a piece the next locations that have the same lines, and those lines.
@@ -52,8 +55,7 @@ func (d *describer) describeUnranked(out *wire.File, want *wire.Want, detail *wi
 		return false
 	}
 	if !d.linesDependOnLocation() {
-		d.shownTerms = d.lineTerms
-		d.addLines(out, want, detail, symbols.None)
+		d.addLines(out, want, detail, d.query.lineTerms, symbols.None)
 		return true
 	}
 	for _, at := range d.locationsAfter(want.GetAfterLocation(), 1) {
@@ -68,7 +70,7 @@ func (d *describer) describeRanked(out *wire.File, want *wire.Want, detail *wire
 	if want.GetSkipLocations() && want.GetPart() == 0 {
 		limit = 0 // The lines are those of the best location.
 	}
-	found := d.ranked(limit + 1)
+	found := d.ranker.ranked(limit + 1)
 	if len(found) == 0 {
 		return false
 	}
@@ -105,9 +107,9 @@ func (d *describer) describePart(part []locations.Ref, out *wire.File, want *wir
 	given += len(out.Locations)
 	switch {
 	case given < len(part):
-		out.Rest = &wire.Want{Shard: d.Shard, Blob: out.Blob, Part: want.GetPart(), LocationsGiven: uint32(given)}
+		out.Rest = &wire.Want{Shard: d.file.shard.number, Blob: out.Blob, Part: want.GetPart(), LocationsGiven: uint32(given)}
 	case want.GetPart() > 0 && d.room <= 0: // Only one line of a file may run over the room.
-		out.Rest = &wire.Want{Shard: d.Shard, Blob: out.Blob, Part: want.GetPart(), SkipLocations: true}
+		out.Rest = &wire.Want{Shard: d.file.shard.number, Blob: out.Blob, Part: want.GetPart(), SkipLocations: true}
 	default:
 		d.addLinesAt(part[0], out, want, detail)
 	}
@@ -115,15 +117,15 @@ func (d *describer) describePart(part []locations.Ref, out *wire.File, want *wir
 
 // addLinesAt is addLines for one location.
 func (d *describer) addLinesAt(at locations.Ref, out *wire.File, want *wire.Want, detail *wire.Detail) {
-	d.shownTerms = d.termsShownAt(at)
-	d.chooseOwnedLines(at)
-	d.addLines(out, want, detail, grammarAt(at))
+	terms := d.termsShownAt(at)
+	d.file.chooseOwnedLines(at)
+	d.addLines(out, want, detail, terms, grammarAt(at))
 }
 
 // locationsAfter returns the reader's first matching locations after one, which may be nil, in no order of rank.
 func (d *describer) locationsAfter(after *wire.Location, limit int) []locations.Ref {
 	last := locations.Event{Path: after.GetPath(), Attributes: linguist.Attributes(after.GetAttributes()), Repo: after.GetRepo()}
-	return d.spans.Page(d.view.ContentEpoch, d.matchingFor(reader, true), last, limit, d.refs)
+	return d.file.spans.Page(d.file.view.ContentEpoch, d.file.matchingFor(reader, true), last, limit, d.file.buffers.refs)
 }
 
 // addAnyLocations gives a file its locations after one, for as long as they have the same lines, and reports whether it is a hit.
@@ -131,7 +133,7 @@ func (d *describer) addAnyLocations(out *wire.File, after *wire.Location, detail
 	limit := int(detail.GetMaxLocations())
 	found := d.locationsAfter(after, limit+1)
 	if len(found) == 0 {
-		return len(d.best(true, 1)) > 0
+		return len(d.file.best(true, 1)) > 0
 	}
 	out.Locations = copyLocations(d.fit(d.withSameLines(found[:min(limit, len(found))])))
 	out.MoreLocations = len(out.Locations) < len(found)

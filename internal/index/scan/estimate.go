@@ -32,14 +32,14 @@ type audits struct {
 // The file in which the scan stopped may be huge, so it counts only once. least is for a refusal. It takes
 // no DFA's states to be built again, and doesn't let the sample's costliest file stand for others.
 func (s *search) remaining(reached key) (likely, least time.Duration) {
-	oneOff := s.costMeter.account.oneOffWork()
+	oneOff := s.job.costMeter.account.oneOffWork()
 	rate, leastRate := 1.0, 1.0
 	if s.audits.expected > 0 {
-		rate = float64(s.charged()) / float64(s.audits.expected)
-		leastRate = float64(max(0, s.charged()-oneOff)) / float64(s.audits.expected)
+		rate = float64(s.meter.Charged()) / float64(s.audits.expected)
+		leastRate = float64(max(0, s.meter.Charged()-oneOff)) / float64(s.audits.expected)
 	}
 	rest := s.sampleRest(reached)
-	sure := max(0, rest.work-float64(s.costMeter.account.oneOffWork()-oneOff))
+	sure := max(0, rest.work-float64(s.job.costMeter.account.oneOffWork()-oneOff))
 	once := 0.0
 	if rest.files >= manySampled {
 		once = min(sure, rest.costliest)
@@ -61,31 +61,31 @@ type restSample struct {
 
 func (s *search) sampleRest(reached key) restSample {
 	sample := restSample{share: 1}
-	matching, limit := 0, s.charged()+sampledWork
+	matching, limit := 0, s.meter.Charged()+sampledWork
 	wanted := min(sampledFiles, max(leastSampled, sampledInRound/s.scansInRound()))
-	f := &s.file
-	s.eachByID(s.shards, func() (stop bool) {
-		hit, ok := s.ranker.bestCandidate()
+	f := &s.job.file
+	s.job.eachByID(s.request.shards, func() (stop bool) {
+		hit, ok := s.job.ranker.bestCandidate()
 		if !ok || f.id == reached.id {
 			return false
 		}
 		due := key{id: f.id}
-		if !s.unranked {
-			due.rank = s.ranker.dueRank(hit, s.ranker.rankFrom(0, hit, false))
+		if !s.scan.unranked {
+			due.rank = s.job.ranker.dueRank(hit, s.job.ranker.rankFrom(0, hit, false))
 		}
-		before := s.charged()
-		mayMatch := s.costMeter.auditQualifiers(limit)
-		work := s.charged() - before
-		if mayMatch && f.err == nil {
-			work += s.costMeter.expectedWork()
+		before := s.meter.Charged()
+		mayMatch := s.job.costMeter.auditQualifiers(limit)
+		work := s.meter.Charged() - before
+		if mayMatch && f.meter.Err() == nil {
+			work += s.job.costMeter.expectedWork()
 			matching++
 		}
-		if ahead := float64(work) * (shareBefore(s.to, due.rank) - shareBefore(reached, due.rank)); ahead > 0 {
+		if ahead := float64(work) * (shareBefore(s.scan.to, due.rank) - shareBefore(reached, due.rank)); ahead > 0 {
 			sample.work += ahead
 			sample.costliest = max(sample.costliest, ahead)
 			sample.files++
 		}
-		if f.err != nil || matching == wanted {
+		if f.meter.Err() != nil || matching == wanted {
 			sample.share = shareBefore(due, due.rank)
 			return true
 		}

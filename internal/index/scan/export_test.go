@@ -9,16 +9,17 @@ import (
 
 // SearchSlowDisk searches as if reads had been slow, and reports whether it read ahead.
 func SearchSlowDisk(ctx context.Context, shard Replica, req *wire.SearchRequest, run Run) (hits []*wire.Hit, readAhead bool, err error) {
-	s := search{req: req, resp: new(wire.SearchResponse)}
+	resp := new(wire.SearchResponse)
 	_, err = serve(ctx, []Replica{shard}, req.View, run, func(j *job) error {
-		s.scan, j.run.Disk.Slow = j.newScan(newWindow(req.After, nil, false), 0), slowReads
-		s.each(j.shards, func(e entry) bool {
+		s := j.newSearch(req, resp)
+		j.request.run.Disk.Slow = slowReads
+		s.scan.each(j.request.shards, func(e entry) bool {
 			readAhead = readAhead || e.stream != nil && e.stream.scout != nil
 			return s.visit(e)
 		})
-		return s.err
+		return s.meter.Err()
 	})
-	return s.resp.Hits, readAhead, err
+	return resp.Hits, readAhead, err
 }
 
 // Stages are the names of what TimeStages times, in order.
@@ -33,7 +34,7 @@ func TimeStages(ctx context.Context, shard Replica, req *wire.SearchRequest, run
 			took[stage] += time.Since(began)
 			began = time.Now()
 		}
-		j.eachByID(j.shards, func() (stop bool) {
+		j.eachByID(j.request.shards, func() (stop bool) {
 			end(0)
 			hit, ok := j.ranker.bestCandidate()
 			if !ok {
@@ -54,7 +55,7 @@ func TimeStages(ctx context.Context, shard Replica, req *wire.SearchRequest, run
 			hits++
 			return false
 		})
-		return j.err
+		return j.request.meter.Err()
 	})
 	return hits, err
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -15,9 +16,9 @@ import (
 func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, run Run) (*wire.FetchResponse, error) {
 	resp := new(wire.FetchResponse)
 	answered, err := serve(ctx, shards, req.View, run, func(j *job) error {
-		byNumber := make(map[uint32]*shardView, len(j.shards))
-		for _, s := range j.shards {
-			byNumber[s.Shard] = s
+		byNumber := make(map[uint32]*shardView, len(j.request.shards))
+		for _, s := range j.request.shards {
+			byNumber[s.number] = s
 		}
 		j.describer.room = roomFor(req.MaxBytes)
 		for _, want := range req.Wants {
@@ -35,16 +36,16 @@ func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, r
 			}
 			var file *wire.File
 			shard.guard(func() { file = j.fetch(shard, id, want, req.Detail) })
-			if file != nil && j.err == nil {
+			if file != nil && j.request.meter.Err() == nil {
 				resp.Files = append(resp.Files, file)
 			}
 		}
-		resp.Work = j.finishWork()
-		if j.stoppedEarly() {
+		resp.Work = j.request.meter.Finish()
+		if j.request.meter.StoppedEarly() {
 			resp.OutOfBudget = true
 			return nil
 		}
-		return j.err
+		return j.request.meter.Err()
 	})
 	if err != nil {
 		return nil, err
@@ -56,7 +57,7 @@ func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, r
 // fetch returns nil for a file that is no hit.
 func (j *job) fetch(shard *shardView, id blob.ID, want *wire.Want, detail *wire.Detail) *wire.File {
 	j.file.start(shard, id, found{})
-	if !j.spend(costOfSeek) || len(j.file.best(false, 1)) == 0 {
+	if !j.request.meter.Spend(meter.CostOfSeek) || len(j.file.best(false, 1)) == 0 {
 		return nil
 	}
 	return j.describer.describe(want, detail)

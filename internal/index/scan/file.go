@@ -4,15 +4,28 @@ import (
 	"bytes"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/lines"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/search/rank"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // file verifies: it evaluates the query on one blob at a time, and remembers what reading that has shown.
 type file struct {
-	// shardView is the blob's.
-	*shardView
+	query     *compiled
+	meter     *meter.Meter
+	disk      *disk.Meter
+	view      *wire.View
+	tester    *locationTester
+	uncharged *account
+	buffers   *fileBuffers
+
+	// shard is the blob's.
+	shard *shardView
 	id    blob.ID
 	spans locations.Spans
 	// truth says, for each term that reads content, whether the content matches.
@@ -45,11 +58,29 @@ type file struct {
 	mayMatch, doesMatch [audiences]matching
 }
 
-func (f *file) init(terms int) {
+// fileBuffers are the part of a request's buffers that the file and its ranker use.
+type fileBuffers struct {
+	decoded           decodedTexts
+	definitionClasses []rank.Class
+	shared            []uint32
+	refs, byClass     []locations.Ref
+}
+
+func (b *fileBuffers) reset() {
+	clear(b.refs[:cap(b.refs)])
+	clear(b.byClass[:cap(b.byClass)])
+	b.decoded.forget()
+}
+
+func (f *file) init(r *request) {
+	f.query, f.meter, f.view, f.tester, f.uncharged = r.query, &r.meter, r.view, &r.tester, &r.uncharged
+	f.disk, f.buffers = r.run.Disk, &r.buffers.file
+	terms := len(r.query.Terms)
 	f.truth, f.inPath = make([]query.Tri, terms), make([]query.Tri, terms)
 	f.misses, f.symbols = make([]int, terms), make([]symbolTruth, terms)
 	for who := range audiences {
-		f.mayMatch[who], f.doesMatch[who] = matching{f, who, false}, matching{f, who, true}
+		f.mayMatch[who] = matching{query: f.query, meter: f.meter, file: f, who: who}
+		f.doesMatch[who] = matching{query: f.query, meter: f.meter, file: f, who: who, exact: true}
 	}
 }
 
@@ -61,7 +92,7 @@ func (f *file) matchPath(term int, at locations.Ref, on *account) query.Tri {
 		}
 	}
 	if f.inPath[term] == query.Maybe {
-		holds, steps := f.testAt(term, at, on)
+		holds, steps := f.tester.testAt(term, at, on)
 		f.inPath[term] = tri(holds)
 		on.countSteps(steps)
 	}
@@ -70,46 +101,46 @@ func (f *file) matchPath(term int, at locations.Ref, on *account) query.Tri {
 
 // probe asks the index about every content term, once, and reports whether it ruled any out.
 func (f *file) probe() bool {
-	if f.probed || len(f.contentTerms) == 0 || !f.locate() {
+	if f.probed || len(f.query.contentTerms) == 0 || !f.locate() {
 		return f.ruledOut
 	}
 	f.probed = true
-	for _, term := range f.contentTerms {
-		if f.truth[term] == query.Maybe && f.Terms[term].Kind != query.Symbol && !f.cursors.term(term).Has(f.doc) {
+	for _, term := range f.query.contentTerms {
+		if f.truth[term] == query.Maybe && f.query.Terms[term].Kind != query.Symbol && !f.cursors.term(term).Has(f.doc) {
 			f.truth[term], f.ruledOut = query.No, true
 		}
 	}
-	f.spend(costOfSeek)
+	f.meter.Spend(meter.CostOfSeek)
 	return f.ruledOut
 }
 
 // verify reads the content, after probe, to settle a term.
 func (f *file) verify(term int, on *account) query.Tri {
-	if f.truth[term] != query.Maybe || f.err != nil {
+	if f.truth[term] != query.Maybe || f.meter.Err() != nil {
 		return f.truth[term]
 	}
 	found := false
-	if f.Terms[term].Pattern.Multiline {
+	if f.query.Terms[term].Pattern.Multiline {
 		found = f.matches(term, wholeText, on)
 	} else {
 		blocks := f.termBlocks(term)
 		for i, block := range blocks {
 			f.readBlocksAhead(blocks, i)
 			found = f.matches(term, block, on)
-			if found || f.err != nil {
+			if found || f.meter.Err() != nil {
 				break
 			}
 			f.misses[term]++
 		}
 	}
-	if f.err == nil {
+	if f.meter.Err() == nil {
 		f.truth[term] = tri(found)
 	}
 	return f.truth[term]
 }
 
 // wholeText stands for all of a doc's blocks, and noText for none.
-const wholeText, noText = segment.End, segment.End - 1
+const wholeText, noText = lines.WholeText, lines.WholeText - 1
 
 // read puts a block in the text buffer.
 func (f *file) read(block uint32) {
@@ -138,11 +169,11 @@ func (f *file) firstLineRead() uint32 {
 
 // readToVerify is read for a block that decides whether or how the file matches. It reports whether to go on.
 func (f *file) readToVerify(block uint32, on *account) bool {
-	if f.err == nil && block != f.buffered {
+	if f.meter.Err() == nil && block != f.buffered {
 		f.read(block)
 		on.countVerified(f.text)
 	}
-	return f.err == nil
+	return f.meter.Err() == nil
 }
 
 func (f *file) matches(term int, block uint32, on *account) bool {
@@ -151,7 +182,7 @@ func (f *file) matches(term int, block uint32, on *account) bool {
 
 // eachMatch visits a term's matches in the text buffer, until visit returns false.
 func (f *file) eachMatch(term int, visit func(start, end int) bool) {
-	// An error is also in f.err.
-	steps, _ := f.patterns[term].matcher().Each(f.text, f.uncharged.inText, visit)
+	// The meter has any error too.
+	steps, _ := f.query.patterns[term].matcher().Each(f.text, f.uncharged.inText, visit)
 	f.uncharged.countSteps(steps)
 }

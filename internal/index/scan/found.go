@@ -17,8 +17,8 @@ type found struct {
 
 // start turns to a blob. Where its content is may not be known yet.
 func (f *file) start(shard *shardView, id blob.ID, at found) {
-	f.shardView, f.id, f.found = shard, id, at
-	f.spans = f.Stack.Find(id, f.spans)
+	f.shard, f.id, f.found = shard, id, at
+	f.spans = f.shard.parts.Stack.Find(id, f.spans)
 	f.forgetContent()
 }
 
@@ -29,7 +29,7 @@ func (f *file) forgetContent() {
 	f.phrase = query.Maybe
 	clear(f.symbols)
 	clear(f.definitionOf[:])
-	for _, term := range f.contentTerms {
+	for _, term := range f.query.contentTerms {
 		f.truth[term] = query.Maybe
 	}
 }
@@ -42,24 +42,24 @@ func (f *file) termBlocks(term int) []uint32 {
 
 // nameBlocks returns those of termBlocks that the lists of a class admit. They last until the next call.
 func (f *file) nameBlocks(term int, class rank.Class) []uint32 {
-	f.shared = f.shared[:0]
+	f.buffers.shared = f.buffers.shared[:0]
 	named := f.cursors.named(term, class).Blocks(f.doc)
-	if len(named) == 0 || term == f.wholePassage() {
+	if len(named) == 0 || term == f.query.wholePassage() {
 		return named
 	}
 	blocks := f.termBlocks(term)
 	for _, block := range named {
 		if _, ok := slices.BinarySearch(blocks, block); ok {
-			f.shared = append(f.shared, block)
+			f.buffers.shared = append(f.buffers.shared, block)
 		}
 	}
-	return f.shared
+	return f.buffers.shared
 }
 
 // nameTexts returns what to read for a term's matches in its nameBlocks. A match that spans lines may span blocks.
 func (f *file) nameTexts(term int, class rank.Class) []uint32 {
 	blocks := f.nameBlocks(term, class)
-	if len(blocks) > 0 && term != f.wholePassage() && f.Terms[term].Pattern.Multiline {
+	if len(blocks) > 0 && term != f.query.wholePassage() && f.query.Terms[term].Pattern.Multiline {
 		return []uint32{wholeText}
 	}
 	return blocks
@@ -70,9 +70,9 @@ func (f *file) locate() bool {
 	if f.cursors != nil {
 		return true
 	}
-	index, doc, ok := f.Find(f.id)
+	index, doc, ok := f.shard.holder.Find(f.id)
 	if !ok {
-		f.fail(f.blame(NoContent(f.id)))
+		f.meter.Fail(f.shard.blame(NoContent(f.id)))
 		return false
 	}
 	f.useDoc(index, doc)
@@ -81,7 +81,7 @@ func (f *file) locate() bool {
 
 // useDoc turns to a copy that didn't come from a pass over its segment. It forgets all that depends on which copy is read.
 func (f *file) useDoc(index int, doc uint32) {
-	f.found, f.buffered = found{f.probeCursors(index), doc}, noText
+	f.found, f.buffered = found{f.shard.probeCursors(index), doc}, noText
 	clear(f.misses)
 }
 
@@ -93,7 +93,7 @@ func (f *file) readBy(grammar segment.Grammars) bool {
 	if f.cursors.segment.Info(f.doc).Grammars.Covers(grammar) {
 		return true
 	}
-	for i, c := range f.Contents {
+	for i, c := range f.shard.parts.Contents {
 		if doc, ok := c.Find(f.id); ok && c.Info(doc).Grammars.Covers(grammar) {
 			f.useDoc(i, doc)
 			return true

@@ -1,62 +1,41 @@
 package scan
 
 import (
-	"math"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
-	"github.com/spur-search/spur/internal/base/prefetch"
-	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/visibility"
 	"github.com/spur-search/spur/internal/search/query"
 )
 
 // glance rules tiny shards out of a search before their visibility masks are made.
 //
 // A wide cluster that is still filling has thousands of them, and few hold a match. Those masks, a cover and cursors would
-// take several times as long as the signatures that show that. So a search first tests the signatures alone, under its
-// caller's masks of each shard's outline. It may keep too many shards, never too few.
-//
-// Those masks have only what is live and readable, and no other signature is looked at. So neither which shards
-// are kept, nor the work of finding that out, tells of the text or the paths that the caller can't read.
+// take several times as long as the signatures that show that. So a search first tests the query on the signatures alone.
+// It may keep too many shards, never too few.
 type glance struct {
-	*request
-	own ownLists
-	// outline is that of the shard at hand, and mask the caller's there.
-	outline *outline
-	mask    []uint64
+	query      *compiled
+	signatures visibility.Glance
 }
-
-// costOfGlance is that of the reads of memory for one part of a shard.
-const costOfGlance = 100
 
 // ruleOutShards leaves in shards only those that may add something to a search's answer.
 func (r *request) ruleOutShards() {
-	if len(r.held) == 0 || !r.mayGlance() {
+	// Outlines leave out the files with too many definitions.
+	if len(r.held) == 0 || r.query.readsCode() || !r.held[0].visible.MayGlance() {
 		return
 	}
 	outlines := r.findOutlines()
-	if !slices.ContainsFunc(outlines, func(o *outline) bool { return o != notTiny }) {
+	if !slices.ContainsFunc(outlines, func(o *visibility.Outline) bool { return o != visibility.NotTiny }) {
 		return
 	}
 	r.preloadSignatures(outlines)
-	g := glance{request: r, own: newOwnLists(r.run.Ranker.Lists)}
+	g := glance{query: r.query, signatures: r.buffers.viewer.NewGlance()}
 	r.shards = make([]*shardView, 0, len(r.held))
 	for i, s := range r.held {
-		s.isRuledOut = g.rulesOut(outlines[i])
+		s.isRuledOut = g.signatures.TurnTo(outlines[i], r.query.obstacles) && !g.mayHold(r.query.Root)
 		if !s.isRuledOut {
 			r.shards = append(r.shards, s)
 		}
 	}
-}
-
-// mayGlance reports whether outlines know all that the request needs. They leave out refs, files
-// with too many definitions, and which repositories are withheld. The admin has no visibility masks to be spared.
-func (r *request) mayGlance() bool {
-	if r.view.Refs != nil || r.readsCode() || r.run.Ranker.Admin {
-		return false
-	}
-	return !slices.ContainsFunc(r.view.Withheld, r.held[0].hasListOf) && len(r.excludedRepos()) == 0
 }
 
 // lookAtRuledOut brings those shards back, for work that needs all of their locations.
@@ -67,55 +46,36 @@ func (r *request) lookAtRuledOut() {
 }
 
 // findOutlines returns those of the held shards. Each loop reads what the one before has asked the processor for.
-func (r *request) findOutlines() []*outline {
+func (r *request) findOutlines() []*visibility.Outline {
 	for _, s := range r.held {
-		prefetch.Value(s.Outlines.kept[0].Load())
+		s.parts.Outlines.PreloadLatest()
 	}
-	outlines := r.outlineLists.Make(len(r.held))
+	outlines := r.buffers.outlineLists.Make(len(r.held))
 	for i, s := range r.held {
 		outlines[i] = s.outline()
-		prefetch.Slice(outlines[i].parts)
-		prefetch.Slice(outlines[i].readers)
+		outlines[i].PreloadLists()
 	}
 	return outlines
 }
 
-func (r *request) preloadSignatures(outlines []*outline) {
-	// A caller reads only a few of more masks than these.
-	const mostMaskWords = 64
-	for _, o := range outlines {
-		prefetch.Slice(o.masks[:min(len(o.masks), mostMaskWords)])
-		if len(r.lineTerms) == 0 {
-			continue
-		}
-		first := &r.patterns[r.lineTerms[0]]
-		for i := range o.parts {
-			if i < o.firstRun {
-				o.parts[i].Preload(first.inContent)
-			} else {
-				o.parts[i].Preload(first.inPaths)
-			}
-		}
+// outline returns the shard's at the content epoch. The first request that needs it makes it.
+func (s *shardView) outline() *visibility.Outline {
+	o := s.visible.KeptOutline()
+	if o == nil {
+		o = visibility.NotTiny
+		s.guard(func() { o = s.visible.MakeOutline() })
 	}
+	return o
 }
 
-func (g *glance) rulesOut(o *outline) bool {
-	if o == notTiny || !g.spend(costOfGlance*len(o.parts)) {
-		return false
-	}
-	g.outline, g.mask = o, g.outlineWords.Make(o.maskWords)
-	for i, readers := range o.readers {
-		if readers.list != 0 && !g.own.has(readers.list) {
-			continue
-		}
-		if readers.hasOversized || readers.obstacles&g.obstacles != 0 {
-			return false
-		}
-		for word, bits := range o.mask(i) {
-			g.mask[word] |= bits
+func (r *request) preloadSignatures(outlines []*visibility.Outline) {
+	for _, o := range outlines {
+		o.PreloadMasks()
+		if len(r.query.lineTerms) > 0 {
+			first := &r.query.patterns[r.query.lineTerms[0]]
+			o.PreloadSignatures(first.inContent, first.inPaths)
 		}
 	}
-	return !g.mayHold(g.Root)
 }
 
 // mayHold reports whether an expression may hold at some location of the shard at hand.
@@ -133,51 +93,15 @@ func (g *glance) mayHold(e *query.Expr) bool {
 }
 
 func (g *glance) mayMatch(term int) bool {
-	p, segments, runs := &g.patterns[term], g.outline.parts[:g.outline.firstRun], g.outline.parts[g.outline.firstRun:]
-	switch g.Terms[term].Kind {
+	p := &g.query.patterns[term]
+	switch g.query.Terms[term].Kind {
 	case query.Text:
-		return g.admit(segments, p.inContent) || g.admit(runs, p.inPaths)
+		return g.signatures.AdmitsText(p.inContent) || g.signatures.AdmitsPath(p.inPaths)
 	case query.Content:
-		return g.admit(segments, p.inContent)
+		return g.signatures.AdmitsText(p.inContent)
 	case query.Path:
-		return g.admit(runs, p.inPaths)
+		return g.signatures.AdmitsPath(p.inPaths)
 	default:
 		return true
 	}
-}
-
-func (g *glance) admit(parts []outlinedPart, q *segment.Query) bool {
-	for i := range parts {
-		if parts[i].Admit(q, parts[i].in(g.mask), &g.scratch) {
-			return true
-		}
-	}
-	return false
-}
-
-// ownLists are a caller's reader lists. A glance asks about every list of every shard, and few are theirs.
-type ownLists struct {
-	all *roaring.Bitmap
-	// byLowBits has a bit for the low ten of each.
-	byLowBits [16]uint64
-}
-
-func newOwnLists(all *roaring.Bitmap) ownLists {
-	own := ownLists{all: all}
-	switch {
-	case all == nil:
-	case all.GetCardinality() <= fewLists:
-		for _, list := range all.ToArray() {
-			own.byLowBits[list/64%16] |= 1 << (list % 64)
-		}
-	default:
-		for i := range own.byLowBits {
-			own.byLowBits[i] = math.MaxUint64
-		}
-	}
-	return own
-}
-
-func (own *ownLists) has(list uint32) bool {
-	return own.byLowBits[list/64%16]>>(list%64)&1 != 0 && own.all.Contains(list)
 }

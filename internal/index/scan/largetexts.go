@@ -166,23 +166,23 @@ func (f *file) readLarge(block uint32) bool {
 	if size == 0 {
 		return false
 	}
-	for f.err == nil {
+	for f.meter.Err() == nil {
 		t, isNew := largeTexts.take(key, size)
 		if t == nil {
 			// Waiting counts as work, so that the scheduler gives the cores to those who hold the texts.
 			time.Sleep(largePoll)
-			f.spend(int(largePoll))
+			f.meter.Spend(int(largePoll))
 			continue
 		}
 		f.large = t
 		if isNew {
-			f.spend(size)
+			f.meter.Spend(size)
 			t.fill(seg, f.doc, block)
 		}
 		f.text = t.text
 		f.definitions = nil
-		if f.wantsDefinitions {
-			f.definitions = f.counting(t.definitions)
+		if f.query.wantsDefinitions {
+			f.definitions = f.query.counting(t.definitions)
 		}
 		return true
 	}

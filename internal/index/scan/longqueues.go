@@ -23,7 +23,7 @@ var longQueues = sync.OnceValue(func() *semaphore.Weighted {
 
 // awaitLongQueue returns once the request has a place, or must stop.
 func (r *request) awaitLongQueue() {
-	for r.err == nil && !r.hasLongQueue {
+	for r.meter.Err() == nil && !r.hasLongQueue {
 		r.hasLongQueue = longQueues().TryAcquire(1)
 		if !r.hasLongQueue {
 			r.rest(longQueuePoll)
@@ -38,7 +38,7 @@ func (r *request) rest(d time.Duration) {
 	} else {
 		time.Sleep(d)
 	}
-	r.endSlice()
+	r.meter.EndSlice()
 }
 
 func (r *request) returnLongQueue() {

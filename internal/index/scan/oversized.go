@@ -5,6 +5,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
@@ -20,14 +21,14 @@ func (r *request) countOversized() (counts map[uint32]uint32) {
 		if counts == nil {
 			counts = map[uint32]uint32{}
 		}
-		counts[shard.Shard] = count
+		counts[shard.number] = count
 	}
 	return counts
 }
 
 func (s *shardView) oversizedInScope() uint32 {
 	count := s.countInScope(locations.IsOversized, locations.UnbunchedOversized, math.MaxUint32) + s.bunchedInScope()
-	if s.readsCode() {
+	if s.query.readsCode() {
 		count += s.crowdedInScope()
 	}
 	return count
@@ -36,12 +37,12 @@ func (s *shardView) oversizedInScope() uint32 {
 // crowdedInScope counts the locations in scope whose language finds more definitions than are indexed.
 func (s *shardView) crowdedInScope() (count uint32) {
 	seen := map[blob.ID]bool{}
-	for _, in := range s.Contents {
+	for _, in := range s.parts.Contents {
 		for _, doc := range in.MayBeCrowded() {
 			id := in.Key(doc).ID
 			if !seen[id] {
 				seen[id] = true
-				s.Stack.Find(id, nil).Each(s.view.ContentEpoch, crowdedFilter{s}, func(locations.Ref) { count++ })
+				s.parts.Stack.Find(id, nil).Each(s.request.view.ContentEpoch, crowdedFilter{s}, func(locations.Ref) { count++ })
 			}
 		}
 	}
@@ -49,20 +50,25 @@ func (s *shardView) crowdedInScope() (count uint32) {
 }
 
 // crowdedFilter is the locations.Filter of crowdedInScope.
-type crowdedFilter struct{ *shardView }
+type crowdedFilter struct{ shard *shardView }
+
+func (f crowdedFilter) Skip() locations.Verdict     { return skip(f.shard.meter) }
+func (f crowdedFilter) Tier(at locations.Ref) uint8 { return tierIn(f.shard.request.view, at) }
 
 // Narrow implements locations.Filter.
-func (f crowdedFilter) Narrow(rest locations.Remainder) segment.Iterator { return f.seen(rest.Run) }
+func (f crowdedFilter) Narrow(rest locations.Remainder) segment.Iterator {
+	return f.shard.visible.Seen(rest.Run)
+}
 
 // Test implements locations.Filter.
 func (f crowdedFilter) Test(at locations.Ref) locations.Verdict {
-	if !f.spend(costOfTest) {
+	if !f.shard.meter.Spend(meter.CostOfTest) {
 		return locations.Stop
 	}
-	if !f.inScope(at) {
+	if !f.shard.inScope(at) {
 		return locations.Reject
 	}
-	for _, in := range f.Contents {
+	for _, in := range f.shard.parts.Contents {
 		if doc, ok := in.Find(at.Blob()); ok && in.CrowdedFor(doc)&segment.GrammarsOf(grammarAt(at)) != 0 {
 			return locations.Accept
 		}

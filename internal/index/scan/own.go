@@ -5,6 +5,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/tiering"
 )
 
 // A doc with a private location may rank better for its readers than for others. A scan finds it in time in one of two ways.
@@ -16,14 +17,13 @@ import (
 
 // ownFrom returns the first partition of a content that is walked by its private bound.
 func (s *shardView) ownFrom(index int) uint8 {
-	if s.run.Ranker.Admin {
-		return publicPartitions
+	if s.request.run.Ranker.Admin {
+		return tiering.PublicPartitions
 	}
-	public, seen := s.Masks.contents[index].public.InNarrow(), s.Contents[index].VisibleInNarrow(s.contentMasks[index])
-	if 2*public > seen { // Most of what is visible in the private partitions has become public.
-		return refPartition
+	if s.visible.IsMostlyPublic(index) {
+		return tiering.RefPartition
 	}
-	return privatePartitions
+	return tiering.PrivatePartitions
 }
 
 // ownDocs are a content's docs that have a private location in the caller's mask, in the partitions that are walked by their public bounds.
@@ -35,26 +35,14 @@ type ownDocs struct {
 
 // ownDocsOf finds them once in a request.
 func (s *shardView) ownDocsOf(index int) *ownDocs {
-	const costOfDoc = 2
 	all := s.passCursors(index)
 	if all.own != nil {
 		return all.own
 	}
-	content := &s.Contents[index]
-	from, to := content.firstIn(sharedPartitions), content.firstIn(s.ownFrom(index))
-	extents := s.extents[:0]
-	for run, lists := range s.ownLists {
-		private := &s.Masks.contents[index].private[run]
-		for first, end := range private.rangesOf(lists) {
-			for _, placed := range private.docs[first:end] {
-				if doc := placed.Extent.Doc(); from <= doc && doc < to && s.runMasks[run].Has(placed.Position) {
-					extents = append(extents, placed.Extent)
-				}
-			}
-			s.spend(int(end-first) * costOfDoc)
-		}
-	}
-	s.extents, all.own = extents, new(ownDocs)
+	content := &s.parts.Contents[index]
+	within := segment.DocRange{First: content.FirstIn(tiering.SharedPartitions), End: content.FirstIn(s.ownFrom(index))}
+	extents := s.visible.AppendOwnDocs(s.request.buffers.extents[:0], index, within)
+	s.request.buffers.extents, all.own = extents, new(ownDocs)
 	if len(extents) > 0 {
 		var set segment.DocSet
 		all.own.docs, set = segment.SetOfExtents(extents)
@@ -82,7 +70,7 @@ func (s *shardView) newOwnSource(all *contentSource) (src ownSource, ok bool) {
 func (s ownSource) appendPartitions(dst []partition, _ bool) []partition {
 	for _, t := range s.Tiers() {
 		if own := s.docs.Within(t.First, t.End); len(own) > 0 {
-			dst = append(dst, partition{own[0], own[len(own)-1] + 1, s.bound(t.Number, true)})
+			dst = append(dst, partition{own[0], own[len(own)-1] + 1, s.Bound(t.Number, true)})
 		}
 	}
 	return dst

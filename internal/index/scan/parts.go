@@ -14,15 +14,15 @@ import (
 // comparedBytes is how much of two locations' lines is compared. With more, they count as different, which is never wrong.
 const comparedBytes = 64 << 10
 
-func (d *describer) linesDependOnLocation() bool { return d.readsCode() || d.hasAlternatives() }
+func (d *describer) linesDependOnLocation() bool { return d.query.readsCode() || d.hasAlternatives() }
 
 // areReadAlike reports whether all that decides the lines is the same for two matching locations.
 func (d *describer) areReadAlike(a, b locations.Ref) bool {
-	if d.readsCode() && grammarAt(a) != grammarAt(b) || !slices.Equal(d.termsShownAt(a), d.termsShownAt(b)) {
+	if d.query.readsCode() && grammarAt(a) != grammarAt(b) || !slices.Equal(d.termsShownAt(a), d.termsShownAt(b)) {
 		return false
 	}
-	return bytes.Equal(a.Path(), b.Path()) || !slices.ContainsFunc(d.qualifiedTerms, func(term int) bool {
-		return !slices.Equal(d.ownedLinesAt(term, a), d.ownedLinesAt(term, b))
+	return bytes.Equal(a.Path(), b.Path()) || !slices.ContainsFunc(d.query.qualifiedTerms, func(term int) bool {
+		return !slices.Equal(d.file.ownedLinesAt(term, a), d.file.ownedLinesAt(term, b))
 	})
 }
 
@@ -38,7 +38,7 @@ func (d *describer) withSameLines(found []locations.Ref) []locations.Ref {
 
 // partsOf groups a result's locations by the lines that each would show. Parts, and the locations in each, keep their order.
 func (d *describer) partsOf(found []locations.Ref, detail *wire.Detail) [][]locations.Ref {
-	if !d.view.LinesByLocation || len(d.withSameLines(found)) == len(found) {
+	if !d.file.view.LinesByLocation || len(d.withSameLines(found)) == len(found) {
 		return [][]locations.Ref{found}
 	}
 	// A reading is the first location that is read in some way, and the part that it is in.

@@ -20,28 +20,28 @@ func (c *compiled) namesOf(term int) *rank.Names {
 
 // phraseBlocks returns those where the phrase may be. The file must have been located.
 func (f *file) phraseBlocks() []uint32 {
-	return f.cursors.named(f.wholePassage(), rank.Phrase).Blocks(f.doc)
+	return f.cursors.named(f.query.wholePassage(), rank.Phrase).Blocks(f.doc)
 }
 
 // hasPhrase reports whether the file does, or if not exact, whether it may.
 func (k *ranker) hasPhrase(exact bool) bool {
-	if k.phrase != query.Maybe || !k.locate() {
-		return k.phrase == query.Yes
+	if k.file.phrase != query.Maybe || !k.file.locate() {
+		return k.file.phrase == query.Yes
 	}
-	blocks := k.phraseBlocks()
+	blocks := k.file.phraseBlocks()
 	if !exact {
 		return len(blocks) > 0
 	}
 	found := slices.ContainsFunc(blocks, func(block uint32) bool {
-		return k.readToVerify(block, &k.uncharged) && k.uncharged.matches(k.phraseMatcher(), k.text)
+		return k.file.readToVerify(block, k.file.uncharged) && k.file.uncharged.matches(k.query.phraseMatcher(), k.file.text)
 	})
-	if k.err != nil {
+	if k.meter.Err() != nil {
 		return false
 	}
-	k.phrase = tri(found)
+	k.file.phrase = tri(found)
 	if found {
-		for _, term := range k.ranking.InPhrase {
-			k.truth[term] = query.Yes
+		for _, term := range k.query.ranking.InPhrase {
+			k.file.truth[term] = query.Yes
 		}
 	}
 	return found

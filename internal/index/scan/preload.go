@@ -24,39 +24,33 @@ const mostPreloadedTerms = 4
 // preloadHeaders asks for what any request reads of its shards.
 func (r *request) preloadHeaders() {
 	for _, s := range r.shards {
-		prefetch.Value(s.Masks)
-		prefetch.Slice(s.Contents)
-		prefetch.Slice(s.Stack)
+		prefetch.Value(s.parts.Masks)
+		prefetch.Slice(s.parts.Contents)
+		prefetch.Slice(s.parts.Stack)
 	}
 	for _, s := range r.shards {
-		prefetch.Slice(s.Masks.contents)
-		prefetch.Slice(s.Masks.lives)
-		for _, in := range s.Contents {
+		s.parts.Masks.PreloadLists()
+		for _, in := range s.parts.Contents {
 			prefetch.Value(in.Segment)
 		}
-		for _, run := range s.Stack {
+		for _, run := range s.parts.Stack {
 			run.PreloadHeader()
 		}
 	}
 	for _, s := range r.shards {
-		for i, in := range s.Contents {
+		s.parts.Masks.PreloadHeaders()
+		for _, in := range s.parts.Contents {
 			in.PreloadHeader()
-			prefetch.Slice(s.Masks.contents[i].private)
-			s.Masks.contents[i].public.PreloadTables()
 		}
-		for i, run := range s.Stack {
-			prefetch.Value(s.Masks.lives[i])
+		for _, run := range s.parts.Stack {
 			if index := run.PathIndex(); index != nil {
 				prefetch.Value(index)
 			}
 		}
 	}
 	for _, s := range r.shards {
-		for i := range s.Contents {
-			s.Masks.contents[i].public.PreloadPages()
-		}
-		for i, run := range s.Stack {
-			s.Masks.lives[i].PreloadTables()
+		s.parts.Masks.PreloadPages()
+		for _, run := range s.parts.Stack {
 			if index := run.PathIndex(); index != nil {
 				index.PreloadHeader()
 			}
@@ -66,21 +60,21 @@ func (r *request) preloadHeaders() {
 
 // preloadTerms asks for the lists that choosing some shards' covers reads first. A scope often spares it them.
 func (r *request) preloadTerms(shards []*shardView) {
-	hasScope := r.Root.Op == query.And && slices.ContainsFunc(r.Root.Kids, r.isScope)
-	if r.err != nil || hasScope || len(r.lineTerms) > mostPreloadedTerms {
+	hasScope := r.query.Root.Op == query.And && slices.ContainsFunc(r.query.Root.Kids, r.query.isScope)
+	if r.meter.Err() != nil || hasScope || len(r.query.lineTerms) > mostPreloadedTerms {
 		return
 	}
 	left := mostPreloaded
 	for _, s := range shards {
-		for _, term := range r.lineTerms {
-			left -= len(s.Contents) + len(s.Stack)
+		for _, term := range r.query.lineTerms {
+			left -= len(s.parts.Contents) + len(s.parts.Stack)
 			if left >= 0 {
 				s.expect(term)
 			}
 		}
 	}
 	// A language or an extension may rule a segment out before any of its lists is read.
-	r.preload(len(r.labels) == 0)
+	r.preload(len(r.query.labels) == 0)
 }
 
 // preload takes what is expected. It reads from disk only what is sure to be needed, and only while searches wait for that.
@@ -88,35 +82,35 @@ func (r *request) preload(isSure bool) {
 	fromDisk := isSure && !r.run.Disk.Background && disk.Busy()
 	// Damage is left for the search to meet, which knows whose it is.
 	_ = locations.Guard(func() error {
-		r.scratch.Preload(fromDisk)
+		r.buffers.scratch.Preload(fromDisk)
 		return nil
 	})
 }
 
 // preloadNames asks for a class's lists in some of a shard's contents.
 func (s *shardView) preloadNames(class rank.Class, sources []source) {
-	if terms := len(s.termsOf[class]); terms > mostPreloadedTerms || len(sources)*terms > mostPreloaded {
+	if terms := len(s.query.termsOf[class]); terms > mostPreloadedTerms || len(sources)*terms > mostPreloaded {
 		return
 	}
 	for _, src := range sources {
 		if content, ok := src.(*contentSource); ok {
-			for _, term := range s.termsOf[class] {
-				s.scratch.Expect(content.Segment, s.namePlans().content[term][class])
+			for _, term := range s.query.termsOf[class] {
+				s.request.buffers.scratch.Expect(content.Segment, s.query.namePlans().content[term][class])
 			}
 		}
 	}
-	s.preload(true)
+	s.request.preload(true)
 }
 
 // expect notes that the shard is about to be asked for a term's candidates.
 func (s *shardView) expect(term int) {
-	for _, in := range s.Contents {
-		s.scratch.Expect(in.Segment, s.patterns[term].inContent)
+	for _, in := range s.parts.Contents {
+		s.request.buffers.scratch.Expect(in.Segment, s.query.patterns[term].inContent)
 	}
-	for i, run := range s.Stack {
-		if index := run.PathIndex(); index != nil && s.Terms[term].Kind == query.Text {
-			s.scratch.Expect(index, s.patterns[term].inPaths)
-			s.Masks.lives[i].PreloadPages()
+	for i, run := range s.parts.Stack {
+		if index := run.PathIndex(); index != nil && s.query.Terms[term].Kind == query.Text {
+			s.request.buffers.scratch.Expect(index, s.query.patterns[term].inPaths)
+			s.parts.Masks.PreloadPaths(i)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package scan
 import (
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/tiering"
 )
 
 // promotedSource is a contentSource's candidates among the docs that were promoted to one tier.
@@ -58,3 +59,12 @@ type seenDocs struct{ view *segment.Segment }
 
 func (d seenDocs) Seek(doc uint32) uint32 { return d.view.NextSeen(doc) }
 func (d seenDocs) Estimate() int          { return d.view.Seen() }
+
+// withoutDemoted divides a source into the docs that rank as they are filed, and lists of the others by tier.
+func (s *shardView) withoutDemoted(all *contentSource) (*contentSource, tiering.Promotions) {
+	demoted := all.Demoted
+	if demoted == nil || s.request.view.ContentEpoch < demoted.From {
+		return all, nil
+	}
+	return s.newContentSource(all.index, among(demoted.Others, all.docs)), demoted.ByTier
+}

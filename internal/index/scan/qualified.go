@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/spur-search/spur/internal/index/lines"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/search/symbols"
@@ -38,11 +40,11 @@ type ownedDefinition struct {
 }
 
 // fitOf returns how well any of some names fits. among reports whether its test holds for one of them.
-func (r *request) fitOf(typed string, among func(is func([]byte) bool) bool) fit {
+func (c *compiled) fitOf(typed string, among func(is func([]byte) bool) bool) fit {
 	switch {
 	case among(func(name []byte) bool { return string(name) == typed }):
 		return fitsExactly
-	case !r.ExactCase && among(func(name []byte) bool { return bytes.EqualFold(name, []byte(typed)) }):
+	case !c.ExactCase && among(func(name []byte) bool { return bytes.EqualFold(name, []byte(typed)) }):
 		return fitsInAnotherCase
 	}
 	return noFit
@@ -51,7 +53,7 @@ func (r *request) fitOf(typed string, among func(is func([]byte) bool) bool) fit
 // findOwned reads the whole text, for a grammar by which the file defines the term's name.
 func (f *file) findOwned(term int, grammar symbols.Grammar, on *account) {
 	f.read(wholeText)
-	if !f.spend(len(f.text) * costOfOwners) {
+	if !f.meter.Spend(len(f.text) * costOfOwners) {
 		return
 	}
 	var all []symbols.Definition
@@ -65,10 +67,10 @@ func (f *file) findOwned(term int, grammar symbols.Grammar, on *account) {
 		}
 		all = append(all, d.Definition)
 	}
-	name := f.Terms[term].Qualified
+	name := f.query.Terms[term].Qualified
 	line, counted := uint32(1), 0
-	for i, owners := range symbols.OwnersOf(grammar, f.edition, f.text, all) {
-		if len(named) == 0 || !f.spend(costOfTest) {
+	for i, owners := range symbols.OwnersOf(grammar, f.query.edition, f.text, all) {
+		if len(named) == 0 || !f.meter.Spend(meter.CostOfTest) {
 			break
 		}
 		if i != named[0] {
@@ -76,11 +78,11 @@ func (f *file) findOwned(term int, grammar symbols.Grammar, on *account) {
 		}
 		d := all[i]
 		named = named[1:]
-		line, counted = line+linesIn(f.text[counted:d.Start]), d.Start
+		line, counted = line+lines.CountIn(f.text[counted:d.Start]), d.Start
 		owned := ownedDefinition{
-			grammar: grammar, line: line, class: f.ranking.Terms[term].OfDefinition(f.text[d.Start:d.End], d.Kind),
-			owner: f.fitOf(name.Owner, owners.Include), inModule: owners.InModule(),
-			hasEarlier: name.Earlier != "" && f.fitOf(name.Earlier, owners.IncludeAtAnyDepth) != noFit,
+			grammar: grammar, line: line, class: f.query.ranking.Terms[term].OfDefinition(f.text[d.Start:d.End], d.Kind),
+			owner: f.query.fitOf(name.Owner, owners.Include), inModule: owners.InModule(),
+			hasEarlier: name.Earlier != "" && f.query.fitOf(name.Earlier, owners.IncludeAtAnyDepth) != noFit,
 		}
 		if isWholeName := query.SplitName(string(f.text[d.Start:d.End])) != nil; isWholeName {
 			owned.owner = fitsExactly
@@ -94,13 +96,13 @@ func (f *file) findOwned(term int, grammar symbols.Grammar, on *account) {
 // eachOwned visits the definitions that findOwned has found and that a qualified term matches at a location, with their classes.
 func (f *file) eachOwned(term int, at locations.Ref, visit func(line uint32, class rank.Class)) {
 	all := f.symbols[term].owned
-	if len(all) == 0 || !f.spend(len(all)*costOfTest) {
+	if len(all) == 0 || !f.meter.Spend(len(all)*meter.CostOfTest) {
 		return
 	}
-	name, grammar := f.Terms[term].Qualified, grammarAt(at)
+	name, grammar := f.query.Terms[term].Qualified, grammarAt(at)
 	inPath := func(is func([]byte) bool) bool { return symbols.IsModuleOf(grammar, at.Path(), is) }
-	module := f.fitOf(name.Owner, inPath)
-	earlierInPath := name.Earlier != "" && f.fitOf(name.Earlier, inPath) != noFit
+	module := f.query.fitOf(name.Owner, inPath)
+	earlierInPath := name.Earlier != "" && f.query.fitOf(name.Earlier, inPath) != noFit
 	for _, d := range all {
 		if d.inModule {
 			d.owner = max(d.owner, module)
@@ -125,40 +127,40 @@ func (f *file) hasOwned(term int, at locations.Ref) (found bool) {
 // classOfOwned returns the best class that the qualified terms give a location.
 func (k *ranker) classOfOwned(at locations.Ref) rank.Class {
 	best := rank.Other
-	for _, term := range k.qualifiedTerms {
-		k.verifySymbol(term, at, &k.uncharged)
-		k.eachOwned(term, at, func(_ uint32, class rank.Class) { best = min(best, class) })
+	for _, term := range k.query.qualifiedTerms {
+		k.file.verifySymbol(term, at, k.file.uncharged)
+		k.file.eachOwned(term, at, func(_ uint32, class rank.Class) { best = min(best, class) })
 	}
 	return best
 }
 
 // chooseOwnedLines notes the lines on which the qualified terms match at the location whose lines are to be shown.
 func (f *file) chooseOwnedLines(at locations.Ref) {
-	for _, term := range f.qualifiedTerms {
+	for _, term := range f.query.qualifiedTerms {
 		f.symbols[term].ownedLines = f.ownedLinesAt(term, at)
 	}
 }
 
 func (f *file) ownedLinesAt(term int, at locations.Ref) (lines []uint32) {
-	f.verifySymbol(term, at, &f.uncharged)
+	f.verifySymbol(term, at, f.uncharged)
 	f.eachOwned(term, at, func(line uint32, _ rank.Class) { lines = append(lines, line) })
 	return lines
 }
 
 // wantOwned is classifyBySymbol for a qualified term. It gives no class, which classOfOwned does.
 func (f *file) wantOwned(term int, grammar symbols.Grammar) {
-	lines := f.symbols[term].ownedLines
-	if len(lines) == 0 {
+	owned := f.symbols[term].ownedLines
+	if len(owned) == 0 {
 		return
 	}
 	line, counted := f.firstLineRead(), 0
 	for i, d := range f.definitions {
-		if d.Grammar != grammar || !f.symbolMatches(term, d, &f.uncharged) {
+		if d.Grammar != grammar || !f.symbolMatches(term, d, f.uncharged) {
 			continue
 		}
-		line, counted = line+linesIn(f.text[counted:d.Start]), d.Start
-		if _, isOwned := slices.BinarySearch(lines, line); isOwned {
-			f.definitionClasses[i] = min(f.definitionClasses[i], rank.Other)
+		line, counted = line+lines.CountIn(f.text[counted:d.Start]), d.Start
+		if _, isOwned := slices.BinarySearch(owned, line); isOwned {
+			f.buffers.definitionClasses[i] = min(f.buffers.definitionClasses[i], rank.Other)
 		}
 	}
 }

@@ -3,44 +3,60 @@ package scan
 import (
 	"slices"
 
+	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/paths"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
 )
 
+// locationTester tests the terms that a location settles by itself, without its content.
+type locationTester struct {
+	query *compiled
+	view  *wire.View
+	// refScope is nil unless the query has a ref: term.
+	refScope *refScope
+	// table is the one that all of the request's shards share.
+	table     *access.Table
+	uncharged *account
+	buffers   *pathBuffers
+}
+
+type pathBuffers struct{ pathLine, foldedPath []byte }
+
 // name returns the id that a repo: or org: term names, or 0.
-func (r *request) name(term int) uint32 {
-	if term < len(r.view.Names) {
-		return r.view.Names[term]
+func (l *locationTester) name(term int) uint32 {
+	if term < len(l.view.Names) {
+		return l.view.Names[term]
 	}
 	return 0
 }
 
 // holdsAt tests a term on a location alone. For a Text term that is its path.
-func (r *request) holdsAt(term int, at locations.Ref) bool {
-	holds, _ := r.testAt(term, at, &r.uncharged)
+func (l *locationTester) holdsAt(term int, at locations.Ref) bool {
+	holds, _ := l.testAt(term, at, l.uncharged)
 	return holds
 }
 
 // testAt is holdsAt with an account's matchers. It leaves the steps on the path for its caller to count.
-func (r *request) testAt(term int, at locations.Ref, on *account) (holds bool, steps int) {
-	switch t := &r.Terms[term]; t.Kind {
+func (l *locationTester) testAt(term int, at locations.Ref, on *account) (holds bool, steps int) {
+	switch t := &l.query.Terms[term]; t.Kind {
 	case query.Text, query.Path:
 		path := at.Path()
 		holds, steps = on.matcher(term).MatchPathSteps(path)
 		return holds, max(steps, len(path))
 	case query.Repo, query.Ref:
-		if r.refScope != nil {
-			return r.holdsForRef(term, at.Repo()), 0
+		if l.refScope != nil {
+			return l.holdsForRef(term, at.Repo()), 0
 		}
-		return at.Repo() == r.name(term), 0
+		return at.Repo() == l.name(term), 0
 	case query.Org, query.Fork, query.Archived:
-		word, owner := r.settingsOf(at)
-		return r.holdsForSettings(term, word, owner), 0
+		word, owner := l.settingsOf(at)
+		return l.holdsForSettings(term, word, owner), 0
 	case query.Language:
-		return slices.Contains(r.dialects[term], at.Language()), 0
+		return slices.Contains(l.query.dialects[term], at.Language()), 0
 	case query.Content, query.Symbol, query.Uses:
 		return false, 0
 	default:
@@ -49,10 +65,10 @@ func (r *request) testAt(term int, at locations.Ref, on *account) (holds bool, s
 }
 
 // mayHoldAt is holdsAt for a weak path: term, without its matcher.
-func (r *request) mayHoldAt(term int, at locations.Ref) query.Tri {
-	r.pathLine = paths.AppendLine(r.pathLine[:0], at.Path())
-	r.foldedPath = planner.Fold(r.foldedPath[:0], r.pathLine)
-	if r.patterns[term].weakPath.HoldsIn(r.foldedPath) {
+func (l *locationTester) mayHoldAt(term int, at locations.Ref) query.Tri {
+	l.buffers.pathLine = paths.AppendLine(l.buffers.pathLine[:0], at.Path())
+	l.buffers.foldedPath = planner.Fold(l.buffers.foldedPath[:0], l.buffers.pathLine)
+	if l.query.patterns[term].weakPath.HoldsIn(l.buffers.foldedPath) {
 		return query.Maybe
 	}
 	return query.No
@@ -68,16 +84,16 @@ var propertyOf = [...]locations.Kind{
 
 // positions returns a superset of a run's visible positions for which holdsAt is true.
 func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
-	if kind := s.Terms[term].Kind; kind == query.Ref || s.refScope != nil && kind.NamesRepos() && in.HoldsRefs() {
+	if kind := s.query.Terms[term].Kind; kind == query.Ref || s.request.refScope != nil && kind.NamesRepos() && in.HoldsRefs() {
 		return s.positionsOfRef(in)
 	}
-	switch t := &s.Terms[term]; t.Kind {
+	switch t := &s.query.Terms[term]; t.Kind {
 	case query.Text, query.Path:
 		return s.withPath(term, in)
 	case query.Repo:
-		return s.seenOf(term, in, locations.ListOf(locations.ByRepo, s.name(term)))
+		return s.visible.SeenOf(term, in, locations.ListOf(locations.ByRepo, s.request.tester.name(term)))
 	case query.Org:
-		return s.withSettings(term, in, locations.ListOf(locations.ByOwner, s.name(term)))
+		return s.withSettings(term, in, locations.ListOf(locations.ByOwner, s.request.tester.name(term)))
 	case query.Fork, query.Archived:
 		return s.withSettings(term, in, locations.ListOf(propertyOf[t.Kind], 0))
 	case query.Language:
@@ -85,24 +101,15 @@ func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 	case query.Content, query.Symbol, query.Uses:
 		return segment.Empty
 	default:
-		return s.seenOf(term, in, locations.ListOf(propertyOf[t.Kind], 0))
+		return s.visible.SeenOf(term, in, locations.ListOf(propertyOf[t.Kind], 0))
 	}
-}
-
-func (r *request) iteratorOf(list locations.List) segment.Iterator {
-	if len(list) == 0 {
-		return segment.Empty
-	}
-	own := r.listArena.New()
-	*own = list
-	return own
 }
 
 func (s *shardView) withLanguage(term int, in *locations.Run) segment.Iterator {
-	names := s.dialects[term]
-	lists := s.iterators.Make(len(names))[:0]
+	names := s.query.dialects[term]
+	lists := s.request.buffers.iterators.Make(len(names))[:0]
 	for _, name := range names {
-		if list := s.seenOf(term, in, locations.ListOfLanguage(name)); list.Estimate() > 0 {
+		if list := s.visible.SeenOf(term, in, locations.ListOfLanguage(name)); list.Estimate() > 0 {
 			lists = append(lists, list)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
@@ -16,7 +17,12 @@ import (
 // Each question can be asked in two ways. An exact answer reads content if need be. The other reads only the index,
 // and is a lower bound, by which a scan puts off reading the file.
 type ranker struct {
-	*file
+	query   *compiled
+	meter   *meter.Meter
+	file    *file
+	buffers *fileBuffers
+	// classes are those of the query, or only the last in an unranked search.
+	classes []rank.Class
 	// lastNamed is the location that classOfPath last gave a class.
 	lastNamed      locations.Ref
 	lastNamedClass rank.Class
@@ -32,7 +38,7 @@ type matchingInClass struct {
 
 // matchingIn returns a filter that lasts until the next call.
 func (k *ranker) matchingIn(class rank.Class, who audience, exact bool) *matchingInClass {
-	k.filter = matchingInClass{k.matchingFor(who, exact), k, class}
+	k.filter = matchingInClass{k.file.matchingFor(who, exact), k, class}
 	return &k.filter
 }
 
@@ -48,7 +54,7 @@ func (m *matchingInClass) Test(at locations.Ref) locations.Verdict {
 	if verdict == locations.Accept && m.exact && m.ranker.classAt(at) != m.class {
 		verdict = locations.RejectPath
 	}
-	if m.err != nil {
+	if m.meter.Err() != nil {
 		return locations.Stop
 	}
 	return verdict
@@ -56,33 +62,33 @@ func (m *matchingInClass) Test(at locations.Ref) locations.Verdict {
 
 // Narrow implements locations.Filter.
 func (m *matchingInClass) Narrow(remainder locations.Remainder) segment.Iterator {
-	conditions := m.conditionsOn(remainder)
+	conditions := m.file.conditionsOn(remainder)
 	if m.class.Basis() == rank.ByPath {
-		conditions = append(conditions, m.named(m.class, remainder.Run))
+		conditions = append(conditions, m.file.shard.named(m.class, remainder.Run))
 	}
 	return segment.And(conditions...)
 }
 
 // bestIn is best for the reader's locations of one class.
 func (k *ranker) bestIn(class rank.Class, limit int) []locations.Ref {
-	k.refs = k.spans.Best(k.view.ContentEpoch, k.matchingIn(class, reader, true), limit, k.refs)
-	return k.refs
+	k.buffers.refs = k.file.spans.Best(k.file.view.ContentEpoch, k.matchingIn(class, reader, true), limit, k.buffers.refs)
+	return k.buffers.refs
 }
 
 // oneOfBestTier returns one of the best locations that pass a filter, if any does.
 func (k *ranker) oneOfBestTier(filter locations.Filter) (at locations.Ref, ok bool) {
-	k.refs = k.spans.OneOfBestTier(k.view.ContentEpoch, filter, k.refs)
-	if len(k.refs) == 0 {
+	k.buffers.refs = k.file.spans.OneOfBestTier(k.file.view.ContentEpoch, filter, k.buffers.refs)
+	if len(k.buffers.refs) == 0 {
 		return at, false
 	}
-	return k.refs[0], true
+	return k.buffers.refs[0], true
 }
 
 // bestHit returns a matching location of the best tier. It is not ok if the caller can no longer read any location that matches.
 func (k *ranker) bestHit(exact bool) (hit locations.Ref, ok bool) {
-	hit, ok = k.oneOfBestTier(k.matchingFor(reader, exact))
-	if ok && (k.view.AccessEpoch != k.view.ContentEpoch || k.run.DamagedSince != nil) {
-		return k.oneOfBestTier(k.matchingFor(readerThen, exact))
+	hit, ok = k.oneOfBestTier(k.file.matchingFor(reader, exact))
+	if ok && k.file.shard.visible.RanksByMore() {
+		return k.oneOfBestTier(k.file.matchingFor(readerThen, exact))
 	}
 	return hit, ok
 }
@@ -90,7 +96,7 @@ func (k *ranker) bestHit(exact bool) (hit locations.Ref, ok bool) {
 // bestCandidate is bestHit by all that the index knows. It is not ok if the file is no candidate.
 func (k *ranker) bestCandidate() (hit locations.Ref, ok bool) {
 	hit, ok = k.bestHit(false)
-	if ok && k.probe() {
+	if ok && k.file.probe() {
 		return k.bestHit(false)
 	}
 	return hit, ok
@@ -99,7 +105,7 @@ func (k *ranker) bestCandidate() (hit locations.Ref, ok bool) {
 // rankFrom returns the file's rank if exact, and otherwise a lower bound on it that reads no content. It
 // looks only at the classes from first on. hit is what bestHit gave.
 func (k *ranker) rankFrom(first rank.Class, hit locations.Ref, exact bool) Rank {
-	tier := k.Tier(hit)
+	tier := k.file.tierOf(hit)
 	// defined is the widest class of the last run of definitions that the index allows.
 	defined := rank.Other
 	for _, class := range k.classes {
@@ -121,7 +127,7 @@ func (k *ranker) rankFrom(first rank.Class, hit locations.Ref, exact bool) Rank 
 			}
 		case rank.ByDefinition:
 			// Most files define none of the names, which one list tells for a whole run of classes.
-			if widest := k.ranking.WidestFor(class); widest != defined {
+			if widest := k.query.ranking.WidestFor(class); widest != defined {
 				if _, ok := k.tierIn(widest, hit, false); !ok {
 					first = widest + 1
 					continue
@@ -139,39 +145,39 @@ func (k *ranker) rankFrom(first rank.Class, hit locations.Ref, exact bool) Rank 
 // tierIn returns the best tier of the matching locations in a class. Most files have one path, and so one class.
 func (k *ranker) tierIn(class rank.Class, hit locations.Ref, exact bool) (tier uint8, ok bool) {
 	switch {
-	case k.spans.OnePath():
-		return k.Tier(hit), k.mayBeIn(class, hit, exact) && (!exact || k.classAt(hit) == class) && k.err == nil
-	case class.Basis() == rank.ByDefinition && k.spans.HasMany() && !k.mayDefine(class):
+	case k.file.spans.OnePath():
+		return k.file.tierOf(hit), k.mayBeIn(class, hit, exact) && (!exact || k.classAt(hit) == class) && k.meter.Err() == nil
+	case class.Basis() == rank.ByDefinition && k.file.spans.HasMany() && !k.mayDefine(class):
 		return 0, false
 	}
 	at, ok := k.oneOfBestTier(k.matchingIn(class, readerThen, exact))
 	if !ok {
 		return 0, false
 	}
-	return k.Tier(at), true
+	return k.file.tierOf(at), true
 }
 
 // ranked returns the first limit locations that the caller can read and that match: by class, and then as best does.
 func (k *ranker) ranked(limit int) []locations.Ref {
-	if len(k.classes) == 1 || k.spans.OnePath() {
-		return k.best(true, limit)
+	if len(k.classes) == 1 || k.file.spans.OnePath() {
+		return k.file.best(true, limit)
 	}
-	k.byClass = k.byClass[:0]
+	k.buffers.byClass = k.buffers.byClass[:0]
 	for _, class := range k.classes {
 		basis := class.Basis()
-		if len(k.byClass) == limit || basis == rank.ByWords || basis == rank.ByPhrase || basis == rank.ByDefinition && k.spans.HasMany() && !k.mayDefine(class) {
+		if len(k.buffers.byClass) == limit || basis == rank.ByWords || basis == rank.ByPhrase || basis == rank.ByDefinition && k.file.spans.HasMany() && !k.mayDefine(class) {
 			continue
 		}
-		k.byClass = append(k.byClass, k.bestIn(class, limit-len(k.byClass))...)
+		k.buffers.byClass = append(k.buffers.byClass, k.bestIn(class, limit-len(k.buffers.byClass))...)
 	}
-	return k.byClass
+	return k.buffers.byClass
 }
 
 // mayBeIn reports whether the index lets a location be in a class that depends on it.
 func (k *ranker) mayBeIn(class rank.Class, at locations.Ref, exact bool) bool {
 	switch class.Basis() {
 	case rank.ByDefinition:
-		return k.readBy(segment.GrammarsOf(grammarAt(at))) && k.copyMayDefine(class) && (exact || k.grammarMayDefine(class, grammarAt(at)))
+		return k.file.readBy(segment.GrammarsOf(grammarAt(at))) && k.copyMayDefine(class) && (exact || k.grammarMayDefine(class, grammarAt(at)))
 	case rank.ByPath:
 		return k.classOfPath(at) <= class
 	}
@@ -193,15 +199,15 @@ func (k *ranker) classAt(at locations.Ref) rank.Class {
 // classOfPath remembers its last answer, since each class of names asks about the same location.
 func (k *ranker) classOfPath(at locations.Ref) rank.Class {
 	if at != k.lastNamed {
-		k.lastNamed, k.lastNamedClass = at, k.ranking.OfPath(at.Path())
+		k.lastNamed, k.lastNamedClass = at, k.query.ranking.OfPath(at.Path())
 	}
 	return k.lastNamedClass
 }
 
 // mayDefine spares a walk through many locations. It reports whether the index lets any copy of the blob be in a class of definitions.
 func (k *ranker) mayDefine(class rank.Class) bool {
-	for _, c := range k.Contents {
-		if doc, ok := c.Find(k.id); ok && k.readBy(c.Info(doc).Grammars) && k.copyMayDefine(class) {
+	for _, c := range k.file.shard.parts.Contents {
+		if doc, ok := c.Find(k.file.id); ok && k.file.readBy(c.Info(doc).Grammars) && k.copyMayDefine(class) {
 			return true
 		}
 	}
@@ -209,19 +215,19 @@ func (k *ranker) mayDefine(class rank.Class) bool {
 }
 
 func (k *ranker) copyMayDefine(class rank.Class) bool {
-	return slices.ContainsFunc(k.termsOf[class], func(term int) bool { return len(k.nameBlocks(term, class)) > 0 })
+	return slices.ContainsFunc(k.query.termsOf[class], func(term int) bool { return len(k.file.nameBlocks(term, class)) > 0 })
 }
 
 // hasWords reports whether the file is in a class of words, or if not exact, whether it may be.
 func (k *ranker) hasWords(class rank.Class, exact bool) bool {
-	if !k.locate() {
+	if !k.file.locate() {
 		return false
 	}
-	return query.Yes == k.ranking.Words.Eval(func(term int) query.Tri {
-		if k.truth[term] == query.No {
+	return query.Yes == k.query.ranking.Words.Eval(func(term int) query.Tri {
+		if k.file.truth[term] == query.No {
 			return query.No
 		}
-		blocks := k.nameTexts(term, class)
+		blocks := k.file.nameTexts(term, class)
 		if !exact {
 			return tri(len(blocks) > 0)
 		}
@@ -230,25 +236,25 @@ func (k *ranker) hasWords(class rank.Class, exact bool) bool {
 }
 
 func (k *ranker) blockHasWord(term int, class rank.Class, block uint32) (found bool) {
-	if !k.readToVerify(block, &k.uncharged) {
+	if !k.file.readToVerify(block, k.file.uncharged) {
 		return false
 	}
-	k.eachMatch(term, func(start, end int) bool {
-		found = k.ranking.Terms[term].OfMatch(k.text, start, end) <= class
+	k.file.eachMatch(term, func(start, end int) bool {
+		found = k.query.ranking.Terms[term].OfMatch(k.file.text, start, end) <= class
 		return !found
 	})
-	return found && k.err == nil
+	return found && k.meter.Err() == nil
 }
 
 // grammarMayDefine narrows copyMayDefine to what the lists would say if the copy had been read by one grammar alone.
 // The others may be those of private locations. Few copies have several.
 func (k *ranker) grammarMayDefine(class rank.Class, grammar symbols.Grammar) bool {
-	if k.cursors.segment.Info(k.doc).Grammars == segment.GrammarsOf(grammar) {
+	if k.file.cursors.segment.Info(k.file.doc).Grammars == segment.GrammarsOf(grammar) {
 		return true
 	}
-	for _, term := range k.termsOf[class] {
-		for _, block := range k.nameBlocks(term, class) {
-			if k.readToVerify(block, &k.uncharged) && k.namePlans().content[term][class].FindsIn(k.text, k.definitions, grammar) {
+	for _, term := range k.query.termsOf[class] {
+		for _, block := range k.file.nameBlocks(term, class) {
+			if k.file.readToVerify(block, k.file.uncharged) && k.query.namePlans().content[term][class].FindsIn(k.file.text, k.file.definitions, grammar) {
 				return true
 			}
 		}
@@ -258,9 +264,9 @@ func (k *ranker) grammarMayDefine(class rank.Class, grammar symbols.Grammar) boo
 
 // worstTier returns the worst at which any of the file's locations may rank.
 func (k *ranker) worstTier() uint8 {
-	tiers := k.spans.Tiers()
+	tiers := k.file.spans.Tiers()
 	worst := tiers.Worst()
-	if private := tiers & locations.Private; private != 0 && len(k.view.Opening) > 0 {
+	if private := tiers & locations.Private; private != 0 && len(k.file.view.Opening) > 0 {
 		bestOfRole, _ := locations.BestOfRole(private.Worst())
 		worst = max(worst, bestOfRole+locations.Standings-1)
 	}

@@ -19,14 +19,14 @@ const (
 	blocksAhead = 8
 )
 
-func (r *request) readsAhead() bool {
-	return r.run.Disk.Slow >= slowReads && (!r.run.Disk.Background || !disk.Busy())
+func readsAhead(reads *disk.Meter) bool {
+	return reads.Slow >= slowReads && (!reads.Background || !disk.Busy())
 }
 
 // readBlocksAhead takes the file's blocks that a term must be tried on, and how many of them it has failed in.
 func (f *file) readBlocksAhead(blocks []uint32, failed int) {
 	const every = blocksAhead / 2
-	if failed > 0 && failed%every == 0 && f.readsAhead() {
+	if failed > 0 && failed%every == 0 && readsAhead(f.disk) {
 		rest := blocks[failed:]
 		f.cursors.segment.Prefetch(rest[:min(len(rest), 2*failed, maxAhead)])
 	}
@@ -42,7 +42,7 @@ func (s *scan) readAhead(st *stream, wasRead bool) {
 	}
 	s.filesRead++
 	lead := min(s.filesRead-plainlyRead, max(usualAhead, s.filesRead/readPerAhead), maxAhead)
-	if lead <= 0 || !s.readsAhead() {
+	if lead <= 0 || !readsAhead(s.request.run.Disk) {
 		return
 	}
 	s.readQueueAhead(lead)
@@ -79,7 +79,7 @@ func (s *scan) readStreamAhead(st *stream, lead int) {
 		st.scout = &stream{source: st.source, pieces: st.pieces, current: st.current, at: st.at + 1}
 	}
 	for ; st.lead < lead && st.scout.advance(); st.lead++ {
-		s.prefetchText(s.file.shardView, st.scout.found())
+		s.prefetchText(s.file.shard, st.scout.found())
 	}
 }
 
@@ -89,7 +89,7 @@ func (s *scan) prefetchText(shard *shardView, at found) {
 		return
 	}
 	shard.guard(func() {
-		for _, term := range s.lineTerms {
+		for _, term := range s.query.lineTerms {
 			blocks := at.cursors.term(term).Blocks(at.doc)
 			at.cursors.segment.Prefetch(blocks[:min(blocksAhead, len(blocks))])
 		}

@@ -53,30 +53,30 @@ func (scope *refScope) selectsRefs() bool {
 }
 
 // holdsForRef tests a ref: or repo: term on the id of a ref or a default branch, in a query that has a refScope.
-func (r *request) holdsForRef(term int, id uint32) bool {
-	scope := r.refScope
+func (l *locationTester) holdsForRef(term int, id uint32) bool {
+	scope := l.refScope
 	switch {
 	case scope.holding[term].Contains(id):
 		return true
-	case r.Terms[term].Kind == query.Repo:
-		return id == r.name(term)
+	case l.query.Terms[term].Kind == query.Repo:
+		return id == l.name(term)
 	}
-	return !wire.IsRef(id) && r.Terms[term].SelectsDefaults() && (scope.otherDefaults || scope.selected.Contains(id))
+	return !wire.IsRef(id) && l.query.Terms[term].SelectsDefaults() && (scope.otherDefaults || scope.selected.Contains(id))
 }
 
 // selectRefs finds the positions of the selected ids in each run of the shard, once it has its masks.
 func (s *shardView) selectRefs() {
-	s.selections = make(map[*locations.Run]*locations.Selection, len(s.Stack))
-	for _, run := range s.Stack {
-		s.selections[run] = run.Select(s.maskOf(run), s.refScope.ids, &s.scratch)
+	s.selections = make(map[*locations.Run]*locations.Selection, len(s.parts.Stack))
+	for _, run := range s.parts.Stack {
+		s.selections[run] = run.Select(s.visible.MaskOf(run), s.request.refScope.ids, &s.request.buffers.scratch)
 	}
 }
 
 // positionsOfRef is positions for a ref: term, and in a run of refs for a repo: or org: term too. Every match is
 // on a selected ref, so their positions serve for each of those terms. Only default branches may match without being listed.
 func (s *shardView) positionsOfRef(in *locations.Run) segment.Iterator {
-	if !in.HoldsRefs() && s.refScope.otherDefaults {
-		return s.seen(in)
+	if !in.HoldsRefs() && s.request.refScope.otherDefaults {
+		return s.visible.Seen(in)
 	}
 	return s.selections[in]
 }
@@ -85,7 +85,7 @@ func (s *shardView) positionsOfRef(in *locations.Run) segment.Iterator {
 func (s *shardView) distinctPositions(term int, in *locations.Run) segment.Iterator {
 	positions := s.positions(term, in)
 	if selection, ok := positions.(*locations.Selection); ok {
-		return s.iteratorOf(selection.Distinct)
+		return s.request.buffers.viewer.IteratorOf(selection.Distinct)
 	}
 	return positions
 }

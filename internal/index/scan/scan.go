@@ -4,13 +4,18 @@ import (
 	"container/heap"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/search/rank"
 )
 
 // scan visits the candidates of some shards in the order of lower bounds on their keys.
 // Every blob enters at or before its true key. Whoever visits it may queue it again for a later one.
 type scan struct {
-	*job
+	request *request
+	query   *compiled
+	meter   *meter.Meter
+	file    *file
+	ranker  *ranker
 	window
 	queue queue
 	// visited is the last key at which there was a candidate. Several entries may have the same.
@@ -35,9 +40,10 @@ type scan struct {
 // newScan returns a scan that is likely to stop after so many hits.
 func (j *job) newScan(w window, hits int) scan {
 	// Most of so few would be read for the page anyway. The shards share a first page, and a late one would take a pass for each partition.
-	s := scan{job: j, window: w, passes: j.classes, few: 16 + 2*min(hits, 100)}
+	s := scan{request: j.request, query: j.request.query, meter: &j.request.meter, file: &j.file, ranker: &j.ranker, window: w}
+	s.passes, s.few = j.ranker.classes, 16+2*min(hits, 100)
 	if w.from == (key{}) {
-		s.few = max(3, s.few/max(1, len(j.shards)))
+		s.few = max(3, s.few/max(1, len(j.request.shards)))
 	}
 	if w.unranked {
 		s.passes = s.passes[len(s.passes)-1:]
@@ -50,22 +56,22 @@ func (j *job) newScan(w window, hits int) scan {
 func (s *scan) each(shards []*shardView, visit func(entry) (stop bool)) key {
 	s.space = streamSpaces.Get().(*streamSpace)
 	defer s.space.release()
-	s.preloadTerms(shards)
+	s.request.preloadTerms(shards)
 	for _, shard := range shards {
-		if s.from.before(s.to) && s.spend(costOfSeek) {
+		if s.from.before(s.to) && s.meter.Spend(meter.CostOfSeek) {
 			shard.guard(func() { s.addShard(shard) })
 		}
 	}
-	if s.err != nil {
+	if s.meter.Err() != nil {
 		return s.from
 	}
 	s.visited = beyond
 	for len(s.queue) > 0 {
 		e, stop := s.queue[0], false
-		if s.spend(costOfSeek) {
+		if s.meter.Spend(meter.CostOfSeek) {
 			e.shard.guard(func() { stop = s.takeFirst(visit) })
 		}
-		if stop || s.err != nil {
+		if stop || s.meter.Err() != nil {
 			return e.key
 		}
 	}
@@ -83,7 +89,7 @@ func (s *scan) takeFirst(visit func(entry) (stop bool)) (stop bool) {
 	if e.key != s.visited && (e.stream == nil || e.stream.candidate) {
 		s.visited = e.key
 		blocksRead := s.file.blocksRead
-		if visit(e) || s.err != nil {
+		if visit(e) || s.meter.Err() != nil {
 			return true
 		}
 		s.readAhead(e.stream, s.file.blocksRead > blocksRead)
@@ -110,7 +116,7 @@ func (s *scan) turnTo(e entry) {
 	s.file.start(e.shard, e.key.id, e.found)
 }
 
-// eachByID starts the job's file on a superset of the candidates, in order of id, and calls visit for each.
+// eachByID starts the file on a superset of the candidates, in order of id, and calls visit for each.
 func (j *job) eachByID(shards []*shardView, visit func() (stop bool)) {
 	s := j.newScan(newWindow(nil, nil, true), 0)
 	s.each(shards, func(e entry) bool {
@@ -124,7 +130,7 @@ func (s *scan) place(b bounds, ok bool) {
 	at := ranks
 	if ok {
 		at = b.lowest
-		s.enqueue(entry{shard: s.file.shardView, key: key{at, s.file.id}, found: s.file.found, bounds: b, bounded: true})
+		s.enqueue(entry{shard: s.file.shard, key: key{at, s.file.id}, found: s.file.found, bounds: b, bounded: true})
 	}
 	if s.waiting == 0 {
 		return
@@ -146,7 +152,7 @@ type bounds struct {
 
 // boundsFrom returns the file's bounds in a scan that is at a rank. It reads no content.
 func (s *scan) boundsFrom(least Rank) (b bounds, ok bool) {
-	k := &s.ranker
+	k := s.ranker
 	hit, ok := k.bestCandidate()
 	if !ok || s.unranked {
 		return bounds{lowest: least}, ok
@@ -166,5 +172,5 @@ func (s *scan) boundsFrom(least Rank) (b bounds, ok bool) {
 		b.lowest = k.rankFrom(first, hit, false)
 	}
 	b.lowest = max(b.lowest, least)
-	return b, s.err == nil
+	return b, s.meter.Err() == nil
 }

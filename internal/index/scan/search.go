@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -28,13 +29,12 @@ func Search[R Replica](ctx context.Context, shards []R, req *wire.SearchRequest,
 	run.glances = !req.Census
 	answered, err := serve(ctx, shards, req.View, run, func(j *job) error {
 		if req.Census {
-			resp.Census = j.takeCensus(true)
-			resp.Work = j.finishWork()
-			return j.err
+			resp.Census = j.request.takeCensus(true)
+			resp.Work = j.request.meter.Finish()
+			return j.request.meter.Err()
 		}
 		j.describer.room = roomFor(req.InlineBytes)
-		s := search{scan: j.newScan(newWindow(req.After, req.Until, req.Unranked), int(req.Limit)), req: req, resp: resp}
-		s.budget, s.settled = time.Duration(req.BudgetUs)*time.Microsecond, s.from
+		s := j.newSearch(req, resp)
 		return s.serve()
 	})
 	if err != nil {
@@ -47,7 +47,11 @@ func Search[R Replica](ctx context.Context, shards []R, req *wire.SearchRequest,
 // search is a scan for hits. A blob is a hit when the scan is at its true key; one that turns out
 // to rank worse waits in the queue till then. So hits come in order and none is missed.
 type search struct {
-	scan
+	scan    scan
+	job     *job
+	request *request
+	meter   *meter.Meter
+
 	req  *wire.SearchRequest
 	resp *wire.SearchResponse
 	// budget limits the charged work. Zero is no limit.
@@ -60,30 +64,38 @@ type search struct {
 	audits  audits
 }
 
+func (j *job) newSearch(req *wire.SearchRequest, resp *wire.SearchResponse) search {
+	w := newWindow(req.After, req.Until, req.Unranked)
+	return search{
+		scan: j.newScan(w, int(req.Limit)), job: j, request: j.request, meter: &j.request.meter,
+		req: req, resp: resp, budget: time.Duration(req.BudgetUs) * time.Microsecond, settled: w.from,
+	}
+}
+
 func (s *search) serve() error {
-	if s.unranked {
-		s.classes = s.passes
+	if s.scan.unranked {
+		s.job.ranker.classes = s.scan.passes
 	}
-	for _, shard := range s.held {
-		s.work.ContentBytes += shard.ContentBytes
+	for _, shard := range s.request.held {
+		s.meter.Work().ContentBytes += shard.contentBytes
 	}
-	stoppedAt := s.each(s.shards, s.visit)
-	s.spendLimit = 0
-	if s.stoppedEarly() {
+	stoppedAt := s.scan.each(s.request.shards, s.visit)
+	s.meter.LiftSpendLimit()
+	if s.meter.StoppedEarly() {
 		s.reportStop(stoppedAt)
 	}
-	if s.err != nil {
-		return s.err
+	if s.meter.Err() != nil {
+		return s.meter.Err()
 	}
-	s.deadline = time.Time{} // The count must be whole.
-	if s.req.CountOversized && len(s.contentTerms) > 0 {
-		s.resp.Oversized = s.countOversized()
+	s.meter.LiftDeadline() // The count must be whole.
+	if s.req.CountOversized && len(s.request.query.contentTerms) > 0 {
+		s.resp.Oversized = s.request.countOversized()
 		if len(s.req.After) == 0 && len(s.resp.Hits) == 0 {
-			s.resp.Obstacles = uint32(s.findObstacles(s.takesWholeCensus()))
+			s.resp.Obstacles = uint32(s.request.findObstacles(s.takesWholeCensus()))
 		}
 	}
-	s.resp.Work = s.finishWork()
-	return s.err
+	s.resp.Work = s.meter.Finish()
+	return s.meter.Err()
 }
 
 // scansInRound returns about how many scans of this size the gateway has asked for at once.
@@ -93,7 +105,7 @@ func (s *search) scansInRound() int { return max(1, int(s.req.OfShards)/max(1, l
 func (s *search) takesWholeCensus() bool {
 	const inRound = 64
 	scans := uint64(s.scansInRound())
-	return scans <= inRound || len(s.held) > 0 && (xxhash.Sum64String(s.view.Query)+uint64(s.held[0].Shard))%scans < inRound
+	return scans <= inRound || len(s.request.held) > 0 && (xxhash.Sum64String(s.request.view.Query)+uint64(s.request.held[0].number))%scans < inRound
 }
 
 // reportStop says how far the search got before its budget or its time ran out, and what the rest may take.
@@ -103,13 +115,13 @@ func (s *search) reportStop(at key) {
 	if reached.before(s.settled) {
 		reached = s.settled
 	}
-	if errors.Is(s.err, errBudget) { // Otherwise there is no time to find out.
-		s.resume()
+	if errors.Is(s.meter.Err(), meter.ErrBudget) { // Otherwise there is no time to find out.
+		s.request.resume()
 		likely, least := s.remaining(reached)
-		s.work.RemainingUs, s.work.DoubtfulUs = uint64(max(1, likely.Microseconds())), uint64((likely - least).Microseconds())
+		s.meter.Work().RemainingUs, s.meter.Work().DoubtfulUs = uint64(max(1, likely.Microseconds())), uint64((likely - least).Microseconds())
 	}
-	if s.stoppedEarly() {
-		s.resume()
+	if s.meter.StoppedEarly() {
+		s.request.resume()
 	}
 	s.resp.OutOfBudget, s.resp.Covered = true, lastKeyBefore(reached)
 }
@@ -122,12 +134,12 @@ func (s *search) visit(e entry) (full bool) {
 	budgetIsUsed := s.budgetIsUsed()
 	hit := s.consider(e)
 	if hit && budgetIsUsed {
-		s.stop(errBudget)
+		s.meter.Stop(meter.ErrBudget)
 	}
-	if hit && s.err == nil {
+	if hit && s.meter.Err() == nil {
 		full = s.addHit(e.key)
 	}
-	if s.err == nil && s.settled == e.key {
+	if s.meter.Err() == nil && s.settled == e.key {
 		s.settled = e.key.next()
 	}
 	return full
@@ -138,43 +150,43 @@ func (s *search) samples(id blob.ID) bool {
 	return s.req.Rate == 0 || float64(binary.BigEndian.Uint32(id[8:])) < s.req.Rate*(1<<32)
 }
 
-func (s *search) budgetIsUsed() bool { return s.budget != 0 && s.charged() >= s.budget }
+func (s *search) budgetIsUsed() bool { return s.budget != 0 && s.meter.Charged() >= s.budget }
 
 // consider reports whether a candidate is a hit at this key. If it may be one at a later key,
 // it is queued for that. No content is read until the blob's best case is this key or better.
 func (s *search) consider(e entry) bool {
 	id, at := e.key.id, e.key.rank
 	own, known := s.known[id]
-	if known && own != at || !known && !e.bounded && s.placed[id] > at {
+	if known && own != at || !known && !e.bounded && s.scan.placed[id] > at {
 		return false // It is done with, or is in the queue at its key.
 	}
-	s.turnTo(e)
+	s.scan.turnTo(e)
 	if known {
 		s.settled = e.key
 		return true
 	}
 	b, ok := e.bounds, true
 	if !e.bounded {
-		b, ok = s.boundsFrom(at)
+		b, ok = s.scan.boundsFrom(at)
 	}
 	if !ok || b.lowest > at {
-		s.place(b, ok)
+		s.scan.place(b, ok)
 		return false
 	}
 	s.settled = e.key
-	if at.class() == rank.Phrase && !s.ranker.hasPhrase(true) {
+	if at.class() == rank.Phrase && !s.job.ranker.hasPhrase(true) {
 		// The page may well be full before its other classes, so nothing more of it is read now.
-		s.place(s.boundsFrom(RankOf(rank.Phrase+1, 0)))
+		s.scan.place(s.scan.boundsFrom(RankOf(rank.Phrase+1, 0)))
 		return false
 	}
 	own, ok = s.judge(at, b)
 	if !ok {
-		s.enqueue(entry{shard: e.shard, key: key{b.due, id}, found: s.file.found, bounds: bounds{lowest: b.due, due: b.due}, bounded: true})
+		s.scan.enqueue(entry{shard: e.shard, key: key{b.due, id}, found: s.job.file.found, bounds: bounds{lowest: b.due, due: b.due}, bounded: true})
 		return false
 	}
 	s.remember(id, at, own)
 	if own > at && own != ranks {
-		s.enqueue(entry{shard: e.shard, key: key{own, id}, found: s.file.found})
+		s.scan.enqueue(entry{shard: e.shard, key: key{own, id}, found: s.job.file.found})
 	}
 	return own == at
 }
@@ -189,13 +201,13 @@ func (s *search) judge(at Rank, b bounds) (own Rank, ok bool) {
 		if at < b.due {
 			return 0, false
 		}
-		s.file.forgetContent()
+		s.job.file.forgetContent()
 	}
-	before := s.charged()
+	before := s.meter.Charged()
 	s.audit()
 	own = s.exactRank()
-	if own == ranks && s.charged() > before {
-		s.chargeCandidate()
+	if own == ranks && s.meter.Charged() > before {
+		s.meter.ChargeCandidate()
 	}
 	return own, true
 }
@@ -203,7 +215,7 @@ func (s *search) judge(at Rank, b bounds) (own Rank, ok bool) {
 // audit is charged within the budget. Work on an interrupted file is lost, so the budget interrupts
 // a file only if that file alone has cost the whole budget. A scan that was resumed always finishes the file.
 func (s *search) audit() {
-	a, before := &s.costMeter, s.charged()
+	a, before := &s.job.costMeter, s.meter.Charged()
 	limit := before + s.budget
 	switch {
 	case s.budgetIsUsed():
@@ -211,22 +223,22 @@ func (s *search) audit() {
 	case s.budget == 0 || s.req.FurtherUs > 0:
 		limit = noLimit
 	}
-	a.probe()
+	a.file.probe()
 	mayMatch := a.auditQualifiers(limit)
-	forQualifiers, forText, verified := s.charged()-before, time.Duration(0), s.work.VerifiedBytes
+	forQualifiers, forText, verified := s.meter.Charged()-before, time.Duration(0), s.meter.Work().VerifiedBytes
 	if mayMatch {
 		forText = a.expectedWork()
 		a.auditText()
 	}
-	if s.err != nil {
-		s.audits.interrupted, s.audits.interruptedWhole = s.charged()-before, forQualifiers+forText
-		forText = min(forText, time.Duration(s.work.VerifiedBytes-verified)*expectedPerByte)
+	if s.meter.Err() != nil {
+		s.audits.interrupted, s.audits.interruptedWhole = s.meter.Charged()-before, forQualifiers+forText
+		forText = min(forText, time.Duration(s.meter.Work().VerifiedBytes-verified)*expectedPerByte)
 	}
 	s.audits.expected += forQualifiers + forText
 }
 
 func (s *search) remember(id blob.ID, at, own Rank) {
-	if s.waiting == 0 && (own <= at || own == ranks) {
+	if s.scan.waiting == 0 && (own <= at || own == ranks) {
 		return
 	}
 	if s.known == nil {
@@ -237,12 +249,12 @@ func (s *search) remember(id blob.ID, at, own Rank) {
 
 // exactRank returns the file's rank, or ranks if it is no hit or the request must stop.
 func (s *search) exactRank() Rank {
-	hit, ok := s.ranker.bestHit(true)
+	hit, ok := s.job.ranker.bestHit(true)
 	own := Rank(0)
-	if ok && !s.unranked {
-		own = s.ranker.rankFrom(0, hit, true)
+	if ok && !s.scan.unranked {
+		own = s.job.ranker.rankFrom(0, hit, true)
 	}
-	if !ok || s.err != nil {
+	if !ok || s.meter.Err() != nil {
 		return ranks
 	}
 	return own
@@ -252,21 +264,21 @@ func (s *search) exactRank() Rank {
 // wanted, while its text and its place in the postings are at hand.
 func (s *search) addHit(at key) (full bool) {
 	hit := &wire.Hit{}
-	s.chargeCandidate()
-	if len(s.resp.Hits) < int(s.req.Inline) && s.describer.room > 0 {
-		hit.File = s.describer.describe(nil, s.req.Detail)
+	s.meter.ChargeCandidate()
+	if len(s.resp.Hits) < int(s.req.Inline) && s.job.describer.room > 0 {
+		hit.File = s.job.describer.describe(nil, s.req.Detail)
 		// A line with its context can be many times a process's room, and a page hears from every process. It fetches such a file if it shows it.
-		if !s.unranked && -s.describer.room > int(s.req.InlineBytes) {
+		if !s.scan.unranked && -s.job.describer.room > int(s.req.InlineBytes) {
 			hit.File = nil
 		}
 	}
-	if s.err != nil {
+	if s.meter.Err() != nil {
 		return false
 	}
 	hit.Key = encodeKey(at)
 	s.resp.Hits = append(s.resp.Hits, hit)
 	// An export wants every file, so its round ends with its room.
-	if len(s.resp.Hits) == int(s.req.Limit) || s.unranked && s.describer.room <= 0 {
+	if len(s.resp.Hits) == int(s.req.Limit) || s.scan.unranked && s.job.describer.room <= 0 {
 		s.resp.Covered = hit.Key
 	}
 	return s.resp.Covered != nil

@@ -1,5 +1,5 @@
-// Package scan runs queries over shards: it chooses where to look, intersects posting lists,
-// checks access, verifies candidates in rank order, and collects their lines.
+// Package scan runs queries over shards: it chooses where to look, intersects posting lists, and verifies candidates
+// in rank order. It reads the index only through the masks of package visibility, and package lines chooses what a hit shows.
 //
 // It owns no data. All that it reads is in immutable snapshots, so its
 // answer depends only on what they hold at the request's epochs: never on how that is
@@ -10,9 +10,8 @@ import (
 	"fmt"
 
 	"github.com/spur-search/spur/internal/base/blob"
-	"github.com/spur-search/spur/internal/index/access"
-	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/visibility"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -24,14 +23,8 @@ type Replica interface {
 
 // Snapshot is one replica at one moment. Its holder must release it.
 type Snapshot struct {
-	Shard    uint32
-	Contents []Content
-	// Stack has the runs of default branches. Those of refs come with the Masks.
-	Stack locations.Stack
-	Masks *Masks
-	Table *access.Table
-	// Outlines belongs to these very Contents and Stack.
-	Outlines *Outlines
+	Shard uint32
+	visibility.Parts
 	// ContentBytes is the size of the blobs that it stores.
 	ContentBytes uint64
 	Holder
@@ -45,29 +38,6 @@ type Holder interface {
 	// Find returns where a blob's content is: an index into Contents, and a doc.
 	Find(id blob.ID) (index int, doc uint32, ok bool)
 	Release()
-}
-
-// Content is a segment as one snapshot sees it. A blob may be in several.
-//
-// For each location of a blob there is a copy that has its definitions in the location's language, if
-// it has any, and whose partition, or a tier that Promoted gives it, is a lower bound on the location's tier.
-type Content struct {
-	*segment.Segment
-	Promoted Promotions
-	// Demoted may be nil.
-	Demoted *Demotions
-}
-
-// Promotions lists, for each tier, the docs that have gained a location of that tier
-// since their segment put them in a worse partition. It is nil if there are none.
-type Promotions map[uint8]locations.List
-
-// Count returns how many there are in all.
-func (p Promotions) Count() (n int) {
-	for _, docs := range p {
-		n += len(docs)
-	}
-	return n
 }
 
 // DamageError says which shard of a request is damaged.

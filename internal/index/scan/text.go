@@ -3,20 +3,14 @@ package scan
 import (
 	"bytes"
 	"context"
-	"sort"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/index/lines"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/wire"
 )
-
-// blockOfLine returns a doc's block that holds a line, or its last.
-func blockOfLine(seg *segment.Segment, doc, line uint32) uint32 {
-	first, end := seg.Blocks(doc)
-	return first + uint32(sort.Search(int(end-first-1), func(i int) bool { return seg.FirstLine(first+uint32(i)+1) > line }))
-}
 
 // TextReader reads pieces of texts for one request, and counts the work.
 type TextReader struct {
@@ -40,10 +34,10 @@ func (r *TextReader) Piece(ctx context.Context, seg *segment.Segment, doc uint32
 		return nil, false, nil
 	}
 	piece = make([]byte, 0, min(size, int(seg.Info(doc).RawSize)))
-	block := blockOfLine(seg, doc, want.AfterLine+1)
-	lines, offset := want.AfterLine+1-seg.FirstLine(block), int(want.Offset)
+	block := lines.BlockAt(seg, doc, want.AfterLine+1)
+	skipped, offset := want.AfterLine+1-seg.FirstLine(block), int(want.Offset)
 	take := func(text []byte) {
-		for ; lines > 0 && len(text) > 0; lines-- {
+		for ; skipped > 0 && len(text) > 0; skipped-- {
 			_, text, _ = bytes.Cut(text, []byte("\n"))
 		}
 		text, offset = text[min(offset, len(text)):], 0

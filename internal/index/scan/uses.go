@@ -1,18 +1,13 @@
 package scan
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/symbols"
-	"github.com/spur-search/spur/internal/wire"
 )
 
 // A uses: term is planned and probed as its whole word is, and its truth says only whether the content has that word.
@@ -43,11 +38,11 @@ func (f *file) verifyUses(term int, grammar symbols.Grammar, on *account) query.
 	f.read(wholeText)
 	on.countVerified(f.text)
 	holds := false
-	f.usesOf(f.patterns[term].usedNames, grammar, on).Each(0, func(int, int) int {
+	f.usesOf(f.query.patterns[term].usedNames, grammar, on).Each(0, func(int, int) int {
 		holds = true
 		return len(f.text)
 	})
-	if f.err != nil {
+	if f.meter.Err() != nil {
 		return query.Maybe
 	}
 	f.symbols[term].settle(grammar, holds)
@@ -64,71 +59,41 @@ func (f *file) usesOf(names []string, grammar symbols.Grammar, on *account) symb
 	}
 	pace := func(read int) bool {
 		on.countSteps(read * (stepsToLex + len(names) - 1))
-		return f.err == nil
+		return f.meter.Err() == nil
 	}
-	return symbols.Uses{Grammar: grammar, Edition: f.edition, Text: f.text, Definitions: definitions, Wanted: names, Pace: pace}
+	return symbols.Uses{Grammar: grammar, Edition: f.query.edition, Text: f.text, Definitions: definitions, Wanted: names, Pace: pace}
 }
 
 // auditUses settles the uses: terms for the best location that may match, and then for the next, until one still may.
 // Only the caller's locations choose the grammars.
 func (a *costMeter) auditUses() {
-	for a.err == nil {
-		best := a.best(false, 1)
+	for a.meter.Err() == nil {
+		best := a.file.best(false, 1)
 		if len(best) == 0 {
 			return
 		}
 		grammar := grammarAt(best[0])
-		open := slices.IndexFunc(a.contentTerms, func(term int) bool {
-			return a.Terms[term].Kind == query.Uses && a.usesKnown(term, grammar) == query.Maybe
+		open := slices.IndexFunc(a.query.contentTerms, func(term int) bool {
+			return a.query.Terms[term].Kind == query.Uses && a.file.usesKnown(term, grammar) == query.Maybe
 		})
 		if open < 0 {
 			return
 		}
-		a.verifyUses(a.contentTerms[open], grammar, &a.account)
+		a.file.verifyUses(a.query.contentTerms[open], grammar, &a.account)
 	}
 }
 
 // expectedForUses is what auditUses may be charged for one term.
 func (a *costMeter) expectedForUses() time.Duration {
-	return time.Duration(a.cursors.segment.Info(a.doc).RawSize) * (cost.TextByte + stepsToLex*cost.MatchStep)
+	return time.Duration(a.file.cursors.segment.Info(a.file.doc).RawSize) * (cost.TextByte + stepsToLex*cost.MatchStep)
 }
 
-// usedNames returns those of the terms that give lines and that the file uses.
-func (d *describer) usedNames(grammar symbols.Grammar) (names []string) {
-	for _, term := range d.shownTerms {
-		if d.Terms[term].Kind == query.Uses && d.verifyUses(term, grammar, &d.uncharged) == query.Yes {
-			names = append(names, d.patterns[term].usedNames...)
+// usedNames returns the names of those of some terms that the file uses.
+func (d *describer) usedNames(terms []int, grammar symbols.Grammar) (names []string) {
+	for _, term := range terms {
+		if d.query.Terms[term].Kind == query.Uses && d.file.verifyUses(term, grammar, d.file.uncharged) == query.Yes {
+			names = append(names, d.query.patterns[term].usedNames...)
 		}
 	}
 	return names
-}
-
-// addUses adds to a chunk of the whole text the uses that a collector with these options may show, and those of
-// one more line, which tell it that there are more. A file may have millions, so the rest aren't listed.
-func (d *describer) addUses(chunk *match.Chunk, names []string, grammar symbols.Grammar, options match.Options) {
-	marked := slices.Clone(chunk.Names)
-	// weight is at most that of the lines so far. shownEnd is the furthest that the last one's window may reach.
-	var lines, weight, lineEnd, shownEnd int
-	d.usesOf(names, grammar, &d.uncharged).Each(match.LineOffset(*chunk, options.AfterLine+1), func(start, end int) (from int) {
-		marked = append(marked, match.Name{Start: start, End: end, IsUse: true})
-		if start >= lineEnd {
-			isForLaterPiece := weight >= options.MaxBytes
-			if lines == int(options.MaxLines) || isForLaterPiece && !options.NamesFirst {
-				return len(d.text)
-			}
-			rest, _, _ := bytes.Cut(d.text[start:], []byte("\n"))
-			lineEnd, shownEnd = start+len(rest), start+match.MaxLine
-			least := wire.Line{Text: rest[:min(len(rest), match.MaxLine-2*utf8.UTFMax)]}
-			lines, weight = lines+1, weight+least.Weight()
-			if isForLaterPiece {
-				return lineEnd // Keeping room for such lines takes only their number.
-			}
-		}
-		if end >= shownEnd {
-			return lineEnd
-		}
-		return end
-	})
-	slices.SortFunc(marked, func(a, b match.Name) int { return cmp.Compare(a.Start, b.Start) })
-	chunk.Names = marked
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/index/visibility"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -124,7 +125,7 @@ type change struct {
 
 	contents []content
 	runs     []run
-	masks    *scan.Masks
+	masks    *visibility.Masks
 }
 
 func (c *change) prepare() error {
@@ -160,7 +161,7 @@ func (c *change) prepare() error {
 		}
 		c.runs = append(c.runs, stack...)
 	}
-	var prepared []*scan.Masks
+	var prepared []*visibility.Masks
 	if c.prepared != nil {
 		prepared = append(prepared, c.prepared.outlook.masks.Dated(c.step.Epoch))
 	}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/locations"
-	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/tiering"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/symbols"
 	"github.com/spur-search/spur/internal/wire"
@@ -114,7 +114,7 @@ func grammarsOf(language string) segment.Grammars {
 // indexed returns the blob as a doc, with the definitions that some grammars find.
 func (c *classifier) indexed(grammars segment.Grammars) segment.Doc {
 	doc := c.doc
-	doc.Tier, doc.Grammars = scan.PartitionFor(c.tiers), 0
+	doc.Tier, doc.Grammars = tiering.PartitionFor(c.tiers), 0
 	doc.Define(grammars)
 	return doc
 }

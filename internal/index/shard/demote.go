@@ -6,7 +6,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
-	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/index/tiering"
 )
 
 // noteRefiled counts the locations that a step may have demoted. The caller holds write.
@@ -38,8 +38,8 @@ func (s *Shard) demote(ctx context.Context) error {
 }
 
 // findDemotions returns those of one of a snapshot's segments.
-func findDemotions(ctx context.Context, snap snapshot, in scan.Content) (*scan.Demotions, error) {
-	found := &scan.Demotions{From: snap.Epoch, ByTier: scan.Promotions{}}
+func findDemotions(ctx context.Context, snap snapshot, in tiering.Content) (*tiering.Demotions, error) {
+	found := &tiering.Demotions{From: snap.Epoch, ByTier: tiering.Promotions{}}
 	var spans locations.Spans
 	for doc := range in.Len() {
 		if err := sched.Pause(ctx); err != nil {
@@ -57,7 +57,7 @@ func findDemotions(ctx context.Context, snap snapshot, in scan.Content) (*scan.D
 }
 
 // keepDemotions gives a segment those that were found in a snapshot.
-func (s *Shard) keepDemotions(snap snapshot, judged content, found *scan.Demotions) {
+func (s *Shard) keepDemotions(snap snapshot, judged content, found *tiering.Demotions) {
 	s.write.Lock()
 	defer s.write.Unlock()
 	i := slices.IndexFunc(s.current.contents, func(c content) bool { return c.part == judged.part })
@@ -81,11 +81,11 @@ func (s *Shard) keepDemotions(snap snapshot, judged content, found *scan.Demotio
 }
 
 // demotionsAfter returns demotions that hold with a new run too. After a large run it returns nil, and leaves the work to demote.
-func (c content) demotionsAfter(r *locations.Run) *scan.Demotions {
+func (c content) demotionsAfter(r *locations.Run) *tiering.Demotions {
 	if c.demoted == nil || r.Blobs() >= preparedPush {
 		return nil
 	}
-	gained := scan.Promotions{}
+	gained := tiering.Promotions{}
 	for id, tiers := range r.BlobTiers() {
 		if doc, ok := c.Find(id); ok && !c.demoted.Others.Has(doc) {
 			gained.Add(doc, tiers)
@@ -99,5 +99,5 @@ func (c content) demotionsAfter(r *locations.Run) *scan.Demotions {
 			delete(gained, tier) // Its list needn't be copied.
 		}
 	}
-	return &scan.Demotions{From: c.demoted.From, Others: c.demoted.Others, ByTier: c.demoted.ByTier.With(gained)}
+	return &tiering.Demotions{From: c.demoted.From, Others: c.demoted.Others, ByTier: c.demoted.ByTier.With(gained)}
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
-	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/tiering"
 )
 
 // Maintain does one piece of background work, if any is due: a merge, which also collects
@@ -382,13 +382,13 @@ func (s *Shard) docsToKeep(ctx context.Context, snap snapshot, inputs []content)
 			d := keptDoc{info.Key, uint32(i), doc, info.Grammars}
 			spans = snap.stack.Find(d.key.ID, spans)
 			if c.Outdated() {
-				d.key.Tier = scan.PartitionFor(0)
+				d.key.Tier = tiering.PartitionFor(0)
 				for language := range spans.Languages() {
 					d.grammars |= grammarsOf(language)
 				}
 			}
 			if spans.Tiers() != 0 {
-				d.key.Tier = scan.PartitionFor(spans.DefaultTiers())
+				d.key.Tier = tiering.PartitionFor(spans.DefaultTiers())
 				kept = append(kept, d)
 			} else {
 				unplaced = append(unplaced, d)

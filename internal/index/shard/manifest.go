@@ -13,7 +13,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/locations"
-	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/index/tiering"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -38,7 +38,7 @@ type savedPart struct {
 
 type savedSegment struct {
 	savedPart
-	Promoted scan.Promotions `json:",omitempty"`
+	Promoted tiering.Promotions `json:",omitempty"`
 }
 
 type savedRun struct {

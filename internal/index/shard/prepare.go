@@ -9,8 +9,9 @@ import (
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
-	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/tiering"
+	"github.com/spur-search/spur/internal/index/visibility"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -75,9 +76,9 @@ func (r *preparation) end() {
 // outlook is what one version would be with a preparation's runs. It is immutable, and reads none of that version's parts.
 type outlook struct {
 	stack locations.Stack
-	masks *scan.Masks
+	masks *visibility.Masks
 	// gained has the promotions that the runs call for, for each segment.
-	gained map[*segment.Segment]scan.Promotions
+	gained map[*segment.Segment]tiering.Promotions
 }
 
 // newEvents counts those in the runs of a version that the outlook doesn't know.
@@ -218,7 +219,7 @@ func (s *Shard) deriveOutlook(ctx context.Context, runs []run, known *outlook) (
 		known = &outlook{masks: snap.masks}
 	}
 	pacer := sched.NewPacer(ctx)
-	next := &outlook{stack: slices.Concat(snap.stack, stackOf(runs)), gained: map[*segment.Segment]scan.Promotions{}}
+	next := &outlook{stack: slices.Concat(snap.stack, stackOf(runs)), gained: map[*segment.Segment]tiering.Promotions{}}
 	for _, c := range snap.contents {
 		gained, isKnown := known.gained[c.Segment]
 		if !isKnown {
@@ -226,7 +227,7 @@ func (s *Shard) deriveOutlook(ctx context.Context, runs []run, known *outlook) (
 		}
 		next.gained[c.Segment] = gained
 	}
-	next.masks = scan.NewMasks(snap.searchable, next.stack, snap.Horizon, pacer, known.masks, snap.masks)
+	next.masks = visibility.NewMasks(snap.searchable, next.stack, snap.Horizon, pacer, known.masks, snap.masks)
 	return next, ctx.Err()
 }
 

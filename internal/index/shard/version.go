@@ -17,8 +17,9 @@ import (
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
-	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/tiering"
+	"github.com/spur-search/spur/internal/index/visibility"
 )
 
 const segmentExt = ".seg"
@@ -119,12 +120,12 @@ func (p place) content(seg *segment.Segment) content {
 
 func (p place) run(r *locations.Run) run { return run{r, p.part(r, r.Files(p.base))} }
 
-// content is a scan.Content with its bookkeeping.
+// content is a tiering.Content with its bookkeeping.
 type content struct {
 	*segment.Segment
 	*part
-	promoted scan.Promotions
-	demoted  *scan.Demotions
+	promoted tiering.Promotions
+	demoted  *tiering.Demotions
 	// dropping holds the docs that a merge is dropping, which no new push may depend on. It may be nil.
 	dropping *roaring.Bitmap
 }
@@ -143,13 +144,13 @@ type version struct {
 	// stack has all runs, and defaultStack those of default branches.
 	stack, defaultStack locations.Stack
 	// searchable has one for each of contents.
-	searchable []scan.Content
+	searchable []tiering.Content
 	// masks is nil until the shard is open.
-	masks *scan.Masks
+	masks *visibility.Masks
 	// placed and placedMasks are what searches get of those two.
-	placed      []scan.Content
-	placedMasks *scan.Masks
-	outlines    scan.Outlines
+	placed      []tiering.Content
+	placedMasks *visibility.Masks
+	outlines    visibility.Outlines
 	stats       Stats
 	// outdated means that some segment is of an earlier release.
 	outdated bool
@@ -166,10 +167,10 @@ func stackOf(runs []run) locations.Stack {
 	return stack
 }
 
-func searchable(contents []content) []scan.Content {
-	all := make([]scan.Content, len(contents))
+func searchable(contents []content) []tiering.Content {
+	all := make([]tiering.Content, len(contents))
 	for i, c := range contents {
-		all[i] = scan.Content{Segment: c.Segment, Promoted: c.promoted, Demoted: c.demoted}
+		all[i] = tiering.Content{Segment: c.Segment, Promoted: c.promoted, Demoted: c.demoted}
 	}
 	return all
 }
@@ -247,23 +248,23 @@ func (v *version) grammarsOf(id blob.ID) (grammars segment.Grammars) {
 
 // install makes a new current version, and runs also, if set, at the same instant.
 // Large new parts should come with masks that were prepared for them. The caller holds write.
-func (s *Shard) install(contents []content, runs []run, also func(), prepared ...*scan.Masks) {
+func (s *Shard) install(contents []content, runs []run, also func(), prepared ...*visibility.Masks) {
 	s.installWith(s.nextMasks(contents, runs, prepared...), contents, runs, also)
 }
 
 // nextMasks is the part of install that may read from disk, and so must be inside a Guard. It changes nothing.
-func (s *Shard) nextMasks(contents []content, runs []run, prepared ...*scan.Masks) *scan.Masks {
+func (s *Shard) nextMasks(contents []content, runs []run, prepared ...*visibility.Masks) *visibility.Masks {
 	if s.current.masks != nil {
 		prepared = append(prepared, s.current.masks)
 	}
 	if len(prepared) == 0 {
 		return nil
 	}
-	return scan.NewMasks(searchable(contents), stackOf(runs), s.progress.Horizon, sched.NewPacer(context.Background()), prepared...)
+	return visibility.NewMasks(searchable(contents), stackOf(runs), s.progress.Horizon, sched.NewPacer(context.Background()), prepared...)
 }
 
 // installWith is the rest of install.
-func (s *Shard) installWith(masks *scan.Masks, contents []content, runs []run, also func()) {
+func (s *Shard) installWith(masks *visibility.Masks, contents []content, runs []run, also func()) {
 	old, next := s.current, newVersion(contents, runs)
 	next.masks = masks
 	if masks != nil {
@@ -285,18 +286,18 @@ func (s *Shard) installWith(masks *scan.Masks, contents []content, runs []run, a
 }
 
 // masksFor returns those that the shard would have with other parts. It spares install that work, so the caller mustn't hold write.
-func (s *Shard) masksFor(ctx context.Context, change func(*version) ([]content, []run)) (*scan.Masks, error) {
+func (s *Shard) masksFor(ctx context.Context, change func(*version) ([]content, []run)) (*visibility.Masks, error) {
 	snap, err := s.snapshot()
 	if err != nil {
 		return nil, err
 	}
 	defer snap.Release()
 	contents, runs := change(snap.version)
-	return scan.NewMasks(searchable(contents), stackOf(runs), snap.Horizon, sched.NewPacer(ctx), snap.masks), ctx.Err()
+	return visibility.NewMasks(searchable(contents), stackOf(runs), snap.Horizon, sched.NewPacer(ctx), snap.masks), ctx.Err()
 }
 
 // with returns c with more promotions.
-func (c content) with(gained scan.Promotions) content {
+func (c content) with(gained tiering.Promotions) content {
 	c.promoted = c.promoted.With(gained)
 	return c
 }
@@ -308,9 +309,9 @@ func (c content) promote(r *locations.Run) content {
 }
 
 // promotionsFor returns those that some runs call for. For each, it walks whichever is quicker.
-func (c content) promotionsFor(runs locations.Stack, pacer *sched.Pacer) scan.Promotions {
+func (c content) promotionsFor(runs locations.Stack, pacer *sched.Pacer) tiering.Promotions {
 	const perBlob, lookupsPerProbe = 100 * time.Nanosecond, 8
-	gained, unpromoted := scan.Promotions{}, scan.Content{Segment: c.Segment}
+	gained, unpromoted := tiering.Promotions{}, tiering.Content{Segment: c.Segment}
 	for _, r := range runs {
 		switch {
 		case r.Positions() == 0, r.HoldsRefs(): // The promotions of refs are part of their masks.

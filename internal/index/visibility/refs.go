@@ -1,16 +1,17 @@
-package scan
+package visibility
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/tiering"
 )
 
 // Branches and tags share a shard's segments with the default branches, and nothing else. They have runs and Masks of their own.
 //
-//   - A segment files a blob by its locations on default branches alone. One that has none goes in the refPartition.
+//   - A segment files a blob by its locations on default branches alone. One that has none goes in the tiering.RefPartition.
 //   - So a search without ref: has no location of a ref in its stack, and no doc of one in its mask. Even the admin's mask ends before that partition.
 //   - The refs' Masks list the docs that rank better on a ref than their partition says, as a Content's Promoted does for default branches.
 //   - A search with ref: joins the two stacks, masks and lists. From there on it is like any other: it
@@ -18,10 +19,10 @@ import (
 
 // forRefs is what a contentMasks has because of branches and tags.
 type forRefs struct {
-	// forAdmin has all docs, but for those in the refPartition that no default branch has had. It is nil if the segment has no such partition.
+	// forAdmin has all docs, but for those in the tiering.RefPartition that no default branch has had. It is nil if the segment has no such partition.
 	forAdmin *segment.Mask
 	// promoted is in the refs' Masks. Unlike a Content's, it isn't stored.
-	promoted Promotions
+	promoted tiering.Promotions
 	// joined is the refs' part for the same segment, in the Masks of a request that has joined them.
 	joined *contentMasks
 }
@@ -37,8 +38,8 @@ func masksOfRefs(all []*Masks) (refs []*Masks) {
 }
 
 // newAdminMask returns a segment's first forAdmin.
-func (c *Content) newAdminMask() *segment.Mask {
-	first := c.firstIn(refPartition)
+func newAdminMask(c *tiering.Content) *segment.Mask {
+	first := c.FirstIn(tiering.RefPartition)
 	if first == c.Len() {
 		return nil
 	}
@@ -47,11 +48,11 @@ func (c *Content) newAdminMask() *segment.Mask {
 
 // refChanges gathers what new runs mean for a segment's forRefs.
 type refChanges struct {
-	in     *Content
+	in     *tiering.Content
 	known  forRefs
 	ofRefs bool
-	// gained are new promotions, and adopted the docs in the refPartition that a default branch has now.
-	gained  Promotions
+	// gained are new promotions, and adopted the docs in the tiering.RefPartition that a default branch has now.
+	gained  tiering.Promotions
 	adopted []uint32
 }
 
@@ -61,7 +62,7 @@ func (c *refChanges) add(doc uint32, tiers locations.TierSet) {
 	case tiers == 0:
 	case c.ofRefs:
 		if c.gained == nil {
-			c.gained = Promotions{}
+			c.gained = tiering.Promotions{}
 		}
 		c.in.Promote(c.gained, doc, tiers)
 	case !c.known.forAdmin.Has(doc):
@@ -85,36 +86,29 @@ func (c *refChanges) finish() forRefs {
 	return next
 }
 
-// With returns the promotions of both, and changes neither.
-func (p Promotions) With(gained Promotions) Promotions {
-	if len(gained) == 0 {
-		return p
-	}
-	all := Promotions{}
-	maps.Copy(all, p)
-	for tier, docs := range gained {
-		all[tier] = docs.Union(all[tier])
-	}
-	return all
-}
-
-// joinRefs adds the shard's branches and tags to what the request has of it. It must come before any mask is made.
-func (s *shardView) joinRefs() {
-	defaults, refs := s.Masks, s.Masks.refs
+// JoinRefs adds the shard's branches and tags to the view and its Parts. It must come before Look.
+func (v *View) JoinRefs() {
+	v.withRefs = true
+	defaults, refs := v.parts.Masks, v.parts.Masks.refs
 	if refs == nil {
 		return
 	}
-	s.Stack = slices.Concat(defaults.stack, refs.stack)
-	s.Masks = &Masks{stack: s.Stack, lives: slices.Concat(defaults.lives, refs.lives), contents: slices.Clone(defaults.contents)}
-	for i := range s.Masks.contents {
-		both, theirs := &s.Masks.contents[i], &refs.contents[i]
+	v.parts.Stack = slices.Concat(defaults.stack, refs.stack)
+	v.parts.Masks = &Masks{stack: v.parts.Stack, lives: slices.Concat(defaults.lives, refs.lives), contents: slices.Clone(defaults.contents)}
+	for i := range v.parts.Masks.contents {
+		both, theirs := &v.parts.Masks.contents[i], &refs.contents[i]
 		both.forRefs = forRefs{promoted: theirs.promoted, joined: theirs}
 		both.private = slices.Concat(both.private, theirs.private)
-		both.public = both.public.Fork(&s.scratch)
+		both.public = both.public.Fork(v.request.scratch)
 		both.public.AddMask(&theirs.public)
-		for doc := range theirs.endings.At(s.view.ContentEpoch) {
-			s.spend(costOfTest)
+		for doc := range theirs.endings.At(v.request.view.ContentEpoch) {
+			v.request.meter.Spend(meter.CostOfTest)
 			both.public.Add(both.segment.Extent(doc))
 		}
 	}
+}
+
+// PromotedOnRefs returns the docs of one of the Contents that rank better on a ref than they are filed. It is nil without JoinRefs.
+func (v *View) PromotedOnRefs(index int) tiering.Promotions {
+	return v.parts.Masks.contents[index].promoted
 }

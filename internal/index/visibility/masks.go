@@ -1,4 +1,4 @@
-package scan
+package visibility
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/tiering"
 )
 
 // Masks is what every caller's masks of a shard are made from, for any epoch from a horizon on. It says which locations
@@ -87,7 +88,7 @@ func newPrivateDocs(all []listedDoc, pacer *sched.Pacer) privateDocs {
 
 // NewMasks returns those of some parts. For each, it goes on from the first of some earlier Masks that has it.
 // So its work follows the size of the parts that those lack.
-func NewMasks(contents []Content, stack locations.Stack, horizon uint64, pacer *sched.Pacer, earlier ...*Masks) *Masks {
+func NewMasks(contents []tiering.Content, stack locations.Stack, horizon uint64, pacer *sched.Pacer, earlier ...*Masks) *Masks {
 	defaults, refs := stack.Split()
 	d := derivation{horizon: horizon, pacer: pacer, earlier: earlier}
 	all := d.derive(contents, defaults)
@@ -98,7 +99,7 @@ func NewMasks(contents []Content, stack locations.Stack, horizon uint64, pacer *
 	return all
 }
 
-func (d *derivation) derive(contents []Content, stack locations.Stack) *Masks {
+func (d *derivation) derive(contents []tiering.Content, stack locations.Stack) *Masks {
 	all := &Masks{stack: stack, lives: make([]*locations.Lives, len(stack)), contents: make([]contentMasks, len(contents))}
 	d.Masks = all
 	for i, run := range stack {
@@ -122,11 +123,11 @@ func (all *Masks) IsPlaced(index int) bool {
 func (all *Masks) IsOnDefaults(index int) bool { return all.contents[index].isPlaced }
 
 // Placed takes the segments that the Masks are of. It returns both without those in which a search of default branches can find nothing.
-func (all *Masks) Placed(contents []Content) ([]Content, *Masks) {
+func (all *Masks) Placed(contents []tiering.Content) ([]tiering.Content, *Masks) {
 	if !slices.ContainsFunc(all.contents, func(in contentMasks) bool { return !in.isPlaced }) {
 		return contents, all
 	}
-	placed, own := make([]Content, 0, len(contents)), *all
+	placed, own := make([]tiering.Content, 0, len(contents)), *all
 	own.contents, own.refs = make([]contentMasks, 0, len(contents)), nil
 	for i, in := range all.contents {
 		if in.isPlaced {
@@ -166,7 +167,7 @@ func (d *derivation) livesOf(run *locations.Run, newer locations.Stack) *locatio
 }
 
 // earlierOf returns what is known of a segment, and the Masks that it is from.
-func (d *derivation) earlierOf(in *Content) (contentMasks, *Masks) {
+func (d *derivation) earlierOf(in *tiering.Content) (contentMasks, *Masks) {
 	for _, old := range d.earlier {
 		for _, known := range old.contents {
 			if known.segment == in.Segment {
@@ -175,15 +176,15 @@ func (d *derivation) earlierOf(in *Content) (contentMasks, *Masks) {
 		}
 	}
 	// The empty range divides the refs' docs from the private ones, so that those who read the latter needn't go through the former.
-	firstOfRefs := in.firstIn(refPartition)
-	fresh := contentMasks{segment: in.Segment, public: in.NewMask(segment.DocRange{End: in.firstPrivate()}, segment.DocRange{First: firstOfRefs, End: firstOfRefs})}
+	firstOfRefs := in.FirstIn(tiering.RefPartition)
+	fresh := contentMasks{segment: in.Segment, public: in.NewMask(segment.DocRange{End: in.FirstIn(tiering.PrivatePartitions)}, segment.DocRange{First: firstOfRefs, End: firstOfRefs})}
 	if !d.ofRefs {
-		fresh.forAdmin = in.newAdminMask()
+		fresh.forAdmin = newAdminMask(in)
 	}
 	return fresh, new(Masks)
 }
 
-func (d *derivation) masksOf(in *Content) contentMasks {
+func (d *derivation) masksOf(in *tiering.Content) contentMasks {
 	known, from := d.earlierOf(in)
 	next := contentMasks{segment: in.Segment, isPlaced: known.isPlaced, public: known.public.Fork(nil), private: make([]privateDocs, len(d.stack))}
 	var endings []segment.Ending

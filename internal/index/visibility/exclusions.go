@@ -1,4 +1,4 @@
-package scan
+package visibility
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
@@ -36,7 +37,7 @@ var (
 )
 
 // excludedRepos returns, in order, those that are filed as public and withheld from the caller.
-func (r *request) excludedRepos() (repos []uint32) {
+func (r *Request) excludedRepos() (repos []uint32) {
 	for _, repo := range r.view.Filed {
 		if access.Word(repo.Word).IsPublic() && r.view.Withholds(repo.Id) {
 			repos = append(repos, repo.Id)
@@ -54,9 +55,9 @@ type excludedRun struct {
 }
 
 // excludeFromRuns takes those repositories out of the masks of the shard's runs.
-func (s *shardView) excludeFromRuns() (excluded []excludedRun) {
-	repos := s.excludedRepos()
-	for i, run := range s.Stack {
+func (v *View) excludeFromRuns() (excluded []excludedRun) {
+	repos := v.request.excludedRepos()
+	for i, run := range v.parts.Stack {
 		positions := 0
 		for _, repo := range repos {
 			positions += len(run.With(locations.ByRepo, repo))
@@ -70,8 +71,8 @@ func (s *shardView) excludeFromRuns() (excluded []excludedRun) {
 			exclusion = run.NewExclusion(repos)
 			runExclusions.Add(key, exclusion, 4*cap(exclusion.List)+int(run.Positions())/4+len(key.repos)+bytesPerExclusion)
 		}
-		s.spend(positions * costOfExcluded)
-		s.runMasks[i].Hide(exclusion)
+		v.request.meter.Spend(positions * costOfExcluded)
+		v.runMasks[i].Hide(exclusion)
 		excluded = append(excluded, excludedRun{exclusion, run, repos, key})
 	}
 	return excluded
@@ -123,43 +124,43 @@ func (l blobList) orShorter(other blobList) blobList {
 }
 
 // excludeFromContent takes a run's excluded docs out of a mask that nothing else has yet. It doesn't if the request must stop.
-func (s *shardView) excludeFromContent(mask *segment.Mask, seg *segment.Segment, excluded excludedRun) {
+func (v *View) excludeFromContent(mask *segment.Mask, seg *segment.Segment, excluded excludedRun) {
 	key := excluded.key
-	key.segment, key.withRefs = weak.Make(seg), s.refScope != nil && s.refScope.selectsRefs()
+	key.segment, key.withRefs = weak.Make(seg), v.withRefs
 	exclusion, ok := contentExclusions.Get(key)
-	if !ok || exclusion.since > s.view.ContentEpoch {
-		exclusion = &contentExclusion{since: s.view.ContentEpoch, docs: seg.NewMask(), checks: map[weak.Pointer[locations.Run]]*runCheck{}}
+	if !ok || exclusion.since > v.request.view.ContentEpoch {
+		exclusion = &contentExclusion{since: v.request.view.ContentEpoch, docs: seg.NewMask(), checks: map[weak.Pointer[locations.Run]]*runCheck{}}
 		contentExclusions.Add(key, exclusion, int(seg.Len())/2+len(key.repos)+bytesPerExclusion)
 	}
-	for s.err == nil {
-		lookups := exclusion.step(seg, excluded, s.Stack)
+	for v.request.meter.Err() == nil {
+		lookups := exclusion.step(seg, excluded, v.parts.Stack)
 		if lookups == 0 {
-			s.spend(exclusion.hideFrom(mask) * costOfExcluded)
+			v.request.meter.Spend(exclusion.hideFrom(mask) * costOfExcluded)
 			return
 		}
-		s.spend(lookups * costOfTest)
+		v.request.meter.Spend(lookups * meter.CostOfTest)
 	}
 }
 
 // step does some of what is left to do for a stack. It returns 0 if nothing is.
-func (v *contentExclusion) step(seg *segment.Segment, excluded excludedRun, stack locations.Stack) (lookups int) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
+func (e *contentExclusion) step(seg *segment.Segment, excluded excludedRun, stack locations.Stack) (lookups int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
 	// Taking in other docs does no harm: those that are public are dropped again.
 	ofSegment := blobList{int(seg.Len()), func(i int) blob.ID { return seg.Key(uint32(i)).ID }}
 	all := ofSegment.orShorter(blobList{len(excluded.List), func(i int) blob.ID { return excluded.run.At(excluded.List[i]).Blob() }})
-	for v.added < all.count && lookups < lookupsPerStep {
-		for doc := range seg.Copies(all.at(v.added)) {
-			v.docs.Add(seg.Extent(doc))
+	for e.added < all.count && lookups < lookupsPerStep {
+		for doc := range seg.Copies(all.at(e.added)) {
+			e.docs.Add(seg.Extent(doc))
 		}
-		v.added++
+		e.added++
 		lookups++
 	}
 	for i, run := range stack {
 		blobs := all.orShorter(blobList{int(run.Positions()), func(i int) blob.ID { return run.At(uint32(i)).Blob() }})
-		check := v.checkOf(run, seg)
+		check := e.checkOf(run, seg)
 		for check.blobs < blobs.count && lookups < lookupsPerStep {
-			lookups += v.dropIfPublic(seg, blobs.at(check.blobs), stack[i:], excluded.repos, &check.asked)
+			lookups += e.dropIfPublic(seg, blobs.at(check.blobs), stack[i:], excluded.repos, &check.asked)
 			check.blobs++
 		}
 		if check.blobs == blobs.count {
@@ -169,33 +170,33 @@ func (v *contentExclusion) step(seg *segment.Segment, excluded excludedRun, stac
 	return lookups
 }
 
-func (v *contentExclusion) checkOf(run *locations.Run, seg *segment.Segment) *runCheck {
+func (e *contentExclusion) checkOf(run *locations.Run, seg *segment.Segment) *runCheck {
 	name := weak.Make(run)
-	if v.checks[name] == nil {
-		v.checks[name] = &runCheck{asked: segment.NewSubset(seg.Len())}
+	if e.checks[name] == nil {
+		e.checks[name] = &runCheck{asked: segment.NewSubset(seg.Len())}
 	}
-	return v.checks[name]
+	return e.checks[name]
 }
 
 // dropIfPublic asks the first run of a stack about a blob.
-func (v *contentExclusion) dropIfPublic(seg *segment.Segment, id blob.ID, stack locations.Stack, repos []uint32, asked *segment.Subset) (lookups int) {
+func (e *contentExclusion) dropIfPublic(seg *segment.Segment, id blob.ID, stack locations.Stack, repos []uint32, asked *segment.Subset) (lookups int) {
 	for doc := range seg.Copies(id) {
-		if !v.docs.Has(doc) || asked.Has(doc) {
+		if !e.docs.Has(doc) || asked.Has(doc) {
 			continue
 		}
 		asked.Add(doc)
-		isPublic, events := stack.IsPublicElsewhere(id, repos, v.since)
+		isPublic, events := stack.IsPublicElsewhere(id, repos, e.since)
 		if isPublic {
-			v.docs.Remove(seg.Extent(doc))
+			e.docs.Remove(seg.Extent(doc))
 		}
 		lookups += events
 	}
 	return 1 + lookups
 }
 
-func (v *contentExclusion) hideFrom(mask *segment.Mask) (docs int) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	mask.RemoveMask(&v.docs)
-	return v.docs.Len()
+func (e *contentExclusion) hideFrom(mask *segment.Mask) (docs int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	mask.RemoveMask(&e.docs)
+	return e.docs.Len()
 }

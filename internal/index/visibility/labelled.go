@@ -1,10 +1,11 @@
-package scan
+package visibility
 
 import (
 	"maps"
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
@@ -103,27 +104,27 @@ func (l *labeller) finish(horizon uint64) publicLabels {
 	return all
 }
 
-// labelledDocs returns the docs that the query's languages and extensions allow, in one of the contents of the shard.
-func (s *shardView) labelledDocs(index int) segment.Within {
-	if len(s.labels) == 0 {
+// LabelledDocs returns the docs of one of the Contents that have, at a visible location, a label from each of some lists.
+func (v *View) LabelledDocs(index int, labels [][]locations.Label) segment.Within {
+	if len(labels) == 0 {
 		return nil
 	}
-	in := &s.Masks.contents[index]
-	within := make(segment.Within, len(s.labels))
-	for i, choices := range s.labels {
-		others := s.ownDocsLabelled(in, choices)
+	in := &v.parts.Masks.contents[index]
+	within := make(segment.Within, len(labels))
+	for i, choices := range labels {
+		others := v.ownDocsLabelled(in, choices)
 		for _, label := range choices {
 			for part := in; part != nil; part = part.joined {
 				public := part.labelled.of(label)
 				within[i] = append(within[i], public.docs)
-				others = slices.AppendSeq(others, public.endings.At(s.view.ContentEpoch))
+				others = slices.AppendSeq(others, public.endings.At(v.request.view.ContentEpoch))
 			}
 		}
-		s.spend(len(others) * costOfTest)
+		v.request.meter.Spend(len(others) * meter.CostOfTest)
 		within[i] = append(within[i], in.segment.SetOf(others))
-		if s.hasExclusions {
+		if v.hasExclusions {
 			for j, set := range within[i] {
-				within[i][j] = set.Masked(s.contentMasks[index])
+				within[i][j] = set.Masked(v.contentMasks[index])
 			}
 		}
 	}
@@ -132,13 +133,13 @@ func (s *shardView) labelledDocs(index int) segment.Within {
 
 // ownDocsLabelled returns a segment's docs that have one of some labels at a private position in the caller's mask.
 // It finds them all even if the request must stop, since a scan trusts its streams after that.
-func (s *shardView) ownDocsLabelled(in *contentMasks, labels []locations.Label) (docs []uint32) {
+func (v *View) ownDocsLabelled(in *contentMasks, labels []locations.Label) (docs []uint32) {
 	const costOfDoc = 2
 	for run := range in.private {
-		private, mask := &in.private[run], s.runMasks[run]
+		private, mask := &in.private[run], v.runMasks[run]
 		lists := private.lists
-		if s.ownLists != nil {
-			lists = s.ownLists[run]
+		if v.ownLists != nil {
+			lists = v.ownLists[run]
 		}
 		for first, end := range private.rangesOf(lists) {
 			for i := first; i < end; i++ {
@@ -147,7 +148,7 @@ func (s *shardView) ownDocsLabelled(in *contentMasks, labels []locations.Label) 
 					docs = append(docs, private.docs[i].Extent.Doc())
 				}
 			}
-			s.spend(int(end-first) * len(labels) * costOfDoc)
+			v.request.meter.Spend(int(end-first) * len(labels) * costOfDoc)
 		}
 	}
 	return docs

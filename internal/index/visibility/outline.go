@@ -1,4 +1,4 @@
-package scan
+package visibility
 
 import (
 	"slices"
@@ -9,12 +9,12 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 )
 
-// outline says who can read what of a tiny shard, in a few lines of memory: see glance.go.
+// Outline says who can read what of a tiny shard, in a few lines of memory: see Glance.
 //
 // Each part of such a shard has signatures, of its blocks or of its paths. An outline has a mask for the public and one for each
 // reader list, with a bit for each signature. That is set if its block or path has a live location which they can read.
 // The masks that a caller reads together stand for their visibility masks. It is immutable, and the same for all callers.
-type outline struct {
+type Outline struct {
 	// still is the epochs for which it is right.
 	still locations.Period
 	// parts has those of the segments, and from firstRun on those of the runs. It is nil if the shard isn't tiny.
@@ -43,12 +43,12 @@ type outlinedReaders struct {
 	hasOversized bool
 }
 
-// notTiny is the outline of every other shard.
-var notTiny = &outline{still: locations.Period{Until: locations.Forever}}
+// NotTiny is the outline of every other shard.
+var NotTiny = &Outline{still: locations.Period{Until: locations.Forever}}
 
-func (o *outline) mask(readers int) []uint64 { return o.masks[readers*o.maskWords:][:o.maskWords] }
+func (o *Outline) mask(readers int) []uint64 { return o.masks[readers*o.maskWords:][:o.maskWords] }
 
-func (o *outline) isFor(epoch uint64) bool {
+func (o *Outline) isFor(epoch uint64) bool {
 	return o != nil && o.still.Since <= epoch && epoch < o.still.Until
 }
 
@@ -56,56 +56,62 @@ func (o *outline) isFor(epoch uint64) bool {
 type Outlines struct {
 	// kept has the last that were made, latest first. Searches trail the log, and the busier a process is, the more epochs they are spread over.
 	// With room for too few, they would take turns to make the same ones again.
-	kept [6]atomic.Pointer[outline]
+	kept [6]atomic.Pointer[Outline]
 }
 
-func (all *Outlines) add(o *outline) {
+func (all *Outlines) add(o *Outline) {
 	for i := 0; i < len(all.kept) && o != nil; i++ {
 		o = all.kept[i].Swap(o)
 	}
 }
 
-// outline returns the shard's at the content epoch. The first request that needs it makes it.
-func (s *shardView) outline() *outline {
-	for i := range s.Outlines.kept {
-		if o := s.Outlines.kept[i].Load(); o.isFor(s.view.ContentEpoch) {
+// KeptOutline returns the shard's outline at the content epoch, or nil if no request has made it yet.
+func (v *View) KeptOutline() *Outline {
+	for i := range v.parts.Outlines.kept {
+		if o := v.parts.Outlines.kept[i].Load(); o.isFor(v.request.view.ContentEpoch) {
 			return o
 		}
 	}
-	o := notTiny
-	s.guard(func() { o = s.newOutline() })
-	s.Outlines.add(o)
+	return nil
+}
+
+// MakeOutline makes the shard's outline at the content epoch, and keeps it for later requests.
+// It must run inside locations.Guard. If it meets damage, later requests get NotTiny.
+func (v *View) MakeOutline() *Outline {
+	o := NotTiny
+	defer func() { v.parts.Outlines.add(o) }()
+	o = v.newOutline()
 	return o
 }
 
-func (s *shardView) newOutline() *outline {
-	o := &outline{firstRun: len(s.Contents), parts: make([]outlinedPart, 0, len(s.Contents)+len(s.Stack))}
-	for _, in := range s.Contents {
+func (v *View) newOutline() *Outline {
+	o := &Outline{firstRun: len(v.parts.Contents), parts: make([]outlinedPart, 0, len(v.parts.Contents)+len(v.parts.Stack))}
+	for _, in := range v.parts.Contents {
 		if !o.addPart(in.Signatures()) {
-			return notTiny
+			return NotTiny
 		}
 	}
-	s.shared = append(s.shared[:0], 0)
-	for i, run := range s.Stack {
-		if run.Len() > mostOutlined || !o.addPart(run.PathSignatures(&s.scratch)) {
-			return notTiny
+	v.request.shared = append(v.request.shared[:0], 0)
+	for i, run := range v.parts.Stack {
+		if run.Len() > mostOutlined || !o.addPart(run.PathSignatures(v.request.scratch)) {
+			return NotTiny
 		}
-		s.shared = append(s.shared, s.Masks.lives[i].Lists()...)
+		v.request.shared = append(v.request.shared, v.parts.Masks.lives[i].Lists()...)
 	}
-	slices.Sort(s.shared)
-	s.shared = slices.Compact(s.shared)
-	o.readers, o.masks = make([]outlinedReaders, len(s.shared)), make([]uint64, len(s.shared)*o.maskWords)
-	for i, list := range s.shared {
+	slices.Sort(v.request.shared)
+	v.request.shared = slices.Compact(v.request.shared)
+	o.readers, o.masks = make([]outlinedReaders, len(v.request.shared)), make([]uint64, len(v.request.shared)*o.maskWords)
+	for i, list := range v.request.shared {
 		o.readers[i].list = list
 	}
-	o.still = s.Stack.StillAround(s.view.ContentEpoch)
-	s.outlinePublicBlocks(o)
-	for i, run := range s.Stack {
-		live := s.Masks.lives[i].LiveAt(run, s.view.ContentEpoch, &s.scratch)
-		s.outlinePaths(o, i, &live)
-		s.outlinePrivateBlocks(o, i, &live)
+	o.still = v.parts.Stack.StillAround(v.request.view.ContentEpoch)
+	v.outlinePublicBlocks(o)
+	for i, run := range v.parts.Stack {
+		live := v.parts.Masks.lives[i].LiveAt(run, v.request.view.ContentEpoch, v.request.scratch)
+		v.outlinePaths(o, i, &live)
+		v.outlinePrivateBlocks(o, i, &live)
 		o.addObstacles(run, &live)
-		s.spend(run.Len() * costOfOutlining)
+		v.request.meter.Spend(run.Len() * costOfOutlining)
 	}
 	return o
 }
@@ -114,7 +120,7 @@ func (s *shardView) newOutline() *outline {
 const mostOutlined, costOfOutlining = 2048, 10
 
 // addPart takes a part's signatures if they are ok, and passes that on.
-func (o *outline) addPart(signatures segment.Signatures, ok bool) bool {
+func (o *Outline) addPart(signatures segment.Signatures, ok bool) bool {
 	if ok {
 		o.parts = append(o.parts, outlinedPart{signatures, o.maskWords})
 		o.maskWords += signatures.Words()
@@ -123,7 +129,7 @@ func (o *outline) addPart(signatures segment.Signatures, ok bool) bool {
 }
 
 // seekReaders returns the index of a list's readers, which is no less than from.
-func (o *outline) seekReaders(from int, list uint32) int {
+func (o *Outline) seekReaders(from int, list uint32) int {
 	for o.readers[from].list != list {
 		from++
 	}
@@ -131,20 +137,20 @@ func (o *outline) seekReaders(from int, list uint32) int {
 }
 
 // outlinePublicBlocks marks what an anonymous caller's masks of the segments have.
-func (s *shardView) outlinePublicBlocks(o *outline) {
-	for i := range s.Contents {
-		in, blocks := &s.Masks.contents[i], o.parts[i].in(o.mask(0))
+func (v *View) outlinePublicBlocks(o *Outline) {
+	for i := range v.parts.Contents {
+		in, blocks := &v.parts.Masks.contents[i], o.parts[i].in(o.mask(0))
 		in.public.Mark(blocks)
-		for doc := range in.endings.At(s.view.ContentEpoch) {
+		for doc := range in.endings.At(v.request.view.ContentEpoch) {
 			in.segment.Extent(doc).Mark(blocks)
 		}
 	}
 }
 
 // outlinePrivateBlocks marks the text at the live private positions of one of the runs.
-func (s *shardView) outlinePrivateBlocks(o *outline, run int, live *segment.Subset) {
-	for i := range s.Contents {
-		private, readers := &s.Masks.contents[i].private[run], 0
+func (v *View) outlinePrivateBlocks(o *Outline, run int, live *segment.Subset) {
+	for i := range v.parts.Contents {
+		private, readers := &v.parts.Masks.contents[i].private[run], 0
 		for n, list := range private.lists {
 			readers = o.seekReaders(readers, list)
 			for _, doc := range private.docs[private.starts[n]:private.starts[n+1]] {
@@ -157,8 +163,8 @@ func (s *shardView) outlinePrivateBlocks(o *outline, run int, live *segment.Subs
 }
 
 // outlinePaths marks the paths at the live positions of one of the runs.
-func (s *shardView) outlinePaths(o *outline, index int, live *segment.Subset) {
-	run, readers := s.Stack[index], 0
+func (v *View) outlinePaths(o *Outline, index int, live *segment.Subset) {
+	run, readers := v.parts.Stack[index], 0
 	for list, positions := range run.ByReaders() {
 		readers = o.seekReaders(readers, list)
 		run.MarkPaths(positions, live, o.parts[o.firstRun+index].in(o.mask(readers)))
@@ -166,7 +172,7 @@ func (s *shardView) outlinePaths(o *outline, index int, live *segment.Subset) {
 }
 
 // addObstacles notes who has a live location in a run that an answer tells of.
-func (o *outline) addObstacles(run *locations.Run, live *segment.Subset) {
+func (o *Outline) addObstacles(run *locations.Run, live *segment.Subset) {
 	readersAt := func(position uint32) *outlinedReaders {
 		return &o.readers[o.seekReaders(0, run.At(position).Word().List())]
 	}
@@ -175,11 +181,23 @@ func (o *outline) addObstacles(run *locations.Run, live *segment.Subset) {
 			readersAt(position).hasOversized = true
 		}
 	}
-	for _, list := range obstacleLists {
-		for _, position := range run.With(list.kind, 0) {
+	for _, list := range ObstacleLists {
+		for _, position := range run.With(list.Kind, 0) {
 			if live.Has(position) {
-				readersAt(position).obstacles |= list.obstacle
+				readersAt(position).obstacles |= list.Obstacle
 			}
 		}
 	}
+}
+
+// ObstacleLists are a run's lists of the locations that an answer tells of even if nothing matches.
+var ObstacleLists = []struct {
+	Obstacle query.Obstacles
+	Kind     locations.Kind
+}{
+	{query.BinarySources, locations.IsBinarySource},
+	{query.LFSSources, locations.IsLFSPointer},
+	{query.LossyFiles, locations.IsLossy},
+	{query.Notebooks, locations.IsNotebook},
+	{query.CROnlyFiles, locations.IsCROnly},
 }

@@ -1,4 +1,4 @@
-package scan
+package visibility
 
 import (
 	"slices"
@@ -26,8 +26,8 @@ type listInRun struct {
 // fewTerms with one list cover what people type. A copy can take milliseconds.
 const fewTerms = 4
 
-// noTerm stands for a reader that the query didn't ask for.
-const noTerm = -1
+// NoTerm stands for a reader that the query didn't ask for.
+const NoTerm = -1
 
 // admits notes a term that reads the list, and reports whether it is among the first few.
 func (l *seenList) admits(term int) bool {
@@ -42,32 +42,42 @@ func (l *seenList) admits(term int) bool {
 	return true
 }
 
-// seenOf returns the visible part of one of a run's own lists, for a term. It narrows each only once, whatever the query.
+// SeenOf returns the visible part of one of a run's own lists, for a term. It narrows each only once, whatever the query.
 // An absent list takes the same steps as one that is wholly hidden, or each term would tell them apart.
-func (s *shardView) seenOf(term int, in *locations.Run, name locations.ListName) segment.Iterator {
-	mask := s.maskOf(in)
+func (v *View) SeenOf(term int, in *locations.Run, name locations.ListName) segment.Iterator {
+	mask := v.MaskOf(in)
 	if mask == nil {
-		return s.iteratorOf(in.Named(name))
+		return v.request.IteratorOf(in.Named(name))
 	}
 	key := listInRun{in, name}
-	seen, ok := s.seenLists[key]
+	seen, ok := v.request.seenLists[key]
 	if !ok {
 		seen.SeenList = in.Narrow(mask, in.Named(name))
 	}
 	if seen.copied == nil && !seen.admits(term) {
-		seen.copied = seen.Copy(in, s.scratch.Spend)
+		seen.copied = seen.Copy(in, v.request.scratch.Spend)
 	}
-	if s.seenLists == nil {
-		s.seenLists = map[listInRun]seenList{}
+	if v.request.seenLists == nil {
+		v.request.seenLists = map[listInRun]seenList{}
 	}
-	s.seenLists[key] = seen
+	v.request.seenLists[key] = seen
 	switch {
 	case seen.Estimate() == 0:
 		return segment.Empty
 	case seen.copied != nil:
 		return seen.copied
 	}
-	own := s.seenListArena.New()
+	own := v.request.seenListArena.New()
 	*own = seen.SeenList
+	return own
+}
+
+// IteratorOf returns an iterator over all of a list, which lasts until Reset.
+func (r *Request) IteratorOf(list locations.List) segment.Iterator {
+	if len(list) == 0 {
+		return segment.Empty
+	}
+	own := r.listArena.New()
+	*own = list
 	return own
 }

@@ -1,4 +1,4 @@
-package scan
+package tiering
 
 import (
 	"github.com/spur-search/spur/internal/index/locations"
@@ -22,7 +22,7 @@ type Demotions struct {
 func (c *Content) IsDemoted(doc uint32, tiers locations.TierSet) bool {
 	partition, needed := c.Key(doc).Tier, PartitionFor(tiers)
 	for _, private := range [...]bool{false, true} {
-		filed, enough := c.bound(partition, private), c.bound(needed, private)
+		filed, enough := c.Bound(partition, private), c.Bound(needed, private)
 		for tier, docs := range c.Promoted {
 			if (private || !locations.Private.Has(tier)) && docs.Has(doc) {
 				filed = min(filed, tier)
@@ -33,22 +33,4 @@ func (c *Content) IsDemoted(doc uint32, tiers locations.TierSet) bool {
 		}
 	}
 	return false
-}
-
-// Add lists a doc under the best of some tiers that is public, and the best that is private.
-func (p Promotions) Add(doc uint32, tiers locations.TierSet) {
-	for _, some := range [...]locations.TierSet{tiers &^ locations.Private, tiers & locations.Private} {
-		if some != 0 {
-			p[some.Best()] = append(p[some.Best()], doc)
-		}
-	}
-}
-
-// withoutDemoted divides a source into the docs that rank as they are filed, and lists of the others by tier.
-func (s *shardView) withoutDemoted(all *contentSource) (*contentSource, Promotions) {
-	demoted := all.Demoted
-	if demoted == nil || s.view.ContentEpoch < demoted.From {
-		return all, nil
-	}
-	return s.newContentSource(all.index, among(demoted.Others, all.docs)), demoted.ByTier
 }

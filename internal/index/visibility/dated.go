@@ -1,4 +1,4 @@
-package scan
+package visibility
 
 import (
 	"maps"

@@ -1,0 +1,107 @@
+// Package visibility says which locations and docs of a shard a caller may learn of.
+//
+// How long a search takes must tell no more than its answer does. So a request reads every index through a visibility mask,
+// which takes out what its caller can't read before anything is counted, intersected or planned. No code above this package meets that.
+//
+// The package owns three things.
+//
+//   - Masks are what all callers' masks are made from. A shard derives them as it changes, and they are immutable.
+//   - A View is one request's masks of one shard. Making it takes a few nanoseconds for each private file that the caller
+//     reads, and at most a few bits for each file of the shard. Nothing of it outlasts the Request.
+//   - An Outline stands in for the masks of a tiny shard, so that a search can rule the shard out without making a View's.
+//
+// A mask has every location that is live at the content epoch and that the caller could read then. It may also have public
+// locations that came later, so a location is shown only after View.CanRead has passed it.
+package visibility
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/arena"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Caller is who asks, at each of the epochs that a request is evaluated at.
+type Caller struct {
+	// Reader is the caller at the access epoch, and Ranker at the content epoch.
+	Reader, Ranker access.Reader
+	// FirstPageReader is the caller at the view's FirstPageEpoch, if it has one.
+	FirstPageReader access.Reader
+	// Damaged and DamagedSince are the view's, decoded, or nil.
+	Damaged, DamagedSince *roaring.Bitmap
+}
+
+// Request is what the Views of one request share: the caller, the meter and memory. It belongs to
+// one goroutine, and is used again for one request after another.
+type Request struct {
+	caller  Caller
+	view    *wire.View
+	meter   *meter.Meter
+	scratch *segment.Scratch
+	// fewOwnLists has the reader lists of the Ranker, if they are at most fewLists.
+	fewOwnLists locations.List
+
+	shared    []uint32
+	seenLists map[listInRun]seenList // see View.SeenOf
+	// What these give out lasts until Reset.
+	numbers          arena.Arena[uint32]
+	listArena        arena.Arena[locations.List]
+	seenListArena    arena.Arena[locations.SeenList]
+	runMaskArena     arena.Arena[locations.Mask]
+	contentMaskArena arena.Arena[segment.Mask]
+	runMaskLists     arena.Arena[*locations.Mask]
+	contentMaskLists arena.Arena[*segment.Mask]
+	outlineWords     arena.Arena[uint64]
+}
+
+// Start begins a request. Its masks take the scratch's memory, and their work is spent on the meter.
+func (r *Request) Start(view *wire.View, caller Caller, m *meter.Meter, scratch *segment.Scratch) {
+	r.view, r.caller, r.meter, r.scratch = view, caller, m, scratch
+	if own := caller.Ranker.Lists; own != nil && own.GetCardinality() <= fewLists {
+		r.fewOwnLists = own.ToArray()
+	}
+}
+
+// Reset ends the request. Its Views must not be used afterwards.
+func (r *Request) Reset() {
+	r.view, r.caller, r.meter, r.scratch, r.fewOwnLists = nil, Caller{}, nil, nil, nil
+	clear(r.seenLists)
+	r.numbers.Reset()
+	r.listArena.Reset()
+	r.seenListArena.Reset()
+	r.runMaskArena.Reset()
+	r.contentMaskArena.Reset()
+	r.runMaskLists.Reset()
+	r.contentMaskLists.Reset()
+	r.outlineWords.Reset()
+}
+
+// If a caller and a run each have up to fewLists, those are compared as plain numbers. Bitmaps are quicker only for more.
+const fewLists = 512
+
+// ownListsAmong returns the caller's reader lists that are among a run's.
+func (r *Request) ownListsAmong(lives *locations.Lives) locations.List {
+	own := r.caller.Ranker.Lists
+	switch {
+	case own == nil || len(lives.Lists()) == 0:
+		return nil
+	case r.fewOwnLists == nil || len(lives.Lists()) > fewLists:
+		return commonLists(own, lives.ListSet())
+	}
+	r.shared = r.shared[:0]
+	for i := range lives.Lists().IndexesIn(r.fewOwnLists) {
+		r.shared = append(r.shared, r.fewOwnLists[i])
+	}
+	return r.numbers.Clone(r.shared)
+}
+
+func commonLists(a, b *roaring.Bitmap) locations.List {
+	if !a.Intersects(b) {
+		return nil
+	}
+	return roaring.And(a, b).ToArray()
+}

@@ -1,0 +1,213 @@
+package visibility
+
+import (
+	"slices"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/meter"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/tiering"
+)
+
+// Parts are what one version of a shard holds. They are immutable.
+type Parts struct {
+	Contents []tiering.Content
+	// Stack has the runs of default branches. Those of refs come with the Masks.
+	Stack locations.Stack
+	Masks *Masks
+	Table *access.Table
+	// Outlines belongs to these very Contents and Stack.
+	Outlines *Outlines
+}
+
+// View is one shard as one request may see it. It has no masks until Look.
+type View struct {
+	request *Request
+	parts   *Parts
+	// A mask is nil if the caller sees all of its run or content.
+	runMasks     []*locations.Mask
+	contentMasks []*segment.Mask
+	// ownLists has, by run, the reader lists there that are the caller's. It is nil for the admin, who has them all.
+	ownLists []locations.List
+	// withRefs says that JoinRefs has been called.
+	withRefs bool
+	// hasExclusions says that the masks lack some of what is filed as public.
+	hasExclusions bool
+}
+
+// View returns the request's view of a shard. The parts must be the request's own copy, since JoinRefs changes them.
+func (r *Request) View(parts *Parts) View { return View{request: r, parts: parts} }
+
+// Look makes the masks. They are those of the content epoch, which ranks go by. If the meter
+// stops first, they aren't whole, and the request must read no index even after it resumes.
+//
+// It reads the shard, so it must run inside locations.Guard.
+func (v *View) Look() {
+	r := v.request
+	v.runMasks, v.contentMasks = r.runMaskLists.Make(len(v.parts.Stack)), r.contentMaskLists.Make(len(v.parts.Contents))
+	switch {
+	case r.caller.Ranker.Admin:
+		for i := range v.contentMasks {
+			v.contentMasks[i] = v.parts.Masks.contents[i].forAdmin
+		}
+	case r.meter.Err() == nil:
+		v.makeMasks()
+	}
+}
+
+// makeMasks shares the public mask of each part, unless the caller's differs from it. In most small parts it doesn't.
+func (v *View) makeMasks() {
+	epoch := v.request.view.ContentEpoch
+	v.ownLists = v.request.listArena.Make(len(v.parts.Stack))
+	for i, run := range v.parts.Stack {
+		lives := v.parts.Masks.lives[i]
+		v.ownLists[i] = v.request.ownListsAmong(lives)
+		if len(v.ownLists[i]) == 0 && len(v.request.view.Withheld) == 0 && !lives.ChangedAfter(epoch) {
+			v.runMasks[i] = lives.Public()
+			continue
+		}
+		v.runMasks[i] = v.request.runMaskArena.New()
+		*v.runMasks[i] = lives.MaskAt(run, epoch, v.ownLists[i], v.request.scratch, v.request.scratch.Spend)
+	}
+	v.withhold()
+	excluded := v.excludeFromRuns()
+	v.hasExclusions = len(excluded) > 0
+	for i, in := range v.parts.Contents {
+		if mask := v.contentMaskOf(&v.parts.Masks.contents[i], excluded); mask.Len() < int(in.Len()) {
+			v.contentMasks[i] = mask
+		}
+	}
+	for i, run := range v.parts.Stack {
+		if v.runMasks[i].Estimate() == int(run.Positions()) && !run.BorrowsIndex() {
+			v.runMasks[i] = nil
+		}
+	}
+}
+
+// contentMaskOf returns the docs that have a location in the masks of the runs. It also has those that gained a public one later, and have it still.
+func (v *View) contentMaskOf(in *contentMasks, excluded []excludedRun) *segment.Mask {
+	const costOfDoc, docsAtOnce = 5, 4096
+	mask := &in.public
+	ownMask := func() *segment.Mask {
+		if mask == &in.public {
+			mask = v.request.contentMaskArena.New()
+			*mask = in.public.Fork(v.request.scratch)
+		}
+		return mask
+	}
+	for doc := range in.endings.At(v.request.view.ContentEpoch) {
+		if !v.request.meter.Spend(meter.CostOfTest) {
+			return mask
+		}
+		ownMask().Add(in.segment.Extent(doc))
+	}
+	for _, run := range excluded {
+		v.excludeFromContent(ownMask(), in.segment, run)
+	}
+	for run, lists := range v.ownLists {
+		if len(lists) == 0 {
+			continue
+		}
+		private := &in.private[run]
+		for first, end := range private.rangesOf(lists) {
+			for docs := range slices.Chunk(private.docs[first:end], docsAtOnce) {
+				if !v.request.meter.Spend(len(docs) * costOfDoc) {
+					return mask
+				}
+				v.runMasks[run].AddDocs(ownMask(), docs)
+			}
+		}
+	}
+	return mask
+}
+
+// withhold takes the view's withheld repositories out of the masks of the runs of the shard, before the caller's own docs are found.
+// One that has been made public needs none of this: it is access.Opening, and the caller lacks its list.
+func (v *View) withhold() {
+	for _, repo := range v.request.view.Withheld {
+		if !v.hasListOf(repo) {
+			continue
+		}
+		for i, run := range v.parts.Stack {
+			for _, position := range run.With(locations.ByRepo, repo) {
+				if !v.request.meter.Spend(meter.CostOfTest) {
+					return
+				}
+				if v.runMasks[i].Has(position) {
+					v.runMasks[i].Remove(run, position)
+				}
+			}
+		}
+	}
+}
+
+// hasListOf reports whether a repository's reader list is one of the caller'v.
+func (v *View) hasListOf(repo uint32) bool {
+	own := v.request.caller.Ranker.Lists
+	return own != nil && own.Contains(v.filedWord(repo).List())
+}
+
+// RunMask returns the mask of one of the Stack. It is nil if the caller sees the whole run.
+func (v *View) RunMask(index int) *locations.Mask { return v.runMasks[index] }
+
+// MaskOf is RunMask for a run of the Stack.
+func (v *View) MaskOf(in *locations.Run) *locations.Mask {
+	return v.runMasks[slices.Index(v.parts.Stack, in)]
+}
+
+// Seen returns the positions in the caller's mask of a run of the shard.
+func (v *View) Seen(in *locations.Run) segment.Iterator { return in.Seen(v.MaskOf(in)) }
+
+// SeenWithPath returns a superset of the visible positions whose path satisfies a plan.
+func (v *View) SeenWithPath(in *locations.Run, q *segment.Query) segment.Iterator {
+	return in.WithPath(v.MaskOf(in), q, v.request.scratch)
+}
+
+// filedWord returns the Word under which the shard has a repository's files.
+func (v *View) filedWord(repo uint32) access.Word {
+	if word := v.request.view.FiledWord(repo); word != 0 {
+		return access.Word(word)
+	}
+	return v.parts.Table.Word(repo, v.request.view.ContentEpoch)
+}
+
+// ContentMask returns the mask of one of the Contents. It is nil if the caller sees all of its docs.
+func (v *View) ContentMask(index int) *segment.Mask { return v.contentMasks[index] }
+
+// VisibleText returns roughly the bytes of text that the caller sees in the shard.
+func (v *View) VisibleText() (bytes int64) {
+	for i, in := range v.parts.Contents {
+		bytes += in.VisibleText(v.contentMasks[i])
+	}
+	return bytes
+}
+
+// CountLive counts the positions of some lists in one of the Stack that are live at the content epoch, whoever can read them.
+func (v *View) CountLive(index int, lists []locations.List) uint32 {
+	return v.parts.Masks.lives[index].CountAt(v.parts.Stack[index], v.request.view.ContentEpoch, lists, v.request.scratch)
+}
+
+// IsMostlyPublic reports whether most of what is visible in the private partitions of one of the Contents has become public.
+func (v *View) IsMostlyPublic(index int) bool {
+	public, seen := v.parts.Masks.contents[index].public.InNarrow(), v.parts.Contents[index].VisibleInNarrow(v.contentMasks[index])
+	return 2*public > seen
+}
+
+// AppendOwnDocs appends the docs in a range of one of the Contents that have a visible private location. They may repeat.
+func (v *View) AppendOwnDocs(extents []segment.Extent, index int, within segment.DocRange) []segment.Extent {
+	const costOfDoc = 2
+	for run, lists := range v.ownLists {
+		private := &v.parts.Masks.contents[index].private[run]
+		for first, end := range private.rangesOf(lists) {
+			for _, placed := range private.docs[first:end] {
+				doc := placed.Extent.Doc()
+				if within.First <= doc && doc < within.End && v.runMasks[run].Has(placed.Position) {
+					extents = append(extents, placed.Extent)
+				}
+			}
+			v.request.meter.Spend(int(end-first) * costOfDoc)
+		}
+	}
+	return extents
+}
