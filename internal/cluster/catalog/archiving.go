@@ -133,7 +133,7 @@ func (r *replica) catchUpArchive(ctx context.Context) error {
 	var meta *wire.Meta
 	var anchor []*wire.Checkpoint
 	if err := r.read(func(v *state.View) error {
-		meta, anchor = v.Meta(), v.Checkpoints(nil)
+		meta, anchor = v.Meta(), v.Checkpoints.Of(nil)
 		return nil
 	}); err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/log"
 )
@@ -212,7 +212,7 @@ func (b *barrier) date(stamp time.Time) time.Time {
 	written := now.Add(-now.Sub(stamp))
 	switch {
 	case b.current.IsZero():
-		return state.DateUnobserved(stamp, now)
+		return pushqueue.DateUnobserved(stamp, now)
 	case written.Before(b.current), written.After(now):
 		return b.current
 	}

@@ -109,7 +109,7 @@ func (b beginning) catchUpWith(ctx context.Context, witnessed *headRead) error {
 func (b beginning) readState() (resp *wire.BeginResponse, err error) {
 	defer prometheus.NewTimer(beginReadSeconds).ObserveDuration()
 	err = b.read(func(v *state.View) (err error) {
-		resp, err = v.Begin(b.req, b.query, time.Now())
+		resp, err = v.Search.Begin(b.req, b.query, time.Now())
 		return err
 	})
 	if err != nil {

@@ -131,7 +131,7 @@ func (r *replica) confirmLog() {
 	for ctx.Err() == nil {
 		var nodes []*wire.Node
 		if err := r.read(func(v *state.View) error {
-			nodes = v.Map().Nodes
+			nodes = v.Placement.Map().Nodes
 			if v.Meta().StoreMarker.GetOnUnconfirmedCopy() {
 				h.noteStore(true) // The leader may reach the store while this replica doesn't.
 			}

@@ -14,6 +14,8 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/placement"
 	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
@@ -97,7 +99,7 @@ func (r *replica) campaign() {
 	case still < due, r.yields(still):
 		return
 	}
-	batch, after := &wire.Batch{Closed: meta.Closed}, state.PositionOf(meta)
+	batch, after := &wire.Batch{Closed: meta.Closed}, fold.PositionOf(meta)
 	if after.Epoch == 0 {
 		batch.Cluster = &wire.Cluster{Id: strings.ToLower(crand.Text()[:10]), Shards: r.Shards, Replicas: r.Replicas}
 	}
@@ -140,7 +142,7 @@ func (r *replica) write() (nodes int, wrote written) {
 	r.mu.Lock()
 	err := r.read(func(v *state.View) error {
 		now := time.Now()
-		after, nodes = state.PositionOf(v.Meta()), len(v.Map().Nodes)
+		after, nodes = fold.PositionOf(v.Meta()), len(v.Placement.Map().Nodes)
 		if v.Meta().Leader != r.name {
 			return nil
 		}
@@ -168,7 +170,7 @@ func (r *replica) write() (nodes int, wrote written) {
 		if !closed {
 			batch.Commands = r.queue.take(limit, v.MembersMoved, !overlaps)
 		}
-		if v.HasFormat(state.RoomsFormat) {
+		if v.HasFormat(placement.RoomsFormat) {
 			batch.Rooms = r.tables.unlogged(now)
 		}
 		var err error
@@ -199,7 +201,7 @@ func commitsOwnCheckpoint(cmd *wire.Command) bool {
 func anchorAfter(v *state.View, commands []*wire.Command) ([]byte, error) {
 	for _, cmd := range commands {
 		if commitsOwnCheckpoint(cmd) {
-			if kept, refusal := v.CheckpointsAfter(cmd.GetCommitCheckpoint()); refusal == nil {
+			if kept, refusal := v.Checkpoints.After(cmd.GetCommitCheckpoint()); refusal == nil {
 				return state.EncodeAnchor(v.Meta().Cluster, kept.List...)
 			}
 		}

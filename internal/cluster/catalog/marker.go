@@ -106,7 +106,7 @@ func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (fou
 	var meta *wire.Meta
 	var kept []*wire.Checkpoint
 	if err := r.read(func(v *state.View) error {
-		meta, kept = v.Meta(), v.Checkpoints(nil)
+		meta, kept = v.Meta(), v.Checkpoints.Of(nil)
 		return nil
 	}); err != nil || meta.Epoch == 0 {
 		return found, err

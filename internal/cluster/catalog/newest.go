@@ -80,7 +80,7 @@ func lastObjects(push *wire.Accept, among []string) []string {
 func (r *replica) checkHasLastPushes(ctx context.Context, after, through uint64) error {
 	var pushes [][]string
 	if err := r.eachCommand(ctx, after, through, func(v *state.View, cmd *wire.Command) {
-		if objects := lastObjects(cmd.GetAccept(), v.HeldObjectsOf(cmd)); len(objects) > 0 {
+		if objects := lastObjects(cmd.GetAccept(), v.Objects.HeldObjectsOf(cmd)); len(objects) > 0 {
 			pushes = append(pushes, objects)
 		}
 	}); err != nil {

@@ -13,7 +13,7 @@ func (r *replica) checkKeepsOrigin(cmd *wire.Command) error {
 		return nil
 	}
 	return r.read(func(v *state.View) error {
-		if refusal := v.CheckKeepsOrigin(cmd); refusal != nil && v.ResultOf(cmd.Id) == nil {
+		if refusal := v.Origins.CheckKeepsOrigin(cmd); refusal != nil && v.ResultOf(cmd.Id) == nil {
 			return refusal
 		}
 		return nil
@@ -27,7 +27,7 @@ func (r *replica) submitUnlessForged(ctx context.Context, cmd *wire.Command) (re
 	}
 	err := r.read(func(v *state.View) error {
 		// The retry of a command that has landed gets that result.
-		if why := v.CheckTokenOrigin(cmd); why != nil && v.ResultOf(cmd.Id) == nil {
+		if why := v.Origins.CheckTokenOrigin(cmd); why != nil && v.ResultOf(cmd.Id) == nil {
 			refused = &wire.Result{Refusal: &wire.Refusal{Code: why.Code, Message: why.Message, Hint: why.Hint}}
 		}
 		return nil

@@ -112,7 +112,7 @@ func (r *replica) compareArchive(ctx context.Context, listing archive.Listing) (
 	var overtaken bool
 	if err := r.read(func(v *state.View) error {
 		listing = listing.Of(v.Meta().Cluster.GetId())
-		own, late, foreign = listing.Where(v.Owns), listing.Where(v.CameLate), listing.Where(v.Contradicts)
+		own, late, foreign = listing.Where(v.Lineage.Owns), listing.Where(v.Lineage.CameLate), listing.Where(v.Lineage.Contradicts)
 		overtaken = isOfLaterGeneration(foreign.Newest(), v.Meta().Epoch)
 		return nil
 	}); err != nil {

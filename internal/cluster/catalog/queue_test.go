@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -25,8 +25,8 @@ func TestAnEntryMovesFewMembersOfTeams(t *testing.T) {
 	for range 10 {
 		q.add(&ticket{ctx: t.Context(), cmd: &wire.Command{}})
 	}
-	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return state.MembersAtOnce }, true), 2)
-	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return 100 * state.MembersAtOnce }, true), 1)
+	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return identity.MembersAtOnce }, true), 2)
+	require.Len(t, q.take(usualCommands, func(*wire.Command) int { return 100 * identity.MembersAtOnce }, true), 1)
 }
 
 // Were the push after a join, the grant or the other join would hold back its member, whose answer waits for nothing.

@@ -10,5 +10,5 @@ import (
 
 // ListReadable implements wire.CatalogServer.
 func (s *Server) ListReadable(ctx context.Context, req *wire.ListReadableRequest) (*wire.ListReadableResponse, error) {
-	return readFor(ctx, s, req.Credentials, func(v *state.View) (*wire.ListReadableResponse, error) { return v.ListReadable(req, time.Now()) })
+	return readFor(ctx, s, req.Credentials, func(v *state.View) (*wire.ListReadableResponse, error) { return v.Search.ListReadable(req, time.Now()) })
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/janitor"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/scrub"
@@ -137,9 +138,9 @@ func (j *rebuild) attempt() (*wire.Commit, error) {
 	var damaged bool
 	var at wire.Point
 	if err := j.read(func(v *state.View) error {
-		meta, layout = v.Meta(), v.Map()
-		at = wire.Point{Cluster: meta.Cluster, Epoch: meta.Visible, Hash: v.Hash(meta.Visible)}
-		repo, visible, damaged = v.Repo(j.repo, meta.Epoch), v.Repo(j.repo, meta.Visible), v.Damaged(j.repo, meta.Visible)
+		meta, layout = v.Meta(), v.Placement.Map()
+		at = wire.Point{Cluster: meta.Cluster, Epoch: meta.Visible, Hash: v.Lineage.Hash(meta.Visible)}
+		repo, visible, damaged = v.Repos.At(j.repo, meta.Epoch), v.Repos.At(j.repo, meta.Visible), v.Damage.Has(j.repo, meta.Visible)
 		return nil
 	}); err != nil {
 		return nil, err
@@ -164,7 +165,7 @@ func (j *rebuild) attempt() (*wire.Commit, error) {
 		return nil, err
 	}
 	j.pin(ctx, &wire.PinRequest{Snapshot: meta.Visible, Objects: meta.Epoch})
-	files, err := j.listFiles(ctx, layout, state.ShardsOf(repo).In(at.Cluster.Serving().Span), at)
+	files, err := j.listFiles(ctx, layout, repos.ShardsOf(repo).In(at.Cluster.Serving().Span), at)
 	if err != nil {
 		return nil, err
 	}

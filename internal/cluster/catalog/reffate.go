@@ -11,7 +11,7 @@ func (r *replica) checkRefFate(cmd *wire.Command) error {
 		return nil
 	}
 	return r.read(func(v *state.View) error {
-		if refusal := v.CheckRefFate(cmd); refusal != nil && v.ResultOf(cmd.Id) == nil {
+		if refusal := v.Origins.CheckRefFate(cmd); refusal != nil && v.ResultOf(cmd.Id) == nil {
 			return refusal
 		}
 		return nil

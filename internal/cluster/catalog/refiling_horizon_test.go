@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -18,7 +18,7 @@ func TestSnapshotsExpireAfterALongRefiling(t *testing.T) {
 		c.set(&wire.SetRepo{Name: "o/huge"})
 		object, err := c.store.Put(t.Context(), c.begin(admin, 0).Cluster.Id, "tree", c.head(), []byte("tree"))
 		require.NoError(t, err)
-		c.push("o/huge", "c1", &wire.Run{Object: object, Length: 4, ObjectSize: 4, Entries: 4 * state.HugeFiles})
+		c.push("o/huge", "c1", &wire.Run{Object: object, Length: 4, ObjectSize: 4, Entries: 4 * refiling.HugeFiles})
 		stop()
 
 		before, ready := c.head(), time.Now().Add(preparation)

@@ -52,7 +52,7 @@ func (p *treePack) choose(v *state.View, after string) string {
 	p.live, p.repos = map[string]uint64{}, map[uint32]*wire.Repo{}
 	for visits, size := 0, uint64(0); visits < packVisits && size < packBytes; visits++ {
 		var holders []uint32
-		after, holders = v.Sparse(after)
+		after, holders = v.Objects.Sparse(after)
 		if after == "" {
 			break
 		}
@@ -62,7 +62,7 @@ func (p *treePack) choose(v *state.View, after string) string {
 		}
 		for _, id := range holders {
 			visits++
-			repo := v.Repo(id, v.Meta().Epoch)
+			repo := v.Repos.At(id, v.Meta().Epoch)
 			if repo.GetIndexed() == nil || repo.Indexed.Number != repo.Acknowledged.Number {
 				continue
 			}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -32,7 +32,7 @@ func (s *Server) checkRollbackStands(ctx context.Context, disk *wire.Meta) error
 	if err != nil {
 		return err
 	}
-	if len(entries) == 0 || entries[0].Position != state.PositionOf(disk) {
+	if len(entries) == 0 || entries[0].Position != fold.PositionOf(disk) {
 		return errOtherHistory
 	}
 	return refusal

@@ -117,7 +117,7 @@ func (r *replica) mayUseReserve(cmd *wire.Command) (may bool) {
 		may = len(kind.ChangeTeam.Add) == 0
 	case *wire.Command_SetRepo:
 		_ = r.read(func(v *state.View) error { // If that fails, so would the command.
-			may = v.ShortensReaders(kind.SetRepo)
+			may = v.Repos.ShortensReaders(kind.SetRepo)
 			return nil
 		})
 	}

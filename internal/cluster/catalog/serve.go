@@ -57,39 +57,43 @@ func readFor[Resp any](ctx context.Context, s *Server, who *wire.Credentials, f 
 // Describe implements wire.CatalogServer. Its epochs are fixed, so it needn't ask etcd.
 func (s *Server) Describe(ctx context.Context, req *wire.DescribeRequest) (*wire.DescribeResponse, error) {
 	return readAfter(s, func(r *replica) error { return r.reach(ctx, req.AccessEpoch) },
-		func(v *state.View) (*wire.DescribeResponse, error) { return v.Showing(req.AccessEpoch).Describe(req) })
+		func(v *state.View) (*wire.DescribeResponse, error) {
+			return v.Showing(req.AccessEpoch).Search.Describe(req)
+		})
 }
 
 // GetRepo implements wire.CatalogServer.
 func (s *Server) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
-	return readFor(ctx, s, req.Credentials, func(v *state.View) (*wire.GetRepoResponse, error) { return v.GetRepo(req, time.Now()) })
+	return readFor(ctx, s, req.Credentials, func(v *state.View) (*wire.GetRepoResponse, error) { return v.Search.GetRepo(req, time.Now()) })
 }
 
 // ListRepos implements wire.CatalogServer.
 func (s *Server) ListRepos(ctx context.Context, req *wire.ListReposRequest) (*wire.ListReposResponse, error) {
-	return readCurrent(ctx, s, func(v *state.View) (*wire.ListReposResponse, error) { return v.ListRepos(req, time.Now()) })
+	return readCurrent(ctx, s, func(v *state.View) (*wire.ListReposResponse, error) { return v.Search.ListRepos(req, time.Now()) })
 }
 
 // GetTeam implements wire.CatalogServer.
 func (s *Server) GetTeam(ctx context.Context, req *wire.GetTeamRequest) (*wire.GetTeamResponse, error) {
 	return readCurrent(ctx, s, func(v *state.View) (*wire.GetTeamResponse, error) {
-		return v.TeamPage(req), nil
+		return v.Identity.TeamPage(req), nil
 	})
 }
 
 // ListTeams implements wire.CatalogServer.
 func (s *Server) ListTeams(ctx context.Context, req *wire.ListTeamsRequest) (*wire.ListTeamsResponse, error) {
-	return readCurrent(ctx, s, func(v *state.View) (*wire.ListTeamsResponse, error) { return v.ListTeams(req), nil })
+	return readCurrent(ctx, s, func(v *state.View) (*wire.ListTeamsResponse, error) { return v.Identity.ListTeams(req), nil })
 }
 
 // ListFormerNames implements wire.CatalogServer.
 func (s *Server) ListFormerNames(ctx context.Context, req *wire.ListFormerNamesRequest) (*wire.ListFormerNamesResponse, error) {
-	return readCurrent(ctx, s, func(v *state.View) (*wire.ListFormerNamesResponse, error) { return v.ListFormerNames(req), nil })
+	return readCurrent(ctx, s, func(v *state.View) (*wire.ListFormerNamesResponse, error) { return v.Repos.ListFormerNames(req), nil })
 }
 
 // ListTokens implements wire.CatalogServer.
 func (s *Server) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*wire.ListTokensResponse, error) {
-	return readCurrent(ctx, s, func(v *state.View) (*wire.ListTokensResponse, error) { return v.ListTokens(req, time.Now()), nil })
+	return readCurrent(ctx, s, func(v *state.View) (*wire.ListTokensResponse, error) {
+		return v.Identity.ListTokens(req, time.Now()), nil
+	})
 }
 
 // Identify implements wire.CatalogServer.
@@ -99,7 +103,7 @@ func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire
 		confirmed = r.confirmed.Load()
 		return r.catchUp(ctx)
 	}, func(v *state.View) (*wire.IdentifyResponse, error) {
-		resp := v.Identify(req, time.Now())
+		resp := v.Identity.Identify(req, time.Now())
 		// A log that was rolled back lacks good tokens.
 		for _, owner := range resp.Owners {
 			owner.Unsure = owner.Unsure || !owner.Live && !confirmed
@@ -119,7 +123,7 @@ func (s *Server) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsReq
 func (s *Server) GetMap(ctx context.Context, req *wire.GetMapRequest) (*wire.Map, error) {
 	return readAfter(s, func(r *replica) error {
 		return r.until(ctx, func() bool { return r.state.Meta().MapEpoch > req.After })
-	}, func(v *state.View) (*wire.Map, error) { return v.Map(), nil })
+	}, func(v *state.View) (*wire.Map, error) { return v.Placement.Map(), nil })
 }
 
 // AwaitPush implements wire.CatalogServer. What is visible stays so, so it needn't ask etcd.
@@ -164,7 +168,7 @@ func (s *Server) ShardsHave(_ context.Context, req *wire.AwaitPushRequest) (*wir
 			shards, err := v.ShardsOf(req)
 			// The visible epoch runs on, and a shard that is slow might never be seen to have reached it.
 			resp.Epoch = cmp.Or(req.Shards.GetEpoch(), v.Meta().Visible)
-			resp.Have = l.HaveApplied(v.Map(), shards, resp.Epoch)
+			resp.Have = l.HaveApplied(v.Placement.Map(), shards, resp.Epoch)
 			return err
 		})
 	}); refusal != nil {

@@ -54,8 +54,8 @@ func (s *sifter) passIfDue(ctx context.Context) error {
 	var kept []*wire.BundleRef
 	var trees [][]*wire.Run
 	if err := s.read(func(v *state.View) error {
-		s.quietAt = v.DamageQuietSince(s.quietAt)
-		kept, trees = v.Siftable(s.quietAt)
+		s.quietAt = v.Damage.DamageQuietSince(s.quietAt)
+		kept, trees = v.Damage.Siftable(s.quietAt)
 		return nil
 	}); err != nil || len(kept) == 0 {
 		return err

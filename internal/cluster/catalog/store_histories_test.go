@@ -165,11 +165,11 @@ func (h *storeHistory) tryAnotherStore() {
 
 // heldButForReplacedCheckpoints leaves out the parts that stay held only for whoever was reading them. Nothing is restored from those.
 func heldButForReplacedCheckpoints(v *state.View) []string {
-	kept := v.Checkpoints(nil)
+	kept := v.Checkpoints.Of(nil)
 	var files []*wire.CheckpointFile
 	for shard := range v.Meta().Cluster.Live().All() {
-		kept = slices.Concat(kept, v.Checkpoints(&shard))
-		files = append(files, v.KeptFiles(shard)...)
+		kept = slices.Concat(kept, v.Checkpoints.Of(&shard))
+		files = append(files, v.Checkpoints.KeptFiles(shard)...)
 	}
 	for _, saved := range kept {
 		files = append(files, saved.Files...)
@@ -178,9 +178,9 @@ func heldButForReplacedCheckpoints(v *state.View) []string {
 	for _, file := range files {
 		keptParts = append(keptParts, file.Parts...)
 	}
-	return slices.DeleteFunc(v.HeldObjects("", 1<<20), func(object string) bool {
+	return slices.DeleteFunc(v.Objects.HeldObjects("", 1<<20), func(object string) bool {
 		_, kind, _, _ := objstore.ParseName(object)
-		return kind == "part1" && !slices.Contains(keptParts, object) && !v.IsOnlyKeptForRefill(object)
+		return kind == "part1" && !slices.Contains(keptParts, object) && !v.Objects.IsOnlyKeptForRefill(object)
 	})
 }
 
@@ -331,8 +331,8 @@ func (h *storeHistory) loseDisks() {
 	require.Error(h.t, err, "the token has outlived a recovery")
 	h.repos = plan.Repos
 	h.read(func(v *state.View) {
-		h.damaged, h.part = v.LastDamaged() > 0, ""
-		if kept := v.Checkpoints(new(uint32(0))); len(kept) > 0 {
+		h.damaged, h.part = v.Damage.LastMarked() > 0, ""
+		if kept := v.Checkpoints.Of(new(uint32(0))); len(kept) > 0 {
 			h.part = kept[0].Id
 		}
 	})

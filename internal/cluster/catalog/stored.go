@@ -69,7 +69,7 @@ func (r *replica) checkStored(ctx context.Context, cmd *wire.Command) error {
 func (r *replica) findNewObjects(ctx context.Context, cmd *wire.Command, find func(context.Context, []string) error) error {
 	var objects []string
 	if err := r.read(func(v *state.View) error {
-		objects = v.NewObjects(cmd)
+		objects = v.Objects.NewObjects(cmd)
 		return nil
 	}); err != nil || len(objects) == 0 {
 		return err

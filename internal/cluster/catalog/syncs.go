@@ -10,5 +10,5 @@ import (
 
 // ListSyncs implements wire.CatalogServer.
 func (s *Server) ListSyncs(ctx context.Context, req *wire.ListSyncsRequest) (*wire.ListSyncsResponse, error) {
-	return readCurrent(ctx, s, func(v *state.View) (*wire.ListSyncsResponse, error) { return v.ListSyncs(req, time.Now()), nil })
+	return readCurrent(ctx, s, func(v *state.View) (*wire.ListSyncsResponse, error) { return v.Search.ListSyncs(req, time.Now()), nil })
 }

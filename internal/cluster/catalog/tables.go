@@ -13,6 +13,8 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -188,13 +190,13 @@ func (t *tableRoom) isDue(now time.Time) bool {
 }
 
 // review ends the promises that reports should now cover.
-func (t *tableRoom) review(now time.Time, pending map[uint32][]*state.Pending) {
+func (t *tableRoom) review(now time.Time, pending map[uint32][]*pushqueue.Pending) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.promised, t.reserved = growth{}, nil
 	var ended []*promise
 	for id, p := range t.promises {
-		isItsPush := func(push *state.Pending) bool { return push.Commit.Number == p.number }
+		isItsPush := func(push *pushqueue.Pending) bool { return push.Commit.Number == p.number }
 		if p.submits > 0 || slices.ContainsFunc(pending[p.repo], isItsPush) {
 			p.lastPending = now
 		}
@@ -219,7 +221,7 @@ func (t *tableRoom) findLeast() {
 }
 
 // reviewInherited adds to promised the pushes that have no promise of this leader's, and returns those that count no longer.
-func (t *tableRoom) reviewInherited(now time.Time, pending map[uint32][]*state.Pending) (ended []*promise) {
+func (t *tableRoom) reviewInherited(now time.Time, pending map[uint32][]*pushqueue.Pending) (ended []*promise) {
 	type pushName struct {
 		repo   uint32
 		number uint64
@@ -278,7 +280,7 @@ func (r *replica) reviewTables(now time.Time) {
 		return
 	}
 	_ = r.read(func(v *state.View) error { // It fails only once the replica has ended.
-		r.tables.follow(now, v.Map(), v.Rooms())
+		r.tables.follow(now, v.Placement.Map(), v.Placement.Rooms())
 		r.tables.review(now, v.Pending())
 		return nil
 	})
@@ -301,9 +303,9 @@ func (r *replica) submitWithinTables(ctx context.Context, cmd *wire.Command) (re
 	}
 	r.tables.unknown.await(ctx)
 	r.reviewTables(time.Now())
-	wanted.owner = state.OwnerOf(cmd.GetAccept().GetName())
+	wanted.owner = repos.OwnerOf(cmd.GetAccept().GetName())
 	err = r.read(func(v *state.View) error {
-		wanted.ownerID = v.IDOfOwnerOf(cmd.GetAccept().GetName())
+		wanted.ownerID = v.Repos.IDOfOwnerOf(cmd.GetAccept().GetName())
 		return nil
 	})
 	if err != nil {

@@ -9,7 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/knownbug"
 )
@@ -18,7 +19,7 @@ func TestANewLeaderCountsTheRoomOfPendingPushes(t *testing.T) {
 	p := twoProcesses{now: time.Unix(1, 0)}
 	p.report(1000, 1000)
 	row := &wire.PushRow{Push: &wire.Push{Repo: 1}, Growth: &wire.TableGrowth{Total: 600, PerShard: 600}, Commit: &wire.Commit{Number: 1}}
-	p.review(p.now, map[uint32][]*state.Pending{1: {{PushRow: row, Shards: []uint32{0}}}})
+	p.review(p.now, map[uint32][]*pushqueue.Pending{1: {{PushRow: row, Shards: []uint32{0}}}})
 	require.NotEmpty(t, p.ask("second", growth{600, 600}, 0))
 }
 
@@ -61,7 +62,7 @@ func TestOnlyARepeatedRefilingThatLacksRoomIsPostponed(t *testing.T) {
 	var p twoProcesses
 	p.report(400_000, 400_000)
 	admits := func(repo uint32, changedLately bool) bool {
-		return p.admitRefiling(p.now, state.Refiled{Repo: repo, Files: 1000, ChangedLately: changedLately}, 4)
+		return p.admitRefiling(p.now, refiling.Refiled{Repo: repo, Files: 1000, ChangedLately: changedLately}, 4)
 	}
 	require.Equal(t, []bool{true, true, false}, []bool{admits(1, false), admits(1, false), admits(1, false)})
 	require.False(t, admits(2, true))
@@ -105,9 +106,9 @@ func TestOthersChangesPostponeNoneOfASmallOwner(t *testing.T) {
 		Node: &wire.Node{}, TableRoom: new(uint64(100_000)), TableRoomPassing: 200_000,
 		TableRoomForOthers: map[uint32]uint64{large: 1000}, Replicas: []*wire.ReplicaReport{{}},
 	}, 0)
-	require.True(t, p.admitRefiling(p.now, state.Refiled{Repo: 1, Owner: large, Files: 1000}, 1))
-	require.False(t, p.admitRefiling(p.now, state.Refiled{Repo: 2, Owner: large, Files: 10, ChangedLately: true}, 1))
-	require.True(t, p.admitRefiling(p.now, state.Refiled{Repo: 3, Owner: small, Files: 10, ChangedLately: true}, 1))
+	require.True(t, p.admitRefiling(p.now, refiling.Refiled{Repo: 1, Owner: large, Files: 1000}, 1))
+	require.False(t, p.admitRefiling(p.now, refiling.Refiled{Repo: 2, Owner: large, Files: 10, ChangedLately: true}, 1))
+	require.True(t, p.admitRefiling(p.now, refiling.Refiled{Repo: 3, Owner: small, Files: 10, ChangedLately: true}, 1))
 }
 
 func TestAProcessThatHasNotWeighedItsRowsTakesNoRoomAway(t *testing.T) {

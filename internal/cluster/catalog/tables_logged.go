@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -21,14 +22,14 @@ const (
 // recallTables begins a term.
 func (r *replica) recallTables(now time.Time) {
 	_ = r.read(func(v *state.View) error { // It fails only once the replica has ended.
-		r.tables.recall(now, v.Rooms(), v.Pending())
-		r.tables.unknown.beginTerm(now, v.Map(), v.Rooms())
+		r.tables.recall(now, v.Placement.Rooms(), v.Pending())
+		r.tables.unknown.beginTerm(now, v.Placement.Map(), v.Placement.Rooms())
 		return nil
 	})
 }
 
 // recall puts what the log has in place of what an earlier term has left.
-func (t *tableRoom) recall(now time.Time, logged map[string]*wire.ProcessRoom, pending map[uint32][]*state.Pending) {
+func (t *tableRoom) recall(now time.Time, logged map[string]*wire.ProcessRoom, pending map[uint32][]*pushqueue.Pending) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	maps.DeleteFunc(t.promises, func(_ string, p *promise) bool { return p.submits == 0 })

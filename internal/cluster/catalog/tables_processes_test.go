@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/knownbug"
 )
@@ -43,7 +43,7 @@ func (p *twoProcesses) lands(owner string, bytes uint64, shard uint32) bool {
 }
 
 // successor knows only what p has logged.
-func (p *twoProcesses) successor(pending map[uint32][]*state.Pending) *twoProcesses {
+func (p *twoProcesses) successor(pending map[uint32][]*pushqueue.Pending) *twoProcesses {
 	p.unlogged(p.now)
 	next := &twoProcesses{now: p.now}
 	next.recall(p.now, p.logged, pending)
@@ -96,7 +96,7 @@ func TestANewLeaderCountsAPendingPushOnce(t *testing.T) {
 	p := heardOnce(1000)
 	require.Empty(t, p.ask("first", growth{600, 600}, 0))
 	row := &wire.PushRow{Push: &wire.Push{Repo: 1}, Growth: &wire.TableGrowth{Total: 600, PerShard: 600}, Commit: &wire.Commit{Number: 1}}
-	p = p.successor(map[uint32][]*state.Pending{1: {{PushRow: row, Shards: []uint32{0}}}})
+	p = p.successor(map[uint32][]*pushqueue.Pending{1: {{PushRow: row, Shards: []uint32{0}}}})
 	p.wait(time.Minute)
 	require.Equal(t, api.CodeUnavailable, p.ask("too much", growth{401, 401}, 0))
 	require.Empty(t, p.ask("the rest", growth{400, 400}, 0))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -51,7 +52,7 @@ func (r *recentRefilings) forgetBefore(limit time.Time) {
 
 // admitRefiling reports whether a change's files should get their new rows now. A repository's first change since
 // the snapshot horizon always does, so on a full cluster too only a stream of changes has to wait.
-func (t *tableRoom) admitRefiling(now time.Time, refiled state.Refiled, shards uint64) bool {
+func (t *tableRoom) admitRefiling(now time.Time, refiled refiling.Refiled, shards uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	bytes := refiled.Files * limits.TableBytesToAdd(usualPathBytes, usualContentBytes)
@@ -81,7 +82,7 @@ func (t *tableRoom) hasRoomToRefile(owner uint32, wanted growth) bool {
 // postponeWithoutRoom marks a change whose refiling must wait until earlier ones' rows have expired.
 func (r *replica) postponeWithoutRoom(change *wire.SetRepo) error {
 	return r.read(func(v *state.View) error {
-		refiled := v.RefiledBy(change)
+		refiled := v.Refilings.RefiledBy(change)
 		if refiled.Files > 0 && !r.tables.admitRefiling(time.Now(), refiled, uint64(v.Meta().Cluster.Serving().Len())) {
 			change.PostponeRefilingUs = uint64(r.SnapshotAge.Microseconds())
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -65,7 +65,7 @@ func TestPushesAtOnceCannotTakeTheSameRoom(t *testing.T) {
 
 	p.settle(p.now, []byte("first"), &wire.Result{Repo: 7, PushNumber: 3})
 	p.now = p.now.Add(time.Minute)
-	p.review(p.now, map[uint32][]*state.Pending{7: {{PushRow: &wire.PushRow{Commit: &wire.Commit{Number: 3}}}}})
+	p.review(p.now, map[uint32][]*pushqueue.Pending{7: {{PushRow: &wire.PushRow{Commit: &wire.Commit{Number: 3}}}}})
 	require.Equal(t, api.CodeUnavailable, p.ask("second", wanted, 0), "while it is pending")
 	p.now = p.now.Add(reportedAfter / 2)
 	p.review(p.now, nil)

@@ -57,7 +57,7 @@ func (r *replica) keepCheckpoints() {
 	r.every(min(r.CheckpointEvery, renewalCheck), "checkpoint", func(ctx context.Context) error {
 		var renewal *wire.Renewal
 		if err := r.read(func(v *state.View) error {
-			renewal = v.Renewal(nil)
+			renewal = v.Checkpoints.Renewal(nil)
 			return nil
 		}); err != nil {
 			return err
@@ -83,12 +83,12 @@ func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader)
 	// The catalog has no replica with the same files to mend a checkpoint from, so its two share no object.
 	var parent, reusable *wire.Checkpoint
 	if err := r.read(func(v *state.View) error {
-		kept := v.Checkpoints(nil)
+		kept := v.Checkpoints.Of(nil)
 		if len(kept) > 0 {
 			parent = kept[0]
 		}
 		if len(kept) > 1 {
-			reusable = checkpoint.Without(kept[1], slices.Concat(parent.FileIDs(), v.Renewal(nil).GetBadFiles()))
+			reusable = checkpoint.Without(kept[1], slices.Concat(parent.FileIDs(), v.Checkpoints.Renewal(nil).GetBadFiles()))
 		}
 		return nil
 	}); err != nil {

@@ -16,7 +16,8 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/audit"
 	"github.com/spur-search/spur/internal/cluster/auth"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -213,7 +214,7 @@ func (s *Server) takeTokenBack(c *call) {
 
 // auditedReaders spells stored readers as the API does.
 func auditedReaders(stored []string) []string {
-	return replaceReader(slices.Clone(stored), state.SignedIn, api.SignedIn)
+	return replaceReader(slices.Clone(stored), identity.SignedIn, api.SignedIn)
 }
 
 // noteAccess returns a step for writeAfter, which notes who reads a repository before and after a change.
@@ -254,7 +255,7 @@ func (s *Server) noteMembers(c *call, name string, members []string) (func(conte
 			return err
 		}
 		before := found.Team.GetMembers()
-		c.trail.Added, c.trail.Removed = state.Without(members, before), state.Without(before, members)
+		c.trail.Added, c.trail.Removed = fold.Without(members, before), fold.Without(before, members)
 		return nil
 	}, s.takeTeamRoom(c)
 }

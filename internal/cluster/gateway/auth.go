@@ -6,7 +6,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/auth"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 )
 
 // authorize refuses a caller that the route isn't for.
@@ -50,7 +50,7 @@ func (s *Server) authorize(c *call, route route) (err error) {
 		if allowed == pushers && c.who.Writes() {
 			return nil
 		}
-		return state.ErrPushOnly()
+		return identity.ErrPushOnly()
 	case auth.Reader:
 		return api.Errorf(api.CodeForbidden, "Ask the code host's admin to do it.", "only the admin may make this call")
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -22,7 +22,7 @@ func (leaderAhead) Identify(_ context.Context, req *wire.IdentifyRequest) (*wire
 
 func (l leaderAhead) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
 	if len(cmd.ByToken) > 0 {
-		return nil, state.ErrNoToken()
+		return nil, identity.ErrNoToken()
 	}
 	return l.Catalog.Submit(ctx, cmd)
 }

@@ -7,7 +7,8 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -29,10 +30,10 @@ func (s *Server) newDraft(c *call, team string) *draft {
 // bringTo makes the draft hold these sorted members. It sends only the difference.
 func (d *draft) bringTo(members []string) error {
 	var steps []*wire.DraftTeam
-	for some := range slices.Chunk(state.Without(members, d.members), state.MembersAtOnce) {
+	for some := range slices.Chunk(fold.Without(members, d.members), identity.MembersAtOnce) {
 		steps = append(steps, &wire.DraftTeam{Members: some})
 	}
-	for some := range slices.Chunk(state.Without(d.members, members), state.MembersAtOnce) {
+	for some := range slices.Chunk(fold.Without(d.members, members), identity.MembersAtOnce) {
 		steps = append(steps, &wire.DraftTeam{Remove: some})
 	}
 	if len(steps) == 0 && !d.begun {
@@ -55,12 +56,12 @@ func (d *draft) follow(ctx context.Context, change *wire.ChangeTeam) error {
 	if err != nil {
 		return err
 	}
-	members := slices.Concat(state.Without(found.Team.GetMembers(), change.Remove), change.Add)
+	members := slices.Concat(fold.Without(found.Team.GetMembers(), change.Remove), change.Add)
 	slices.Sort(members)
 	members = slices.Compact(members)
 	if found.More || len(members) > limits.TeamMembers {
 		return api.Errorf(api.CodeTooLarge, "Send the change in several requests.",
-			"a team of over %d members changes by at most %d at a time", limits.TeamMembers, state.MembersAtOnce)
+			"a team of over %d members changes by at most %d at a time", limits.TeamMembers, identity.MembersAtOnce)
 	}
 	return d.bringTo(members)
 }

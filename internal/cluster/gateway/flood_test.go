@@ -20,7 +20,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/auth"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
@@ -304,7 +304,7 @@ func (s slowTeams) GetTeam(context.Context, *wire.GetTeamRequest) (*wire.GetTeam
 func TestFewRequestsHoldAWholeTeamAtOnce(t *testing.T) {
 	const requests = 10
 	var names []string
-	for i := range state.MembersAtOnce + 1 {
+	for i := range identity.MembersAtOnce + 1 {
 		names = append(names, fmt.Sprintf(`"u%d"`, i))
 	}
 	longChange := `{"remove": [` + strings.Join(names, ",") + "]}"

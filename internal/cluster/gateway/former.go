@@ -7,7 +7,8 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/auth"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/origins"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func (s *Server) listFormerNames(c *call) error {
 			return err
 		}
 	} else if c.who.Role == auth.Pusher {
-		return state.ErrPushOnly()
+		return identity.ErrPushOnly()
 	}
 	after, err := base64.RawURLEncoding.DecodeString(p.Get("cursor"))
 	if err != nil {
@@ -37,7 +38,7 @@ func (s *Server) listFormerNames(c *call) error {
 	}
 	list := api.FormerNameList{Cursor: base64.RawURLEncoding.EncodeToString(page.Last)}
 	for _, row := range page.Names {
-		former := api.FormerName{Name: row.Name, Source: row.Source, Origin: state.OriginOf(row), Commit: row.Commit, Deleted: row.Deleted}
+		former := api.FormerName{Name: row.Name, Source: row.Source, Origin: origins.Of(row), Commit: row.Commit, Deleted: row.Deleted}
 		if c.pushOwners().Check(row.CurrentName) == nil {
 			former.CurrentName = row.CurrentName
 		}

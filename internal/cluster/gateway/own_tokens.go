@@ -8,7 +8,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/auth"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -59,7 +59,7 @@ func (s *Server) tokensOf(c *call, user string) (tokens []*wire.AddToken, more b
 func (s *Server) roomForTokens(c *call) (ownLimit uint32, _ error) {
 	tokens, more, err := s.tokensOf(c, c.who.User)
 	if more || len(tokens) >= limits.OwnTokens {
-		return 0, state.ErrTooManyTokens()
+		return 0, identity.ErrTooManyTokens()
 	}
 	others := slices.DeleteFunc(tokens, func(token *wire.AddToken) bool { return token.OwnLimit > 0 })
 	return uint32(limits.OwnTokens - len(others)), err
@@ -116,7 +116,7 @@ func (s *Server) revokeOwnToken(c *call) error {
 		// Only a live token is worth an entry in the log.
 		owner, err := s.ownerOfSession(c, c.who.Token)
 		if !owner.GetLive() {
-			return cmp.Or[error](err, state.ErrNoToken())
+			return cmp.Or[error](err, identity.ErrNoToken())
 		}
 		return s.revoke(c, revoke)
 	}

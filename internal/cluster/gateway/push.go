@@ -7,7 +7,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/cluster/audit"
 	"github.com/spur-search/spur/internal/cluster/auth"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -49,7 +49,7 @@ func (c *call) firstSettings(header *api.PushHeader) (*wire.SetRepo, error) {
 	c.r.SetPathValue("name", header.Repo)
 	c.trail.action = actions["PUT /api/v1/repos/{name...}"]
 	if c.who.Role != auth.Admin {
-		return nil, state.ErrPushOnly()
+		return nil, identity.ErrPushOnly()
 	}
 	set, err := encodeSettings(api.RepoPatch{
 		Public: &given.Public, Readers: &given.Readers, Stars: &given.Stars, Fork: &given.Fork, Archived: &given.Archived, WebURL: given.WebURL,

@@ -8,7 +8,7 @@ import (
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/auth"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -86,7 +86,7 @@ func (s *Server) refuseUnlessLive(c *call, owner *wire.TokenOwner, catalogTime t
 	c.account = admit.RefusedTokens(c.who.Address)
 	noTurn := s.takeTurn(c, cost.Request)
 	if !owner.Unsure {
-		return nil, state.ErrNoToken()
+		return nil, identity.ErrNoToken()
 	}
 	if noTurn != nil {
 		return nil, noTurn

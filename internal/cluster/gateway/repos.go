@@ -11,7 +11,9 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/auth"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/origins"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
@@ -42,7 +44,7 @@ func (s *Server) readRepoAs(c *call, req *wire.GetRepoRequest, p *params) (found
 		return nil, err
 	}
 	if _, ref := api.SplitLongName(req.Name); found.Repo == nil && ref != "" {
-		return nil, state.ErrNoRef(req.Name)
+		return nil, repos.ErrNoRef(req.Name)
 	}
 	if found.Repo == nil {
 		return nil, api.Errorf(api.CodeNotFound, "Check the name, and that your token may read it.", "there is no repository %s", req.Name)
@@ -94,8 +96,8 @@ func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 		AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(), WebURL: api.WebURL(row.WebUrl),
 	}
 	if caller.Admin {
-		repo.Readers, repo.Version = replaceReader(row.Readers, state.SignedIn, api.SignedIn), formatVersion(row.Version)
-		repo.Source, repo.Origin, repo.SourceConfirmed = row.Source, state.OriginOf(row), row.SourceConfirmed
+		repo.Readers, repo.Version = replaceReader(row.Readers, identity.SignedIn, api.SignedIn), formatVersion(row.Version)
+		repo.Source, repo.Origin, repo.SourceConfirmed = row.Source, origins.Of(row), row.SourceConfirmed
 	}
 	return repo
 }
@@ -154,7 +156,7 @@ func (s *Server) putRepo(c *call) error {
 	}
 	onlyCreates := c.r.Header.Get("If-None-Match") == "*" && reflect.DeepEqual(all, defaults)
 	if c.who.Role == auth.Pusher && !onlyCreates {
-		return state.ErrPushOnly()
+		return identity.ErrPushOnly()
 	}
 	return s.setRepo(c, true, api.RepoPatch{
 		Public: &all.Public, Readers: &all.Readers, Stars: &all.Stars, Fork: &all.Fork, Archived: &all.Archived, Source: all.Source,
@@ -169,7 +171,7 @@ func (s *Server) patchRepo(c *call) error {
 	}
 	// The source is part of a push, and nothing else here is. Links aren't: they send every reader to another site.
 	if c.who.Role == auth.Pusher && patch != (api.RepoPatch{Source: patch.Source, Origin: patch.Origin, RefFate: patch.RefFate}) {
-		return state.ErrPushOnly()
+		return identity.ErrPushOnly()
 	}
 	return s.setRepo(c, false, patch)
 }
@@ -199,7 +201,7 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 	}
 	set.KeepRefs, set.DropRefs = patch.KeepRefs, patch.DropRefs
 	if patch.Origin != nil {
-		set.Source, set.Origin = &patch.Origin.Place, state.EncodeOrigin(*patch.Origin)
+		set.Source, set.Origin = &patch.Origin.Place, origins.Encode(*patch.Origin)
 	}
 	if patch.Name != nil {
 		if err := limits.CheckRepoName(*patch.Name); err != nil {
@@ -223,7 +225,7 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 		if set.Readers.Principals, err = nameSet(*patch.Readers, "readers", limits.Readers, checkPrincipal); err != nil {
 			return nil, err
 		}
-		set.Readers.Principals = replaceReader(set.Readers.Principals, api.SignedIn, state.SignedIn)
+		set.Readers.Principals = replaceReader(set.Readers.Principals, api.SignedIn, identity.SignedIn)
 	}
 	return set, nil
 }
@@ -233,7 +235,7 @@ func (s *Server) deleteRepo(c *call) error {
 	deletion := &wire.DeleteRepo{Name: name, Forget: p.flag("forget")}
 	// A token that can push could empty a ref anyway.
 	if _, ref := api.SplitLongName(name); c.who.Role == auth.Pusher && ref == "" {
-		return state.ErrPushOnly()
+		return identity.ErrPushOnly()
 	}
 	if err := cmp.Or(p.err, limits.CheckRepoOrRef(name), c.pushOwners().Check(name)); err != nil {
 		return err

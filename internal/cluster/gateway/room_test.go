@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/admit"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 )
 
 // sendTogether has so many requests all wait for a room, and then lets them in at once. It returns their answers.
@@ -42,7 +42,7 @@ func (c *cluster) sendChunked(token, line, body string) net.Conn {
 
 func TestLongChangesOfTeamsDoNotWaitForEachOthersRoom(t *testing.T) {
 	c := start(t)
-	names := make([]string, state.MembersAtOnce+1)
+	names := make([]string, identity.MembersAtOnce+1)
 	for i := range names {
 		names[i] = fmt.Sprintf(`"member-number-%05d"`, i)
 	}

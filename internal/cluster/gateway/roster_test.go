@@ -10,7 +10,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/limits"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 )
 
 func accounts(from, to int) (users []string) {
@@ -22,7 +22,7 @@ func accounts(from, to int) (users []string) {
 
 func TestASessionDoesNotReturnWithItsAccount(t *testing.T) {
 	c := start(t)
-	crowd := `"host:7", "` + strings.Join(accounts(0, state.MembersAtOnce), `", "`) + `"`
+	crowd := `"host:7", "` + strings.Join(accounts(0, identity.MembersAtOnce), `", "`) + `"`
 	for _, back := range []struct{ line, body string }{
 		{"PATCH teams/host/accounts", `{"add": ["host:7"]}`},
 		{"PUT teams/host/accounts", `{"members": ["host:7"]}`},

@@ -8,7 +8,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/audit"
 	"github.com/spur-search/spur/internal/cluster/auth"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -84,7 +84,7 @@ func (s *Server) signIn(c *call) error {
 		return err
 	}
 	if session.Who.Role == auth.Pusher {
-		return state.ErrPushOnly()
+		return identity.ErrPushOnly()
 	}
 	c.become(session.Who) // The writes fail if the token ends meanwhile.
 	if err := c.checkAuditShare(); err != nil {

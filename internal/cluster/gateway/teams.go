@@ -8,7 +8,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -80,7 +80,7 @@ func (s *Server) putTeam(c *call) error {
 	if err != nil {
 		return err
 	}
-	if len(members) <= state.MembersAtOnce {
+	if len(members) <= identity.MembersAtOnce {
 		return s.changeAfter(c, &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: name, Members: members}}}, note)
 	}
 	next := s.newDraft(c, name)
@@ -113,7 +113,7 @@ func (s *Server) patchTeam(c *call) error {
 	if err := checkSize(command); err != nil {
 		return err
 	}
-	if len(change.Add)+len(change.Remove) <= state.MembersAtOnce {
+	if len(change.Add)+len(change.Remove) <= identity.MembersAtOnce {
 		return s.change(c, command)
 	}
 	return s.patchByDraft(c, change)

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -41,7 +41,7 @@ func TestALargeRemovalFromATeamWaitsForNoPush(t *testing.T) {
 	c.makeRepo("o/r")
 	c.send("push", "o/r")
 	many := `"u0"`
-	for i := range state.MembersAtOnce {
+	for i := range identity.MembersAtOnce {
 		many += fmt.Sprintf(`, "u%d"`, i+1)
 	}
 	pending := func(body string) bool { return as[api.Change](c, c.ok(root, "PATCH teams/o/r", body)).Pending }
@@ -100,5 +100,5 @@ func TestALargeChangeOfATeamIsSentInShortCommandsAndUndoesNoOther(t *testing.T) 
 
 	c.ok(root, "PATCH teams/t", text(api.TeamPatch{Remove: append(users, "visitor")}))
 	require.Empty(t, members())
-	require.LessOrEqual(t, most.Load(), int64(state.MembersAtOnce))
+	require.LessOrEqual(t, most.Load(), int64(identity.MembersAtOnce))
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -145,7 +145,7 @@ func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, enc
 	if err := sender.Owners.Check(header.Repo); err != nil {
 		return nil, nil, err
 	}
-	who.owner = state.OwnerOf(header.Repo)
+	who.owner = repos.OwnerOf(header.Repo)
 	landed, err := in.landInTurn(ctx, who, sender, header, sent)
 	return header, landed, err
 }

@@ -1,7 +1,7 @@
 package ingest
 
 import (
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
@@ -19,5 +19,5 @@ func (p *push) fewerShards() []byte {
 	if !p.old.sweep {
 		return nil
 	}
-	return state.FewerShards(p.before.Repo, p.before.Cluster.Slicing(), &p.occupied)
+	return repos.FewerShards(p.before.Repo, p.before.Cluster.Slicing(), &p.occupied)
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -35,7 +35,7 @@ type Owners []string
 
 // Check refuses a repository of another owner.
 func (o Owners) Check(repo string) error {
-	owner := state.OwnerOf(repo)
+	owner := repos.OwnerOf(repo)
 	if o == nil || slices.Contains(o, owner) {
 		return nil
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/caller"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/origins"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
@@ -121,7 +121,7 @@ func (p *push) newAccept() *wire.Accept {
 		accept.Parent, accept.RefVersion = parent.Id, p.before.Repo.GetVersion()
 	}
 	if origin := p.header.Origin; origin != nil {
-		accept.Source, accept.Origin = origin.Place, state.EncodeOrigin(*origin)
+		accept.Source, accept.Origin = origin.Place, origins.Encode(*origin)
 	}
 	return accept
 }

@@ -6,6 +6,8 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/origins"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -33,12 +35,12 @@ func (p *push) checkEarly() *api.Error {
 	parent, ref := api.SplitLongName(p.header.Repo)
 	switch {
 	case ref == "":
-		return cmp.Or(state.CheckCreates(before.Repo, accept), state.CheckSource(before.Repo, accept))
+		return cmp.Or(state.CheckCreates(before.Repo, accept), origins.CheckSource(before.Repo, accept))
 	case before.Parent == nil:
-		return state.ErrNoParent(parent)
+		return repos.ErrNoParent(parent)
 	}
 	// A full push's lines may be deletions, so its files are counted as they are read.
-	return cmp.Or(state.CheckRefSource(before.Repo, before.Parent, accept), p.checkRefRoom(0))
+	return cmp.Or(origins.CheckRefSource(before.Repo, before.Parent, accept), p.checkRefRoom(0))
 }
 
 // checkRefRoom refuses a push to a ref that would have too many files.
@@ -46,7 +48,7 @@ func (p *push) checkRefRoom(files uint64) *api.Error {
 	if p.before.Parent == nil {
 		return nil
 	}
-	room := state.RefRoom{Cluster: p.before.Cluster, Own: p.before.RefTotals, AllFiles: p.before.AllRefFiles}
+	room := repos.RefRoom{Cluster: p.before.Cluster, Own: p.before.RefTotals, AllFiles: p.before.AllRefFiles}
 	return room.Check(p.header.Repo, p.before.Repo, files)
 }
 

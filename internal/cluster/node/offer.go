@@ -14,7 +14,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/wait"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
@@ -172,7 +172,7 @@ func (f *feed) neededBlobs(ctx context.Context, encodedDamaged []byte, shards *r
 				yield(blob.ID{}, err)
 				return
 			}
-			if !state.ShardsOf(repo).In(f.assignment.Load().GetCluster().Live()).Intersects(shards) {
+			if !repos.ShardsOf(repo).In(f.assignment.Load().GetCluster().Live()).Intersects(shards) {
 				continue
 			}
 			for file, err := range trees.Open(repo.Acknowledged.GetTree()).Scan(ctx) {

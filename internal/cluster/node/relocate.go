@@ -13,7 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/base/wait"
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -80,8 +80,8 @@ func (r *relocation) page(ctx context.Context, after uint32) (last uint32, more 
 			return wire.RefBit, true, reads.Wait() // Refs follow all repositories.
 		}
 		last = repo.Id
-		isInLog := state.IsRefMadeAfter(repo, r.from.Epoch) || slices.Contains(list.Damaged, repo.Id)
-		if !isInLog && state.ShardsOf(repo).In(r.live).Contains(r.number) {
+		isInLog := repos.IsRefMadeAfter(repo, r.from.Epoch) || slices.Contains(list.Damaged, repo.Id)
+		if !isInLog && repos.ShardsOf(repo).In(r.live).Contains(r.number) {
 			reads.Go(func() error { return r.readTree(ctx, repo, list.Epoch) })
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/lineage"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/log"
@@ -181,7 +182,7 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	}
 	c.summary = BackupResult{Cluster: c.cluster, AsOf: h.asOf, Repos: meta.Repos}
 	err := h.Read(func(v *state.View) error {
-		c.summary.DamagedRepos, c.summary.DamagedNames = v.DamagedRepos()
+		c.summary.DamagedRepos, c.summary.DamagedNames = v.Search.DamagedRepos()
 		return nil
 	})
 	if err != nil {
@@ -207,7 +208,7 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 		return err
 	}
 	mark := &wire.LogTail{Cluster: meta.Cluster, After: meta.Epoch, Parent: meta.Hash, Anchor: []*wire.Checkpoint{uploaded, spare}, TimeMs: h.asOf.UnixMilli()}
-	mark.Leader = state.RecordedLeader(meta)
+	mark.Leader = lineage.RecordedLeader(meta)
 	if err := c.checkNotOvertaken(ctx, h); err != nil {
 		return err
 	}
@@ -275,7 +276,7 @@ func (c *copier) trimNotes(ctx context.Context, h *history) error {
 		return err
 	}
 	return h.Read(func(v *state.View) error {
-		return c.spoilt.forget(ctx, func(name string) bool { return c.Restore || v.Collectable(name) })
+		return c.spoilt.forget(ctx, func(name string) bool { return c.Restore || v.Objects.Collectable(name) })
 	})
 }
 
@@ -290,7 +291,7 @@ func (c *copier) checkSupersedes(ctx context.Context, h *history, earlier archiv
 		return err
 	}
 	return h.Read(func(v *state.View) error {
-		if v.HasEntry(last, mark.GetLeader()) {
+		if v.Lineage.HasEntry(last, mark.GetLeader()) {
 			return nil
 		}
 		return errors.New("the destination's backup may have writes that this store lacks: it is later, or from before a recovery that gave " +
@@ -349,7 +350,7 @@ func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing,
 	err = c.To.List(ctx, func(name string) error {
 		var dead bool
 		err := h.Read(func(v *state.View) error {
-			dead = v.Collectable(name)
+			dead = v.Objects.Collectable(name)
 			return nil
 		})
 		if dead && err == nil && !spared.has(name) && !mayNeed(kept, name) {

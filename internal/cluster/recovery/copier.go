@@ -300,7 +300,7 @@ func (c *copier) copyAllCheckpoints(ctx context.Context, v *state.View) (own *wi
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(parallelCopies)
 	// The catalog's own checkpoint only saves storing its files anew each time, so the backup can do without it.
-	if kept := v.Checkpoints(nil); len(kept) > 0 {
+	if kept := v.Checkpoints.Of(nil); len(kept) > 0 {
 		copies.Go(func() error {
 			_, err := c.copyCheckpoints(ctx, kept[:1])
 			if err == nil {
@@ -314,7 +314,7 @@ func (c *copier) copyAllCheckpoints(ctx context.Context, v *state.View) (own *wi
 	}
 	for shard := range v.Meta().Cluster.Live().All() {
 		c.noteUnstored(v, shard)
-		if kept := v.Checkpoints(&shard); len(kept) > 0 {
+		if kept := v.Checkpoints.Of(&shard); len(kept) > 0 {
 			what := fmt.Sprintf("checkpoint %s of shard %d", kept[0].Id, shard)
 			c.shardOf[what] = shard
 			copies.Go(func() error {
@@ -374,14 +374,14 @@ func (c *copier) copyBatch(ctx context.Context, batch objectChecks) error {
 // heldObjects yields all that a state holds, until ctx ends.
 func heldObjects(ctx context.Context, v *state.View) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		page := v.HeldObjects("", heldPage)
+		page := v.Objects.HeldObjects("", heldPage)
 		for len(page) > 0 && ctx.Err() == nil {
 			for _, name := range page {
 				if !yield(name) {
 					return
 				}
 			}
-			page = v.HeldObjects(page[len(page)-1], heldPage)
+			page = v.Objects.HeldObjects(page[len(page)-1], heldPage)
 		}
 	}
 }
@@ -389,8 +389,8 @@ func heldObjects(ctx context.Context, v *state.View) iter.Seq[string] {
 // copyKeptFiles copies the segments that may yet heal a repository, as far as the source gives them. Some are known to be lost.
 func (c *copier) copyKeptFiles(ctx context.Context, v *state.View) error {
 	for shard := range v.Meta().Cluster.Live().All() {
-		for _, file := range v.KeptFiles(shard) {
-			if wire.ListsFile(v.Checkpoints(&shard), file.ID()) {
+		for _, file := range v.Checkpoints.KeptFiles(shard) {
+			if wire.ListsFile(v.Checkpoints.Of(&shard), file.ID()) {
 				continue
 			}
 			if err := c.copyFile(ctx, file); err != nil && !c.isObjectsFault(ctx, err) {
@@ -403,7 +403,7 @@ func (c *copier) copyKeptFiles(ctx context.Context, v *state.View) error {
 
 // noteUnstored has a backup go on to a later state if a shard has content that this one's objects may lack, as just after a refill.
 func (c *copier) noteUnstored(v *state.View, shard uint32) {
-	unstored, kept := v.Renewal(&shard).GetUnstored(), v.Checkpoints(&shard)
+	unstored, kept := v.Checkpoints.Renewal(&shard).GetUnstored(), v.Checkpoints.Of(&shard)
 	if c.Restore || unstored == 0 || len(kept) > 0 && kept[0].Epoch >= unstored {
 		return
 	}
@@ -441,7 +441,7 @@ func pendingRuns(v *state.View) treeRuns {
 
 // neededRuns returns, by repository, the runs of an object that a restored cluster would read.
 func neededRuns(v *state.View, name string, pending treeRuns) map[uint32][]*wire.Run {
-	runs := v.RunsIn(name)
+	runs := v.Objects.RunsIn(name)
 	for repo, more := range pending[name] {
 		runs[repo] = append(runs[repo], more...)
 	}
@@ -461,7 +461,7 @@ func checkRuns(runs []*wire.Run, data []byte) error {
 // A checkpoint's parts go with their file, and a tree that only old snapshots use isn't needed.
 func checkerOf(v *state.View, name string, pending treeRuns) func([]byte) error {
 	if isBundle(name) {
-		salt, _ := v.BundleSalt(name)
+		salt, _ := v.Objects.BundleSalt(name)
 		return func(data []byte) error {
 			_, err := bundle.Check(data, salt)
 			return err

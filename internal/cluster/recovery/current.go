@@ -162,7 +162,7 @@ func (s *source) checkFolded(v *state.View) error {
 	reached, newest := v.Meta().Epoch, s.listing.Newest()
 	for _, o := range s.listing {
 		// A leader that is catching up may have yet to store an entry of its own.
-		if o.Last <= reached && o.Kind != archive.Partial && v.Contradicts(o) {
+		if o.Last <= reached && o.Kind != archive.Partial && v.Lineage.Contradicts(o) {
 			return errTwoCopies
 		}
 	}

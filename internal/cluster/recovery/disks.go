@@ -69,7 +69,7 @@ func (s *source) dropUnusedSeeds(ctx context.Context, disks []disk) error {
 
 // isAccountedFor reports whether a history has all that a disk had, or has given the rest up in a recovery that said so.
 func (d disk) isAccountedFor(v *state.View) bool {
-	return v.Contains(d.meta) || d.meta.Epoch < v.Meta().TokensFrom
+	return v.Lineage.Contains(d.meta) || d.meta.Epoch < v.Meta().TokensFrom
 }
 
 // ofNewestHistory leaves out the disks of any history but the one that the archive ends in, however
@@ -133,7 +133,7 @@ func (s *source) fromDisks(ctx context.Context, disks []disk) (*history, error) 
 // outdoesRollback reports whether a history is known to have been rolled back, and the store has entries that it lacks.
 func (s *source) outdoesRollback(h *history) (outdone bool, _ error) {
 	err := h.Read(func(v *state.View) error {
-		outdone = v.Meta().LostEntry != 0 && slices.ContainsFunc(s.listing, v.Contradicts)
+		outdone = v.Meta().LostEntry != 0 && slices.ContainsFunc(s.listing, v.Lineage.Contradicts)
 		return nil
 	})
 	return outdone, err
@@ -143,8 +143,8 @@ func (s *source) outdoesRollback(h *history) (outdone bool, _ error) {
 // A disk does if it has followed h as far as the first object that has such entries.
 func (s *source) isGuess(h *history, disks []disk) (guess bool, _ error) {
 	err := h.Read(func(v *state.View) error {
-		others := s.listing.Where(v.Contradicts)
-		hasChosen := func(d disk) bool { return d.meta.Epoch >= others[0].Last && v.Contains(d.meta) }
+		others := s.listing.Where(v.Lineage.Contradicts)
+		hasChosen := func(d disk) bool { return d.meta.Epoch >= others[0].Last && v.Lineage.Contains(d.meta) }
 		guess = len(others) > 0 && !slices.ContainsFunc(disks, hasChosen)
 		return nil
 	})
@@ -164,7 +164,7 @@ func (s *source) longest(ctx context.Context, disks []disk) (*history, error) {
 	superseded := false
 	if stored != nil {
 		err = stored.Read(func(v *state.View) error {
-			superseded = v.Continues(kept.Meta())
+			superseded = v.Lineage.Continues(kept.Meta())
 			return nil
 		})
 	}
@@ -201,7 +201,7 @@ func CompareWithDisks(ctx context.Context, store objstore.Store, paths []string)
 		return lack, 0, err
 	}
 	err = st.Read(func(v *state.View) (err error) {
-		own := listing.Of(v.Meta().Cluster.Id).Where(v.Owns)
+		own := listing.Of(v.Meta().Cluster.Id).Where(v.Lineage.Owns)
 		lack = v.LackOf(inventory, own)
 		if marker := v.Meta().StoreMarker; marker != nil && !slices.ContainsFunc(marker.Copies, inventory.Has) {
 			lack.Add("the cluster's marker")

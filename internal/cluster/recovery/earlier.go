@@ -26,7 +26,7 @@ func (c *copier) marksToKeep(h *history, marks archive.Listing) (kept archive.Li
 		return nil, nil
 	}
 	err := h.Read(func(v *state.View) error {
-		lastDamaged := v.LastDamaged()
+		lastDamaged := v.Damage.LastMarked()
 		kept = marks.Where(func(o archive.Object) bool { return o.Last > 0 && o.Last < lastDamaged })
 		return nil
 	})

@@ -53,7 +53,7 @@ func (c *copier) remains(ctx context.Context, name string) ([]byte, error) {
 func (c *copier) needlessBundles(ctx context.Context, v *state.View) ([]string, error) {
 	bad := map[string][]uint32{}
 	for name := range c.lacking {
-		salt, held := v.BundleSalt(name)
+		salt, held := v.Objects.BundleSalt(name)
 		if !held || !isBundle(name) {
 			continue
 		}
@@ -63,7 +63,7 @@ func (c *copier) needlessBundles(ctx context.Context, v *state.View) ([]string, 
 		}
 		bad[name], _ = bundle.Check(data, salt) // With no slice named, any may be bad.
 	}
-	return v.NeedlessSlices(bad), nil
+	return v.Checkpoints.NeedlessSlices(bad), nil
 }
 
 // needlessTrees returns the objects whose bad runs are all of damaged repositories. Nothing can rebuild those, and a full push needs none.
@@ -79,7 +79,7 @@ func (c *copier) needlessTrees(ctx context.Context, v *state.View) (needless []s
 		}
 		needed := false
 		for repo, runs := range neededRuns(v, name, pending) {
-			needed = needed || !v.Damaged(repo, v.Meta().Epoch) && checkRuns(runs, data) != nil
+			needed = needed || !v.Damage.Has(repo, v.Meta().Epoch) && checkRuns(runs, data) != nil
 		}
 		if !needed {
 			needless = append(needless, name)

@@ -20,7 +20,7 @@ func (s *source) describeLoss(h *history, disks []disk) (string, error) {
 	var lost archive.Listing
 	var ahead []disk
 	err := h.Read(func(v *state.View) error {
-		lost = s.listing.Where(v.Contradicts)
+		lost = s.listing.Where(v.Lineage.Contradicts)
 		ahead = slices.DeleteFunc(slices.Clone(disks), func(d disk) bool { return d.isAccountedFor(v) })
 		return nil
 	})

@@ -28,9 +28,9 @@ func ReadCopy(call context.Context, v *state.View, store objstore.Store, own arc
 	r := &copyReading{store: store, cluster: v.Meta().Cluster.Id, reads: reads, told: time.Now()}
 	r.readArchive(ctx, v, own)
 	r.readBundlesAndTrees(ctx, v)
-	r.readFiles(ctx, v.Checkpoints(nil), nil)
+	r.readFiles(ctx, v.Checkpoints.Of(nil), nil)
 	for shard := range v.Meta().Cluster.Live().All() {
-		r.readFiles(ctx, v.Checkpoints(&shard), v.KeptFiles(shard))
+		r.readFiles(ctx, v.Checkpoints.Of(&shard), v.Checkpoints.KeptFiles(shard))
 	}
 	err := reads.Wait()
 	return r.lack, cmp.Or(err, call.Err())
@@ -52,7 +52,7 @@ type copyReading struct {
 // readArchive reads the entries that follow the older of the catalog's checkpoints.
 func (r *copyReading) readArchive(ctx context.Context, v *state.View, own archive.Listing) {
 	var older uint64
-	if kept := v.Checkpoints(nil); len(kept) > 1 {
+	if kept := v.Checkpoints.Of(nil); len(kept) > 1 {
 		older = kept[1].Epoch
 	}
 	for _, o := range own.Where(func(o archive.Object) bool { return o.Last > older }) {

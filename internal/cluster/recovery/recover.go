@@ -251,7 +251,7 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	seed.Recovered, seed.TimeMs, seed.AcceptedLoss = recovered.Epoch, time.Now().UnixMilli(), !r.lossless
 	seed.Guessed = r.guessed
 	err = h.Read(func(v *state.View) error {
-		seed.Anchor = v.Checkpoints(nil)
+		seed.Anchor = v.Checkpoints.Of(nil)
 		return nil
 	})
 	if err != nil {
@@ -311,7 +311,7 @@ func (h *history) publishPending(leader string) error {
 func (h *history) checkpointTwice(ctx context.Context, store objstore.Store) (commits []*wire.Command, _ error) {
 	var parent string
 	err := h.Read(func(v *state.View) error {
-		if kept := v.Checkpoints(nil); len(kept) > 0 {
+		if kept := v.Checkpoints.Of(nil); len(kept) > 0 {
 			parent = kept[0].Id
 		}
 		return nil

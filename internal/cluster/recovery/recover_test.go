@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -33,13 +34,13 @@ func TestARecoveryEndsTheRefilingsThatItsPushesWaitFor(t *testing.T) {
 	h := &history{State: opened}
 	defer h.close()
 	hugePush := func(commit string, repo uint32, after uint64) []*wire.Command {
-		tree := []*wire.Run{{Object: objstore.NewName("example", "tree", h.epoch()), Length: 1, ObjectSize: 1, Entries: state.HugeFiles}}
+		tree := []*wire.Run{{Object: objstore.NewName("example", "tree", h.epoch()), Length: 1, ObjectSize: 1, Entries: refiling.HugeFiles}}
 		accept := &wire.Accept{Name: "o/r", Repo: repo, PushNumber: after, Commit: &wire.Commit{Id: commit, Tree: tree}}
 		return []*wire.Command{{Kind: &wire.Command_Accept{Accept: accept}}}
 	}
 	requireLeft := func(refilings, waitingRepos int) {
 		require.NoError(t, h.Read(func(v *state.View) error {
-			require.Len(t, v.Refilings(), refilings)
+			require.Len(t, v.Refilings.Running(), refilings)
 			require.Len(t, v.Pending(), waitingRepos)
 			return nil
 		}))

@@ -143,7 +143,7 @@ func (c *copier) releaseStandIns(ctx context.Context, h *history, keep []string)
 	kept := setOf(keep)
 	err = h.Read(func(v *state.View) error {
 		for kind, names := range due {
-			due[kind] = slices.DeleteFunc(names, func(name string) bool { return kept.has(name) || !v.Collectable(name) })
+			due[kind] = slices.DeleteFunc(names, func(name string) bool { return kept.has(name) || !v.Objects.Collectable(name) })
 		}
 		return nil
 	})

@@ -40,7 +40,7 @@ func (j *Janitor) collectGarbage(ctx context.Context) {
 		for more && ctx.Err() == nil {
 			var listed []string
 			err := j.Read(func(v *state.View) error {
-				listed = v.Garbage(after, deletesPerCheck)
+				listed = v.Objects.Garbage(after, deletesPerCheck)
 				return nil
 			})
 			if err != nil || len(listed) == 0 {
@@ -58,7 +58,7 @@ func (j *Janitor) collectListed(ctx context.Context, listed []string) error {
 	var dead, heldAgain []string
 	if err := j.Read(func(v *state.View) error {
 		for _, name := range listed {
-			if v.Collectable(name) {
+			if v.Objects.Collectable(name) {
 				dead = append(dead, name)
 			} else {
 				heldAgain = append(heldAgain, name)
@@ -96,7 +96,7 @@ func (j *Janitor) collectStrays(ctx context.Context) {
 				flush()
 			}
 			return j.Read(func(v *state.View) error {
-				if v.Stray(name) {
+				if v.Objects.Stray(name) {
 					dead = append(dead, name)
 				}
 				return ctx.Err()

@@ -25,7 +25,7 @@ const heldAtOnce = 1000
 func (j *Janitor) scrubCheckpoints(ctx context.Context, shard *uint32, over time.Duration) error {
 	kept := func() (list []*wire.Checkpoint, err error) {
 		err = j.Read(func(v *state.View) error {
-			list = v.Checkpoints(shard)
+			list = v.Checkpoints.Of(shard)
 			return nil
 		})
 		return list, err
@@ -47,8 +47,8 @@ func (j *Janitor) scrubArchive(ctx context.Context, over time.Duration) error {
 	}
 	needed := func(o archive.Object) (is bool) {
 		_ = j.Read(func(v *state.View) error { // After a failure nothing is needed of this replica.
-			kept := v.Checkpoints(nil)
-			is = o.Cluster == v.Meta().Cluster.GetId() && v.Owns(o) && (len(kept) == 0 || o.Last >= kept[len(kept)-1].Epoch)
+			kept := v.Checkpoints.Of(nil)
+			is = o.Cluster == v.Meta().Cluster.GetId() && v.Lineage.Owns(o) && (len(kept) == 0 || o.Last >= kept[len(kept)-1].Epoch)
 			return nil
 		})
 		return is
@@ -120,7 +120,7 @@ func (s *objectScrub) eachHeld(after, through string, each func(name string) err
 	for {
 		var names []string
 		if err := s.Read(func(v *state.View) error {
-			names = v.HeldObjects(after, heldAtOnce)
+			names = v.Objects.HeldObjects(after, heldAtOnce)
 			return nil
 		}); err != nil || len(names) == 0 {
 			return err
@@ -150,7 +150,7 @@ func (s *objectScrub) check(ctx context.Context, name string) error {
 func (s *objectScrub) checkTrees(ctx context.Context, name string) error {
 	var runs map[uint32][]*wire.Run
 	if err := s.Read(func(v *state.View) error {
-		runs = v.RunsIn(name)
+		runs = v.Objects.RunsIn(name)
 		return nil
 	}); err != nil || len(runs) == 0 {
 		return err
@@ -193,8 +193,8 @@ func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
 	var salt frame.Salt
 	var held, givenUp bool
 	if err := s.Read(func(v *state.View) error {
-		salt, held = v.BundleSalt(name)
-		givenUp = v.IsOnlyKeptForRefill(name)
+		salt, held = v.Objects.BundleSalt(name)
+		givenUp = v.Objects.IsOnlyKeptForRefill(name)
 		return nil
 	}); err != nil || !held || givenUp {
 		return err
@@ -214,7 +214,7 @@ func (s *objectScrub) checkBundle(ctx context.Context, name string) error {
 			return err
 		}
 		return s.Read(func(v *state.View) error {
-			if v.Collectable(name) {
+			if v.Objects.Collectable(name) {
 				return nil
 			}
 			why.Through, awaited = v.Meta().Epoch, v.Awaits(name)

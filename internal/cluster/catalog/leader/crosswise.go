@@ -3,13 +3,13 @@ package leader
 import (
 	"slices"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // unpublished is the pushes that are still pending, as one decision goes on. Few decisions ask about it, so it is listed only then.
 type unpublished struct {
-	pending map[uint32][]*state.Pending
+	pending map[uint32][]*pushqueue.Pending
 	// chosen is those that the decision publishes so far.
 	chosen []uint64
 	seqs   map[uint64]bool
@@ -50,7 +50,7 @@ func (u *unpublished) isLeftBehind(replica *wire.ReplicaReport) bool {
 
 // wouldStrand reports whether a push is staged only on replicas that have been left behind, in some shard where another keeps up.
 // They count as in sync for a moment yet. Publishing on their word would leave each twin lacking another push, and their shard missing.
-func (s *survey) wouldStrand(push *state.Pending, rest *unpublished) bool {
+func (s *survey) wouldStrand(push *pushqueue.Pending, rest *unpublished) bool {
 	serving := s.meta.Cluster.Serving()
 	for _, sliced := range push.Shards {
 		for shard := range s.synced.Span().Relatives(sliced) {

@@ -3,7 +3,7 @@ package leader
 import (
 	"slices"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -35,7 +35,7 @@ func (n *node) followReturn(shard uint32, replica standing) {
 }
 
 // awaitsOnlyReturns reports whether a shard's other replicas have staged a push that those on returning processes are at work on.
-func (s *survey) awaitsOnlyReturns(shard uint32, push *state.Pending) bool {
+func (s *survey) awaitsOnlyReturns(shard uint32, push *pushqueue.Pending) bool {
 	var others []*wire.ReplicaReport
 	for _, n := range s.roster.placed.At(shard) {
 		if !n.isReturning && slices.Contains(s.synced.At(shard).reports, n.replicas[shard]) {

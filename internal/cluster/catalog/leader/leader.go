@@ -126,16 +126,16 @@ func (l *Leader) TakeOffice(now time.Time) {
 // Decide returns the decisions for the next entry, and whether anyone waits for them.
 func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent bool) {
 	meta := v.Meta()
-	l.roster.follow(v.Map())
-	l.nextHorizon = v.NextHorizon()
-	s := &survey{Leader: l, now: now, meta: meta, refilings: v.Refilings(), stalled: l.markBefore(now, stalledAfter).head}
+	l.roster.follow(v.Placement.Map())
+	l.nextHorizon = v.Refilings.NextHorizon()
+	s := &survey{Leader: l, now: now, meta: meta, refilings: v.Refilings.Running(), stalled: l.markBefore(now, stalledAfter).head}
 	s.findInSync()
 	batch = &wire.Batch{Publish: s.publishable(v.Pending()), RefileThrough: s.refileThrough(), Visible: s.visible(), Nodes: s.nodeChanges()}
-	if len(batch.Nodes) == 0 && (now.Sub(l.lastPlan) >= planEvery || len(v.Map().Placements) == 0) {
+	if len(batch.Nodes) == 0 && (now.Sub(l.lastPlan) >= planEvery || len(v.Placement.Map().Placements) == 0) {
 		l.lastPlan = now
 		batch.Placements, batch.ForgetNodes, batch.Splits = s.plan(v)
-		if len(v.Map().Placements) == 0 && len(batch.Placements) > 0 {
-			batch.Placements = batch.Placements[v.Dealt():]
+		if len(v.Placement.Map().Placements) == 0 && len(batch.Placements) > 0 {
+			batch.Placements = batch.Placements[v.Placement.Dealt():]
 		}
 	}
 	batch.LostPushes, batch.LostShards = s.losses(v)

@@ -32,8 +32,8 @@ func (s *survey) losses(v *state.View) (pushes []*wire.LostPush, shards []uint32
 	}
 	for _, shard := range slices.Sorted(maps.Keys(troubled)) {
 		holders := s.holdersOf(shard)
-		unreadable, unrestorable := s.agreed(v.GivenUp, holders...)
-		if unrestorable && !v.Renewal(&holders[0]).GetLost() && !slices.Contains(shards, holders[0]) {
+		unreadable, unrestorable := s.agreed(v.Damage.GivenUp, holders...)
+		if unrestorable && !v.Checkpoints.Renewal(&holders[0]).GetLost() && !slices.Contains(shards, holders[0]) {
 			shards = append(shards, holders[0])
 		}
 		pushes = append(pushes, unreadable...)

@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -24,7 +25,7 @@ const (
 
 // publishable returns the pushes to publish now, in the order of their acceptance. The
 // caller may leave any number of the last for a later entry.
-func (s *survey) publishable(pending map[uint32][]*state.Pending) []uint64 {
+func (s *survey) publishable(pending map[uint32][]*pushqueue.Pending) []uint64 {
 	if s.roster.placed.Len() == 0 {
 		return nil
 	}
@@ -33,7 +34,7 @@ func (s *survey) publishable(pending map[uint32][]*state.Pending) []uint64 {
 	s.steps.review(s.meta.Visible, pending)
 	for repo, queue := range pending {
 		for _, push := range queue {
-			if push.WaitsFor(s.refilings[repo]) {
+			if refiling.HoldsBack(s.refilings[repo], push) {
 				break
 			}
 			wait, isOver := s.review(push, s.waits[push.Push.Seq], rest)
@@ -60,7 +61,7 @@ type pushWait struct {
 }
 
 // review returns a push's wait as it is now, and whether that is over.
-func (s *survey) review(push *state.Pending, wait pushWait, rest *unpublished) (_ pushWait, isOver bool) {
+func (s *survey) review(push *pushqueue.Pending, wait pushWait, rest *unpublished) (_ pushWait, isOver bool) {
 	least, first := staged, wait.slowest
 	for step := range push.Shards {
 		i := (first + step) % len(push.Shards)
@@ -85,7 +86,7 @@ func (s *survey) review(push *state.Pending, wait pushWait, rest *unpublished) (
 	return wait, least == staged || !s.wouldStrand(push, rest)
 }
 
-func (s *survey) isWithinGrace(push *state.Pending, wait pushWait, progress staging) bool {
+func (s *survey) isWithinGrace(push *pushqueue.Pending, wait pushWait, progress staging) bool {
 	return s.now.Sub(wait.ready) < progress.grace(wait.ready.Sub(push.Since))
 }
 
@@ -112,7 +113,7 @@ func (progress staging) grace(took time.Duration) time.Duration {
 
 // progress returns the least that any shard has made with one of a push's slices. One with no
 // replica in sync is missing anyway, and holds nothing back unless it is catching up.
-func (s *survey) progress(push *state.Pending, sliced uint32) staging {
+func (s *survey) progress(push *pushqueue.Pending, sliced uint32) staging {
 	least, serving := staged, s.meta.Cluster.Serving()
 	for shard := range s.synced.Span().Relatives(sliced) {
 		replicas := s.synced.At(shard).reports
@@ -140,7 +141,7 @@ func (n *node) isUnheard() bool { return n.standing == unheard }
 
 // progressAside is progressOn for a shard in a split that searches don't ask. It gets the short grace of a twin that is
 // hindered, which usually lets it keep up. If it can't, as on cores that are full, it is the split that waits.
-func progressAside(replicas []*wire.ReplicaReport, push *state.Pending) staging {
+func progressAside(replicas []*wire.ReplicaReport, push *pushqueue.Pending) staging {
 	for _, replica := range replicas {
 		if reached := stateOf(replica, push); reached == wire.PushState_UNDER_WAY || reached == wire.PushState_FAILING {
 			return twinHindered
@@ -150,7 +151,7 @@ func progressAside(replicas []*wire.ReplicaReport, push *state.Pending) staging 
 }
 
 // progressOn returns the progress that some replicas of one shard have made with a push.
-func progressOn(replicas []*wire.ReplicaReport, push *state.Pending) staging {
+func progressOn(replicas []*wire.ReplicaReport, push *pushqueue.Pending) staging {
 	if len(replicas) == 0 {
 		return staged
 	}
@@ -170,7 +171,7 @@ func progressOn(replicas []*wire.ReplicaReport, push *state.Pending) staging {
 }
 
 // stateOf counts a replica that hasn't heard of a push as failing.
-func stateOf(replica *wire.ReplicaReport, push *state.Pending) wire.PushState {
+func stateOf(replica *wire.ReplicaReport, push *pushqueue.Pending) wire.PushState {
 	reported, listed := replica.GetPushes()[push.Push.Seq]
 	switch from := replica.GetUnderWayFrom(); {
 	case listed:

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -18,7 +18,7 @@ func TestAReportIsAWatermarkWithExceptions(t *testing.T) {
 		1: wire.PushState_UNDER_WAY, 2: wire.PushState_STAGED, 3: wire.PushState_UNDER_WAY,
 		4: wire.PushState_FAILING, 5: wire.PushState_UNDER_WAY, 6: wire.PushState_FAILING,
 	} {
-		push := &state.Pending{PushRow: &wire.PushRow{Push: &wire.Push{Seq: seq}, AcceptedEpoch: seq}}
+		push := &pushqueue.Pending{PushRow: &wire.PushRow{Push: &wire.Push{Seq: seq}, AcceptedEpoch: seq}}
 		require.Equal(t, want, stateOf(report, push), seq)
 	}
 	require.True(t, isAtWork(&wire.ReplicaReport{UnderWayFrom: 3}))
@@ -32,11 +32,11 @@ func TestTwinsThatEachLackAnotherPushAreNotBothLeftBehind(t *testing.T) {
 	s.findInSync()
 	twins := s.synced.At(0).reports
 	require.Len(t, twins, 2)
-	pending := map[uint32][]*state.Pending{}
+	pending := map[uint32][]*pushqueue.Pending{}
 	for i, twin := range twins {
 		seq := uint64(i + 1)
 		twin.Pushes = map[uint64]wire.PushState{seq: wire.PushState_FAILING}
-		pending[uint32(seq)] = []*state.Pending{{PushRow: &wire.PushRow{Push: &wire.Push{Seq: seq}}, Shards: []uint32{0}, Since: f.now}}
+		pending[uint32(seq)] = []*pushqueue.Pending{{PushRow: &wire.PushRow{Push: &wire.Push{Seq: seq}}, Shards: []uint32{0}, Since: f.now}}
 	}
 	publishAfterTheGrace := func() []uint64 {
 		require.Empty(t, s.publishable(pending))
@@ -70,13 +70,13 @@ func BenchmarkBacklog(b *testing.B) {
 			report.Pushes = map[uint64]wire.PushState{random.Uint64N(pushes): wire.PushState_UNDER_WAY}
 		}
 	}
-	pending := map[uint32][]*state.Pending{}
+	pending := map[uint32][]*pushqueue.Pending{}
 	for repo := range uint32(pushes) {
-		push := &state.Pending{PushRow: &wire.PushRow{Push: &wire.Push{Seq: uint64(repo) + 1}}, Since: f.now}
+		push := &pushqueue.Pending{PushRow: &wire.PushRow{Push: &wire.Push{Seq: uint64(repo) + 1}}, Since: f.now}
 		for range touched {
 			push.Shards = append(push.Shards, random.Uint32N(shards))
 		}
-		pending[repo] = []*state.Pending{push}
+		pending[repo] = []*pushqueue.Pending{push}
 	}
 	for b.Loop() {
 		for _, seq := range s.publishable(pending) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -26,9 +26,9 @@ func TestARefilingEndsOnceEveryTwinHasPreparedIt(t *testing.T) {
 		require.Equal(t, state.want, s.refileThrough(), state)
 	}
 
-	pending := map[uint32][]*state.Pending{}
+	pending := map[uint32][]*pushqueue.Pending{}
 	for repo := range uint32(4) {
-		pending[repo] = []*state.Pending{{PushRow: &wire.PushRow{Push: &wire.Push{Seq: 10 + uint64(repo)}}, Shards: []uint32{0}, Since: f.now}}
+		pending[repo] = []*pushqueue.Pending{{PushRow: &wire.PushRow{Push: &wire.Push{Seq: 10 + uint64(repo)}}, Shards: []uint32{0}, Since: f.now}}
 	}
 	require.Equal(t, []uint64{10, 13}, s.publishable(pending))
 }

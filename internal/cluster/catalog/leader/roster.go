@@ -226,20 +226,20 @@ func isDescribedAs(logged, reported *wire.Node) bool {
 // Status describes the cluster. Sizes are of one replica of each shard.
 func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	meta := v.Meta()
-	l.roster.follow(v.Map())
+	l.roster.follow(v.Placement.Map())
 	s := &survey{Leader: l, now: now, meta: meta}
 	status := &wire.ClusterStatus{
 		Cluster: meta.Cluster, Leader: meta.Leader, LeaderVersion: release.Version(), Head: meta.Epoch, Visible: meta.Visible,
 		SnapshotHorizon: meta.SnapshotHorizon, ObjectHorizon: meta.ObjectHorizon,
-		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Lag(now), Renewing: v.Renewing(),
+		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Search.Lag(now), Renewing: v.Checkpoints.Renewing(),
 		Refs: meta.Refs, RefFiles: meta.RefFiles,
 	}
-	status.Mirrors = v.Mirrors(now)
+	status.Mirrors = v.Search.Mirrors(now)
 	status.WithoutRoom, status.Outage = l.withoutRoom, s.isOutage()
 	status.SplitObstacle, status.ServedOnlyIn = l.splitObstacle, map[string]uint32{}
-	status.DamagedRepos, status.Damaged = v.DamagedRepos()
+	status.DamagedRepos, status.Damaged = v.Search.DamagedRepos()
 	byNode := map[string]*wire.NodeStatus{}
-	for _, n := range v.Map().Nodes {
+	for _, n := range v.Placement.Map().Nodes {
 		heard := l.roster.node(n.Name)
 		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: heard.version, Format: heard.format, ChargedUs: heard.chargedUs, BusyUs: heard.busyUs}
 		byNode[n.Name].Unreached = heard.unreached

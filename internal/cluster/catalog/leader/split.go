@@ -85,7 +85,7 @@ func (s *splitter) mostOpen() uint32 {
 // begin needs all the shard's replicas, since its halves are built beside them.
 func (s *splitter) begin(shard uint32) bool {
 	set := s.sets.At(shard)
-	if !s.view.MayBegin(shard) {
+	if !s.view.Placement.MayBegin(shard) {
 		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
 	}
 	if !set.settled {
@@ -167,8 +167,8 @@ func (s *splitter) switchOver(parent uint32) bool {
 func (s *splitter) someParentIsStuck() bool {
 	splits := s.meta.Cluster.GetSplits()
 	for parent := splits.GetRetired(); parent < splits.GetSwitched(); parent++ {
-		unreadable, unrestorable := s.agreed(s.view.GivenUp, parent)
-		if (len(unreadable) > 0 || unrestorable) && s.view.Renewal(&parent) != nil {
+		unreadable, unrestorable := s.agreed(s.view.Damage.GivenUp, parent)
+		if (len(unreadable) > 0 || unrestorable) && s.view.Checkpoints.Renewal(&parent) != nil {
 			return true
 		}
 	}
@@ -176,7 +176,7 @@ func (s *splitter) someParentIsStuck() bool {
 }
 
 func (s *splitter) mayLoseParent(half uint32) bool {
-	return s.view.IsSound(half) || s.view.MayLoseParent(half) && s.someParentIsStuck()
+	return s.view.Placement.IsSound(half) || s.view.Placement.MayLoseParent(half) && s.someParentIsStuck()
 }
 
 // retire needs the halves' replicas too. One of them has then read every push that only the parent's checkpoints have.
@@ -189,7 +189,7 @@ func (s *splitter) retire(parent uint32) bool {
 		return s.refuse(wire.SplitObstacle_AWAITS_UPGRADE)
 	case s.lacksCheckpoint(halves[0]) || s.lacksCheckpoint(halves[1]):
 		return s.refuse(wire.SplitObstacle_AWAITS_CHECKPOINT)
-	case !s.switchOver(parent) || !s.view.MayRetire(parent):
+	case !s.switchOver(parent) || !s.view.Placement.MayRetire(parent):
 		return false
 	}
 	switched := s.markOfSwitch(parent)

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 )
 
 // A push's weight is the bytes that it may add to the tables of one shard.
@@ -16,11 +16,11 @@ const (
 )
 
 // weightOf goes by the size of a push's slices if its row is of a format that has no growth.
-func weightOf(push *state.Pending) uint64 {
+func weightOf(push *pushqueue.Pending) uint64 {
 	return cmp.Or(push.Growth.GetPerShard(), push.Push.Bytes/uint64(max(1, len(push.Shards))))
 }
 
-func isLight(push *state.Pending) bool { return weightOf(push) <= lightWeight }
+func isLight(push *pushqueue.Pending) bool { return weightOf(push) <= lightWeight }
 
 // steps bounds the work that is published and not yet visible.
 //
@@ -34,12 +34,12 @@ type steps struct {
 
 // publication is a push that was chosen for the entry with an epoch.
 type publication struct {
-	push  *state.Pending
+	push  *pushqueue.Pending
 	epoch uint64
 }
 
 // review forgets the pushes that are visible, and those that were chosen and then left pending.
-func (s *steps) review(visible uint64, pending map[uint32][]*state.Pending) {
+func (s *steps) review(visible uint64, pending map[uint32][]*pushqueue.Pending) {
 	s.invisible = slices.DeleteFunc(s.invisible, func(p publication) bool {
 		queue := pending[p.push.Push.Repo]
 		isPending := len(queue) > 0 && queue[0].Push.Seq <= p.push.Push.Seq
@@ -51,16 +51,16 @@ func (s *steps) review(visible uint64, pending map[uint32][]*state.Pending) {
 	}
 }
 
-func (s *steps) sumFor(push *state.Pending) *uint64 {
+func (s *steps) sumFor(push *pushqueue.Pending) *uint64 {
 	if isLight(push) {
 		return &s.light
 	}
 	return &s.heavy
 }
 
-func (s *steps) hasRoomFor(push *state.Pending) bool { return *s.sumFor(push) < stepWeight }
+func (s *steps) hasRoomFor(push *pushqueue.Pending) bool { return *s.sumFor(push) < stepWeight }
 
-func (s *steps) add(push *state.Pending, epoch uint64) {
+func (s *steps) add(push *pushqueue.Pending, epoch uint64) {
 	s.invisible = append(s.invisible, publication{push, epoch})
 	*s.sumFor(push) += weightOf(push)
 }

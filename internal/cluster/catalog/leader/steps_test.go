@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -22,10 +22,10 @@ func surveyOfTwins(t *testing.T) *survey {
 
 func TestPushesThatHaveQueuedArePublishedAFewAtATime(t *testing.T) {
 	s := surveyOfTwins(t)
-	pending := map[uint32][]*state.Pending{}
+	pending := map[uint32][]*pushqueue.Pending{}
 	add := func(repo uint32, seq, weight uint64) {
 		row := &wire.PushRow{Push: &wire.Push{Seq: seq, Repo: repo}, Growth: &wire.TableGrowth{PerShard: weight}}
-		pending[repo] = append(pending[repo], &state.Pending{PushRow: row, Shards: []uint32{0}, Since: s.now})
+		pending[repo] = append(pending[repo], &pushqueue.Pending{PushRow: row, Shards: []uint32{0}, Since: s.now})
 	}
 	for seq := range uint64(300) {
 		add(1, 1+seq, 5<<20)
@@ -76,7 +76,7 @@ func TestANewLeaderLeavesNoUnheardReplicaBehindAtOnce(t *testing.T) {
 func TestANewLeaderHearsBothTwinsBeforeItPublishesALargePush(t *testing.T) {
 	s := surveyOfTwins(t)
 	row := &wire.PushRow{Push: &wire.Push{Seq: 1, Bytes: 100 << 20}}
-	pending := map[uint32][]*state.Pending{1: {{PushRow: row, Shards: []uint32{0}, Since: s.now}}}
+	pending := map[uint32][]*pushqueue.Pending{1: {{PushRow: row, Shards: []uint32{0}, Since: s.now}}}
 	slower := s.roster.placed.At(0)[1]
 	s.since, s.listeningSince, s.lastFed, slower.heard = s.now, s.now, s.now, time.Time{}
 	s.findInSync()

@@ -6,12 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 func downNodes(w *world) (names []string) {
-	for _, n := range read(w, (*state.View).Map).Nodes {
+	for _, n := range w.layout().Nodes {
 		if n.Down {
 			names = append(names, n.Name)
 		}

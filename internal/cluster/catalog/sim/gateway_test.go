@@ -40,7 +40,7 @@ func (w *world) holds(shard uint32, number int) bool {
 
 func (w *world) repo(name string) *wire.GetRepoResponse {
 	return read(w, func(v *state.View) *wire.GetRepoResponse {
-		resp, err := v.GetRepo(&wire.GetRepoRequest{Credentials: admin, Name: name}, w.now)
+		resp, err := v.Search.GetRepo(&wire.GetRepoRequest{Credentials: admin, Name: name}, w.now)
 		require.NoError(w.t, err)
 		return resp
 	})
@@ -123,7 +123,7 @@ func (w *world) answering(shard uint32, content, access uint64) (replicas []*rep
 // repository at a snapshot, and returns those commits and the number of missing shards.
 func (w *world) search(snapshot uint64) (commits map[string]*wire.Commit, missing int) {
 	list := read(w, func(v *state.View) *wire.ListReposResponse {
-		list, err := v.ListRepos(&wire.ListReposRequest{Snapshot: cmp.Or(snapshot, v.Meta().Visible), Limit: 100}, time.Time{})
+		list, err := v.Search.ListRepos(&wire.ListReposRequest{Snapshot: cmp.Or(snapshot, v.Meta().Visible), Limit: 100}, time.Time{})
 		require.NoError(w.t, err)
 		return list
 	})
@@ -132,7 +132,7 @@ func (w *world) search(snapshot uint64) (commits map[string]*wire.Commit, missin
 		commits[repo.Name] = repo.Indexed
 		require.Equal(w.t, w.commits[repo.Indexed.GetId()], w.tree(repo.Indexed))
 		scope := shape.Serving().List()
-		if read(w, func(v *state.View) bool { return v.Repo(repo.Id, v.Meta().Visible) != nil }) {
+		if read(w, func(v *state.View) bool { return v.Repos.At(repo.Id, v.Meta().Visible) != nil }) {
 			scope = w.scopeOf(repo.Name, list.Epoch)
 		}
 		for path, blob := range w.commits[repo.Indexed.GetId()] {
@@ -170,7 +170,7 @@ func (w *world) scopeOf(name string, snapshot uint64) []uint32 {
 	parsed, err := query.Parse("repo:" + strings.Replace(name, ":", " ref:", 1))
 	require.NoError(w.t, err)
 	return read(w, func(v *state.View) []uint32 {
-		begun, err := v.Begin(&wire.BeginRequest{Credentials: admin, Snapshot: snapshot}, parsed, w.now)
+		begun, err := v.Search.Begin(&wire.BeginRequest{Credentials: admin, Snapshot: snapshot}, parsed, w.now)
 		require.NoError(w.t, err)
 		return begun.Shards
 	})

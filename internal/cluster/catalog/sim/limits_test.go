@@ -23,7 +23,7 @@ func TestFirstPlacementLargerThanAnEntryAppearsWholeDespiteRestarts(t *testing.T
 		}
 		w.write()
 		w.restartCatalog(round%4 == 0)
-		placements = read(w, (*state.View).Map).Placements
+		placements = w.layout().Placements
 	}
 	require.Len(t, placements, shards)
 	used := map[string]bool{}

@@ -60,7 +60,7 @@ func (n *node) work() {
 	}
 	report := &wire.NodeReport{Node: &wire.Node{Name: n.name, Machine: n.name}}
 	maps.DeleteFunc(n.replicas, func(shard uint32, _ *replica) bool { return !n.meta().Cluster.Live().Has(shard) })
-	for _, p := range read(n.world, (*state.View).Map).Placements {
+	for _, p := range read(n.world, func(v *state.View) *wire.Map { return v.Placement.Map() }).Placements {
 		if slices.Contains(p.Nodes, n.name) {
 			report.Replicas = append(report.Replicas, n.advance(p.Shard))
 		} else {
@@ -179,7 +179,7 @@ func (n *node) publish(r *replica, repo uint32, ops []op, epoch uint64) {
 }
 
 func (n *node) checkpoints(shard uint32) []*wire.Checkpoint {
-	return read(n.world, func(v *state.View) []*wire.Checkpoint { return v.Checkpoints(&shard) })
+	return read(n.world, func(v *state.View) []*wire.Checkpoint { return v.Checkpoints.Of(&shard) })
 }
 
 // restore takes the older checkpoint, which needs the most of the log. A half that has none cuts the older seed.

@@ -69,7 +69,9 @@ func setDown(down bool, hosts ...*host) {
 	}
 }
 
-func (f *fleet) layout() *wire.Map { return read(f.world, (*state.View).Map) }
+func (f *fleet) layout() *wire.Map {
+	return read(f.world, func(v *state.View) *wire.Map { return v.Placement.Map() })
+}
 
 func (f *fleet) work(h *host, layout *wire.Map) {
 	report := &wire.NodeReport{Node: &wire.Node{Name: h.name, Machine: h.name}}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/tier"
 )
@@ -171,7 +172,7 @@ func (s *schedule) fault() {
 // look searches now, and at an older snapshot.
 func (s *schedule) look() {
 	s.search(0)
-	lag := read(s.world, func(v *state.View) *wire.Lag { return v.Lag(s.now) })
+	lag := read(s.world, func(v *state.View) *wire.Lag { return v.Search.Lag(s.now) })
 	for _, name := range s.names {
 		repo := s.repo(name).Repo
 		require.GreaterOrEqual(s.t, repo.GetIndexed().GetNumber(), s.shown[incarnationOf(repo)], "a watermark went back")
@@ -197,7 +198,7 @@ func (s *schedule) timeOf(epoch uint64) time.Time {
 // accepted returns the result that acknowledged a repository's push of this number, if there is one.
 func (s *schedule) accepted(repo *wire.Repo, number uint64) *wire.Result {
 	for _, cmd := range s.sent {
-		if r := s.results[string(cmd.Id)]; r.GetRepo() == repo.GetId() && r.GetPushNumber() == number && !state.IsRefMadeAfter(repo, r.Epoch) {
+		if r := s.results[string(cmd.Id)]; r.GetRepo() == repo.GetId() && r.GetPushNumber() == number && !repos.IsRefMadeAfter(repo, r.Epoch) {
 			return r
 		}
 	}
@@ -217,7 +218,7 @@ func (s *schedule) finish() {
 		require.Nil(s.t, s.accepted(s.repo(name).Repo, commit.GetNumber()+1), "an acknowledged push to %s was lost", name)
 		s.send(deleteRepo(name))
 	}
-	for _, p := range read(s.world, (*state.View).Map).Placements {
+	for _, p := range read(s.world, func(v *state.View) *wire.Map { return v.Placement.Map() }).Placements {
 		require.Len(s.t, slices.Compact(slices.Sorted(slices.Values(p.Nodes))), len(p.Nodes), "two replicas share a machine")
 		require.GreaterOrEqual(s.t, len(p.Nodes), int(s.meta().Cluster.Replicas))
 	}

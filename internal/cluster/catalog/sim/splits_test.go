@@ -150,7 +150,7 @@ func TestShardsSplitWhileEveryOneServes(t *testing.T) {
 		w.requireWhole()
 		require.EqualValues(t, w.meta().Cluster.Serving().Len(), w.status().Replicated)
 	}
-	require.Len(t, read(w, (*state.View).Map).Placements, 11)
+	require.Len(t, w.layout().Placements, 11)
 	w.age()
 	for _, part := range parents {
 		require.NotContains(t, w.objects, part)

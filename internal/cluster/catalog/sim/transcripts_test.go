@@ -91,7 +91,7 @@ func TestSmallPushWaitsForItsRepositorysLargeOneAndOthersDoNot(t *testing.T) {
 	w.settle(240)
 	commits, missing := w.search(0)
 	require.Equal(t, []any{first, other, 0}, []any{commits["o/mono"].Id, commits["o/other"].Id, missing})
-	lag := read(w, func(v *state.View) *wire.Lag { return v.Lag(w.now) })
+	lag := read(w, func(v *state.View) *wire.Lag { return v.Search.Lag(w.now) })
 	require.Equal(t, []any{uint32(1), "o/mono", 120.0}, []any{lag.Repos, lag.Behind[0].Repo, lag.Behind[0].Seconds})
 
 	w.nodes[0].stuck = nil
@@ -236,7 +236,7 @@ func loads(w *world) (counts []int) {
 	}
 	for _, n := range w.nodes {
 		counts = append(counts, 0)
-		for _, p := range read(w, (*state.View).Map).Placements {
+		for _, p := range w.layout().Placements {
 			if slices.Contains(p.Nodes, n.name) {
 				counts[len(counts)-1]++
 			}
@@ -255,7 +255,7 @@ func TestReplicasFollowMachinesThatComeAndGo(t *testing.T) {
 
 	w.nodes[0].paused = true
 	require.Equal(t, []int{0, 3, 3}, loads(w))
-	require.Len(t, read(w, (*state.View).Map).Nodes, 2, "the lost machine is forgotten")
+	require.Len(t, w.layout().Nodes, 2, "the lost machine is forgotten")
 
 	w.nodes[0].paused = false
 	require.Empty(t, w.run(&wire.Command{Kind: &wire.Command_Drain{Drain: &wire.Drain{Machine: "n1", Draining: true}}}))

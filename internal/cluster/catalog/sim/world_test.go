@@ -208,7 +208,7 @@ func (w *world) get(name string) any {
 
 func (w *world) collect() {
 	for _, name := range slices.Sorted(maps.Keys(w.objects)) {
-		if read(w, func(v *state.View) bool { return v.Collectable(name) }) {
+		if read(w, func(v *state.View) bool { return v.Objects.Collectable(name) }) {
 			delete(w.objects, name)
 		}
 	}
@@ -220,4 +220,8 @@ func deleteRepo(name string) *wire.Command {
 
 func setReaders(name string, principals ...string) *wire.Command {
 	return &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: name, Create: true, Readers: &wire.Readers{Principals: principals}}}}
+}
+
+func (w *world) layout() *wire.Map {
+	return read(w, func(v *state.View) *wire.Map { return v.Placement.Map() })
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
@@ -17,7 +20,7 @@ import (
 
 func (h *history) repo(name string) (repo *wire.Repo) {
 	require.NoError(h.t, h.Read(func(v *View) error {
-		repo = v.repoNamed(name)
+		repo = v.Repos.Named(name)
 		return nil
 	}))
 	return repo
@@ -39,7 +42,7 @@ func (h *history) begin(user, text string, snapshot uint64) (resp *wire.BeginRes
 	q, err := query.Parse(text)
 	require.NoError(h.t, err)
 	require.NoError(h.t, h.Read(func(v *View) (err error) {
-		resp, err = v.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: user}, Query: text, Snapshot: snapshot}, q, dawn)
+		resp, err = v.Search.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: user}, Query: text, Snapshot: snapshot}, q, dawn)
 		return err
 	}))
 	return resp
@@ -92,9 +95,9 @@ func TestEachNewReaderWaitsForThePushesBeforeTheirGrant(t *testing.T) {
 
 	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
 	require.NoError(t, h.Read(func(v *View) error {
-		require.True(t, v.holdsOnly(in(tableEmbargo), in(tableEmbargo).end()))
-		require.True(t, v.holdsOnly(in(tableList), in(tableList).end()))
-		require.Empty(t, v.embargoes.ended)
+		require.True(t, v.rows.HoldsOnly(rows.In(rows.TableEmbargo), rows.In(rows.TableEmbargo).End()))
+		require.True(t, v.rows.HoldsOnly(rows.In(rows.TableList), rows.In(rows.TableList).End()))
+		require.Empty(t, slices.Collect(v.embargoes.UnendedAt(0)))
 		return nil
 	}))
 }
@@ -194,7 +197,7 @@ func TestAnOwnersScopeComesFromReadableRepositoriesAlone(t *testing.T) {
 	h := openAt(t, t.TempDir())
 	// These are of format 1, so they are listed by audience only by the next entry.
 	old := &wire.Batch{Format: 1, Visible: 1, Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}}
-	for i := range convertedPerEntry + 1 {
+	for i := range fold.ConvertedPerEntry + 1 {
 		old.Commands = append(old.Commands, setReaders(fmt.Sprint("o/", i), "user:staff"))
 	}
 	old.Commands = append(old.Commands, setReaders("o/r", "user:guest"))
@@ -242,7 +245,7 @@ func TestARepositoryOpenedSinceIsEmptyAtASnapshotThatLacksItAndHiddenAtOneThatHa
 
 	at := func(snapshot uint64) (repo *wire.Repo) {
 		require.NoError(t, h.Read(func(v *View) error {
-			found, err := v.GetRepo(&wire.GetRepoRequest{Credentials: &wire.Credentials{}, Name: "o/r", Snapshot: snapshot}, dawn)
+			found, err := v.Search.GetRepo(&wire.GetRepoRequest{Credentials: &wire.Credentials{}, Name: "o/r", Snapshot: snapshot}, dawn)
 			repo = found.GetRepo()
 			return err
 		}))
@@ -305,8 +308,8 @@ func TestAnEmbargoGoesByTheTeamsOfItsBeginning(t *testing.T) {
 
 	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
 	h.view(func(v *View) {
-		require.True(t, v.holdsOnly(in(tableHistory), in(tableHistory).end()))
-		require.True(t, v.holdsOnly(in(tableMembership), in(tableMembership).end(), membershipKey("bob", "t")))
+		require.True(t, v.rows.HoldsOnly(rows.In(rows.TableHistory), rows.In(rows.TableHistory).End()))
+		require.True(t, v.rows.HoldsOnly(rows.In(rows.TableMembership), rows.In(rows.TableMembership).End(), rows.In(rows.TableMembership).Text("bob").Text("t")))
 	})
 }
 
@@ -359,14 +362,14 @@ func TestOldReaderListsAreDroppedOverManyEntries(t *testing.T) {
 	h.write(&wire.Batch{}, create...)
 	h.write(&wire.Batch{}, narrow...)
 
-	rows := h.rowsIn(tableListsOf)
-	require.Equal(t, repos*readers+1, rows)
+	listed := h.rowsIn(rows.TableListsOf)
+	require.Equal(t, repos*readers+1, listed)
 	for range 2 * repos {
 		h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
-		left := h.rowsIn(tableListsOf)
-		require.LessOrEqual(t, rows-left, 2*readers, "rows that one entry deleted")
-		rows = left
+		left := h.rowsIn(rows.TableListsOf)
+		require.LessOrEqual(t, listed-left, 2*readers, "rows that one entry deleted")
+		listed = left
 	}
-	require.Equal(t, 1, rows)
-	require.Equal(t, repos, h.rowsIn(tableFreeList))
+	require.Equal(t, 1, listed)
+	require.Equal(t, repos, h.rowsIn(rows.TableFreeList))
 }

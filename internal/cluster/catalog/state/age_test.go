@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -40,7 +41,7 @@ func BenchmarkLatePage(b *testing.B) {
 			require.NoError(b, err)
 			for b.Loop() {
 				require.NoError(b, h.Read(func(v *View) error {
-					resp, err := v.Begin(&wire.BeginRequest{Query: text, Snapshot: snapshot}, q, dawn.Add(time.Minute))
+					resp, err := v.Search.Begin(&wire.BeginRequest{Query: text, Snapshot: snapshot}, q, dawn.Add(time.Minute))
 					require.Equal(b, behind, resp.GetLag().GetRepos())
 					return err
 				}))
@@ -64,7 +65,7 @@ func BenchmarkManyTeams(b *testing.B) {
 		b.ReportMetric(float64(time.Since(began).Microseconds())/1000, "µs/begin")
 		size := 0
 		require.NoError(b, h.Read(func(v *View) error {
-			for k, value := range v.between(nil, nil) {
+			for k, value := range v.rows.Between(nil, nil) {
 				size += len(k) + len(value)
 			}
 			return nil
@@ -144,7 +145,7 @@ func TestLagTellsWhichPushesANewerSnapshotHas(t *testing.T) {
 	h.push("o/pending", "c1", 0)
 	require.NoError(t, h.Read(func(v *View) error {
 		lagAt := func(epoch uint64) *wire.Lag {
-			return v.newScope(caller{}, epoch, v.meta.Visible).lag(dawn.Add(time.Minute))
+			return h.lagAt(v, nil, epoch, dawn.Add(time.Minute))
 		}
 		earlier, newest := lagAt(snapshot), lagAt(v.meta.Visible)
 		require.Equal(t, []uint32{2, 1, 1, 0}, []uint32{earlier.Repos, earlier.Newer, newest.Repos, newest.Newer})
@@ -157,7 +158,7 @@ func TestLagTellsWhichPushesANewerSnapshotHas(t *testing.T) {
 
 func TestLagListsTheFurthestBehindOnceEach(t *testing.T) {
 	h := newHistory(t)
-	names := people(0, 5*maxBehind)
+	names := people(0, 5*fold.MaxBehind)
 	for _, name := range names {
 		h.write(&wire.Batch{}, setPublic("o/"+name))
 	}
@@ -169,9 +170,9 @@ func TestLagListsTheFurthestBehindOnceEach(t *testing.T) {
 		h.push("o/"+name, "pending", 0)
 	}
 	require.NoError(t, h.Read(func(v *View) error {
-		lag := v.newScope(caller{}, snapshot, v.meta.Visible).lag(dawn.Add(time.Minute))
+		lag := h.lagAt(v, nil, snapshot, dawn.Add(time.Minute))
 		require.EqualValues(t, len(names), lag.Repos)
-		require.Len(t, lag.Behind, maxBehind)
+		require.Len(t, lag.Behind, fold.MaxBehind)
 		for i, behind := range lag.Behind {
 			require.Equal(t, "o/"+names[i], behind.Repo, "of equal ages, the oldest repositories come first")
 		}
@@ -190,12 +191,12 @@ func TestATeamOfFormat1KeepsItsMembers(t *testing.T) {
 		Name: "t", Add: []string{"joins", "stays"}, Remove: []string{"leaves", "never"},
 	}}})
 	require.NoError(t, h.Read(func(v *View) error {
-		require.Equal(t, []any{[]string{"joins", "stays"}, uint32(2)}, []any{v.Team("t").Members, v.Team("t").Size})
+		require.Equal(t, []any{[]string{"joins", "stays"}, uint32(2)}, []any{v.Identity.Team("t").Members, v.Identity.Team("t").Size})
 		for user, want := range map[string][2][]string{
 			"stays": {{"team:t"}, {"team:t"}}, "leaves": {{"team:other", "team:t"}, {"team:other"}}, "joins": {nil, {"team:t"}},
 		} {
-			before, _ := v.teams(user, 1)
-			after, _ := v.teams(user, 2)
+			before, _ := v.Identity.TeamsOf(user, 1)
+			after, _ := v.Identity.TeamsOf(user, 2)
 			require.Equal(t, want, [2][]string{before, after}, user)
 		}
 		return nil

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/knownbug"
 )
@@ -39,7 +41,7 @@ func TestAWrongClockDeletesNoLiveToken(t *testing.T) {
 			for hour := range 28 {
 				h.writeAt(dawn.Add(time.Duration(hour)*time.Hour), time.Hour)
 			}
-			require.Zero(t, h.rowsIn(tableToken))
+			require.Zero(t, h.rowsIn(rows.TableToken))
 		})
 	}
 }
@@ -71,7 +73,7 @@ func TestAnOutageDelaysNoLaterTokensDeletion(t *testing.T) {
 	for hour := range 28 {
 		h.writeAt(back.Add(time.Duration(hour)*time.Hour), time.Hour)
 	}
-	require.Zero(t, h.rowsIn(tableToken))
+	require.Zero(t, h.rowsIn(rows.TableToken))
 }
 
 func TestLagOutlivesARestartWhateverTheLeadersClockSaid(t *testing.T) {
@@ -79,7 +81,7 @@ func TestLagOutlivesARestartWhateverTheLeadersClockSaid(t *testing.T) {
 	for name, c := range map[string]struct{ ahead, logged, atLeast time.Duration }{
 		"a little ahead":                   {85 * time.Second, waited, waited},
 		"far ahead":                        {time.Hour, waited, waited},
-		"far ahead, and no entry followed": {time.Hour, 0, lagThreshold},
+		"far ahead, and no entry followed": {time.Hour, 0, fold.LagThreshold},
 		"right, and no entry followed":     {0, 0, waited},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -109,7 +111,7 @@ func TestATokenGets401OnlyIfTheGatewaysClockAgreesThatItHasExpired(t *testing.T)
 		require.True(t, api.HasCode(err, code), "%v at %v", err, atGateway)
 	}
 	h.view(func(v *View) {
-		owners := v.Identify(&wire.IdentifyRequest{TokenHashes: [][]byte{[]byte("hash"), []byte("made up")}}, expiry).Owners
+		owners := v.Identity.Identify(&wire.IdentifyRequest{TokenHashes: [][]byte{[]byte("hash"), []byte("made up")}}, expiry).Owners
 		require.Equal(t, []bool{false, true, false}, []bool{owners[0].Live, owners[0].Unsure, owners[1].Unsure})
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/knownbug"
@@ -98,30 +99,30 @@ func TestNoPushIsPassedOverBeforeItsBundlesAreKept(t *testing.T) {
 	first, second := h.pushBundle("o/r", &wire.Commit{Id: "c1"}), h.pushBundle("o/r", &wire.Commit{Id: "c2"})
 	h.write(&wire.Batch{Publish: []uint64{first.Seq, second.Seq}, LostPushes: []*wire.LostPush{first}})
 	h.view(func(v *View) {
-		require.True(t, v.GivenUp(first))
-		require.False(t, v.GivenUp(second))
+		require.True(t, v.Damage.GivenUp(first))
+		require.False(t, v.Damage.GivenUp(second))
 	})
 	h.write(&wire.Batch{LostPushes: []*wire.LostPush{second}})
 	h.view(func(v *View) {
-		require.True(t, v.GivenUp(second))
-		require.Len(t, v.keptBundles(1), 2)
-		require.EqualValues(t, 7, v.keptBundles(1)[0].Salt)
+		require.True(t, v.Damage.GivenUp(second))
+		require.Len(t, v.Damage.KeptBundles(1), 2)
+		require.EqualValues(t, 7, v.Damage.KeptBundles(1)[0].Salt)
 	})
 
 	h.publish(h.pushBundle("o/r", &wire.Commit{Id: "c2", RefillOf: 2}).Seq)
 	refilled := h.Meta().Epoch
 	h.forgetThePast()
 	h.view(func(v *View) {
-		require.True(t, v.GivenUp(second), "a replica may replay the log")
-		require.True(t, v.isKeptForRefill(first.Bundles[0]))
-		require.Equal(t, refilled, v.Renewal(new(uint32(0))).GetUnstored())
+		require.True(t, v.Damage.GivenUp(second), "a replica may replay the log")
+		require.True(t, v.Objects.IsKeptForRefill(first.Bundles[0]))
+		require.Equal(t, refilled, v.Checkpoints.Renewal(new(uint32(0))).GetUnstored())
 	})
 	h.passFloor()
 	h.passFloor()
 	h.forgetThePast()
 	h.view(func(v *View) {
-		require.Empty(t, v.keptBundles(1))
-		require.False(t, v.isKeptForRefill(first.Bundles[0]))
+		require.Empty(t, v.Damage.KeptBundles(1))
+		require.False(t, v.Objects.IsKeptForRefill(first.Bundles[0]))
 	})
 }
 
@@ -145,7 +146,7 @@ func TestABundleIsKeptForEveryDamagedRepositoryWhicheverItCameWith(t *testing.T)
 	h.write(&wire.Batch{Publish: []uint64{first.Seq, second.Seq}})
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: "o/upstream"}}})
 	h.write(&wire.Batch{LostPushes: []*wire.LostPush{first}})
-	h.view(func(v *View) { require.False(t, v.GivenUp(second), "its bundle isn't kept yet") })
+	h.view(func(v *View) { require.False(t, v.Damage.GivenUp(second), "its bundle isn't kept yet") })
 	h.write(&wire.Batch{LostPushes: []*wire.LostPush{second}})
 
 	// The fork's loss shows only after its upstream's damage is forgotten.
@@ -156,8 +157,8 @@ func TestABundleIsKeptForEveryDamagedRepositoryWhicheverItCameWith(t *testing.T)
 	}
 	var offered []string
 	h.view(func(v *View) {
-		for _, ref := range v.keptBundles(fork.Repo) {
-			require.True(t, v.held(ref.Object))
+		for _, ref := range v.Damage.KeptBundles(fork.Repo) {
+			require.True(t, v.Objects.IsHeld(ref.Object))
 			offered = append(offered, ref.Object)
 		}
 	})
@@ -169,7 +170,7 @@ func TestABundleIsKeptForEveryDamagedRepositoryWhicheverItCameWith(t *testing.T)
 		h.passFloor()
 	}
 	for _, bundle := range offered {
-		h.view(func(v *View) { require.False(t, v.held(bundle)) })
+		h.view(func(v *View) { require.False(t, v.Objects.IsHeld(bundle)) })
 	}
 }
 
@@ -180,7 +181,7 @@ func replaceKept(lost *wire.LostPush, rest *wire.BundleRef, quietAt uint64) *wir
 func TestAKeptBundleIsReplacedOnlyOnceAllDamageIsKnown(t *testing.T) {
 	h := newHistory(t)
 	quietSince := func(earlier uint64) (epoch uint64) {
-		h.view(func(v *View) { epoch = v.DamageQuietSince(earlier) })
+		h.view(func(v *View) { epoch = v.Damage.DamageQuietSince(earlier) })
 		return epoch
 	}
 	h.write(&wire.Batch{}, setPublic("o/upstream"), setPublic("o/fork"))
@@ -204,11 +205,11 @@ func TestAKeptBundleIsReplacedOnlyOnceAllDamageIsKnown(t *testing.T) {
 	require.Empty(t, h.refusal(replaceKept(fork, nil, quiet)))
 	h.passFloor()
 	h.view(func(v *View) {
-		kept := v.keptBundles(fork.Repo)
+		kept := v.Damage.KeptBundles(fork.Repo)
 		require.Len(t, kept, 1)
 		require.Equal(t, rest.String(), kept[0].String())
-		require.True(t, v.held(rest.Object))
-		require.False(t, v.held(upstream.Bundles[0]) || v.held(fork.Bundles[0]))
+		require.True(t, v.Objects.IsHeld(rest.Object))
+		require.False(t, v.Objects.IsHeld(upstream.Bundles[0]) || v.Objects.IsHeld(fork.Bundles[0]))
 	})
 }
 
@@ -235,7 +236,7 @@ func TestAShardIsHealingUntilTheHorizonPassesTheEndOfItsDamage(t *testing.T) {
 // commitKeeping commits an empty checkpoint that keeps some earlier files.
 func (h *history) commitKeeping(shard uint32, ids ...string) {
 	next := &wire.Checkpoint{Id: h.newObject("id"), Epoch: h.Meta().Epoch}
-	h.view(func(v *View) { next.Parent = v.Checkpoints(&shard)[0].Id })
+	h.view(func(v *View) { next.Parent = v.Checkpoints.Of(&shard)[0].Id })
 	commit := &wire.CommitCheckpoint{Shard: &shard, Checkpoint: next, Keep: ids}
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: commit}})
 }
@@ -252,12 +253,12 @@ func TestAnEarlierCheckpointsFileIsHeldForAsLongAsEachNewOneAsks(t *testing.T) {
 	}
 	h.view(func(v *View) {
 		require.Len(t, v.GetCheckpoints(&wire.GetCheckpointsRequest{Shard: shard}).KeptFiles, 1)
-		require.True(t, v.IsOnlyKeptForRefill(lost.Parts[1]))
-		require.False(t, v.held(other.ID()))
+		require.True(t, v.Objects.IsOnlyKeptForRefill(lost.Parts[1]))
+		require.False(t, v.Objects.IsHeld(other.ID()))
 	})
 	h.commit(shard)
 	h.passHorizons()
-	h.view(func(v *View) { require.Subset(t, v.Garbage("", 10), lost.Parts) })
+	h.view(func(v *View) { require.Subset(t, v.Objects.Garbage("", 10), lost.Parts) })
 }
 
 func TestABundleStaysKeptIfItsRepositoryIsDamagedAgainJustAfterHealing(t *testing.T) {
@@ -272,7 +273,7 @@ func TestABundleStaysKeptIfItsRepositoryIsDamagedAgainJustAfterHealing(t *testin
 	for range 3 {
 		h.passFloor()
 	}
-	h.view(func(v *View) { require.True(t, v.isKeptForRefill(lost.Bundles[0])) })
+	h.view(func(v *View) { require.True(t, v.Objects.IsKeptForRefill(lost.Bundles[0])) })
 }
 
 func TestACursorEndsOnlyIfARepositoryThatRankedItMayHaveChanged(t *testing.T) {
@@ -292,7 +293,7 @@ func testCursorAfterLosses(t *testing.T, heals, losesALaterPush bool) {
 		require.NoError(t, err)
 		h.view(func(v *View) {
 			req := &wire.BeginRequest{Credentials: &wire.Credentials{User: user}, Query: text, Snapshot: first.View.ContentEpoch, RankedAt: first.Head}
-			_, err = v.Begin(req, parsed, dawn)
+			_, err = v.Search.Begin(req, parsed, dawn)
 		})
 		return err
 	}
@@ -309,11 +310,11 @@ func testCursorAfterLosses(t *testing.T, heals, losesALaterPush bool) {
 	if losesALaterPush {
 		lost = h.pushBundle("o/r", &wire.Commit{Id: "c3"})
 	}
-	h.view(func(v *View) { require.False(t, v.GivenUp(&wire.LostPush{Seq: lost.Seq, Repo: lost.Repo})) })
+	h.view(func(v *View) { require.False(t, v.Damage.GivenUp(&wire.LostPush{Seq: lost.Seq, Repo: lost.Repo})) })
 	h.write(&wire.Batch{LostPushes: []*wire.LostPush{lost}})
 	h.view(func(v *View) {
-		require.True(t, v.GivenUp(lost))
-		require.Equal(t, !heals || losesALaterPush, v.needsFullPush(lost.Repo))
+		require.True(t, v.Damage.GivenUp(lost))
+		require.Equal(t, !heals || losesALaterPush, v.Damage.NeedsFullPush(lost.Repo))
 	})
 	require.True(t, api.HasCode(nextPage("u", "word"), api.CodeSnapshotExpired))
 	require.NoError(t, nextPage("u", "word -repo:o/r"))
@@ -332,7 +333,7 @@ func TestACursorOutlastsALossOfWhatRankedIt(t *testing.T) {
 	parsed, err := query.Parse("word")
 	require.NoError(t, err)
 	h.view(func(v *View) {
-		_, err = v.Begin(&wire.BeginRequest{Query: "word", Snapshot: first.View.ContentEpoch, RankedAt: first.Head}, parsed, dawn)
+		_, err = v.Search.Begin(&wire.BeginRequest{Query: "word", Snapshot: first.View.ContentEpoch, RankedAt: first.Head}, parsed, dawn)
 	})
 	require.True(t, err == nil || api.HasCode(err, api.CodeSnapshotExpired), "%v", err)
 	t.Run("and goes on", func(t *testing.T) {
@@ -348,7 +349,7 @@ func TestShardsThatMayHaveReadALostBundleAreAskedForCheckpoints(t *testing.T) {
 	for _, batch := range []*wire.Batch{{LostPushes: []*wire.LostPush{lost}}, {Publish: []uint64{lost.Seq}}} {
 		h.write(batch)
 		require.True(t, h.lastUpdate().Unstored)
-		h.view(func(v *View) { require.Equal(t, v.meta.Epoch, v.Renewal(new(uint32(0))).GetUnstored()) })
+		h.view(func(v *View) { require.Equal(t, v.meta.Epoch, v.Checkpoints.Renewal(new(uint32(0))).GetUnstored()) })
 	}
 }
 
@@ -369,7 +370,7 @@ func TestARefillIsNoRivalToAClientsPush(t *testing.T) {
 	accept(&wire.Commit{Id: "c2"}, false)
 	last := h.repo("o/r").Acknowledged
 	require.Equal(t, "c2", last.Id)
-	require.False(t, followsLast(&wire.Accept{PushNumber: 1}, last))
+	require.False(t, repos.FollowsLast(&wire.Accept{PushNumber: 1}, last))
 }
 
 func TestAPushOfADeletedRepositoryCanBeGivenUp(t *testing.T) {
@@ -381,8 +382,8 @@ func TestAPushOfADeletedRepositoryCanBeGivenUp(t *testing.T) {
 	h.write(&wire.Batch{LostPushes: lost})
 	h.view(func(v *View) {
 		require.Equal(t, []uint64{first, second}, v.GetCheckpoints(&wire.GetCheckpointsRequest{Unreadable: lost}).GivenUp)
-		require.NotZero(t, v.damageRow(1).HealedEpoch)
-		count, _ := v.DamagedRepos()
+		require.NotZero(t, v.Damage.Row(1).HealedEpoch)
+		count, _ := v.Search.DamagedRepos()
 		require.Zero(t, count)
 	})
 }
@@ -394,7 +395,7 @@ func TestRenewalLastsUntilNoKeptCheckpointHasTheBadFile(t *testing.T) {
 		c := &wire.Checkpoint{Id: fmt.Sprint(h.Meta().Epoch), Parent: parent, Epoch: h.Meta().Epoch, Files: []*wire.CheckpointFile{{Parts: []string{part}}}}
 		parent = c.Id
 		h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_CommitCheckpoint{CommitCheckpoint: &wire.CommitCheckpoint{Shard: &shard, Checkpoint: c}}})
-		h.view(func(v *View) { renewal = v.Renewal(&shard) })
+		h.view(func(v *View) { renewal = v.Checkpoints.Renewal(&shard) })
 		return renewal
 	}
 	commit("bad")

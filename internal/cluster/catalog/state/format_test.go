@@ -15,6 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -57,7 +60,7 @@ func (h *history) replay(payload []byte) {
 	require.NoError(h.t, err)
 	for _, result := range results {
 		// The fixture of format 4 holds one refusal, since a 404 writes a row. That of format 6 adds a ReplaceKept that comes too soon.
-		isExpected := result.Refusal.GetCode() == api.CodeNotFound || result.Refusal.GetMessage() == errStale("sifting of a bundle").Message
+		isExpected := result.Refusal.GetCode() == api.CodeNotFound || result.Refusal.GetMessage() == fold.ErrStale("sifting of a bundle").Message
 		if h.Meta().Format < 4 || !isExpected {
 			require.Nil(h.t, result.Refusal)
 		}
@@ -96,10 +99,10 @@ func TestStoredFormatsOpen(t *testing.T) {
 			require.False(t, h.canRead("ada", "acme/gone"))
 			require.NoError(t, h.Read(func(v *View) error {
 				placed := &wire.Placement{} // Only this shard is placed, so the map shows none.
-				v.get(in(tablePlacement).id(0), placed)
-				require.Equal(t, []any{true, []string{"n1"}, "s1"}, []any{v.Map().Nodes[0].Draining, placed.Nodes, v.Checkpoints(new(uint32(0)))[0].Id})
-				require.False(t, v.Collectable("example.tree.2.bbbbbbbbbbbbbbbb"))
-				require.True(t, v.Collectable("example.tree.2.zzzzzzzzzzzzzzzz"))
+				v.rows.Get(rows.In(rows.TablePlacement).ID(0), placed)
+				require.Equal(t, []any{true, []string{"n1"}, "s1"}, []any{v.Placement.Map().Nodes[0].Draining, placed.Nodes, v.Checkpoints.Of(new(uint32(0)))[0].Id})
+				require.False(t, v.Objects.Collectable("example.tree.2.bbbbbbbbbbbbbbbb"))
+				require.True(t, v.Objects.Collectable("example.tree.2.zzzzzzzzzzzzzzzz"))
 				return nil
 			}))
 		})
@@ -114,10 +117,10 @@ func TestStoredFormat2Opens(t *testing.T) {
 		require.Empty(t, h.begin("flo", "repo:"+app, 0).Named[0].Commit, "a new reader waits for the pending push")
 		require.Equal(t, []string{"new/lost"}, h.begin("anyone", "word", 0).Damaged)
 		_, err := h.search(&wire.Credentials{TokenHash: []byte("pusher")}, "word", dawn)
-		require.Equal(t, ErrPushOnly(), err)
+		require.Equal(t, identity.ErrPushOnly(), err)
 		h.view(func(v *View) {
 			shard := uint32(2)
-			require.Equal(t, v.Checkpoints(&shard)[0].Files[0].Parts, v.Renewal(&shard).BadFiles)
+			require.Equal(t, v.Checkpoints.Of(&shard)[0].Files[0].Parts, v.Checkpoints.Renewal(&shard).BadFiles)
 		})
 	})
 }
@@ -145,13 +148,13 @@ func TestStoredFormat4Opens(t *testing.T) {
 // dump returns all rows. It lists each chore apart, since it doesn't matter how one entry's chores are packed into rows.
 func (h *history) dump() (lines []string) {
 	h.view(func(v *View) {
-		for k, value := range v.between(nil, nil) {
-			if !slices.Contains(choreTables, k[0]) {
+		for k, value := range v.rows.Between(nil, nil) {
+			if !slices.Contains(rows.ChoreTables, k[0]) {
 				lines = append(lines, fmt.Sprintf("%q %x", k, value))
 				continue
 			}
-			for chore := range v.choresIn(value) {
-				lines = append(lines, fmt.Sprintf("%q %q", k[:1+stampLen], chore))
+			for chore := range v.rows.ChoresIn(value) {
+				lines = append(lines, fmt.Sprintf("%q %q", k[:1+rows.StampLen], chore))
 			}
 		}
 	})

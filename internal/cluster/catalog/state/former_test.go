@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -13,7 +14,7 @@ func TestFormerNamesAreListedInPages(t *testing.T) {
 	h := newHistory(t)
 	var commands []*wire.Command
 	var want []string
-	for i := range maxListed + 1 {
+	for i := range fold.MaxListed + 1 {
 		name := fmt.Sprintf("o/r%04d", i)
 		want = append(want, name)
 		commands = append(commands,
@@ -24,8 +25,8 @@ func TestFormerNamesAreListedInPages(t *testing.T) {
 	h.forgetThePast()
 	var got []string
 	h.view(func(v *View) {
-		first := v.ListFormerNames(&wire.ListFormerNamesRequest{})
-		second := v.ListFormerNames(&wire.ListFormerNamesRequest{After: first.Last})
+		first := v.Repos.ListFormerNames(&wire.ListFormerNamesRequest{})
+		second := v.Repos.ListFormerNames(&wire.ListFormerNamesRequest{After: first.Last})
 		require.Empty(t, second.Last)
 		for _, former := range append(first.Names, second.Names...) {
 			got = append(got, former.Name)

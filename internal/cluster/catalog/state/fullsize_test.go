@@ -23,9 +23,9 @@ import (
 )
 
 var (
-	repos   = flag.Uint("repos", 1_000_000, "repositories of BenchmarkFullSize, a multiple of 40")
-	keepIn  = flag.String("keep", "", "folder that keeps BenchmarkFullSize's database between runs")
-	peakFor = flag.Duration("peak", time.Minute, "how long BenchmarkFullSize plays peak traffic")
+	repoCount = flag.Uint("repos", 1_000_000, "repositories of BenchmarkFullSize, a multiple of 40")
+	keepIn    = flag.String("keep", "", "folder that keeps BenchmarkFullSize's database between runs")
+	peakFor   = flag.Duration("peak", time.Minute, "how long BenchmarkFullSize plays peak traffic")
 )
 
 // BenchmarkFullSize measures one catalog of a large code host: see docs/performance/catalog.md.
@@ -34,7 +34,7 @@ func BenchmarkFullSize(b *testing.B) {
 	if root == "" {
 		root = b.TempDir()
 	}
-	h := &host{Population: state.Population(*repos), root: root}
+	h := &host{Population: state.Population(*repoCount), root: root}
 	h.build(b)
 	b.Run("restart", h.restart)
 	b.Run("peak", h.peak)

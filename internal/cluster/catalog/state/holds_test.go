@@ -9,6 +9,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -33,9 +34,9 @@ func TestATreeObjectIsHeldForAsLongAsACommitNamesIt(t *testing.T) {
 				format = Format
 			}
 			var repo *wire.Repo
-			var pending []*Pending
+			var pending []*pushqueue.Pending
 			read := func(v *View) {
-				repo = v.repoNamed("o/r")
+				repo = v.Repos.Named("o/r")
 				pending = v.Pending()[repo.GetId()]
 			}
 			h.view(read)

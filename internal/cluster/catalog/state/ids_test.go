@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -35,7 +36,7 @@ func TestAnOwnersIDIsReusedOnceNoSnapshotCanMeetIt(t *testing.T) {
 	h := newHistory(t)
 	idOf := func(owner string) (id uint32) {
 		h.write(&wire.Batch{}, setPublic(owner+"/r"))
-		h.view(func(v *View) { id = v.ownerID(owner) })
+		h.view(func(v *View) { id = v.Repos.OwnerID(owner) })
 		return id
 	}
 	first := idOf("first")
@@ -45,5 +46,5 @@ func TestAnOwnersIDIsReusedOnceNoSnapshotCanMeetIt(t *testing.T) {
 	require.NotEqual(t, first, idOf("second"))
 	h.forgetThePast()
 	require.Equal(t, []uint32{first, 3}, []uint32{idOf("third"), idOf("fourth")})
-	require.Equal(t, 3, h.rowsIn(tableName), "a 404 leaves no row for good")
+	require.Equal(t, 3, h.rowsIn(rows.TableName), "a 404 leaves no row for good")
 }

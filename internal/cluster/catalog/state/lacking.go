@@ -48,7 +48,7 @@ func (v *View) LackOf(store objstore.Inventory, own archive.Listing) (lack Lack)
 	if v.meta.StoreMarker == nil && len(own) > 0 {
 		due = v.meta.SnapshotHorizon
 	}
-	if reached := own.Reach(v.Checkpoints(nil)); reached < due {
+	if reached := own.Reach(v.Checkpoints.Of(nil)); reached < due {
 		lack.Add(fmt.Sprint("the log's entries after epoch ", reached))
 	}
 	for object, isCut := range v.ObjectsLackingIn(store) {
@@ -65,7 +65,7 @@ func (v *View) ObjectsLackingIn(store objstore.Inventory) iter.Seq2[string, bool
 	return func(yield func(object string, isCut bool) bool) {
 		named := v.partsAndPendingTrees()
 		const page = 1000
-		for held := v.HeldObjects("", page); len(held) > 0; held = v.HeldObjects(held[len(held)-1], page) {
+		for held := v.Objects.HeldObjects("", page); len(held) > 0; held = v.Objects.HeldObjects(held[len(held)-1], page) {
 			for _, object := range held {
 				length, isNamed := named[object]
 				path := store.Path(object)
@@ -93,9 +93,9 @@ func (v *View) partsAndPendingTrees() map[string]uint64 {
 			}
 		}
 	}
-	addRow(v.checkpointsRow(nil))
+	addRow(v.Checkpoints.Row(nil))
 	for shard := range v.meta.Cluster.Live().All() {
-		addRow(v.checkpointsRow(&shard))
+		addRow(v.Checkpoints.Row(&shard))
 	}
 	for _, queue := range v.Pending() {
 		for _, push := range queue {
@@ -115,7 +115,7 @@ func (v *View) isCutShort(object, path string, length uint64) bool {
 		data, err := os.ReadFile(path)
 		return err != nil || !bundle.HasAllSlices(data)
 	case tree.Kind:
-		for _, runs := range v.RunsIn(object) {
+		for _, runs := range v.Objects.RunsIn(object) {
 			for _, run := range runs {
 				length = max(length, run.Offset+run.Length)
 			}
@@ -130,7 +130,7 @@ func (v *View) isCutShort(object, path string, length uint64) bool {
 func (v *View) isInUse(object string) bool {
 	_, kind, _, _ := objstore.ParseName(object)
 	if kind == tree.Kind {
-		return len(v.RunsIn(object)) > 0
+		return len(v.Objects.RunsIn(object)) > 0
 	}
-	return kind == "bundle" || v.isKeptForRefill(object)
+	return kind == "bundle" || v.Objects.IsKeptForRefill(object)
 }

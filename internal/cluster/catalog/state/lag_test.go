@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -18,7 +19,7 @@ func TestARefillIsNoLag(t *testing.T) {
 	snapshot := h.begin("u", "word", 0).View.ContentEpoch
 	behind := func() (repos uint32) {
 		h.view(func(v *View) {
-			repos = v.newScope(caller{admin: true}, snapshot, v.meta.Visible).lag(time.Now().Add(time.Minute)).Repos
+			repos = h.lagAt(v, &wire.Credentials{Admin: true}, snapshot, time.Now().Add(time.Minute)).Repos
 		})
 		return repos
 	}
@@ -37,7 +38,7 @@ func TestARefillIsNoLag(t *testing.T) {
 func TestARepositoryWithNoCommitDoesNotLagWhileItsTagIsRefiled(t *testing.T) {
 	h := newHistory(t)
 	h.write(&wire.Batch{}, setReaders("o/r", "user:ann", "user:bob"))
-	tree := []*wire.Run{{Object: h.newObject("tree"), Length: 1, ObjectSize: 1, Entries: HugeFiles * uint64(h.Meta().Cluster.Shards)}}
+	tree := []*wire.Run{{Object: h.newObject("tree"), Length: 1, ObjectSize: 1, Entries: refiling.HugeFiles * uint64(h.Meta().Cluster.Shards)}}
 	h.index(&wire.Commit{Id: "c1", Tree: tree}, v1)
 	h.write(&wire.Batch{}, setPublic("o/r"))
 	require.Contains(t, h.refilingRepos(), h.repo(v1).Id)
@@ -56,9 +57,18 @@ func TestANewRefLagsAtAnEarlierSnapshotWhoeverItsReadersAreNow(t *testing.T) {
 	q, err := query.Parse("needle ref:*")
 	require.NoError(t, err)
 	h.view(func(v *View) {
-		begun, err := v.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: "ann"}, Snapshot: snapshot}, q, dawn.Add(time.Minute))
+		begun, err := v.Search.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: "ann"}, Snapshot: snapshot}, q, dawn.Add(time.Minute))
 		require.NoError(t, err)
 		require.Len(t, begun.Lag.Behind, 1)
 		require.Equal(t, v1, begun.Lag.Behind[0].Repo)
 	})
+}
+
+// lagAt returns the report of lag that a search at a snapshot gets.
+func (h *history) lagAt(v *View, who *wire.Credentials, snapshot uint64, at time.Time) *wire.Lag {
+	q, err := query.Parse("needle")
+	require.NoError(h.t, err)
+	begun, err := v.Search.Begin(&wire.BeginRequest{Credentials: who, Snapshot: snapshot}, q, at)
+	require.NoError(h.t, err)
+	return begun.Lag
 }

@@ -18,7 +18,7 @@ func TestANewProcessOfADrainedMachineIsDrained(t *testing.T) {
 	}
 	drained := func() (names []string) {
 		h.view(func(v *View) {
-			for _, node := range v.Map().Nodes {
+			for _, node := range v.Placement.Map().Nodes {
 				if node.Draining {
 					names = append(names, node.Name)
 				}

@@ -2,7 +2,9 @@ package state
 
 import (
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -14,27 +16,29 @@ func (l legacy) overtaken(cmd *wire.Command) bool {
 	}
 	switch kind := cmd.Kind.(type) {
 	case *wire.Command_SetRepo:
-		c, repo := kind.SetRepo, l.repoNamed(kind.SetRepo.Name)
-		return c.NewName != nil && l.nameChanged(*c.NewName, since) || l.writtenAfter(c.Name, since, repo != nil && addsReaders(repo, c))
+		c, repo := kind.SetRepo, l.txn.repos.Named(kind.SetRepo.Name)
+		return c.NewName != nil && l.txn.repos.NameChanged(*c.NewName, since) || l.txn.repos.WrittenAfter(c.Name, since, repo != nil && repos.AddsReaders(repo, c))
 	case *wire.Command_Accept:
 		c := kind.Accept
-		return c.Repo == 0 && l.repoID(c.Name) == 0 && l.nameChanged(c.Name, since)
+		return c.Repo == 0 && l.txn.repos.ID(c.Name) == 0 && l.txn.repos.NameChanged(c.Name, since)
 	}
 	return l.txn.overtaken(cmd)
 }
 
 // lacksSomeID reports whether any kind of id is used up. Before format 4 that refused even the writes which needed none.
-func (l legacy) lacksSomeID() bool { return l.lacksRepoID() || l.lacksOwnerID() || l.lacksListID() }
+func (l legacy) lacksSomeID() bool {
+	return l.txn.repos.LacksRepoID() || l.txn.repos.LacksOwnerID() || l.txn.lists.LacksID()
+}
 
 // setRepo is for formats 1 to 3, in which a 404 left no stamp, and no repository was opening.
 func (l legacy) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire.Result) *api.Error {
-	if l.repoNamed(c.Name) == nil && !c.Create {
-		return errAbsent(c.Name)
+	if l.txn.repos.Named(c.Name) == nil && !c.Create {
+		return repos.ErrAbsent(c.Name)
 	}
 	if l.lacksSomeID() {
-		return errNoIDs()
+		return fold.ErrNoIDs()
 	}
-	repo, err := l.repoToSet(c, required)
+	repo, err := l.txn.repoToSet(c, required)
 	if err != nil {
 		return err
 	}
@@ -43,40 +47,29 @@ func (l legacy) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wi
 		if l.since(3) {
 			sameTeamsFrom = l.meta.Epoch
 		}
-		if addsReaders(repo, c) {
-			l.beginEmbargoes([]*wire.Repo{repo}, sameTeamsFrom)
+		if repos.AddsReaders(repo, c) {
+			l.txn.embargoes.Begin([]*wire.Repo{repo}, sameTeamsFrom)
 		}
-		repo.Version = l.version()
-		result.Version, result.Repo, result.PushNumber = repo.Version, repo.Id, l.awaitedPush(repo.Id)
+		repo.Version = l.entry.Version()
+		result.Version, result.Repo, result.PushNumber = repo.Version, repo.Id, l.txn.embargoes.AwaitedPush(repo.Id)
 	}
-	l.changeSettings(repo, c)
-	l.setWord(repo, l.wordOf(repo))
-	l.putRepo(repo)
+	l.txn.changeSettings(repo, c)
+	l.txn.audiences.SetWord(repo, l.txn.audiences.WordBeforeFormat4(repo))
+	l.txn.repos.Put(repo)
 	return nil
-}
-
-func (l legacy) wordOf(repo *wire.Repo) access.Word {
-	if !repo.Public {
-		return l.txn.wordOf(repo)
-	}
-	word := access.Public(l.useOwner(repo), repo.Stars).With(repo.Fork, repo.Archived)
-	if !l.since(2) {
-		return word.InFormat1()
-	}
-	return word
 }
 
 // deleteRepo is for formats 1 to 3. Before format 3, the pushes that it dropped weren't kept for the report of lag.
 func (l legacy) deleteRepo(c *wire.DeleteRepo, required *wire.Precondition) *api.Error {
-	repo := l.repoNamed(c.Name)
+	repo := l.txn.repos.Named(c.Name)
 	if repo == nil {
-		return errAbsent(c.Name)
+		return repos.ErrAbsent(c.Name)
 	}
-	if !l.since(3) && checkPrecondition(required, c.Name, true, repo.Version) == nil {
-		for _, push := range l.pushes.byRepo[repo.Id] {
-			l.releaseTree(repo.Id, push.Commit.Tree)
-			l.settle(push)
-			l.delete(pushKey(push.Push.Seq))
+	if !l.since(3) && fold.CheckPrecondition(required, c.Name, true, repo.Version) == nil {
+		for _, push := range l.txn.pushes.ByRepo[repo.Id] {
+			l.txn.objects.ReleaseTree(repo.Id, push.Commit.Tree)
+			l.txn.settle(push)
+			l.txn.queue.DropRow(push)
 		}
 	}
 	return l.txn.deleteRepo(c, required)
@@ -84,47 +77,34 @@ func (l legacy) deleteRepo(c *wire.DeleteRepo, required *wire.Precondition) *api
 
 // accept is for formats 1 to 3, in which a push followed a rename, and a repeat wrote nothing.
 func (l legacy) accept(c *wire.Accept, result *wire.Result) *api.Error {
-	repo := l.repoToPush(c)
+	repo := l.txn.repos.TargetOf(c)
 	last, links := repo.GetAcknowledged(), repo.GetWebUrl()
-	if repo.GetId() != c.Repo || !followsLast(c, last) {
-		if isAcknowledged(repo, c.Commit) {
+	if repo.GetId() != c.Repo || !repos.FollowsLast(c, last) {
+		if repos.IsAcknowledged(repo, c.Commit) {
 			result.Repo, result.PushNumber = repo.Id, last.Number
 			return nil
 		}
 		if c.Repo != 0 || last != nil {
-			return errChangedMeanwhile(c.Name)
+			return repos.ErrChangedMeanwhile(c.Name)
 		}
 	}
 	if l.lacksSomeID() {
-		return errNoIDs()
+		return fold.ErrNoIDs()
 	}
-	row, err := l.acknowledge(repo, c)
+	row, err := l.txn.acknowledge(repo, c)
 	if err != nil {
 		return err
 	}
 	row.SharesHolds = l.since(3)
 	if !l.since(3) {
-		repo = l.Repo(row.Push.Repo, now)
+		repo = l.txn.repos.At(row.Push.Repo, rows.Now)
 		repo.WebUrl = links // A take-over kept them.
 		if !l.since(2) {
 			repo.Pushed, repo.Version = 0, 0
 		}
-		l.putRepo(repo)
+		l.txn.repos.Put(repo)
 	}
-	l.acceptWhileDamaged(row.Push, c.Replaces)
-	l.queuePush(row, last, result)
+	l.txn.damage.AcceptBeforeFormat4(row.Push, c.Replaces)
+	l.txn.queuePush(row, last, result)
 	return nil
-}
-
-// acceptWhileDamaged lets a push of changes alter only the tree.
-func (l legacy) acceptWhileDamaged(push *wire.Push, replaces bool) {
-	switch {
-	case !l.needsFullPush(push.Repo):
-	case replaces:
-		row := l.damageRow(push.Repo)
-		row.HealingPush = push.Seq
-		l.put(damageKey(push.Repo), row)
-	default:
-		push.Bundles, push.Shards, push.Bytes = nil, nil, 0
-	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/tier"
@@ -238,7 +239,7 @@ func (o *oldLog) setRepo() *wire.SetRepo {
 
 func (o *oldLog) accept(v *View) *wire.Accept {
 	name := o.repoName()
-	repo := v.repoNamed(name)
+	repo := v.Repos.Named(name)
 	last := repo.GetAcknowledged()
 	tree := append(slices.Clone(last.GetTree()[:o.IntN(len(last.GetTree())+1)]), &wire.Run{Object: o.object("tree"), Length: 1, ObjectSize: 3})
 	c := &wire.Accept{
@@ -271,7 +272,7 @@ func (o *oldLog) writeTeam() []*wire.Command {
 	team := fmt.Sprint("t", o.IntN(1+o.IntN(8)))
 	if o.maybe(2, 3) {
 		add := o.users()
-		return []*wire.Command{changeTeam(team, add, Without(o.users(), add))}
+		return []*wire.Command{changeTeam(team, add, fold.Without(o.users(), add))}
 	}
 	set := &wire.SetTeam{Name: team, Members: o.users()}
 	commands := []*wire.Command{{Kind: &wire.Command_SetTeam{SetTeam: set}}}
@@ -293,7 +294,7 @@ func (o *oldLog) writeTeam() []*wire.Command {
 func (o *oldLog) checkpoint(v *View) *wire.CommitCheckpoint {
 	shard := oneOf[uint32](o, 0, 0, 1, 1, 2)
 	c := &wire.Checkpoint{Id: string(o.id()), Epoch: o.lately(3), Files: []*wire.CheckpointFile{{Name: "new", Parts: []string{o.object("part")}}}}
-	if kept := v.Checkpoints(&shard); len(kept) > 0 {
+	if kept := v.Checkpoints.Of(&shard); len(kept) > 0 {
 		c.Parent = kept[0].Id
 		c.Files = append(c.Files, oneOf(o, kept[0].Files...))
 	}

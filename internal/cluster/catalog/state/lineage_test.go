@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -20,10 +21,10 @@ func TestWhatNamesAnEntryThatARollbackLostIsRefused(t *testing.T) {
 		begun, err := from.search(&wire.Credentials{Admin: true}, "needle", dawn)
 		require.NoError(t, err)
 		require.NoError(t, h.Read(func(v *View) error {
-			next, err := v.Begin(&wire.BeginRequest{Known: begun.Head, KnownHash: begun.HeadHash}, nil, dawn)
+			next, err := v.Search.Begin(&wire.BeginRequest{Known: begun.Head, KnownHash: begun.HeadHash}, nil, dawn)
 			require.NoError(t, err)
 			require.Equal(t, ours, next.ListsChanges, "a gateway keeps its names only if this is set")
-			_, err = v.Describe(&wire.DescribeRequest{AccessEpoch: begun.View.AccessEpoch, AccessHash: begun.View.AccessHash})
+			_, err = v.Search.Describe(&wire.DescribeRequest{AccessEpoch: begun.View.AccessEpoch, AccessHash: begun.View.AccessHash})
 			require.Equal(t, !ours, api.HasCode(err, api.CodeSnapshotExpired))
 			return nil
 		}))
@@ -47,12 +48,12 @@ func TestARestartedCatalogHasTheHashOfEverySnapshot(t *testing.T) {
 	for h.Meta().Epoch < 2*horizon {
 		h.write(&wire.Batch{SnapshotHorizon: horizon})
 		if h.Meta().Epoch >= horizon {
-			hashes = append(hashes, shortHash(h.Meta()))
+			hashes = append(hashes, fold.ShortHash(h.Meta()))
 		}
 	}
 	check := func(v *View) error {
 		require.Equal(t, hashes, v.GetCheckpoints(&wire.GetCheckpointsRequest{WithHashes: true}).Hashes)
-		require.Equal(t, hashes[0], v.Hash(horizon))
+		require.Equal(t, hashes[0], v.Lineage.Hash(horizon))
 		return nil
 	}
 	require.NoError(t, h.Read(check))

@@ -11,13 +11,16 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/scope"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 func (h *history) readablePage(user string, req *wire.ListReadableRequest, at time.Time) (page *wire.ListReadableResponse) {
 	req.Credentials = &wire.Credentials{User: user}
 	require.NoError(h.t, h.Read(func(v *View) (err error) {
-		page, err = v.ListReadable(req, at)
+		page, err = v.Search.ListReadable(req, at)
 		return err
 	}))
 	return page
@@ -47,13 +50,13 @@ func TestListsShowWhatARepositorysOwnRowShows(t *testing.T) {
 		lists[&wire.Credentials{User: user}] = h.readablePage(user, &wire.ListReadableRequest{Limit: 10}, later)
 	}
 	require.NoError(t, h.Read(func(v *View) (err error) {
-		lists[&wire.Credentials{Admin: true}], err = v.ListRepos(&wire.ListReposRequest{Limit: 10}, later)
+		lists[&wire.Credentials{Admin: true}], err = v.Search.ListRepos(&wire.ListReposRequest{Limit: 10}, later)
 		require.NoError(t, err)
 		for who, list := range lists {
 			require.Len(t, list.GetRepos(), 3, who)
 			require.Equal(t, map[uint32]float64{1: 13}, list.GetLagSeconds(), who)
 			for _, listed := range list.GetRepos() {
-				alone, err := v.GetRepo(&wire.GetRepoRequest{Credentials: who, Name: listed.Name}, later)
+				alone, err := v.Search.GetRepo(&wire.GetRepoRequest{Credentials: who, Name: listed.Name}, later)
 				require.NoError(t, err)
 				if !who.Admin {
 					alone.Repo.Readers = nil
@@ -125,7 +128,7 @@ type nameWalks struct {
 }
 
 func (w *nameWalks) NewIter(bounds *pebble.IterOptions) (*pebble.Iterator, error) {
-	if bytes.HasPrefix(bounds.LowerBound, in(tableName)) {
+	if bytes.HasPrefix(bounds.LowerBound, rows.In(rows.TableName)) {
 		w.count++
 	}
 	return w.Reader.NewIter(bounds)
@@ -140,8 +143,8 @@ func walksForAGuess(t *testing.T, annsOwner string) int {
 	}
 	walks := new(nameWalks)
 	require.NoError(t, h.Read(func(v *View) error {
-		walks.Reader, v.from = v.from, walks
-		page, err := v.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Prefix: "acme/me", Limit: 1}, dawn)
+		walks.Reader, v.rows = v.edition.rows, rows.NewReader(walks)
+		page, err := v.Search.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Prefix: "acme/me", Limit: 1}, dawn)
 		require.Empty(t, page.GetRepos())
 		return err
 	}))
@@ -164,7 +167,7 @@ func TestAPrefixAmongTooManyRepositoriesNeedsItsOwner(t *testing.T) {
 	}
 	h.write(&wire.Batch{}, commands...)
 	err := h.Read(func(v *View) error {
-		_, err := v.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Prefix: "ac", Limit: 1}, dawn)
+		_, err := v.Search.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Prefix: "ac", Limit: 1}, dawn)
 		return err
 	})
 	require.True(t, api.HasCode(err, api.CodeTooLarge), "%v", err)
@@ -181,22 +184,22 @@ func TestAPageOfRepositoriesIsSmallHoweverManyReadersTheyHave(t *testing.T) {
 	for i := range repos {
 		h.write(&wire.Batch{}, setReaders(fmt.Sprint("o/", i), readers...))
 	}
-	page := h.readablePage("ann", &wire.ListReadableRequest{Limit: maxListed}, dawn)
+	page := h.readablePage("ann", &wire.ListReadableRequest{Limit: fold.MaxListed}, dawn)
 	require.Len(t, page.Repos, repos)
 	require.Less(t, page.SizeVT(), 100*repos)
 
 	h.view(func(v *View) {
 		byName, byID := 0, 0
-		for req := (&wire.ListReadableRequest{Credentials: &wire.Credentials{Admin: true}, Limit: maxListed}); byName == 0 || len(req.After) > 0; {
-			page, err := v.ListReadable(req, dawn)
+		for req := (&wire.ListReadableRequest{Credentials: &wire.Credentials{Admin: true}, Limit: fold.MaxListed}); byName == 0 || len(req.After) > 0; {
+			page, err := v.Search.ListReadable(req, dawn)
 			require.NoError(t, err)
-			require.Less(t, page.SizeVT(), 2*maxListedBytes)
+			require.Less(t, page.SizeVT(), 2*scope.MaxListedBytes)
 			byName, req.After = byName+len(page.Repos), page.Last
 		}
 		for more := true; more; {
-			page, err := v.ListRepos(&wire.ListReposRequest{After: uint32(byID), Limit: maxListed}, dawn)
+			page, err := v.Search.ListRepos(&wire.ListReposRequest{After: uint32(byID), Limit: fold.MaxListed}, dawn)
 			require.NoError(t, err)
-			require.Less(t, page.SizeVT(), 2*maxListedBytes)
+			require.Less(t, page.SizeVT(), 2*scope.MaxListedBytes)
 			byID, more = byID+len(page.Repos), page.More
 		}
 		require.Equal(t, []int{repos, repos}, []int{byName, byID})

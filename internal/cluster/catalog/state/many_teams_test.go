@@ -8,7 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -18,27 +19,15 @@ func TestAUsersLaterSearchesDoNotReadAllTheirTeamsAgain(t *testing.T) {
 	for i := range teams {
 		h.write(&wire.Batch{}, setTeam(fmt.Sprint("t", i), "bob"))
 	}
-	q, err := query.Parse("needle")
-	require.NoError(t, err)
-	rowsOfASearch := func() (rows int) {
-		h.view(func(v *View) {
-			reader := &countingReader{Reader: v.from}
-			v.from = reader
-			_, err := v.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: "bob"}}, q, dawn)
-			require.NoError(t, err)
-			rows = reader.rows
-		})
-		return rows
-	}
-	rowsOfASearch()
+	h.rowsOfASearch("bob", "needle")
 	h.write(&wire.Batch{}, setTeam("t0", "bob", "ann"))
-	require.Less(t, rowsOfASearch(), teams/2)
+	require.Less(t, h.rowsOfASearch("bob", "needle"), teams/2)
 }
 
 func TestCachedTeamsEqualTheRowsAtEveryEpoch(t *testing.T) {
 	h, rng, users := withRefs(t), rand.New(rand.NewPCG(1, 0)), []string{"ann", "bob", "cy"}
 	var crowd []string
-	for i := range MembersAtOnce + 1 {
+	for i := range identity.MembersAtOnce + 1 {
 		crowd = append(crowd, fmt.Sprint("u", i))
 	}
 	change := func() {
@@ -49,9 +38,10 @@ func TestCachedTeamsEqualTheRowsAtEveryEpoch(t *testing.T) {
 		h.write(&wire.Batch{}, setTeam(fmt.Sprint("t", rng.IntN(3)), members...))
 	}
 	compare := func(v *View) {
+		uncached := identity.NewView(&v.rows, v.meta, dawn, nil)
 		for _, user := range users {
-			for _, epoch := range []uint64{now, v.meta.Epoch, v.meta.Epoch - 1, rng.Uint64N(v.meta.Epoch)} {
-				require.Equal(t, fmt.Sprint(v.readTeams(user, epoch)), fmt.Sprint(v.teams(user, epoch)))
+			for _, epoch := range []uint64{rows.Now, v.meta.Epoch, v.meta.Epoch - 1, rng.Uint64N(v.meta.Epoch)} {
+				require.Equal(t, fmt.Sprint(uncached.TeamsOf(user, epoch)), fmt.Sprint(v.Identity.TeamsOf(user, epoch)))
 			}
 		}
 	}
@@ -75,11 +65,12 @@ func BenchmarkRightsOfAUserInManyTeams(b *testing.B) {
 		h.write(&wire.Batch{}, commands...)
 	}
 	h.view(func(v *View) {
-		for name, cache := range map[string]*teamCache{"cached": v.teamCache, "read": nil} {
+		for name, cache := range map[string]*identity.TeamCache{"cached": h.teamCache, "read": nil} {
 			b.Run(name, func(b *testing.B) {
-				v.teamCache = cache
+				v.Identity = identity.NewView(&v.rows, v.meta, dawn, cache)
 				for b.Loop() {
-					v.rightsAt(caller{user: "bob"}, now)
+					_, err := v.Search.GetRepo(&wire.GetRepoRequest{Credentials: &wire.Credentials{User: "bob"}}, dawn)
+					require.NoError(b, err)
 				}
 			})
 		}

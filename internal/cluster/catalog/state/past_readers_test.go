@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func TestPushesKeepNoCopiesOfARepositorysReaders(t *testing.T) {
 	}
 	kept := 0
 	require.NoError(t, h.Read(func(v *View) error {
-		for _, value := range v.under(in(tableHistory)) {
+		for _, value := range v.rows.Under(rows.In(rows.TableHistory)) {
 			kept += len(value)
 		}
 		return nil

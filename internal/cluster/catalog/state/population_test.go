@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -22,6 +23,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/internal/base/sharding"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -97,7 +101,7 @@ func (v *View) CountRows() map[byte]int {
 	for table := range sizes {
 		readers.Go(func() {
 			count := 0
-			for range (&rows{from: v.from}).under(in(byte(table))) {
+			for range new(rows.NewReader(v.edition.rows)).Under(rows.In(byte(table))) {
 				count++
 			}
 			sizes[table] = count
@@ -136,7 +140,7 @@ func (p Population) Fill(s *State, scratch string) error {
 }
 
 func (p Population) repos(w *sheet, first, last uint32) {
-	random := rand.NewChaCha8(sha256.Sum256(idBytes(first)))
+	random := rand.NewChaCha8(sha256.Sum256(rows.IDBytes(first)))
 	rng := rand.New(random)
 	for id := first; id <= last; id++ {
 		// Log-normal, with 30 files at the median and 300 on average.
@@ -151,18 +155,18 @@ func (p Population) repos(w *sheet, first, last uint32) {
 			repo.Readers = p.readers(p.ownerOf(id))
 		}
 		run := commit.Tree[0]
-		w.version(repoKey(id), encoded(repo))
-		w.set(in(tableWord).id(id), idBytes(repo.Word))
-		w.set(runHold(id, run), encoded(&wire.Hold{Count: 1, Length: run.Length, ObjectSize: run.ObjectSize}))
+		w.version(repos.Key(id), encoded(repo))
+		w.set(rows.In(rows.TableWord).ID(id), rows.IDBytes(repo.Word))
+		w.set(rows.In(rows.TableHold).Text(run.Object).ID(id).Epoch(run.Offset), encoded(&wire.Hold{Count: 1, Length: run.Length, ObjectSize: run.ObjectSize}))
 	}
 }
 
 func (p Population) names(w *sheet, firstOwner, lastOwner uint32) {
 	for owner := firstOwner; owner <= lastOwner; owner++ {
-		w.set(in(tableOwner).text(OwnerName(owner)), idBytes(owner))
+		w.set(rows.In(rows.TableOwner).Text(OwnerName(owner)), rows.IDBytes(owner))
 		for id := owner; id <= uint32(p); id += p.Owners() {
-			w.version(nameKey(p.RepoName(id)), idBytes(id))
-			w.version(audienceKey(p.word(id)).id(id), []byte{1})
+			w.version(repos.NameKey(p.RepoName(id)), rows.IDBytes(id))
+			w.version(audiences.Key(p.word(id)).ID(id), []byte{1})
 		}
 	}
 }
@@ -170,10 +174,11 @@ func (p Population) names(w *sheet, firstOwner, lastOwner uint32) {
 func (p Population) lists(w *sheet) {
 	for id := uint32(1); id <= p.Owners(); id++ {
 		list := &wire.ReaderList{Owner: id, Principals: p.readers(id), Uses: 3}
-		w.set(listKey(id), encoded(list))
-		w.set(listHashKey(list), idBytes(id))
+		w.set(rows.In(rows.TableList).ID(id), encoded(list))
+		hash := sha256.Sum256(rows.Key{}.ID(list.Owner).Text(strings.Join(list.Principals, "\x00")))
+		w.set(rows.In(rows.TableListByHash).Raw(hash[:]), rows.IDBytes(id))
 		for _, principal := range list.Principals {
-			w.set(in(tableListsOf).text(principal).id(id), nil)
+			w.set(rows.In(rows.TableListsOf).Text(principal).ID(id), nil)
 		}
 	}
 }
@@ -188,19 +193,18 @@ func (p Population) users(w *sheet) {
 		for i, team := range teams {
 			members[team], teams[i] = append(members[team], UserName(user)), "team:"+team
 		}
-		w.version(in(tableUserTeams).text(UserName(user)), encoded(&wire.Readers{Principals: teams}))
+		w.version(rows.In(rows.TableUserTeams).Text(UserName(user)), encoded(&wire.Readers{Principals: teams}))
 		token := &wire.AddToken{Hash: TokenHash(user), User: UserName(user), ExpiresMs: 1 << 50}
-		keys := tokenKeys(token)
-		w.set(keys[0], encoded(token))
-		w.set(keys[1], token.Hash)
-		w.set(keys[2], token.Hash)
+		w.set(rows.In(rows.TableToken).Raw(token.Hash), encoded(token))
+		w.set(rows.In(rows.TableUserToken).Text(token.User).Raw(token.Hash), token.Hash)
+		w.set(rows.In(rows.TableExpiry).Epoch(uint64(token.ExpiresMs)).Raw(token.Hash), token.Hash)
 	}
 	for team, users := range members {
-		w.set(in(tableTeam).text(team), encoded(&wire.SetTeam{Members: slices.Sorted(slices.Values(users))}))
+		w.set(rows.In(rows.TableTeam).Text(team), encoded(&wire.SetTeam{Members: slices.Sorted(slices.Values(users))}))
 	}
 }
 
-func encoded(m message) []byte {
+func encoded(m rows.Message) []byte {
 	raw, _ := m.MarshalVT() // Writing to memory can't fail.
 	return raw
 }
@@ -208,8 +212,8 @@ func encoded(m message) []byte {
 // sheet gathers rows by table. No other sheet's keys may lie among a table's.
 type sheet [256][][2][]byte
 
-func (w *sheet) set(k key, value []byte)     { w[k[0]] = append(w[k[0]], [2][]byte{k, value}) }
-func (w *sheet) version(k key, value []byte) { w.set(k, key{}.epoch(1).raw(value)) }
+func (w *sheet) set(k rows.Key, value []byte)     { w[k[0]] = append(w[k[0]], [2][]byte{k, value}) }
+func (w *sheet) version(k rows.Key, value []byte) { w.set(k, rows.Key{}.Epoch(1).Raw(value)) }
 
 func (w *sheet) ingest(s *State, path string) error {
 	options := s.options()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/knownbug"
 )
@@ -61,7 +62,7 @@ func TestALongPostponementLeavesTimeToPrepare(t *testing.T) {
 	change := setReaders("o/r", "user:bob")
 	change.GetSetRepo().PostponeRefilingUs = uint64(time.Hour.Microseconds())
 	h.write(&wire.Batch{}, change)
-	h.idleFor(lastResumption)
+	h.idleFor(refiling.LastResumption)
 	require.True(t, h.lastChanges()[0].IsDeferred())
 	require.False(t, h.lastChanges()[0].Postponed)
 }
@@ -70,7 +71,7 @@ func TestVerifyingGoesBackOnlyForADeletionThatIsBeingRefiled(t *testing.T) {
 	h := withFiles(t, 10)
 	verified := func() (epoch uint64) {
 		require.NoError(t, h.Read(func(v *View) error {
-			begun, err := v.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}, BeforeRefilings: true, OnlyDeletions: true}, nil, dawn)
+			begun, err := v.Search.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}, BeforeRefilings: true, OnlyDeletions: true}, nil, dawn)
 			epoch = begun.GetView().GetContentEpoch()
 			return err
 		}))

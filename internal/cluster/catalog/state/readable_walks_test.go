@@ -6,15 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/scope"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 func TestAShortPageWalksPastNoHiddenName(t *testing.T) {
-	requireNoWalk(t, alwaysSorted)
+	requireNoWalk(t, scope.AlwaysSorted)
 }
 
 func TestAReaderOfVeryManyRepositoriesWalksPastNoHiddenName(t *testing.T) {
-	requireNoWalk(t, alwaysSorted+1)
+	requireNoWalk(t, scope.AlwaysSorted+1)
 }
 
 func requireNoWalk(t *testing.T, readable int) {
@@ -26,8 +28,8 @@ func requireNoWalk(t *testing.T, readable int) {
 	h.write(&wire.Batch{}, commands...)
 	walks := new(nameWalks)
 	require.NoError(t, h.Read(func(v *View) error {
-		walks.Reader, v.from = v.from, walks
-		page, err := v.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Limit: 1}, dawn)
+		walks.Reader, v.rows = v.edition.rows, rows.NewReader(walks)
+		page, err := v.Search.ListReadable(&wire.ListReadableRequest{Credentials: &wire.Credentials{User: "ann"}, Limit: 1}, dawn)
 		require.Len(t, page.GetRepos(), 1)
 		return err
 	}))

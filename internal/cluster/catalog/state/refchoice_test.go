@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -23,7 +24,7 @@ func (h *history) namesIn(encoded []byte, epoch uint64) string {
 	var names []string
 	h.view(func(v *View) {
 		for id := range roaring.Values(ids) {
-			names = append(names, strings.Replace(v.Repo(id, epoch).GetName(), "refs/", "", 1))
+			names = append(names, strings.Replace(v.Repos.At(id, epoch).GetName(), "refs/", "", 1))
 		}
 	})
 	slices.Sort(names)
@@ -77,8 +78,8 @@ func TestWhatRefTermsSelect(t *testing.T) {
 	}
 
 	begun := h.begin("ann", "repo:o/r (ref:dev OR ref:gone OR ref:v1)", 0)
-	require.Equal(t, "o/r o/r:heads/dev o/r:tags/v1", h.namesIn(begun.View.Refs.Terms[0].Ids, now))
-	require.Equal(t, "o/r:heads/dev", h.namesIn(begun.View.Refs.Terms[1].Ids, now))
+	require.Equal(t, "o/r o/r:heads/dev o/r:tags/v1", h.namesIn(begun.View.Refs.Terms[0].Ids, rows.Now))
+	require.Equal(t, "o/r:heads/dev", h.namesIn(begun.View.Refs.Terms[1].Ids, rows.Now))
 	require.Equal(t, []uint32{2}, begun.Absent)
 	require.Equal(t, []string{dev, v1}, []string{begun.Named[0].Name, begun.Named[1].Name})
 	require.Len(t, begun.Named, 2)
@@ -88,7 +89,7 @@ func TestWhatRefTermsSelect(t *testing.T) {
 	// Shards try the terms on every other default branch, so they must know those that a name rules out.
 	excluding := h.begin("ann", "ref:* -ref:main org:o", 0).View
 	require.Equal(t, "o/r:heads/dev o/r:tags/v1 +", h.selectedIn(excluding))
-	require.Equal(t, "o/plain o/r", h.namesIn(excluding.Refs.Terms[1].Ids, now))
+	require.Equal(t, "o/plain o/r", h.namesIn(excluding.Refs.Terms[1].Ids, rows.Now))
 }
 
 func TestRefTermsMeanTheSameOnEveryPage(t *testing.T) {
@@ -187,7 +188,7 @@ func TestADefaultBranchThatIsLeftOutByItsNameIsNeverReportedAsBehind(t *testing.
 			q, err := query.Parse(text)
 			require.NoError(t, err)
 			h.view(func(v *View) {
-				begun, err := v.Begin(&wire.BeginRequest{Snapshot: snapshot}, q, dawn.Add(time.Minute))
+				begun, err := v.Search.Begin(&wire.BeginRequest{Snapshot: snapshot}, q, dawn.Add(time.Minute))
 				require.NoError(t, err)
 				require.Equal(t, want, begun.Lag.Repos, text)
 			})
@@ -221,26 +222,13 @@ func TestUnreadableRefsChangeNoAnswerAndNoCharge(t *testing.T) {
 		}
 		return all
 	}
-	before := answers()
+	before, rowsBefore := answers(), h.rowsOfASearch("ann", "ref:*")
 	onlyBobs := func(name string) *wire.Command { return setReaders(name, "user:bob") }
 	h.addTagged("o", api.MaxRefsInScope/250, 250, onlyBobs)
 	h.addTagged("hidden", 1, 2, onlyBobs)
 	require.Equal(t, before, answers())
 	// Nor do they take time, since their rows aren't read.
-	h.view(func(v *View) {
-		c := &refChoice{scope: v.newScope(caller{user: "ann"}, v.meta.Visible, v.meta.Visible)}
-		q, err := query.Parse("ref:*")
-		require.NoError(t, err)
-		c.resolve(q)
-		var met []uint32
-		for from, to := range c.readableRanges(tableBranch) {
-			for k := range v.between(from, to) {
-				_, _, repo := splitBranchKey(k)
-				met = append(met, repo)
-			}
-		}
-		require.Equal(t, []uint32{v.repoID("o/r")}, slices.Compact(met))
-	})
+	require.Equal(t, rowsBefore, h.rowsOfASearch("ann", "ref:*"))
 
 	for text, isRefused := range map[string]bool{"ref:t*": true, "ref:t1": false, "ref:t1 org:o": false, "ref:* -org:hidden": false, "ref:* repo:o/1": false, "ref:HEAD": false} {
 		_, err := h.search(&wire.Credentials{User: "bob"}, text, dawn)
@@ -260,10 +248,23 @@ func (r *countingReader) Get(k []byte) ([]byte, io.Closer, error) {
 }
 
 func (r *countingReader) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) {
-	for range (&rows{from: r.Reader}).between(o.LowerBound, o.UpperBound) {
+	for range new(rows.NewReader(r.Reader)).Between(o.LowerBound, o.UpperBound) {
 		r.rows++
 	}
 	return r.Reader.NewIter(o)
+}
+
+// rowsOfASearch returns what a countingReader counts for a first page.
+func (h *history) rowsOfASearch(user, text string) int {
+	q, err := query.Parse(text)
+	require.NoError(h.t, err)
+	reader := &countingReader{}
+	h.view(func(v *View) {
+		reader.Reader, v.rows = v.edition.rows, rows.NewReader(reader)
+		_, err := v.Search.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: user}}, q, dawn)
+		require.NoError(h.t, err)
+	})
+	return reader.rows
 }
 
 func TestRefsThatWereDeletedBeforeAGrantCostItsReaderNothing(t *testing.T) {
@@ -279,11 +280,11 @@ func TestRefsThatWereDeletedBeforeAGrantCostItsReaderNothing(t *testing.T) {
 			q, err := query.Parse(text)
 			require.NoError(t, err)
 			h.view(func(v *View) {
-				reader := &countingReader{Reader: v.from}
-				v.from = reader
-				begun, err := v.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: "bob"}}, q, dawn)
+				reader := &countingReader{Reader: v.edition.rows}
+				v.rows = rows.NewReader(reader)
+				begun, err := v.Search.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: "bob"}}, q, dawn)
 				require.NoError(t, err)
-				require.Len(t, v.refs(v.repoID("o/r")), 2)
+				require.Len(t, v.Repos.RefsOf(v.Repos.ID("o/r")), 2)
 				work = append(work, fmt.Sprintf("%s: %d rows, %d µs", text, reader.rows, begun.RefsUs))
 			})
 		}

@@ -8,12 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestLaterChangesHoldUpNeitherANewReaderNorAPush(t *testing.T) {
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	toBob, toCy := setReaders("o/r", "user:ann", "user:bob"), setReaders("o/r", "user:bob", "user:cy")
 	h.write(&wire.Batch{}, toBob)
 	prepared := h.Meta().Epoch
@@ -34,7 +37,7 @@ func TestLaterChangesHoldUpNeitherANewReaderNorAPush(t *testing.T) {
 }
 
 func TestARepositoryThatHasClosedAgainIsNeverFiledAsPublic(t *testing.T) {
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	h.write(&wire.Batch{}, setPublic("o/r"))
 	prepared := h.Meta().Epoch
 	h.write(&wire.Batch{}, setPrivate("user:ann"))
@@ -43,9 +46,9 @@ func TestARepositoryThatHasClosedAgainIsNeverFiledAsPublic(t *testing.T) {
 }
 
 func TestEachRefilingHasItsOwnClock(t *testing.T) {
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	h.write(&wire.Batch{}, changeRepo(&wire.SetRepo{Name: "o/r", NewName: new("o/first")}))
-	h.withFiles(HugeFiles)
+	h.withFiles(refiling.HugeFiles)
 	h.write(&wire.Batch{}, setReaders("o/first"))
 	h.write(&wire.Batch{ElapsedUs: uint64((limits.RefilingTime - time.Second).Microseconds())}, setReaders("o/r"))
 	h.write(&wire.Batch{ElapsedUs: uint64(time.Second.Microseconds())})
@@ -54,7 +57,7 @@ func TestEachRefilingHasItsOwnClock(t *testing.T) {
 
 func TestAHugeRepositoryThatTurnsPrivateRanksSoOnceThatIsAnswered(t *testing.T) {
 	knownbug.Expect(t, "a huge repository that turns private keeps its public rank until it is refiled")
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	h.write(&wire.Batch{}, setPublic("o/r"))
 	h.refile()
 	removal := setPrivate("user:ann")
@@ -67,22 +70,22 @@ func TestTheHorizonPassesARefilingThatSpansManyChores(t *testing.T) {
 	dir := t.TempDir()
 	h := openAt(t, dir)
 	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 1, Replicas: 1}})
-	h.withFiles(HugeFiles)
+	h.withFiles(refiling.HugeFiles)
 	h.write(&wire.Batch{}, setReaders("o/r", "user:ann"))
-	for i := range extraChores {
+	for i := range fold.ExtraChores {
 		h.write(&wire.Batch{}, setReaders("o/small", fmt.Sprint("user:", i)))
 	}
 	h.refile()
-	end, chores := h.Meta().Epoch, h.rowsIn(tablePastWord)
+	end, chores := h.Meta().Epoch, h.rowsIn(rows.TablePastWord)
 	for range 20 {
 		h.write(&wire.Batch{SnapshotHorizon: end})
-		left := h.rowsIn(tablePastWord)
-		require.Less(t, chores-left, extraChores/2, "no entry does them all")
+		left := h.rowsIn(rows.TablePastWord)
+		require.Less(t, chores-left, fold.ExtraChores/2, "no entry does them all")
 		chores = left
 		require.NoError(t, h.Close())
 		h = openAt(t, dir)
 	}
 	require.Equal(t, end, h.Meta().SnapshotHorizon)
 	require.Zero(t, chores)
-	require.Zero(t, h.rowsIn(tableRefiling))
+	require.Zero(t, h.rowsIn(rows.TableRefiling))
 }

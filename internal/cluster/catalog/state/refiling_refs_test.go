@@ -5,11 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 func TestAGrantWaitsForARefThatIsRefiledAfterItsRepository(t *testing.T) {
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	h.index(&wire.Commit{Id: "d1"}, dev)
 	h.write(&wire.Batch{}, setReaders("o/r", "user:bob"))
 	prepared := h.Meta().Epoch

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -44,7 +46,7 @@ func (h *history) lastChanges() (changes []*wire.AccessChange) {
 
 func (h *history) refilingRepos() (repos []uint32) {
 	require.NoError(h.t, h.Read(func(v *View) error {
-		repos = slices.Sorted(maps.Keys(v.Refilings()))
+		repos = slices.Sorted(maps.Keys(v.Refilings.Running()))
 		return nil
 	}))
 	return repos
@@ -75,11 +77,11 @@ func TestOnlyAHugeRepositoryIsRefiledInALaterEntry(t *testing.T) {
 		"owner": changeRepo(&wire.SetRepo{Name: "o/r", NewName: new("p/r")}),
 	} {
 		t.Run(name, func(t *testing.T) {
-			small := withFiles(t, HugeFiles-1)
+			small := withFiles(t, refiling.HugeFiles-1)
 			small.write(&wire.Batch{}, command)
 			require.False(t, small.lastChanges()[0].IsDeferred())
 
-			h := withFiles(t, HugeFiles)
+			h := withFiles(t, refiling.HugeFiles)
 			before := h.repo("o/r")
 			h.write(&wire.Batch{}, command)
 			first := h.lastChanges()[0]
@@ -104,7 +106,7 @@ func TestNoEntryOfAnOldFormatDefersARefiling(t *testing.T) {
 			h.apply(h.Position().Next(encoded(batch)))
 		}
 		write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 1, Replicas: 1}}, setReaders("o/r"))
-		tree := []*wire.Run{{Object: h.newObject("tree"), Length: 1, ObjectSize: 1, Entries: HugeFiles}}
+		tree := []*wire.Run{{Object: h.newObject("tree"), Length: 1, ObjectSize: 1, Entries: refiling.HugeFiles}}
 		write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{Name: "o/r", Repo: 1, Commit: &wire.Commit{Id: "c1", Tree: tree}}}})
 		for _, command := range []*wire.Command{setReaders("o/r", "user:ann"), deleteName("o/r")} {
 			write(&wire.Batch{}, command)
@@ -117,7 +119,7 @@ func TestAHugeRepositorysRemovalHoldsAtOnceAndItsGrantWaitsForTheRefiling(t *tes
 	dir := t.TempDir()
 	h := openAt(t, dir)
 	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}})
-	h.withFiles(HugeFiles)
+	h.withFiles(refiling.HugeFiles)
 	id := h.repo("o/r").Id
 	grant := setPublic("o/r")
 	h.writeUnseen("grant", grant)
@@ -125,7 +127,7 @@ func TestAHugeRepositorysRemovalHoldsAtOnceAndItsGrantWaitsForTheRefiling(t *tes
 	h.write(&wire.Batch{ElapsedUs: 2_000_000})
 	require.Equal(t, "c1 wait", h.sees(0, "ann", "bob"))
 	require.NoError(t, h.Read(func(v *View) error {
-		found, err := v.GetRepo(&wire.GetRepoRequest{Credentials: &wire.Credentials{User: "bob"}, Name: "o/r"}, dawn)
+		found, err := v.Search.GetRepo(&wire.GetRepoRequest{Credentials: &wire.Credentials{User: "bob"}, Name: "o/r"}, dawn)
 		require.Equal(t, []float64{2, 2}, []float64{found.GetLagSeconds(), h.begin("bob", "needle", 0).Lag.Behind[0].Seconds})
 		return err
 	}))
@@ -156,7 +158,7 @@ func TestAHugeRepositorysRemovalHoldsAtOnceAndItsGrantWaitsForTheRefiling(t *tes
 }
 
 func TestWhoeverJoinsARemovedTeamHasTheHugeRepositoryWithheld(t *testing.T) {
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	before := h.repo("o/r")
 	h.write(&wire.Batch{}, setReaders("o/r", "user:ann"))
 	h.write(&wire.Batch{}, setTeam("t", "bob"))
@@ -170,7 +172,7 @@ func TestWhoeverJoinsARemovedTeamHasTheHugeRepositoryWithheld(t *testing.T) {
 }
 
 func TestJoiningATeamWaitsOnlyForARefilingThatAdmitsIt(t *testing.T) {
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	h.write(&wire.Batch{}, setReaders("o/r", "team:t", "team:u"))
 	toOld, toNew := setTeam("t", "bob"), setTeam("u", "cy")
 	h.write(&wire.Batch{}, toOld, toNew)
@@ -181,7 +183,7 @@ func TestJoiningATeamWaitsOnlyForARefilingThatAdmitsIt(t *testing.T) {
 }
 
 func TestAHugeRepositorysPushesAndTheHorizonWaitForItsRefiling(t *testing.T) {
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	push := h.push("o/r", "c2", 0)
 	before := h.Meta().Epoch
 	h.write(&wire.Batch{Publish: []uint64{push}}, setReaders("o/r", "user:ann"))
@@ -191,11 +193,11 @@ func TestAHugeRepositorysPushesAndTheHorizonWaitForItsRefiling(t *testing.T) {
 	require.Equal(t, "c2", h.sees(0, "ann"))
 	require.Equal(t, before, h.Meta().SnapshotHorizon)
 	h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
-	require.Zero(t, h.rowsIn(tableRefiling))
+	require.Zero(t, h.rowsIn(rows.TableRefiling))
 }
 
 func TestAStreamOfChangesHoldsNothingBackForEver(t *testing.T) {
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	filed := h.repo("o/r").Word
 	const changes = 5
 	for i := range changes {
@@ -209,7 +211,7 @@ func TestAStreamOfChangesHoldsNothingBackForEver(t *testing.T) {
 }
 
 func TestAHugeRepositoryThatHasOpenedIsReadUnderItsOpeningListUntilItIsRefiled(t *testing.T) {
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	repo := h.repo("o/r")
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{
 		Name: "o/r", Repo: repo.Id, PushNumber: 1, Commit: &wire.Commit{Id: "c2", Tree: repo.Indexed.Tree}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0)),
@@ -234,7 +236,7 @@ func TestAHugeRepositoryThatHasOpenedIsReadUnderItsOpeningListUntilItIsRefiled(t
 }
 
 func TestRefsAreRefiledWithTheirRepository(t *testing.T) {
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	h.index(&wire.Commit{Id: "c2"}, dev, v1)
 	family := []uint32{h.repo("o/r").Id, h.repo(dev).Id, h.repo(v1).Id}
 	h.write(&wire.Batch{}, setReaders("o/r"))
@@ -248,7 +250,7 @@ func TestRefsAreRefiledWithTheirRepository(t *testing.T) {
 }
 
 func TestATakeOverLeavesHugeRefsToBeRefiledLater(t *testing.T) {
-	h := withFiles(t, HugeFiles)
+	h := withFiles(t, refiling.HugeFiles)
 	h.index(&wire.Commit{Id: "c2", Tree: []*wire.Run{{Object: h.newObject("tree"), Length: 1, ObjectSize: 1, Entries: 1 << 20}}}, dev)
 	ref := h.repo(dev).Id
 	h.write(&wire.Batch{}, changeRepo(&wire.SetRepo{Name: "o/r", Source: new("first")}))
@@ -259,7 +261,7 @@ func TestATakeOverLeavesHugeRefsToBeRefiledLater(t *testing.T) {
 	require.Equal(t, []uint32{ref}, h.refilingRepos())
 
 	require.NoError(t, h.Read(func(v *View) error {
-		begun, err := v.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}, BeforeRefilings: true}, nil, dawn)
+		begun, err := v.Search.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}, BeforeRefilings: true}, nil, dawn)
 		require.Equal(t, h.Meta().Epoch-1, begun.GetView().GetContentEpoch(), "a verification would find files of no repository")
 		return err
 	}))

@@ -9,6 +9,8 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -77,7 +79,7 @@ func TestRefsFollowTheirRepositoryInTheSameEntry(t *testing.T) {
 	} {
 		c.Name = name
 		h.write(&wire.Batch{}, changeRepo(c))
-		assign(&name, c.NewName)
+		repos.Assign(&name, c.NewName)
 		require.Len(t, h.lastUpdate().Access, 3, c)
 		parent, ref := h.repo(name), h.repo(name+":refs/tags/v1")
 		require.Equal(t, []any{name + ":refs/tags/v1", parent.Word, parent.WebUrl}, []any{ref.Name, ref.Word, ref.WebUrl})
@@ -90,9 +92,9 @@ func TestRefsFollowTheirRepositoryInTheSameEntry(t *testing.T) {
 	h.write(&wire.Batch{}, deleteName(name))
 	require.Len(t, h.lastUpdate().Access, 3)
 	h.freeIDs()
-	require.Zero(t, h.rowsIn(tableRepo, tableWord, tableRef, tableRefList, tableRefTotals, tableBranch, tableAudience, tableHistory, tableList, tablePush))
+	require.Zero(t, h.rowsIn(rows.TableRepo, rows.TableWord, rows.TableRef, rows.TableRefList, rows.TableRefTotals, rows.TableBranch, rows.TableAudience, rows.TableHistory, rows.TableList, rows.TablePush))
 	require.Equal(t, []uint64{0, 0, 0}, []uint64{h.Meta().Repos, h.Meta().Refs, h.Meta().RefFiles})
-	require.Equal(t, 2, h.rowsIn(tableFreeRef))
+	require.Equal(t, 2, h.rowsIn(rows.TableFreeRef))
 }
 
 func TestDeletingRefsLeavesTheirRepositoryItsReaders(t *testing.T) {
@@ -120,7 +122,7 @@ func TestNewReadersWaitForEachRefsPendingPush(t *testing.T) {
 			require.Zero(t, h.begin("bob", "repo:o/r", 0).Lag.Repos)
 			require.Empty(t, h.begin("ann", "repo:o/r ref:*", 0).View.Withheld)
 			h.view(func(v *View) {
-				found, err := v.GetRepo(&wire.GetRepoRequest{Credentials: &wire.Credentials{User: "bob"}, Name: dev}, dawn)
+				found, err := v.Search.GetRepo(&wire.GetRepoRequest{Credentials: &wire.Credentials{User: "bob"}, Name: dev}, dawn)
 				require.NoError(t, err)
 				require.Nil(t, found.Repo.Indexed, "its tree has the secret")
 			})
@@ -130,7 +132,7 @@ func TestNewReadersWaitForEachRefsPendingPush(t *testing.T) {
 			require.Equal(t, h.repo("o/r").Word, h.repo(dev).Word)
 			h.write(&wire.Batch{}, deleteName("o/r"))
 			h.freeIDs()
-			require.Zero(t, h.rowsIn(tableList, tableEmbargo))
+			require.Zero(t, h.rowsIn(rows.TableList, rows.TableEmbargo))
 		})
 	}
 }
@@ -263,13 +265,13 @@ func TestAnIDIsNotReusedWhileABundleIsKeptUnderIt(t *testing.T) {
 	for range 3 {
 		h.freeIDs()
 	}
-	require.Zero(t, h.rowsIn(tableFreeRef), "o/r is still damaged, and may need the bundle")
+	require.Zero(t, h.rowsIn(rows.TableFreeRef), "o/r is still damaged, and may need the bundle")
 
 	h.publish(h.replace("c2"))
 	for range 4 {
 		h.freeIDs()
 	}
-	require.Equal(t, 1, h.rowsIn(tableFreeRef))
+	require.Equal(t, 1, h.rowsIn(rows.TableFreeRef))
 }
 
 func TestALostShardTakesTheRefsThatItsCheckpointHad(t *testing.T) {
@@ -281,7 +283,7 @@ func TestALostShardTakesTheRefsThatItsCheckpointHad(t *testing.T) {
 		mark.After = h.resultOf(&wire.Command{Kind: &wire.Command_MarkShardRepos{MarkShardRepos: mark}}).Repo
 	}
 	h.view(func(v *View) {
-		_, names := v.DamagedRepos()
+		_, names := v.Search.DamagedRepos()
 		require.Equal(t, []string{"o/r", dev, v1}, names)
 	})
 }

@@ -19,7 +19,7 @@ func TestANewQueryAtASnapshotUsesNoNameThatHasMovedSince(t *testing.T) {
 		q, err := query.Parse(text)
 		require.NoError(t, err)
 		h.view(func(v *View) {
-			_, err = v.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: user}, Query: text, Snapshot: snapshot, NewQuery: newQuery}, q, dawn)
+			_, err = v.Search.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: user}, Query: text, Snapshot: snapshot, NewQuery: newQuery}, q, dawn)
 		})
 		require.True(t, err == nil || api.HasCode(err, api.CodeSnapshotExpired), err)
 		return err != nil

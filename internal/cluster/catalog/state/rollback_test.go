@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -14,11 +15,11 @@ func TestAVersionOfALostHistoryNamesNoOtherState(t *testing.T) {
 		h := newHistory(t)
 		h.write(&wire.Batch{}, setReaders("o/r", reader))
 		require.NoError(t, h.Read(func(v *View) error {
-			version = v.repoNamed("o/r").Version
+			version = v.Repos.Named("o/r").Version
 			return nil
 		}))
 		return version
 	}
 	lost := &wire.Precondition{Exists: true, Versions: []uint64{versionAfter("user:ann")}}
-	require.NotNil(t, checkPrecondition(lost, "o/r", true, versionAfter("user:bob")))
+	require.NotNil(t, fold.CheckPrecondition(lost, "o/r", true, versionAfter("user:bob")))
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -24,7 +26,7 @@ func (h *history) draftedTeam(team string, members ...string) *wire.Command {
 }
 
 func TestANewcomerToTheRosterSeesNoReplacedCommit(t *testing.T) {
-	for _, reader := range []string{SignedIn, "user:host:7", "team:t"} {
+	for _, reader := range []string{identity.SignedIn, "user:host:7", "team:t"} {
 		for _, isLarge := range []bool{false, true} {
 			h := newHistory(t)
 			h.write(&wire.Batch{}, setTeam(api.RosterTeam, "host:1"), setTeam("t", "host:7"), setReaders("o/r", reader, "user:host:1"))
@@ -48,7 +50,7 @@ func TestANewcomerToTheRosterSeesNoReplacedCommit(t *testing.T) {
 
 func TestALargeChangeOfATeamWaitsForARefiling(t *testing.T) {
 	h := newHistory(t)
-	h.withFiles(HugeFiles)
+	h.withFiles(refiling.HugeFiles)
 	h.write(&wire.Batch{}, setReaders("o/r", "team:new"))
 	require.Len(t, h.awaitedBy(setTeam("new", "ann")), 1)
 	require.Len(t, h.awaitedBy(h.draftedTeam("new", "ann", "bob")), 1)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -49,11 +50,11 @@ func (s *State) copyTo(dir string) (epoch uint64, files []string, err error) {
 
 // proveCopy shows that a copy of the database has no hole in its history, and returns its epoch.
 func (s *State) proveCopy(dir string) (uint64, error) {
-	copied, err := openPebble(newFullDiskGuard(s.fs, dir), &pebble.Options{ReadOnly: true, Logger: quiet{}, EventListener: s.listener()})
+	copied, err := rows.OpenPebble(rows.NewFullDiskGuard(s.fs, dir), &pebble.Options{ReadOnly: true, Logger: quiet{}, EventListener: s.listener()})
 	if err != nil {
 		return 0, err
 	}
-	meta, err := (&rows{from: copied}).proveWhole()
+	meta, err := proveWhole(new(rows.NewReader(copied)))
 	return meta.GetEpoch(), errors.Join(err, copied.Close())
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/origins"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -18,7 +19,7 @@ var everyDetail = api.Origin{
 const everyDetailAsText = "formerly host/o/r (id 7, created 8) (closed 1) (private 2) (held aa) (epoch 3) (branch bb) (sync 0123456789abcdef89abcdef)"
 
 func setOrigin(name string, origin api.Origin) *wire.Command {
-	set := &wire.SetRepo{Name: name, Create: true, Source: &origin.Place, Origin: EncodeOrigin(origin), UnlinkOldSource: true}
+	set := &wire.SetRepo{Name: name, Create: true, Source: &origin.Place, Origin: origins.Encode(origin), UnlinkOldSource: true}
 	return &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}}
 }
 
@@ -30,7 +31,7 @@ func TestTheSourcesOfEarlierReleasesAreConverted(t *testing.T) {
 		"h/r (id 1) (sync 0123456789abcdef)": {Place: "h/r", HostID: "1", Sync: "0123456789abcdef"},
 		everyDetailAsText:                    everyDetail,
 	} {
-		require.Equal(t, want, OriginOf(&wire.Repo{Source: text}), text)
+		require.Equal(t, want, origins.Of(&wire.Repo{Source: text}), text)
 	}
 }
 
@@ -40,22 +41,22 @@ func TestAnOriginReplacesItsTextAndKeepsTheLinks(t *testing.T) {
 		return &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: "o/r", Create: true, Source: &text, WebUrl: new("links")}}}
 	}
 	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 1, Replicas: 1}}, setText(everyDetailAsText))
-	push := &wire.Accept{Source: everyDetail.Place, Origin: EncodeOrigin(everyDetail)}
-	require.Nil(t, CheckSource(h.repo("o/r"), push))
+	push := &wire.Accept{Source: everyDetail.Place, Origin: origins.Encode(everyDetail)}
+	require.Nil(t, origins.CheckSource(h.repo("o/r"), push))
 
 	reopened := everyDetail
 	reopened.Closed = 0
 	h.write(&wire.Batch{}, setOrigin("o/r", reopened))
 	require.Equal(t, "host/o/r", h.repo("o/r").Source)
 	require.Equal(t, "links", h.repo("o/r").WebUrl)
-	require.Equal(t, api.CodeOtherSource, CheckSource(h.repo("o/r"), push).Code, "it would undo that note")
+	require.Equal(t, api.CodeOtherSource, origins.CheckSource(h.repo("o/r"), push).Code, "it would undo that note")
 
 	h.write(&wire.Batch{}, setText("host/o/r"))
-	require.Equal(t, reopened, OriginOf(h.repo("o/r")), "the place alone leaves the details")
-	require.Nil(t, CheckSource(h.repo("o/r"), &wire.Accept{Source: "host/o/r"}))
+	require.Equal(t, reopened, origins.Of(h.repo("o/r")), "the place alone leaves the details")
+	require.Nil(t, origins.CheckSource(h.repo("o/r"), &wire.Accept{Source: "host/o/r"}))
 
 	h.write(&wire.Batch{}, setOrigin("o/r", api.Origin{Place: "elsewhere (id 1)"}))
-	require.Equal(t, api.Origin{Place: "elsewhere (id 1)"}, OriginOf(h.repo("o/r")))
+	require.Equal(t, api.Origin{Place: "elsewhere (id 1)"}, origins.Of(h.repo("o/r")))
 	require.Empty(t, h.repo("o/r").WebUrl)
 }
 

@@ -43,7 +43,7 @@ func TestHalvesKeepTheSegmentsOfAParentThatRetiresBesideDamage(t *testing.T) {
 		h.commit(1)
 		h.commit(2)
 		h.passHorizons()
-		h.view(func(v *View) { held = v.held(segment.Parts[0]) })
+		h.view(func(v *View) { held = v.Objects.IsHeld(segment.Parts[0]) })
 		return held
 	}
 	require.True(t, isHeldAfterCheckpoints(), "those may have been begun before the parent retired")
@@ -75,6 +75,6 @@ func TestASplitMakesNoRepairedBundleNeededAgain(t *testing.T) {
 	h.write(&wire.Batch{Splits: &wire.Splits{Begun: 1}})
 	require.EqualValues(t, 1, h.Meta().Cluster.Splits.Begun)
 	h.view(func(v *View) {
-		require.Equal(t, push.Bundles, v.NeedlessSlices(map[string][]uint32{push.Bundles[0]: nil}))
+		require.Equal(t, push.Bundles, v.Checkpoints.NeedlessSlices(map[string][]uint32{push.Bundles[0]: nil}))
 	})
 }

@@ -18,6 +18,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/checkpoints"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/damage"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/embargo"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/placement"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/readerlists"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/syncs"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
@@ -25,23 +38,25 @@ import (
 
 var (
 	// ErrDamaged means that the database can't be trusted and must be restored.
-	ErrDamaged = errors.New("the catalog's database is damaged")
+	ErrDamaged = rows.ErrDamaged
 	errClosed  = errors.New("the catalog's database is closed")
 	// errOvertaken means that a read stalled for as long as snapshots are kept.
 	errOvertaken = errors.New("the snapshot horizon has passed this read")
 )
 
+var metaKey = rows.In(rows.TableMeta)
+
 // State is the catalog at one position of the log. It is safe for concurrent use,
 // but Apply has one caller at a time.
 type State struct {
 	fs        vfs.FS
-	guard     *fullDiskGuard
+	guard     *rows.FullDiskGuard
 	db        *pebble.DB
 	damaged   atomic.Bool
 	table     *access.Table
-	lists     *listCache
-	teamCache *teamCache
-	mirrors   *mirrors
+	lists     *readerlists.Cache
+	teamCache *identity.TeamCache
+	mirrors   *syncs.Index
 	newest    atomic.Pointer[edition]
 
 	// open is held for reading by all who use the database.
@@ -49,17 +64,16 @@ type State struct {
 	closed bool
 
 	// Only Apply uses these. floors holds the epoch of each shard's older checkpoint.
-	pushes pushes
+	pushes *pushqueue.Queue
 	floors map[uint32]uint64
 }
 
 // Open opens or creates the database in dir. Unless it can show that the database
 // is whole, it fails: with ErrDamaged if the fault is in the files themselves.
 func Open(fs vfs.FS, dir string) (*State, error) {
-	s := &State{fs: fs, guard: newFullDiskGuard(fs, dir), table: access.NewTable(), lists: newListCache(), pushes: newPushes(), floors: map[uint32]uint64{}}
-	s.mirrors = newMirrors(s.table)
+	s := &State{fs: fs, guard: rows.NewFullDiskGuard(fs, dir), lists: readerlists.NewCache()}
 	var err error
-	if s.db, err = openPebble(s.guard, s.options()); err != nil {
+	if s.db, err = rows.OpenPebble(s.guard, s.options()); err != nil {
 		return nil, err
 	}
 	if err := s.load(); err != nil {
@@ -97,26 +111,24 @@ func (quiet) Fatalf(format string, args ...any) { panic("pebble: " + fmt.Sprintf
 
 // load rebuilds all that is kept in memory.
 func (s *State) load() error {
-	r := &rows{from: s.db}
-	meta, err := r.proveWhole()
+	r := new(rows.NewReader(s.db))
+	meta, err := proveWhole(r)
 	if err != nil {
 		return err
 	}
-	s.teamCache = newTeamCache(meta.Epoch)
-	s.loadAccess(r, meta)
-	s.loadMirrors(r)
-	s.loadFloors(r)
-	s.loadPushes(r)
-	m := moment{meta: meta, layout: r.loadLayout(meta), embargoes: r.loadEmbargoes(), refilings: r.loadRefilings(), damage: r.loadDamage(), changesAfter: meta.Epoch}
-	if r.err == nil {
+	s.teamCache = identity.NewTeamCache(meta.Epoch)
+	s.table = audiences.LoadTable(r, meta)
+	s.mirrors, s.floors, s.pushes = syncs.Load(r, s.table), checkpoints.LoadFloors(r), pushqueue.Load(r)
+	m := moment{meta: meta, layout: placement.Load(r, meta), embargoes: embargo.Load(r), refilings: refiling.Load(r), damage: damage.Load(r), changes: repos.NewChangeLog(meta.Epoch)}
+	if r.Err() == nil {
 		s.issue(m)
 	}
-	return r.err
+	return r.Err()
 }
 
 // Close waits for readers, and closes the database.
 func (s *State) Close() error {
-	s.guard.closing.Store(true)
+	s.guard.StopWaiting()
 	s.open.Lock()
 	defer s.open.Unlock()
 	if s.closed {
@@ -131,14 +143,7 @@ func (s *State) Close() error {
 func (s *State) Meta() *wire.Meta { return s.newest.Load().meta }
 
 // Position returns the last entry applied.
-func (s *State) Position() log.Position { return PositionOf(s.Meta()) }
-
-// PositionOf returns the position that meta was taken at.
-func PositionOf(meta *wire.Meta) log.Position {
-	p := log.Position{Epoch: meta.Epoch}
-	copy(p.Hash[:], meta.Hash)
-	return p
-}
+func (s *State) Position() log.Position { return fold.PositionOf(s.Meta()) }
 
 func (s *State) listener() *pebble.EventListener {
 	return &pebble.EventListener{
@@ -175,20 +180,41 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 		return nil, fmt.Errorf("entry %d after %d: %w", entry.Epoch, p.Epoch, log.ErrForked)
 	}
 	t := s.begin(entry, batch, date(time.UnixMilli(batch.TimeMs)))
-	defer t.writes.Close()
-	results := t.fold(s.db)
-	if t.err != nil || s.damaged.Load() {
+	defer t.rows.Close()
+	results := t.fold()
+	if t.rows.Err() != nil || s.damaged.Load() {
 		s.damaged.Store(true)
-		return nil, errors.Join(ErrDamaged, t.err)
+		return nil, errors.Join(ErrDamaged, t.rows.Err())
 	}
-	if err := t.commit(s.db); err != nil {
+	if err := t.rows.Commit(); err != nil {
 		s.damaged.Store(true)
 		return nil, errors.Join(ErrDamaged, err)
 	}
-	s.table.Apply(t.update)
-	s.mirrors.apply(t.mirrorEdits, t.update.Access)
-	s.lists.apply(entry.Epoch, t.listEdits)
-	s.teamCache.apply(entry.Epoch, t.known)
-	s.issue(t.moment)
+	s.table.Apply(t.entry.Update)
+	t.syncs.Publish(s.mirrors)
+	t.lists.Publish()
+	s.teamCache.Apply(entry.Epoch, t.rows.WrittenKeys())
+	s.issue(t.moment())
 	return results, nil
+}
+
+// epochBefore returns the epoch that an entry follows. Only a recovery's skips any.
+func epochBefore(entry log.Entry, batch *wire.Batch) uint64 {
+	if batch.Generation != nil {
+		return batch.Generation.After
+	}
+	return entry.Epoch - 1
+}
+
+// Sync returns once all that was applied before the call would outlive this process, or a power cut.
+func (s *State) Sync() error {
+	s.open.RLock()
+	defer s.open.RUnlock()
+	if s.closed {
+		return errClosed
+	}
+	if err := s.db.LogData(nil, pebble.Sync); err != nil {
+		return errors.Join(ErrDamaged, err)
+	}
+	return nil
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/log"
@@ -67,7 +69,7 @@ func (h *history) search(who *wire.Credentials, text string, at time.Time) (resp
 	q, err := query.Parse(text)
 	require.NoError(h.t, err)
 	err = h.Read(func(v *View) error {
-		resp, err = v.Begin(&wire.BeginRequest{Credentials: who, Query: text}, q, at)
+		resp, err = v.Search.Begin(&wire.BeginRequest{Credentials: who, Query: text}, q, at)
 		return err
 	})
 	return resp, err
@@ -92,8 +94,8 @@ func TestSlowReadKeepsItsEpochAndLeavesNothingStaleBehind(t *testing.T) {
 	h := newHistory(t)
 	require.NoError(t, h.Read(func(v *View) error {
 		h.write(&wire.Batch{}, setReaders("o/a", "user:u"))
-		require.Nil(t, v.repoNamed("o/a"))
-		require.True(t, v.listsOf("user:u").IsEmpty())
+		require.Nil(t, v.Repos.Named("o/a"))
+		require.True(t, v.lists.Naming("user:u").IsEmpty())
 		return nil
 	}))
 	require.True(t, h.canRead("u", "o/a"))
@@ -107,7 +109,7 @@ func TestCachedListsFollowGrantsAndRevocations(t *testing.T) {
 		require.Equal(t, []bool{user == "u", user == "v"}, []bool{h.canRead("u", "o/a"), h.canRead("v", "o/a")})
 	}
 	require.NoError(t, h.Read(func(v *View) error {
-		require.True(t, v.listsOf("user:v").IsEmpty(), "a list that nothing uses is dropped")
+		require.True(t, v.lists.Naming("user:v").IsEmpty(), "a list that nothing uses is dropped")
 		return nil
 	}))
 }
@@ -131,14 +133,14 @@ func TestTokenEndsByExpiryOrRevocation(t *testing.T) {
 func TestChangesAreListedOnlyAsFarBackAsTheyAreKept(t *testing.T) {
 	h := newHistory(t)
 	var commands []*wire.Command
-	for i := range keptChanges {
+	for i := range repos.KeptChanges {
 		commands = append(commands, setReaders(fmt.Sprint("o/", i)))
 	}
 	h.write(&wire.Batch{}, commands...)
 	h.write(&wire.Batch{}, setReaders("o/6"))
 	require.NoError(t, h.Read(func(v *View) error {
 		for after, want := range map[uint64][]any{1: {[]uint32(nil), false}, 2: {[]uint32{7}, true}, 3: {[]uint32(nil), true}, 4: {[]uint32(nil), false}} {
-			repos, ok := v.changedAfter(after)
+			repos, ok := v.Repos.ChangedAfter(after)
 			require.Equal(t, want, []any{repos, ok}, "after %d", after)
 		}
 		return nil
@@ -190,8 +192,8 @@ func TestASessionEndsWithItsTokenOrWhenThereAreTooMany(t *testing.T) {
 
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{Hash: []byte("parent")}}})
 	h.view(func(v *View) {
-		for _, table := range []byte{tableToken, tableUserToken, tableExpiry, tableSession} {
-			require.True(t, v.holdsOnly(in(table), in(table).end()), "table %c", table)
+		for _, table := range []byte{rows.TableToken, rows.TableUserToken, rows.TableExpiry, rows.TableSession} {
+			require.True(t, v.rows.HoldsOnly(rows.In(table), rows.In(table).End()), "table %c", table)
 		}
 	})
 }

@@ -66,7 +66,7 @@ func (s *steady) groupedPushes(count int) (commands []*wire.Command) {
 	taken := map[uint32]bool{}
 	s.read(func(v *state.View) {
 		for len(commands) < count {
-			repo := v.Repo(1+uint32(s.popular.Uint64()*2654435761%uint64(s.Population)), v.Meta().Epoch)
+			repo := v.Repos.At(1+uint32(s.popular.Uint64()*2654435761%uint64(s.Population)), v.Meta().Epoch)
 			if taken[repo.Id] {
 				continue
 			}
@@ -115,7 +115,7 @@ func (s *steady) upkeep() (commands []*wire.Command) {
 			s.nextShard = (s.nextShard + 1) % state.PopulationShards
 		}
 		if s.entries%16 == 0 {
-			forget := &wire.ForgetGarbage{Objects: v.Garbage("", 1000)}
+			forget := &wire.ForgetGarbage{Objects: v.Objects.Garbage("", 1000)}
 			commands = append(commands, &wire.Command{Kind: &wire.Command_ForgetGarbage{ForgetGarbage: forget}})
 		}
 	})
@@ -149,7 +149,7 @@ func TestUpkeepClearsABacklogAtThreeTimesThePeak(t *testing.T) {
 func BenchmarkSteady(b *testing.B) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	s := newSteady(b, state.Population(*repos), *pushRate, steadyConfig)
+	s := newSteady(b, state.Population(*repoCount), *pushRate, steadyConfig)
 	report := func(name string, took []time.Duration) {
 		var sum time.Duration
 		for _, one := range took {

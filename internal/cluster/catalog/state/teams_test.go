@@ -10,6 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -24,7 +27,7 @@ func draftCommand(c *wire.DraftTeam) *wire.Command {
 // draft sends members ahead, and returns the command that makes them a team's.
 func (h *history) draft(team string, members ...string) *wire.Command {
 	id, continues := fmt.Sprint("draft", h.Meta().Epoch), false
-	for some := range slices.Chunk(members, MembersAtOnce) {
+	for some := range slices.Chunk(members, identity.MembersAtOnce) {
 		h.write(&wire.Batch{}, draftCommand(&wire.DraftTeam{Id: []byte(id), Team: team, Members: some, Continues: continues}))
 		continues = true
 	}
@@ -57,15 +60,15 @@ func (h *history) awaited(cmd *wire.Command) (pushes string) {
 	return strings.TrimSpace(pushes)
 }
 
-func (h *history) rowsIn(tables ...byte) (rows int) {
+func (h *history) rowsIn(tables ...byte) (count int) {
 	h.view(func(v *View) {
 		for _, table := range tables {
-			for range v.under(in(table)) {
-				rows++
+			for range v.rows.Under(rows.In(table)) {
+				count++
 			}
 		}
 	})
-	return rows
+	return count
 }
 
 // forgetThePast writes entries until the horizons have passed all that came before, and nothing is left to sweep.
@@ -76,7 +79,7 @@ func (h *history) forgetThePast() {
 }
 
 func TestSomeoneWhoJoinsATeamWaitsForItsPendingPushes(t *testing.T) {
-	crowd := people(0, MembersAtOnce+1)
+	crowd := people(0, identity.MembersAtOnce+1)
 	for name, join := range map[string]func(*history) *wire.Command{
 		"added":   func(*history) *wire.Command { return changeTeam("t", []string{"bob"}, nil) },
 		"put":     func(*history) *wire.Command { return setTeam("t", "alice", "bob") },
@@ -128,7 +131,7 @@ func TestNewMembersShareAnEmbargoUnlessTheyHaveLeftSinceItBegan(t *testing.T) {
 	for _, user := range []string{"bob", "cy", "di"} {
 		h.write(&wire.Batch{}, changeTeam("t", []string{user}, nil))
 	}
-	require.Equal(t, 1, h.rowsIn(tableEmbargo))
+	require.Equal(t, 1, h.rowsIn(rows.TableEmbargo))
 	require.Equal(t, "c1 wait wait wait", h.sees(0, "alice", "bob", "cy", "di"))
 
 	h.write(&wire.Batch{}, changeTeam("t", nil, []string{"alice"}))
@@ -138,7 +141,7 @@ func TestNewMembersShareAnEmbargoUnlessTheyHaveLeftSinceItBegan(t *testing.T) {
 
 func TestTeamsFollowAModelThroughDraftsAndSweeps(t *testing.T) {
 	h, random := newHistory(t), rand.New(rand.NewPCG(1, 0))
-	everyone := sortedSet(people(0, 3*MembersAtOnce))
+	everyone := fold.SortedSet(people(0, 3*identity.MembersAtOnce))
 	some := func() []string {
 		share := []float64{0.01, 0.2, 0.7}[random.IntN(3)]
 		return slices.DeleteFunc(slices.Clone(everyone), func(string) bool { return random.Float64() > share })
@@ -153,8 +156,8 @@ func TestTeamsFollowAModelThroughDraftsAndSweeps(t *testing.T) {
 	}
 	change := func() {
 		add := some()
-		remove := Without(some(), add)
-		write(changeTeam("t", add, remove), sortedSet(slices.Concat(Without(members, remove), add)))
+		remove := fold.Without(some(), add)
+		write(changeTeam("t", add, remove), fold.SortedSet(slices.Concat(fold.Without(members, remove), add)))
 	}
 	for range 40 {
 		switch next := some(); random.IntN(4) {
@@ -171,12 +174,12 @@ func TestTeamsFollowAModelThroughDraftsAndSweeps(t *testing.T) {
 			change()
 		}
 		h.view(func(v *View) {
-			require.Equal(t, members, v.Team("t").GetMembers())
-			require.Len(t, members, int(v.Team("t").GetSize()))
+			require.Equal(t, members, v.Identity.Team("t").GetMembers())
+			require.Len(t, members, int(v.Identity.Team("t").GetSize()))
 			for epoch, then := range past {
 				for range 10 {
 					user := everyone[random.IntN(len(everyone))]
-					teams, _ := v.teams(user, epoch)
+					teams, _ := v.Identity.TeamsOf(user, epoch)
 					if epoch >= v.meta.MembershipHorizon {
 						require.Equal(t, slices.Contains(then, user), slices.Equal(teams, []string{"team:t"}), "%s at %d is in %v", user, epoch, teams)
 					}
@@ -185,11 +188,11 @@ func TestTeamsFollowAModelThroughDraftsAndSweeps(t *testing.T) {
 		})
 	}
 	h.forgetThePast()
-	require.Equal(t, 2*len(members)+1, h.rowsIn(tableMember, tableMembership, tableRoster, tableSweep, tableHistory))
+	require.Equal(t, 2*len(members)+1, h.rowsIn(rows.TableMember, rows.TableMembership, rows.TableRoster, rows.TableSweep, rows.TableHistory))
 }
 
 func TestReplacingALargeTeamTakesOnlyShortEntries(t *testing.T) {
-	const size = 8 * MembersAtOnce
+	const size = 8 * identity.MembersAtOnce
 	h, team := newHistory(t), strings.Repeat("t", 255)
 	h.write(&wire.Batch{}, changeTeam(team, people(0, size), nil))
 	h.forgetThePast()
@@ -201,30 +204,30 @@ func TestReplacingALargeTeamTakesOnlyShortEntries(t *testing.T) {
 		written := h.db.Metrics().WAL.BytesIn
 		h.write(&wire.Batch{}, cmd)
 		require.Less(t, h.db.Metrics().WAL.BytesIn-written, uint64(10<<10))
-		for h.rowsIn(tableRoster) > 1 {
-			before := h.rowsIn(tableMember)
+		for h.rowsIn(rows.TableRoster) > 1 {
+			before := h.rowsIn(rows.TableMember)
 			h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
-			require.LessOrEqual(t, before-h.rowsIn(tableMember), sweptPerEntry)
+			require.LessOrEqual(t, before-h.rowsIn(rows.TableMember), fold.SweptPerEntry)
 		}
 	}
-	require.Equal(t, 2, h.rowsIn(tableMember, tableMembership))
+	require.Equal(t, 2, h.rowsIn(rows.TableMember, rows.TableMembership))
 }
 
 func TestADraftThatWasGivenUpChangesNoTeam(t *testing.T) {
 	h := newHistory(t)
 	h.write(&wire.Batch{}, setTeam("t", "alice"), setReaders("o/r", "team:t"))
-	replace := h.draft("t", append(people(0, 2*MembersAtOnce), "bob")...)
+	replace := h.draft("t", append(people(0, 2*identity.MembersAtOnce), "bob")...)
 	require.False(t, h.canRead("bob", "o/r"))
-	for h.rowsIn(tableRoster) > 0 {
+	for h.rowsIn(rows.TableRoster) > 0 {
 		h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch})
-		if h.rowsIn(tableSweep) > 0 || h.rowsIn(tableRoster) == 0 {
+		if h.rowsIn(rows.TableSweep) > 0 || h.rowsIn(rows.TableRoster) == 0 {
 			require.NotNil(t, h.resultOf(replace).Refusal)
 			more := &wire.DraftTeam{Id: []byte(replace.GetSetTeam().Roster), Team: "t", Members: []string{"cy"}, Continues: true}
 			require.NotNil(t, h.resultOf(draftCommand(more)).Refusal)
 		}
 	}
 	require.True(t, h.canRead("alice", "o/r"))
-	require.Equal(t, 2, h.rowsIn(tableMember, tableMembership))
+	require.Equal(t, 2, h.rowsIn(rows.TableMember, rows.TableMembership))
 }
 
 func TestALateCopyOfADraftsFirstPartChangesNoTeam(t *testing.T) {

@@ -2,92 +2,107 @@ package state
 
 import (
 	"cmp"
-	"encoding/binary"
+	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/checkpoints"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/damage"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/embargo"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/lineage"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/objects"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/origins"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/placement"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/readerlists"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/syncs"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// txn applies one entry. It reads its own writes, which no other reader sees until it ends.
+// txn applies one entry. Each package changes its own tables, and txn's methods are the commands and steps that span
+// several packages. All of them read the entry's writes, which no other reader sees until it ends.
 type txn struct {
-	View
-	pushes *pushes
-	floors map[uint32]uint64
-	// stored is the database without the entry's writes.
-	stored pebble.Reader
-	writes *pebble.Batch
-	// unread, if not nil, holds writes that the entry won't read back. Any other write of the same row overrides one.
-	unread    *pebble.Batch
-	batch     *wire.Batch
-	when      time.Time
-	update    *wire.Update
-	listEdits map[string][]listEdit
-	// mirrorEdits are for State.mirrors, once the entry is stored.
-	mirrorEdits []mirrorEdit
-	// chores counts the entry's chores. queued holds those that are yet to be stored, by table.
-	chores uint32
-	queued map[byte][]byte
-	// maxStep returns about how many chores, pushes or updates of a table this entry may pass.
-	maxStep func(table byte) int
-	// preparesLargeSteps says that shards prepare for large steps as the log tells them to. Only run sets it.
-	preparesLargeSteps bool
-	// listRowsAdded counts the entry's new reader lists and their readers.
-	listRowsAdded int
-	// serial counts the commands before the one that is running.
-	serial int
-	// firstPlace is the place of the entry's first command, within a version.
-	firstPlace uint64
-	// before is the position and counters that the entry found.
-	before *wire.Meta
-	// hashes holds what hashBefore has found. An entry's commands were made at only a few epochs.
-	hashes map[uint64]uint64
+	entry *fold.Entry
+	// rows and meta are the entry's.
+	rows *rows.Writer
+	meta *wire.Meta
+	// pushes is read here, and changed through queue.
+	pushes *pushqueue.Queue
+
+	lineage     *lineage.Txn
+	identity    *identity.Txn
+	lists       *readerlists.Txn
+	repos       *repos.Txn
+	origins     origins.View
+	queue       *pushqueue.Txn
+	objects     *objects.Txn
+	checkpoints *checkpoints.Txn
+	damage      *damage.Txn
+	placement   *placement.Txn
+	refilings   *refiling.Txn
+	embargoes   *embargo.Txn
+	audiences   *audiences.Txn
+	syncs       *syncs.Txn
 }
 
-func (s *State) begin(entry log.Entry, batch *wire.Batch, at time.Time) *txn {
-	m := s.newest.Load().moment
-	before := m.meta
-	m.catchingUp = false
-	m.meta = proto.CloneOf(m.meta)
-	if isRaised := m.meta.Format != 0 && m.meta.Format < 6 && batch.Format >= 6; isRaised {
-		m.meta.SignedCursorsFrom = entry.Epoch
+// begin returns the txn of the next entry. The caller must close its rows.
+func (s *State) begin(logged log.Entry, batch *wire.Batch, at time.Time) *txn {
+	last := s.newest.Load()
+	entry := fold.Begin(s.db, last.meta, logged, batch, at)
+	if isRaised := last.meta.Format != 0 && last.meta.Format < 6 && batch.Format >= 6; isRaised {
+		entry.Meta.SignedCursorsFrom = logged.Epoch
 	}
-	m.meta.Format, m.meta.Epoch, m.meta.Hash, m.meta.Leader = batch.Format, entry.Epoch, entry.Hash[:], batch.Leader
-	m.meta.ExportPins = batch.ExportPins
-	writes := s.db.NewIndexedBatch()
-	t := &txn{
-		View:   View{moment: m, rows: rows{from: writes, known: make(map[string]knownRow, usualRows)}, table: s.table, lists: s.lists, mirrors: s.mirrors},
-		queued: map[byte][]byte{},
-		before: before, firstPlace: firstPlace(shortHash(m.meta)), hashes: map[uint64]uint64{},
-		pushes: &s.pushes, floors: s.floors, stored: s.db, writes: writes, batch: batch, when: at, listEdits: map[string][]listEdit{},
-		update: &wire.Update{
-			Epoch:  entry.Epoch,
-			Hash:   binary.BigEndian.Uint64(entry.Hash[:]),
-			Parent: binary.BigEndian.Uint64(entry.Parent[:]),
-		},
-	}
-	t.maxStep = t.stepByOwnWork
+	entry.Meta.ExportPins = batch.ExportPins
+
+	t := &txn{entry: entry, rows: entry.Rows, meta: entry.Meta, pushes: s.pushes}
+	t.lineage = lineage.NewTxn(entry, s.table)
+	t.lists = readerlists.NewTxn(entry, s.lists)
+	t.repos = repos.NewTxn(entry, last.changes)
+	t.origins = origins.NewView(entry.Meta, &t.repos.View)
+	t.queue = pushqueue.NewTxn(entry, s.pushes)
+	t.objects = objects.NewTxn(entry, &t.repos.View)
+	t.checkpoints = checkpoints.NewTxn(entry, &last.backlog, t.objects, s.floors)
+	t.damage = damage.NewTxn(entry, last.damage, &t.repos.View, t.objects, t.checkpoints, s.pushes)
+	t.placement = placement.NewTxn(entry, last.layout, &t.damage.View, t.checkpoints)
+	t.refilings = refiling.NewTxn(entry, last.refilings, s.table, &t.repos.View, &t.lists.View, &t.damage.View, s.pushes)
+	teams := identity.NewView(&entry.Rows.Reader, entry.Meta, time.Time{}, nil)
+	t.embargoes = embargo.NewTxn(entry, last.embargoes, s.table, &teams, t.lists, t.refilings, s.pushes)
+	t.identity = identity.NewTxn(entry, t.embargoes)
+	t.audiences = audiences.NewTxn(entry, t.repos, t.lists, &t.embargoes.View)
+	t.syncs = syncs.NewTxn(entry, &t.repos.View)
 	return t
+}
+
+// moment returns what the entry leaves in memory. State.issue completes it.
+func (t *txn) moment() moment {
+	return moment{
+		meta: t.meta, layout: t.placement.Map(), changes: t.repos.Changes(), catchingUp: t.entry.CatchingUp,
+		embargoes: t.embargoes.Index(), refilings: t.refilings.Index(), damage: t.damage.Index(),
+	}
 }
 
 // run applies the entry, and returns the results of its commands.
 func (t *txn) run() map[string]*wire.Result {
-	t.preparesLargeSteps = true
+	t.entry.PreparesLargeSteps = true
 	t.found()
 	t.extendTrail()
-	t.recordLineage()
-	t.advanceClock()
+	t.lineage.Record()
+	t.placement.FollowRecovery()
+	t.entry.AdvanceClock()
 	results := t.runCommands(t.judge)
 	t.recordProgress()
-	t.endRefilings() // After that, so that a push which waited for one is published in a later entry.
-	t.place()
-	t.keepRooms()
-	t.advanceSplits()
-	t.storeChores()
+	t.refilings.EndReady() // After that, so that a push which waited for one is published in a later entry.
+	t.placement.Record()
+	t.placement.KeepRooms()
+	t.placement.AdvanceSplits()
+	t.rows.StoreChores()
 	t.moveHorizons()
 	t.finish()
 	return results
@@ -96,56 +111,56 @@ func (t *txn) run() map[string]*wire.Result {
 // found begins the cluster, if this is its first entry.
 func (t *txn) found() {
 	if t.meta.Epoch == 1 {
-		t.meta.Cluster, t.meta.Visible = t.batch.Cluster, 1
-		t.changeLayout()
+		t.meta.Cluster, t.meta.Visible = t.entry.Batch.Cluster, 1
+		t.placement.Reload()
 	}
 }
 
 // recordProgress takes the leader's findings on how far the shards have got.
 func (t *txn) recordProgress() {
-	t.losePushes()
-	t.loseShards()
-	for _, seq := range t.batch.Publish {
+	t.damage.LosePushes()
+	t.checkpoints.LoseShards()
+	for _, seq := range t.entry.Batch.Publish {
 		t.publish(seq)
 	}
-	t.meta.Visible = max(t.meta.Visible, min(t.batch.Visible, t.meta.Epoch))
+	t.meta.Visible = max(t.meta.Visible, min(t.entry.Batch.Visible, t.meta.Epoch))
 }
 
 // finish writes the rows that sum the entry up.
 func (t *txn) finish() {
-	t.storeChores()
-	t.update.Visible, t.update.SnapshotHorizon, t.update.MapEpoch = t.meta.Visible, t.meta.SnapshotHorizon, t.meta.MapEpoch
-	if len(t.update.Access)+len(t.update.Published) > 0 {
+	t.rows.StoreChores()
+	t.entry.Update.Visible, t.entry.Update.SnapshotHorizon, t.entry.Update.MapEpoch = t.meta.Visible, t.meta.SnapshotHorizon, t.meta.MapEpoch
+	if len(t.entry.Update.Access)+len(t.entry.Update.Published) > 0 {
 		t.meta.LastChange = t.meta.Epoch
 	}
-	t.put(in(tableUpdate).epoch(t.meta.Epoch), t.update)
-	t.put(metaKey, t.meta)
+	t.rows.Put(rows.In(rows.TableUpdate).Epoch(t.meta.Epoch), t.entry.Update)
+	t.rows.Put(metaKey, t.meta)
 }
 
 // runCommands has each command judged, unless it is a retry of one that already was.
 func (t *txn) runCommands(judge func(*wire.Command, *wire.Result) *api.Error) map[string]*wire.Result {
-	results := make(map[string]*wire.Result, len(t.batch.Commands))
+	results := make(map[string]*wire.Result, len(t.entry.Batch.Commands))
 	takeRowsOfNext := t.readAhead()
-	for i, cmd := range t.batch.Commands {
+	for i, cmd := range t.entry.Batch.Commands {
 		takeRowsOfNext()
-		t.serial = i
+		t.entry.Serial = i
 		results[string(cmd.Id)] = t.runCommand(cmd, judge)
 	}
 	return results
 }
 
-func resultKey(command []byte) key { return in(tableResult).raw(command) }
+func resultKey(command []byte) rows.Key { return rows.In(rows.TableResult).Raw(command) }
 
 func (t *txn) runCommand(cmd *wire.Command, judge func(*wire.Command, *wire.Result) *api.Error) *wire.Result {
 	result, k := &wire.Result{Epoch: t.meta.Epoch}, resultKey(cmd.Id)
-	if t.get(k, result) {
+	if t.rows.Get(k, result) {
 		return result
 	}
 	if err := judge(cmd, result); err != nil {
 		result.Refusal = &wire.Refusal{Code: err.Code, Message: err.Message, Hint: err.Hint}
 	}
-	t.put(k, result)
-	t.later(tableAtHorizon, choreDelete, k)
+	t.rows.Put(k, result)
+	t.rows.Later(rows.TableAtHorizon, rows.ChoreDelete, k)
 	return result
 }
 
@@ -155,7 +170,7 @@ func (t *txn) judge(cmd *wire.Command, result *wire.Result) *api.Error {
 	if result.Overtaken {
 		return nil
 	}
-	if err := cmp.Or(t.checkHistory(cmd), t.checkToken(cmd), t.checkOrigin(cmd), t.checkPass(cmd)); err != nil {
+	if err := cmp.Or(t.lineage.Check(cmd), t.checkToken(cmd), t.origins.CheckOrigin(cmd), t.identity.CheckPass(cmd)); err != nil {
 		return err
 	}
 	return t.command(cmd, result)
@@ -169,88 +184,82 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	case *wire.Command_DeleteRepo:
 		return t.deleteRepo(kind.DeleteRepo, cmd.Precondition)
 	case *wire.Command_SetTeam:
-		return t.setTeam(kind.SetTeam, cmd.Precondition, result)
+		return t.identity.SetTeam(kind.SetTeam, cmd.Precondition, result)
 	case *wire.Command_ChangeTeam:
-		return t.changeTeam(kind.ChangeTeam, cmd.Precondition, result)
+		return t.identity.ChangeTeam(kind.ChangeTeam, cmd.Precondition, result)
 	case *wire.Command_DraftTeam:
-		return t.draftRoster(kind.DraftTeam)
+		return t.identity.DraftRoster(kind.DraftTeam)
 	case *wire.Command_AddToken:
-		return t.admitToken(kind.AddToken)
+		return t.identity.AddToken(kind.AddToken)
 	case *wire.Command_RevokeTokens:
-		t.revokeTokens(kind.RevokeTokens, cmd.UnchangedSince, result)
+		t.identity.RevokeTokens(kind.RevokeTokens, cmd.UnchangedSince, result)
 	case *wire.Command_Accept:
 		return t.acceptAndConfirm(cmd, result)
 	case *wire.Command_MoveTree:
 		return t.moveTree(kind.MoveTree)
 	case *wire.Command_CommitCheckpoint:
-		return t.commitCheckpoint(kind.CommitCheckpoint)
+		return t.takeCheckpoint(kind.CommitCheckpoint)
 	case *wire.Command_RenewCheckpoints:
-		t.renewCheckpoints(kind.RenewCheckpoints)
+		t.checkpoints.Renew(kind.RenewCheckpoints)
 	case *wire.Command_MarkShardRepos:
-		return t.markShardRepos(kind.MarkShardRepos, result)
+		return t.damage.MarkShardRepos(kind.MarkShardRepos, result)
 	case *wire.Command_ReplaceKept:
-		return t.replaceKept(kind.ReplaceKept)
+		return t.damage.ReplaceKept(kind.ReplaceKept)
 	case *wire.Command_ForgetGarbage:
-		t.forgetGarbage(kind.ForgetGarbage)
+		t.objects.ForgetGarbage(kind.ForgetGarbage)
 	case *wire.Command_ReportLostEntry:
-		t.reportLostEntry(kind.ReportLostEntry)
+		t.lineage.ReportLostEntry(kind.ReportLostEntry)
 	case *wire.Command_ReportSync:
-		return t.reportSync(kind.ReportSync)
+		return t.syncs.Report(kind.ReportSync)
 	case *wire.Command_RetireSync:
-		return t.retireSync(kind.RetireSync)
+		return t.syncs.Retire(kind.RetireSync)
 	case *wire.Command_BeginPass:
-		return t.beginPass(kind.BeginPass, result)
+		return t.identity.BeginPass(kind.BeginPass, result)
 	case *wire.Command_FinishPass:
-		t.finishPass()
+		t.identity.FinishPass()
 	case *wire.Command_ResetPermissions:
-		return t.resetPermissions(result)
+		return t.identity.ResetPermissions(result)
 	case *wire.Command_SetShape:
-		return t.setShape(kind.SetShape)
+		return t.placement.SetShape(kind.SetShape)
 	case *wire.Command_FinishUpgrade: // Its entry is in the new format.
 	case *wire.Command_SetSpeeds:
-		t.setSpeeds(kind.SetSpeeds)
+		t.placement.SetSpeeds(kind.SetSpeeds)
 	case *wire.Command_Drain:
-		return t.drain(kind.Drain)
+		return t.placement.Drain(kind.Drain)
 	default:
-		return errUnknownCommand()
+		return fold.ErrUnknownCommand()
 	}
 	return nil
 }
 
-func errUnknownCommand() *api.Error {
-	return api.Errorf(api.CodeInvalidRequest, "Upgrade the catalogs first.", "unknown command")
+// takeCheckpoint commits a checkpoint. If its shard was salvaged, the bundles that the shard went on without are kept.
+func (t *txn) takeCheckpoint(c *wire.CommitCheckpoint) *api.Error {
+	if err := t.checkpoints.Commit(c); err != nil {
+		return err
+	}
+	if c.Salvaged && t.meta.HasFormat(6) {
+		t.damage.KeepBundlesOf(c.GetShard())
+	}
+	return nil
 }
 
-// setVersion writes a versioned row. An empty value deletes it.
-func (t *txn) setVersion(k key, value []byte) {
-	old, exists := t.bytes(k)
-	switch {
-	case exists && binary.BigEndian.Uint64(old) < t.meta.Epoch:
-		t.keepPast(k, old[stampLen:])
-	case !exists:
-		// Without this, the row's first value would seem to have held at every earlier epoch too.
-		t.keepPast(k, nil)
+// checkToken judges a command by its token as it lands. A body may take long to arrive, and
+// meanwhile the token may have ended, or the repository gone to another owner.
+func (t *txn) checkToken(cmd *wire.Command) *api.Error {
+	if len(cmd.ByToken) == 0 {
+		return nil
 	}
-	t.set(k, key{}.epoch(t.meta.Epoch).raw(value))
-	if len(value) == 0 {
-		t.later(t.historyChores(k), choreBury, k)
+	token := t.identity.LiveToken(cmd.ByToken)
+	if token == nil {
+		return identity.ErrNoToken()
 	}
-}
-
-// keepPast records a versioned row's value before this epoch, until no snapshot can ask for it.
-func (t *txn) keepPast(k key, value []byte) {
-	if k[0] == tableRepo && t.HasFormat(6) {
-		value = withoutReaders(value) // Each push would keep two copies. Past rights go by the Word.
+	accept := cmd.GetAccept()
+	if accept == nil {
+		return nil // Any other command finds its target by the name that the gateway has checked.
 	}
-	past := in(tableHistory).raw(k).epoch(t.meta.Epoch)
-	t.set(past, value)
-	t.later(t.historyChores(k), choreDelete, past)
-}
-
-// historyChores returns the table whose horizon ends a versioned row's history.
-func (t *txn) historyChores(k key) byte {
-	if k[0] == tableMembership {
-		return tableAtMembershipHorizon
+	repo := t.repos.At(accept.Repo, rows.Now)
+	if repo != nil && !slices.Contains(token.PushOwners, repos.OwnerOf(repo.Name)) {
+		return api.Errorf(api.CodeForbidden, "Ask the admin where it is now.", "%s has moved to an owner that this token can't push to", accept.Name)
 	}
-	return tableAtHorizon
+	return nil
 }

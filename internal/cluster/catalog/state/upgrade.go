@@ -3,10 +3,8 @@ package state
 import (
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/spur-search/spur/internal/base/release"
-	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -30,9 +28,8 @@ const Format = release.Format
 // IsCurrent reports whether requests may be answered from a state: whether it is of a format that this release serves.
 func IsCurrent(meta *wire.Meta) bool { return meta.Format >= release.OldestFormat }
 
-// HasFormat reports whether the cluster has reached a format. In the fold, that is the format of the entry being applied.
-// Each rule, field or command that came after release.OldestFormat asks this, and otherwise acts as the earlier release did.
-func (v *View) HasFormat(format uint32) bool { return v.meta.Format >= format }
+// HasFormat reports whether the cluster has reached a format.
+func (v *View) HasFormat(format uint32) bool { return v.meta.HasFormat(format) }
 
 // NextFormat returns the format of an entry with these commands, after a state. It stays the cluster's until an upgrade is finished.
 func NextFormat(before *wire.Meta, commands []*wire.Command) uint32 {
@@ -47,14 +44,6 @@ func NextFormat(before *wire.Meta, commands []*wire.Command) uint32 {
 }
 
 func isLegacy(meta *wire.Meta) bool { return meta.Format < 5 }
-
-// RecordedLeader returns who wrote a state's last entry, or "" if later states have no record of that.
-func RecordedLeader(meta *wire.Meta) string {
-	if meta.Format < 2 {
-		return ""
-	}
-	return meta.Leader
-}
 
 func hasTrail(meta *wire.Meta) bool { return meta.Format >= 2 }
 
@@ -71,95 +60,37 @@ func checkFormat(epoch uint64, batch *wire.Batch, before *wire.Meta) error {
 	return nil
 }
 
-// fold applies an entry of any format. stored has the rows as the entry found them.
-func (t *txn) fold(stored pebble.Reader) map[string]*wire.Result {
+// fold applies an entry of any format.
+func (t *txn) fold() map[string]*wire.Result {
 	if isLegacy(t.meta) {
-		return legacy{txn: t, stored: stored}.run()
+		return legacy{txn: t, entry: t.entry, rows: t.rows, meta: t.meta}.run()
 	}
-	if isLegacy(t.before) {
+	if isLegacy(t.entry.Before) {
 		t.convert()
 	}
 	// Each change of a word goes to every shard process, so this part is spread over many entries.
 	if t.meta.ClassesFrom == 0 {
-		done := t.refinePopularity()
+		done := t.audiences.RefinePopularity()
 		if done {
 			t.meta.ClassesFrom = t.meta.Epoch
 		}
 	}
-	if t.HasFormat(6) && t.meta.ListedFrom == 0 {
-		t.listEarlierRepos()
+	if t.meta.HasFormat(6) && t.meta.ListedFrom == 0 {
+		t.audiences.ListEarlierRepos()
 	}
 	return t.run()
 }
 
 // convert gives the rows today's form. It converts no history, so snapshots go on only from the epoch at which that had today's form and order.
 func (t *txn) convert() {
-	if t.before.Format == 4 && t.meta.KindsFrom != 0 && t.meta.AudiencesFrom != 0 && t.isEmpty(tableUserTeams) {
+	if t.entry.Before.Format == 4 && t.meta.KindsFrom != 0 && t.meta.AudiencesFrom != 0 && t.rows.IsEmpty(rows.TableUserTeams) {
 		t.meta.FormatStart = max(t.meta.KindsFrom, t.meta.AudiencesFrom)
 		t.meta.Visible = max(t.meta.Visible, t.meta.FormatStart)
 		return
 	}
 	t.meta.FormatStart, t.meta.Visible = t.meta.Epoch, t.meta.Epoch
 	if t.meta.AudiencesFrom == 0 {
-		t.convertAudiences()
+		t.audiences.ConvertAudiences()
 	}
-	t.convertTeams()
-}
-
-// alwaysSet is the value of a versioned row that has been set at every epoch.
-var alwaysSet = key{}.epoch(0).raw([]byte{1})
-
-// convertAudiences lists the rest of format 1's repositories by audience. They may be many millions.
-func (t *txn) convertAudiences() {
-	t.unread = new(pebble.Batch)
-	for k, value := range t.between(in(tableWord).id(t.meta.AudiencesThrough).end(), in(tableWord).end()) {
-		word := t.opened(access.Word(readID(value)))
-		t.check(t.unread.Set(audienceKey(word).raw(k[1:]), alwaysSet, nil))
-	}
-}
-
-// convertTeams gives a row to each membership that is still in the lists of format 1.
-func (t *txn) convertTeams() {
-	if t.isEmpty(tableUserTeams) {
-		return
-	}
-	for k, value := range t.under(in(tableTeam)) {
-		team, row := withoutEnd(k), &wire.SetTeam{}
-		t.decode(value, row)
-		if len(row.Members) == 0 {
-			continue
-		}
-		for _, user := range row.Members {
-			t.set(membersOf(team).text(user), nil)
-			t.set(membershipKey(user, team), alwaysSet)
-		}
-		t.put(teamKey(team), &wire.SetTeam{Size: uint32(len(row.Members))})
-	}
-	for user := range t.under(in(tableUserTeams)) {
-		t.delete(in(tableUserTeams).raw(user))
-	}
-}
-
-// convertedPerEntry is how many of format 1's repositories one entry looks at, in a few milliseconds.
-const convertedPerEntry = 4096
-
-// refinePopularity goes on giving the repositories of format 1 today's steps of popularity, and reports whether all have them.
-func (t *txn) refinePopularity() (done bool) {
-	for range convertedPerEntry {
-		if t.meta.PopularityThrough == t.meta.LastRepo {
-			return true
-		}
-		t.meta.PopularityThrough++
-		repo := t.Repo(t.meta.PopularityThrough, now)
-		old := access.Word(repo.GetWord())
-		if !old.IsPublic() {
-			continue
-		}
-		if word := access.Public(old.PublicOwner(), repo.Stars).With(repo.Fork, repo.Archived); word != old {
-			t.setWord(repo, word)
-			t.putRepo(repo)
-			t.meta.LastChange = t.meta.Epoch
-		}
-	}
-	return false
+	t.identity.ConvertTeams()
 }

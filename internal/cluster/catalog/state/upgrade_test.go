@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,6 +13,8 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/release"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/tier"
@@ -24,10 +25,10 @@ func (h *history) readableByRows(user string) (names []string) {
 	h.view(func(v *View) {
 		admits := func(principal string) bool {
 			team, _ := strings.CutPrefix(principal, "team:")
-			return principal == "user:"+user || slices.Contains(v.Team(team).GetMembers(), user)
+			return principal == "user:"+user || slices.Contains(v.Identity.Team(team).GetMembers(), user)
 		}
 		for id := range v.meta.LastRepo + 1 {
-			if repo := v.Repo(id, now); repo.GetPublic() || slices.ContainsFunc(repo.GetReaders(), admits) {
+			if repo := v.Repos.At(id, rows.Now); repo.GetPublic() || slices.ContainsFunc(repo.GetReaders(), admits) {
 				names = append(names, repo.Name)
 			}
 		}
@@ -35,14 +36,21 @@ func (h *history) readableByRows(user string) (names []string) {
 	return names
 }
 
-// readableByAudience finds the same as an org: search does.
+// readableByAudience finds the same through the index by audience, which a list by prefix and an org: search both use.
 func (h *history) readableByAudience(user string, owners ...string) (names []string) {
 	h.view(func(v *View) {
 		for _, owner := range owners {
-			ids, ok := v.newScope(caller{user: user}, v.meta.Visible, v.meta.Visible).ownerRepos(owner, math.MaxInt)
-			require.True(h.t, ok)
-			for _, id := range ids {
-				names = append(names, v.Repo(id, now).Name)
+			req := &wire.ListReadableRequest{Credentials: &wire.Credentials{User: user}, Prefix: owner + "/", Limit: fold.MaxListed}
+			for {
+				page, err := v.Search.ListReadable(req, dawn)
+				require.NoError(h.t, err)
+				for _, repo := range page.Repos {
+					names = append(names, repo.Name)
+				}
+				if len(page.Last) == 0 {
+					break
+				}
+				req.After = page.Last
 			}
 		}
 	})
@@ -71,15 +79,15 @@ func TestConversionKeepsWhatEveryoneCanRead(t *testing.T) {
 			}
 			before := o.Meta()
 			var hadOldLists bool
-			o.view(func(v *View) { hadOldLists = !v.isEmpty(tableUserTeams) })
+			o.view(func(v *View) { hadOldLists = !v.rows.IsEmpty(rows.TableUserTeams) })
 			require.False(t, IsCurrent(before))
 			require.True(t, IsCurrent(o.upgraded().Meta()))
 			for user, names := range want {
 				require.ElementsMatch(t, names, o.readableByAudience(user, "a", "b", "c"), user)
 			}
 			o.view(func(v *View) {
-				require.True(t, v.isEmpty(tableUserTeams))
-				_, err := v.snapshot(before.Visible)
+				require.True(t, v.rows.IsEmpty(rows.TableUserTeams))
+				_, err := v.Search.Begin(&wire.BeginRequest{Snapshot: before.Visible}, nil, dawn)
 				ranked := before.KindsFrom != 0 && before.KindsFrom <= before.Visible
 				require.Equal(t, hadOldLists || !ranked, api.HasCode(err, api.CodeSnapshotExpired))
 			})
@@ -103,7 +111,7 @@ func (h *history) fillInFormat1(repos int) {
 }
 
 func TestAPowerCutInTheConversionLosesNothing(t *testing.T) {
-	const repos = convertedPerEntry + 1
+	const repos = fold.ConvertedPerEntry + 1
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
 	h := openOn(t, fs, "db")
 	h.fillInFormat1(repos)
@@ -129,14 +137,13 @@ func BenchmarkConversion(b *testing.B) {
 	h := openAt(b, b.TempDir())
 	h.fillInFormat1(repos)
 	require.NoError(b, h.db.Flush())
-	var t *txn
+	b.ReportAllocs()
 	for b.Loop() {
-		t = h.State.begin(h.Position().Next(nil), &wire.Batch{Format: Format}, dawn)
+		t := h.State.begin(h.Position().Next(nil), &wire.Batch{Format: Format}, dawn)
 		t.convert()
-		require.NoError(b, t.writes.Close())
+		require.NoError(b, t.rows.Close())
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/repos, "ns/repo")
-	b.ReportMetric(float64(t.unread.Len())/repos, "bytes/repo")
 }
 
 func TestAnEntryOfALaterFormatIsNeitherAppliedNorDamage(t *testing.T) {

@@ -10,25 +10,27 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-func (h *history) rowsOf(table byte) (rows int) {
+func (h *history) rowsOf(table byte) (count int) {
 	h.view(func(v *View) {
-		for range v.under(in(table)) {
-			rows++
+		for range v.rows.Under(rows.In(table)) {
+			count++
 		}
 	})
-	return rows
+	return count
 }
 
 func (h *history) choresOf(table byte) (chores int) {
 	h.view(func(v *View) {
-		for _, row := range v.under(in(table)) {
-			chores += v.workIn(table, row)
+		for _, row := range v.rows.Under(rows.In(table)) {
+			chores += v.rows.WorkIn(table, row)
 		}
 	})
 	return chores
@@ -50,7 +52,7 @@ func (h *history) newFile(name string, parts int) *wire.CheckpointFile {
 func (h *history) commit(shard uint32, files ...*wire.CheckpointFile) int {
 	var parent *wire.Checkpoint
 	h.view(func(v *View) {
-		if kept := v.Checkpoints(&shard); len(kept) > 0 {
+		if kept := v.Checkpoints.Of(&shard); len(kept) > 0 {
 			parent = kept[0]
 		}
 	})
@@ -66,7 +68,7 @@ func (h *history) passHorizons() {
 }
 
 func (h *history) collectable(object string) (is bool) {
-	h.view(func(v *View) { is = v.Collectable(object) })
+	h.view(func(v *View) { is = v.Objects.Collectable(object) })
 	return is
 }
 
@@ -76,19 +78,19 @@ func TestACheckpointCostsOnlyWhatHasChanged(t *testing.T) {
 	h.commit(0, segment, h.newFile("manifest-0", 1))
 	for i := range 5 {
 		require.Less(t, h.commit(0, segment, h.newFile(fmt.Sprint("manifest-", i+1), 1)), 300)
-		require.Less(t, h.choresOf(tableAtHorizon), 5, "only the manifest is released")
+		require.Less(t, h.choresOf(rows.TableAtHorizon), 5, "only the manifest is released")
 		h.passHorizons()
 		require.False(t, slices.ContainsFunc(segment.Parts, h.collectable))
 	}
-	h.view(func(v *View) { require.Equal(t, segment.Parts, v.Checkpoints(new(uint32(0)))[0].Files[0].Parts) })
+	h.view(func(v *View) { require.Equal(t, segment.Parts, v.Checkpoints.Of(new(uint32(0)))[0].Files[0].Parts) })
 
 	h.commit(0, h.newFile("merged.seg", 1))
 	h.passHorizons()
 	require.False(t, slices.ContainsFunc(segment.Parts, h.collectable), "the older checkpoint has it")
 	h.commit(0, h.newFile("merged-again.seg", 1))
 	h.passHorizons()
-	h.view(func(v *View) { require.Subset(t, v.Garbage("", 1000), segment.Parts) })
-	require.Equal(t, 2, h.rowsOf(tableHold))
+	h.view(func(v *View) { require.Subset(t, v.Objects.Garbage("", 1000), segment.Parts) })
+	require.Equal(t, 2, h.rowsOf(rows.TableHold))
 }
 
 func TestAShardWithoutCheckpointsHoldsOnlyItsOwnBundles(t *testing.T) {
@@ -124,7 +126,7 @@ func TestAShardWithoutCheckpointsHoldsOnlyItsOwnBundles(t *testing.T) {
 	require.Equal(t, []bool{true, false}, []bool{h.collectable(one), h.collectable(both)})
 	checkpointTwice(1)
 	require.True(t, h.collectable(both))
-	require.Zero(t, h.rowsOf(tableSettled)+h.rowsOf(tableFiled)+h.rowsOf(tableReview))
+	require.Zero(t, h.rowsOf(rows.TableSettled)+h.rowsOf(rows.TableFiled)+h.rowsOf(rows.TableReview))
 }
 
 func TestAShardWithoutCheckpointsHoldsOnlyItsOwnPushesInTheLog(t *testing.T) {
@@ -198,16 +200,16 @@ func TestTheAnchorDoesNotGrowWithTheCatalog(t *testing.T) {
 func TestTokensThatExpireTogetherGoInSteps(t *testing.T) {
 	h := newHistory(t)
 	var commands []*wire.Command
-	for _, user := range people(0, maxExpired+10) {
+	for _, user := range people(0, identity.MaxExpired+10) {
 		cmd := addToken(user, user)
-		cmd.GetAddToken().ExpiresMs, cmd.GetAddToken().LifeMs = dawn.Add(-tokenGrace-time.Hour).UnixMilli(), 0
+		cmd.GetAddToken().ExpiresMs, cmd.GetAddToken().LifeMs = dawn.Add(-identity.TokenGrace-time.Hour).UnixMilli(), 0
 		commands = append(commands, cmd)
 	}
 	h.write(&wire.Batch{}, commands...)
 	h.passHorizons()
-	require.Equal(t, 10, h.rowsOf(tableToken))
+	require.Equal(t, 10, h.rowsOf(rows.TableToken))
 	h.passHorizons()
-	require.Zero(t, h.rowsOf(tableToken))
+	require.Zero(t, h.rowsOf(rows.TableToken))
 }
 
 func TestTheLogFloorStopsAtTheLeadersLimit(t *testing.T) {

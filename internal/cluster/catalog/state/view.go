@@ -1,52 +1,53 @@
 package state
 
 import (
-	"cmp"
 	"errors"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/state/checkpoints"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/damage"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/embargo"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/lineage"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/objects"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/origins"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/placement"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/readerlists"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/scope"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
-
-// keptChanges is about four seconds of peak traffic. A gateway that is idle for longer forgets the names that it knew.
-const keptChanges = 4096
 
 // moment is all that is kept in memory about one epoch. It never changes, so
 // readers and Apply don't wait for each other.
 type moment struct {
 	meta      *wire.Meta
 	layout    *wire.Map
-	backlog   backlog
-	pushRates pushRates
+	backlog   pushqueue.Backlog
+	pushRates pushqueue.Rates
 	// embargoes and refilings run from the snapshot horizon on.
-	embargoes embargoes
-	refilings refilings
-	damage    damage
-	// changes lists each repository row written after the epoch changesAfter, in order.
-	changes      []change
-	changesAfter uint64
-	catchingUp   bool
+	embargoes  embargo.Index
+	refilings  refiling.Index
+	damage     damage.Index
+	changes    repos.ChangeLog
+	catchingUp bool
 	// issued is when readers were first given it.
 	issued time.Time
-}
-
-type change struct {
-	epoch uint64
-	repo  uint32
 }
 
 // edition is a moment with the rows as they were then.
 type edition struct {
 	moment
 	rows *pebble.Snapshot
-	memo lagMemo
+	memo scope.Memo
 	// users counts its readers, and one more while it is the newest.
 	users atomic.Int32
 }
@@ -59,12 +60,9 @@ func (e *edition) release() {
 
 // issue makes the database as it now stands the one that readers get.
 func (s *State) issue(m moment) {
-	m.backlog, m.issued = s.pushes.backlog, time.Now()
-	m.backlog.byRepo = maps.Clone(m.backlog.byRepo)
-	m.pushRates = s.pushes.flow.rates(s.pushes.bySeq, m.meta.Cluster.Serving().Len(), m.meta.AgeUs)
-	if extra := len(m.changes) - keptChanges; extra > 0 {
-		m.changes, m.changesAfter = m.changes[extra:], m.changes[extra-1].epoch
-	}
+	m.backlog, m.pushRates = s.pushes.Snapshot(m.meta)
+	m.issued = time.Now()
+	m.changes.Trim()
 	e := &edition{moment: m, rows: s.db.NewSnapshot()}
 	e.users.Store(1)
 	if old := s.newest.Swap(e); old != nil {
@@ -81,19 +79,52 @@ func (s *State) acquire() *edition {
 	}
 }
 
-// View is the state at one epoch. Its methods return zero values once the database
-// has failed, and Read then returns the failure.
+// View is the state at one epoch, with a field for each package that others read. Its methods, and those of its fields,
+// return zero values once the database has failed. Read then returns the failure.
 type View struct {
-	moment
-	rows
-	// These three may be ahead of it. In a txn they are those of the epoch before.
-	table   *access.Table
-	lists   *listCache
-	mirrors *mirrors
-	// memo is shared by the readers of an edition. A txn has none.
-	memo *lagMemo
-	// teamCache is nil in a txn, which reads its own writes.
-	teamCache *teamCache
+	Checkpoints checkpoints.View
+	Damage      damage.View
+	Identity    identity.View
+	Lineage     lineage.View
+	Objects     objects.View
+	Origins     origins.View
+	Placement   placement.View
+	Refilings   refiling.View
+	Repos       repos.View
+	Search      scope.View
+
+	lists     readerlists.View
+	embargoes embargo.View
+
+	state   *State
+	edition *edition
+	rows    rows.Reader
+	meta    *wire.Meta
+	backlog *pushqueue.Backlog
+	// table may be ahead of the View.
+	table *access.Table
+}
+
+// bind makes the views of all packages, at a position of v's edition.
+func (v *View) bind(meta *wire.Meta) {
+	s, e, r := v.state, v.edition, &v.rows
+	v.meta, v.backlog, v.table = meta, &e.backlog, s.table
+	v.Lineage = lineage.NewView(r, meta, s.table)
+	v.Identity = identity.NewView(r, meta, e.issued, s.teamCache)
+	v.lists = readerlists.NewView(r, meta, s.lists)
+	v.Repos = repos.NewView(r, meta, e.changes)
+	v.Origins = origins.NewView(meta, &v.Repos)
+	v.Objects = objects.NewView(r, meta, &v.Repos)
+	v.Checkpoints = checkpoints.NewView(r, meta, v.backlog, &v.Objects)
+	v.Damage = damage.NewView(r, meta, e.damage, &v.Repos, &v.Objects)
+	v.Placement = placement.NewView(r, meta, e.layout, &v.Checkpoints, &v.Damage)
+	v.Refilings = refiling.NewView(meta, e.refilings, s.table, &v.Repos, &v.lists)
+	v.embargoes = embargo.NewView(e.embargoes)
+	v.Search = scope.NewView(scope.Sources{
+		Rows: r, Meta: meta, Issued: e.issued, Backlog: v.backlog, PushRates: e.pushRates, Memo: &e.memo, Table: s.table, Mirrors: s.mirrors,
+		Lineage: &v.Lineage, Identity: &v.Identity, Lists: &v.lists, Repos: &v.Repos,
+		Damage: &v.Damage, Refilings: &v.Refilings, Embargoes: &v.embargoes,
+	})
 }
 
 // Meta returns the position and counters. The caller must not change them.
@@ -103,8 +134,9 @@ func (v *View) Meta() *wire.Meta { return v.meta }
 // epoch visible. v must include the epoch itself.
 func (v *View) Showing(visible uint64) *View {
 	if visible > v.meta.Visible {
-		v.meta = proto.CloneOf(v.meta)
-		v.meta.Visible = visible
+		meta := proto.CloneOf(v.meta)
+		meta.Visible = visible
+		v.bind(meta)
 	}
 	return v
 }
@@ -118,28 +150,17 @@ func (s *State) Read(f func(*View) error) error {
 	}
 	e := s.acquire()
 	defer e.release()
-	v := &View{moment: e.moment, rows: rows{from: e.rows}, table: s.table, lists: s.lists, mirrors: s.mirrors, memo: &e.memo, teamCache: s.teamCache}
+	v := &View{state: s, edition: e, rows: rows.NewReader(e.rows)}
+	v.bind(e.meta)
 	err := f(v)
-	if v.err != nil {
+	if v.rows.Err() != nil {
 		s.damaged.Store(true)
 	}
 	if s.damaged.Load() {
-		return errors.Join(ErrDamaged, v.err)
+		return errors.Join(ErrDamaged, v.rows.Err())
 	}
 	if s.table.Horizon() > v.meta.Visible {
 		return errOvertaken
 	}
 	return err
-}
-
-// changedAfter lists the repositories whose rows were written after an epoch, if it can.
-func (v *View) changedAfter(epoch uint64) (repos []uint32, ok bool) {
-	if epoch < v.changesAfter || epoch > v.meta.Epoch {
-		return nil, false
-	}
-	from, _ := slices.BinarySearchFunc(v.changes, epoch+1, func(c change, e uint64) int { return cmp.Compare(c.epoch, e) })
-	for _, c := range v.changes[from:] {
-		repos = append(repos, c.repo)
-	}
-	return repos, true
 }

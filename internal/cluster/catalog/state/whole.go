@@ -1,15 +1,10 @@
 package state
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"slices"
-	"syscall"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/spur-search/spur/internal/base/release"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -26,70 +21,33 @@ var trailStart = trailKey(0)
 
 var errHole = errors.New("some of the entries that it has applied are missing from it")
 
-func trailKey(epoch uint64) key { return in(tableTrail).epoch(epoch) }
+func trailKey(epoch uint64) rows.Key { return rows.In(rows.TableTrail).Epoch(epoch) }
 
 func (t *txn) extendTrail() {
-	if !hasTrail(t.before) {
-		t.set(trailStart, nil)
+	if !hasTrail(t.entry.Before) {
+		t.rows.Set(trailStart, nil)
 	} else {
-		t.delete(trailKey(t.before.Epoch))
+		t.rows.Delete(trailKey(t.entry.Before.Epoch))
 	}
-	t.set(trailKey(t.meta.Epoch), nil)
+	t.rows.Set(trailKey(t.meta.Epoch), nil)
 }
 
 // proveWhole returns the database's position, if it holds every entry up to there.
-func (r *rows) proveWhole() (*wire.Meta, error) {
+func proveWhole(r *rows.Reader) (*wire.Meta, error) {
 	meta := &wire.Meta{}
 	var whole bool
-	switch found := r.get(metaKey, meta); {
+	switch found := r.Get(metaKey, meta); {
 	case !found:
-		whole = r.holdsOnly(nil, nil)
+		whole = r.HoldsOnly(nil, nil)
 	case isTooNew(meta.Format):
 		return nil, release.TooNew("the catalog's database", int(meta.Format), Format)
 	case !hasTrail(meta):
-		whole = r.holdsUpdates(meta) && r.holdsOnly(in(tableTrail), in(tableTrail).end())
+		whole = holdsUpdates(r, meta) && r.HoldsOnly(rows.In(rows.TableTrail), rows.In(rows.TableTrail).End())
 	default:
-		whole = r.holdsOnly(in(tableTrail), in(tableTrail).end(), trailStart, trailKey(meta.Epoch))
+		whole = r.HoldsOnly(rows.In(rows.TableTrail), rows.In(rows.TableTrail).End(), trailStart, trailKey(meta.Epoch))
 	}
 	if !whole {
-		r.check(errHole)
+		r.Check(errHole)
 	}
-	return meta, r.err
-}
-
-// holdsOnly reports whether the keys in [from, to) are exactly these.
-func (r *rows) holdsOnly(from, to key, want ...key) bool {
-	for k := range r.between(from, to) {
-		if len(want) == 0 || !bytes.Equal(k, want[0]) {
-			return false
-		}
-		want = want[1:]
-	}
-	return len(want) == 0
-}
-
-// notDamage lists the errors that tell of the machine, and not of the database's files.
-// EAGAIN and EACCES also mean that another process has the lock.
-var notDamage = []syscall.Errno{
-	syscall.EAGAIN, syscall.EACCES, syscall.EPERM, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM,
-}
-
-// openPebble tells a database that is damaged from one that can't be opened just now.
-func openPebble(guard *fullDiskGuard, options *pebble.Options) (db *pebble.DB, err error) {
-	options.FS = guard
-	defer func() {
-		// Pebble asserts some of what a damaged file can make false.
-		if failure := recover(); failure != nil {
-			err = fmt.Errorf("%w: %v", ErrDamaged, failure)
-		}
-		if err != nil && guard.met.Load() {
-			err = fmt.Errorf("open %s: %w", guard.dir, syscall.ENOSPC)
-		}
-	}()
-	db, err = pebble.Open(guard.dir, options)
-	guard.opened.Store(err == nil)
-	if err == nil || slices.ContainsFunc(notDamage, func(errno syscall.Errno) bool { return errors.Is(err, errno) }) {
-		return db, err
-	}
-	return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	return meta, r.Err()
 }

@@ -23,7 +23,7 @@ import (
 func fingerprint(s *State) (sum string, err error) {
 	hash := sha256.New()
 	err = s.Read(func(v *View) error {
-		for k, value := range v.between(nil, nil) {
+		for k, value := range v.rows.Between(nil, nil) {
 			fmt.Fprintf(hash, "%q %q\n", k, value)
 		}
 		return nil

@@ -20,6 +20,7 @@ import (
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
@@ -138,7 +139,7 @@ func (y *year) write(after time.Duration, commands ...*wire.Command) time.Durati
 	var batch *wire.Batch
 	y.read(func(v *state.View) {
 		replicas, head := map[string][]*wire.ReplicaReport{}, v.Meta().Epoch
-		for _, p := range v.Map().Placements {
+		for _, p := range v.Placement.Map().Placements {
 			for _, name := range p.Nodes {
 				replicas[name] = append(replicas[name], &wire.ReplicaReport{Shard: p.Shard, Received: head, Applied: head})
 			}
@@ -213,7 +214,7 @@ func (y *year) somePushes(count int) (commands []*wire.Command) {
 	trees, taken := y.newObject("tree"), map[uint32]bool{}
 	y.read(func(v *state.View) {
 		for slot := range uint32(count) {
-			repo := v.Repo(y.anyRepo(), v.Meta().Epoch)
+			repo := v.Repos.At(y.anyRepo(), v.Meta().Epoch)
 			if taken[repo.Id] {
 				continue
 			}
@@ -233,7 +234,7 @@ func (y *year) somePushes(count int) (commands []*wire.Command) {
 func (y *year) changeFiles(repo *wire.Repo) (touched *roaring.Bitmap, occupied []byte) {
 	files, layout := y.files[repo.Id], sharding.Even(state.PopulationShards)
 	if files == nil {
-		files = append(state.ShardsOf(repo).In(layout.Span).ToArray(), 0)
+		files = append(repos.ShardsOf(repo).In(layout.Span).ToArray(), 0)
 		y.files[repo.Id] = files
 	}
 	before := roaring.BitmapOf(files...)
@@ -246,7 +247,7 @@ func (y *year) changeFiles(repo *wire.Repo) (touched *roaring.Bitmap, occupied [
 	if len(files) > 500 {
 		return touched, nil
 	}
-	return touched, state.FewerShards(repo, layout, roaring.Or(before, touched))
+	return touched, repos.FewerShards(repo, layout, roaring.Or(before, touched))
 }
 
 // changesOfAccess gives a private repository a reader whom it never had, replaces a team's members, and adds a token that lasts a day.
@@ -279,9 +280,9 @@ func (y *year) repack() {
 	var commands []*wire.Command
 	var pack string
 	y.read(func(v *state.View) {
-		for object, holders := v.Sparse(""); object != ""; object, holders = v.Sparse(object) {
+		for object, holders := v.Objects.Sparse(""); object != ""; object, holders = v.Objects.Sparse(object) {
 			for _, id := range holders {
-				commit := v.Repo(id, v.Meta().Epoch).GetIndexed()
+				commit := v.Repos.At(id, v.Meta().Epoch).GetIndexed()
 				if commit.Tree[0].Object != object {
 					continue
 				}
@@ -313,7 +314,7 @@ func (y *year) nextCheckpoint(v *state.View, shard uint32) *wire.Command {
 		return &wire.CheckpointFile{Name: name, Parts: []string{y.newObject("part1")}}
 	}
 	var parent *wire.Checkpoint
-	if kept := v.Checkpoints(&shard); len(kept) > 0 {
+	if kept := v.Checkpoints.Of(&shard); len(kept) > 0 {
 		parent = kept[0]
 	}
 	c := &wire.Checkpoint{Id: y.newName(""), Parent: parent.GetId(), Epoch: v.Meta().Epoch}
@@ -330,9 +331,9 @@ func (y *year) nextCheckpoint(v *state.View, shard uint32) *wire.Command {
 func (y *year) collect() {
 	var commands []*wire.Command
 	y.read(func(v *state.View) {
-		for names := v.Garbage("", 1000); len(names) > 0; names = v.Garbage(names[len(names)-1], 1000) {
+		for names := v.Objects.Garbage("", 1000); len(names) > 0; names = v.Objects.Garbage(names[len(names)-1], 1000) {
 			for _, name := range names {
-				require.True(y.t, v.Collectable(name))
+				require.True(y.t, v.Objects.Collectable(name))
 				delete(y.objects, name)
 			}
 			commands = append(commands, &wire.Command{Kind: &wire.Command_ForgetGarbage{ForgetGarbage: &wire.ForgetGarbage{Objects: names}}})
@@ -358,7 +359,7 @@ func (y *year) census() map[string]float64 {
 			q, err := query.Parse(text)
 			require.NoError(y.t, err)
 			who := &wire.Credentials{TokenHash: state.TokenHash(y.rng.Uint32N(y.Users()))}
-			resp, err := v.Begin(&wire.BeginRequest{Credentials: who, Query: text}, q, y.now)
+			resp, err := v.Search.Begin(&wire.BeginRequest{Credentials: who, Query: text}, q, y.now)
 			require.NoError(y.t, err)
 			figures["shards for a repo: search"] += float64(len(resp.Shards)) / searches
 		}
@@ -387,7 +388,7 @@ func (y *year) run(periods, days, pushes int) (censuses []map[string]float64) {
 
 // BenchmarkYear prints a census for each fifth of a year: see docs/performance/age.md.
 func BenchmarkYear(b *testing.B) {
-	censuses := newYear(b, state.Population(*repos), 1000, yearConfig).run(5, 73, *pushesADay)
+	censuses := newYear(b, state.Population(*repoCount), 1000, yearConfig).run(5, 73, *pushesADay)
 	for _, name := range slices.Sorted(maps.Keys(censuses[len(censuses)-1])) {
 		line := name
 		for _, census := range censuses {

@@ -1,0 +1,62 @@
+package audiences
+
+import (
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// TableBranch lets a query with ref: terms find the repositories that it may choose from, without touching one that its caller
+// can't read. Within each audience, it lists them under the name of their indexed default branch, and those with refs under AnyRef too.
+
+// AnyRef is no branch's name.
+const AnyRef = ""
+
+func branchesOf(audience access.Word) rows.Key {
+	return rows.In(rows.TableBranch).ID(audience.Audience())
+}
+
+func branchKey(audience access.Word, branch string, repo uint32) rows.Key {
+	return branchesOf(audience).Text(branch).ID(repo)
+}
+
+// SplitBranchKey undoes branchKey. group is all of the key before the repository.
+func SplitBranchKey(k rows.Key) (group rows.Key, branch []byte, repo uint32) {
+	const idLen = 4
+	group = k[:len(k)-idLen]
+	return group, group[1+idLen : len(group)-1], rows.ReadID(k[len(group):])
+}
+
+// ListBranch adds one of a repository's rows, or removes it.
+func (t *Txn) ListBranch(repo *wire.Repo, branch string, listed bool) {
+	var value []byte
+	if listed {
+		value = []byte{1}
+	}
+	t.rows.SetVersion(branchKey(t.opened(access.Word(repo.Word)), branch, repo.Id), value)
+}
+
+// RenameDefault is called before a commit becomes a repository's indexed one.
+func (t *Txn) RenameDefault(repo *wire.Repo, next *wire.Commit) {
+	old := repo.Indexed.GetBranch()
+	if old == next.Branch {
+		return
+	}
+	if old != "" {
+		t.ListBranch(repo, old, false)
+	}
+	if next.Branch != "" {
+		t.ListBranch(repo, next.Branch, true)
+	}
+}
+
+// listedBranches returns the names that a repository is listed under.
+func (t *Txn) listedBranches(repo *wire.Repo) (branches []string) {
+	if branch := repo.Indexed.GetBranch(); branch != "" {
+		branches = append(branches, branch)
+	}
+	if t.repos.RefTotals(repo.Id).Refs > 0 {
+		branches = append(branches, AnyRef)
+	}
+	return branches
+}

@@ -1,0 +1,18 @@
+package identity
+
+// A reader list never changes, and its id is reused only when no reader can still meet the
+// old one. So which lists name a principal needs no history. Only who is in which team does.
+
+// SignedIn is the principal that every user has.
+const SignedIn = "signed-in"
+
+// Caller is who asks. The zero value is anonymous.
+type Caller struct {
+	Admin bool
+	User  string
+	// PushOwners is set for a token that pushes to these owners, and reads nothing.
+	PushOwners []string
+}
+
+// PrincipalsOf takes what View.teams returns.
+func PrincipalsOf(user string, teams []string) []string { return append(teams, "user:"+user, SignedIn) }

@@ -1,0 +1,84 @@
+package identity
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Rights that are copied from a code host are true only as of the moment at which the host was read. The lease bounds their age.
+//
+// A sync begins a pass, reads the host, writes what differs, and finishes. All that it read is newer than its beginning, so
+// finishing lets the host's users read until that beginning plus the pass's TTL, however long the sync took or was paused.
+// Only the newest pass may write or finish, so no older reading can undo a removal that a newer one has made.
+//
+// The lease is part of Meta, so every catalog has it, and checking it reads no row. Nothing is written when it ends:
+// each read works that out. A recovery may have lost removals, so it ends the lease, and the pass that was under way.
+
+func (t *Txn) BeginPass(c *wire.BeginPass, result *wire.Result) *api.Error {
+	pass := &wire.Pass{Number: t.entry.Version(), BeganMs: t.entry.Batch.TimeMs, BeganAgeUs: t.meta.AgeUs, TtlMs: c.TtlMs}
+	// The first pass's grants must end too, even if it never finishes.
+	known := cmp.Or(t.meta.Permissions, &wire.Permissions{Lease: pass})
+	if namesDiffer(known.Host, c.Host) || namesDiffer(known.Issuer, c.Issuer) {
+		return api.Errorf(api.CodeInvalidRequest, "Another host or provider may give the same ids to other people. To change to it, run 'spur access reset' first.",
+			"this cluster has the permissions of %s, for the users of %s", known.Host, known.Issuer)
+	}
+	known.Host, known.Issuer, known.Newest = cmp.Or(known.Host, c.Host), cmp.Or(known.Issuer, c.Issuer), pass
+	t.meta.Permissions, result.Version = known, pass.Number
+	return nil
+}
+
+func namesDiffer(a, b string) bool { return a != "" && b != "" && a != b }
+
+// CheckPass refuses a command of any pass but the newest.
+func (t *Txn) CheckPass(cmd *wire.Command) *api.Error {
+	if cmd.Pass == 0 && cmd.GetFinishPass() == nil {
+		return nil
+	}
+	newest := t.meta.Permissions.GetNewest()
+	if newest == nil || cmd.Pass != newest.Number || t.precedesRecovery(newest) {
+		return api.Errorf(api.CodeChanged, "Begin another pass, and read the host again.", "pass %d has been ended by a later one, a reset or a recovery", cmd.Pass)
+	}
+	return nil
+}
+
+func (t *Txn) FinishPass() { t.meta.Permissions.Lease = t.meta.Permissions.Newest }
+
+// ResetPermissions leaves the readers and teams that were copied, which may be too many for one entry. The gateway removes those.
+func (t *Txn) ResetPermissions(result *wire.Result) *api.Error {
+	if err := t.SetTeam(&wire.SetTeam{Name: api.RosterTeam}, nil, result); err != nil {
+		return err
+	}
+	t.meta.Permissions, t.meta.HostTokensFrom = nil, t.meta.Epoch+1
+	return nil
+}
+
+func (v *View) precedesRecovery(pass *wire.Pass) bool {
+	return fold.EpochOf(pass.Number) < v.meta.GenerationStart
+}
+
+// leaseLeft returns how long the host's users may go on reading, which is not above zero once they may not. There must be a lease.
+//
+// Two clocks measure its age, and the greater counts. The log's age can't be set back, but misses the time in which no
+// catalog ran. The wall clock has that time, but may be wrong. One that puts the beginning far in the future is surely wrong.
+func (v *View) leaseLeft(at time.Time) time.Duration {
+	lease := v.meta.Permissions.Lease
+	byWall := at.Sub(time.UnixMilli(lease.BeganMs)).Abs()
+	byLog := time.Duration(v.meta.AgeUs-lease.BeganAgeUs)*time.Microsecond + time.Since(v.issued)
+	left := time.Duration(lease.TtlMs)*time.Millisecond - max(byWall, byLog)
+	if v.precedesRecovery(lease) {
+		return min(left, 0)
+	}
+	return left
+}
+
+// Lease describes the lease for the status. It is nil if no permissions are copied.
+func (v *View) Lease(at time.Time) *wire.LeaseStatus {
+	if v.meta.Permissions == nil {
+		return nil
+	}
+	return &wire.LeaseStatus{Permissions: v.meta.Permissions, LeftMs: max(v.leaseLeft(at), 0).Milliseconds()}
+}

@@ -1,0 +1,57 @@
+package objects
+
+import (
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// An object that loses its last hold is listed as garbage, so that the collector needn't
+// list the store to find it. The list is only a hint: Collectable decides.
+
+func garbageKey(object string) rows.Key {
+	_, _, begun, _ := objstore.ParseName(object)
+	return rows.In(rows.TableGarbage).Epoch(begun).Raw([]byte(object))
+}
+
+// noteIfGarbage is called when one of an object's holds has ended.
+func (t *Txn) noteIfGarbage(object string) {
+	if !t.IsHeld(object) {
+		t.noteGarbage(object)
+	}
+}
+
+func (t *Txn) noteGarbage(object string) {
+	t.rows.Set(garbageKey(object), nil)
+}
+
+// Garbage returns up to limit of the listed objects that the object horizon has passed, oldest
+// first. They follow the one named, unless that is empty. Some may have been held again since.
+func (v *View) Garbage(after string, limit int) (objects []string) {
+	from := rows.In(rows.TableGarbage)
+	if after != "" {
+		from = append(garbageKey(after), 0)
+	}
+	for k := range v.rows.Between(from, rows.In(rows.TableGarbage).Epoch(v.meta.ObjectHorizon)) {
+		if len(objects) == limit {
+			break
+		}
+		objects = append(objects, string(k[1+rows.StampLen:]))
+	}
+	return objects
+}
+
+// Stray reports whether an object may be deleted, and Garbage won't return it.
+func (v *View) Stray(object string) bool {
+	if !v.Collectable(object) {
+		return false
+	}
+	_, listed := v.rows.Bytes(garbageKey(object))
+	return !listed
+}
+
+func (t *Txn) ForgetGarbage(c *wire.ForgetGarbage) {
+	for _, object := range c.Objects {
+		t.rows.Delete(garbageKey(object))
+	}
+}

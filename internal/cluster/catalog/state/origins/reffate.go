@@ -1,0 +1,50 @@
+package origins
+
+import (
+	"cmp"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// A repository's refs are of its source. So they go in the very write that gives it other code: no
+// failure between two writes can leave the old refs to new readers, or the old code without its refs.
+
+// RefFateFormat is the first in which a command says what becomes of the refs.
+const RefFateFormat = 6
+
+// CheckRefFate refuses a command that would leave a repository with refs that may be of other code.
+// The leader asks this before the log, in any format. From RefFateFormat, the fold asks again.
+func (v *View) CheckRefFate(cmd *wire.Command) *api.Error {
+	if set := cmd.GetSetRepo(); set != nil && set.Source != nil {
+		return v.CheckSaysFate(v.repos.Named(set.Name), set)
+	}
+	return nil
+}
+
+// CheckSaysFate lets a rename on the host pass. repo may be nil.
+func (v *View) CheckSaysFate(repo *wire.Repo, c *wire.SetRepo) *api.Error {
+	if c.Source == nil || c.KeepRefs || c.DropRefs || repo.GetSource() == "" || v.repos.RefTotals(repo.Id).Refs == 0 {
+		return nil
+	}
+	if Of(repo).IsSame(Of(c)) {
+		return nil
+	}
+	return api.Errorf(api.CodeOtherSource, `Add "keep_refs": true if the same project has moved, or "drop_refs": true if it is another.`,
+		"%s has branches or tags from %q", repo.Name, repo.Source)
+}
+
+// DropsRefs reports a push that says so, or that takes the repository over for another source and doesn't keep them.
+func (v *View) DropsRefs(repo *wire.Repo, c *wire.Accept) bool {
+	if !v.meta.HasFormat(RefFateFormat) {
+		return MovesSource(repo, c)
+	}
+	return c.DropRefs || (MovesSource(repo, c) && !c.KeepRefs)
+}
+
+// DropsRefsAgain reports a repeat of a push that has dropped the refs. Any that there are now came after it, and must stay.
+func DropsRefsAgain(repo *wire.Repo, c *wire.Accept) bool {
+	return c.DropRefs && repo.RefsDroppedBy == ClientsNumber(repo.Acknowledged) && !ChangesSource(repo, c)
+}
+
+func ClientsNumber(commit *wire.Commit) uint64 { return cmp.Or(commit.RefillOf, commit.Number) }

@@ -1,0 +1,111 @@
+package refiling
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/readerlists"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Each refiling gives every file another row in a shard's memory, and the old rows stay until the snapshot horizon passes. A change
+// can't be refused for that, since it may be a removal. So where room is short, the leader has a repository's second change postponed.
+//
+// Such a change is deferred like a huge repository's, and holds at once in the same way. But shards prepare nothing until the earlier
+// rows have expired. All changes until then share one refiling, and only new readers and the repository's rank wait for it.
+
+// postponeFormat is the first in which a refiling can be postponed.
+const postponeFormat = 6
+
+// LastResumption leaves a refiling the time to be prepared before longestUnbroken ends it.
+const LastResumption = longestUnbroken - limits.RefilingTime
+
+// Refiled describes the work that a change of settings would give shards.
+type Refiled struct {
+	Repo, Owner uint32
+	// Files is about how many get new rows, with those of refs.
+	Files uint64
+	// ChangedLately says that the repository has had another Word since the snapshot horizon.
+	ChangedLately bool
+}
+
+// RefiledBy returns the zero Refiled if a change leaves its repository's Word alone.
+func (v *View) RefiledBy(c *wire.SetRepo) Refiled {
+	repo := v.repos.Named(c.Name)
+	if repo == nil || !changesWord(repo, c) {
+		return Refiled{}
+	}
+	return Refiled{repo.Id, v.repos.IDOfOwnerOf(repo.Name), filesToRefile(append(v.repos.RefsOf(repo.Id), repo)), v.table.HasEarlierWord(repo.Id)}
+}
+
+func changesWord(repo *wire.Repo, c *wire.SetRepo) bool {
+	next := proto.CloneOf(repo)
+	repos.AssignSettings(next, c)
+	switch {
+	case c.NewName != nil && repos.OwnerOf(*c.NewName) != repos.OwnerOf(repo.Name):
+		return true
+	case next.Public != repo.Public, next.Fork != repo.Fork, next.Archived != repo.Archived:
+		return true
+	case repo.Public:
+		return access.Public(0, next.Stars) != access.Public(0, repo.Stars)
+	}
+	return !slices.Equal(next.Readers, repo.Readers)
+}
+
+// isWorthPostponing keeps refilings few, since every search goes through them.
+// Past freePostponements, each further one must be of a larger repository than the last.
+func (t *Txn) isWorthPostponing(files uint64, repos int) bool {
+	const freePostponements = 1024
+	return freePostponements+files/uint64(repos) > uint64(len(t.index.running))
+}
+
+// dueAfter returns the log's age at which a refiling that begins now should be resumed.
+func (t *Txn) dueAfter(waitUs uint64) uint64 {
+	unbrokenSince := t.meta.RefilingSinceUs
+	if len(t.index.running) == 0 {
+		unbrokenSince = t.meta.AgeUs
+	}
+	due, last := t.meta.AgeUs+waitUs, unbrokenSince+uint64(LastResumption.Microseconds())
+	if last <= t.meta.AgeUs {
+		return due // It will soon be overdue, with all the others.
+	}
+	return min(due, last)
+}
+
+// mayStayFiled reports whether files can wait long for a Word. Deleted code must go, and closed code must stop being visible to everyone.
+// Neither can happen again and again, since the way back can wait.
+func mayStayFiled(filed, word uint32) bool {
+	closes := access.Word(filed).IsPublic() && !access.Word(word).IsPublic()
+	return word != 0 && word != filed && !closes
+}
+
+// hasNewReaders reports whether a running refiling may withhold its repository from someone who may read that.
+func (v *View) hasNewReaders(r *wire.Refiling) bool {
+	filed, own := access.Word(r.Filed), access.Word(r.Word)
+	switch {
+	case filed.IsPublic(), filed.IsOpening():
+		return false
+	case own.IsPublic(), own.IsOpening():
+		return true
+	}
+	before, after := v.lists.Get(filed.List()), v.lists.Get(own.List())
+	return !readerlists.HasAll(before.Principals, after.Principals)
+}
+
+// resumeRefilings has shards prepare the postponed refilings that are due.
+func (t *Txn) resumeRefilings() {
+	for _, repo := range slices.Sorted(maps.Keys(t.index.running)) {
+		if r := t.index.running[repo]; !r.Postponed || t.meta.AgeUs < r.DueAgeUs {
+			continue
+		}
+		t.changeRefiling(repo, func(r *wire.Refiling) {
+			r.Postponed, r.ResumedAgeUs = false, t.meta.AgeUs
+			t.restate(r)
+		})
+	}
+}

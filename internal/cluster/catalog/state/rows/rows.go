@@ -1,0 +1,120 @@
+// Package rows stores the catalog's rows in Pebble. It owns the layout of keys, the history of versioned rows, and the
+// queues of chores, and it knows nothing of what a row means.
+//
+// A Writer holds the writes of one log entry. It reads its own writes, and Commit stores all of them or none. A versioned
+// row can be read at any epoch back to the snapshot horizon. A Reader keeps the first error that it meets and returns
+// zero values, so that callers check once, at the end.
+package rows
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+type Message interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// ErrDamaged means that the database can't be trusted and must be restored.
+var ErrDamaged = errors.New("the catalog's database is damaged")
+
+// Reader reads rows, and keeps its first error. It isn't safe for concurrent use.
+type Reader struct {
+	from pebble.Reader
+	err  error
+	// known caches the rows that an entry has read or written. It is nil unless the Reader is part of a Writer.
+	known map[string]knownRow
+}
+
+// NewReader returns a Reader of a database or of a snapshot.
+func NewReader(from pebble.Reader) Reader { return Reader{from: from} }
+
+// Err returns the first error that the Reader has met. It wraps ErrDamaged.
+func (r *Reader) Err() error { return r.err }
+
+func (r *Reader) Check(err error) {
+	if err != nil && r.err == nil {
+		r.err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+}
+
+// Bytes returns a row's value, which the caller must not change, and whether it exists.
+func (r *Reader) Bytes(k Key) ([]byte, bool) {
+	if r.known == nil {
+		return r.read(k)
+	}
+	row, found := r.known[string(k)]
+	if !found {
+		row.value, row.exists = r.read(k)
+		r.known[string(k)] = row
+	}
+	return row.value, row.exists
+}
+
+func (r *Reader) read(k Key) ([]byte, bool) {
+	value, closer, err := r.from.Get(k)
+	if err != nil {
+		if !errors.Is(err, pebble.ErrNotFound) {
+			r.Check(err)
+		}
+		return nil, false
+	}
+	defer closer.Close()
+	return bytes.Clone(value), true
+}
+
+func (r *Reader) Get(k Key, into Message) bool {
+	value, ok := r.Bytes(k)
+	r.Decode(value, into)
+	return ok
+}
+
+func (r *Reader) Decode(value []byte, into Message) { r.Check(into.UnmarshalVT(value)) }
+
+// Between yields the rows in [from, to). A key and its value last until the next.
+func (r *Reader) Between(from, to Key) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) {
+		it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+		if err != nil {
+			r.Check(err)
+			return
+		}
+		for ok := it.First(); ok; {
+			ok = yield(it.Key(), it.Value()) && it.Next()
+		}
+		r.Check(it.Close())
+	}
+}
+
+// Under yields the rows whose keys start with prefix, with the rest of each key.
+func (r *Reader) Under(prefix Key) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) {
+		for k, value := range r.Between(prefix, prefix.End()) {
+			if !yield(k[len(prefix):], value) {
+				return
+			}
+		}
+	}
+}
+
+// HasAny reports whether some row's key starts with a prefix.
+func (r *Reader) HasAny(prefix Key) bool { return !r.HoldsOnly(prefix, prefix.End()) }
+
+// IsEmpty reports whether a table has no rows.
+func (r *Reader) IsEmpty(table byte) bool { return !r.HasAny(In(table)) }
+
+// HoldsOnly reports whether the keys in [from, to) are exactly these.
+func (r *Reader) HoldsOnly(from, to Key, want ...Key) bool {
+	for k := range r.Between(from, to) {
+		if len(want) == 0 || !bytes.Equal(k, want[0]) {
+			return false
+		}
+		want = want[1:]
+	}
+	return len(want) == 0
+}

@@ -1,0 +1,151 @@
+package scope
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func (v *Sources) pendingBytesOf(owner uint32) (bytes uint64) {
+	for repo, queue := range v.Backlog.ByRepo {
+		if v.Table.Owner(v.Table.Word(repo, rows.Now)) != owner {
+			continue
+		}
+		for _, push := range queue {
+			bytes += push.Push.Bytes
+		}
+	}
+	return bytes
+}
+
+// MaxListedBytes ends a page of repositories early, if they have many readers.
+const MaxListedBytes = 4 << 20
+
+// GetRepo returns a repository's current row, with its watermark at a snapshot.
+// The caller must be able to read it now, and if it existed at the snapshot, then too.
+func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoResponse, error) {
+	who, err := v.catalog.Identity.Authenticate(req.Credentials, at)
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := v.catalog.snapshot(req.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	resp := &wire.GetRepoResponse{Cluster: v.catalog.Meta.Cluster, Epoch: epoch, Head: v.catalog.Meta.Epoch, PendingBytes: v.catalog.Backlog.Bytes - v.catalog.Backlog.Largest}
+	resp.KeepsSizeBounds = v.catalog.Meta.HasFormat(6)
+	if resp.PendingBytes > limits.LeastBacklogBytes {
+		resp.OthersPendingBytes = resp.PendingBytes - min(resp.PendingBytes, v.catalog.pendingBytesOf(v.catalog.Repos.IDOfOwnerOf(req.Name)))
+	}
+	resp.Hash, resp.HeadHash = v.catalog.Lineage.Hash(epoch), fold.ShortHash(v.catalog.Meta)
+	resp.PushRate, resp.FloodRate, resp.StoreMarker = float32(v.catalog.PushRates.Usual), float32(v.catalog.PushRates.InFlood), v.catalog.Meta.StoreMarker
+	s := v.catalog.newScope(who, epoch, v.catalog.Meta.Epoch)
+	if parent, ref := api.SplitLongName(req.Name); ref != "" {
+		s.addParent(parent, resp)
+		if resp.Parent == nil {
+			return resp, nil
+		}
+	}
+	repo := v.catalog.Repos.Named(req.Name)
+	if repo == nil || !s.mayKnow(repo.Id) {
+		return resp, nil
+	}
+	if resp.Parent != nil {
+		repo = repos.WithSettings(repo, resp.Parent)
+	}
+	if req.WithRefs {
+		resp.Refs = s.listRefs(repo.Id, at)
+	}
+	resp.Repo, resp.HeldBack = repo, s.withholds(repo.Id)
+	resp.Damaged, resp.NeedsFullPush = v.catalog.Damage.Has(repo.Id, epoch), v.catalog.Damage.NeedsFullPush(repo.Id)
+	if resp.NeedsFullPush && who.Admin {
+		resp.KeptBundles = v.catalog.Damage.KeptBundles(repo.Id)
+	}
+	resp.LagSeconds = s.setWatermarks([]*wire.Repo{repo}, at)[repo.Id]
+	synced := cmp.Or(resp.Parent, repo)
+	resp.Mirrored = v.catalog.Mirrors.Describe([]*wire.Repo{synced}, at)[synced.Id]
+	return resp, nil
+}
+
+// setWatermarks gives current rows the indexed commits that the caller sees at the snapshot. It returns the lag of those that are behind, by id.
+func (s *scope) setWatermarks(repos []*wire.Repo, at time.Time) map[uint32]float64 {
+	lag := map[uint32]float64{}
+	for _, repo := range repos {
+		repo.Indexed = nil
+		if !s.withholds(repo.Id) {
+			repo.Indexed = s.catalog.Repos.Brief(repo.Id, s.content).GetIndexed()
+		}
+		if repo.Indexed.GetNumber() < repo.Acknowledged.GetNumber() {
+			lag[repo.Id] = 0
+		}
+	}
+	if len(lag) == 0 {
+		return nil
+	}
+	for repo := range s.catalog.waiting(s.content) {
+		if seconds, behind := lag[repo.id]; behind {
+			lag[repo.id] = max(seconds, at.Sub(repo.since).Seconds())
+		}
+	}
+	for r := range s.catalog.Refilings.At(s.content) {
+		if seconds, behind := lag[r.Repo]; behind && seconds == 0 {
+			lag[r.Repo] = s.catalog.Meta.TimeSince(r.BeganAgeUs).Seconds()
+		}
+	}
+	return lag
+}
+
+// ListRepos returns the next repositories by id: as they were at a snapshot, or without one, as GetRepo gives them to the admin.
+func (v *View) ListRepos(req *wire.ListReposRequest, at time.Time) (*wire.ListReposResponse, error) {
+	epoch, err := v.catalog.snapshot(req.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	resp := &wire.ListReposResponse{Epoch: epoch}
+	size := 0
+	for id, repo := range v.catalog.Repos.Between(req.After, math.MaxUint32, cmp.Or(req.Snapshot, rows.Now)) {
+		if req.WithoutRefs && wire.IsRef(id) {
+			break
+		}
+		if repo != nil {
+			resp.Repos = append(resp.Repos, repo)
+			size += repo.SizeVT()
+			resp.More = len(resp.Repos) >= int(min(req.Limit, fold.MaxListed)) || size >= MaxListedBytes
+			if resp.More {
+				break
+			}
+		}
+	}
+	resp.Damaged = v.catalog.Damage.Among(resp.Repos, epoch)
+	if req.Snapshot == 0 {
+		resp.LagSeconds = v.catalog.newScope(identity.Caller{Admin: true}, epoch, v.catalog.Meta.Epoch).setWatermarks(resp.Repos, at)
+		resp.Mirrored = v.catalog.Mirrors.Describe(resp.Repos, at)
+	}
+	return resp, nil
+}
+
+// addParent completes the answer about a long name, unless the caller can't read its repository.
+func (s *scope) addParent(name string, resp *wire.GetRepoResponse) {
+	parent := s.catalog.Repos.ID(name)
+	if !s.mayKnow(parent) {
+		return
+	}
+	resp.Parent = s.catalog.Repos.At(parent, rows.Now)
+	if s.reader.Admin {
+		resp.RefTotals, resp.AllRefFiles = s.catalog.Repos.RefTotals(parent), s.catalog.Meta.RefFiles
+	}
+}
+
+// listRefs returns the current rows of a repository's refs, with their watermarks at the snapshot.
+func (s *scope) listRefs(parent uint32, at time.Time) *wire.ListReposResponse {
+	refs := s.catalog.Repos.RefsOf(parent)
+	return &wire.ListReposResponse{Repos: refs, Epoch: s.content, LagSeconds: s.setWatermarks(refs, at), Damaged: s.catalog.Damage.Among(refs, s.content)}
+}

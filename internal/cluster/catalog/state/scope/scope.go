@@ -1,0 +1,272 @@
+package scope
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// maxScopedOwner bounds the rows read to narrow an org: search. A larger
+// owner's files reach most shards anyway.
+const maxScopedOwner = 32
+
+// scope is what one caller may see of one snapshot, and what a query's names mean there.
+type scope struct {
+	catalog *Sources
+	// content is the snapshot's epoch, and access the present one.
+	content, access uint64
+	// then is the caller at the first, and reader at the second.
+	then, reader access.Reader
+	// withheld lists, in order, the repositories that the caller may know of but not yet look into, and those that shards have yet to take from them.
+	withheld []uint32
+	// filed is wire.View's.
+	filed []*wire.FiledRepo
+
+	query *query.Query // nil if there is none
+	terms []namedTerm  // by term
+	// repoIDs is wire.BeginRequest's.
+	repoIDs map[string]uint32
+	// hasNames says that the query has a repo: or org: term.
+	hasNames bool
+	// choice is nil unless it has a ref: term.
+	choice *refChoice
+}
+
+// namedTerm is what a repo: or org: term stands for.
+type namedTerm struct {
+	// id is the repository or the owner, or 0 if there is none.
+	id uint32
+	// newer is the repository that has the name now, if it was made after the snapshot.
+	newer uint32
+	// repos lists those that the caller may read, unless there are many.
+	repos []uint32
+	many  bool
+}
+
+func (v *Sources) newScope(who identity.Caller, content, access uint64) *scope {
+	has := v.rightsAt(who, access)
+	had := has
+	if content != access {
+		had = v.rightsAt(who, content)
+	}
+	s := &scope{catalog: v, content: content, access: access, then: had.Reader, reader: has.Reader, withheld: v.embargoed(who, had, content)}
+	s.addRefilings()
+	return s
+}
+
+// mayRead reports whether the caller could read a repository at the snapshot, and still can.
+func (s *scope) mayRead(repo uint32) bool {
+	return s.then.CanRead(s.catalog.Table.Word(repo, s.content)) && s.reader.CanRead(s.catalog.Table.Word(repo, s.access))
+}
+
+// mayKnow is mayRead, but also holds for a readable repository that was made after the snapshot.
+func (s *scope) mayKnow(repo uint32) bool {
+	if s.catalog.Table.Word(repo, s.content) != 0 {
+		return s.mayRead(repo)
+	}
+	return s.reader.CanRead(s.wordOfNew(repo))
+}
+
+// wordOfNew returns the Word of a repository that the snapshot lacks. One that
+// its first push created may be newer even than the access epoch.
+func (s *scope) wordOfNew(repo uint32) access.Word {
+	if word := s.catalog.Table.Word(repo, s.access); word != 0 {
+		return word
+	}
+	return s.catalog.Table.Word(repo, rows.Now)
+}
+
+// ownerOf returns a repository's owner at the snapshot, or if it is newer, since.
+func (s *scope) ownerOf(repo uint32) uint32 {
+	word := s.catalog.Table.Word(repo, s.content)
+	if word == 0 {
+		word = s.wordOfNew(repo)
+	}
+	return s.catalog.Table.Owner(word)
+}
+
+func (s *scope) withholds(repo uint32) bool {
+	_, found := slices.BinarySearch(s.withheld, repo)
+	return found
+}
+
+// resolve looks a query's names up at the content epoch, so that they mean the same on every page.
+func (s *scope) resolve(q *query.Query) {
+	s.query, s.terms = q, make([]namedTerm, len(q.Terms))
+	// A name that exists takes a little longer to look up, so a query mustn't be able to multiply that.
+	first := map[string]int{}
+	for i, term := range q.Terms {
+		if !term.Kind.NamesRepos() {
+			continue
+		}
+		named, name := &s.terms[i], string(rune(term.Kind))+strings.ToLower(term.Name)
+		s.hasNames = true
+		if earlier, ok := first[name]; ok {
+			*named = s.terms[earlier]
+			continue
+		}
+		first[name] = i
+		switch term.Kind {
+		case query.Org:
+			repos, few := s.ownerRepos(term.Name, maxScopedOwner)
+			*named = namedTerm{id: s.catalog.Repos.OwnerID(term.Name), repos: repos, many: !few}
+		case query.Repo:
+			*named = s.resolveRepo(term.Name)
+		}
+	}
+}
+
+func (s *scope) resolveRepo(name string) (named namedTerm) {
+	then, holder := s.holdersOf(name)
+	if s.then.CanRead(s.catalog.Table.Word(then, s.content)) {
+		named.id = then
+	}
+	if s.mayRead(then) {
+		named.repos = []uint32{then}
+	}
+	if s.catalog.Table.Word(holder, s.content) == 0 && s.mayKnow(holder) {
+		named.newer = holder
+	}
+	return named
+}
+
+// holdersOf returns the repositories that a name stands for at the snapshot, and now.
+func (s *scope) holdersOf(name string) (then, current uint32) {
+	if id, isGiven := s.repoIDs[strings.ToLower(name)]; isGiven {
+		return id, id
+	}
+	k := repos.NameKey(name)
+	stamped, _ := s.catalog.Rows.Bytes(k)
+	return rows.ReadID(s.catalog.Rows.Version(k, stamped, s.content)), rows.ReadID(s.catalog.Rows.Version(k, stamped, rows.Now))
+}
+
+// named returns the readable repositories that repo: terms name.
+func (s *scope) named() (names []*wire.RepoName) {
+	for i, term := range s.terms {
+		if s.query.Terms[i].Kind != query.Repo {
+			continue
+		}
+		if name := s.describe(term.id); name != nil {
+			names = append(names, name)
+		} else if repo := s.catalog.Repos.Brief(term.newer, rows.Now); repo != nil {
+			names = append(names, &wire.RepoName{Id: repo.Id, Name: repo.Name})
+		}
+	}
+	return names
+}
+
+// absent returns the repo: and org: terms that name nothing that the caller may know of.
+func (s *scope) absent() (terms []uint32) {
+	for i, term := range s.terms {
+		kind := s.query.Terms[i].Kind
+		if kind == query.Ref && s.choice.isAbsent(i) {
+			terms = append(terms, uint32(i))
+		}
+		found := term.many || len(term.repos) > 0 || term.newer != 0
+		if !found && (kind == query.Repo || kind == query.Org && !s.hasNewRepo(term.id)) {
+			terms = append(terms, uint32(i))
+		}
+	}
+	return terms
+}
+
+// hasNewRepo reports whether an owner has a readable repository whose first push the snapshot lacks.
+func (s *scope) hasNewRepo(owner uint32) bool {
+	for repo := range s.catalog.waiting(s.content) {
+		if s.mayKnow(repo.id) && s.ownerOf(repo.id) == owner {
+			return true
+		}
+	}
+	return false
+}
+
+// describe returns a repository's name and commit, or nil if the caller may not read it.
+func (s *scope) describe(id uint32) *wire.RepoName {
+	if !s.mayRead(id) {
+		return nil
+	}
+	k := repos.Key(id)
+	stamped, _ := s.catalog.Rows.Bytes(k)
+	current := s.catalog.Repos.DecodeBrief(s.catalog.Rows.Version(k, stamped, s.access))
+	if current == nil {
+		return nil // Only if the database has failed.
+	}
+	name := &wire.RepoName{Id: id, Name: current.Name, Word: current.Word, WebUrl: current.WebUrl}
+	switch written := binary.BigEndian.Uint64(stamped); {
+	case s.withholds(id):
+	case written <= s.content:
+		name.Commit, name.Since = current.Indexed.GetId(), written
+	case s.content == s.access:
+		name.Commit = current.Indexed.GetId()
+	default:
+		then := s.catalog.Repos.DecodeBrief(s.catalog.Rows.Version(k, stamped, s.content))
+		name.Commit = then.GetIndexed().GetId()
+		if then.GetName() != current.Name {
+			name.FormerName = then.GetName()
+		}
+		if then.GetWord() != current.Word {
+			name.FormerWord = then.GetWord()
+		}
+	}
+	return name
+}
+
+// shards returns a superset of the shards on which e can hold, or nil for all. It leaves out what only refChoice selects.
+func (s *scope) shards(e *query.Expr) *roaring.Bitmap {
+	switch e.Op {
+	case query.And:
+		var common *roaring.Bitmap
+		for _, kid := range e.Kids {
+			shards := s.shards(kid)
+			if common == nil {
+				common = shards
+			} else if shards != nil {
+				common.And(shards)
+			}
+		}
+		return common
+	case query.Or:
+		all := roaring.New()
+		for _, kid := range e.Kids {
+			shards := s.shards(kid)
+			if shards == nil {
+				return nil
+			}
+			all.Or(shards)
+		}
+		return all
+	case query.Leaf:
+		term := &s.query.Terms[e.Term]
+		if named := s.terms[e.Term]; term.Kind.NamesRepos() && !named.many {
+			return s.shardsOf(named.repos)
+		}
+		if term.Kind == query.Ref && !term.SelectsDefaults() {
+			return roaring.New()
+		}
+	}
+	return nil
+}
+
+func (s *scope) shardsOf(ids []uint32) *roaring.Bitmap {
+	all := roaring.New()
+	for _, id := range ids {
+		if !s.withholds(id) {
+			all.Or(repos.ShardsOf(s.catalog.Repos.Brief(id, s.content)).In(s.catalog.Meta.Cluster.Serving().Span))
+		}
+	}
+	return all
+}
+
+// adminScope is the scope of a first page that the admin asks for.
+func (v *Sources) adminScope() *scope {
+	return v.newScope(identity.Caller{Admin: true}, v.Meta.Visible, v.Meta.Visible)
+}

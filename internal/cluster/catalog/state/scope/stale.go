@@ -1,0 +1,107 @@
+package scope
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/syncs"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// stale reports the stale mirrors among the repositories that concern the caller. It is nil if there are none.
+func (s *scope) stale(at time.Time) *wire.Lag {
+	report := &staleReport{scope: s}
+	count := s.catalog.Mirrors.CountStale(report, at)
+	if count == 0 {
+		return nil
+	}
+	return &wire.Lag{Repos: uint32(count), Behind: s.nameBehind(&report.worst)}
+}
+
+// allowsOwner reports whether the query's names allow those of an owner's repositories that it doesn't name themselves.
+func (s *scope) allowsOwner(owner uint32) bool { return !s.hasNames || s.namesAllow(repos.NoID, owner) }
+
+// staleReport shows a scope to package syncs, and collects the repositories that are furthest behind.
+type staleReport struct {
+	scope *scope
+	worst furthestBehind
+}
+
+func (r *staleReport) Readers() (then, now access.Reader) { return r.scope.then, r.scope.reader }
+
+func (r *staleReport) Includes(repo uint32) bool {
+	return r.scope.mayKnow(repo) && r.scope.allowsRepo(repo)
+}
+
+func (r *staleReport) AllowsOwner(owner uint32) bool { return r.scope.allowsOwner(owner) }
+
+func (r *staleReport) NamedOwners() (owners []uint32) {
+	for i, term := range r.scope.terms {
+		if r.scope.query.Terms[i].Kind == query.Org {
+			owners = append(owners, term.id)
+		}
+	}
+	return owners
+}
+
+func (r *staleReport) Exceptions() []uint32 {
+	ids := r.scope.catalog.Table.ChangedAfter(r.scope.content)
+	for i, term := range r.scope.terms {
+		if r.scope.query.Terms[i].Kind == query.Repo {
+			ids = append(ids, term.id, term.newer)
+		}
+	}
+	return ids
+}
+
+func (r *staleReport) NoteStale(repo uint32, age time.Duration) {
+	r.worst.add(behind{repo: repo, age: age})
+}
+
+// The status names a few failures of each of the first syncs that are in trouble. ListSyncs has the rest.
+const (
+	syncsInStatus    = 100
+	failuresInStatus = 5
+)
+
+// ListSyncs returns the next syncs by name.
+func (v *View) ListSyncs(req *wire.ListSyncsRequest, at time.Time) *wire.ListSyncsResponse {
+	resp, size := &wire.ListSyncsResponse{}, 0
+	for _, status := range v.catalog.Mirrors.Statuses(&staleReport{scope: v.catalog.adminScope()}, at) {
+		if status.Sync.Name <= req.After {
+			continue
+		}
+		if len(resp.Syncs) == fold.MaxListed || size >= fold.MaxPageBytes {
+			resp.More = true
+			break
+		}
+		resp.Syncs = append(resp.Syncs, status)
+		size += status.SizeVT()
+	}
+	return resp
+}
+
+// Mirrors sums up all mirrors, for the status.
+func (v *View) Mirrors(at time.Time) *wire.MirrorStatus {
+	summary := &wire.MirrorStatus{Stale: v.catalog.adminScope().stale(at), Lease: v.catalog.Identity.Lease(at)}
+	for _, status := range v.catalog.Mirrors.Statuses(&staleReport{scope: v.catalog.adminScope()}, at) {
+		report := status.Sync
+		// A sync that has ended without ever bringing a repository misleads no one.
+		hasEnded := status.Repos == 0 && syncs.IsStale(report, report.ReportedMs, at)
+		fails := (report.Error != "" || len(report.Failing) > 0) && !hasEnded
+		if fails {
+			summary.FailingSyncs++
+		}
+		if (fails || status.StaleRepos > 0) && len(summary.Troubled) < syncsInStatus {
+			status.Sync = proto.CloneOf(report)
+			status.Sync.Failing = status.Sync.Failing[:min(len(report.Failing), failuresInStatus)]
+			summary.Troubled = append(summary.Troubled, status)
+		}
+	}
+	return summary
+}

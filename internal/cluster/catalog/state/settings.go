@@ -1,0 +1,179 @@
+package state
+
+import (
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/origins"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// finishOpening gives a repository its public Word, once it has no embargo left.
+func (t *txn) finishOpening(repo *wire.Repo) {
+	if access.Word(repo.Word).IsOpening() && t.embargoes.AwaitedPush(repo.Id) == 0 {
+		settings := repo
+		if repo.Parent != 0 {
+			settings = t.repos.Brief(repo.Parent, rows.Now)
+		}
+		t.refilings.ChangeWords([]*wire.Repo{repo}, func() { t.audiences.SetWord(repo, t.audiences.PublicWord(settings, repo.Id)) })
+		t.repos.Put(repo)
+	}
+}
+
+// createRef makes an empty ref with its parent's readers. The caller saves it.
+func (t *txn) createRef(parent *wire.Repo, name string) *wire.Repo {
+	ref := t.repos.AddRef(parent, name)
+	t.audiences.SetWord(ref, t.audiences.WordOfRef(parent, ref.Id))
+	if t.repos.RefTotals(parent.Id).Refs == 1 {
+		t.audiences.ListBranch(parent, audiences.AnyRef, true)
+	}
+	return ref
+}
+
+// deleteRefs deletes some of a repository's refs.
+func (t *txn) deleteRefs(parent *wire.Repo, refs ...*wire.Repo) {
+	if len(refs) == 0 {
+		return
+	}
+	t.refilings.ChangeWords(refs, func() {
+		for _, ref := range refs {
+			t.erase(ref)
+			t.rows.Later(rows.TableAtFloor, rows.ChoreFreeRef, rows.IDBytes(ref.Id))
+		}
+	})
+	if remaining := t.repos.UncountRefs(parent.Id, refs); remaining == 0 {
+		t.audiences.ListBranch(parent, audiences.AnyRef, false)
+	}
+}
+
+// freeRef is called once the log floor has passed a ref's deletion, so that no checkpoint has a live file of it, and no
+// shard will be given one of its pushes. A new ref must not inherit its damage or its kept bundles either.
+func (t *txn) freeRef(id uint32) {
+	if t.damage.Tracks(id) {
+		t.rows.Later(rows.TableAtFloor, rows.ChoreFreeRef, rows.IDBytes(id))
+		return
+	}
+	t.repos.RecycleRefID(id)
+}
+
+func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire.Result) *api.Error {
+	repo, err := t.repoToSet(c, required)
+	if err != nil {
+		return err
+	}
+	if c.DropRefs && t.meta.HasFormat(origins.RefFateFormat) {
+		t.deleteRefs(repo, t.repos.RefsOf(repo.Id)...)
+	}
+	refs := t.repos.RefsOf(repo.Id)
+	if repos.AddsReaders(repo, c) {
+		t.embargoes.Begin(append(refs, repo), t.meta.Epoch) // At another epoch the same list may have stood for other people.
+	}
+	repo.Version = t.entry.Version()
+	result.Version, result.Repo = repo.Version, repo.Id
+	isGrant, isRemoval := repos.IsGrant(repo, c), repos.RemovesReaders(repo, c)
+	if isGrant {
+		result.PushNumber, result.Awaited = t.embargoes.AwaitedPush(repo.Id), t.embargoes.AwaitedAmong(refs)
+	}
+	// Clearing the source drops its links too, or the next one would keep them.
+	if c.UnlinkOldSource && c.Source != nil && *c.Source == "" && repo.Source != "" {
+		repo.WebUrl = ""
+	}
+	t.changeSettings(repo, c)
+	t.refilings.ChangeWordsPostponing(c.PostponeRefilingUs, append(refs, repo), func() {
+		t.audiences.SetWord(repo, t.audiences.WordOf(repo))
+		t.repos.Put(repo)
+		t.audiences.PassOn(repo, refs)
+	})
+	refiled := []*wire.Repo{repo}
+	if t.meta.HasFormat(refiling.ChainFormat) {
+		refiled = append(refiled, refs...) // Theirs may end later.
+	}
+	for _, each := range refiled {
+		if isGrant || !isRemoval && t.refilings.RanksAsBefore(each.Id) {
+			result.Awaited = t.refilings.AppendAwaited(result.Awaited, each.Id)
+		}
+	}
+	return nil
+}
+
+// repoToSet returns the repository that a change is for, which it creates if need be, or why the change is refused.
+func (t *txn) repoToSet(c *wire.SetRepo, required *wire.Precondition) (*wire.Repo, *api.Error) {
+	repo := t.repos.Named(c.Name)
+	if repo == nil && !c.Create {
+		return nil, t.repos.RefuseAbsent(c.Name)
+	}
+	if err := fold.CheckPrecondition(required, c.Name, repo != nil, repo.GetVersion()); err != nil {
+		return nil, err
+	}
+	if err := t.origins.CheckSaysFate(repo, c); err != nil && t.meta.HasFormat(origins.RefFateFormat) {
+		return nil, err
+	}
+	if c.NewName != nil {
+		if holder := t.repos.ID(*c.NewName); holder != 0 && holder != repo.GetId() {
+			return nil, api.Errorf(api.CodeInvalidRequest, "Rename or delete that repository first.", "the name %s is taken", *c.NewName)
+		}
+	}
+	if err := t.audiences.CheckIDs(repo, c); err != nil {
+		return nil, err
+	}
+	if repo == nil {
+		repo = t.repos.Create(c.Name)
+	}
+	return repo, nil
+}
+
+// changeSettings gives a repository those that a command has. The caller saves it.
+func (t *txn) changeSettings(repo *wire.Repo, c *wire.SetRepo) {
+	if c.NewName != nil {
+		t.repos.KeepFormerName(repo, false)
+		t.repos.SetName(repo.Name, 0)
+		t.audiences.SetListed(repo.Name, access.Word(repo.Word), nil)
+		repo.Name = *c.NewName
+		t.audiences.SetListed(repo.Name, access.Word(repo.Word), rows.IDBytes(repo.Id))
+		t.repos.SetName(repo.Name, repo.Id)
+	}
+	if c.UnlinkOldSource {
+		origins.UnlinkOldSource(repo, c)
+	}
+	if c.Source != nil {
+		origins.TakeSource(repo, c)
+	}
+	repos.AssignSettings(repo, c)
+	t.meta.LastChange = t.meta.Epoch
+}
+
+func (t *txn) deleteRepo(c *wire.DeleteRepo, required *wire.Precondition) *api.Error {
+	repo := t.repos.Named(c.Name)
+	if repo == nil {
+		return t.repos.RefuseAbsent(c.Name)
+	}
+	if err := fold.CheckPrecondition(required, c.Name, true, repo.Version); err != nil {
+		return err
+	}
+	if repo.Parent != 0 {
+		t.deleteRefs(t.repos.Brief(repo.Parent, rows.Now), repo)
+		return nil
+	}
+	t.deleteRefs(repo, t.repos.RefsOf(repo.Id)...)
+	t.repos.DropEarlierDeletions(repo)
+	if !c.Forget {
+		t.repos.KeepFormerName(repo, true)
+	}
+	t.syncs.Leave(repo.Id)
+	t.refilings.ChangeWords([]*wire.Repo{repo}, func() { t.erase(repo) })
+	t.meta.Repos--
+	return nil
+}
+
+// erase ends a repository or a ref.
+func (t *txn) erase(repo *wire.Repo) {
+	t.dropPending(repo)
+	t.damage.End(repo.Id)
+	t.objects.ReleaseTree(repo.Id, repo.Indexed.GetTree())
+	t.audiences.SetWord(repo, 0)
+	t.repos.Remove(repo)
+}

@@ -1,0 +1,212 @@
+package syncs
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Index knows, for each sync, its newest report and its repositories. It is safe for concurrent use.
+//
+// A sync that has died reports nothing, so staleness is never stored: a reader works it out from the times in the
+// last report. That report has one time for all of the sync's repositories, and a bounded list of exceptions, so
+// its size doesn't grow with the sync. Which repositories those are is stored apart, and changes only by differences.
+//
+// When a sync of a million repositories dies, every search has to count those that its caller can read. So they are
+// grouped in the two ways in which a search selects them: by owner, and by reader list. A search adds up the sizes of
+// the groups that it selects, and looks at single repositories only where they may differ from their group: see staleCount.
+//
+// Like the access table, this may be ahead of a View. It is never ahead of that table, so the table
+// lists every repository whose group here isn't the one that it had at a reader's epoch.
+type Index struct {
+	table *access.Table
+
+	mu     sync.RWMutex
+	byName map[string]*mirror
+	// reporting has those with a report, sorted by name.
+	reporting []*mirror
+	members   map[uint32]member
+}
+
+// mirror is one sync.
+type mirror struct {
+	name string
+	// report is nil once the sync is retired. failing has its failures by repository.
+	report  *wire.Sync
+	failing map[uint32]*wire.SyncFailure
+	// all and public are grouped by owner, and private by reader list.
+	all, public, private groups
+}
+
+// member says in which groups a repository is.
+type member struct {
+	of    *mirror
+	owner uint32
+	word  access.Word
+}
+
+// groups is a set of repositories, divided by some key.
+type groups struct {
+	keys  roaring.Bitmap
+	repos map[uint32]*roaring.Bitmap
+	size  int
+}
+
+// mirrorEdit gives a repository to a sync, or to none. Without a repository, it sets or deletes the sync's report.
+type mirrorEdit struct {
+	sync   string
+	repo   uint32
+	report *wire.Sync
+}
+
+// Load builds the index from the stored rows. The access table must be loaded already.
+func Load(r *rows.Reader, table *access.Table) *Index {
+	all := &Index{table: table, byName: map[string]*mirror{}, members: map[uint32]member{}}
+	for _, value := range r.Under(rows.In(rows.TableSync)) {
+		report := &wire.Sync{}
+		r.Decode(value, report)
+		all.setReport(report.Name, report)
+	}
+	for k, sync := range r.Under(rows.In(rows.TableSyncOf)) {
+		all.assign(rows.ReadID(k), string(sync))
+	}
+	return all
+}
+
+// apply follows an entry, which the access table must have already.
+func (all *Index) apply(edits []mirrorEdit, changes []*wire.AccessChange) {
+	if len(edits)+len(changes) == 0 {
+		return
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, edit := range edits {
+		if edit.repo == 0 {
+			all.setReport(edit.sync, edit.report)
+		} else {
+			all.assign(edit.repo, edit.sync)
+		}
+	}
+	for _, change := range changes {
+		if was, isMember := all.members[change.Repo]; isMember {
+			all.assign(change.Repo, was.of.name)
+		}
+	}
+}
+
+func (all *Index) named(name string) *mirror {
+	if all.byName[name] == nil {
+		all.byName[name] = &mirror{name: name}
+	}
+	return all.byName[name]
+}
+
+func (all *Index) dropIfUnused(m *mirror) {
+	if m.report == nil && m.all.size == 0 {
+		delete(all.byName, m.name)
+	}
+}
+
+func (all *Index) setReport(name string, report *wire.Sync) {
+	m := all.named(name)
+	m.report, m.failing = report, map[uint32]*wire.SyncFailure{}
+	for _, failure := range report.GetFailing() {
+		m.failing[failure.Repo] = cmp.Or(m.failing[failure.Repo], failure)
+	}
+	i, found := slices.BinarySearchFunc(all.reporting, name, func(m *mirror, name string) int { return cmp.Compare(m.name, name) })
+	switch {
+	case report != nil && !found:
+		all.reporting = slices.Insert(all.reporting, i, m)
+	case report == nil && found:
+		all.reporting = slices.Delete(all.reporting, i, i+1)
+	}
+	all.dropIfUnused(m)
+}
+
+// assign files a repository under a sync, by its newest Word. A name of "" is no sync.
+func (all *Index) assign(repo uint32, name string) {
+	if was, isMember := all.members[repo]; isMember {
+		was.regroup(repo, (*groups).remove)
+		delete(all.members, repo)
+		all.dropIfUnused(was.of)
+	}
+	if word := all.table.Word(repo, rows.Now); name != "" && word != 0 {
+		all.members[repo] = member{of: all.named(name), owner: all.table.Owner(word), word: word}
+		all.members[repo].regroup(repo, (*groups).add)
+	}
+}
+
+func (m member) regroup(repo uint32, change func(g *groups, key, repo uint32)) {
+	change(&m.of.all, m.owner, repo)
+	if m.word.IsPublic() || m.word.IsOpening() {
+		change(&m.of.public, m.owner, repo)
+	} else {
+		change(&m.of.private, m.word.List(), repo)
+	}
+}
+
+func (g *groups) add(key, repo uint32) {
+	if g.repos == nil {
+		g.repos = map[uint32]*roaring.Bitmap{}
+	}
+	if g.repos[key] == nil {
+		g.keys.Add(key)
+		g.repos[key] = roaring.New()
+	}
+	g.repos[key].Add(repo)
+	g.size++
+}
+
+func (g *groups) remove(key, repo uint32) {
+	g.repos[key].Remove(repo)
+	g.size--
+	if g.repos[key].IsEmpty() {
+		g.keys.Remove(key)
+		delete(g.repos, key)
+	}
+}
+
+func (g *groups) sizeOf(key uint32) int {
+	if g.repos[key] == nil {
+		return 0
+	}
+	return int(g.repos[key].GetCardinality())
+}
+
+// uncheckedSince returns when a repository was last checked. If it never was, that counts from its sync's first report.
+func uncheckedSince(report *wire.Sync, checkedMs int64) int64 {
+	return cmp.Or(checkedMs, report.BeganMs)
+}
+
+func IsStale(report *wire.Sync, checkedMs int64, at time.Time) bool {
+	return at.UnixMilli()-uncheckedSince(report, checkedMs) > report.StaleAfterMs
+}
+
+// lastCheck returns when one of its repositories was last checked, and why it hasn't been since.
+func (m *mirror) lastCheck(repo uint32) (checkedMs int64, failure string) {
+	if own := m.failing[repo]; own != nil {
+		return own.CheckedMs, cmp.Or(own.Error, m.report.Error)
+	}
+	return m.report.CheckedMs, m.report.Error
+}
+
+// Describe returns the state of those of some repositories that are mirrored, by id.
+func (all *Index) Describe(repos []*wire.Repo, at time.Time) map[uint32]*wire.Mirrored {
+	all.mu.RLock()
+	defer all.mu.RUnlock()
+	found := map[uint32]*wire.Mirrored{}
+	for _, repo := range repos {
+		if m := all.members[repo.Id].of; m != nil && m.report != nil {
+			checked, failure := m.lastCheck(repo.Id)
+			found[repo.Id] = &wire.Mirrored{Sync: m.name, CheckedMs: checked, Stale: IsStale(m.report, checked, at), Error: failure}
+		}
+	}
+	return found
+}

@@ -1,0 +1,88 @@
+package syncs
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func syncKey(name string) rows.Key   { return rows.In(rows.TableSync).Text(name) }
+func syncOfKey(repo uint32) rows.Key { return rows.In(rows.TableSyncOf).ID(repo) }
+
+func (t *Txn) Report(c *wire.ReportSync) *api.Error {
+	report, earlier := proto.CloneOf(c.Sync), &wire.Sync{}
+	if !t.rows.Get(syncKey(report.Name), earlier) && t.countSyncs() >= limits.Syncs {
+		return api.Errorf(api.CodeTooLarge, "Retire those that have ended with 'spur mirror retire', or put single URLs in one list.",
+			"there may be at most %d syncs", limits.Syncs)
+	}
+	// A sync whose clock is ahead must not vouch for the time after its death.
+	at := t.entry.Batch.TimeMs
+	report.BeganMs, report.ReportedMs, report.CheckedMs = cmp.Or(earlier.BeganMs, at), at, min(report.CheckedMs, at)
+	for _, failure := range report.Failing {
+		failure.Repo, failure.CheckedMs = t.failingRepo(report.Name, failure), min(failure.CheckedMs, at)
+	}
+	slices.SortStableFunc(report.Failing, func(a, b *wire.SyncFailure) int {
+		return cmp.Compare(uncheckedSince(report, a.CheckedMs), uncheckedSince(report, b.CheckedMs))
+	})
+	t.rows.Put(syncKey(report.Name), report)
+	t.edits = append(t.edits, mirrorEdit{sync: report.Name, report: report})
+
+	for _, name := range c.Remove {
+		repo := t.repos.ID(name)
+		if sync, _ := t.rows.Bytes(syncOfKey(repo)); string(sync) == report.Name {
+			t.Leave(repo)
+		}
+	}
+	for _, name := range c.Add {
+		if repo := t.repos.ID(name); repo != 0 {
+			t.rows.Set(syncOfKey(repo), []byte(report.Name))
+			t.edits = append(t.edits, mirrorEdit{sync: report.Name, repo: repo})
+		}
+	}
+	return nil
+}
+
+// failingRepo returns the id of the repository that a sync means, or 0. It may not have heard of a rename yet.
+func (t *Txn) failingRepo(sync string, failure *wire.SyncFailure) uint32 {
+	// One that has never been checked may be a new repository, which wants a freed name.
+	if repo := t.repos.ID(failure.Name); repo != 0 || failure.CheckedMs == 0 || !t.meta.HasFormat(6) {
+		return repo
+	}
+	for former := range t.repos.FormerHolders(failure.Name) {
+		if holder, _ := t.rows.Bytes(syncOfKey(former.Repo)); string(holder) == sync {
+			return former.Repo
+		}
+	}
+	return 0
+}
+
+func (t *Txn) countSyncs() (count int) {
+	for range t.rows.Under(rows.In(rows.TableSync)) {
+		count++
+	}
+	return count
+}
+
+// Retire leaves the rows of the sync's repositories, which may be too many for one entry. Without a report they mean nothing.
+func (t *Txn) Retire(c *wire.RetireSync) *api.Error {
+	if _, exists := t.rows.Bytes(syncKey(c.Name)); !exists {
+		return api.Errorf(api.CodeNotFound, "'spur mirror list' has their names.", "there is no sync %s", c.Name)
+	}
+	t.rows.Delete(syncKey(c.Name))
+	t.edits = append(t.edits, mirrorEdit{sync: c.Name})
+	return nil
+}
+
+// Leave takes a repository from its sync, if it has one.
+func (t *Txn) Leave(repo uint32) {
+	if _, exists := t.rows.Bytes(syncOfKey(repo)); exists {
+		t.rows.Delete(syncOfKey(repo))
+		t.edits = append(t.edits, mirrorEdit{repo: repo})
+	}
+}
