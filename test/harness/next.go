@@ -47,7 +47,7 @@ var nextChanges = []sourceChange{
 	{"internal/index/shard/manifest.go", `\tmanifestVersion = (\d+)`, raise},
 	{"internal/index/segment/format.go", `\tversion = (\d+)`, raise},
 	{"internal/cluster/catalog/state/upgrade.go", `\t(return t.run\(\))`, func(old string) string {
-		return fmt.Sprintf("if t.meta.Format == Format { t.set(key(%q), key{}.epoch(t.meta.Epoch)) }\n%s", NextRow, old)
+		return fmt.Sprintf("if t.meta.Format == Format { t.rows.Set(rows.Key(%q), rows.Key{}.Epoch(t.meta.Epoch)) }\n%s", NextRow, old)
 	}},
 }
 
