@@ -21,3 +21,12 @@ func Integration(t testing.TB) {
 
 // Stress reports whether the stress tier runs, in which a random test tries all of its seeds.
 func Stress() bool { return stress }
+
+// Size returns a test's full size in the integration tier, and a small one otherwise. It is also
+// small under -short, which is for the race detector.
+func Size[T any](full, small T) T {
+	if !integration || testing.Short() {
+		return small
+	}
+	return full
+}

@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestAMergeHoldsNoLongLineWhole(t *testing.T) {
+	tier.Integration(t)
 	const lineBytes = 6 << 20
 	// What the pools must allocate varies with collections, and with the threads that use them. So
 	// each merge begins with empty pools, and runs on one thread with no collection.

@@ -14,11 +14,12 @@ import (
 
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/search/planner"
+	"github.com/spur-search/spur/test/tier"
 )
 
-// seeded runs a test once for each seed, which is in the subtest's name.
+// seeded runs a test once for each seed, which is in the subtest's name. Only the integration tier tries more than two.
 func seeded(t *testing.T, seeds int, test func(*testing.T, *rand.Rand)) {
-	for seed := range uint64(seeds) {
+	for seed := range uint64(tier.Size(seeds, min(seeds, 2))) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			test(t, rand.New(rand.NewPCG(seed, 0)))

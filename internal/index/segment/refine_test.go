@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/searchtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func refined(p *query.Pattern) *Query {
@@ -37,7 +38,8 @@ func padded(texts [][]byte) [][]byte {
 
 func TestNoMatchIsRefinedAway(t *testing.T) {
 	seeded(t, 8, func(t *testing.T, r *rand.Rand) {
-		const patterns, examples = 400, 24
+		const examples = 24
+		patterns := tier.Size(400, 100)
 		var cases []searchtest.Case
 		var texts [][]byte
 		for range patterns {

@@ -102,8 +102,10 @@ func TestAPowerCutAtAnyStepLeavesTheLastSaveOrALaterOne(t *testing.T) {
 	}
 }
 
-// skipIfShort leaves out a test that opens a shard hundreds of times, which takes minutes under the race detector.
+// skipIfShort keeps a test that opens a shard hundreds of times to the integration tier, and from the race detector, under which it takes minutes.
 func skipIfShort(t *testing.T) {
+	t.Helper()
+	tier.Integration(t)
 	if testing.Short() {
 		t.Skip("too slow for -short")
 	}
@@ -219,7 +221,7 @@ func TestEachReadThatFailsOrLiesIsNoticedAndLeavesNoTrace(t *testing.T) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(harms)) {
 		harm := harms[name]
-		for bad := 1; ; bad += unlessShort(1, 5) {
+		for bad := 1; ; bad += tier.Size(1, 5) {
 			fs, reads := start.Crash(h.Rand, 0), 0
 			fs.AfterRead = func(data []byte) error {
 				reads++

@@ -85,6 +85,7 @@ func (w *world) judge(source string, files int, limit time.Duration) (p cost.Pro
 
 // Each page's cost is measured, and it is then judged against limits on either side of that.
 func TestRefusalsAreFairInBothDirections(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	type page struct {
 		query string
@@ -93,7 +94,7 @@ func TestRefusalsAreFairInBothDirections(t *testing.T) {
 		// sure means that the estimate alone can tell that the page is affordable.
 		sure bool
 	}
-	scale := unlessShort(1, 2)
+	scale := tier.Size(1, 2)
 	barren := func(w *world, random *rand.Rand) { w.push(1, slowFiles(random, 800/scale, 20, "")) }
 	symbolRegex := `symbol:/[0-%d].{18}[89a-f]\d\d[g-z]/`
 	for name, page := range map[string]page{

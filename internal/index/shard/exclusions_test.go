@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func asFormerReader(w *world, source string) *wire.View {
@@ -85,8 +86,9 @@ func TestSearchesShareTheWorkOfHidingAHugeRepository(t *testing.T) {
 
 // Other repositories gain and lose copies of its files, and are searched at old epochs and at new ones in any order.
 func TestHidingARepositoryHidesNoOthersCopy(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
-	for seed := range uint64(unlessShort(2, 1)) {
+	for seed := range uint64(tier.Size(2, 1)) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		w := newWorld(t, 1)
 		someFiles := func(count int) map[string]string {

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestHiddenOversizedFilesAddLittleWorkToASearch(t *testing.T) {
@@ -88,6 +89,7 @@ func requireOversizedFilesAreNotEachTested(t *testing.T, source string) {
 
 // The model tests each file by itself.
 func TestOversizedFilesCountTheSameByRepositoryAsOneByOne(t *testing.T) {
+	tier.Integration(t)
 	random := rand.New(rand.NewPCG(1, 1))
 	w := newWorld(t, 1)
 	everything := access.Reader{Admin: true}

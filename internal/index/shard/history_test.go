@@ -22,13 +22,14 @@ import (
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 var histories = flag.Uint64("histories", 12, "how many random histories to check")
 
 func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 	t.Parallel()
-	count, moves := unlessShort(*histories, 3), unlessShort(150, 40)
+	count, moves := tier.Size(*histories, 3), tier.Size(150, 40)
 	for _, seed := range seeds(count) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

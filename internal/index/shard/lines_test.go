@@ -22,7 +22,7 @@ func TestTheBestLinesOfLongFilesAgreeWithTheModel(t *testing.T) {
 	files := map[string]string{}
 	for n := range 6 {
 		var text strings.Builder
-		for range unlessShort(1500, 400) {
+		for range tier.Size(1500, 400) {
 			if random.IntN(400) == 0 {
 				fmt.Fprintf(&text, "func %s() {}\n", words[random.IntN(len(words))])
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 const longPathCount, longPathLen = 300, 4000
@@ -58,6 +59,7 @@ func TestLongPathsStayOutOfARunsTables(t *testing.T) {
 
 // The catalog refuses a push by these prices, so that shards' tables stay within their limit.
 func TestTablesGrowByNoMoreThanAPushIsCharged(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	const count, fixedBytes = 3000, 8 << 10
 	for name, file := range map[string]func(n int) (path, content string){

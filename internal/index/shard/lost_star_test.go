@@ -7,6 +7,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestALostStarAddsLittleWorkToACommonWord(t *testing.T) {
@@ -23,8 +24,9 @@ func TestALostStarAddsLittleWorkToACommonWord(t *testing.T) {
 }
 
 func TestRandomHistoriesWithDemotionsAgreeWithTheModel(t *testing.T) {
+	tier.Integration(t)
 	demoted := 0
-	for seed := range uint64(unlessShort(8, 3)) {
+	for seed := range uint64(tier.Size(8, 3)) {
 		h := newHistory(t, seed)
 		for range 60 {
 			h.act()

@@ -48,7 +48,7 @@ func (s secret) files() map[string]string {
 
 // guesses returns queries, by name, that would magnify any work on the guessed secret.
 func guesses() map[string]string {
-	terms := unlessShort(150, 20)
+	terms := tier.Size(150, 20)
 	var parts, common []string
 	for size := 5; len(parts) < terms; size++ {
 		for i := range len(guessed.word) - size + 1 {
@@ -108,8 +108,8 @@ func babbledFiles(random *rand.Rand, count int) map[string]string {
 func (w *world) pushReadable() {
 	random := rand.New(rand.NewPCG(1, 1))
 	w.setWord(2, access.Private(1))
-	w.push(2, babbledFiles(random, unlessShort(1200, 300)))
-	w.push(1, babbledFiles(random, unlessShort(2000, 700)))
+	w.push(2, babbledFiles(random, tier.Size(1200, 300)))
+	w.push(1, babbledFiles(random, tier.Size(2000, 700)))
 }
 
 // totalWork returns all the work of each kind of request, uncharged work too. It asks twice, since the first may fill caches.
@@ -165,8 +165,8 @@ func manyOwnFiles(t *testing.T) *world {
 	w.setWord(2, access.Private(1))
 	w.setWord(3, access.Private(othersList))
 	w.push(1, babbledFiles(random, 500))
-	w.push(2, babbledFiles(random, unlessShort(5000, 3000)))
-	w.push(3, babbledFiles(random, unlessShort(2000, 200)))
+	w.push(2, babbledFiles(random, tier.Size(5000, 3000)))
+	w.push(3, babbledFiles(random, tier.Size(2000, 200)))
 	w.settle(w.shards[0])
 	return w
 }
@@ -271,7 +271,7 @@ func TestCallersWithOtherListsShareTheMaskOfALargeOne(t *testing.T) {
 	w.setWord(1, access.Public(1, 0))
 	w.push(1, babbledFiles(random, 50))
 	// Lists 1 and 2 are large. Each of the others has a few files, and list 6 is nobody's.
-	for list, files := range map[uint32]int{1: unlessShort(3000, 1500), 2: unlessShort(2500, 500), 3: 5, 4: 5, 5: 5, 6: 5} {
+	for list, files := range map[uint32]int{1: tier.Size(3000, 1500), 2: tier.Size(2500, 500), 3: 5, 4: 5, 5: 5, 6: 5} {
 		w.setWord(10+list, access.Private(list))
 		w.push(10+list, babbledFiles(rand.New(rand.NewPCG(uint64(list), 4)), files))
 	}

@@ -78,7 +78,7 @@ func TestLessTextWaitsForAnIndexInAShardThatIsSearched(t *testing.T) {
 func TestSteadyPushesLeaveASearchFewPartsToLookIn(t *testing.T) {
 	tier.Integration(t)
 	t.Parallel()
-	pushes := unlessShort(900, 300)
+	pushes := tier.Size(900, 300)
 	w := newWorld(t, 1)
 	s := w.shards[0]
 	w.push(1, numbered(3000, strings.Repeat("filler\n", 400)))

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/symbols"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // othersList is a reader list that no caller of a history is in.
@@ -24,7 +25,7 @@ const othersList = 9
 // A random history, with much private code added, must answer and charge exactly as shards do that were only ever given what the caller can read.
 func TestWhatTheCallerCannotReadChangesNothing(t *testing.T) {
 	t.Parallel()
-	count, questions := unlessShort(*histories, 3), unlessShort(60, 15)
+	count, questions := tier.Size(*histories, 3), tier.Size(60, 15)
 	for _, seed := range seeds(count) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // hugeFiles are enough to be refiled.
@@ -41,6 +42,7 @@ func (s *Shard) borrowsAnIndex() bool {
 }
 
 func TestAnswersAreRightAtEachStageOfRefilingAHugeRepository(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	starred := access.Public(1, 50_000)
 	for name, words := range map[string][]access.Word{

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // stageByID stages a push to a public repository that names all its files by their ids.
@@ -116,6 +117,7 @@ func TestAPushBorrowsWhatATwinAndItsDonorsHave(t *testing.T) {
 }
 
 func TestMuchContentIsLentInSeveralResponses(t *testing.T) {
+	tier.Integration(t)
 	if testing.Short() {
 		t.Skip("it indexes over 100 MB")
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // salvageWithout opens what is left of a checkpoint that has lost its files of one kind, other than some.
@@ -66,8 +67,9 @@ func TestWhatASalvageKeptGoesWithTheHorizon(t *testing.T) {
 
 // The trees are those of a later epoch than the checkpoint's, and the replica merges before it replays the log.
 func TestLocationsFromLaterTreesAgreeWithTheModelOnceTheLogIsReplayed(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
-	seeds := unlessShort[uint64](8, 2)
+	seeds := tier.Size[uint64](8, 2)
 	for round := range 2 * seeds {
 		seed := round % seeds
 		h := oneShardHistory(t, seed)

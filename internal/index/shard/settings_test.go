@@ -102,7 +102,7 @@ func TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository(t *testing.T) {
 		return byWord
 	}
 	const slack = 1 << 18
-	small, huge := allocatedFor(200), allocatedFor(unlessShort(20_000, 5000))
+	small, huge := allocatedFor(200), allocatedFor(tier.Size(20_000, 5000))
 	for i := range words {
 		require.Less(t, huge[i], 2*small[i]+slack, "change %d", i)
 	}
@@ -141,7 +141,7 @@ func TestPublishingIsAShortStepHoweverLargeItsPush(t *testing.T) {
 			return allocated
 		}
 		const slack = 1 << 17
-		require.Less(t, allocatedFor(unlessShort(preparedPush/2, maxLooseEvents)), allocatedFor(2)+slack, name)
+		require.Less(t, allocatedFor(tier.Size(preparedPush/2, maxLooseEvents)), allocatedFor(2)+slack, name)
 	}
 }
 
@@ -322,11 +322,11 @@ func TestARepositoryThatIsStillFiledForTheCallerChangesNoAnswerOrCharge(t *testi
 
 func TestRandomHistoriesWithPreparationsAgreeWithTheModel(t *testing.T) {
 	t.Parallel()
-	for _, seed := range seeds(unlessShort(*histories/2, 3)) {
+	for _, seed := range seeds(tier.Size(*histories/2, 3)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h := preparingHistory{history: newHistory(t, seed), prepared: map[*testPush]bool{}}
-			for range unlessShort(120, 30) {
+			for range tier.Size(120, 30) {
 				h.act()
 				pick(h.Rand, h.deferChange, h.finishPush, h.prepare, h.prepare, h.endRefiling, h.heal, h.ask)()
 			}
@@ -482,6 +482,7 @@ func TestACountFromBetweenAPreparationAndItsStepHasEveryFileOfARef(t *testing.T)
 
 // Few files and few repositories make steps meet in every order. Each epoch is then counted again, after each later step.
 func TestCountsAtEveryEpochAroundSmallPreparedSteps(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	const steps, epochsBack, files = 12, 5, 6
 	ids, words := []uint32{1, 2, ref(1), ref(2)}, []access.Word{public, access.Public(1, 5000), access.Private(1), access.Private(2)}

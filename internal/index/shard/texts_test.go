@@ -99,7 +99,7 @@ func TestEveryPartOfAHugeLineIsFound(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var line strings.Builder
 	var words []string
-	for i := range unlessShort(64, 32) {
+	for i := range tier.Size(64, 32) {
 		word := fmt.Sprintf("\u212Aey\u017F\u212A\u017F%dInternational", random.Uint32())
 		line.WriteString(strings.Repeat(".", (i+1)*piece+8-i-line.Len()) + word)
 		words = append(words, strings.NewReplacer("\u212A", "k", "\u017F", "s").Replace(word))

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestEachLocationUsesNamesByItsOwnLanguage(t *testing.T) {
@@ -34,6 +35,7 @@ func TestEachLocationUsesNamesByItsOwnLanguage(t *testing.T) {
 }
 
 func TestUsesComeWholeInPiecesOfAnySize(t *testing.T) {
+	tier.Integration(t)
 	var text strings.Builder
 	text.WriteString("/*\n" + strings.Repeat("alpha, in a comment of several blocks\n", 1000) + "*/\n")
 	for i := range 300 {

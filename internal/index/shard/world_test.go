@@ -39,14 +39,6 @@ var (
 	admin  = scan.Run{Reader: access.Reader{Admin: true}, Ranker: access.Reader{Admin: true}}
 )
 
-// unlessShort returns a test's size, which is less under -short. The race detector slows these tests about twenty times.
-func unlessShort[T any](size, short T) T {
-	if testing.Short() {
-		return short
-	}
-	return size
-}
-
 func member(lists ...uint32) scan.Run {
 	who := access.Reader{Lists: roaring.BitmapOf(lists...)}
 	return scan.Run{Reader: who, Ranker: who}

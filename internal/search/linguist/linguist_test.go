@@ -15,6 +15,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/text"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func classify(path, text string) Class { return NewFile([]byte(text)).Classify(path) }
@@ -121,6 +122,7 @@ func goTree(t testing.TB, each func(path string, text []byte)) {
 }
 
 func TestAgreesWithEnryOnRealFiles(t *testing.T) {
+	tier.Integration(t)
 	languages := map[string]bool{}
 	goTree(t, func(path string, text []byte) {
 		if len(text) > consideredBytes {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/searchtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // compile returns the matchers of a query's patterns.
@@ -210,6 +211,7 @@ func TestADFAThatKeepsBuildingStatesCountsEach(t *testing.T) {
 }
 
 func TestTheDFAsOfOneQueryShareTheirMemory(t *testing.T) {
+	tier.Integration(t)
 	const patterns = 200
 	c, text := searchtest.NewCase(t, `a[ab]{17}c`, true), randomLetters(1, "ab", 10_000)
 	text = append(text, "abbbbbbbbbbbbbbbbbc"...)

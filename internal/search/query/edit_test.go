@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/tier"
 )
 
 // edited applies an edit such as "require lang:go".
@@ -109,6 +111,7 @@ func differsBy(less, more [][]string, filter string) bool {
 }
 
 func TestEditsNeverChangeTheRestOfAQuery(t *testing.T) {
+	tier.Integration(t)
 	seed := rand.Uint64()
 	t.Log("seed", seed)
 	random := rand.New(rand.NewPCG(seed, 0))

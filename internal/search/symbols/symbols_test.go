@@ -103,6 +103,7 @@ func checkInvariants(t *testing.T, g Grammar, text []byte) {
 }
 
 func TestEveryCutOfEveryExample(t *testing.T) {
+	tier.Integration(t)
 	for g := range examples {
 		_, text := readExample(t, g)
 		for cut := range text {
