@@ -13,9 +13,9 @@ const spread = 5
 // first deals the shards out in runs. A process then holds neighbouring shards and
 // shares them with one twin, so a query needs one request for all of them.
 func (p *planner) first() {
-	shards, order := p.meta.Cluster.Live(), slices.Clone(p.open)
-	for index := 1; index < p.want; index++ {
-		interleave(order[index*len(order)/p.want : (index+1)*len(order)/p.want])
+	shards, holder := p.meta.Cluster.Live(), p.newRows().holder
+	if ring := p.newRing(); ring != nil {
+		holder = ring.holder
 	}
 	// If a machine or a zone has more processes than replicas are due to it, runs would leave some of them idle for good.
 	machine, zone := p.largest(func(n *node) string { return n.logged.Machine }), p.largest(func(n *node) string { return n.zone })
@@ -23,7 +23,7 @@ func (p *planner) first() {
 	for shard := range shards.All() {
 		var nodes []*node
 		for index := range p.want {
-			n := order[(index*shards.Len()+shards.Index(shard))*len(order)/(p.want*shards.Len())]
+			n := holder(shards.Index(shard), shards.Len(), index)
 			if lopsided || !p.mayJoin(n, nodes) {
 				n = p.roomiest(nodes)
 			}
@@ -34,6 +34,25 @@ func (p *planner) first() {
 		}
 		p.changes = append(p.changes, replicaSet{nodes: nodes}.encode(shard))
 	}
+}
+
+// rows is the first placement of a cluster that suits no ring. It cuts the processes into one row for each replica index, and each row holds all shards.
+type rows struct {
+	order []*node
+	count int
+}
+
+func (p *planner) newRows() rows {
+	order := slices.Clone(p.open)
+	for index := 1; index < p.want; index++ {
+		interleave(order[index*len(order)/p.want : (index+1)*len(order)/p.want])
+	}
+	return rows{order, p.want}
+}
+
+// holder returns the process for a replica of the shard at a position among so many.
+func (r rows) holder(position, shards, replica int) *node {
+	return r.order[(replica*shards+position)*len(r.order)/(r.count*shards)]
 }
 
 // largest returns the most open processes in one place.
