@@ -103,7 +103,7 @@ func (f *family) addShard(name, machine string, at endpoint, siblings int) {
 }
 
 func (f *family) addGateway(name string, at endpoint, http, tokenFile string) {
-	args := []string{"--http", http, "--admin-token-file", tokenFile, "--catalogs", f.catalogs.String()}
+	args := []string{"--http", http, "--admin-token-file", tokenFile, "--catalogs", f.catalogs.String(), "--zone", f.nextZone("gateway")}
 	notice, _ := f.flags.GetDuration("stop-notice") // Every supervisor has this flag.
 	f.add(supervisor.Child{Role: "gateway", Name: name, StopNotice: gateway.ServesOnFor(notice), URL: urlOf(http, f.flags.Changed("tls-cert-file"))},
 		at, args, f.store.args(), f.pass(passedToGateways))

@@ -46,6 +46,7 @@ type gatewayFlags struct {
 	stopNotice           time.Duration
 	trustedProxies       string
 	inherited            bool
+	zone                 string
 }
 
 func gatewayCommand() *cobra.Command {
@@ -60,6 +61,7 @@ func gatewayCommand() *cobra.Command {
 	flags.StringVar(&f.http, "http", hostPort(loopback, httpPort), "`address` for the API and the web page")
 	flags.StringVar(&f.adminTokenFile, "admin-token-file", "", "`file` with an admin token on each line; changes apply without a restart")
 	flags.Var(&f.catalogs, "catalogs", "the catalogs, separated by commas")
+	flags.StringVar(&f.zone, "zone", "", "`name` of its zone; if every gateway has one, each feeds the shard processes of its own zone")
 	// It keeps the port taken while the gateway restarts, so that no other program gets the admin's token. It is off because it needs
 	// a socket from a supervisor, and spur up turns it on. There is no gain to measure. See journal/bugs/token-goes-to-the-gateways-successor.md.
 	flags.BoolVar(&f.inherited, "http-inherited", false, "serve the supervisor's socket for --http")
@@ -164,7 +166,9 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 			headroom.Widen()
 		}
 	}
-	feed := feeder.New(feeder.Config{Address: p.Addr, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: adopt, List: listGateways, Stopping: ctx.Done()})
+	feed := feeder.New(feeder.Config{
+		Address: p.Addr, Zone: f.zone, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: adopt, List: listGateways, Stopping: ctx.Done(),
+	})
 	cfg.GatewayStays = feed.Stays
 	feed.Register(p.Server)
 	server := gateway.New(cfg)

@@ -3834,6 +3834,7 @@ type Reports struct {
 	Feeder string `protobuf:"bytes,2,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// That gateway's.
 	Release       *Release `protobuf:"bytes,200,opt,name=release,proto3" json:"release,omitempty"`
+	Zone          string   `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3889,10 +3890,19 @@ func (x *Reports) GetRelease() *Release {
 	return nil
 }
 
+func (x *Reports) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // Feeders lists the gateways that the leader has lately heard from, sorted.
 type Feeders struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The zone of each address, which is empty if its gateway has named none.
+	Zones []string `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The log is full, so every catalog stands in for the leader, and needs the reports.
 	StandingIn bool `protobuf:"varint,2,opt,name=standing_in,json=standingIn,proto3" json:"standing_in,omitempty"`
 	// The catalogs that it has lately heard from, and itself.
@@ -3934,6 +3944,13 @@ func (*Feeders) Descriptor() ([]byte, []int) {
 func (x *Feeders) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Feeders) GetZones() []string {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -5560,13 +5577,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"+\n" +
 	"\aUpdates\x12 \n" +
-	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"q\n" +
+	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"\x85\x01\n" +
 	"\aReports\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12(\n" +
-	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"e\n" +
+	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"{\n" +
 	"\aFeeders\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1f\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05zones\x18\x03 \x03(\tR\x05zones\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
 	"standingIn\x12\x1b\n" +
 	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\x93\x06\n" +

@@ -23,6 +23,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Pong says what a gateway can't do for a shard process at the moment.
+type Pong struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has passed no reports to the leader lately.
+	LacksLeader bool `protobuf:"varint,1,opt,name=lacks_leader,json=lacksLeader,proto3" json:"lacks_leader,omitempty"`
+	// It hears the log from no catalog.
+	LacksLog      bool `protobuf:"varint,2,opt,name=lacks_log,json=lacksLog,proto3" json:"lacks_log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pong) Reset() {
+	*x = Pong{}
+	mi := &file_feeder_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pong) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pong) ProtoMessage() {}
+
+func (x *Pong) ProtoReflect() protoreflect.Message {
+	mi := &file_feeder_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pong.ProtoReflect.Descriptor instead.
+func (*Pong) Descriptor() ([]byte, []int) {
+	return file_feeder_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Pong) GetLacksLeader() bool {
+	if x != nil {
+		return x.LacksLeader
+	}
+	return false
+}
+
+func (x *Pong) GetLacksLog() bool {
+	if x != nil {
+		return x.LacksLog
+	}
+	return false
+}
+
 type ReachRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its address.
@@ -33,7 +88,7 @@ type ReachRequest struct {
 
 func (x *ReachRequest) Reset() {
 	*x = ReachRequest{}
-	mi := &file_feeder_proto_msgTypes[0]
+	mi := &file_feeder_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +100,7 @@ func (x *ReachRequest) String() string {
 func (*ReachRequest) ProtoMessage() {}
 
 func (x *ReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[0]
+	mi := &file_feeder_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +113,7 @@ func (x *ReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachRequest.ProtoReflect.Descriptor instead.
 func (*ReachRequest) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{0}
+	return file_feeder_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ReachRequest) GetProcess() string {
@@ -77,7 +132,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_feeder_proto_msgTypes[1]
+	mi := &file_feeder_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -89,7 +144,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[1]
+	mi := &file_feeder_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -102,7 +157,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{1}
+	return file_feeder_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Reach) GetReached() bool {
@@ -122,7 +177,7 @@ type GatewayState struct {
 
 func (x *GatewayState) Reset() {
 	*x = GatewayState{}
-	mi := &file_feeder_proto_msgTypes[2]
+	mi := &file_feeder_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +189,7 @@ func (x *GatewayState) String() string {
 func (*GatewayState) ProtoMessage() {}
 
 func (x *GatewayState) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[2]
+	mi := &file_feeder_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +202,7 @@ func (x *GatewayState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayState.ProtoReflect.Descriptor instead.
 func (*GatewayState) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{2}
+	return file_feeder_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GatewayState) GetStopping() bool {
@@ -167,7 +222,7 @@ type LogVerdict struct {
 
 func (x *LogVerdict) Reset() {
 	*x = LogVerdict{}
-	mi := &file_feeder_proto_msgTypes[3]
+	mi := &file_feeder_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +234,7 @@ func (x *LogVerdict) String() string {
 func (*LogVerdict) ProtoMessage() {}
 
 func (x *LogVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[3]
+	mi := &file_feeder_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +247,7 @@ func (x *LogVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogVerdict.ProtoReflect.Descriptor instead.
 func (*LogVerdict) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{3}
+	return file_feeder_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogVerdict) GetRolledBack() bool {
@@ -214,7 +269,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_feeder_proto_msgTypes[4]
+	mi := &file_feeder_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +281,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[4]
+	mi := &file_feeder_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +294,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{4}
+	return file_feeder_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tick) GetUpdates() []*Update {
@@ -268,7 +323,7 @@ type StoredSlice struct {
 
 func (x *StoredSlice) Reset() {
 	*x = StoredSlice{}
-	mi := &file_feeder_proto_msgTypes[5]
+	mi := &file_feeder_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +335,7 @@ func (x *StoredSlice) String() string {
 func (*StoredSlice) ProtoMessage() {}
 
 func (x *StoredSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[5]
+	mi := &file_feeder_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +348,7 @@ func (x *StoredSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSlice.ProtoReflect.Descriptor instead.
 func (*StoredSlice) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{5}
+	return file_feeder_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredSlice) GetObject() string {
@@ -327,7 +382,7 @@ type SliceRequest struct {
 
 func (x *SliceRequest) Reset() {
 	*x = SliceRequest{}
-	mi := &file_feeder_proto_msgTypes[6]
+	mi := &file_feeder_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +394,7 @@ func (x *SliceRequest) String() string {
 func (*SliceRequest) ProtoMessage() {}
 
 func (x *SliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[6]
+	mi := &file_feeder_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +407,7 @@ func (x *SliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceRequest.ProtoReflect.Descriptor instead.
 func (*SliceRequest) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{6}
+	return file_feeder_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SliceRequest) GetBundle() *BundleRef {
@@ -383,7 +438,7 @@ type SliceResponse struct {
 
 func (x *SliceResponse) Reset() {
 	*x = SliceResponse{}
-	mi := &file_feeder_proto_msgTypes[7]
+	mi := &file_feeder_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +450,7 @@ func (x *SliceResponse) String() string {
 func (*SliceResponse) ProtoMessage() {}
 
 func (x *SliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[7]
+	mi := &file_feeder_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +463,7 @@ func (x *SliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SliceResponse.ProtoReflect.Descriptor instead.
 func (*SliceResponse) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{7}
+	return file_feeder_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SliceResponse) GetData() []byte {
@@ -454,7 +509,7 @@ type Briefing struct {
 
 func (x *Briefing) Reset() {
 	*x = Briefing{}
-	mi := &file_feeder_proto_msgTypes[8]
+	mi := &file_feeder_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +521,7 @@ func (x *Briefing) String() string {
 func (*Briefing) ProtoMessage() {}
 
 func (x *Briefing) ProtoReflect() protoreflect.Message {
-	mi := &file_feeder_proto_msgTypes[8]
+	mi := &file_feeder_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +534,7 @@ func (x *Briefing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Briefing.ProtoReflect.Descriptor instead.
 func (*Briefing) Descriptor() ([]byte, []int) {
-	return file_feeder_proto_rawDescGZIP(), []int{8}
+	return file_feeder_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Briefing) GetAssignment() *Assignment {
@@ -535,7 +590,10 @@ var File_feeder_proto protoreflect.FileDescriptor
 
 const file_feeder_proto_rawDesc = "" +
 	"\n" +
-	"\ffeeder.proto\x12\x04spur\x1a\rcluster.proto\x1a\tlog.proto\"(\n" +
+	"\ffeeder.proto\x12\x04spur\x1a\rcluster.proto\x1a\tlog.proto\"F\n" +
+	"\x04Pong\x12!\n" +
+	"\flacks_leader\x18\x01 \x01(\bR\vlacksLeader\x12\x1b\n" +
+	"\tlacks_log\x18\x02 \x01(\bR\blacksLog\"(\n" +
 	"\fReachRequest\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\tR\aprocess\"!\n" +
 	"\x05Reach\x12\x18\n" +
@@ -570,15 +628,16 @@ const file_feeder_proto_rawDesc = "" +
 	"\tprocesses\x18\x05 \x01(\rR\tprocesses\x12\x1e\n" +
 	"\n" +
 	"on_machine\x18\xb0\x04 \x01(\rR\tonMachine\x12\x1b\n" +
-	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs2\x96\x02\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs2\x95\x02\n" +
 	"\x06Feeder\x12+\n" +
 	"\x06Follow\x12\x13.spur.FollowRequest\x1a\n" +
 	".spur.Tick0\x01\x124\n" +
 	"\tReadSlice\x12\x12.spur.SliceRequest\x1a\x13.spur.SliceResponse\x12-\n" +
 	"\x05Brief\x12\x10.spur.NodeReport\x1a\x0e.spur.Briefing(\x010\x01\x12+\n" +
 	"\bTryReach\x12\x12.spur.ReachRequest\x1a\v.spur.Reach\x12+\n" +
-	"\bGetState\x12\v.spur.Empty\x1a\x12.spur.GatewayState\x12 \n" +
-	"\x04Ping\x12\v.spur.Empty\x1a\v.spur.Empty2l\n" +
+	"\bGetState\x12\v.spur.Empty\x1a\x12.spur.GatewayState\x12\x1f\n" +
+	"\x04Ping\x12\v.spur.Empty\x1a\n" +
+	".spur.Pong2l\n" +
 	"\x06Tables\x127\n" +
 	"\tGetAccess\x12\x16.spur.GetAccessRequest\x1a\x10.spur.AccessPage0\x01\x12)\n" +
 	"\bCheckLog\x12\v.spur.Empty\x1a\x10.spur.LogVerdictB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
@@ -595,47 +654,48 @@ func file_feeder_proto_rawDescGZIP() []byte {
 	return file_feeder_proto_rawDescData
 }
 
-var file_feeder_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_feeder_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_feeder_proto_goTypes = []any{
-	(*ReachRequest)(nil),     // 0: spur.ReachRequest
-	(*Reach)(nil),            // 1: spur.Reach
-	(*GatewayState)(nil),     // 2: spur.GatewayState
-	(*LogVerdict)(nil),       // 3: spur.LogVerdict
-	(*Tick)(nil),             // 4: spur.Tick
-	(*StoredSlice)(nil),      // 5: spur.StoredSlice
-	(*SliceRequest)(nil),     // 6: spur.SliceRequest
-	(*SliceResponse)(nil),    // 7: spur.SliceResponse
-	(*Briefing)(nil),         // 8: spur.Briefing
-	(*Update)(nil),           // 9: spur.Update
-	(*BundleRef)(nil),        // 10: spur.BundleRef
-	(*Assignment)(nil),       // 11: spur.Assignment
-	(*FollowRequest)(nil),    // 12: spur.FollowRequest
-	(*NodeReport)(nil),       // 13: spur.NodeReport
-	(*Empty)(nil),            // 14: spur.Empty
-	(*GetAccessRequest)(nil), // 15: spur.GetAccessRequest
-	(*AccessPage)(nil),       // 16: spur.AccessPage
+	(*Pong)(nil),             // 0: spur.Pong
+	(*ReachRequest)(nil),     // 1: spur.ReachRequest
+	(*Reach)(nil),            // 2: spur.Reach
+	(*GatewayState)(nil),     // 3: spur.GatewayState
+	(*LogVerdict)(nil),       // 4: spur.LogVerdict
+	(*Tick)(nil),             // 5: spur.Tick
+	(*StoredSlice)(nil),      // 6: spur.StoredSlice
+	(*SliceRequest)(nil),     // 7: spur.SliceRequest
+	(*SliceResponse)(nil),    // 8: spur.SliceResponse
+	(*Briefing)(nil),         // 9: spur.Briefing
+	(*Update)(nil),           // 10: spur.Update
+	(*BundleRef)(nil),        // 11: spur.BundleRef
+	(*Assignment)(nil),       // 12: spur.Assignment
+	(*FollowRequest)(nil),    // 13: spur.FollowRequest
+	(*NodeReport)(nil),       // 14: spur.NodeReport
+	(*Empty)(nil),            // 15: spur.Empty
+	(*GetAccessRequest)(nil), // 16: spur.GetAccessRequest
+	(*AccessPage)(nil),       // 17: spur.AccessPage
 }
 var file_feeder_proto_depIdxs = []int32{
-	9,  // 0: spur.Tick.updates:type_name -> spur.Update
-	5,  // 1: spur.Tick.slices:type_name -> spur.StoredSlice
-	10, // 2: spur.SliceRequest.bundle:type_name -> spur.BundleRef
-	11, // 3: spur.Briefing.assignment:type_name -> spur.Assignment
-	12, // 4: spur.Feeder.Follow:input_type -> spur.FollowRequest
-	6,  // 5: spur.Feeder.ReadSlice:input_type -> spur.SliceRequest
-	13, // 6: spur.Feeder.Brief:input_type -> spur.NodeReport
-	0,  // 7: spur.Feeder.TryReach:input_type -> spur.ReachRequest
-	14, // 8: spur.Feeder.GetState:input_type -> spur.Empty
-	14, // 9: spur.Feeder.Ping:input_type -> spur.Empty
-	15, // 10: spur.Tables.GetAccess:input_type -> spur.GetAccessRequest
-	14, // 11: spur.Tables.CheckLog:input_type -> spur.Empty
-	4,  // 12: spur.Feeder.Follow:output_type -> spur.Tick
-	7,  // 13: spur.Feeder.ReadSlice:output_type -> spur.SliceResponse
-	8,  // 14: spur.Feeder.Brief:output_type -> spur.Briefing
-	1,  // 15: spur.Feeder.TryReach:output_type -> spur.Reach
-	2,  // 16: spur.Feeder.GetState:output_type -> spur.GatewayState
-	14, // 17: spur.Feeder.Ping:output_type -> spur.Empty
-	16, // 18: spur.Tables.GetAccess:output_type -> spur.AccessPage
-	3,  // 19: spur.Tables.CheckLog:output_type -> spur.LogVerdict
+	10, // 0: spur.Tick.updates:type_name -> spur.Update
+	6,  // 1: spur.Tick.slices:type_name -> spur.StoredSlice
+	11, // 2: spur.SliceRequest.bundle:type_name -> spur.BundleRef
+	12, // 3: spur.Briefing.assignment:type_name -> spur.Assignment
+	13, // 4: spur.Feeder.Follow:input_type -> spur.FollowRequest
+	7,  // 5: spur.Feeder.ReadSlice:input_type -> spur.SliceRequest
+	14, // 6: spur.Feeder.Brief:input_type -> spur.NodeReport
+	1,  // 7: spur.Feeder.TryReach:input_type -> spur.ReachRequest
+	15, // 8: spur.Feeder.GetState:input_type -> spur.Empty
+	15, // 9: spur.Feeder.Ping:input_type -> spur.Empty
+	16, // 10: spur.Tables.GetAccess:input_type -> spur.GetAccessRequest
+	15, // 11: spur.Tables.CheckLog:input_type -> spur.Empty
+	5,  // 12: spur.Feeder.Follow:output_type -> spur.Tick
+	8,  // 13: spur.Feeder.ReadSlice:output_type -> spur.SliceResponse
+	9,  // 14: spur.Feeder.Brief:output_type -> spur.Briefing
+	2,  // 15: spur.Feeder.TryReach:output_type -> spur.Reach
+	3,  // 16: spur.Feeder.GetState:output_type -> spur.GatewayState
+	0,  // 17: spur.Feeder.Ping:output_type -> spur.Pong
+	17, // 18: spur.Tables.GetAccess:output_type -> spur.AccessPage
+	4,  // 19: spur.Tables.CheckLog:output_type -> spur.LogVerdict
 	12, // [12:20] is the sub-list for method output_type
 	4,  // [4:12] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -656,7 +716,7 @@ func file_feeder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feeder_proto_rawDesc), len(file_feeder_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

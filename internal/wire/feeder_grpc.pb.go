@@ -44,7 +44,7 @@ type FeederClient interface {
 	TryReach(ctx context.Context, in *ReachRequest, opts ...grpc.CallOption) (*Reach, error)
 	GetState(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*GatewayState, error)
 	// Ping is answered at once.
-	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Pong, error)
 }
 
 type feederClient struct {
@@ -117,9 +117,9 @@ func (c *feederClient) GetState(ctx context.Context, in *Empty, opts ...grpc.Cal
 	return out, nil
 }
 
-func (c *feederClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+func (c *feederClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Pong, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(Pong)
 	err := c.cc.Invoke(ctx, Feeder_Ping_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -142,7 +142,7 @@ type FeederServer interface {
 	TryReach(context.Context, *ReachRequest) (*Reach, error)
 	GetState(context.Context, *Empty) (*GatewayState, error)
 	// Ping is answered at once.
-	Ping(context.Context, *Empty) (*Empty, error)
+	Ping(context.Context, *Empty) (*Pong, error)
 	mustEmbedUnimplementedFeederServer()
 }
 
@@ -168,7 +168,7 @@ func (UnimplementedFeederServer) TryReach(context.Context, *ReachRequest) (*Reac
 func (UnimplementedFeederServer) GetState(context.Context, *Empty) (*GatewayState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetState not implemented")
 }
-func (UnimplementedFeederServer) Ping(context.Context, *Empty) (*Empty, error) {
+func (UnimplementedFeederServer) Ping(context.Context, *Empty) (*Pong, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
 }
 func (UnimplementedFeederServer) mustEmbedUnimplementedFeederServer() {}

@@ -162,9 +162,6 @@ func (f *Fleet) arguments(m *Member) []string {
 		args = append(args, "--http", m.secondAddress, "--admin-token-file", f.path("admin-token"), "--catalogs", catalogs)
 	case Shard:
 		args = append(args, "--name", m.Name, "--machine", m.Name, "--catalogs", catalogs)
-		if m.Zone != "" {
-			args = append(args, "--zone", m.Zone)
-		}
 	}
 	return append(args, f.shape.Flags[command]...)
 }

@@ -36,6 +36,9 @@ func (m *Member) Start() {
 	f := m.fleet
 	// Many fleets run side by side, and idle threads spin.
 	env := append([]string{"GOMAXPROCS=2"}, f.shape.Env...)
+	if m.Zone != "" {
+		env = append(env, "SPUR_ZONE="+m.Zone) // A role or a release that has no such flag ignores it.
+	}
 	// A cut must hold from the process's first connection.
 	f.network.update(func() {
 		m.child = startChild(f.t, m.Binary, m.Name, f.path(m.Name+".log"), env, f.arguments(m)...)

@@ -211,7 +211,7 @@ type replica struct {
 	foundFull time.Time
 
 	sought   sought
-	gateways gatewayReleases
+	gateways knownGateways
 }
 
 func (s *Server) runReplica(running context.Context) error {

@@ -314,7 +314,7 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 	_, err = s.tellLeader(func(l *leader.Leader) {
 		now := time.Now()
 		feeders.Addresses = l.Feeders(now, req.Feeder)
-		r.gateways.note(req, feeders.Addresses)
+		feeders.Zones = r.gateways.note(req, feeders.Addresses)
 		for _, report := range req.List {
 			if report.History != history {
 				report = &wire.NodeReport{Node: report.Node, Version: report.Version, Format: report.Format, Unreached: report.Unreached}
@@ -368,7 +368,7 @@ func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.Cluste
 		err = r.read(func(v *state.View) error {
 			status = l.Status(time.Now(), v)
 			status.LastBackup = r.lastBackup.Load()
-			status.Format, status.Gateways = v.Meta().Format, r.gateways.list(l.Feeders(time.Now(), ""))
+			status.Format, status.Gateways = v.Meta().Format, r.gateways.releases(l.Feeders(time.Now(), ""))
 			return nil
 		})
 	}

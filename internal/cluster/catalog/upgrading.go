@@ -3,45 +3,11 @@ package catalog
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
-
-// gatewayReleases remembers which release each gateway said that it runs. It is safe for concurrent use.
-type gatewayReleases struct {
-	mu        sync.Mutex
-	byAddress map[string]*wire.Release
-}
-
-// note takes a gateway's report, and the addresses of all those that the leader still hears.
-func (g *gatewayReleases) note(report *wire.Reports, heard []string) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if len(g.byAddress) != len(heard) {
-		g.byAddress = g.of(heard)
-	}
-	if report.Feeder != "" {
-		g.byAddress[report.Feeder] = report.Release
-	}
-}
-
-// list returns the releases of some gateways.
-func (g *gatewayReleases) list(addresses []string) map[string]*wire.Release {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.of(addresses)
-}
-
-func (g *gatewayReleases) of(addresses []string) map[string]*wire.Release {
-	releases := map[string]*wire.Release{}
-	for _, address := range addresses {
-		releases[address] = g.byAddress[address]
-	}
-	return releases
-}
 
 func finishesUpgrade(cmd *wire.Command) bool { return cmd.GetFinishUpgrade() != nil }
 

@@ -32,12 +32,17 @@ const (
 	// outOfTouch is how long a feeder goes without the catalogs before it falls silent. It outlasts
 	// an election among them, during which another feeder would do no better.
 	outOfTouch = 2 * time.Second
+	// inTouch is how lately a feeder must have reached the catalogs to take on a process. It is well within outOfTouch,
+	// so that by the time one feeder behind a cut link drops its processes, the others there turn them away.
+	inTouch = time.Second
 )
 
 // Config connects a feeder.
 type Config struct {
 	// Address is how shard processes reach it.
 	Address string
+	// Zone is its gateway's, or empty.
+	Zone    string
 	Catalog *catalogclient.Client
 	Pool    *rpc.Pool
 	Store   objstore.Store
@@ -61,8 +66,8 @@ type Feeder struct {
 	slices  *sliceCache
 	// topology is nil until the first map has come.
 	topology atomic.Pointer[topology.Topology]
-	// feeders lists the addresses of all feeders. It is nil until the leader has first answered.
-	feeders atomic.Pointer[[]string]
+	// feeders lists all feeders. It is nil until the leader has first answered.
+	feeders atomic.Pointer[topology.Gateways]
 	// catalogs lists the addresses of those that run. It is set before feeders.
 	catalogs atomic.Pointer[[]string]
 	// briefingChanged fires when topology, feeders or catalogs has changed.

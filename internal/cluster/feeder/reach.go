@@ -10,8 +10,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/rpc"
@@ -104,7 +102,7 @@ func (f *Feeder) voteOn(ctx context.Context, node *wire.Node, fromHere bool) boo
 	return countVotes(votes, len(asked), fromHere || f.hasOtherFeeders() && f.isCutOff(ctx))
 }
 
-func (f *Feeder) hasOtherFeeders() bool { return len(*f.feeders.Load()) > 1 }
+func (f *Feeder) hasOtherFeeders() bool { return len(f.feeders.Load().Addresses) > 1 }
 
 // isUnanimous is countVotes for a newcomer.
 func isUnanimous(votes <-chan *wire.Reach, asked int, withoutVotes bool) bool {
@@ -163,7 +161,7 @@ func (f *Feeder) votersOn(process string) (gateways []string) {
 		return nil
 	}
 	home, _, _ := net.SplitHostPort(process) // Each process has checked its own address.
-	for _, gateway := range *known {
+	for _, gateway := range known.Addresses {
 		if host, _, _ := net.SplitHostPort(gateway); host != home {
 			gateways = append(gateways, gateway)
 		}
@@ -185,8 +183,10 @@ func (f *Feeder) TryReach(ctx context.Context, req *wire.ReachRequest) (*wire.Re
 	return &wire.Reach{Reached: reached}, nil
 }
 
-// Ping implements wire.FeederServer.
-func (*Feeder) Ping(context.Context, *wire.Empty) (*wire.Empty, error) { return &wire.Empty{}, nil }
+// Ping implements wire.FeederServer. A shard process asks it before it moves here.
+func (f *Feeder) Ping(context.Context, *wire.Empty) (*wire.Pong, error) {
+	return &wire.Pong{LacksLeader: !f.reports.forwarded.within(inTouch), LacksLog: !f.feed.heard.within(inTouch)}, nil
+}
 
 // GetState implements wire.FeederServer.
 func (f *Feeder) GetState(ctx context.Context, _ *wire.Empty) (*wire.GatewayState, error) {
@@ -201,10 +201,10 @@ func (f *Feeder) GetState(ctx context.Context, _ *wire.Empty) (*wire.GatewayStat
 	}
 }
 
-// Stays reports whether a gateway answers, reaches shards, and hasn't been told to stop. One of the last release can't say the latter.
+// Stays reports whether a gateway answers, reaches shards, and hasn't been told to stop.
 func (f *Feeder) Stays(ctx context.Context, gateway string) bool {
 	ctx, cancel := context.WithTimeout(ctx, voteTimeout)
 	defer cancel()
 	state, err := wire.NewFeederClient(f.config.Pool.Conn(gateway)).GetState(ctx, &wire.Empty{})
-	return err == nil && !state.Stopping || status.Code(err) == codes.Unimplemented
+	return err == nil && !state.Stopping
 }

@@ -5,12 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 func TestAProcesssOwnHostHasNoVoteOnItsReach(t *testing.T) {
 	var f Feeder
-	f.feeders.Store(&[]string{"a:7075", "b:7075", "walled:7075"})
+	f.feeders.Store(topology.NewGateways(map[string]string{"a:7075": "", "b:7075": "", "walled:7075": ""}))
 	require.ElementsMatch(t, []string{"a:7075", "b:7075"}, f.votersOn("walled:7100"))
 }
 

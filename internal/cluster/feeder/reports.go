@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -57,18 +58,19 @@ func (rs *reports) take() []*wire.NodeReport {
 // forwardReports passes reports to the leader. It calls even if it has none, which is how the leader learns of the feeders.
 func (f *Feeder) forwardReports(ctx context.Context) {
 	limiter := rate.NewLimiter(rate.Every(leastForward), forwardBurst)
-	listed := map[string]time.Time{}
+	listed := map[string]listing{}
 	for limiter.Wait(ctx) == nil {
 		arrived := f.reports.arrived.Next()
 		attempt, cancel := context.WithTimeout(ctx, forwardTimeout)
 		// A report that is lost needn't be sent again, since the next one says all that it did.
-		answer, err := f.config.Catalog.Report(attempt, &wire.Reports{List: f.reports.take(), Feeder: f.config.Address, Release: wire.OwnRelease()})
+		latest := &wire.Reports{List: f.reports.take(), Feeder: f.config.Address, Zone: f.config.Zone, Release: wire.OwnRelease()}
+		answer, err := f.config.Catalog.Report(attempt, latest)
 		cancel()
 		noteFailure(ctx, "report", err)
 		if err == nil {
 			f.reports.forwarded.mark()
 			f.noteCatalogs(answer.Catalogs)
-			f.noteFeeders(listed, answer.Addresses)
+			f.noteFeeders(listed, answer)
 		}
 		limiter.SetLimit(rate.Every(forwardEvery(f.tick(), len(listed))))
 		select {
@@ -84,19 +86,32 @@ func forwardEvery(tick time.Duration, feeders int) time.Duration {
 	return min(signOfLife, max(leastForward, tick/forwardsPerTick, time.Duration(feeders)*forwardsApart))
 }
 
-// noteFeeders updates the list of feeders, and in listed the time at which a leader last named each. One stays
-// for a while after that, since a new leader knows only some at first, and processes shouldn't all move because of it.
-func (f *Feeder) noteFeeders(listed map[string]time.Time, addresses []string) {
+// listing is when a leader last named a feeder, and the zone that it gave.
+type listing struct {
+	at   time.Time
+	zone string
+}
+
+// noteFeeders updates the list of feeders from the leader's answer. A feeder stays listed for a while after the leader
+// last named it, since a new leader knows only some at first, and processes shouldn't all move because of that.
+func (f *Feeder) noteFeeders(listed map[string]listing, answer *wire.Feeders) {
 	now := time.Now()
-	for _, address := range addresses {
-		listed[address] = now
+	for i, address := range answer.Addresses {
+		named := listing{at: now}
+		if i < len(answer.Zones) {
+			named.zone = answer.Zones[i]
+		}
+		listed[address] = named
 	}
-	maps.DeleteFunc(listed, func(_ string, at time.Time) bool { return now.Sub(at) > 2*outOfTouch })
-	feeders := slices.Sorted(maps.Keys(listed))
-	known := f.feeders.Load()
-	if known == nil || !slices.Equal(*known, feeders) {
-		f.feeders.Store(&feeders)
-		f.config.List(feeders)
+	maps.DeleteFunc(listed, func(_ string, named listing) bool { return now.Sub(named.at) > 2*outOfTouch })
+	zones := make(map[string]string, len(listed))
+	for address, named := range listed {
+		zones[address] = named.zone
+	}
+	if !f.feeders.Load().Are(zones) {
+		feeders := topology.NewGateways(zones)
+		f.feeders.Store(feeders)
+		f.config.List(feeders.Addresses)
 		f.briefingChanged.Fire()
 	}
 }
@@ -115,7 +130,7 @@ func (f *Feeder) briefing(name string) *wire.Briefing {
 	if layout == nil || feeders == nil {
 		return nil
 	}
-	briefing := layout.Briefing(name, *feeders)
+	briefing := layout.Briefing(name, feeders)
 	if briefing != nil {
 		briefing.Catalogs = *f.catalogs.Load()
 	}

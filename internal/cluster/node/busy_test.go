@@ -66,6 +66,7 @@ func fedByLines(t *testing.T, order ...string) (*feeders, map[string]*linedFeede
 	}
 	f := newFeeders(func(address string) wire.FeederClient { return byAddress[address] })
 	f.settle(order)
+	go f.keepReturning(t.Context())
 	go func() {
 		for t.Context().Err() == nil {
 			f.stream(t.Context(), func(ctx context.Context, client wire.FeederClient) error {

@@ -2,27 +2,27 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
+	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
-	// avoidFor is how long a feeder that failed is passed over.
-	avoidFor = 5 * time.Second
+	// returnEvery is about how often a process that is away from its own feeder tries to return.
+	returnEvery = 15 * time.Second
 	// detourFor is how long a process stays away from a feeder that can't reach the store. A change of feeder
 	// has bundles read twice, so a slice that no feeder can read must not cause more of them.
 	detourFor = time.Minute
@@ -30,48 +30,79 @@ const (
 	changePause = 30 * time.Millisecond
 	// discoverEvery spaces the questions to the leader while no known feeder works.
 	discoverEvery = 500 * time.Millisecond
-	// lookAhead is how many feeders are pinged when one fails. So many in a row are hardly ever all of one zone.
-	lookAhead = 12
+	// mostPinged is how many other gateways one search for a feeder pings. So many in a row are hardly ever all of one zone.
+	mostPinged = 12
+	// pingGap is how long a ping may go unanswered before the next gateway is pinged too. All are pinged well within feeder.Silence.
+	pingGap = 40 * time.Millisecond
+	// After strandedAfter searches in a row have found no fit feeder, the process asks the leader for others. Those searches outlast an election.
+	strandedAfter = 3
+	// missLife is how long a search that found no fit feeder counts. A process that still has none searches again sooner.
+	missLife = 5 * time.Second
 )
 
 var (
 	feederChanges = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "spur_shard_feeder_failures_total", Help: "Streams of the log or of reports that failed or fell silent, and moved to another gateway.",
 	})
-	changeLog = rate.Sometimes{Interval: avoidFor}
+	changeLog = rate.Sometimes{Interval: missLife}
 )
 
-// feeders picks the gateway for the log, slices and reports: the first in order that hasn't failed lately.
+// fitness is how much a gateway can do for a process, by its answer to a ping.
+type fitness int32
+
+const (
+	silent fitness = iota
+	outOfTouch
+	// hasLog can feed the log, but can't pass reports to the leader.
+	hasLog
+	fit
+)
+
+var errUnfit = errors.New("the gateway is out of touch with the catalogs")
+
+// feeders chooses the one gateway that gives a process the log and slices, and takes its reports.
 //
-// A feeder whose line for the store moves reads only for the processes that it feeds. So one whose own feeder
-// can't reach the store takes a detour: for a time, a feeder that has shown that it can comes first.
+// A process leaves its feeder when a stream fails, and only for a gateway that has just answered a ping and is fit, or at
+// least fitter. So during an election, when no gateway reaches a leader, no process moves. From time to time, and
+// whenever a briefing names another feeder, the process returns to the first gateway in the briefing's order that is fit.
+//
+// A feeder whose line for the store moves reads only for the processes that it feeds. So a process whose own feeder
+// can't reach the store takes a detour: for a time, a feeder that has shown that it can comes first in the order.
 type feeders struct {
 	dial func(address string) wire.FeederClient
+	// changed fires when current or misses has changed, and firstChanged when another gateway has come first in the order.
+	changed, firstChanged wait.Signal
+	// leaving is held by leave.
+	leaving sync.Mutex
 
-	mu     sync.Mutex
-	order  []string
-	failed map[string]time.Time
+	mu    sync.Mutex
+	order []string
+	// current is empty until a gateway is known.
+	current string
 	// detour comes first in order until detourEnds.
 	detour     string
 	detourEnds time.Time
-	// changed fires when the pick may have.
-	changed wait.Signal
-
-	// looking is held by passOverSilent.
-	looking sync.Mutex
+	// misses counts the last searches that found no fit feeder. The latest ended at missedAt.
+	misses   int
+	missedAt time.Time
 }
 
-func newFeeders(dial func(string) wire.FeederClient) *feeders {
-	return &feeders{dial: dial, failed: map[string]time.Time{}}
-}
+func newFeeders(dial func(string) wire.FeederClient) *feeders { return &feeders{dial: dial} }
 
 // settle takes the order of a briefing.
 func (f *feeders) settle(order []string) {
-	defer f.changed.Fire()
+	if len(order) == 0 {
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.current == "" {
+		f.current = order[0]
+		f.changed.Fire()
+	} else if order[0] != f.order[0] {
+		f.firstChanged.Fire()
+	}
 	f.order = order
-	maps.DeleteFunc(f.failed, func(_ string, at time.Time) bool { return time.Since(at) > avoidFor })
 }
 
 // discover asks the leader for the gateways whenever no known one works, until ctx ends.
@@ -88,7 +119,8 @@ func (f *feeders) discover(ctx context.Context, started *wire.NodeReport, ask fu
 		if err == nil {
 			question = &wire.Reports{}
 		}
-		known := f.preferred()
+		f.forgetMisses() // While there is no leader, thousands of processes must not keep asking for it.
+		known := f.inTurn()
 		unknown := slices.DeleteFunc(listed.GetAddresses(), func(address string) bool { return slices.Contains(known, address) })
 		if len(unknown) > 0 {
 			rand.Shuffle(len(unknown), func(i, j int) { unknown[i], unknown[j] = unknown[j], unknown[i] })
@@ -101,31 +133,44 @@ func (f *feeders) discover(ctx context.Context, started *wire.NodeReport, ask fu
 func (f *feeders) noneWorks() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return !slices.ContainsFunc(f.order, func(address string) bool { return time.Since(f.failed[address]) >= avoidFor })
+	return f.current == "" || f.recentMisses() >= strandedAfter
 }
 
-// preferred returns the feeders in order, with those that have failed lately at the end, the latest last.
-func (f *feeders) preferred() []string {
+// recentMisses needs mu.
+func (f *feeders) recentMisses() int {
+	if time.Since(f.missedAt) > missLife {
+		return 0
+	}
+	return f.misses
+}
+
+// split returns the gateways that the order has before and after the current feeder. If the order lacks it, all are before.
+func (f *feeders) split() (before []string, current string, after []string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	forgiven := time.Now().Add(-avoidFor)
-	lastFailure := func(address string) time.Time {
-		if at := f.failed[address]; at.After(forgiven) {
-			return at
-		}
-		return forgiven
-	}
 	order := slices.Clone(f.order)
 	if i := slices.Index(order, f.detour); i >= 0 && time.Now().Before(f.detourEnds) {
 		order = slices.Insert(slices.Delete(order, i, i+1), 0, f.detour)
 	}
-	slices.SortStableFunc(order, func(a, b string) int { return lastFailure(a).Compare(lastFailure(b)) })
-	return order
+	i := slices.Index(order, f.current)
+	if i < 0 {
+		return order, f.current, nil
+	}
+	return order[:i], f.current, order[i+1:]
+}
+
+// inTurn returns the current feeder, and then the others in order from there on. It is empty if none is known.
+func (f *feeders) inTurn() []string {
+	before, current, after := f.split()
+	if current == "" {
+		return nil
+	}
+	return slices.Concat([]string{current}, after, before)
 }
 
 // pick returns the feeder for so many attempts after the first, or "" if none is known.
 func (f *feeders) pick(attempt int) string {
-	order := f.preferred()
+	order := f.inTurn()
 	if len(order) == 0 {
 		return ""
 	}
@@ -154,98 +199,141 @@ func (f *feeders) readSlice(ctx context.Context, req *wire.SliceRequest, attempt
 }
 
 func (f *feeders) takeDetour(address string) {
-	defer f.changed.Fire()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if time.Now().Before(f.detourEnds) {
 		return
 	}
-	f.detour, f.detourEnds = address, time.Now().Add(detourFor)
+	f.current, f.detour, f.detourEnds = address, address, time.Now().Add(detourFor)
+	f.changed.Fire()
 	feederChanges.Inc()
 	slog.Warn("a gateway can't read from the object store while another can, so that one is used", "gateway", address)
 }
 
-func (f *feeders) fail(address string) {
-	defer f.changed.Fire()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.failed[address] = time.Now()
-}
-
-// stream runs listen on a feeder, and avoids that feeder if listen fails. It ends listen's context
-// when another is to be preferred, so that all of a process's streams use one, and return to its own in time.
+// stream runs listen on the current feeder, and looks for another if listen fails.
+// It ends listen's context when the process moves, so that all of a process's streams use one feeder.
 func (f *feeders) stream(ctx context.Context, listen func(context.Context, wire.FeederClient) error) {
 	if f.changed.Until(ctx, func() bool { return f.pick(0) != "" }) != nil {
 		return
 	}
 	address := f.pick(0)
-	preferred, cancel := context.WithCancel(ctx)
+	staying, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		f.awaitBetter(preferred, address)
+		_ = f.changed.Until(staying, func() bool { return f.pick(0) != address })
 	}()
-	if err := listen(preferred, f.dial(address)); err != nil && preferred.Err() == nil {
-		feederChanges.Inc()
-		changeLog.Do(func() {
-			slog.Warn("a gateway failed or fell silent, so another is tried", "gateway", address, "error", err)
-		})
-		f.fail(address)
-		go f.passOverSilent(ctx, address)
+	if err := listen(staying, f.dial(address)); err != nil && staying.Err() == nil {
+		f.leave(staying, address, err)
 		wait.Sleep(ctx, changePause)
 	}
 }
 
-// passOverSilent pings the next feeders at once, so that those of a lost zone cost one wait between them.
-// If all are silent the fault may be this process's own, and none is blamed.
-func (f *feeders) passOverSilent(ctx context.Context, failed string) {
-	if !f.looking.TryLock() {
+// leave moves from a feeder whose stream has failed to the next that is fit. If none is, it moves only to one that is fitter.
+func (f *feeders) leave(ctx context.Context, failed string, cause error) {
+	if !f.leaving.TryLock() {
+		return // Another stream is looking.
+	}
+	defer f.leaving.Unlock()
+	others := slices.DeleteFunc(f.inTurn(), func(address string) bool { return address == failed })
+	f.mu.Lock()
+	// Each search that misses goes on where the last one ended.
+	tried := f.recentMisses() * mostPinged % max(1, len(others))
+	f.mu.Unlock()
+	candidates := slices.Concat(others[tried:], others[:tried])[:min(mostPinged, len(others))]
+	next, found := f.fittest(ctx, append(candidates, failed))
+	if ctx.Err() != nil {
 		return
 	}
-	defer f.looking.Unlock()
-	next := slices.DeleteFunc(f.preferred(), func(address string) bool { return address == failed })
-	next = next[:min(lookAhead, len(next))]
-	silent := make([]bool, len(next))
-	var pings sync.WaitGroup
-	for i, address := range next {
-		pings.Go(func() { silent[i] = f.isSilent(ctx, address) })
+	if found == fit {
+		f.forgetMisses()
+	} else {
+		f.noteMiss()
 	}
-	pings.Wait()
-	if !slices.Contains(silent, false) {
-		return
-	}
-	for i, address := range next {
-		if silent[i] {
-			f.fail(address)
-		}
+	if f.move(failed, next) {
+		feederChanges.Inc()
+		changeLog.Do(func() {
+			slog.Warn("a gateway failed or fell silent, so another is used", "gateway", failed, "error", cause, "next", next)
+		})
 	}
 }
 
-// isSilent reports whether a ping times out. Any other failure counts as an answer, even that of a dial which has timed out before.
-func (f *feeders) isSilent(ctx context.Context, address string) bool {
-	call, cancel := context.WithTimeout(ctx, feeder.Silence)
-	defer cancel()
-	_, err := f.dial(address).Ping(call, &wire.Empty{})
-	return status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil
+func (f *feeders) noteMiss() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.misses, f.missedAt = f.recentMisses()+1, time.Now()
+	f.changed.Fire()
 }
 
-// awaitBetter returns when ctx ends, or another feeder is to be preferred and isn't silent.
-// A feeder that can't pass reports on may still have the log, which a process must not give up for none.
-func (f *feeders) awaitBetter(ctx context.Context, address string) {
+func (f *feeders) forgetMisses() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.misses = 0
+}
+
+// keepReturning brings the process back to the first fit gateway in its order, until ctx ends.
+func (f *feeders) keepReturning(ctx context.Context) {
 	for ctx.Err() == nil {
-		changed := f.changed.Next()
-		if better := f.pick(0); better != address {
-			if !f.isSilent(ctx, better) {
-				return
+		firstChanged := f.firstChanged.Next()
+		if before, current, _ := f.split(); len(before) > 0 {
+			if better, found := f.fittest(ctx, before[:min(mostPinged, len(before))]); found == fit {
+				f.move(current, better)
 			}
-			f.fail(better)
 		}
 		select {
-		case <-changed:
-		case <-time.After(jitter(3 * avoidFor)):
-			// All streams return at once, since only the log's would notice in time that the feeder is still silent.
-			f.changed.Fire()
+		case <-firstChanged:
+		case <-time.After(jitter(returnEvery)):
 		case <-ctx.Done():
 		}
 	}
+}
+
+// move changes the feeder, unless the process has moved meanwhile. It reports whether it did.
+func (f *feeders) move(from, to string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.current != from || from == to {
+		return false
+	}
+	f.current = to
+	f.changed.Fire()
+	return true
+}
+
+// fittest pings some gateways in order, each once the last has failed or is slow, and returns the first that is fit.
+// If none is, it returns the fittest, and among equals the last.
+func (f *feeders) fittest(ctx context.Context, candidates []string) (string, fitness) {
+	answers := make([]atomic.Int32, len(candidates))
+	policy := hedge.Policy{Peers: len(candidates), Favourite: new(atomic.Int32), Once: true, Delay: pingGap, Limit: feeder.Silence}
+	first, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (string, error) {
+		found := f.ping(ctx, candidates[i])
+		answers[i].Store(int32(found))
+		if found != fit {
+			return "", errUnfit
+		}
+		return candidates[i], nil
+	})
+	if err == nil {
+		return first, fit
+	}
+	best := 0
+	for i := range answers {
+		if answers[i].Load() >= answers[best].Load() {
+			best = i
+		}
+	}
+	return candidates[best], fitness(answers[best].Load())
+}
+
+func (f *feeders) ping(ctx context.Context, address string) fitness {
+	pong, err := f.dial(address).Ping(ctx, &wire.Empty{})
+	switch {
+	case err != nil:
+		return silent
+	case pong.LacksLog:
+		return outOfTouch
+	case pong.LacksLeader:
+		return hasLog
+	}
+	return fit
 }

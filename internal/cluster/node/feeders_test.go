@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +18,6 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/feeder"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestAProcessSaysThatItHasStartedUntilTheLeaderHasHeardItOnce(t *testing.T) {
@@ -45,7 +46,10 @@ func TestStreamsReturnToTheirOwnFeederTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFeeders(func(string) wire.FeederClient { return awakeFeeder{} })
 		f.settle([]string{"own", "other"})
-		f.fail("own")
+		go f.keepReturning(t.Context())
+		synctest.Wait()
+		f.stream(t.Context(), failAtOnce)
+		require.Equal(t, "other", f.pick(0))
 		left := make(chan time.Time)
 		for range 2 {
 			go f.stream(t.Context(), func(ctx context.Context, _ wire.FeederClient) error {
@@ -60,38 +64,63 @@ func TestStreamsReturnToTheirOwnFeederTogether(t *testing.T) {
 	})
 }
 
-// awakeFeeder answers a ping as one of the last release does.
+func failAtOnce(context.Context, wire.FeederClient) error { return errors.New("it fell silent") }
+
 type awakeFeeder struct{ wire.FeederClient }
 
-func (awakeFeeder) Ping(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "there is no such method")
+func (awakeFeeder) Ping(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.Pong, error) {
+	return &wire.Pong{}, nil
 }
 
 type silentFeeder struct{ wire.FeederClient }
 
-func (silentFeeder) Ping(ctx context.Context, _ *wire.Empty, _ ...grpc.CallOption) (*wire.Empty, error) {
+func (silentFeeder) Ping(ctx context.Context, _ *wire.Empty, _ ...grpc.CallOption) (*wire.Pong, error) {
 	<-ctx.Done()
 	return nil, status.FromContextError(ctx.Err()).Err()
 }
 
+// unreachedFeeder fails a ping at once, as one does after a dial has timed out. A stream to it would still wait.
+type unreachedFeeder struct{ wire.FeederClient }
+
+func (unreachedFeeder) Ping(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.Pong, error) {
+	return nil, status.Error(codes.Unavailable, "the dial timed out")
+}
+
+// leaderlessFeeder answers pings, and can't pass reports on.
+type leaderlessFeeder struct{ wire.FeederClient }
+
+func (leaderlessFeeder) Ping(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.Pong, error) {
+	return &wire.Pong{LacksLeader: true}, nil
+}
+
+// feedersOf returns the feeders of a process whose order is these gateways, named by their positions.
+func feedersOf(gateways ...wire.FeederClient) *feeders {
+	var order []string
+	for i := range gateways {
+		order = append(order, fmt.Sprint(i))
+	}
+	f := newFeeders(func(address string) wire.FeederClient { return gateways[slices.Index(order, address)] })
+	f.settle(order)
+	return f
+}
+
 func TestAStreamThatWorksIsNotGivenUpForASilentFeeder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		clients := map[string]wire.FeederClient{"own": awakeFeeder{}, "beyond the cut": silentFeeder{}, "third": awakeFeeder{}}
-		f := newFeeders(func(address string) wire.FeederClient { return clients[address] })
-		f.settle([]string{"own", "beyond the cut", "third"})
+		f := feedersOf(leaderlessFeeder{}, silentFeeder{}, awakeFeeder{})
 		began := time.Now()
 		f.stream(t.Context(), func(ctx context.Context, _ wire.FeederClient) error {
-			f.fail("own") // It can't pass reports on.
+			go f.stream(t.Context(), failAtOnce) // Its reports don't get through.
 			<-ctx.Done()
 			return ctx.Err()
 		})
-		require.Equal(t, "third", f.pick(0))
-		require.Equal(t, feeder.Silence, time.Since(began), "reports reach the third no later than by trying the second")
+		require.Equal(t, "2", f.pick(0))
+		require.Equal(t, pingGap, time.Since(began))
+		time.Sleep(changePause)
 	})
 }
 
-// leaveSilentFeeders returns how long streams take to get from the first feeder to one that works.
-func leaveSilentFeeders(ctx context.Context, f *feeders) (took time.Duration) {
+// leaveUselessFeeders returns how long streams take to get from the first feeder to one that works.
+func leaveUselessFeeders(ctx context.Context, f *feeders) (took time.Duration) {
 	began, works := time.Now(), false
 	for !works {
 		f.stream(ctx, func(ctx context.Context, client wire.FeederClient) error {
@@ -107,59 +136,71 @@ func leaveSilentFeeders(ctx context.Context, f *feeders) (took time.Duration) {
 	return took
 }
 
+var uselessFeeders = map[string]wire.FeederClient{
+	"in a lost zone": silentFeeder{}, "beyond a long cut": unreachedFeeder{}, "cut off from the leader": leaderlessFeeder{},
+}
+
 // Addresses needn't tell zones apart, so a lost zone's feeders may come one after another.
-func TestManySilentFeedersInARowCostNoMoreThanTwo(t *testing.T) {
-	for lost := 1; lost <= 6; lost++ {
-		synctest.Test(t, func(t *testing.T) {
-			order := []string{"a", "b", "c", "d", "e", "f", "g", "h"}
-			f := newFeeders(func(address string) wire.FeederClient {
-				if slices.Index(order, address) < lost {
-					return silentFeeder{}
-				}
-				return awakeFeeder{}
+func TestAProcessSoonFindsAFeederThatWorksAcrossACutLink(t *testing.T) {
+	for name, useless := range uselessFeeders {
+		for inARow := 1; inARow <= mostPinged; inARow++ {
+			synctest.Test(t, func(t *testing.T) {
+				f := feedersOf(append(slices.Repeat([]wire.FeederClient{useless}, inARow), awakeFeeder{}, awakeFeeder{})...)
+				require.LessOrEqual(t, leaveUselessFeeders(t.Context(), f), 2*feeder.Silence, "%d %s", inARow, name)
+				require.Equal(t, fmt.Sprint(inARow), f.pick(0), name)
 			})
-			f.settle(order)
-			require.LessOrEqual(t, leaveSilentFeeders(t.Context(), f), 2*(feeder.Silence+changePause), "with %d lost", lost)
-			require.Equal(t, order[lost], f.pick(0))
+		}
+	}
+}
+
+func TestAProcessFindsTheOnlyFeederThatWorksAmongMany(t *testing.T) {
+	for name, useless := range uselessFeeders {
+		synctest.Test(t, func(t *testing.T) {
+			f := feedersOf(append(slices.Repeat([]wire.FeederClient{useless}, 30), awakeFeeder{})...)
+			require.LessOrEqual(t, leaveUselessFeeders(t.Context(), f), 6*(feeder.Silence+changePause), name)
 		})
 	}
 }
 
-func TestAProcessThatHearsNoFeederBlamesOnlyTheOneThatItTried(t *testing.T) {
+// That is so during an election, and for a process that has itself been cut off.
+func TestAProcessStaysWhileNoFeederIsFitter(t *testing.T) {
+	for name, useless := range uselessFeeders {
+		synctest.Test(t, func(t *testing.T) {
+			f := feedersOf(useless, useless, useless)
+			f.stream(t.Context(), failAtOnce)
+			require.Equal(t, []string{"0", "1", "2"}, f.inTurn(), name)
+			require.False(t, f.noneWorks(), name)
+		})
+	}
+}
+
+func TestAProcessTakesTheLogFromAFeederThatLacksTheLeaderIfItsOwnIsGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFeeders(func(string) wire.FeederClient { return silentFeeder{} })
-		f.settle([]string{"own", "second", "third"})
-		f.stream(t.Context(), func(context.Context, wire.FeederClient) error { return errors.New("it fell silent") })
-		time.Sleep(2 * feeder.Silence)
-		require.Equal(t, []string{"second", "third", "own"}, f.preferred())
-		require.False(t, f.noneWorks())
+		f := feedersOf(silentFeeder{}, leaderlessFeeder{}, silentFeeder{})
+		f.stream(t.Context(), failAtOnce)
+		require.Equal(t, "1", f.pick(0))
 	})
 }
 
-// unreachedFeeder fails a ping at once, as one does after a dial has timed out. A stream to it would still wait.
-type unreachedFeeder struct{ wire.FeederClient }
-
-func (unreachedFeeder) Ping(context.Context, *wire.Empty, ...grpc.CallOption) (*wire.Empty, error) {
-	return nil, status.Error(codes.Unavailable, "the dial timed out")
-}
-
-// leaderlessFeeder answers pings, and can't pass reports on.
-type leaderlessFeeder struct{ awakeFeeder }
-
-func TestAProcessSoonFindsAFeederThatWorksAcrossACutLink(t *testing.T) {
-	for name, failing := range map[string]wire.FeederClient{"beyond a long cut": unreachedFeeder{}, "cut off from the leader": leaderlessFeeder{}} {
-		t.Run(name, func(t *testing.T) {
-			knownbug.Expect(t, "pings don't tell every feeder that a cut link has made useless, so a process waits for each")
-			synctest.Test(t, func(t *testing.T) {
-				f := newFeeders(func(address string) wire.FeederClient {
-					if address == "works" {
-						return awakeFeeder{}
-					}
-					return failing
-				})
-				f.settle([]string{"a", "b", "c", "d", "e", "f", "works"})
-				require.LessOrEqual(t, leaveSilentFeeders(t.Context(), f), 2*(feeder.Silence+changePause))
+func TestAProcessWhoseFeedersAllFailAsksTheLeaderForOthers(t *testing.T) {
+	for name, useless := range uselessFeeders {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFeeders(func(address string) wire.FeederClient {
+				if address == "new" {
+					return awakeFeeder{}
+				}
+				return useless
 			})
+			f.settle([]string{"a", "b"})
+			var questions atomic.Int32
+			go f.keepReturning(t.Context())
+			go f.discover(t.Context(), &wire.NodeReport{}, func(context.Context, *wire.Reports) (*wire.Feeders, error) {
+				questions.Add(1)
+				return &wire.Feeders{Addresses: []string{"a", "new"}}, nil
+			})
+			leaveUselessFeeders(t.Context(), f)
+			time.Sleep(missLife)
+			require.EqualValues(t, 1, questions.Load(), name)
 		})
 	}
 }

@@ -148,6 +148,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer cancel()
 	background.Go(func() { n.report(ctx) })
 	background.Go(func() { n.keepOwnersWeighed(ctx) })
+	background.Go(func() { n.feeders.keepReturning(ctx) })
 	background.Go(func() { n.feeders.discover(ctx, n.emptyReport(), n.Catalog.Report) })
 	for ok := true; ok; ok = wait.Sleep(ctx, retryPause) {
 		f, err := n.loadTable(ctx)

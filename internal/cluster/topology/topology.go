@@ -1,8 +1,7 @@
 // Package topology works out, from the map and the list of gateways alone, what each shard
 // process holds and which gateway feeds it. Everyone who has the same gets the same answer, so nobody chooses.
 //
-// The shards are cut into as many ranges as there are gateways. Any gateway can
-// feed any process, so an old map or list costs time and never an answer.
+// Any gateway can feed any process, so an old map or list costs time and never an answer.
 package topology
 
 import (
@@ -39,6 +38,8 @@ type Topology struct {
 	tableSources map[string]string
 	// onMachine counts each machine's processes that are up.
 	onMachine map[string]uint32
+	// zoneSizes counts each zone's processes that hold shards, and rankInZone numbers them in the order of those shards.
+	zoneSizes, rankInZone map[string]int
 }
 
 // New returns the topology of a map.
@@ -49,6 +50,7 @@ func New(m *wire.Map) *Topology {
 			t.held[node.Name] = append(t.held[node.Name], shard)
 		}
 	}
+	t.rankByZone()
 	t.onMachine = map[string]uint32{}
 	for _, node := range m.Nodes {
 		if !node.Down {
@@ -114,41 +116,21 @@ func Replicas(m *wire.Map) sharding.Table[[]*wire.Node] {
 	return replicas
 }
 
-// Briefing returns what to tell a process, or nil if it isn't in the map. feeders lists the gateways, sorted.
-func (t *Topology) Briefing(name string, feeders []string) *wire.Briefing {
+// Briefing returns what to tell a process, or nil if it isn't in the map.
+func (t *Topology) Briefing(name string, gateways *Gateways) *wire.Briefing {
 	if t.nodes[name] == nil {
 		return nil
 	}
-	b := &wire.Briefing{MapEpoch: t.layout.Epoch, Feeders: feeders, TableSource: t.tableSources[name], Processes: uint32(t.Processes())}
+	b := &wire.Briefing{MapEpoch: t.layout.Epoch, Feeders: gateways.Addresses, TableSource: t.tableSources[name], Processes: uint32(t.Processes())}
 	b.OnMachine = t.onMachine[t.nodes[name].Machine]
 	if t.replicas.Len() == 0 {
 		return b
 	}
 	b.Assignment = t.assignment(name)
-	held := b.Assignment.Shards
-	if len(held) > 0 {
-		b.Feeders = t.feedersOf(held[len(held)/2], int(b.Assignment.ReplicaIndex), feeders)
+	if len(b.Assignment.Shards) > 0 {
+		b.Feeders = t.feedersOf(name, int(b.Assignment.ReplicaIndex), gateways)
 	}
 	return b
-}
-
-// feedersOf orders the feeders for one replica of a shard. Twins begin half of the list apart, so that
-// a paused gateway holds back only one of them.
-//
-// Each feeder that is silent costs a wait, so the order must soon leave a lost zone. A zone's addresses
-// are usually one run of the list, or else take turns with the other zones'. Taking the list's two halves in turn leaves either kind.
-func (t *Topology) feedersOf(shard uint32, replicaIndex int, feeders []string) []string {
-	if len(feeders) == 0 {
-		return nil
-	}
-	shardRange := t.replicas.Span().Index(shard) * len(feeders) / t.replicas.Len()
-	first := (shardRange + replicaIndex%2*(len(feeders)/2)) % len(feeders)
-	half := (len(feeders) + 1) / 2
-	order := make([]string, len(feeders))
-	for i := range order {
-		order[i] = feeders[(first+i/2+i%2*half)%len(feeders)]
-	}
-	return order
 }
 
 func (t *Topology) assignment(name string) *wire.Assignment {

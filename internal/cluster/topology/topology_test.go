@@ -35,7 +35,7 @@ func TestGatewaysFeedEvenlyAndTwinsApart(t *testing.T) {
 		}
 		followers := map[string]int{}
 		for _, node := range m.Nodes {
-			b := shape.Briefing(node.Name, gateways)
+			b := shape.Briefing(node.Name, zoneless(gateways))
 			require.ElementsMatch(t, gateways, b.Feeders)
 			require.Less(t, b.SizeVT(), mapSize/3)
 			followers[b.Feeders[0]]++
@@ -44,7 +44,7 @@ func TestGatewaysFeedEvenlyAndTwinsApart(t *testing.T) {
 			require.InDelta(t, 1000/count, followers[gateway], 2)
 		}
 		for _, p := range m.Placements {
-			require.NotEqual(t, shape.Briefing(p.Nodes[0], gateways).Feeders[0], shape.Briefing(p.Nodes[1], gateways).Feeders[0])
+			require.NotEqual(t, shape.Briefing(p.Nodes[0], zoneless(gateways)).Feeders[0], shape.Briefing(p.Nodes[1], zoneless(gateways)).Feeders[0])
 		}
 	}
 }
@@ -54,12 +54,12 @@ func TestFewProcessesCopyTheAccessTableFromACatalog(t *testing.T) {
 	m.Nodes[0].Down = true
 	shape, sources := New(m), map[string]int{}
 	for _, node := range m.Nodes[1:] {
-		sources[shape.Briefing(node.Name, nil).TableSource]++
+		sources[shape.Briefing(node.Name, zoneless(nil)).TableSource]++
 	}
 	require.Equal(t, 32, sources[""])
 	require.NotContains(t, sources, m.Nodes[0].Address)
 	for source := range sources {
-		require.Empty(t, shape.Briefing(source, nil).GetTableSource(), "a source waits for nobody")
+		require.Empty(t, shape.Briefing(source, zoneless(nil)).GetTableSource(), "a source waits for nobody")
 	}
 }
 
@@ -67,8 +67,8 @@ func TestAProcessThatIsDownKeepsItsUploads(t *testing.T) {
 	m := dealt()
 	m.Nodes[0].Down = true
 	shape := New(m)
-	require.Equal(t, []uint32{0, 1, 2, 3}, shape.Briefing("0", nil).Assignment.Uploads)
-	require.Empty(t, shape.Briefing("500", nil).Assignment.Uploads)
+	require.Equal(t, []uint32{0, 1, 2, 3}, shape.Briefing("0", zoneless(nil)).Assignment.Uploads)
+	require.Empty(t, shape.Briefing("500", zoneless(nil)).Assignment.Uploads)
 }
 
 func TestSidesKeepARunTogether(t *testing.T) {

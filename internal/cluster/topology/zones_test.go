@@ -20,7 +20,7 @@ func TestAProcessTriesAtMostTwoGatewaysOfALostZone(t *testing.T) {
 				}
 				slices.Sort(gateways)
 				for process := 0; process < 1000; process += 7 {
-					order := shape.Briefing(fmt.Sprint(process), gateways).Feeders
+					order := shape.Briefing(fmt.Sprint(process), zoneless(gateways)).Feeders
 					isElsewhere := func(address string) bool { return address[len(address)-1] != order[0][len(address)-1] }
 					require.LessOrEqual(t, slices.IndexFunc(order, isElsewhere), 2, order)
 				}
