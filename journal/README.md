@@ -111,6 +111,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [shard-layouts](shard-layouts.md) | How code names shards, so that they can later split |
 | [splitting-shards](splitting-shards.md) | How shards become more while they serve, and what guards against loss |
 | [zones-and-weights](zones-and-weights.md) | How replicas are spread over zones and unequal machines, and how a new one is warmed |
+| [losing-a-zone](losing-a-zone.md) | Where twins and feeders go, so that a lost zone costs the others only half as much again |
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |
 | [answers-in-pieces](answers-in-pieces.md) | How large pages, exports and files take little memory |

@@ -19,7 +19,7 @@ If its next feeder is in the leader's zone, it has no log for 0.8 s, and the vis
 Without the fix it failed in 2 of 2 runs, each with 11 partial answers. With it, 6 runs of 5 s and 4 of 45 s had none.
 It wasn't kept: the gateway there has only one replica to ask, so a stall of that process would fail it by chance.
 
-**Still open.** Another model attacked this fix and [the pings of the next feeders](a-lost-zones-gateways-came-in-a-row.md). It found nothing worse than before, but shards still went missing with 9, 18 and 24 gateways. By reading, there are three causes.
+**What was left,** until [pings told whether a gateway reaches the leader](../losing-a-zone.md#when-a-process-moves). Another model attacked this fix and [the pings of the next feeders](a-lost-zones-gateways-came-in-a-row.md). It found nothing worse than before, but shards still went missing with 9, 18 and 24 gateways. By reading, there are three causes.
 
 | Cause | What it saw | A mend that we haven't tried |
 |---|---|---|
