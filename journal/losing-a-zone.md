@@ -9,11 +9,11 @@ At the full width, in three zones, the loss of one failed two searches in five f
 
 ## Where twins go
 
-With two replicas in three zones, the survivors do half as much again on average. The question is how to make that so for each of them. These figures are counted from the planner's maps, for 2,016 shards.
+With two replicas in three zones, the survivors do half as much again on average. The question is how to make that so for each of them. The ring's figures are counted from the planner's maps of 2,016 shards, and the others are calculated.
 
 | Option | Most work without a zone | Machines that a search calls, of 126 | With one process to a machine |
 |---|---|---|---|
-| Two rows, as in 5d20ddae | 2 times | 63 to 84 | 2 times |
+| Two rows, as in 5d20ddae | 2 times | 63 | 2 times |
 | Pair each process with a whole twin, and alternate the twins' zones (not built) | 1.5 times | 126 | 2 times, since a process has only one twin |
 | **A ring of machines, each overlapping its two neighbours by half** | **1.5 times** | **63** | **1.5 times** |
 
