@@ -24,6 +24,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // requestLine returns a method and a path that a route serves.
@@ -102,6 +103,7 @@ func TestEveryRouteClosesARequestWhoseBodyStalls(t *testing.T) {
 }
 
 func TestBodiesTakeBoundedMemoryAndStalledOnesGiveWay(t *testing.T) {
+	tier.Integration(t)
 	c := start(t)
 	padded := func(bytes int) string { return `{"query": "word"` + strings.Repeat(" ", bytes-17) + "}" }
 	c.refused(api.CodeTooLarge, "", "POST search", padded(limits.ReadRequestBytes+1))

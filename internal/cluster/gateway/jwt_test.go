@@ -17,6 +17,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // provider publishes one key unless it is down, and signs JWTs for u1.
@@ -98,6 +99,7 @@ func TestAJWTForAnotherPurposeLetsNoOneIn(t *testing.T) {
 }
 
 func TestNoOneIsSignedOutWhileTheKeysCantBeFetched(t *testing.T) {
+	tier.Integration(t)
 	p := newProvider(t)
 	c := p.startCluster()
 	token := p.sign(nil, nil)

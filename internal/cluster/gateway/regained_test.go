@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // teamWalk is a search that Ann pages through while she leaves and joins a team.
@@ -61,6 +62,7 @@ func TestAWalkStaysWholeIfWhatItsReaderLostIsOutOfScope(t *testing.T) {
 }
 
 func TestAWalkThatPassesTooManyRepositoriesToListSaysSoAtOnce(t *testing.T) {
+	tier.Integration(t)
 	c := start(t)
 	w := &teamWalk{cluster: c, ann: c.token("ann"), query: "needle"}
 	c.pushNeedles("o/own", "user:ann", 100)

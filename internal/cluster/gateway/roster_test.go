@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func accounts(from, to int) (users []string) {
@@ -40,6 +41,7 @@ func TestASessionDoesNotReturnWithItsAccount(t *testing.T) {
 }
 
 func TestTheRosterOutgrowsOneRequest(t *testing.T) {
+	tier.Integration(t)
 	if testing.Short() {
 		t.Skip("under the race detector, so large a write can outlast a call to the catalog")
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // slowExport has its gateway stop, and then takes longer to close than other requests get.
@@ -29,6 +30,7 @@ func (e slowExport) Export(ctx context.Context, _ *wire.Credentials, _ *api.Expo
 }
 
 func TestAStoppingGatewayWaitsForAnExportsSlowReader(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	running, stop := context.WithCancel(t.Context())
 	defer stop()

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // mount is a gateway's way to the cluster's store, in whose place a test can put another.
@@ -50,6 +51,7 @@ func startWithMount(t *testing.T) (*cluster, *mount) {
 }
 
 func TestNoPushIsAcknowledgedIntoAStoreThatWasSwapped(t *testing.T) {
+	tier.Integration(t)
 	c, m := startWithMount(t)
 	wrong := memstore.New()
 	m.other.Store(wrong)

@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // deepFiles have the longest paths, and the given tenths of the overlength that a repository may have.
@@ -24,6 +25,7 @@ func deepFiles(folder string, tenths int) (lines []api.PushLine) {
 }
 
 func TestARepositorysLongPathsAreBoundedOverAllItsPushes(t *testing.T) {
+	tier.Integration(t)
 	c := newCluster(t)
 	require.Equal(t, api.CodeTooLarge, c.push(full("c0"), deepFiles("a", 11)...))
 	c.must(full("c1"), deepFiles("a", 6)...)

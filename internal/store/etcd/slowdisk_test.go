@@ -13,9 +13,11 @@ import (
 
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestTheLeadMovesToTheOnlyQuickDisk(t *testing.T) {
+	tier.Integration(t)
 	trust, err := rpc.NewTrust(rpc.NewSecret())
 	require.NoError(t, err)
 	members := map[string]string{"a": harness.FreeAddress(t), "b": harness.FreeAddress(t), "c": harness.FreeAddress(t)}

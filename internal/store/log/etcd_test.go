@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // flaky is a member in front of a real one. It loses the answer to its first
@@ -83,6 +84,7 @@ func TestLostAnswersAndLostEventsChangeNothing(t *testing.T) {
 }
 
 func TestTrimKeepsEtcdBounded(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	pool, addr := startEtcd(t)
 	l := log.NewEtcd(pool, []string{addr})

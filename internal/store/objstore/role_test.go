@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // openWithRole returns a store whose keys come from an agent on loopback, which answers its nth request as told.
@@ -48,6 +49,7 @@ func TestARolesKeysAreFetchedAndRenewed(t *testing.T) {
 }
 
 func TestAnUnansweredRequestForKeysBlocksNoCallForGood(t *testing.T) {
+	tier.Integration(t)
 	store, _ := newFakeS3(t, 1).openWithRole(t, func(w http.ResponseWriter, r *http.Request, n int32) {
 		if n == 1 {
 			<-r.Context().Done()

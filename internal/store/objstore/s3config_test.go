@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // watch records the requests that reach the first host, which answers as usual.
@@ -85,6 +86,7 @@ func TestARegionalEndpointIsReachedThroughAProxy(t *testing.T) {
 }
 
 func TestAThrottledPutBacksOffUnderNewNames(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	const refusals = 8
 	s := newFakeS3(t, 1)

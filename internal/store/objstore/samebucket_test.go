@@ -108,6 +108,7 @@ func TestHalfOfManyEndpointsThatTurnToAnotherBucketTakeNoWrite(t *testing.T) {
 }
 
 func TestWrongEndpointsDoNotVouchForEachOtherWhileTheRightOnesAreSlow(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	s := newFakeS3(t, 4)
 	misdirect(t, s.hosts[:2]...)

@@ -22,6 +22,7 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // meteredStore counts the work that a tree causes.
@@ -235,6 +236,7 @@ func TestAnotherGatewayAsksTheWriterBeforeTheStore(t *testing.T) {
 }
 
 func TestLargeTreeStaysCheap(t *testing.T) {
+	tier.Integration(t)
 	const files = 900_000 // Enough for Changes to spill, and for a merge to write two runs.
 	r, random := newRepo(t), rand.New(rand.NewPCG(3, 3))
 	r.apply(numbered(files))
