@@ -310,8 +310,8 @@ func (c *cluster) setAsideWith(process *harness.Member, file contract.File) {
 	defer engine.Close()
 	id, _ := blob.Hash([]byte(file.Content))
 	ops, blobs := []*wire.Op{{Blob: id[:], Path: []byte(file.Path)}}, []*wire.Blob{{Id: id[:], Content: []byte(file.Content)}}
-	require.NoError(c.t, engine.Stage(c.t.Context(), &wire.Push{Seq: 1, Repo: 1}, ops, blobs))
-	saved, err := engine.Save(c.t.Context())
+	require.NoError(c.t, engine.Staging.Stage(c.t.Context(), &wire.Push{Seq: 1, Repo: 1}, ops, blobs))
+	saved, err := engine.Folder.Save(c.t.Context())
 	require.NoError(c.t, err)
 	saved.Release()
 }

@@ -61,7 +61,7 @@ func (r *replica) checkpoint(why occasion, waited time.Duration) error {
 		parent = kept.List[0]
 	}
 	needless := r.hold.needlessFiles() // Before the save, which then has what was needed of them.
-	saved, err := r.engine.Save(ctx)
+	saved, err := r.engine.Folder.Save(ctx)
 	if err != nil {
 		return err
 	}
@@ -181,7 +181,7 @@ func (r *replica) checkpointForSplit() error {
 // splitPauses is how long the twin of a half's uploader waits before it steps in. It allows for a slow upload of the whole half.
 func (r *replica) splitPauses() int {
 	const bytesPerPause = 4 << 20
-	return unstoredPauses + int(r.engine.DiskBytes()/bytesPerPause)
+	return unstoredPauses + int(r.engine.Folder.DiskBytes()/bytesPerPause)
 }
 
 // scrubCheckpoints reads the shard's checkpoints from the store, if this replica is the one that uploads them.

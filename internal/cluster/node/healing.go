@@ -54,10 +54,10 @@ func (r *replica) holdContent() {
 	r.hold.calls++
 	switch {
 	case r.hold.release == nil:
-		r.hold.release = r.engine.HoldContent()
+		r.hold.release = r.engine.Retention.HoldContent()
 		r.tasks.Go(r.heal)
 	case r.hold.needless != nil:
-		r.hold.replace(r.engine.HoldContent())
+		r.hold.replace(r.engine.Retention.HoldContent())
 		r.hold.needless = nil
 	}
 }

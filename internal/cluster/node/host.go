@@ -104,7 +104,7 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse, isNew bool) error {
 	if at := engine.Position(); h.feed.foreign(at, h.cluster, h.number) {
 		return fmt.Errorf("%w: it is shard %d of cluster %s at epoch %d", errForeign, at.Shard, at.Cluster, at.Epoch)
 	}
-	if err := engine.Warm(h.ctx); err != nil {
+	if err := engine.Folder.Warm(h.ctx); err != nil {
 		return err
 	}
 	sliceLog, err := openSliceLog(h.dir, kept.Head)

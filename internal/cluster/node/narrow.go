@@ -92,13 +92,13 @@ func (r *replica) narrow(ctx context.Context, log *wire.GetCheckpointsResponse, 
 		paths = append(paths, filepath.Join(aside.Rescued(r.dir), file.Name()))
 	}
 	// An earlier narrowing may not hold what is about to be adopted.
-	defer r.engine.HoldBlobs(needed)()
+	defer r.engine.Retention.HoldBlobs(needed)()
 	if len(paths) > 0 {
-		if err := r.engine.Adopt(ctx, aside.Rescued(r.dir), needed); err != nil {
+		if err := r.engine.Repair.Adopt(ctx, aside.Rescued(r.dir), needed); err != nil {
 			return err
 		}
 	}
-	needless, err := r.engine.NeedlessDonors(ctx, paths, needed)
+	needless, err := r.engine.Repair.NeedlessDonors(ctx, paths, needed)
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (r *replica) holdOnly(needed map[blob.ID]bool, needlessPaths []string, call
 	if h.calls > calls {
 		return false
 	}
-	h.replace(r.engine.HoldBlobs(needed))
+	h.replace(r.engine.Retention.HoldBlobs(needed))
 	if h.needless == nil {
 		h.needless = map[string]bool{}
 	}

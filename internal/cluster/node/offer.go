@@ -37,7 +37,7 @@ func (n *Node) Offer(ctx context.Context, req *wire.OfferRequest) (*wire.OfferRe
 	if err != nil {
 		return nil, err
 	}
-	blobs, err := r.engine.RescueFrom(ctx, r.lenderAt(req.Lender, r.number), blobIDs(req.Blobs), r.donors(), aside.Rescued(r.dir))
+	blobs, err := r.engine.Repair.RescueFrom(ctx, r.lenderAt(req.Lender, r.number), blobIDs(req.Blobs), r.donors(), aside.Rescued(r.dir))
 	return &wire.OfferResponse{}, r.noteRescued(blobs, err)
 }
 

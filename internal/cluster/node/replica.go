@@ -201,7 +201,7 @@ func (r *replica) awaitRoom(ctx context.Context) error {
 
 // isChoked reports whether the replica's disk takes nothing, and as much of the log waits as it may hold.
 func (r *replica) isChoked() bool {
-	return r.backlog() >= maxBacklog && r.engine.IsFull()
+	return r.backlog() >= maxBacklog && r.engine.Staging.IsFull()
 }
 
 // applySteps returns when none is left, or the replica is retired.
@@ -255,7 +255,7 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 		for _, needed := range s.needs {
 			if needed.push.ToDamaged {
 				r.holdContent()
-				r.engine.LeaveOutLacking(needed.push)
+				r.engine.Staging.LeaveOutLacking(needed.push)
 			}
 			if needed.lostAt.Load() != 0 {
 				r.skip(needed, s.Epoch)
@@ -283,7 +283,7 @@ func (r *replica) skip(s *staging, epoch uint64) {
 		r.lastLoss.Store(max(r.lastLoss.Load(), lostAt))
 	}
 	r.holdContent()
-	r.engine.LeaveOutLacking(s.push)
+	r.engine.Staging.LeaveOutLacking(s.push)
 }
 
 // retry repeats work that fails, say for a full disk or an unreachable store. It

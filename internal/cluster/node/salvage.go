@@ -68,7 +68,7 @@ func (h *host) commitRemade(kept *wire.GetCheckpointsResponse, commit *wire.Comm
 		return err
 	}
 	defer engine.Close()
-	saved, err := engine.Save(ctx)
+	saved, err := engine.Folder.Save(ctx)
 	if err != nil {
 		return err
 	}

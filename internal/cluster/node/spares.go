@@ -55,16 +55,16 @@ func (r *replica) borrow(s *staging) bool {
 		s.failing.Store(err != nil)
 		return err
 	})
-	s.lacks.Store(r.engine.LacksContent(s.push.Seq))
+	s.lacks.Store(r.engine.Staging.LacksContent(s.push.Seq))
 	return tried
 }
 
 // borrowOnce takes what was rescued, or what twins have, only for a refill. Any other push is most likely waiting for an earlier one's content.
 func (r *replica) borrowOnce(s *staging) error {
 	if !s.push.Refill {
-		return r.engine.BorrowFor(s.ctx, s.push.Seq, aside.Places(r.dir))
+		return r.engine.Repair.BorrowFor(s.ctx, s.push.Seq, aside.Places(r.dir))
 	}
-	if err := r.engine.BorrowFor(s.ctx, s.push.Seq, r.donors()); err != nil || !r.engine.LacksContent(s.push.Seq) {
+	if err := r.engine.Repair.BorrowFor(s.ctx, s.push.Seq, r.donors()); err != nil || !r.engine.Staging.LacksContent(s.push.Seq) {
 		return err
 	}
 	return r.borrowFromTwins(s)

@@ -34,7 +34,7 @@ func openWith(t *testing.T, h *host, content string) *shard.Shard {
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	push := &wire.Push{Seq: 1, Repo: 1}
 	ops, blobs := addOf(content)
-	require.NoError(t, engine.Stage(t.Context(), push, ops, blobs))
+	require.NoError(t, engine.Staging.Stage(t.Context(), push, ops, blobs))
 	require.NoError(t, engine.Apply(firstStep(push)))
 	return engine
 }
@@ -70,7 +70,7 @@ func stageByID(t *testing.T, h *host, content string) (*replica, *wire.Push) {
 func TestAPushIsStagedOnlyOnceItHasBorrowedItsContent(t *testing.T) {
 	h, content := newTestHost(t), "needle\n"
 	old := openWith(t, h, content)
-	saved, err := old.Save(t.Context())
+	saved, err := old.Folder.Save(t.Context())
 	require.NoError(t, err)
 	saved.Release()
 	require.NoError(t, old.Close())

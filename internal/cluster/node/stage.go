@@ -138,7 +138,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 			return err
 		}
 		defer lane.Release(weight)
-		if r.engine.IsFull() {
+		if r.engine.Staging.IsFull() {
 			return errFull
 		}
 		slice, err := r.fetch(ctx, shares[0], failures, timeout)
@@ -159,7 +159,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 	})
 	for _, s := range shares {
 		isLast := staged && s.left.Add(-1) == 0
-		if isLast && r.engine.LacksContent(s.push.Seq) {
+		if isLast && r.engine.Staging.LacksContent(s.push.Seq) {
 			// Borrowing may take long, and the other pushes of the bundle don't wait for it.
 			r.tasks.Go(func() { r.endShare(s.staging, r.borrow(s.staging)) })
 			continue
@@ -172,12 +172,12 @@ func (r *replica) endShare(s *staging, pushIsStaged bool) {
 	if pushIsStaged {
 		// From here on the push may be searched. A disk that takes no writes doesn't hold it up, as it has the store's copy.
 		r.attempt("save", r.sliceLog.sync)
-		r.engine.FinishStaging(s.push)
+		r.engine.Staging.FinishStaging(s.push)
 		r.offerPreparations()
 		r.finish(s)
 	}
 	if s.abandoned.Load() {
-		r.engine.Discard(s.push.Seq)
+		r.engine.Staging.Discard(s.push.Seq)
 	}
 }
 
@@ -187,13 +187,13 @@ func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool
 		ops[op.Tag] = append(ops[op.Tag], op)
 	}
 	for _, s := range shares {
-		if inSmallLane && r.engine.NamedBytes(ops[s.ref.Tag]) >= smallPush {
+		if inSmallLane && r.engine.Staging.NamedBytes(ops[s.ref.Tag]) >= smallPush {
 			// It only looked small. Reading what it names mustn't hold up those that are.
 			s.left.Add(1)
 			r.tasks.Go(func() { r.stageLarge(s) })
 			continue
 		}
-		if err := r.engine.Stage(s.ctx, s.push, ops[s.ref.Tag], slice.Blobs); err != nil && !s.abandoned.Load() {
+		if err := r.engine.Staging.Stage(s.ctx, s.push, ops[s.ref.Tag], slice.Blobs); err != nil && !s.abandoned.Load() {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ func (n *Node) Lend(ctx context.Context, req *wire.LendRequest) (*wire.LendRespo
 	if err != nil {
 		return nil, err
 	}
-	return r.engine.Lend(ctx, r.donors(), blobIDs(req.Blobs))
+	return r.engine.Repair.Lend(ctx, r.donors(), blobIDs(req.Blobs))
 }
 
 func (n *Node) openReplica(number uint32) (*replica, error) {
@@ -50,10 +50,10 @@ func (r *replica) borrowFromTwins(s *staging) error {
 	for relative := range layout.Cluster.Live().Relatives(r.number) {
 		for _, twin := range layout.UpWith(relative) {
 			isItself := twin.Name == r.feed.Self.Name && relative == r.number
-			if isItself || !r.engine.LacksContent(s.push.Seq) {
+			if isItself || !r.engine.Staging.LacksContent(s.push.Seq) {
 				continue
 			}
-			if err := r.engine.BorrowFrom(s.ctx, s.push.Seq, r.lenderAt(twin, relative)); err != nil {
+			if err := r.engine.Repair.BorrowFrom(s.ctx, s.push.Seq, r.lenderAt(twin, relative)); err != nil {
 				return err
 			}
 		}

@@ -141,7 +141,7 @@ func (r *replica) attemptCheckpoint(why occasion, delay *postponement) {
 // checkpointEvery is longer for a large shard. Most of its small merges are then
 // merged again before a checkpoint sees them, and are never uploaded.
 func (r *replica) checkpointEvery() time.Duration {
-	turns := min(max(1, r.engine.DiskBytes()/bytesPerTurn), maxTurns)
+	turns := min(max(1, r.engine.Folder.DiskBytes()/bytesPerTurn), maxTurns)
 	return time.Duration(turns) * r.feed.CheckpointEvery
 }
 
@@ -186,7 +186,7 @@ func (w *uploadWatch) stuck(kept []*wire.Checkpoint, patience int) bool {
 func (r *replica) uploaderIsStuck(watch *uploadWatch) bool {
 	kept, err := r.checkpoints(r.ctx)
 	patience := stuckTurns
-	if r.engine.DiskBytes() > freeBytes {
+	if r.engine.Folder.DiskBytes() > freeBytes {
 		// The uploader may be waiting for its checkpoint to pay.
 		patience += int(mostWaitedTurns * r.feed.CheckpointEvery / r.checkpointEvery())
 	}
@@ -206,7 +206,7 @@ func (m saveMark) isRecent(now time.Time, epoch uint64, turn time.Duration) bool
 
 func (r *replica) saveIfDue(last *saveMark, now time.Time) error {
 	epoch := r.applied.Load()
-	if last.isRecent(now, epoch, r.feed.CheckpointEvery) && r.engine.SavedParts() && r.sliceLog.isEmpty() {
+	if last.isRecent(now, epoch, r.feed.CheckpointEvery) && r.engine.Folder.SavedParts() && r.sliceLog.isEmpty() {
 		return nil
 	}
 	r.retire(r.engine.JoinFresh(r.ctx)) // Any other failure only makes more files.
@@ -220,7 +220,7 @@ func (r *replica) saveIfDue(last *saveMark, now time.Time) error {
 func (r *replica) save(ctx context.Context) error {
 	epoch := r.applied.Load()
 	pending := r.engine.Pending() // In this order, any other push of that epoch is over before the save.
-	saved, err := r.engine.Save(ctx)
+	saved, err := r.engine.Folder.Save(ctx)
 	if durable.IsFull(err) {
 		return errors.Join(err, r.sliceLog.drop()) // It may have the room that the next save needs, and the store has its slices too.
 	}
@@ -235,13 +235,13 @@ func (r *replica) saveOnExit() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), exitSave)
 	defer cancel()
 	_ = r.save(ctx) // These only spare the next start some replay, and some reads.
-	_ = r.engine.NoteCached(ctx)
+	_ = r.engine.Folder.NoteCached(ctx)
 }
 
 // noteCached lets the next process warm its cache even if this one crashes.
 func (r *replica) noteCached() {
 	for wait.Sleep(r.ctx, jitter(noteEvery)) {
-		r.attempt("save", func() error { return r.engine.NoteCached(r.ctx) })
+		r.attempt("save", func() error { return r.engine.Folder.NoteCached(r.ctx) })
 	}
 }
 
@@ -257,7 +257,7 @@ func (r *replica) checkFloor() error {
 // scrubDisk reads the replica's own files, for damage that no search has met.
 func (r *replica) scrubDisk() {
 	scrub.Passes(r.ctx, r.feed.ScrubEvery, func() {
-		pacer := scrub.NewPacer(r.engine.DiskBytes(), r.feed.ScrubEvery)
-		r.attempt("scrub", func() error { return r.engine.Scrub(r.ctx, pacer.Did) })
+		pacer := scrub.NewPacer(r.engine.Folder.DiskBytes(), r.feed.ScrubEvery)
+		r.attempt("scrub", func() error { return r.engine.Folder.Scrub(r.ctx, pacer.Did) })
 	})
 }

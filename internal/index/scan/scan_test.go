@@ -41,7 +41,7 @@ func newShard(t testing.TB, text string, files ...int) *shard.Shard {
 			ops = append(ops, &wire.Op{Blob: id[:], Path: fmt.Appendf(nil, "f%d.go", n)})
 			blobs = append(blobs, &wire.Blob{Id: id[:], Content: content})
 		}
-		require.NoError(t, s.Stage(t.Context(), push, ops, blobs))
+		require.NoError(t, s.Staging.Stage(t.Context(), push, ops, blobs))
 		step.Accepted, step.Published = append(step.Accepted, push), append(step.Published, push.Seq)
 	}
 	require.NoError(t, s.Apply(step))

@@ -61,7 +61,7 @@ func TestALargeRepositoryThatIsMadePublicAddsLittleWorkToAPage(t *testing.T) {
 	w.push(2, numbered(5000, "alpha two"))
 	w.settle(w.shards[0])
 	w.setWord(2, access.Public(2, 50_000))
-	require.Equal(t, 5000, w.shards[0].current.contents[0].promoted.Count())
+	require.Equal(t, 5000, w.shards[0].state.current.contents[0].promoted.Count())
 	promoted := w.totalWork(w.now("alpha"), scan.Run{})["a search"]
 	page := all(w.now("alpha"))
 	page.Limit, page.Inline = 20, 20

@@ -32,25 +32,25 @@ func (s *Step) deletes(repo uint32) bool {
 // Apply takes the next step, whole or not at all. Each push that it publishes must be fully
 // staged. A step that is not past Position does nothing.
 func (s *Shard) Apply(step Step) error {
-	s.write.Lock()
-	defer s.write.Unlock()
-	if s.current == nil {
+	s.state.write.Lock()
+	defer s.state.write.Unlock()
+	if s.state.current == nil {
 		return ErrClosed
 	}
-	if step.Epoch <= s.progress.Epoch {
+	if step.Epoch <= s.state.progress.Epoch {
 		return nil
 	}
 	if len(step.Access)+len(step.Cleared)+len(step.Published) == 0 {
-		s.mu.Lock()
-		defer s.mu.Unlock()
+		s.state.mu.Lock()
+		defer s.state.mu.Unlock()
 		s.advance(step)
 		return nil
 	}
-	s.expirePreparations()
-	c := change{Shard: s, ctx: context.Background(), step: step}
+	s.preparer.expire()
+	c := change{shard: s, state: &s.state, ctx: context.Background(), step: step}
 	defer func() { letGo(c.made) }()
 	if err := locations.Guard(c.prepare); err != nil {
-		return fmt.Errorf("epoch %d: %w", step.Epoch, s.current.stack.Diagnose(err))
+		return fmt.Errorf("epoch %d: %w", step.Epoch, s.state.current.stack.Diagnose(err))
 	}
 	c.commit()
 	return nil
@@ -59,11 +59,11 @@ func (s *Shard) Apply(step Step) error {
 // PassOver is Apply for a step that changes no location here. It waits for no lock. It reports false,
 // and does nothing, if the step may change one or the shard is busy.
 func (s *Shard) PassOver(step Step) bool {
-	if len(step.Cleared)+len(step.Published) > 0 || !s.write.TryLock() {
+	if len(step.Cleared)+len(step.Published) > 0 || !s.state.write.TryLock() {
 		return false
 	}
-	defer s.write.Unlock()
-	if s.current == nil || step.Epoch <= s.progress.Epoch {
+	defer s.state.write.Unlock()
+	if s.state.current == nil || step.Epoch <= s.state.progress.Epoch {
 		return false
 	}
 	concerned := false
@@ -74,8 +74,8 @@ func (s *Shard) PassOver(step Step) bool {
 	if concerned || damage != nil {
 		return false
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.state.mu.Lock()
+	defer s.state.mu.Unlock()
 	s.advance(step)
 	return true
 }
@@ -83,25 +83,25 @@ func (s *Shard) PassOver(step Step) bool {
 // isConcernedBy reports whether a change's repository has locations here, or may have a staged push that it ends, or a preparation. The caller holds write.
 func (s *Shard) isConcernedBy(a *wire.AccessChange) bool {
 	hasLocations := func(r run) bool { return len(r.With(locations.ByRepo, a.Repo)) > 0 }
-	return a.IsDeferred() || len(s.preparations) > 0 || a.Word == 0 && len(s.staged) > 0 || slices.ContainsFunc(s.current.runs, hasLocations)
+	return a.IsDeferred() || len(s.preparer.list) > 0 || a.Word == 0 && len(s.Staging.staged) > 0 || slices.ContainsFunc(s.state.current.runs, hasLocations)
 }
 
 // advance moves progress and pending on. The caller holds write and mu.
 func (s *Shard) advance(step Step) {
-	hadGap := s.progress.hasGap()
-	s.progress.Position = step.Position
-	s.progress.Horizon = max(s.progress.Horizon, step.Horizon)
+	hadGap := s.state.progress.hasGap()
+	s.state.progress.Position = step.Position
+	s.state.progress.Horizon = max(s.state.progress.Horizon, step.Horizon)
 	for _, push := range step.Accepted {
-		s.pending[push.Seq] = push
-		s.progress.LastPush = max(s.progress.LastPush, push.Seq)
+		s.state.pending[push.Seq] = push
+		s.state.progress.LastPush = max(s.state.progress.LastPush, push.Seq)
 	}
-	s.auditDue = s.auditDue || hadGap && !s.progress.hasGap()
+	s.Retention.auditIf(hadGap && !s.state.progress.hasGap())
 	for _, seq := range step.Published {
-		delete(s.pending, seq)
+		delete(s.state.pending, seq)
 	}
 	for _, c := range step.Access {
 		if c.Word == 0 {
-			maps.DeleteFunc(s.pending, func(_ uint64, push *wire.Push) bool { return push.Repo == c.Repo })
+			maps.DeleteFunc(s.state.pending, func(_ uint64, push *wire.Push) bool { return push.Repo == c.Repo })
 		}
 	}
 }
@@ -109,9 +109,10 @@ func (s *Shard) advance(step Step) {
 // change works out a step's version without touching the shard, whose write lock is held.
 // A preparation makes its runs with one too, which has neither a step nor the lock.
 type change struct {
-	*Shard
-	ctx  context.Context
-	step Step
+	shard *Shard
+	state *state
+	ctx   context.Context
+	step  Step
 
 	loose []locations.Event // not yet in added
 	added []run             // in order
@@ -132,7 +133,7 @@ func (c *change) prepare() error {
 	if err := c.changeAllAccess(); err != nil {
 		return err
 	}
-	c.noteRefiled(eventCount(c.added) + len(c.loose))
+	c.shard.merger.noteRefiled(eventCount(c.added) + len(c.loose))
 	for _, repo := range c.step.Cleared {
 		if err := c.clear(repo); err != nil {
 			return err
@@ -146,12 +147,12 @@ func (c *change) prepare() error {
 	if err := c.seal(); err != nil || len(c.added) == 0 {
 		return err
 	}
-	c.contents = slices.Clone(c.current.contents)
+	c.contents = slices.Clone(c.state.current.contents)
 	for i := range c.contents {
 		c.contents[i] = c.promote(c.contents[i])
 	}
-	before := stacksOf(c.current.runs)
-	for i, stack := range stacksOf(stacked(c.current.runs, c.added)) {
+	before := stacksOf(c.state.current.runs)
+	for i, stack := range stacksOf(stacked(c.state.current.runs, c.added)) {
 		if len(stack) > len(before[i]) {
 			merged, err := c.mergeNewest(stack)
 			if err != nil {
@@ -165,7 +166,7 @@ func (c *change) prepare() error {
 	if c.prepared != nil {
 		prepared = append(prepared, c.prepared.outlook.masks.Dated(c.step.Epoch))
 	}
-	c.masks = c.nextMasks(c.contents, c.runs, prepared...)
+	c.masks = c.state.nextMasks(c.contents, c.runs, prepared...)
 	return nil
 }
 
@@ -185,7 +186,7 @@ func (c *change) promote(in content) content {
 			in = in.promote(r.Run)
 		}
 	}
-	c.demotionsDue = c.demotionsDue || hadDemotions && in.demoted == nil
+	c.shard.merger.demotionsDue = c.shard.merger.demotionsDue || hadDemotions && in.demoted == nil
 	return in
 }
 
@@ -200,7 +201,7 @@ func (c *change) rewrite(e locations.Event) error {
 
 // pendingPush returns a push if it is still pending after the step's changes of access.
 func (c *change) pendingPush(seq uint64) *wire.Push {
-	push := c.pending[seq]
+	push := c.state.pending[seq]
 	if i := slices.IndexFunc(c.step.Accepted, func(p *wire.Push) bool { return p.Seq == seq }); i >= 0 {
 		push = c.step.Accepted[i]
 	}
@@ -214,7 +215,7 @@ func (c *change) publish(seq uint64) error {
 	if c.pendingPush(seq) == nil {
 		return nil
 	}
-	p := c.staged[seq]
+	p := c.shard.Staging.staged[seq]
 	if p == nil {
 		return fmt.Errorf("%w: published but never staged", ErrDamaged)
 	}
@@ -225,7 +226,7 @@ func (c *change) publish(seq uint64) error {
 	}
 	to := c.filingOfPush(p)
 	c.pushedTo = append(c.pushedTo, p.repo)
-	c.auditDue = c.auditDue || p.word.IsPublic() && !to.Word.IsPublic() // Its content was staged in public partitions.
+	c.shard.Retention.auditIf(p.word.IsPublic() && !to.Word.IsPublic()) // Its content was staged in public partitions.
 	runs := p.runs
 	if r := c.readyPreparationOf(p); r != nil {
 		runs = runs[r.pushRuns:]
@@ -265,7 +266,7 @@ func (c *change) seal() error {
 	if len(c.loose) == 0 {
 		return nil
 	}
-	built, err := c.buildRuns(c.ctx, c.loose)
+	built, err := c.shard.maker.buildRuns(c.ctx, c.loose)
 	if err != nil {
 		return err
 	}
@@ -278,37 +279,37 @@ func (c *change) seal() error {
 // mergeNewest keeps a stack's newest runs few. Searches may be waiting for the step, so it leaves all but the
 // smallest merges to Maintain. If that is busy or behind, it takes a few milliseconds at most.
 func (c *change) mergeNewest(stack []run) ([]run, error) {
-	from := newestToMerge(stack, c.now(), maxLooseEvents)
+	from := newestToMerge(stack, c.shard.clock.now(), maxLooseEvents)
 	if len(stack)-from <= maxWaitingRuns {
-		from = newestToMerge(stack, c.now(), tinyRun)
+		from = newestToMerge(stack, c.shard.clock.now(), tinyRun)
 	}
 	if from == len(stack)-1 {
 		return stack, nil
 	}
-	merged, err := c.mergeRuns(c.ctx, stack[from:], c.progress.Horizon, from == 0, false)
+	merged, err := c.shard.maker.mergeRuns(c.ctx, stack[from:], c.state.progress.Horizon, from == 0, false)
 	if err != nil {
 		return nil, err
 	}
-	c.auditDue = c.auditDue || expired(stack[from:], c.progress.Horizon) > 0
+	c.shard.Retention.auditIf(expired(stack[from:], c.state.progress.Horizon) > 0)
 	c.made = append(c.made, merged)
 	return replaced(stack, stack[from:], merged), nil
 }
 
 func (c *change) commit() {
 	if len(c.added) == 0 {
-		c.mu.Lock()
-		c.advance(c.step)
-		c.mu.Unlock()
+		c.state.mu.Lock()
+		c.shard.advance(c.step)
+		c.state.mu.Unlock()
 	} else {
-		c.touch()
+		c.shard.policy.touch()
 		for _, r := range c.added {
-			c.pushed.Add(r.Size())
+			c.state.pushed.Add(r.Size())
 		}
 		c.keepFormer()
-		c.installWith(c.masks, c.contents, c.runs, func() {
-			c.advance(c.step)
-			if horizon := c.table.Horizon(); horizon > c.step.Epoch {
-				c.progress.Floor = max(c.progress.Floor, horizon)
+		c.state.installWith(c.masks, c.contents, c.runs, func() {
+			c.shard.advance(c.step)
+			if horizon := c.state.table.Horizon(); horizon > c.step.Epoch {
+				c.state.progress.Floor = max(c.state.progress.Floor, horizon)
 			}
 		})
 	}
@@ -316,16 +317,16 @@ func (c *change) commit() {
 		if a.Word != 0 {
 			continue
 		}
-		for seq, p := range c.staged {
+		for seq, p := range c.shard.Staging.staged {
 			// A replica that is far behind may have staged a push of the next ref to have this id.
-			isLater := wire.IsRef(p.repo) && seq > c.progress.LastPush
+			isLater := wire.IsRef(p.repo) && seq > c.state.progress.LastPush
 			if p.repo == a.Repo && !isLater {
-				c.discard(seq)
+				c.shard.Staging.discard(seq)
 			}
 		}
 	}
 	for _, seq := range c.step.Published {
-		c.unstage(seq)
+		c.shard.Staging.unstage(seq)
 	}
-	c.planPreparations(c.step, append(c.pushedTo, c.step.Cleared...))
+	c.shard.preparer.replan(c.step, append(c.pushedTo, c.step.Cleared...))
 }

@@ -16,12 +16,12 @@ import (
 // which may arrive later, in another slice or with an earlier push. Of the batch with the op and
 // the batch with the content, the one that gets here last classifies it. So Apply, which blocks
 // the whole replica, never has to read a text. It returns the pushes whose events it may have classified.
-func (s *Shard) classifyAwaited(ctx context.Context, p *stagedPush, unclassified []locations.Event, ops []*wire.Op) (helped []*stagedPush, err error) {
+func (s *Stager) classifyAwaited(ctx context.Context, p *stagedPush, unclassified []locations.Event, ops []*wire.Op) (helped []*stagedPush, err error) {
 	waiting := s.await(p, unclassified, ops)
 	if len(waiting) == 0 {
 		return nil, nil
 	}
-	snap, err := s.snapshot() // After await, so it has the content of each batch that missed these events.
+	snap, err := s.state.snapshot() // After await, so it has the content of each batch that missed these events.
 	if err != nil {
 		return nil, err
 	}
@@ -41,9 +41,9 @@ func (s *Shard) classifyAwaited(ctx context.Context, p *stagedPush, unclassified
 }
 
 // await notes the blobs that p's events lack, and returns those of ops that each push has lacked.
-func (s *Shard) await(p *stagedPush, unclassified []locations.Event, ops []*wire.Op) map[*stagedPush][]blob.ID {
-	s.write.Lock()
-	defer s.write.Unlock()
+func (s *Stager) await(p *stagedPush, unclassified []locations.Event, ops []*wire.Op) map[*stagedPush][]blob.ID {
+	s.state.write.Lock()
+	defer s.state.write.Unlock()
 	for _, e := range unclassified {
 		p.awaited[e.Blob] = true
 	}
@@ -63,7 +63,7 @@ func (s *Shard) await(p *stagedPush, unclassified []locations.Event, ops []*wire
 
 // classifyWaiting makes the events that wait for one blob ready to publish, if its content has come.
 // The pusher decides how long that takes, and Apply needs p's lock. So it works on a copy of the events, without the lock.
-func (s *Shard) classifyWaiting(ctx context.Context, p *stagedPush, file *classifier) error {
+func (s *Stager) classifyWaiting(ctx context.Context, p *stagedPush, file *classifier) error {
 	defer file.free()
 	events := p.waitingFor(file.id)
 	if len(events) == 0 || !file.readText() {

@@ -33,10 +33,10 @@ func TestAPushCanEndWhileItsWaitingFilesAreClassified(t *testing.T) {
 	push := w.newPush(1, files)
 	push.sent = nil
 	w.stage(push, push.ops)
-	staged := s.staged[push.Seq]
-	delete(s.awaiting, push.Seq) // So the push that brings the content leaves the waiting files to this test.
+	staged := s.Staging.staged[push.Seq]
+	delete(s.Staging.awaiting, push.Seq) // So the push that brings the content leaves the waiting files to this test.
 	w.push(2, map[string]string{"first.txt": "alpha\n"})
-	snap, err := s.snapshot()
+	snap, err := s.state.snapshot()
 	require.NoError(t, err)
 	defer snap.Release()
 
@@ -46,10 +46,10 @@ func TestAPushCanEndWhileItsWaitingFilesAreClassified(t *testing.T) {
 		require.True(t, staged.mu.TryLock(), "the lock that Apply needs is held")
 		staged.mu.Unlock()
 		if pauses == paths/2 {
-			s.Discard(push.Seq)
+			s.Staging.Discard(push.Seq)
 		}
 	}}
-	require.NoError(t, s.classifyWaiting(ctx, staged, newClassifier(snap.version, blob.ID(push.ops[0].Blob))))
+	require.NoError(t, s.Staging.classifyWaiting(ctx, staged, newClassifier(snap.version, blob.ID(push.ops[0].Blob))))
 	require.GreaterOrEqual(t, pauses, paths/2)
 	require.Empty(t, staged.loose)
 }

@@ -29,13 +29,13 @@ func TestOpsStagedBesideTheirContentAreClassifiedBeforeApply(t *testing.T) {
 				blobs = nil
 			}
 			staging.Go(func() {
-				if err := s.Stage(t.Context(), p.Push, ops, blobs); err != nil {
+				if err := s.Staging.Stage(t.Context(), p.Push, ops, blobs); err != nil {
 					t.Error(err)
 				}
 			})
 		}
 		staging.Wait()
-		require.Empty(t, s.staged[p.Seq].unclassified)
+		require.Empty(t, s.Staging.staged[p.Seq].unclassified)
 		w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 		require.Len(t, w.find(fmt.Sprintf("lang:go path:r%d/", round), admin), len(files))
 	}
@@ -50,18 +50,18 @@ func TestManyOpsThatWaitForAnotherPushBecomeRunsAndNoneIsLost(t *testing.T) {
 	original, fork := w.newPush(1, numbered(files, "alpha")), w.newPush(2, numbered(files, "alpha"))
 	fork.sent = nil
 	w.stage(fork, fork.ops)
-	require.Len(t, s.staged[fork.Seq].unclassified, files)
+	require.Len(t, s.Staging.staged[fork.Seq].unclassified, files)
 
 	var staging sync.WaitGroup
 	for part := range slices.Chunk(original.ops, maxLooseEvents/3) {
 		ops, blobs := w.slice(original, part, 0)
-		staging.Go(func() { assert.NoError(t, s.Stage(t.Context(), original.Push, ops, blobs)) })
+		staging.Go(func() { assert.NoError(t, s.Staging.Stage(t.Context(), original.Push, ops, blobs)) })
 	}
 	staging.Wait()
 	for _, p := range []*testPush{original, fork} {
-		require.Less(t, len(s.staged[p.Seq].loose), maxLooseEvents)
+		require.Less(t, len(s.Staging.staged[p.Seq].loose), maxLooseEvents)
 	}
 	w.apply(&wire.Update{Accepted: []*wire.Push{original.Push, fork.Push}, Published: []uint64{original.Seq, fork.Seq}})
-	require.Equal(t, 2*files, s.current.stack.Len())
+	require.Equal(t, 2*files, s.state.current.stack.Len())
 	w.check(all(w.now(`/ 20\d$/`)), admin)
 }

@@ -121,7 +121,7 @@ func (p *busyProcess) newPushes(count int) (pushes []filePush) {
 func (p *busyProcess) stageAll(ctx context.Context, b *testing.B, pushes []filePush) {
 	for _, s := range p.shards {
 		for _, push := range pushes {
-			require.NoError(b, s.Stage(ctx, push.Push, push.ops, push.blobs))
+			require.NoError(b, s.Staging.Stage(ctx, push.Push, push.ops, push.blobs))
 		}
 	}
 }

@@ -31,7 +31,7 @@ func BenchmarkHugeRepository(b *testing.B) {
 	require.NoError(b, err)
 	defer func() { require.NoError(b, n.Close()) }()
 	clock := time.Now()
-	n.now = func() time.Time { return clock }
+	n.clock.now = func() time.Time { return clock }
 
 	timed := func(label string, work func(context.Context) error) {
 		var spent spending
@@ -57,7 +57,7 @@ func BenchmarkHugeRepository(b *testing.B) {
 		n.seq++
 		push := &wire.Push{Seq: n.seq, Repo: 1, Bundles: make([]*wire.BundleRef, (len(p.ops)+len(removals)-1)/filesPerSlice+1)}
 		timed(label+"-stage", func(ctx context.Context) error { return n.stageInSlices(ctx, push, p, removals) })
-		n.FinishStaging(push)
+		n.Staging.FinishStaging(push)
 		step(label, &wire.Update{Accepted: []*wire.Push{push}, Published: []uint64{push.Seq}})
 		for _, op := range p.ops {
 			removals = append(removals, &wire.Op{Blob: op.Blob, Path: op.Path, Remove: true})
@@ -82,7 +82,7 @@ func (n *bench) stageInSlices(ctx context.Context, push *wire.Push, p benchPush,
 	ops := slices.Concat(p.ops, removals)
 	for first := 0; first < len(ops); first += filesPerSlice {
 		end := min(first+filesPerSlice, len(ops))
-		if err := n.Stage(ctx, push, ops[first:end], p.blobs[min(first, len(p.blobs)):min(end, len(p.blobs))]); err != nil {
+		if err := n.Staging.Stage(ctx, push, ops[first:end], p.blobs[min(first, len(p.blobs)):min(end, len(p.blobs))]); err != nil {
 			return err
 		}
 		if err := maintainNow(ctx, n.Shard); err != nil {

@@ -73,21 +73,21 @@ func benchIndexing(b *testing.B, files benchPush, by traffic) {
 	require.NoError(b, err)
 	defer func() { require.NoError(b, n.Close()) }()
 	clock := time.Now()
-	n.now = func() time.Time { return clock }
+	n.clock.now = func() time.Time { return clock }
 
 	var staging, applying, merging spending
 	var segments, runs, ticks int
 	merge := func(ctx context.Context) { require.NoError(b, maintainNow(ctx, n.Shard)) }
 	for next, due := 0, 0; next < len(files.ops); ticks++ {
 		clock = clock.Add(time.Second / ticksPerSecond)
-		n.searched.Store(by.searched)
+		n.policy.searched.Store(by.searched)
 		accepted, published := new(wire.Update), new(wire.Update)
 		staging.on(b, "stage", func(ctx context.Context) {
 			for due += by.pushesPerSecond; due >= ticksPerSecond && next < len(files.ops); due -= ticksPerSecond {
 				n.seq++
 				push, end := &wire.Push{Seq: n.seq, Repo: uint32(n.seq%repos + 1)}, min(next+by.filesPerPush, len(files.ops))
 				accepted.Accepted, published.Published = append(accepted.Accepted, push), append(published.Published, n.seq)
-				require.NoError(b, n.Stage(ctx, push, files.ops[next:end], files.blobs[next:end]))
+				require.NoError(b, n.Staging.Stage(ctx, push, files.ops[next:end], files.blobs[next:end]))
 				next = end
 			}
 		})

@@ -81,7 +81,7 @@ func openBench(b *testing.B) *bench {
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, n.Close()) })
 	b.Logf("opened in %v", time.Since(began))
-	n.epoch, n.seq = max(n.epoch, n.Position().Epoch), n.progress.LastPush
+	n.epoch, n.seq = max(n.epoch, n.Position().Epoch), n.state.progress.LastPush
 	n.table.Apply(&wire.Update{Epoch: n.epoch}) // A shard that was kept is ahead of the new table.
 	if n.seq == 0 {
 		n.fill(b, load)
@@ -154,7 +154,7 @@ func (n *bench) fill(b *testing.B, load func(context.Context) error) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	stop()
-	saved, err := n.Save(b.Context())
+	saved, err := n.Folder.Save(b.Context())
 	require.NoError(b, err)
 	saved.Release()
 	b.Logf("settled after %v and %v of CPU", time.Since(began), cpuTime()-cpu)
@@ -209,7 +209,7 @@ func (n *bench) publish(ctx context.Context, first, count int, slice func(index 
 			if err != nil {
 				return err
 			}
-			return n.Stage(ctx, push, p.ops, p.blobs)
+			return n.Staging.Stage(ctx, push, p.ops, p.blobs)
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -82,8 +82,8 @@ func openMachine(b *testing.B, shards int) *machine {
 		s, err := Open(filepath.Join(dir, fmt.Sprint(i)), m.table)
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, s.Close()) })
-		s.now = func() time.Time { return m.clock }
-		m.shards, m.epoch, m.seq = append(m.shards, s), max(m.epoch, s.Position().Epoch), max(m.seq, s.progress.LastPush)
+		s.clock.now = func() time.Time { return m.clock }
+		m.shards, m.epoch, m.seq = append(m.shards, s), max(m.epoch, s.Position().Epoch), max(m.seq, s.state.progress.LastPush)
 	}
 	if m.seq == 0 {
 		m.load(b)
@@ -116,7 +116,7 @@ func (m *machine) load(b *testing.B) {
 			if err := maintainNow(b.Context(), s); err != nil {
 				return err
 			}
-			saved, err := s.Save(b.Context())
+			saved, err := s.Folder.Save(b.Context())
 			if err == nil {
 				saved.Release()
 			}
@@ -137,7 +137,7 @@ func (m *machine) pushToAll(b *testing.B, first, count int, slice func(repo, sha
 			if p := slice(first+i, shard); len(p.ops) > 0 {
 				push := &wire.Push{Seq: m.seq + uint64(i) + 1, Repo: uint32(first + i + 1)}
 				step.Accepted, step.Published = append(step.Accepted, push), append(step.Published, push.Seq)
-				if err := m.shards[shard].Stage(b.Context(), push, p.ops, p.blobs); err != nil {
+				if err := m.shards[shard].Staging.Stage(b.Context(), push, p.ops, p.blobs); err != nil {
 					return err
 				}
 			}

@@ -19,15 +19,22 @@ import (
 // Lost content can be indexed again from the segments of other folders, which are called donors.
 // A blob's id stands for its bytes in any history, so those may be of a replica that a recovery has ended.
 
+// Repairer brings content that the shard lacks from donors and twins, and gives them content that it has.
+type Repairer struct {
+	state  *state
+	folder *Folder
+	stager *Stager
+}
+
 // borrowContent takes from donors the live blobs that have lost their content.
-func (s *Shard) borrowContent(donors []string) error {
-	return s.call(context.Background(), func(ctx context.Context) error {
-		snap, err := s.snapshot()
+func (r *Repairer) borrowContent(donors []string) error {
+	return r.state.call(context.Background(), func(ctx context.Context) error {
+		snap, err := r.state.snapshot()
 		if err != nil {
 			return err
 		}
 		defer snap.Release()
-		added := newContent{store: s.addContent}
+		added := newContent{store: r.stager.addContent}
 		err = readDonors(ctx, donors, snap.lackingContent(), func(file *classifier) error {
 			return added.add(ctx, file.indexed(file.grammars), &file.textSpace)
 		})
@@ -56,8 +63,8 @@ func (v *version) lackingContent() map[blob.ID]*classifier {
 }
 
 // BorrowFor takes from donors the content that a staged push names and the shard lacks, as far as they have it.
-func (s *Shard) BorrowFor(ctx context.Context, seq uint64, donors []string) error {
-	return s.borrow(ctx, seq, func(ctx context.Context, wanted map[blob.ID]*classifier, use func(*classifier) error) error {
+func (r *Repairer) BorrowFor(ctx context.Context, seq uint64, donors []string) error {
+	return r.borrow(ctx, seq, func(ctx context.Context, wanted map[blob.ID]*classifier, use func(*classifier) error) error {
 		return readDonors(ctx, donors, wanted, use)
 	})
 }
@@ -65,16 +72,14 @@ func (s *Shard) BorrowFor(ctx context.Context, seq uint64, donors []string) erro
 // source reads into its classifier's doc each wanted blob that it has, and takes it off that list.
 type source func(ctx context.Context, wanted map[blob.ID]*classifier, use func(*classifier) error) error
 
-func (s *Shard) borrow(ctx context.Context, seq uint64, from source) error {
-	return s.call(ctx, func(ctx context.Context) error {
-		s.write.Lock()
-		p := s.staged[seq]
-		s.write.Unlock()
+func (r *Repairer) borrow(ctx context.Context, seq uint64, from source) error {
+	return r.state.call(ctx, func(ctx context.Context) error {
+		p := r.stager.find(seq)
 		if p == nil {
 			return nil
 		}
 		waiting := p.copyUnclassified()
-		snap, err := s.snapshot()
+		snap, err := r.state.snapshot()
 		if err != nil {
 			return err
 		}
@@ -84,7 +89,7 @@ func (s *Shard) borrow(ctx context.Context, seq uint64, from source) error {
 		for id := range waiting {
 			wanted[id], ops = newClassifier(snap.version, id), append(ops, &wire.Op{Blob: id[:]})
 		}
-		added := newContent{store: s.addContent}
+		added := newContent{store: r.stager.addContent}
 		err = from(ctx, wanted, func(file *classifier) error {
 			file.setText(file.doc)
 			for _, e := range waiting[file.id] {
@@ -96,12 +101,12 @@ func (s *Shard) borrow(ctx context.Context, seq uint64, from source) error {
 			err = added.flush(ctx)
 		}
 		if err == nil {
-			_, err = s.classifyAwaited(ctx, p, nil, ops)
+			_, err = r.stager.classifyAwaited(ctx, p, nil, ops)
 		}
 		if err != nil {
 			return err
 		}
-		return s.packEvents(ctx, p, false)
+		return r.stager.packEvents(ctx, p, false)
 	})
 }
 
@@ -208,17 +213,4 @@ func readSegment(ctx context.Context, donor *segment.Segment, wanted map[blob.ID
 		}
 	}
 	return nil
-}
-
-// LacksContent reports whether a staged push names content that hasn't come.
-func (s *Shard) LacksContent(seq uint64) bool {
-	s.write.Lock()
-	p := s.staged[seq]
-	s.write.Unlock()
-	if p == nil {
-		return false
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.unclassified) > 0
 }

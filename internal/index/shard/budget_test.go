@@ -14,30 +14,30 @@ func TestALargeMergeWaitsForMemoryWhileSmallOnesGoOn(t *testing.T) {
 	s := w.shards[0]
 	w.push(1, numbered(400, "filler\n"))
 	w.settle(s)
-	segment, run := s.current.contents[0].part, s.current.runs[0].part
+	segment, run := s.state.current.contents[0].part, s.state.current.runs[0].part
 
-	s.budget = newMergeBudget(free, total)
-	release, ok := s.budget.admit(total)
+	s.merger.budget = newMergeBudget(free, total)
+	release, ok := s.merger.budget.admit(total)
 	require.True(t, ok)
 	for i := range 5 {
 		w.push(1, map[string]string{fmt.Sprint("new", i, ".go"): fmt.Sprintln("alpha", i)})
 		w.settle(s)
 	}
-	require.Equal(t, []*part{segment, run}, []*part{s.current.contents[0].part, s.current.runs[0].part})
+	require.Equal(t, []*part{segment, run}, []*part{s.state.current.contents[0].part, s.state.current.runs[0].part})
 	require.Equal(t, []int{2, 2}, []int{s.Stats().Segments, s.Stats().Runs})
 	require.True(t, s.Stats().Merging)
 
 	release()
 	w.settle(s)
 	require.Equal(t, []int{1, 1}, []int{s.Stats().Segments, s.Stats().Runs})
-	_, ok = s.budget.admit(total)
+	_, ok = s.merger.budget.admit(total)
 	require.True(t, ok, "the merges gave their memory back")
 }
 
 func TestAMergeThatIsCancelledBeforeItStartsHoldsNothing(t *testing.T) {
 	w := newWorld(t, 1)
 	s := w.shards[0]
-	s.budget = newMergeBudget(0, 1)
+	s.merger.budget = newMergeBudget(0, 1)
 	w.push(1, numbered(400, "filler\n"))
 	w.push(2, numbered(400, "other\n"))
 	w.clock.Add(int64(maxInMemory))

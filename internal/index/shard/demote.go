@@ -10,16 +10,16 @@ import (
 )
 
 // noteRefiled counts the locations that a step may have demoted. The caller holds write.
-func (s *Shard) noteRefiled(events int) {
-	s.refiled += events
-	if s.refiled > freePromotions {
-		s.refiled, s.demotionsDue = 0, true
+func (m *merger) noteRefiled(events int) {
+	m.refiled += events
+	if m.refiled > freePromotions {
+		m.refiled, m.demotionsDue = 0, true
 	}
 }
 
 // demote is the job that finds every segment's demotions.
-func (s *Shard) demote(ctx context.Context) error {
-	snap, err := s.snapshot()
+func (m *merger) demote(ctx context.Context) error {
+	snap, err := m.state.snapshot()
 	if err != nil {
 		return err
 	}
@@ -32,7 +32,7 @@ func (s *Shard) demote(ctx context.Context) error {
 		if found.ByTier.Count() <= freePromotions { // They are too few to slow a search.
 			found = nil
 		}
-		s.keepDemotions(snap, c, found)
+		m.keepDemotions(snap, c, found)
 	}
 	return nil
 }
@@ -57,27 +57,27 @@ func findDemotions(ctx context.Context, snap snapshot, in tiering.Content) (*tie
 }
 
 // keepDemotions gives a segment those that were found in a snapshot.
-func (s *Shard) keepDemotions(snap snapshot, judged content, found *tiering.Demotions) {
-	s.write.Lock()
-	defer s.write.Unlock()
-	i := slices.IndexFunc(s.current.contents, func(c content) bool { return c.part == judged.part })
+func (m *merger) keepDemotions(snap snapshot, judged content, found *tiering.Demotions) {
+	m.state.write.Lock()
+	defer m.state.write.Unlock()
+	i := slices.IndexFunc(m.state.current.contents, func(c content) bool { return c.part == judged.part })
 	if i < 0 { // A merge has taken its docs.
-		s.demotionsDue = s.demotionsDue || found != nil
+		m.demotionsDue = m.demotionsDue || found != nil
 		return
 	}
-	if found == nil && s.current.contents[i].demoted == nil {
+	if found == nil && m.state.current.contents[i].demoted == nil {
 		return
 	}
 	judged.demoted = found
-	for _, r := range s.current.stack {
+	for _, r := range m.state.current.stack {
 		if !slices.Contains(snap.stack, r) {
 			judged.demoted = judged.demotionsAfter(r)
 		}
 	}
-	s.demotionsDue = s.demotionsDue || found != nil && judged.demoted == nil
-	contents := slices.Clone(s.current.contents)
+	m.demotionsDue = m.demotionsDue || found != nil && judged.demoted == nil
+	contents := slices.Clone(m.state.current.contents)
 	contents[i].demoted = judged.demoted
-	s.install(contents, s.current.runs, nil)
+	m.state.install(contents, m.state.current.runs, nil)
 }
 
 // demotionsAfter returns demotions that hold with a new run too. After a large run it returns nil, and leaves the work to demote.

@@ -30,8 +30,8 @@ const fewPages = 2
 func (w *world) openOn(fs *disktest.FS) (*Shard, error) {
 	s, err := OpenAt(fs.Disk(fewPages).Path("/shard"), w.table)
 	if err == nil {
-		s.now = func() time.Time { return time.Unix(0, w.clock.Load()) }
-		s.changed = s.now()
+		s.clock.now = func() time.Time { return time.Unix(0, w.clock.Load()) }
+		s.policy.changed = s.clock.now()
 	}
 	return s, err
 }
@@ -43,7 +43,7 @@ func (h *history) recovers(fs *disktest.FS, epoch uint64) {
 	require.NoError(h.t, err)
 	defer s.Close()
 	require.GreaterOrEqual(h.t, s.Position().Epoch, epoch)
-	require.NoError(h.t, s.Scrub(h.t.Context(), nil))
+	require.NoError(h.t, s.Folder.Scrub(h.t.Context(), nil))
 	running := h.shards[0]
 	h.shards[0] = s
 	h.catchUp(s, 0)
@@ -62,7 +62,7 @@ func (h *history) upkeep() (savedEpoch uint64, err error) {
 		_, err := h.shards[0].Maintain(h.t.Context())
 		return 0, err
 	}
-	saved, err := h.shards[0].Save(h.t.Context())
+	saved, err := h.shards[0].Folder.Save(h.t.Context())
 	if err != nil {
 		return 0, err
 	}
@@ -175,7 +175,7 @@ func (w *world) useEverything(fs *disktest.FS) error {
 			return err
 		}
 	}
-	saved, err := s.Save(ctx)
+	saved, err := s.Folder.Save(ctx)
 	if err != nil {
 		return err
 	}
@@ -185,7 +185,7 @@ func (w *world) useEverything(fs *disktest.FS) error {
 			return err
 		}
 	}
-	return s.Scrub(ctx, nil)
+	return s.Folder.Scrub(ctx, nil)
 }
 
 func readSaved(saved *Saved, name string) error {
@@ -208,7 +208,7 @@ func TestEachReadThatFailsOrLiesIsNoticedAndLeavesNoTrace(t *testing.T) {
 	h.push(1, numbered(600, "alpha "+strings.Repeat("filler ", 70)))
 	h.settle(s)
 	h.push(2, numbered(100, "beta "+strings.Repeat("filler ", 100)))
-	saved, err := s.Save(t.Context())
+	saved, err := s.Folder.Save(t.Context())
 	require.NoError(t, err)
 	saved.Release()
 	h.setWord(1, access.Private(1))
@@ -278,12 +278,12 @@ func TestAFolderProvesThatItIsWhole(t *testing.T) {
 	} {
 		dir := w.checkpoint(w.shards[0])
 		running := w.open(dir)
-		saved, err := running.Save(t.Context())
+		saved, err := running.Folder.Save(t.Context())
 		require.NoError(t, err)
 		require.NoError(t, harm(dir))
 		before := listDir(t, dir)
 
-		require.ErrorIs(t, running.Scrub(t.Context(), nil), ErrDamaged, name)
+		require.ErrorIs(t, running.Folder.Scrub(t.Context(), nil), ErrDamaged, name)
 		require.True(t, slices.ContainsFunc(saved.Files, func(file string) bool {
 			return errors.Is(readSaved(saved, file), ErrDamaged)
 		}), name)

@@ -32,7 +32,7 @@ func (f *storedFiles) remove() {
 	}
 }
 
-// writeOnce calls write unless the files exist. The caller has a hold, and Shard.saving.
+// writeOnce calls write unless the files exist. The caller has a hold, and Folder.saving.
 func (f *storedFiles) writeOnce(write func() error) error {
 	if f.written.Load() {
 		return nil

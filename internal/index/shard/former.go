@@ -23,41 +23,26 @@ type former struct {
 
 // keepFormer is called just before a step's version is installed. The caller holds write.
 func (c *change) keepFormer() {
-	if eventCount(c.added) >= largeStep && !c.current.outdated {
-		c.current.refs.Add(1)
-		c.setFormer(former{c.current, c.step.Epoch, c.now()})
+	if eventCount(c.added) >= largeStep && !c.state.current.outdated {
+		c.state.current.refs.Add(1)
+		c.state.setFormer(former{c.state.current, c.step.Epoch, c.shard.clock.now()})
 	}
 }
 
 // expireFormer frees the parts that only the former version still has. The caller holds write.
 func (s *Shard) expireFormer() {
-	if s.former.version != nil && s.now().Sub(s.former.at) >= keepFormerFor {
-		s.setFormer(former{})
+	if s.state.former.version != nil && s.clock.now().Sub(s.state.former.at) >= keepFormerFor {
+		s.state.setFormer(former{})
 	}
 }
 
 // setFormer takes over a reference. The caller holds write.
-func (s *Shard) setFormer(next former) {
-	s.mu.Lock()
-	old := s.former
-	s.former = next
-	s.mu.Unlock()
+func (st *state) setFormer(next former) {
+	st.mu.Lock()
+	old := st.former
+	st.former = next
+	st.mu.Unlock()
 	if old.version != nil {
 		old.Release()
 	}
-}
-
-// snapshotAt is snapshot for a search at a content epoch. It has the current progress in any case.
-func (s *Shard) snapshotAt(epoch uint64) (snapshot, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	v := s.current
-	if v == nil {
-		return snapshot{}, ErrClosed
-	}
-	if 0 < epoch && epoch < s.former.step {
-		v = s.former.version
-	}
-	v.refs.Add(1)
-	return snapshot{v, s.progress, s.table}, nil
 }

@@ -38,8 +38,8 @@ func (p weight) isFresh(quiet time.Duration) bool {
 // chooseUnindexed returns the segments without an index that should be merged now. If their text
 // passes limit, that is all of them, and the merge builds an index. Otherwise a merge only copies.
 // It then leaves out a segment that is far larger than the rest and its own dead bytes. The caller holds write.
-func (s *Shard) chooseUnindexed(limit int64) []content {
-	waiting, _ := s.freeContents()
+func (pol *policy) chooseUnindexed(limit int64) []content {
+	waiting, _ := pol.freeContents()
 	waiting = slices.DeleteFunc(waiting, content.Indexed)
 	if textBytes(waiting) > limit {
 		return waiting
@@ -49,8 +49,8 @@ func (s *Shard) chooseUnindexed(limit int64) []content {
 	case n < 2 || !anyInMemory:
 	case n > maxBuffered:
 		return waiting[min(tieredSuffix(n, func(i int) int64 { return waiting[i].Size() }), n-fanIn):]
-	case s.now().Sub(s.copied) < copyEvery:
-	case !s.searchedLately() && s.now().Sub(waiting[1].made) < copyEvery: // More may come, and waiting costs nothing.
+	case pol.clock.now().Sub(pol.copied) < copyEvery:
+	case !pol.searchedLately() && pol.clock.now().Sub(waiting[1].made) < copyEvery: // More may come, and waiting costs nothing.
 	case waiting[0].TextBytes() <= max(smallCopy, fanIn*(textBytes(waiting[1:])+waiting[0].dead)):
 		return waiting
 	case n > 2:
@@ -62,9 +62,9 @@ func (s *Shard) chooseUnindexed(limit int64) []content {
 // JoinFresh copies the small segments that have no file yet into one. Call it before a routine Save, which would
 // otherwise write and sync a file for each of the last pushes.
 func (s *Shard) JoinFresh(ctx context.Context) error {
-	return s.call(ctx, func(ctx context.Context) error {
+	return s.state.call(ctx, func(ctx context.Context) error {
 		return sched.Process.Sliced(ctx, sched.Staging, func(ctx context.Context) error {
-			if join := s.nextJoin(); join != nil {
+			if join := s.merger.nextJoin(); join != nil {
 				return join(ctx)
 			}
 			return nil
@@ -72,14 +72,14 @@ func (s *Shard) JoinFresh(ctx context.Context) error {
 	})
 }
 
-func (s *Shard) nextJoin() job {
-	s.write.Lock()
-	defer s.write.Unlock()
-	small := slices.DeleteFunc(s.unclaimed(false), func(c content) bool { return c.written.Load() || c.TextBytes() > joinedText })
+func (m *merger) nextJoin() job {
+	m.state.write.Lock()
+	defer m.state.write.Unlock()
+	small := slices.DeleteFunc(m.policy.unclaimed(false), func(c content) bool { return c.written.Load() || c.TextBytes() > joinedText })
 	if len(small) < 2 || textBytes(small) > searchedText { // More would need an index.
 		return nil
 	}
-	return s.mergeContents(small, mergeOutput{unindexedLimit: searchedText})
+	return m.mergeContents(small, mergeOutput{unindexedLimit: searchedText})
 }
 
 // newestToMerge returns the first of the newest runs that are worth merging in memory, and have at most maxEvents.

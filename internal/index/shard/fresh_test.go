@@ -16,8 +16,8 @@ func TestATrickleLeavesASmallShardOneSegmentAndFewRunsAndWritesNoFile(t *testing
 	s := w.shards[0]
 	w.push(1, numbered(100, "filler\n"))
 	w.settle(s)
-	require.NoError(t, s.saveNow())
-	files := listDir(t, s.dir.Name)
+	require.NoError(t, s.Folder.saveNow())
+	files := listDir(t, s.Folder.dir.Name)
 	for i := range 20 {
 		w.clock.Add(int64(minWait + time.Second))
 		require.NoError(t, maintainNow(t.Context(), s))
@@ -30,11 +30,11 @@ func TestATrickleLeavesASmallShardOneSegmentAndFewRunsAndWritesNoFile(t *testing
 		w.push(1, map[string]string{fmt.Sprint(i, ".go"): fmt.Sprintln("alpha", i)})
 		require.Equal(t, 1, s.Stats().Segments, "staging has merged it")
 	}
-	require.Equal(t, files, listDir(t, s.dir.Name))
+	require.Equal(t, files, listDir(t, s.Folder.dir.Name))
 
 	w.clock.Add(int64(idleAfter))
 	require.NoError(t, maintainNow(t.Context(), s))
-	for p := range s.current.parts() {
+	for p := range s.state.current.parts() {
 		require.True(t, p.onDisk)
 	}
 }
@@ -42,15 +42,15 @@ func TestATrickleLeavesASmallShardOneSegmentAndFewRunsAndWritesNoFile(t *testing
 func TestAShardKnowsWhetherItsPartsAreSaved(t *testing.T) {
 	w := newWorld(t, 1)
 	s := w.shards[0]
-	require.True(t, s.SavedParts())
+	require.True(t, s.Folder.SavedParts())
 	w.push(1, map[string]string{"a.go": "alpha\n"})
-	require.False(t, s.SavedParts())
-	require.NoError(t, s.saveNow())
+	require.False(t, s.Folder.SavedParts())
+	require.NoError(t, s.Folder.saveNow())
 	w.apply(&wire.Update{})
-	require.True(t, s.SavedParts(), "an entry that brings it nothing")
+	require.True(t, s.Folder.SavedParts(), "an entry that brings it nothing")
 	w.settle(s)
-	require.False(t, s.SavedParts(), "a merge")
-	require.True(t, w.open(w.checkpoint(s)).SavedParts())
+	require.False(t, s.Folder.SavedParts(), "a merge")
+	require.True(t, w.open(w.checkpoint(s)).Folder.SavedParts())
 }
 
 func TestATrickleDoesNotKeepMuchDeletedTextInASmallShard(t *testing.T) {

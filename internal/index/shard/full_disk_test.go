@@ -33,17 +33,17 @@ func TestAShardIsFullUntilItsDiskTakesWhatWaits(t *testing.T) {
 	const size = 1 << 20
 	w, free := worldWithFullDisk(t)
 	s := w.shards[0]
-	for i := 0; !s.IsFull(); i++ {
+	for i := 0; !s.Staging.IsFull(); i++ {
 		require.LessOrEqual(t, i*size, maxUnwritten)
 		p := w.newPush(1, map[string]string{"a.txt": fmt.Sprintln(i) + strings.Repeat("filler\n", size/7)})
 		ops, blobs := w.slice(p, p.ops, 0)
-		if err := s.Stage(t.Context(), p.Push, ops, blobs); err != nil {
+		if err := s.Staging.Stage(t.Context(), p.Push, ops, blobs); err != nil {
 			require.ErrorIs(t, err, syscall.ENOSPC)
 		}
 	}
 	free()
 	w.settle(s)
-	require.False(t, s.IsFull())
+	require.False(t, s.Staging.IsFull())
 }
 
 func TestStagingThatFailsAgainAndAgainTakesNoMoreMemory(t *testing.T) {
@@ -59,9 +59,9 @@ func TestStagingThatFailsAgainAndAgainTakesNoMoreMemory(t *testing.T) {
 		ops, blobs := w.slice(p, p.ops, 0)
 		heldAfter := func(attempts int) []int {
 			for range attempts {
-				_ = s.Stage(t.Context(), p.Push, ops, blobs) // Some fit in memory.
+				_ = s.Staging.Stage(t.Context(), p.Push, ops, blobs) // Some fit in memory.
 			}
-			staged := s.staged[p.Seq]
+			staged := s.Staging.staged[p.Seq]
 			return []int{len(staged.pins), len(staged.loose), len(staged.runs)}
 		}
 		require.Equal(t, heldAfter(2*fanIn), heldAfter(fanIn))

@@ -37,33 +37,33 @@ func Cut(ctx context.Context, dir string, table *access.Table, half Half) error 
 
 // becomeHalf is for a shard that nothing else uses.
 func (s *Shard) becomeHalf(ctx context.Context, half Half) error {
-	release := s.HoldContent()
+	release := s.Retention.HoldContent()
 	defer release()
-	s.keepsOnly = half.Holds
+	s.merger.keepsOnly = half.Holds
 	// Runs go first, so that no location is ever without its content.
-	for _, old := range s.current.runs {
-		if err := s.rewrite(ctx, func() job { return s.runCut(old) }); err != nil {
+	for _, old := range s.state.current.runs {
+		if err := s.rewrite(ctx, func() job { return s.merger.runCut(old) }); err != nil {
 			return err
 		}
 	}
-	for _, old := range s.current.contents {
-		if err := s.rewrite(ctx, func() job { return s.contentMerge([]content{old}, true) }); err != nil {
+	for _, old := range s.state.current.contents {
+		if err := s.rewrite(ctx, func() job { return s.merger.contentMerge([]content{old}, true) }); err != nil {
 			return err
 		}
 	}
-	s.progress.Shard = half.Shard
-	return s.saveNow()
+	s.state.progress.Shard = half.Shard
+	return s.Folder.saveNow()
 }
 
 // rewrite runs the job that claim returns, once there is the memory for it. It then saves, which removes the old files.
 func (s *Shard) rewrite(ctx context.Context, claim func() job) error {
 	for {
 		var rewritten bool
-		err := s.call(ctx, func(ctx context.Context) error {
+		err := s.state.call(ctx, func(ctx context.Context) error {
 			return sched.Process.Sliced(ctx, sched.Merging, func(ctx context.Context) error {
-				s.write.Lock()
+				s.state.write.Lock()
 				work := claim()
-				s.write.Unlock()
+				s.state.write.Unlock()
 				if work == nil {
 					return nil
 				}
@@ -75,7 +75,7 @@ func (s *Shard) rewrite(ctx context.Context, claim func() job) error {
 		case err != nil:
 			return err
 		case rewritten:
-			return s.saveNow()
+			return s.Folder.saveNow()
 		case !wait.Sleep(ctx, memoryPause):
 			return ctx.Err()
 		}
@@ -83,22 +83,22 @@ func (s *Shard) rewrite(ctx context.Context, claim func() job) error {
 }
 
 // runCut claims the job that takes the other half's events out of a run. The caller holds write.
-func (s *Shard) runCut(old run) job {
+func (m *merger) runCut(old run) job {
 	inputs := []run{old}
-	return s.claim(partsOf(inputs), runMergeMemory(inputs), func(ctx context.Context, _ snapshot) error {
-		at := s.savedPlace(savedPart{Name: randomName(), Made: old.made, DeadSince: old.deadSince})
-		kept, err := locations.Keep(ctx, at.target(""), old.Run, s.keepsOnly)
+	return m.claim(partsOf(inputs), runMergeMemory(inputs), func(ctx context.Context, _ snapshot) error {
+		at := m.maker.savedPlace(savedPart{Name: randomName(), Made: old.made, DeadSince: old.deadSince})
+		kept, err := locations.Keep(ctx, at.target(""), old.Run, m.keepsOnly)
 		if err != nil {
 			return err
 		}
 		made := at.run(kept)
 		defer made.letGo()
-		s.write.Lock()
-		defer s.write.Unlock()
-		s.install(slices.Clone(s.current.contents), replaced(s.current.runs, inputs, made), nil)
+		m.state.write.Lock()
+		defer m.state.write.Unlock()
+		m.state.install(slices.Clone(m.state.current.contents), replaced(m.state.current.runs, inputs, made), nil)
 		return nil
 	})
 }
 
 // isOtherHalfs reports whether a blob is one that Cut drops.
-func (s *Shard) isOtherHalfs(id blob.ID) bool { return s.keepsOnly != nil && !s.keepsOnly(id) }
+func (m *merger) isOtherHalfs(id blob.ID) bool { return m.keepsOnly != nil && !m.keepsOnly(id) }

@@ -247,7 +247,7 @@ func (h *history) stageSome(p *testPush, n int) {
 
 // restart saves, restores from a checkpoint, or crashes back to the last save.
 func (h *history) restart(shard int) {
-	s, dir := h.shards[shard], h.shards[shard].dir.Name
+	s, dir := h.shards[shard], h.shards[shard].Folder.dir.Name
 	switch h.IntN(3) {
 	case 0:
 		h.checkpoint(s)
@@ -263,7 +263,7 @@ func (h *history) restart(shard int) {
 		pending = append(pending, p.Seq)
 	}
 	require.Len(h.t, pending, len(h.pending))
-	require.NoError(h.t, h.shards[shard].Scrub(h.t.Context(), nil))
+	require.NoError(h.t, h.shards[shard].Folder.Scrub(h.t.Context(), nil))
 }
 
 func (h *history) query(depth int) string {
@@ -397,7 +397,7 @@ func (h *history) finish() {
 		require.False(h.t, stats.Merging)
 		require.LessOrEqual(h.t, stats.Segments, 2)
 		blobs += int(stats.Blobs)
-		for _, r := range s.current.runs {
+		for _, r := range s.state.current.runs {
 			events += r.Len()
 		}
 	}

@@ -22,8 +22,8 @@ const (
 var errLentEnough = errors.New("the response is full")
 
 // Lend returns for a twin's BorrowFrom the content that the shard or a donor has of some blobs, with or without a location.
-func (s *Shard) Lend(ctx context.Context, donors []string, ids []blob.ID) (*wire.LendResponse, error) {
-	snap, err := s.snapshot()
+func (r *Repairer) Lend(ctx context.Context, donors []string, ids []blob.ID) (*wire.LendResponse, error) {
+	snap, err := r.state.snapshot()
 	if err != nil {
 		return nil, err
 	}
@@ -65,8 +65,8 @@ func lend(ctx context.Context, own segments, donors []string, ids []blob.ID) (_ 
 type Lender func(ctx context.Context, ids [][]byte) *wire.LendResponse
 
 // BorrowFrom is BorrowFor with another replica in place of donors.
-func (s *Shard) BorrowFrom(ctx context.Context, seq uint64, lender Lender) error {
-	return s.borrow(ctx, seq, lender.read)
+func (r *Repairer) BorrowFrom(ctx context.Context, seq uint64, lender Lender) error {
+	return r.borrow(ctx, seq, lender.read)
 }
 
 // read is a source.

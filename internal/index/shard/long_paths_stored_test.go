@@ -11,7 +11,7 @@ func TestStoredLongPathsOfVersion4Open(t *testing.T) {
 	w := withLongPaths(t)
 	fileOf(t, stored, "*.long")
 	w.openStored(stored)
-	require.NoError(t, w.shards[0].Scrub(t.Context(), nil))
+	require.NoError(t, w.shards[0].Folder.Scrub(t.Context(), nil))
 	w.checkThroughUpgrade()
 	for _, source := range []string{"alpha", "beta", "path:/f000[78]/"} {
 		w.check(all(w.now(source)), admin)

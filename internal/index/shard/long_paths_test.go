@@ -163,11 +163,11 @@ func TestABadLongPathIsDamage(t *testing.T) {
 			_, err := scan.Search(t.Context(), w.shards, all(w.now(`path:/\d\.x/`)), admin)
 			return err
 		},
-		"a scrub": func(w *world) error { return w.shards[0].Scrub(t.Context(), nil) },
+		"a scrub": func(w *world) error { return w.shards[0].Folder.Scrub(t.Context(), nil) },
 		"a push that names that file again": func(w *world) error {
 			p := w.newPush(2, map[string]string{longPath(longPathCount / 2): "alpha\n"})
-			w.shards[0].NamedBytes(p.ops)
-			return w.shards[0].Stage(t.Context(), p.Push, p.ops, nil)
+			w.shards[0].Staging.NamedBytes(p.ops)
+			return w.shards[0].Staging.Stage(t.Context(), p.Push, p.ops, nil)
 		},
 		"a push to that path": func(w *world) error {
 			p := w.newPush(1, map[string]string{longPath(longPathCount / 2): deleted})

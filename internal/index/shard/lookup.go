@@ -14,25 +14,12 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// read runs f on a snapshot that can answer for an epoch.
-func (s *Shard) read(epoch uint64, f func(snapshot) error) error {
-	snap, err := s.snapshot()
-	if err != nil {
-		return err
-	}
-	defer snap.Release()
-	if !snap.Answers(epoch, epoch) {
-		return ErrEpoch
-	}
-	return snap.stack.Diagnose(locations.Guard(func() error { return f(snap) }))
-}
-
 // Lookup returns the wanted blobs that have a location here that is live at the request's
 // epoch, whoever may read it. A blob that is only staged has none. For a refill, any that is stored will do.
 // If the request asks for texts, texts reads
 // them. If not, the id of an oversized file is never found, since it has no content to reuse.
 func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest, texts *scan.TextReader) (found []*wire.Found, err error) {
-	err = s.read(req.Epoch, func(snap snapshot) error {
+	err = s.state.read(req.Epoch, func(snap snapshot) error {
 		var spans locations.Spans
 		var live []locations.Ref
 		for _, want := range req.Wants {
@@ -72,7 +59,7 @@ func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest, texts *scan
 
 // Digest sums up each repository in the request's range that has files here, in order of id.
 func (s *Shard) Digest(req *wire.DigestRequest) (digests []*wire.RepoDigest, err error) {
-	err = s.read(req.Epoch, func(snap snapshot) error {
+	err = s.state.read(req.Epoch, func(snap snapshot) error {
 		byRepo := map[uint32]*wire.RepoDigest{}
 		inRange := func(r *locations.Run) []uint32 { return r.Range(locations.ByRepo, req.First, req.Last) }
 		for at := range snap.stack.LiveIn(req.Epoch, inRange) {
@@ -97,7 +84,7 @@ func (s *Shard) Digest(req *wire.DigestRequest) (digests []*wire.RepoDigest, err
 
 // TableBytesByOwner divides Stats.TableBytes among the owners of the locations.
 func (s *Shard) TableBytesByOwner() (locations.Holdings, error) {
-	snap, err := s.snapshot()
+	snap, err := s.state.snapshot()
 	if err != nil {
 		return nil, err
 	}

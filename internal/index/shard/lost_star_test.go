@@ -41,12 +41,12 @@ func TestRandomHistoriesWithDemotionsAgreeWithTheModel(t *testing.T) {
 
 func (w *world) demoteHoweverFew() (docs int) {
 	for _, s := range w.shards {
-		snap, err := s.snapshot()
+		snap, err := s.state.snapshot()
 		require.NoError(w.t, err)
 		for i, c := range snap.contents {
 			found, err := findDemotions(w.t.Context(), snap, snap.searchable[i])
 			require.NoError(w.t, err)
-			s.keepDemotions(snap, c, found)
+			s.merger.keepDemotions(snap, c, found)
 			docs += found.ByTier.Count()
 		}
 		snap.Release()

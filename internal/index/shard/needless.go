@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/disk"
@@ -10,32 +9,10 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// blobHold is one call of HoldBlobs.
-type blobHold struct{ ids map[blob.ID]bool }
-
-// HoldBlobs is HoldContent for only some blobs. The caller must not change the set.
-func (s *Shard) HoldBlobs(ids map[blob.ID]bool) (release func()) {
-	s.write.Lock()
-	defer s.write.Unlock()
-	hold := &blobHold{ids}
-	s.blobHolds = append(s.blobHolds, hold)
-	return func() {
-		s.write.Lock()
-		defer s.write.Unlock()
-		s.blobHolds = slices.DeleteFunc(s.blobHolds, func(other *blobHold) bool { return other == hold })
-		s.auditDue = true
-	}
-}
-
-// isHeld reports whether HoldContent or HoldBlobs keeps a blob. The caller holds write.
-func (s *Shard) isHeld(id blob.ID) bool {
-	return s.holds > 0 || slices.ContainsFunc(s.blobHolds, func(hold *blobHold) bool { return hold.ids[id] })
-}
-
 // Adopt copies from a donor folder those of some blobs that the shard lacks. They have no location, so the caller must hold them.
-func (s *Shard) Adopt(ctx context.Context, donor string, needed map[blob.ID]bool) error {
-	return s.call(ctx, func(ctx context.Context) error {
-		snap, err := s.snapshot()
+func (r *Repairer) Adopt(ctx context.Context, donor string, needed map[blob.ID]bool) error {
+	return r.state.call(ctx, func(ctx context.Context) error {
+		snap, err := r.state.snapshot()
 		if err != nil {
 			return err
 		}
@@ -46,7 +23,7 @@ func (s *Shard) Adopt(ctx context.Context, donor string, needed map[blob.ID]bool
 				lacking = append(lacking, id)
 			}
 		}
-		added := newContent{store: s.addContent}
+		added := newContent{store: r.stager.addContent}
 		err = readDonors(ctx, []string{donor}, readersOf(lacking), func(file *classifier) error {
 			return added.add(ctx, file.indexed(0), &file.textSpace)
 		})
@@ -58,11 +35,11 @@ func (s *Shard) Adopt(ctx context.Context, donor string, needed map[blob.ID]bool
 }
 
 // NeedlessDonors returns the paths of those segments whose needed blobs can all be read from the shard's saved files.
-func (s *Shard) NeedlessDonors(ctx context.Context, paths []string, needed map[blob.ID]bool) (needless []string, _ error) {
+func (r *Repairer) NeedlessDonors(ctx context.Context, paths []string, needed map[blob.ID]bool) (needless []string, _ error) {
 	if len(paths) == 0 {
 		return nil, nil
 	}
-	saved, err := s.Save(ctx)
+	saved, err := r.folder.Save(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +47,7 @@ func (s *Shard) NeedlessDonors(ctx context.Context, paths []string, needed map[b
 	var own []disk.Path
 	for _, name := range saved.Files {
 		if HasContent(name) {
-			own = append(own, s.dir.Join(name))
+			own = append(own, r.folder.dir.Join(name))
 		}
 	}
 	for _, path := range paths {

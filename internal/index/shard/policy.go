@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -71,6 +72,27 @@ const (
 	promotionWeight = 128
 )
 
+// policy chooses the parts that are worth merging, by their sizes and by how the shard has been used.
+type policy struct {
+	state *state
+	clock *clock
+
+	// Under state.write.
+	changed    time.Time // when content or locations last came
+	copied     time.Time // when a merge of segments last began
+	lastSearch time.Time // as of the last look at searched
+	hugePushes int       // counts those that are staged
+
+	searched  atomic.Bool
+	unsettled atomic.Bool // Stats.Merging, as of the last change or call of Maintain
+}
+
+// touch notes that content or locations have come. The caller holds write.
+func (pol *policy) touch() {
+	pol.changed = pol.clock.now()
+	pol.unsettled.Store(true)
+}
+
 // weight is what the policy knows of a part.
 type weight struct {
 	size, dead, misplaced int64
@@ -84,21 +106,21 @@ type weight struct {
 	phase float64
 }
 
-func (s *Shard) weigh(p *part) weight {
-	w := weight{size: p.data.Size(), dead: p.dead, age: s.now().Sub(p.made), onDisk: p.onDisk}
-	w.madeWhileBusy = p.madeWhileBusy && s.changed.Sub(p.made) < loadPause
+func (pol *policy) weigh(p *part) weight {
+	w := weight{size: p.data.Size(), dead: p.dead, age: pol.clock.now().Sub(p.made), onDisk: p.onDisk}
+	w.madeWhileBusy = p.madeWhileBusy && pol.changed.Sub(p.made) < loadPause
 	w.phase = float64(xxhash.Sum64String(p.name)>>11) / (1 << 53)
 	if !p.deadSince.IsZero() {
-		w.deadFor = s.now().Sub(p.deadSince)
+		w.deadFor = pol.clock.now().Sub(p.deadSince)
 	}
 	return w
 }
 
 // noteDead records how many of a part's bytes are dead. The caller holds write.
-func (s *Shard) noteDead(p *part, bytes int64) {
+func (pol *policy) noteDead(p *part, bytes int64) {
 	p.dead = bytes
 	if bytes > 0 && p.deadSince.IsZero() {
-		p.deadSince = s.now()
+		p.deadSince = pol.clock.now()
 	}
 }
 
@@ -197,44 +219,44 @@ func tieredSuffix(n int, size func(int) int64) int {
 }
 
 // freeContents returns the segments that Maintain may merge, largest first. The caller holds write.
-func (s *Shard) freeContents() ([]content, []weight) {
-	free := s.unclaimed(false)
+func (pol *policy) freeContents() ([]content, []weight) {
+	free := pol.unclaimed(false)
 	weights := make([]weight, len(free))
 	for i, c := range free {
-		weights[i] = s.weigh(c.part)
+		weights[i] = pol.weigh(c.part)
 		weights[i].misplaced = promotionWeight * int64(max(0, c.promoted.Count()-freePromotions)) * (c.Size() / int64(c.Len()))
 	}
 	return free, weights
 }
 
 // searchedLately reports whether searches are likely to see what waits in memory. The caller holds write.
-func (s *Shard) searchedLately() bool {
-	if s.searched.Swap(false) {
-		s.lastSearch = s.now()
+func (pol *policy) searchedLately() bool {
+	if pol.searched.Swap(false) {
+		pol.lastSearch = pol.clock.now()
 	}
-	return s.now().Sub(s.lastSearch) < maxInMemory
+	return pol.clock.now().Sub(pol.lastSearch) < maxInMemory
 }
 
 // isWorthKeepingSlots reports whether a new segment of so much text should be made by segment.BuildSearched.
 // It isn't while merges are behind, so the memory that this takes stays within a few times searchedText.
-func (s *Shard) isWorthKeepingSlots(text int) bool {
-	s.write.Lock()
-	defer s.write.Unlock()
+func (pol *policy) isWorthKeepingSlots(text int) bool {
+	pol.state.write.Lock()
+	defer pol.state.write.Unlock()
 	waiting := int64(text)
-	for _, c := range s.current.contents {
+	for _, c := range pol.state.current.contents {
 		if !c.Indexed() && !c.ofHugePush {
 			waiting += c.TextBytes()
 		}
 	}
-	return s.searchedLately() && waiting <= 2*searchedText
+	return pol.searchedLately() && waiting <= 2*searchedText
 }
 
 // unindexedLimit is how much text may wait for an index. A load indexes more cheaply in large
 // pieces, but what waits takes heap, and is copied to keep the segments few. The caller holds write.
-func (s *Shard) unindexedLimit() int64 {
-	isSearched := s.searchedLately()
+func (pol *policy) unindexedLimit() int64 {
+	isSearched := pol.searchedLately()
 	switch {
-	case s.now().Sub(s.changed) >= idleAfter:
+	case pol.clock.now().Sub(pol.changed) >= idleAfter:
 		return segment.SmallText
 	case isSearched:
 		return searchedText
@@ -245,14 +267,14 @@ func (s *Shard) unindexedLimit() int64 {
 
 // withNextMerge adds, to segments that are about to get an index, the indexed ones that the result
 // would at once be merged with. That saves writing their lists and reading them again. The caller holds write.
-func (s *Shard) withNextMerge(unindexed []content, quiet time.Duration) []content {
+func (pol *policy) withNextMerge(unindexed []content, quiet time.Duration) []content {
 	text := textBytes(unindexed)
-	if text <= s.unindexedLimit() {
+	if text <= pol.unindexedLimit() {
 		return unindexed
 	}
 	var indexed []content
 	var weights []weight
-	free, freeWeights := s.freeContents()
+	free, freeWeights := pol.freeContents()
 	for i, c := range free {
 		if c.Indexed() && c.Size() <= largePart { // The text mustn't wait long for its index.
 			indexed, weights = append(indexed, c), append(weights, freeWeights[i])
@@ -277,7 +299,7 @@ func textBytes(contents []content) (n int64) {
 }
 
 // freeRuns returns the runs of a stack that are newer than any that a merge has claimed. The caller holds write.
-func (s *Shard) freeRuns(all []run) ([]run, []weight) {
+func (pol *policy) freeRuns(all []run) ([]run, []weight) {
 	first := len(all)
 	for first > 0 && !all[first-1].claimed {
 		first--
@@ -285,11 +307,11 @@ func (s *Shard) freeRuns(all []run) ([]run, []weight) {
 	free := all[first:]
 	if first == 0 && len(all) > 0 { // Tombstones go only with the oldest run.
 		eventSize := all[0].Size() / int64(max(1, all[0].Len()))
-		s.noteDead(all[0].part, int64(expired(all, s.progress.Horizon))*eventSize)
+		pol.noteDead(all[0].part, int64(expired(all, pol.state.progress.Horizon))*eventSize)
 	}
 	weights := make([]weight, len(free))
 	for i, r := range free {
-		weights[i] = s.weigh(r.part)
+		weights[i] = pol.weigh(r.part)
 		weights[i].isRun, weights[i].needsIndex = true, r.NeedsIndex()
 	}
 	return free, weights
@@ -303,15 +325,15 @@ func expired(runs []run, horizon uint64) (events int) {
 }
 
 // wouldMerge reports whether a merge is running, or would be if the shard stayed quiet. The caller holds write.
-func (s *Shard) wouldMerge() bool {
+func (pol *policy) wouldMerge() bool {
 	const forever = time.Duration(math.MaxInt64)
-	for _, stack := range stacksOf(s.current.runs) {
-		runs, weights := s.freeRuns(stack)
+	for _, stack := range stacksOf(pol.state.current.runs) {
+		runs, weights := pol.freeRuns(stack)
 		if chooseSuffix(weights, forever) < len(runs) || len(runs) < len(stack) {
 			return true
 		}
 	}
-	contents, contentWeights := s.freeContents()
-	return chooseSuffix(contentWeights, forever) < len(contents) || len(contents) < len(s.current.contents) ||
-		len(s.chooseUnindexed(segment.SmallText)) > 0
+	contents, contentWeights := pol.freeContents()
+	return chooseSuffix(contentWeights, forever) < len(contents) || len(contents) < len(pol.state.current.contents) ||
+		len(pol.chooseUnindexed(segment.SmallText)) > 0
 }

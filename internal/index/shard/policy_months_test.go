@@ -237,11 +237,11 @@ func TestRestartsDoNotPutOffASweep(t *testing.T) {
 	s := w.shards[0]
 	w.push(1, numbered(400, "filler\n"))
 	w.settle(s)
-	s.write.Lock()
-	s.noteDead(s.current.contents[0].part, 1)
-	s.write.Unlock()
+	s.state.write.Lock()
+	s.policy.noteDead(s.state.current.contents[0].part, 1)
+	s.state.write.Unlock()
 	reopened, err := Open(w.checkpoint(s), w.table)
 	require.NoError(t, err)
 	defer reopened.Close()
-	require.WithinDuration(t, s.now(), reopened.current.contents[0].deadSince, 0)
+	require.WithinDuration(t, s.clock.now(), reopened.state.current.contents[0].deadSince, 0)
 }

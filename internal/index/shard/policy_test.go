@@ -51,12 +51,12 @@ func TestTrickleOfPushesDoesNotKeepRewritingTheShard(t *testing.T) {
 	s := w.shards[0]
 	w.push(1, numbered(4000, strings.Repeat("filler\n", 40)))
 	w.settle(s)
-	largest := s.current.contents[0].part
+	largest := s.state.current.contents[0].part
 	for i := range 40 {
 		w.push(1, map[string]string{fmt.Sprint(i, ".go"): fmt.Sprintln("alpha", i)})
 		w.settle(s)
 	}
-	require.Same(t, largest, s.current.contents[0].part)
+	require.Same(t, largest, s.state.current.contents[0].part)
 	require.Equal(t, 2, s.Stats().Segments)
 }
 
@@ -68,7 +68,7 @@ func TestLessTextWaitsForAnIndexInAShardThatIsSearched(t *testing.T) {
 	maintain := func() bool {
 		_, err := s.Maintain(t.Context())
 		require.NoError(t, err)
-		return s.current.contents[0].Indexed()
+		return s.state.current.contents[0].Indexed()
 	}
 	require.False(t, maintain())
 	require.Len(t, w.find("filler", admin), 100)
@@ -86,7 +86,7 @@ func TestSteadyPushesLeaveASearchFewPartsToLookIn(t *testing.T) {
 	parts := 0
 	for i := range pushes {
 		w.push(1, map[string]string{fmt.Sprint(i, ".go"): strings.Repeat(fmt.Sprintln("alpha", i), 500)})
-		s.searched.Store(true)
+		s.policy.searched.Store(true)
 		w.clock.Add(int64(time.Second / 3))
 		if i%3 == 0 {
 			for worked, err := true, error(nil); worked; require.NoError(t, err) {
@@ -103,9 +103,9 @@ func TestAPartIsRushedOnlyByTheLoadThatMadeIt(t *testing.T) {
 	w := newWorld(t, 1)
 	s := w.shards[0]
 	w.push(1, map[string]string{"a.go": "alpha\n"})
-	first := s.current.contents[0].part
-	require.True(t, s.weigh(first).madeWhileBusy)
+	first := s.state.current.contents[0].part
+	require.True(t, s.policy.weigh(first).madeWhileBusy)
 	w.clock.Add(int64(2 * loadPause))
 	w.push(1, map[string]string{"b.go": "beta\n"})
-	require.False(t, s.weigh(first).madeWhileBusy)
+	require.False(t, s.policy.weigh(first).madeWhileBusy)
 }

@@ -10,7 +10,15 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// This file keeps the list of a shard's preparations. The callers of its unexported methods hold Shard.write.
+// preparer keeps the list of a shard's preparations, and says which may begin. The callers of its methods in this file hold state.write.
+type preparer struct {
+	state *state
+	list  []*preparation
+	// chained has the filing that a repository's files keep, if its refiling follows another at once or is postponed. Its pushes go before that refiling.
+	chained map[uint32]locations.Filing
+	// unprepared sums up the list. It is under state.mu.
+	unprepared Unprepared
+}
 
 const (
 	// A push of so many events would take about 30 ms to publish.
@@ -32,15 +40,20 @@ type Unprepared struct {
 
 // Unprepared is up to date once Apply or FinishStaging has returned. It waits for nothing.
 func (s *Shard) Unprepared() Unprepared {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.unprepared
+	s.state.mu.Lock()
+	defer s.state.mu.Unlock()
+	return s.preparer.unprepared
 }
 
-// sumUpPreparations follows each change to the list or to one of its members.
-func (s *Shard) sumUpPreparations() {
-	sum := Unprepared{CanBegin: s.nextPreparation() != nil}
-	for _, r := range slices.Backward(s.preparations) {
+func (pr *preparer) add(wanted plan) {
+	pr.list = append(pr.list, &preparation{plan: wanted})
+	pr.sumUp()
+}
+
+// sumUp follows each change to the list or to one of its members.
+func (pr *preparer) sumUp() {
+	sum := Unprepared{CanBegin: pr.next() != nil}
+	for _, r := range slices.Backward(pr.list) {
 		switch {
 		case r.isReady():
 		case r.push != nil:
@@ -49,17 +62,17 @@ func (s *Shard) sumUpPreparations() {
 			sum.Refiling = r.deferredAt
 		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.unprepared = sum
+	pr.state.mu.Lock()
+	defer pr.state.mu.Unlock()
+	pr.unprepared = sum
 }
 
-// nextPreparation returns one that may begin, or nil.
-func (s *Shard) nextPreparation() *preparation {
-	for i, r := range s.preparations {
-		waits := slices.ContainsFunc(s.preparations[:i], (*preparation).isRefiling) || s.yieldsToPush(r)
+// next returns one that may begin, or nil.
+func (pr *preparer) next() *preparation {
+	for i, r := range pr.list {
+		waits := slices.ContainsFunc(pr.list[:i], (*preparation).isRefiling) || pr.yieldsToPush(r)
 		if r.push != nil {
-			waits = s.waitsToPrepare(r.push)
+			waits = pr.waitsToPrepare(r.push)
 		}
 		if !waits && !r.hasBegun() {
 			return r
@@ -68,44 +81,44 @@ func (s *Shard) nextPreparation() *preparation {
 	return nil
 }
 
-func (s *Shard) isChained(repo uint32) bool {
-	_, found := s.chained[repo]
+func (pr *preparer) isChained(repo uint32) bool {
+	_, found := pr.chained[repo]
 	return found
 }
 
 // noteChains follows a step's changes of access.
-func (s *Shard) noteChains(changes []*wire.AccessChange) {
+func (pr *preparer) noteChains(changes []*wire.AccessChange) {
 	for i, a := range changes {
 		switch {
 		case !a.IsDeferred():
-			delete(s.chained, a.Repo)
+			delete(pr.chained, a.Repo)
 		case a.Postponed, i > 0 && changes[i-1].Repo == a.Repo && !changes[i-1].IsDeferred():
-			if s.chained == nil {
-				s.chained = map[uint32]locations.Filing{}
+			if pr.chained == nil {
+				pr.chained = map[uint32]locations.Filing{}
 			}
-			s.chained[a.Repo] = s.filingOf(a.StaysFiled, segment.Undated)
+			pr.chained[a.Repo] = filingOf(pr.state.table, a.StaysFiled, segment.Undated)
 		}
 	}
 }
 
 // yieldsToPush reports whether a chained refiling must let a push be prepared first. Its end would make that start again.
-func (s *Shard) yieldsToPush(r *preparation) bool {
-	return r.isRefiling() && slices.ContainsFunc(s.preparations, func(other *preparation) bool {
-		if other.isRefiling() || other.isReady() || !r.refiles(other.push.repo) || !s.isChained(other.push.repo) {
+func (pr *preparer) yieldsToPush(r *preparation) bool {
+	return r.isRefiling() && slices.ContainsFunc(pr.list, func(other *preparation) bool {
+		if other.isRefiling() || other.isReady() || !r.refiles(other.push.repo) || !pr.isChained(other.push.repo) {
 			return false
 		}
-		return other.hasBegun() || !s.waitsToPrepare(other.push)
+		return other.hasBegun() || !pr.waitsToPrepare(other.push)
 	})
 }
 
 // waitsToPrepare reports whether a push's publication will follow another prepared step of its repository, or enough pushes are being worked on.
 // Those that are ready don't count, since they may wait long for other shards.
-func (s *Shard) waitsToPrepare(p *stagedPush) bool {
+func (pr *preparer) waitsToPrepare(p *stagedPush) bool {
 	atWork := 0
-	for _, other := range s.preparations {
+	for _, other := range pr.list {
 		switch {
 		case other.isRefiling():
-			if other.refiles(p.repo) && !s.isChained(p.repo) {
+			if other.refiles(p.repo) && !pr.isChained(p.repo) {
 				return true
 			}
 		case other.push.repo == p.repo && other.push.seq < p.seq:
@@ -117,67 +130,43 @@ func (s *Shard) waitsToPrepare(p *stagedPush) bool {
 	return atWork >= maxPreparedPushes
 }
 
-// FinishStaging follows a push's last call of Stage. It lists a preparation if publishing the push would be a large step.
-func (s *Shard) FinishStaging(push *wire.Push) { s.finishStaging(push, preparedPush) }
-
-func (s *Shard) finishStaging(push *wire.Push, leastEvents int) {
-	s.write.Lock()
-	defer s.write.Unlock()
-	p := s.staged[push.Seq]
-	if p == nil {
-		return
-	}
-	wanted, events := plan{push: p}, p.packedEvents()
-	if push.Replaces {
-		wanted.filings = map[uint32]locations.Filing{p.repo: {Epoch: segment.Undated}}
-		for _, r := range s.current.runs {
-			events += len(r.With(locations.ByRepo, p.repo))
-		}
-	}
-	if events < leastEvents {
-		return
-	}
-	s.preparations = append(s.preparations, &preparation{plan: wanted})
-	s.sumUpPreparations()
-}
-
-// planPreparations brings the list up to a step that has been applied, and has given some repositories new files.
-func (s *Shard) planPreparations(step Step, pushedTo []uint32) {
+// replan brings the list up to a step that has been applied, and has given some repositories new files.
+func (pr *preparer) replan(step Step, pushedTo []uint32) {
 	deferred := map[uint32]locations.Filing{}
-	s.noteChains(step.Access)
-	changes := s.changesOfGoals(step.Access)
+	pr.noteChains(step.Access)
+	changes := pr.changesOfGoals(step.Access)
 	for _, a := range changes {
 		delete(deferred, a.Repo)
 		if a.IsDeferred() && !a.Postponed {
-			deferred[a.Repo] = s.filingOf(cmp.Or(a.Goal, a.Word), segment.Undated)
+			deferred[a.Repo] = filingOf(pr.state.table, cmp.Or(a.Goal, a.Word), segment.Undated)
 		}
 	}
-	if len(s.preparations)+len(deferred) == 0 {
+	if len(pr.list)+len(deferred) == 0 {
 		return
 	}
-	for i, r := range s.preparations {
+	for i, r := range pr.list {
 		isOutdatedBy := func(a *wire.AccessChange) bool {
-			keepsFiling := a.IsDeferred() && s.isChained(a.Repo)
+			keepsFiling := a.IsDeferred() && pr.isChained(a.Repo)
 			return r.refiles(a.Repo) || r.push != nil && r.push.repo == a.Repo && !keepsFiling
 		}
 		if slices.ContainsFunc(changes, isOutdatedBy) || slices.ContainsFunc(pushedTo, r.refiles) {
 			r.end()
-			s.preparations[i] = &preparation{plan: r.after(changes)}
+			pr.list[i] = &preparation{plan: r.after(changes)}
 		}
 	}
 	if len(deferred) > 0 {
-		s.preparations = append(s.preparations, &preparation{plan: plan{filings: deferred, deferredAt: step.Epoch}})
+		pr.list = append(pr.list, &preparation{plan: plan{filings: deferred, deferredAt: step.Epoch}})
 	}
-	s.dropPreparations(func(r *preparation) bool { return r.isRefiling() && len(r.filings) == 0 })
+	pr.drop(func(r *preparation) bool { return r.isRefiling() && len(r.filings) == 0 })
 }
 
 // changesOfGoals leaves out the changes whose goal a refiling has already.
-func (s *Shard) changesOfGoals(all []*wire.AccessChange) (changes []*wire.AccessChange) {
+func (pr *preparer) changesOfGoals(all []*wire.AccessChange) (changes []*wire.AccessChange) {
 	for _, a := range all {
 		hasGoal := func(r *preparation) bool {
-			return r.isRefiling() && r.filings[a.Repo] == s.filingOf(a.Goal, segment.Undated)
+			return r.isRefiling() && r.filings[a.Repo] == filingOf(pr.state.table, a.Goal, segment.Undated)
 		}
-		if a.Goal == 0 || !slices.ContainsFunc(s.preparations, hasGoal) {
+		if a.Goal == 0 || !slices.ContainsFunc(pr.list, hasGoal) {
 			changes = append(changes, a)
 		}
 	}
@@ -196,21 +185,21 @@ func (p plan) after(changes []*wire.AccessChange) plan {
 	return p
 }
 
-// expirePreparations drops those that the horizon has passed. Behind it, a merge may drop a tombstone that the preparation never met.
-func (s *Shard) expirePreparations() {
-	s.dropPreparations(func(r *preparation) bool { return r.hasBegun() && r.epoch < s.progress.Horizon })
+// expire drops those that the horizon has passed. Behind it, a merge may drop a tombstone that the preparation never met.
+func (pr *preparer) expire() {
+	pr.drop(func(r *preparation) bool { return r.hasBegun() && r.epoch < pr.state.progress.Horizon })
 }
 
-func (s *Shard) dropPreparations(isOver func(*preparation) bool) {
-	if len(s.preparations) == 0 {
+func (pr *preparer) drop(isOver func(*preparation) bool) {
+	if len(pr.list) == 0 {
 		return
 	}
-	s.preparations = slices.DeleteFunc(s.preparations, func(r *preparation) bool {
+	pr.list = slices.DeleteFunc(pr.list, func(r *preparation) bool {
 		if !isOver(r) {
 			return false
 		}
 		r.end()
 		return true
 	})
-	s.sumUpPreparations()
+	pr.sumUp()
 }

@@ -27,7 +27,7 @@ var preparedSteps = promauto.NewCounter(prometheus.CounterOpts{
 // then dates them. If another step changes the same repositories first, the preparation starts again.
 //
 // No search sees a preparation, and a step comes to the same answers with or without one. So it may be dropped at any time.
-// Its fields are under Shard.write.
+// Its fields are under state.write.
 type preparation struct {
 	plan
 	// epoch is the shard's as the preparation began. A push had so many runs then, which get a filing.
@@ -106,47 +106,47 @@ func (o *outlook) isBehind(v *version) bool {
 func (s *Shard) Prepare(ctx context.Context) error {
 	// Pushes and new readers are waiting, and code that has been withdrawn is still visible.
 	urgent := sched.WithUrgency(ctx, func() float64 { return 1 })
-	return s.call(urgent, func(ctx context.Context) error {
+	return s.state.call(urgent, func(ctx context.Context) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		r, snap, staged := s.beginPreparation(cancel)
+		r, snap, staged := s.preparer.begin(cancel)
 		if r == nil {
 			return nil
 		}
 		defer snap.Release()
 		defer letGo(staged)
-		defer s.endJob(r)
+		defer s.preparer.endJob(r)
 		return sched.Process.Sliced(ctx, sched.Bulk, func(ctx context.Context) error {
-			c := change{Shard: s, ctx: ctx}
+			c := change{shard: s, state: &s.state, ctx: ctx}
 			defer func() { letGo(c.made) }()
 			if err := c.addRunsOf(r, snap.stack, staged); err != nil {
 				return err
 			}
-			return s.lookAhead(ctx, r, c.added, nil)
+			return s.preparer.lookAhead(ctx, r, c.added, nil)
 		})
 	})
 }
 
-// beginPreparation returns the next one, or nil. The caller must release what that starts from: a snapshot, and its push's runs.
-func (s *Shard) beginPreparation(cancel context.CancelFunc) (r *preparation, snap snapshot, staged []run) {
-	s.write.Lock()
-	defer s.write.Unlock()
-	r = s.nextPreparation()
+// begin returns the next one, or nil. The caller must release what that starts from: a snapshot, and its push's runs.
+func (pr *preparer) begin(cancel context.CancelFunc) (r *preparation, snap snapshot, staged []run) {
+	pr.state.write.Lock()
+	defer pr.state.write.Unlock()
+	r = pr.next()
 	if r == nil {
 		return nil, snapshot{}, nil
 	}
-	r.epoch, r.isBusy, r.cancel = s.progress.Epoch, true, cancel
+	r.epoch, r.isBusy, r.cancel = pr.state.progress.Epoch, true, cancel
 	if r.push != nil {
 		staged = r.push.retainedRuns()
-		r.pushRuns, r.filing = len(staged), s.filingAt(r.push.repo, s.table.Epoch())
+		r.pushRuns, r.filing = len(staged), filingAt(pr.state.table, r.push.repo, pr.state.table.Epoch())
 		r.filing.Epoch = segment.Undated
-		if s.isChained(r.push.repo) {
-			r.filing = s.chained[r.push.repo]
+		if pr.isChained(r.push.repo) {
+			r.filing = pr.chained[r.push.repo]
 		}
 		stamp(staged, segment.Undated) // Under the lock, since a step that doesn't wait for the preparation stamps them too.
 	}
-	s.sumUpPreparations()
-	snap, _ = s.snapshot() // Close waits for this call.
+	pr.sumUp()
+	snap, _ = pr.state.snapshot() // Close waits for this call.
 	return r, snap, staged
 }
 
@@ -173,44 +173,44 @@ func stamp(runs []run, epoch uint64) {
 }
 
 // nextOutlook returns a job for a preparation that large steps or merges have left behind. The caller holds write.
-func (s *Shard) nextOutlook() job {
-	for _, r := range s.preparations {
-		if r.isBusy || !r.isReady() || !r.outlook.isBehind(s.current) {
+func (pr *preparer) nextOutlook() job {
+	for _, r := range pr.list {
+		if r.isBusy || !r.isReady() || !r.outlook.isBehind(pr.state.current) {
 			continue
 		}
 		r.isBusy = true
 		runs, known := retained(r.runs), r.outlook
 		return func(ctx context.Context) error {
-			defer s.endJob(r)
+			defer pr.endJob(r)
 			defer letGo(runs)
-			return s.lookAhead(ctx, r, runs, known)
+			return pr.lookAhead(ctx, r, runs, known)
 		}
 	}
 	return nil
 }
 
 // endJob drops a preparation whose first job has failed.
-func (s *Shard) endJob(r *preparation) {
-	s.write.Lock()
-	defer s.write.Unlock()
+func (pr *preparer) endJob(r *preparation) {
+	pr.state.write.Lock()
+	defer pr.state.write.Unlock()
 	r.isBusy = false
-	s.dropPreparations(func(other *preparation) bool { return other == r && !r.isReady() })
+	pr.drop(func(other *preparation) bool { return other == r && !r.isReady() })
 }
 
 // lookAhead derives a preparation's outlook, going on from one that may be nil, until it isn't behind the current version.
-func (s *Shard) lookAhead(ctx context.Context, r *preparation, runs []run, known *outlook) (err error) {
+func (pr *preparer) lookAhead(ctx context.Context, r *preparation, runs []run, known *outlook) (err error) {
 	for isBehind := true; isBehind; {
-		known, err = s.deriveOutlook(ctx, runs, known)
+		known, err = pr.deriveOutlook(ctx, runs, known)
 		if err != nil {
 			return err
 		}
-		isBehind = s.keepOutlook(r, runs, known)
+		isBehind = pr.keepOutlook(r, runs, known)
 	}
 	return nil
 }
 
-func (s *Shard) deriveOutlook(ctx context.Context, runs []run, known *outlook) (*outlook, error) {
-	snap, err := s.snapshot()
+func (pr *preparer) deriveOutlook(ctx context.Context, runs []run, known *outlook) (*outlook, error) {
+	snap, err := pr.state.snapshot()
 	if err != nil {
 		return nil, err
 	}
@@ -232,26 +232,26 @@ func (s *Shard) deriveOutlook(ctx context.Context, runs []run, known *outlook) (
 }
 
 // keepOutlook reports whether the preparation is still wanted, and is behind again.
-func (s *Shard) keepOutlook(r *preparation, runs []run, derived *outlook) (isBehind bool) {
-	s.write.Lock()
-	defer s.write.Unlock()
-	if !slices.Contains(s.preparations, r) {
+func (pr *preparer) keepOutlook(r *preparation, runs []run, derived *outlook) (isBehind bool) {
+	pr.state.write.Lock()
+	defer pr.state.write.Unlock()
+	if !slices.Contains(pr.list, r) {
 		return false
 	}
 	if !r.isReady() {
 		r.runs = retained(runs)
 	}
 	r.outlook = derived
-	return derived.isBehind(s.current)
+	return derived.isBehind(pr.state.current)
 }
 
 // readyPreparationOf returns one by which the step can publish a push, or nil.
 func (c *change) readyPreparationOf(p *stagedPush) *preparation {
-	i := slices.IndexFunc(c.preparations, func(r *preparation) bool { return !r.isRefiling() && r.push == p && r.isReady() })
+	i := slices.IndexFunc(c.shard.preparer.list, func(r *preparation) bool { return !r.isRefiling() && r.push == p && r.isReady() })
 	if i < 0 {
 		return nil
 	}
-	r, to := c.preparations[i], c.filingOfPush(p)
+	r, to := c.shard.preparer.list[i], c.filingOfPush(p)
 	to.Epoch = segment.Undated
 	// If it ends the old files, those must be all that the step has to end.
 	isFirstChange := !slices.ContainsFunc(c.step.Access, func(a *wire.AccessChange) bool { return a.Repo == p.repo && !a.IsDeferred() })
@@ -269,10 +269,10 @@ func (c *change) perform(r *preparation) error {
 	stamp(r.runs, c.step.Epoch)
 	c.added, c.made = append(c.added, r.runs...), append(c.made, retained(r.runs)...)
 	// Masks can go on from only one outlook. If that has just missed a large merge, the current ones are nearer.
-	if spared := eventCount(r.runs) - r.outlook.newEvents(c.current); spared > c.spared {
+	if spared := eventCount(r.runs) - r.outlook.newEvents(c.state.current); spared > c.spared {
 		c.prepared, c.spared = r, spared
 	}
-	c.dropPreparations(func(other *preparation) bool { return other == r })
+	c.shard.preparer.drop(func(other *preparation) bool { return other == r })
 	preparedSteps.Inc()
 	return nil
 }

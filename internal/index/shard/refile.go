@@ -17,13 +17,13 @@ import (
 // maxRefiled bounds the runs that one step makes by refiling, since each is compared with all the others.
 const maxRefiled = 8
 
-func (s *Shard) filingOf(word uint32, epoch uint64) locations.Filing {
-	return locations.Filing{Word: access.Word(word), Owner: s.table.Owner(access.Word(word)), Epoch: epoch}
+func filingOf(table *access.Table, word uint32, epoch uint64) locations.Filing {
+	return locations.Filing{Word: access.Word(word), Owner: table.Owner(access.Word(word)), Epoch: epoch}
 }
 
 // filingAt returns that of a push which is published at an epoch.
-func (s *Shard) filingAt(repo uint32, epoch uint64) locations.Filing {
-	word, owner := s.wordAt(repo, epoch)
+func filingAt(table *access.Table, repo uint32, epoch uint64) locations.Filing {
+	word, owner := wordFor(table, repo, epoch)
 	return locations.Filing{Word: word, Owner: owner, Epoch: epoch}
 }
 
@@ -31,24 +31,24 @@ func (s *Shard) filingAt(repo uint32, epoch uint64) locations.Filing {
 func (c *change) filingOfPush(p *stagedPush) locations.Filing {
 	for _, a := range slices.Backward(c.step.Access) {
 		if a.Repo == p.repo && a.IsDeferred() {
-			return c.filingOf(a.StaysFiled, c.step.Epoch)
+			return filingOf(c.state.table, a.StaysFiled, c.step.Epoch)
 		}
 		if a.Repo == p.repo {
 			break
 		}
 	}
-	return c.filingAt(p.repo, c.step.Epoch)
+	return filingAt(c.state.table, p.repo, c.step.Epoch)
 }
 
 // changeAllAccess makes the last of each repository's changes in the step that isn't deferred.
 func (c *change) changeAllAccess() error {
 	last := map[uint32]*wire.AccessChange{}
 	for _, a := range c.step.Access {
-		if !a.IsDeferred() && c.isConcernedBy(a) {
+		if !a.IsDeferred() && c.shard.isConcernedBy(a) {
 			last[a.Repo] = a
 		}
 	}
-	for _, r := range slices.Clone(c.preparations) {
+	for _, r := range slices.Clone(c.shard.preparer.list) {
 		if !r.isRefiling() || !r.isReady() || !c.makesAll(r.filings, last) {
 			continue
 		}
@@ -71,7 +71,7 @@ func (c *change) changeAllAccess() error {
 // makesAll reports whether some changes give each of some repositories its filing.
 func (c *change) makesAll(filings map[uint32]locations.Filing, changes map[uint32]*wire.AccessChange) bool {
 	for repo, to := range filings {
-		if changes[repo] == nil || c.filingOf(changes[repo].Word, segment.Undated) != to {
+		if changes[repo] == nil || filingOf(c.state.table, changes[repo].Word, segment.Undated) != to {
 			return false
 		}
 	}
@@ -80,13 +80,13 @@ func (c *change) makesAll(filings map[uint32]locations.Filing, changes map[uint3
 
 // changeAccess gives each live location of a repository an event with its new Word, which for a deletion is a tombstone.
 func (c *change) changeAccess(a *wire.AccessChange) error {
-	return c.refileRepos(c.current.stack, []uint32{a.Repo}, c.filingOf(a.Word, c.step.Epoch))
+	return c.refileRepos(c.state.current.stack, []uint32{a.Repo}, filingOf(c.state.table, a.Word, c.step.Epoch))
 }
 
 // clear ends all of a repository's locations, unless the preparation of the push that replaces them will.
 func (c *change) clear(repo uint32) error {
 	for _, seq := range c.step.Published {
-		if r := c.readyPreparationOf(c.staged[seq]); r != nil && r.refiles(repo) && c.pendingPush(seq) != nil {
+		if r := c.readyPreparationOf(c.shard.Staging.staged[seq]); r != nil && r.refiles(repo) && c.pendingPush(seq) != nil {
 			return nil
 		}
 	}
@@ -140,7 +140,7 @@ func (c *change) addRefiled(from *locations.Run, build func(base disk.Path) (*lo
 	if err := c.seal(); err != nil {
 		return err
 	}
-	at := c.newPlace(from.HasLongPaths())
+	at := c.shard.maker.newPlace(from.HasLongPaths())
 	built, err := build(at.target(""))
 	if err != nil {
 		return err

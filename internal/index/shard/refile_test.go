@@ -38,7 +38,7 @@ func (w *world) checkPathsAndText(epoch uint64) {
 }
 
 func (s *Shard) borrowsAnIndex() bool {
-	return slices.ContainsFunc(s.current.runs, func(r run) bool { return r.BorrowsIndex() })
+	return slices.ContainsFunc(s.state.current.runs, func(r run) bool { return r.BorrowsIndex() })
 }
 
 func TestAnswersAreRightAtEachStageOfRefilingAHugeRepository(t *testing.T) {
@@ -73,7 +73,7 @@ func TestAnswersAreRightAtEachStageOfRefilingAHugeRepository(t *testing.T) {
 			w.shards[0] = w.open(w.checkpoint(w.shards[0]))
 			w.checkPathsAndText(w.epoch())
 			require.NoError(t, maintainNow(t.Context(), w.shards[0]))
-			require.False(t, slices.ContainsFunc(w.shards[0].current.runs, func(r run) bool { return r.NeedsIndex() }), "with no time passing")
+			require.False(t, slices.ContainsFunc(w.shards[0].state.current.runs, func(r run) bool { return r.NeedsIndex() }), "with no time passing")
 			w.checkPathsAndText(w.epoch())
 		})
 	}
@@ -142,12 +142,12 @@ func TestASearchFromJustBeforeAHugeStepPutsNothingBack(t *testing.T) {
 
 	// A removal of access holds in the former version too.
 	w.setWord(1, access.Private(2))
-	require.Equal(t, w.epoch(), s.former.step)
+	require.Equal(t, w.epoch(), s.state.former.step)
 	require.Empty(t, w.search(all(view("rewritten", w.epoch()-1, w.epoch())), scan.Run{}).Hits)
 
 	w.clock.Add(int64(keepFormerFor))
 	require.NoError(t, maintainNow(t.Context(), s))
-	require.Nil(t, s.former.version)
+	require.Nil(t, s.state.former.version)
 	require.Greater(t, work(), 10*usual)
 	w.checkPathsAndText(before)
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -15,7 +16,9 @@ const pieceBytes = 32 << 20
 // indexed, and those whose copies were read by different grammars. It makes temporary segments,
 // which the merge takes as further inputs.
 type reindexer struct {
-	shard *Shard
+	maker *partMaker
+	// done counts the bytes that it has indexed of an outdated segment.
+	done *atomic.Uint64
 	// segments are the merge's own inputs. One that is outdated is the only one.
 	segments []*segment.Segment
 	pieces   []content
@@ -77,13 +80,13 @@ func (x *reindexer) flush(ctx context.Context) error {
 	if len(x.waiting) == 0 {
 		return nil
 	}
-	at := x.shard.newPlace(x.bytes > segment.BufferedText)
+	at := x.maker.newPlace(x.bytes > segment.BufferedText)
 	seg, err := buildSegment(ctx, at.target(segmentExt), x.waiting)
 	if err != nil {
 		return err
 	}
 	if x.segments[0].Outdated() {
-		x.shard.reindexed.Add(uint64(seg.RawBytes()))
+		x.done.Add(uint64(seg.RawBytes()))
 	}
 	x.pieces = append(x.pieces, at.content(seg))
 	x.waiting, x.bytes = nil, 0
@@ -96,13 +99,13 @@ func (x *reindexer) close() {
 		piece.letGo()
 	}
 	if x.segments[0].Outdated() {
-		x.shard.reindexed.Store(0)
+		x.done.Store(0)
 	}
 }
 
 // nextOutdated returns a segment of an earlier release, unless one is being merged already. The caller holds write.
-func (s *Shard) nextOutdated() (next content, ok bool) {
-	for _, c := range s.current.contents {
+func (pol *policy) nextOutdated() (next content, ok bool) {
+	for _, c := range pol.state.current.contents {
 		if c.Outdated() && c.claimed {
 			return content{}, false
 		}

@@ -26,25 +26,25 @@ func (s *Shard) Relocate() *Relocator { return &Relocator{shard: s, lacking: map
 
 // Add takes the blob, path, attributes and repository of a file that was live at an epoch, which the access table must have.
 func (r *Relocator) Add(ctx context.Context, file locations.Event, epoch uint64) error {
-	file.Path, file.Epoch = slices.Clone(file.Path), r.shard.progress.Epoch
-	file.Word, file.Owner = r.shard.wordAt(file.Repo, epoch)
+	file.Path, file.Epoch = slices.Clone(file.Path), r.shard.state.progress.Epoch
+	file.Word, file.Owner = wordFor(r.shard.state.table, file.Repo, epoch)
 	r.waiting = append(r.waiting, file)
 	if len(r.waiting) < eventsPerRun {
 		return nil
 	}
-	return r.shard.call(ctx, r.flush)
+	return r.shard.state.call(ctx, r.flush)
 }
 
 // Finish takes the newest epoch at which a tree was read or found absent. It returns the repositories that have files whose
 // content the shard lacks. That content is in later pushes, unless Loss.Content is set.
 func (r *Relocator) Finish(ctx context.Context, newest uint64) (lacking []uint32, err error) {
-	if err := r.shard.call(ctx, r.flush); err != nil {
+	if err := r.shard.state.call(ctx, r.flush); err != nil {
 		return nil, err
 	}
 	s := r.shard
-	s.write.Lock()
-	defer s.write.Unlock()
-	s.install(s.current.contents, s.current.runs, func() { s.progress.Floor = max(s.progress.Floor, newest) })
+	s.state.write.Lock()
+	defer s.state.write.Unlock()
+	s.state.install(s.state.current.contents, s.state.current.runs, func() { s.state.progress.Floor = max(s.state.progress.Floor, newest) })
 	return slices.Sorted(maps.Keys(r.lacking)), nil
 }
 
@@ -55,30 +55,30 @@ func (r *Relocator) flush(ctx context.Context) error {
 	if err != nil || len(events) == 0 {
 		return err
 	}
-	built, err := s.buildRuns(ctx, events)
+	built, err := s.maker.buildRuns(ctx, events)
 	if err != nil {
 		return err
 	}
 	defer letGo(built)
 
-	s.write.Lock()
-	defer s.write.Unlock()
-	contents := slices.Clone(s.current.contents)
+	s.state.write.Lock()
+	defer s.state.write.Unlock()
+	contents := slices.Clone(s.state.current.contents)
 	for i := range contents {
 		for _, r := range built {
 			contents[i] = contents[i].promote(r.Run)
 		}
 	}
 	// Both lack these locations.
-	s.setFormer(former{})
-	s.dropPreparations(func(*preparation) bool { return true })
-	s.install(contents, stacked(s.current.runs, built), nil)
+	s.state.setFormer(former{})
+	s.preparer.drop(func(*preparation) bool { return true })
+	s.state.install(contents, stacked(s.state.current.runs, built), nil)
 	return nil
 }
 
 // classifyWaiting returns the waiting files that have their content, and indexes any definitions that they lack.
 func (r *Relocator) classifyWaiting(ctx context.Context) (classified []locations.Event, err error) {
-	snap, err := r.shard.snapshot()
+	snap, err := r.shard.state.snapshot()
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (r *Relocator) classifyWaiting(ctx context.Context) (classified []locations
 	r.waiting = nil
 	slices.SortFunc(waiting, func(a, b locations.Event) int { return slices.Compare(a.Blob[:], b.Blob[:]) })
 
-	added := newContent{store: r.shard.addContent}
+	added := newContent{store: r.shard.Staging.addContent}
 	classifyFirstBlob := func() error {
 		file := newClassifier(snap.version, waiting[0].Blob)
 		defer file.free()

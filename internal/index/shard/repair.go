@@ -28,7 +28,7 @@ func (e *NoContentError) Unwrap() error { return e.Err }
 
 // Files passes each the operations that would add a repository's files on this shard at an epoch.
 func (s *Shard) Files(epoch uint64, repo uint32, each func(*wire.Op) error) error {
-	return s.read(epoch, func(snap snapshot) error {
+	return s.state.read(epoch, func(snap snapshot) error {
 		for at := range snap.stack.LiveIn(epoch, func(r *locations.Run) []uint32 { return r.With(locations.ByRepo, repo) }) {
 			id := at.Blob()
 			op := &wire.Op{Blob: id[:], Path: slices.Clone(at.Path()), Oversized: at.Flags()&locations.Oversized != 0, Attributes: uint64(at.Attributes())}
@@ -107,13 +107,13 @@ func Salvage(dir string, table *access.Table, donors []string) (*Shard, *Loss, e
 // dropWhatIsLost leaves one run in each stack, with only the locations that are live and whole. No trace of
 // the others may stay, since a blob that has an event is taken to have its content.
 func (s *Shard) dropWhatIsLost(loss *Loss) error {
-	return s.call(context.Background(), func(ctx context.Context) error {
-		s.write.Lock()
-		defer s.write.Unlock()
+	return s.state.call(context.Background(), func(ctx context.Context) error {
+		s.state.write.Lock()
+		defer s.state.write.Unlock()
 		var runs []run
-		if !loss.Locations && len(s.current.runs) > 0 {
+		if !loss.Locations && len(s.state.current.runs) > 0 {
 			loss.Repos = s.reposWithoutContent()
-			c := change{Shard: s, ctx: ctx, step: Step{Position: s.progress.Position}}
+			c := change{shard: s, state: &s.state, ctx: ctx, step: Step{Position: s.state.progress.Position}}
 			defer func() { letGo(c.made) }()
 			for _, repo := range loss.Repos {
 				if err := c.changeAccess(&wire.AccessChange{Repo: repo}); err != nil {
@@ -123,8 +123,8 @@ func (s *Shard) dropWhatIsLost(loss *Loss) error {
 			if err := c.seal(); err != nil {
 				return err
 			}
-			for _, stack := range stacksOf(stacked(s.current.runs, c.added)) {
-				merged, err := s.mergeRuns(ctx, stack, s.progress.Epoch, true, false)
+			for _, stack := range stacksOf(stacked(s.state.current.runs, c.added)) {
+				merged, err := s.maker.mergeRuns(ctx, stack, s.state.progress.Epoch, true, false)
 				if err != nil {
 					return err
 				}
@@ -134,7 +134,7 @@ func (s *Shard) dropWhatIsLost(loss *Loss) error {
 				}
 			}
 		}
-		s.install(s.current.contents, runs, func() { s.progress.Floor = max(s.progress.Floor, s.progress.Epoch) })
+		s.state.install(s.state.current.contents, runs, func() { s.state.progress.Floor = max(s.state.progress.Floor, s.state.progress.Epoch) })
 		return nil
 	})
 }
@@ -142,8 +142,8 @@ func (s *Shard) dropWhatIsLost(loss *Loss) error {
 // reposWithoutContent is called with write held.
 func (s *Shard) reposWithoutContent() []uint32 {
 	repos := map[uint32]bool{}
-	for at := range s.current.stack.LiveIn(latest, everyLocation) {
-		if s.current.lacksContent(at.Blob(), grammarsOf(at.Language())) {
+	for at := range s.state.current.stack.LiveIn(latest, everyLocation) {
+		if s.state.current.lacksContent(at.Blob(), grammarsOf(at.Language())) {
 			repos[at.Repo()] = true
 		}
 	}

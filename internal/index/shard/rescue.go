@@ -62,8 +62,8 @@ func RescueAll(old, target string) error {
 }
 
 // RescueFrom copies into the donor folder target what a lender has of some blobs, unless the shard or one of its donors has it.
-func (s *Shard) RescueFrom(ctx context.Context, lender Lender, ids []blob.ID, donors []string, target string) (blobs int, err error) {
-	snap, err := s.snapshot()
+func (r *Repairer) RescueFrom(ctx context.Context, lender Lender, ids []blob.ID, donors []string, target string) (blobs int, err error) {
+	snap, err := r.state.snapshot()
 	if err != nil {
 		return 0, err
 	}

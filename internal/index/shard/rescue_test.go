@@ -45,7 +45,7 @@ func TestWhatOnlyAReplacedFolderHasIsRescuedOnce(t *testing.T) {
 
 	w := newWorld(t, 1)
 	p := w.stageByID(files)
-	require.NoError(t, w.shards[0].BorrowFor(t.Context(), p.Seq, []string{target}))
+	require.NoError(t, w.shards[0].Repair.BorrowFor(t.Context(), p.Seq, []string{target}))
 	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 	require.Equal(t, []string{"1:applied.go"}, w.find("symbol:alpha", admin))
 	require.Equal(t, []string{"1:staged.bin"}, w.find("is:binary", admin))
@@ -65,7 +65,7 @@ func TestOnlyWhatIsOfferedAndLackingIsRescuedFromALender(t *testing.T) {
 		offered = append(offered, id)
 	}
 	rescue := func(lender Lender) int {
-		blobs, err := w.shards[0].RescueFrom(t.Context(), lender, offered, []string{target}, target)
+		blobs, err := w.shards[0].Repair.RescueFrom(t.Context(), lender, offered, []string{target}, target)
 		require.NoError(t, err)
 		return blobs
 	}
@@ -77,7 +77,7 @@ func TestOnlyWhatIsOfferedAndLackingIsRescuedFromALender(t *testing.T) {
 	require.Equal(t, 1, *calls)
 
 	p := w.stageByID(files)
-	require.NoError(t, w.shards[0].BorrowFor(t.Context(), p.Seq, []string{target}))
+	require.NoError(t, w.shards[0].Repair.BorrowFor(t.Context(), p.Seq, []string{target}))
 	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 	require.Equal(t, []string{"1:lost.go"}, w.find("symbol:alpha", admin))
 	require.Equal(t, []string{"1:lost.bin"}, w.find("is:binary", admin))
@@ -90,7 +90,7 @@ func TestContentThatWasStagedBeforeARestartStaysWhileItIsHeld(t *testing.T) {
 	p := w.newPush(1, map[string]string{"staged.go": "alpha\n"})
 	w.stage(p, p.ops)
 	s := w.open(w.checkpoint(w.shards[0]))
-	release := s.HoldContent()
+	release := s.Retention.HoldContent()
 	w.settle(s)
 	require.EqualValues(t, 2, s.Stats().Blobs)
 	release()
@@ -107,10 +107,10 @@ func TestAPushBorrowsWhatATwinAndItsDonorsHave(t *testing.T) {
 
 	w := newWorld(t, 1)
 	p := w.stageByID(files)
-	require.NoError(t, w.shards[0].BorrowFrom(t.Context(), p.Seq, func(context.Context, [][]byte) *wire.LendResponse { return nil }))
-	require.True(t, w.shards[0].LacksContent(p.Seq))
+	require.NoError(t, w.shards[0].Repair.BorrowFrom(t.Context(), p.Seq, func(context.Context, [][]byte) *wire.LendResponse { return nil }))
+	require.True(t, w.shards[0].Staging.LacksContent(p.Seq))
 	lender, _ := twin.lender(donors)
-	require.NoError(t, w.shards[0].BorrowFrom(t.Context(), p.Seq, lender))
+	require.NoError(t, w.shards[0].Repair.BorrowFrom(t.Context(), p.Seq, lender))
 	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 	require.Equal(t, []string{"1:live.go"}, w.find("symbol:alpha", admin))
 	require.Equal(t, []string{"1:aside.bin"}, w.find("is:binary", admin))
@@ -130,8 +130,8 @@ func TestMuchContentIsLentInSeveralResponses(t *testing.T) {
 	twin.stage(sent, sent.ops)
 	p := w.stageByID(files)
 	lender, calls := twin.lender(nil)
-	require.NoError(t, w.shards[0].BorrowFrom(t.Context(), p.Seq, lender))
-	require.False(t, w.shards[0].LacksContent(p.Seq))
+	require.NoError(t, w.shards[0].Repair.BorrowFrom(t.Context(), p.Seq, lender))
+	require.False(t, w.shards[0].Staging.LacksContent(p.Seq))
 	require.Equal(t, 2, *calls)
 }
 
@@ -144,7 +144,7 @@ func (w *world) lender(donors []string) (Lender, *int) {
 		for _, id := range wanted {
 			ids = append(ids, blob.ID(id))
 		}
-		resp, err := w.shards[0].Lend(ctx, donors, ids)
+		resp, err := w.shards[0].Repair.Lend(ctx, donors, ids)
 		require.NoError(w.t, err)
 		return resp
 	}, &calls

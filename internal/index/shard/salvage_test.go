@@ -61,7 +61,7 @@ func TestWhatASalvageKeptGoesWithTheHorizon(t *testing.T) {
 	w.expire()
 	w.settle(w.shards[0])
 	id, _ := blob.Hash([]byte(secret))
-	_, _, stored := w.shards[0].current.Find(id)
+	_, _, stored := w.shards[0].state.current.Find(id)
 	require.False(t, stored)
 }
 
@@ -119,7 +119,7 @@ func TestAPushBorrowsTheContentThatAnotherFolderHas(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, ids, found)
 
-	require.NoError(t, w.shards[0].BorrowFor(t.Context(), p.Seq, donors))
+	require.NoError(t, w.shards[0].Repair.BorrowFor(t.Context(), p.Seq, donors))
 	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 	require.Equal(t, []string{"1:a.go"}, w.find("symbol:alpha", admin))
 	require.Equal(t, []string{"1:b.bin"}, w.find("is:binary", admin))
@@ -129,7 +129,7 @@ func TestHeldContentOutlivesItsLocationsAndServesOnlyARefill(t *testing.T) {
 	const named = "alpha\n"
 	w := newWorld(t, 1)
 	w.push(1, map[string]string{"named.go": named})
-	release := w.shards[0].HoldContent()
+	release := w.shards[0].Retention.HoldContent()
 	w.push(1, map[string]string{"named.go": deleted})
 	w.expire()
 	w.settle(w.shards[0])

@@ -53,7 +53,7 @@ func (w *world) openFixture(path string) {
 	w.openStored(path)
 	require.Equal(w.t, position, w.shards[0].Position())
 	require.Len(w.t, w.shards[0].Pending(), 1)
-	require.NoError(w.t, w.shards[0].Scrub(w.t.Context(), nil))
+	require.NoError(w.t, w.shards[0].Folder.Scrub(w.t.Context(), nil))
 }
 
 func TestStoredVersion1Opens(t *testing.T) {
@@ -105,19 +105,19 @@ func (w *world) checkFixture() {
 func TestCrashGivesTheLastSaveAndRemovesTheRest(t *testing.T) {
 	w := fixtureWorld(t)
 	s := w.shards[0]
-	saved, err := s.Save(t.Context())
+	saved, err := s.Folder.Save(t.Context())
 	require.NoError(t, err)
 	saved.Release()
 	w.push(3, numbered(10, "lost"))
 	w.settle(s)
 	require.NoError(t, s.Close())
-	require.NoError(t, os.WriteFile(filepath.Join(s.dir.Name, ".manifest-00000000000000ff-half"), []byte("spur"), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(s.dir.Name, "notes.txt"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(s.Folder.dir.Name, ".manifest-00000000000000ff-half"), []byte("spur"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(s.Folder.dir.Name, "notes.txt"), nil, 0o600))
 
-	reopened := w.open(s.dir.Name)
+	reopened := w.open(s.Folder.dir.Name)
 	require.Equal(t, saved.Position, reopened.Position())
-	require.ElementsMatch(t, append(saved.Files, "notes.txt"), listDir(t, s.dir.Name))
-	_, err = s.Save(t.Context())
+	require.ElementsMatch(t, append(saved.Files, "notes.txt"), listDir(t, s.Folder.dir.Name))
+	_, err = s.Folder.Save(t.Context())
 	require.ErrorIs(t, err, ErrClosed)
 	require.False(t, w.answered(s, w.now("alpha")))
 }
@@ -126,7 +126,7 @@ func TestSavedFilesStayUntilReleased(t *testing.T) {
 	w := fixtureWorld(t)
 	s := w.shards[0]
 	save := func() *Saved {
-		saved, err := s.Save(t.Context())
+		saved, err := s.Folder.Save(t.Context())
 		require.NoError(t, err)
 		return saved
 	}
@@ -137,9 +137,9 @@ func TestSavedFilesStayUntilReleased(t *testing.T) {
 	w.settle(s)
 	second := save()
 	second.Release()
-	require.Subset(t, listDir(t, s.dir.Name), first.Files)
+	require.Subset(t, listDir(t, s.Folder.dir.Name), first.Files)
 	first.Release()
-	require.ElementsMatch(t, second.Files, listDir(t, s.dir.Name))
+	require.ElementsMatch(t, second.Files, listDir(t, s.Folder.dir.Name))
 }
 
 func TestEveryDamagedFileIsReported(t *testing.T) {
@@ -163,7 +163,7 @@ func TestEveryDamagedFileIsReported(t *testing.T) {
 			}
 			s, err := Open(filepath.Dir(file), w.table)
 			if err == nil {
-				err = s.Scrub(t.Context(), nil)
+				err = s.Folder.Scrub(t.Context(), nil)
 				require.NoError(t, s.Close())
 			}
 			require.ErrorIs(t, err, ErrDamaged, "%s %s", name, harm)
@@ -177,7 +177,7 @@ func TestDamageUnderASearchNamesItsShard(t *testing.T) {
 		w.push(1, numbered(1200, "alpha"))
 		s := w.shards[1]
 		w.settle(s)
-		files, err := filepath.Glob(filepath.Join(s.dir.Name, pattern))
+		files, err := filepath.Glob(filepath.Join(s.Folder.dir.Name, pattern))
 		require.NoError(t, err)
 		require.NoError(t, os.Truncate(files[0], 0))
 
@@ -190,7 +190,7 @@ func TestDamageUnderASearchNamesItsShard(t *testing.T) {
 			require.ErrorIs(t, err, ErrDamaged)
 			require.EqualValues(t, 1, damage.Shard)
 		}
-		require.ErrorIs(t, s.Scrub(t.Context(), nil), ErrDamaged)
+		require.ErrorIs(t, s.Folder.Scrub(t.Context(), nil), ErrDamaged)
 		require.True(t, w.answered(w.shards[0], w.now("alpha")))
 	}
 }

@@ -20,9 +20,9 @@ var scrubBuffers = sync.Pool{New: func() any { return new([scrubPiece]byte) }}
 //
 // After each piece it calls pause, which may be nil, with the piece's size. It holds no file
 // meanwhile, so a slow scrub doesn't keep what a merge has replaced.
-func (s *Shard) Scrub(ctx context.Context, pause func(ctx context.Context, bytes int) error) error {
-	return s.call(ctx, func(ctx context.Context) error {
-		for _, part := range s.filesOnDisk() {
+func (d *Folder) Scrub(ctx context.Context, pause func(ctx context.Context, bytes int) error) error {
+	return d.state.call(ctx, func(ctx context.Context) error {
+		for _, part := range d.filesOnDisk() {
 			for _, file := range part.files {
 				for at := int64(0); at < file.Checksums.Size() && part.holdIfKept(); at += scrubPiece {
 					piece := int(min(scrubPiece, file.Checksums.Size()-at))
@@ -42,26 +42,26 @@ func (s *Shard) Scrub(ctx context.Context, pause func(ctx context.Context, bytes
 }
 
 // DiskBytes returns how much a scrub has to read.
-func (s *Shard) DiskBytes() (size uint64) {
-	for _, file := range s.filesOnDisk().written() {
+func (d *Folder) DiskBytes() (size uint64) {
+	for _, file := range d.filesOnDisk().written() {
 		size += uint64(file.Checksums.Size())
 	}
 	return size
 }
 
 // filesOnDisk lists the files of the current version and of the last save. It doesn't hold them.
-func (s *Shard) filesOnDisk() fileSet {
-	s.saving.Lock()
-	defer s.saving.Unlock()
-	s.write.Lock()
-	defer s.write.Unlock()
-	if s.current == nil {
+func (d *Folder) filesOnDisk() fileSet {
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	d.state.write.Lock()
+	defer d.state.write.Unlock()
+	if d.state.current == nil {
 		return nil
 	}
-	unsaved := slices.DeleteFunc(filesOf(s.current), func(f *storedFiles) bool {
-		return !f.written.Load() || slices.Contains(s.lastSave.files, f)
+	unsaved := slices.DeleteFunc(filesOf(d.state.current), func(f *storedFiles) bool {
+		return !f.written.Load() || slices.Contains(d.lastSave.files, f)
 	})
-	return slices.Concat(unsaved, s.lastSave.files)
+	return slices.Concat(unsaved, d.lastSave.files)
 }
 
 // holdIfKept takes a hold, unless the last one has been dropped.

@@ -30,7 +30,7 @@ func TestFilesMoveUpWhenTheirRepositoryGainsStars(t *testing.T) {
 	w.settle(w.shards[0])
 	before := w.epoch()
 	w.setWord(2, access.Public(1, 5000))
-	require.Equal(t, 200, w.shards[0].current.contents[0].promoted.Count())
+	require.Equal(t, 200, w.shards[0].state.current.contents[0].promoted.Count())
 	for _, source := range []string{"alpha", "/alpha ... 77/", "NOT 5"} {
 		w.check(all(w.now(source)), scan.Run{})
 		w.check(all(view(source, before, w.epoch())), scan.Run{})

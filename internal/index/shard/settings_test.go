@@ -131,7 +131,7 @@ func TestPublishingIsAShortStepHoweverLargeItsPush(t *testing.T) {
 			p := w.newPush(1, numbered(2*count, "new"))
 			p.Replaces = name == "when it heals"
 			w.stage(p, p.ops)
-			w.shards[0].finishStaging(p.Push, 0)
+			w.shards[0].Staging.finishStaging(p.Push, 0)
 			w.prepare()
 			entry := &wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}}
 			meanwhile(w, entry)
@@ -163,7 +163,7 @@ func TestAChangeThatKeepsTheGoalKeepsThePreparation(t *testing.T) {
 	require.Equal(t, w.epoch(), s.Unprepared().Refiling)
 	w.prepare()
 	w.setWord(1, access.Private(2))
-	require.Empty(t, s.preparations)
+	require.Empty(t, s.preparer.list)
 	w.checkPathsAndText(w.epoch())
 }
 
@@ -175,7 +175,7 @@ func TestALargePushIsPreparedDuringARefilingThatFollowsAnother(t *testing.T) {
 	w.deferWord(1, access.Private(1))
 	p := w.newPush(1, numbered(10, "new"))
 	w.stage(p, p.ops)
-	s.finishStaging(p.Push, 0)
+	s.Staging.finishStaging(p.Push, 0)
 	first := uint32(access.Private(1))
 	w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: first}, {Repo: 1, Word: uint32(access.Private(2)), StaysFiled: first}}})
 	w.prepare()
@@ -195,7 +195,7 @@ func TestEveryLargePushOfAQueueIsPreparedInItsTurn(t *testing.T) {
 	for i := range 2 * maxPreparedPushes {
 		p := w.newPush(1, numbered(10, fmt.Sprint("version", i)))
 		w.stage(p, p.ops)
-		s.finishStaging(p.Push, 0)
+		s.Staging.finishStaging(p.Push, 0)
 		queue = append(queue, p)
 	}
 	for _, p := range queue {
@@ -230,9 +230,9 @@ func TestAPreparedStepLeavesNothingMoreVisible(t *testing.T) {
 				w.prepare()
 			}
 			w.push(2, filesOfEveryRole(30, "other"))
-			require.True(t, w.shards[0].preparations[0].isReady())
+			require.True(t, w.shards[0].preparer.list[0].isReady())
 			w.setWord(1, words[1])
-			require.Empty(t, w.shards[0].preparations)
+			require.Empty(t, w.shards[0].preparer.list)
 
 			for _, run := range []scan.Run{{}, member(1)} {
 				found := w.search(all(w.now("content:swordfish")), run)
@@ -255,7 +255,7 @@ func TestRefilingsArePreparedInTurnAndOnlyTowardsTheirLastWords(t *testing.T) {
 		w.deferWord(1, access.Public(2+owner, 0))
 		w.prepare()
 	}
-	require.Len(t, s.preparations, 1)
+	require.Len(t, s.preparer.list, 1)
 	w.deferWord(2, 0)
 	second := w.epoch()
 	require.Equal(t, Unprepared{Refiling: second}, s.Unprepared())
@@ -263,7 +263,7 @@ func TestRefilingsArePreparedInTurnAndOnlyTowardsTheirLastWords(t *testing.T) {
 	w.setWord(1, w.word(1, w.epoch()))
 	require.Equal(t, Unprepared{Refiling: second, CanBegin: true}, s.Unprepared())
 	w.setWord(2, 0)
-	require.Empty(t, s.preparations)
+	require.Empty(t, s.preparer.list)
 	w.checkPathsAndText(w.epoch())
 }
 
@@ -387,12 +387,12 @@ func (h *preparingHistory) finishAsIfLarge(p *testPush) {
 	h.prepared[p] = true
 	h.stageSome(p, len(h.unstaged[p]))
 	for _, s := range h.shards {
-		if staged := s.staged[p.Seq]; len(staged.loose) > 0 {
-			packed, err := s.buildRun(h.t.Context(), staged.loose)
+		if staged := s.Staging.staged[p.Seq]; len(staged.loose) > 0 {
+			packed, err := s.maker.buildRun(h.t.Context(), staged.loose)
 			require.NoError(h.t, err)
 			staged.replace(len(staged.loose), 0, packed)
 		}
-		s.finishStaging(p.Push, 1)
+		s.Staging.finishStaging(p.Push, 1)
 	}
 }
 

@@ -1,10 +1,7 @@
 package shard
 
 import (
-	"context"
 	"slices"
-
-	"github.com/spur-search/spur/internal/index/locations"
 )
 
 // A version's runs form two stacks, each oldest first: those of default branches, and after them those of branches and tags.
@@ -37,21 +34,4 @@ func stacked(runs, newer []run) []run {
 func (v *version) isOldest(r run) bool {
 	stacks := stacksOf(v.runs)
 	return slices.ContainsFunc(stacks[:], func(stack []run) bool { return len(stack) > 0 && stack[0] == r })
-}
-
-// buildRuns makes a run for each stack that some events belong to.
-func (s *Shard) buildRuns(ctx context.Context, events []locations.Event) (built []run, err error) {
-	defaults, refs := locations.SplitEvents(events)
-	for _, own := range [][]locations.Event{defaults, refs} {
-		if len(own) == 0 {
-			continue
-		}
-		r, err := s.buildRun(ctx, own)
-		if err != nil {
-			letGo(built)
-			return nil, err
-		}
-		built = append(built, r)
-	}
-	return built, nil
 }

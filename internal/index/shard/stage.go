@@ -43,6 +43,20 @@ const (
 // largeBatches bounds the memory of the large batches that a process has begun. More at once would be no quicker.
 var largeBatches = sync.OnceValue(func() *semaphore.Weighted { return semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))) })
 
+// Stager indexes the content of pushes as it comes, and keeps their events until Apply publishes them.
+type Stager struct {
+	state     *state
+	maker     *partMaker
+	retention *Retention
+	policy    *policy
+	merger    *merger
+	preparer  *preparer
+
+	// Under state.write.
+	staged   map[uint64]*stagedPush
+	awaiting map[uint64]*stagedPush // those of staged that have lacked content
+}
+
 // stagedPush is a push's part in this shard, until it is published. Its content is
 // already in the version, where no search finds it for want of a location.
 type stagedPush struct {
@@ -52,9 +66,9 @@ type stagedPush struct {
 	isHuge bool
 	// slicesToCome counts its bundles, less the calls of Stage so far.
 	slicesToCome atomic.Int32
-	// pins are the blobs that it adds, which no merge may drop. Under Shard.write.
+	// pins are the blobs that it adds, which no merge may drop. Under state.write.
 	pins map[blob.ID]struct{}
-	// awaited holds each blob that has been in unclassified. Under Shard.write.
+	// awaited holds each blob that has been in unclassified. Under state.write.
 	awaited map[blob.ID]bool
 
 	// packing is held while its events are made into runs, and mu only briefly.
@@ -94,8 +108,8 @@ func (b *batch) byBlob() iter.Seq2[blob.ID, []*wire.Op] {
 
 // NamedBytes returns the size of the stored files that Stage may have to read for some ops, which a push can name by id.
 // It stops at any damage, which Stage then meets too.
-func (s *Shard) NamedBytes(ops []*wire.Op) (bytes int) {
-	snap, err := s.snapshot()
+func (s *Stager) NamedBytes(ops []*wire.Op) (bytes int) {
+	snap, err := s.state.snapshot()
 	if err != nil {
 		return 0
 	}
@@ -123,21 +137,21 @@ func (v *version) namedBytes(op *wire.Op) int {
 
 // IsFull reports whether too much content waits in memory for a disk that is full or stalled.
 // Nothing should be staged until Maintain has written some of it.
-func (s *Shard) IsFull() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.current != nil && s.current.unwritten > maxUnwritten
+func (s *Stager) IsFull() bool {
+	s.state.mu.Lock()
+	defer s.state.mu.Unlock()
+	return s.state.current != nil && s.state.current.unwritten > maxUnwritten
 }
 
 // Stage indexes the content of one slice of a push, and keeps its ops for Apply to publish.
 // Calls may come in any order and at once, and one that failed may be repeated. Blobs that
 // no add in ops names are ignored, so a slice that several pushes share can be passed whole.
-func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blobs []*wire.Blob) error {
+func (s *Stager) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blobs []*wire.Blob) error {
 	batches, err := split(ops, blobs)
 	if err != nil {
 		return err
 	}
-	return s.call(ctx, func(ctx context.Context) error {
+	return s.state.call(ctx, func(ctx context.Context) error {
 		p := s.pin(push, ops)
 		if p == nil {
 			return nil
@@ -150,8 +164,8 @@ func (s *Shard) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blob
 			return s.stageBatch(ctx, sched.Staging, p, batches[0])
 		}
 		if !p.isHuge {
-			s.largeStages.Add(1)
-			defer s.largeStages.Add(-1)
+			s.merger.largeStages.Add(1)
+			defer s.merger.largeStages.Add(-1)
 		}
 		group, groupCtx := errgroup.WithContext(ctx)
 		for _, b := range batches {
@@ -196,21 +210,21 @@ func split(ops []*wire.Op, blobs []*wire.Blob) ([]*batch, error) {
 }
 
 // pin keeps the blobs that ops add from now on. It returns nil if the push is over.
-func (s *Shard) pin(push *wire.Push, ops []*wire.Op) *stagedPush {
-	s.write.Lock()
-	defer s.write.Unlock()
-	if push.Seq <= s.progress.LastPush && s.pending[push.Seq] == nil {
+func (s *Stager) pin(push *wire.Push, ops []*wire.Op) *stagedPush {
+	s.state.write.Lock()
+	defer s.state.write.Unlock()
+	if push.Seq <= s.state.progress.LastPush && s.state.pending[push.Seq] == nil {
 		return nil
 	}
 	p := s.staged[push.Seq]
 	if p == nil {
 		p = &stagedPush{seq: push.Seq, repo: push.Repo, pins: map[blob.ID]struct{}{}, awaited: map[blob.ID]bool{}, unclassified: map[blob.ID][]locations.Event{}}
-		p.word, p.owner = s.wordAt(push.Repo, s.table.Epoch())
+		p.word, p.owner = wordFor(s.state.table, push.Repo, s.state.table.Epoch())
 		s.staged[push.Seq] = p
 		p.isHuge = len(push.Bundles) > 1
 		p.slicesToCome.Store(int32(len(push.Bundles)))
 		if p.isHuge {
-			s.hugePushes++
+			s.policy.hugePushes++
 		}
 	}
 	p.slicesToCome.Add(-1)
@@ -218,23 +232,23 @@ func (s *Shard) pin(push *wire.Push, ops []*wire.Op) *stagedPush {
 		id := blob.ID(op.Blob)
 		if _, pinned := p.pins[id]; !pinned && !op.Remove {
 			p.pins[id] = struct{}{}
-			s.pins[id]++
+			s.retention.pin(id)
 		}
 	}
 	return p
 }
 
-// wordAt returns a Word for a repository's events. The table may not know the repository
+// wordFor returns a Word for a repository's events. The table may not know the repository
 // yet, or any more; a later access change then corrects or ends what is given here.
-func (s *Shard) wordAt(repo uint32, epoch uint64) (access.Word, uint32) {
-	w := s.table.Word(repo, epoch)
+func wordFor(table *access.Table, repo uint32, epoch uint64) (access.Word, uint32) {
+	w := table.Word(repo, epoch)
 	if w == 0 {
 		return access.Private(access.MaxID), 0
 	}
-	return w, s.table.Owner(w)
+	return w, table.Owner(w)
 }
 
-func (s *Shard) stageBatch(ctx context.Context, lane sched.Lane, p *stagedPush, b *batch) error {
+func (s *Stager) stageBatch(ctx context.Context, lane sched.Lane, p *stagedPush, b *batch) error {
 	var helped []*stagedPush
 	err := sched.Process.Sliced(ctx, lane, func(ctx context.Context) error {
 		unclassified, err := s.indexBatch(ctx, p, b)
@@ -246,9 +260,9 @@ func (s *Shard) stageBatch(ctx context.Context, lane sched.Lane, p *stagedPush, 
 			return err
 		}
 		if p.isHuge {
-			return s.mergeKeptApart(ctx)
+			return s.merger.mergeKeptApart(ctx)
 		}
-		return s.mergeBuffered(ctx, lane)
+		return s.merger.mergeBuffered(ctx, lane)
 	})
 	if err != nil {
 		return err
@@ -262,8 +276,8 @@ func (s *Shard) stageBatch(ctx context.Context, lane sched.Lane, p *stagedPush, 
 }
 
 // indexBatch adds a batch's new content to the shard, and its events to the push. It returns those that lack their content.
-func (s *Shard) indexBatch(ctx context.Context, p *stagedPush, b *batch) (unclassified []locations.Event, err error) {
-	snap, err := s.snapshot() // After pin, so what it holds stays.
+func (s *Stager) indexBatch(ctx context.Context, p *stagedPush, b *batch) (unclassified []locations.Event, err error) {
+	snap, err := s.state.snapshot() // After pin, so what it holds stays.
 	if err != nil {
 		return nil, err
 	}
@@ -323,11 +337,11 @@ func (p *stagedPush) event(op *wire.Op) locations.Event {
 }
 
 // addContent makes a segment of docs and adds it to the version.
-func (s *Shard) addContent(ctx context.Context, docs []segment.Doc) error {
+func (s *Stager) addContent(ctx context.Context, docs []segment.Doc) error {
 	return s.addSegment(ctx, docs, false)
 }
 
-func (s *Shard) addSegment(ctx context.Context, docs []segment.Doc, ofHugePush bool) error {
+func (s *Stager) addSegment(ctx context.Context, docs []segment.Doc, ofHugePush bool) error {
 	if len(docs) == 0 {
 		return nil
 	}
@@ -336,11 +350,11 @@ func (s *Shard) addSegment(ctx context.Context, docs []segment.Doc, ofHugePush b
 	for _, doc := range docs {
 		size += len(doc.Text)
 	}
-	at := s.newPlace(size > segment.BufferedText/2 || len(docs) > segment.BufferedDocs)
+	at := s.maker.newPlace(size > segment.BufferedText/2 || len(docs) > segment.BufferedDocs)
 	at.ofHugePush = ofHugePush
 	var seg *segment.Segment
 	var err error
-	if !at.onDisk && !ofHugePush && s.isWorthKeepingSlots(size) {
+	if !at.onDisk && !ofHugePush && s.policy.isWorthKeepingSlots(size) {
 		seg, err = segment.BuildSearched(ctx, docs)
 	} else {
 		seg, err = buildSegment(ctx, at.target(segmentExt), docs)
@@ -352,13 +366,13 @@ func (s *Shard) addSegment(ctx context.Context, docs []segment.Doc, ofHugePush b
 	defer c.letGo()
 	seg.Find(blob.ID{}) // The first call builds a table, which would otherwise be done under the lock.
 
-	s.write.Lock()
-	defer s.write.Unlock()
+	s.state.write.Lock()
+	defer s.state.write.Unlock()
 	// A blob that another push published meanwhile has its promotions on that push's copy.
-	s.install(append(slices.Clip(s.current.contents), c), s.current.runs, nil)
-	s.touch()
-	s.pushed.Add(int64(size))
-	s.auditDue = s.auditDue || s.pins[docs[0].ID] == 0 // The push ended meanwhile.
+	s.state.install(append(slices.Clip(s.state.current.contents), c), s.state.current.runs, nil)
+	s.policy.touch()
+	s.state.pushed.Add(int64(size))
+	s.retention.auditIf(s.retention.pins[docs[0].ID] == 0) // The push ended meanwhile.
 	return nil
 }
 
@@ -381,20 +395,6 @@ func buildSegment(ctx context.Context, file disk.Path, docs []segment.Doc) (*seg
 		}
 	}
 	return w.Finish()
-}
-
-func (s *Shard) buildRun(ctx context.Context, events []locations.Event) (run, error) {
-	const bytesPerEvent, usualPath = 200, 60 // The first has such a path, and the indexes.
-	size := len(events) * bytesPerEvent
-	for i := range events {
-		size += max(0, len(events[i].Path)-usualPath)
-	}
-	at := s.newPlace(size > maxRunInMemory)
-	r, err := locations.Build(ctx, at.target(""), events)
-	if err != nil {
-		return run{}, err
-	}
-	return at.run(r), nil
 }
 
 // retained returns a copy of runs, for which letGo must be called too.
@@ -420,40 +420,61 @@ func letGo(runs []run) {
 }
 
 // Discard forgets what was staged for a push. Its content goes with a later merge.
-func (s *Shard) Discard(seq uint64) {
-	s.write.Lock()
-	defer s.write.Unlock()
+func (s *Stager) Discard(seq uint64) {
+	s.state.write.Lock()
+	defer s.state.write.Unlock()
 	s.discard(seq)
 }
 
-func (s *Shard) discard(seq uint64) {
-	s.auditDue = s.auditDue || s.staged[seq] != nil
+func (s *Stager) discard(seq uint64) {
+	s.retention.auditIf(s.staged[seq] != nil)
 	s.unstage(seq)
 }
 
 // unstage ends a push, if it is staged. The caller holds write.
-func (s *Shard) unstage(seq uint64) {
+func (s *Stager) unstage(seq uint64) {
 	p := s.staged[seq]
 	if p == nil {
 		return
 	}
 	delete(s.staged, seq)
 	delete(s.awaiting, seq)
-	s.dropPreparations(func(r *preparation) bool { return r.push == p })
+	s.preparer.drop(func(r *preparation) bool { return r.push == p })
 	if p.isHuge {
-		s.hugePushes--
+		s.policy.hugePushes--
 	}
-	for id := range p.pins {
-		s.pins[id]--
-		if s.pins[id] == 0 {
-			delete(s.pins, id)
-		}
-	}
-	if len(s.pins) == 0 {
-		s.pins = map[blob.ID]int{} // A map never shrinks.
-	}
+	s.retention.unpin(p.pins)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	letGo(p.runs)
 	p.over, p.runs, p.loose, p.unclassified = true, nil, nil, nil
+}
+
+// LeaveOutLacking lets a push of a damaged repository be published with what has been staged of it, less the files that lack their content.
+func (s *Stager) LeaveOutLacking(push *wire.Push) {
+	p := s.pin(push, nil)
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	clear(p.unclassified)
+}
+
+// LacksContent reports whether a staged push names content that hasn't come.
+func (s *Stager) LacksContent(seq uint64) bool {
+	p := s.find(seq)
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.unclassified) > 0
+}
+
+// find returns a staged push, or nil.
+func (s *Stager) find(seq uint64) *stagedPush {
+	s.state.write.Lock()
+	defer s.state.write.Unlock()
+	return s.staged[seq]
 }

@@ -33,7 +33,7 @@ func TestLargePushIsStampedOrRewrittenAtPublish(t *testing.T) {
 			}
 			w.setWord(1, word)
 			w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
-			stamped := slices.ContainsFunc(w.shards[0].current.runs, func(r run) bool { return r.Stamp() == w.epoch() })
+			stamped := slices.ContainsFunc(w.shards[0].state.current.runs, func(r run) bool { return r.Stamp() == w.epoch() })
 			require.Equal(t, word == public, stamped)
 
 			w.shards[0] = w.open(w.checkpoint(w.shards[0]))
@@ -50,9 +50,9 @@ func TestLargePushIsStampedOrRewrittenAtPublish(t *testing.T) {
 func TestForkIndexesNothing(t *testing.T) {
 	w := newWorld(t, 1)
 	w.push(1, numbered(50, "alpha"))
-	before := w.shards[0].current.contents
+	before := w.shards[0].state.current.contents
 	w.push(2, numbered(50, "alpha"))
-	require.Equal(t, before, w.shards[0].current.contents)
+	require.Equal(t, before, w.shards[0].state.current.contents)
 	require.Len(t, w.find("alpha", admin), 100)
 }
 
@@ -77,7 +77,7 @@ func TestApplyRefusesAPushWithoutItsContentAndChangesNothing(t *testing.T) {
 	publish := &wire.Update{Published: []uint64{p.Seq}}
 	w.append(publish)
 	require.ErrorIs(t, s.Apply(stepOf(publish, 0)), ErrDamaged, "never staged")
-	require.NoError(t, s.Stage(t.Context(), p.Push, p.ops, nil))
+	require.NoError(t, s.Staging.Stage(t.Context(), p.Push, p.ops, nil))
 	require.ErrorIs(t, s.Apply(stepOf(publish, 0)), ErrDamaged, "no content")
 	require.Equal(t, before, s.Position())
 
@@ -92,14 +92,14 @@ func TestStageCanBeRepeatedAfterItFails(t *testing.T) {
 	ops, blobs := w.slice(p, p.ops, 0)
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, w.shards[0].Stage(cancelled, p.Push, ops, blobs), context.Canceled)
-	require.Error(t, w.shards[0].Stage(t.Context(), p.Push, []*wire.Op{{Blob: []byte("short")}}, nil))
+	require.ErrorIs(t, w.shards[0].Staging.Stage(cancelled, p.Push, ops, blobs), context.Canceled)
+	require.Error(t, w.shards[0].Staging.Stage(t.Context(), p.Push, []*wire.Op{{Blob: []byte("short")}}, nil))
 
 	w.stage(p, p.ops)
 	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 	w.stage(p, p.ops) // Too late to matter.
 	require.Len(t, w.find("alpha", admin), 3)
-	require.Empty(t, w.shards[0].staged)
+	require.Empty(t, w.shards[0].Staging.staged)
 }
 
 func TestWhatDiesLeavesTheDiskHoweverSmallItsShare(t *testing.T) {
@@ -113,10 +113,10 @@ func TestWhatDiesLeavesTheDiskHoweverSmallItsShare(t *testing.T) {
 	onDisk := func() (all string) {
 		w.settle(s)
 		w.checkpoint(s)
-		entries, err := os.ReadDir(s.dir.Name)
+		entries, err := os.ReadDir(s.Folder.dir.Name)
 		require.NoError(t, err)
 		for _, entry := range entries {
-			data, err := os.ReadFile(s.dir.Name + "/" + entry.Name())
+			data, err := os.ReadFile(s.Folder.dir.Name + "/" + entry.Name())
 			require.NoError(t, err)
 			all += string(data)
 		}
@@ -127,7 +127,7 @@ func TestWhatDiesLeavesTheDiskHoweverSmallItsShare(t *testing.T) {
 	w.push(1, map[string]string{"secret-path.go": deleted})
 	w.setWord(2, 0)
 	require.True(t, strings.Contains(onDisk(), "secret text") && strings.Contains(onDisk(), "secret-repo"))
-	s.Discard(discarded.Seq)
+	s.Staging.Discard(discarded.Seq)
 	w.expire()
 	require.False(t, strings.Contains(onDisk(), "secret"))
 	require.Equal(t, Stats{1000, s.Stats().ContentBytes, s.Stats().IndexBytes, 1, 1, s.Stats().TableBytes, 0, false, false}, s.Stats())
@@ -158,8 +158,8 @@ func TestSearchesSeeWholePushesWhileEverythingElseRuns(t *testing.T) {
 		})
 	}
 	repeat(func() {
-		if saved, err := s.Save(t.Context()); assert.NoError(t, err) {
-			assert.NoError(t, s.Scrub(t.Context(), nil))
+		if saved, err := s.Folder.Save(t.Context()); assert.NoError(t, err) {
+			assert.NoError(t, s.Folder.Scrub(t.Context(), nil))
 			saved.Release()
 		}
 	})

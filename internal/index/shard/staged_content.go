@@ -15,19 +15,19 @@ import (
 // outrun its merges however busy the cores are, and small pushes never wait for them.
 
 // isKeptApart reports whether one of the current segments is still only a huge push's. The caller holds write.
-func (s *Shard) isKeptApart(index int) bool {
-	c := &s.current.contents[index]
+func (pol *policy) isKeptApart(index int) bool {
+	c := &pol.state.current.contents[index]
 	// Only Maintain collects what a push that was given up has left, or frees memory by writing files.
-	needsMaintain := s.hugePushes == 0 || c.dead > 0 || s.current.unwritten > maxUnwritten/2
-	return c.ofHugePush && !needsMaintain && !s.current.masks.IsPlaced(index)
+	needsMaintain := pol.hugePushes == 0 || c.dead > 0 || pol.state.current.unwritten > maxUnwritten/2
+	return c.ofHugePush && !needsMaintain && !pol.state.current.masks.IsPlaced(index)
 }
 
 // unclaimed returns the segments that no merge has, and that are kept apart or not, largest first.
 // Outdated ones have merges of their own. The caller holds write.
-func (s *Shard) unclaimed(keptApart bool) []content {
-	free := make([]content, 0, len(s.current.contents))
-	for i, c := range s.current.contents {
-		if !c.claimed && !c.Outdated() && s.isKeptApart(i) == keptApart {
+func (pol *policy) unclaimed(keptApart bool) []content {
+	free := make([]content, 0, len(pol.state.current.contents))
+	for i, c := range pol.state.current.contents {
+		if !c.claimed && !c.Outdated() && pol.isKeptApart(i) == keptApart {
 			free = append(free, c)
 		}
 	}
@@ -36,18 +36,18 @@ func (s *Shard) unclaimed(keptApart bool) []content {
 }
 
 // mergeKeptApart keeps those segments few. No search pays for them, so it rewrites a byte only each time that they grow by fanIn.
-func (s *Shard) mergeKeptApart(ctx context.Context) error {
-	s.write.Lock()
-	all := s.unclaimed(true)
+func (m *merger) mergeKeptApart(ctx context.Context) error {
+	m.state.write.Lock()
+	all := m.policy.unclaimed(true)
 	inputs := all[tieredSuffix(len(all), func(i int) int64 { return all[i].Size() }):]
 	if unindexed := slices.DeleteFunc(slices.Clone(all), content.Indexed); len(inputs) == 0 && textBytes(unindexed) > segment.BufferedText {
 		inputs = unindexed
 	}
 	var merge job
 	if len(inputs) > 0 {
-		merge = s.mergeContents(inputs, mergeOutput{unindexedLimit: segment.BufferedText, ofHugePush: true})
+		merge = m.mergeContents(inputs, mergeOutput{unindexedLimit: segment.BufferedText, ofHugePush: true})
 	}
-	s.write.Unlock()
+	m.state.write.Unlock()
 	if merge == nil {
 		return nil
 	}

@@ -63,7 +63,7 @@ func TestWhatADiscardedHugePushLeftGoesWhileAnotherIsStaged(t *testing.T) {
 	s := w.shards[0]
 	discarded := w.stageHuge(1, "discarded", 12, func(int) {})
 	kept := w.stageHuge(2, "kept", 5, func(int) {})
-	s.Discard(discarded.Seq)
+	s.Staging.Discard(discarded.Seq)
 	w.settle(s)
 	require.EqualValues(t, len(kept.ops), s.Stats().Blobs)
 }
@@ -72,7 +72,7 @@ func TestAHugePushsEventsBecomeOneRunBeforeItIsPublished(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1)
 	p := w.stageHuge(1, "huge", 250, func(int) {})
-	staged := w.shards[0].staged[p.Seq]
+	staged := w.shards[0].Staging.staged[p.Seq]
 	require.Less(t, len(staged.loose), maxLooseEvents)
 	require.Len(t, staged.runs, 1)
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // keep adds events to a staged push.
@@ -35,7 +37,7 @@ func (p *stagedPush) manyLoose() []locations.Event {
 // The caller has no turn from the scheduler, since it may wait here for a job that needs one.
 //
 // Only a push's own staging may ask for its runs to be merged. At any other time Apply may be stamping them.
-func (s *Shard) packEvents(ctx context.Context, p *stagedPush, mergeToo bool) error {
+func (s *Stager) packEvents(ctx context.Context, p *stagedPush, mergeToo bool) error {
 	if p.manyLoose() == nil {
 		return nil
 	}
@@ -51,7 +53,7 @@ func (s *Shard) packEvents(ctx context.Context, p *stagedPush, mergeToo bool) er
 				return err
 			}
 		}
-		built, err := s.buildRun(ctx, events)
+		built, err := s.maker.buildRun(ctx, events)
 		if err != nil {
 			return err
 		}
@@ -64,7 +66,7 @@ func (s *Shard) packEvents(ctx context.Context, p *stagedPush, mergeToo bool) er
 }
 
 // mergeStagedRuns keeps a push's runs few. The caller holds packing.
-func (s *Shard) mergeStagedRuns(ctx context.Context, p *stagedPush) error {
+func (s *Stager) mergeStagedRuns(ctx context.Context, p *stagedPush) error {
 	p.mu.Lock()
 	from := tieredSuffix(len(p.runs), func(i int) int64 { return p.runs[i].Size() })
 	inputs := slices.Clone(p.runs[from:])
@@ -76,7 +78,7 @@ func (s *Shard) mergeStagedRuns(ctx context.Context, p *stagedPush) error {
 	if len(inputs) == 0 {
 		return nil
 	}
-	merged, err := s.mergeRuns(ctx, inputs, 0, false, false)
+	merged, err := s.maker.mergeRuns(ctx, inputs, 0, false, false)
 	if err != nil {
 		return err
 	}
@@ -109,4 +111,27 @@ func (p *stagedPush) retainedRuns() []run {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return retained(p.runs)
+}
+
+// FinishStaging follows a push's last call of Stage. It lists a preparation if publishing the push would be a large step.
+func (s *Stager) FinishStaging(push *wire.Push) { s.finishStaging(push, preparedPush) }
+
+func (s *Stager) finishStaging(push *wire.Push, leastEvents int) {
+	s.state.write.Lock()
+	defer s.state.write.Unlock()
+	p := s.staged[push.Seq]
+	if p == nil {
+		return
+	}
+	wanted, events := plan{push: p}, p.packedEvents()
+	if push.Replaces {
+		wanted.filings = map[uint32]locations.Filing{p.repo: {Epoch: segment.Undated}}
+		for _, r := range s.state.current.runs {
+			events += len(r.With(locations.ByRepo, p.repo))
+		}
+	}
+	if events < leastEvents {
+		return
+	}
+	s.preparer.add(wanted)
 }

@@ -32,14 +32,14 @@ func TestTextsThatAPushNamesAreIndexedABatchAtATime(t *testing.T) {
 	const files, size = 30, 1 << 20
 	w := newWorld(t, 1)
 	p := w.namingPush(files, size)
-	require.Greater(t, w.shards[0].NamedBytes(p.ops), files*size)
+	require.Greater(t, w.shards[0].Staging.NamedBytes(p.ops), files*size)
 	w.stage(p, p.ops)
-	for _, c := range w.shards[0].current.contents {
+	for _, c := range w.shards[0].state.current.contents {
 		require.Less(t, c.TextBytes(), int64(batchBytes+2*size), "a segment's texts are all in memory while it is built")
 	}
 	w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 	require.Len(t, w.find("symbol:/^table_/", admin), files)
-	require.Zero(t, w.shards[0].NamedBytes(p.ops), "a fork at the same paths reads nothing")
+	require.Zero(t, w.shards[0].Staging.NamedBytes(p.ops), "a fork at the same paths reads nothing")
 }
 
 func TestALargeTextWaitsForMemoryAndASmallOneDoesNot(t *testing.T) {

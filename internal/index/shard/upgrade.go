@@ -16,18 +16,18 @@ import (
 // It is part of opening a folder, so no replica ever answers by the old rules. It saves after each run,
 // and after a crash goes on with the next.
 func (s *Shard) upgrade() error {
-	for _, old := range s.current.runs {
+	for _, old := range s.state.current.runs {
 		if !old.Outdated() {
 			continue
 		}
-		slog.Info("upgrading a replica's locations", "shard", s.progress.Shard, "locations", old.Len())
-		err := s.call(context.Background(), func(ctx context.Context) error {
+		slog.Info("upgrading a replica's locations", "shard", s.state.progress.Shard, "locations", old.Len())
+		err := s.state.call(context.Background(), func(ctx context.Context) error {
 			return sched.Process.Whole(ctx, sched.Merging, func() error { return s.reclassify(ctx, old) })
 		})
 		if err != nil {
 			return fmt.Errorf("upgrading %s: %w", old.name, err)
 		}
-		if err := s.saveNow(); err != nil {
+		if err := s.Folder.saveNow(); err != nil {
 			return err
 		}
 	}
@@ -38,20 +38,20 @@ func (s *Shard) upgrade() error {
 func (s *Shard) reclassify(ctx context.Context, old run) error {
 	file := new(classifier)
 	defer func() { file.free() }()
-	at := s.savedPlace(savedPart{Name: randomName(), Made: old.made, DeadSince: old.deadSince})
+	at := s.maker.savedPlace(savedPart{Name: randomName(), Made: old.made, DeadSince: old.deadSince})
 	rebuilt, err := old.Reclassify(ctx, at.target(""), func(e *locations.Event) {
-		index, doc, isStored := s.current.Find(e.Blob)
+		index, doc, isStored := s.state.current.Find(e.Blob)
 		if !isStored {
 			return // A blob with no content keeps its class, and is damage to the search that meets it.
 		}
-		info := s.current.contents[index].Info(doc)
+		info := s.state.current.contents[index].Info(doc)
 		e.Class.Size = sizeClassOf(info)
 		if !old.MayClassifyOtherwise(e) && !mayLackFlag(info) {
 			return
 		}
 		if file.v == nil || file.id != e.Blob {
 			file.free()
-			file = newClassifier(s.current, e.Blob)
+			file = newClassifier(s.state.current, e.Blob)
 		}
 		file.classifyByText(e)
 	})
@@ -61,15 +61,15 @@ func (s *Shard) reclassify(ctx context.Context, old run) error {
 	replacement := at.run(rebuilt)
 	defer replacement.letGo()
 
-	s.write.Lock()
-	defer s.write.Unlock()
-	runs := slices.Clone(s.current.runs)
+	s.state.write.Lock()
+	defer s.state.write.Unlock()
+	runs := slices.Clone(s.state.current.runs)
 	runs[slices.Index(runs, old)] = replacement
-	contents := slices.Clone(s.current.contents)
+	contents := slices.Clone(s.state.current.contents)
 	for i := range contents {
 		contents[i] = contents[i].promote(rebuilt) // A new role may have a better tier.
 	}
-	s.install(contents, runs, nil)
+	s.state.install(contents, runs, nil)
 	return nil
 }
 

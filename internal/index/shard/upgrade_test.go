@@ -58,7 +58,7 @@ func earlierDefinitionsWorld(t *testing.T) *world {
 
 func TestVersion2sFilesAreNoLongerVendoredByName(t *testing.T) {
 	w := earlierDefinitionsWorld(t)
-	require.False(t, slices.ContainsFunc(w.shards[0].current.stack, (*locations.Run).Outdated))
+	require.False(t, slices.ContainsFunc(w.shards[0].state.current.stack, (*locations.Run).Outdated))
 	w.settle(w.shards[0])
 	require.Equal(t, []string{"1:public/effects.js"}, w.find("is:vendored", admin))
 }
@@ -124,7 +124,7 @@ func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
 	before := listDir(t, dir)
 
 	w.shards[0] = w.open(dir)
-	require.False(t, slices.ContainsFunc(w.shards[0].current.stack, (*locations.Run).Outdated))
+	require.False(t, slices.ContainsFunc(w.shards[0].state.current.stack, (*locations.Run).Outdated))
 	w.checkThroughUpgrade("alpha", "content:/u64|alpha/", "lang:rust", "lang:c++", "is:test", "is:binary", "is:lossy", "absenté", "path:f204", "id", "Gone", "beta")
 	require.Equal(t, []string{"1:mac.py"}, w.find("is:cr-only", admin))
 	require.Equal(t, []string{"1:copy/id.rs", "1:id.rs"}, w.find("symbol:Id", admin))
@@ -136,7 +136,7 @@ func TestEarlierReleasesLocationsAreClassifiedAnewOnce(t *testing.T) {
 	require.NoError(t, w.shards[0].Close())
 	w.shards[0] = w.open(dir)
 	require.Equal(t, upgraded, listDir(t, dir))
-	require.NoError(t, w.shards[0].Scrub(t.Context(), nil))
+	require.NoError(t, w.shards[0].Folder.Scrub(t.Context(), nil))
 	w.check(all(w.now("alpha")), scan.Run{})
 }
 
@@ -159,7 +159,7 @@ func TestAPowerCutAtAnyStepOfAnUpgradeLosesNothing(t *testing.T) {
 		require.Zero(t, s.Stats().OutdatedBytes)
 		require.Equal(t, []string{"1:copy/id.rs", "1:id.rs"}, w.find("symbol:Id", admin))
 		w.check(all(w.now("alpha")), admin)
-		saved, err := s.Save(t.Context())
+		saved, err := s.Folder.Save(t.Context())
 		require.NoError(t, err)
 		saved.Release()
 	}

@@ -28,7 +28,7 @@ func version3World(t *testing.T) *world {
 func TestVersion3sFilesGainDefinitionsAndAreClassifiedAnew(t *testing.T) {
 	w := version3World(t)
 	w.openStored("testdata/v3-definitions")
-	require.False(t, slices.ContainsFunc(w.shards[0].current.stack, (*locations.Run).Outdated))
+	require.False(t, slices.ContainsFunc(w.shards[0].state.current.stack, (*locations.Run).Outdated))
 	w.checkThroughUpgrade("meter", "lang:c++", "lang:html")
 	for name, want := range map[string]string{"lowest": "1:bits.cc", "meters": "1:units.py", "count": "1:page.inc"} {
 		require.Equal(t, []string{want}, w.find("symbol:"+name, admin))

@@ -3,11 +3,9 @@ package shard
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"iter"
 	"math"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sched"
-	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/tiering"
@@ -44,7 +41,7 @@ type part struct {
 	// ofHugePush marks a segment that may be kept apart.
 	ofHugePush bool
 
-	// Under Shard.write.
+	// Under state.write.
 	claimed bool  // by a merge
 	dead    int64 // bytes of a segment's docs that the last audit found unneeded, or of the runs' expired events
 	// deadSince is when it was first found to have any. The manifest keeps it, so restarts don't put off a sweep.
@@ -56,69 +53,6 @@ func (p *part) letGo() {
 	p.drop()
 	p.data.Release()
 }
-
-// place says where a new part goes, and what the policy is to know of it.
-type place struct {
-	name                              string
-	base                              disk.Path // name, with its folder
-	made, deadSince                   time.Time
-	onDisk, madeWhileBusy, ofHugePush bool
-}
-
-func randomName() string {
-	const nameLen = 16 // 80 bits
-	return strings.ToLower(rand.Text()[:nameLen])
-}
-
-func (s *Shard) newPlace(onDisk bool) place {
-	at := s.savedPlace(savedPart{Name: randomName(), Made: s.now()})
-	at.onDisk, at.madeWhileBusy = onDisk, true
-	return at
-}
-
-func (s *Shard) savedPlace(saved savedPart) place {
-	return place{name: saved.Name, base: s.dir.Join(saved.Name), made: saved.Made, deadSince: saved.DeadSince, onDisk: true}
-}
-
-// mergedPlace is where a merge's output goes. What stays in memory is as old as its oldest input that was there.
-func (s *Shard) mergedPlace(inputs []*part, large, quiet bool) place {
-	at := s.newPlace(large || quiet)
-	oldest := at.made
-	for _, p := range inputs {
-		if !p.onDisk && p.made.Before(oldest) {
-			oldest = p.made
-		}
-	}
-	at.onDisk = at.onDisk || at.made.Sub(oldest) >= maxInMemory
-	if !at.onDisk {
-		at.made = oldest
-	}
-	at.madeWhileBusy = !quiet
-	return at
-}
-
-// target is the argument that makes a builder write there.
-func (p place) target(ext string) disk.Path {
-	if !p.onDisk {
-		return disk.InMemory
-	}
-	return p.base.WithExt(ext)
-}
-
-func (p place) part(data partData, files []disk.Stored) *part {
-	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, deadSince: p.deadSince, onDisk: p.onDisk, madeWhileBusy: p.madeWhileBusy}
-	made.ofHugePush = p.ofHugePush
-	made.written.Store(p.onDisk)
-	made.hold()
-	return made
-}
-
-func (p place) content(seg *segment.Segment) content {
-	file := disk.Stored{Path: p.base.WithExt(segmentExt), Checksums: seg.Checksums()}
-	return content{Segment: seg, part: p.part(seg, []disk.Stored{file})}
-}
-
-func (p place) run(r *locations.Run) run { return run{r, p.part(r, r.Files(p.base))} }
 
 // content is a tiering.Content with its bookkeeping.
 type content struct {
@@ -244,56 +178,6 @@ func (v *version) grammarsOf(id blob.ID) (grammars segment.Grammars) {
 		}
 	}
 	return grammars
-}
-
-// install makes a new current version, and runs also, if set, at the same instant.
-// Large new parts should come with masks that were prepared for them. The caller holds write.
-func (s *Shard) install(contents []content, runs []run, also func(), prepared ...*visibility.Masks) {
-	s.installWith(s.nextMasks(contents, runs, prepared...), contents, runs, also)
-}
-
-// nextMasks is the part of install that may read from disk, and so must be inside a Guard. It changes nothing.
-func (s *Shard) nextMasks(contents []content, runs []run, prepared ...*visibility.Masks) *visibility.Masks {
-	if s.current.masks != nil {
-		prepared = append(prepared, s.current.masks)
-	}
-	if len(prepared) == 0 {
-		return nil
-	}
-	return visibility.NewMasks(searchable(contents), stackOf(runs), s.progress.Horizon, sched.NewPacer(context.Background()), prepared...)
-}
-
-// installWith is the rest of install.
-func (s *Shard) installWith(masks *visibility.Masks, contents []content, runs []run, also func()) {
-	old, next := s.current, newVersion(contents, runs)
-	next.masks = masks
-	if masks != nil {
-		next.placed, next.placedMasks = masks.Placed(next.searchable)
-	}
-	for p := range next.parts() {
-		p.hold()
-	}
-	s.mu.Lock()
-	s.current = next
-	if also != nil {
-		also()
-	}
-	s.mu.Unlock()
-	for p := range old.parts() {
-		p.drop()
-	}
-	old.Release()
-}
-
-// masksFor returns those that the shard would have with other parts. It spares install that work, so the caller mustn't hold write.
-func (s *Shard) masksFor(ctx context.Context, change func(*version) ([]content, []run)) (*visibility.Masks, error) {
-	snap, err := s.snapshot()
-	if err != nil {
-		return nil, err
-	}
-	defer snap.Release()
-	contents, runs := change(snap.version)
-	return visibility.NewMasks(searchable(contents), stackOf(runs), snap.Horizon, sched.NewPacer(ctx), snap.masks), ctx.Err()
 }
 
 // with returns c with more promotions.

@@ -28,29 +28,29 @@ func (v *version) cachedFiles() (files []*disk.File) {
 }
 
 // NoteCached writes down what searches have been reading, for Warm. It does nothing if the process's files fit in its cache.
-func (s *Shard) NoteCached(ctx context.Context) error {
-	if !s.dir.Disk.Cache.Outgrown() {
+func (d *Folder) NoteCached(ctx context.Context) error {
+	if !d.dir.Disk.Cache.Outgrown() {
 		return nil
 	}
-	return s.withCachedFiles(ctx, func(ctx context.Context, files []*disk.File) error {
+	return d.withCachedFiles(ctx, func(ctx context.Context, files []*disk.File) error {
 		return sched.Process.Sliced(ctx, sched.Scrubbing, func(ctx context.Context) error {
-			return disk.NoteCached(s.dir.Join(cachedNote), files, func() error { return sched.Pause(ctx) })
+			return disk.NoteCached(d.dir.Join(cachedNote), files, func() error { return sched.Pause(ctx) })
 		})
 	})
 }
 
 // Warm reads what was cached at the folder's last NoteCached. Call it before the shard takes searches.
-func (s *Shard) Warm(ctx context.Context) error {
+func (d *Folder) Warm(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, longestWarming)
 	defer cancel()
-	return s.withCachedFiles(ctx, func(ctx context.Context, files []*disk.File) error {
-		return disk.Warm(ctx, s.dir.Join(cachedNote), files)
+	return d.withCachedFiles(ctx, func(ctx context.Context, files []*disk.File) error {
+		return disk.Warm(ctx, d.dir.Join(cachedNote), files)
 	})
 }
 
-func (s *Shard) withCachedFiles(ctx context.Context, use func(context.Context, []*disk.File) error) error {
-	return s.call(ctx, func(ctx context.Context) error {
-		snap, err := s.snapshot()
+func (d *Folder) withCachedFiles(ctx context.Context, use func(context.Context, []*disk.File) error) error {
+	return d.state.call(ctx, func(ctx context.Context) error {
+		snap, err := d.state.snapshot()
 		if err != nil {
 			return err
 		}

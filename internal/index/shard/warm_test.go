@@ -20,13 +20,13 @@ func TestAShardThatOutgrewItsCacheStartsWithWhatItHadCached(t *testing.T) {
 		s, err := OpenAt((&disk.Disk{FS: disk.Local().FS, Cache: disk.NewCache(cachePages * disk.PageSize)}).Path(dir), w.table)
 		require.NoError(t, err)
 		defer s.Close()
-		require.NoError(t, s.Warm(t.Context()))
+		require.NoError(t, s.Folder.Warm(t.Context()))
 		run := admin
 		run.Disk = new(disk.Meter)
 		resp, err := scan.Search(t.Context(), []*Shard{s}, all(w.now("needle")), run)
 		require.NoError(t, err)
 		require.Len(t, resp.Hits, 1)
-		require.NoError(t, s.NoteCached(t.Context()))
+		require.NoError(t, s.Folder.NoteCached(t.Context()))
 		return run.Disk.Reads
 	}
 	require.NotZero(t, readsAfterStart())

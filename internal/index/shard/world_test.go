@@ -81,8 +81,8 @@ func newWorld(t testing.TB, shards int) *world {
 func (w *world) open(dir string) *Shard {
 	s, err := Open(dir, w.table)
 	require.NoError(w.t, err)
-	s.now = func() time.Time { return time.Unix(0, w.clock.Load()) }
-	s.changed = s.now()
+	s.clock.now = func() time.Time { return time.Unix(0, w.clock.Load()) }
+	s.policy.changed = s.clock.now()
 	w.t.Cleanup(func() { require.NoError(w.t, s.Close()) })
 	return s
 }
@@ -134,7 +134,7 @@ func (w *world) slice(p *testPush, ops []*wire.Op, shard int) (own []*wire.Op, b
 
 func (w *world) stageOn(s *Shard, shard int, p *testPush, ops []*wire.Op) {
 	own, blobs := w.slice(p, ops, shard)
-	require.NoError(w.t, s.Stage(w.t.Context(), p.Push, own, blobs))
+	require.NoError(w.t, s.Staging.Stage(w.t.Context(), p.Push, own, blobs))
 }
 
 func (w *world) stage(p *testPush, ops []*wire.Op) {
@@ -237,12 +237,12 @@ func maintainNow(ctx context.Context, s *Shard) (err error) {
 
 // checkpoint saves a replica and copies the saved files to a new folder.
 func (w *world) checkpoint(s *Shard) string {
-	saved, err := s.Save(w.t.Context())
+	saved, err := s.Folder.Save(w.t.Context())
 	require.NoError(w.t, err)
 	defer saved.Release()
 	dir := w.t.TempDir()
 	for _, name := range saved.Files {
-		data, err := os.ReadFile(filepath.Join(s.dir.Name, name))
+		data, err := os.ReadFile(filepath.Join(s.Folder.dir.Name, name))
 		require.NoError(w.t, err)
 		require.NoError(w.t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
 	}

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+)
+
+// partMaker decides where a new segment or run goes, and builds runs. It changes no version, so it needs no lock.
+type partMaker struct {
+	dir   disk.Path
+	clock *clock
+}
+
+// place says where a new part goes, and what the policy is to know of it.
+type place struct {
+	name                              string
+	base                              disk.Path // name, with its folder
+	made, deadSince                   time.Time
+	onDisk, madeWhileBusy, ofHugePush bool
+}
+
+func randomName() string {
+	const nameLen = 16 // 80 bits
+	return strings.ToLower(rand.Text()[:nameLen])
+}
+
+func (m *partMaker) newPlace(onDisk bool) place {
+	at := m.savedPlace(savedPart{Name: randomName(), Made: m.clock.now()})
+	at.onDisk, at.madeWhileBusy = onDisk, true
+	return at
+}
+
+func (m *partMaker) savedPlace(saved savedPart) place {
+	return place{name: saved.Name, base: m.dir.Join(saved.Name), made: saved.Made, deadSince: saved.DeadSince, onDisk: true}
+}
+
+// mergedPlace is where a merge's output goes. What stays in memory is as old as its oldest input that was there.
+func (m *partMaker) mergedPlace(inputs []*part, large, quiet bool) place {
+	at := m.newPlace(large || quiet)
+	oldest := at.made
+	for _, p := range inputs {
+		if !p.onDisk && p.made.Before(oldest) {
+			oldest = p.made
+		}
+	}
+	at.onDisk = at.onDisk || at.made.Sub(oldest) >= maxInMemory
+	if !at.onDisk {
+		at.made = oldest
+	}
+	at.madeWhileBusy = !quiet
+	return at
+}
+
+// target is the argument that makes a builder write there.
+func (p place) target(ext string) disk.Path {
+	if !p.onDisk {
+		return disk.InMemory
+	}
+	return p.base.WithExt(ext)
+}
+
+func (p place) part(data partData, files []disk.Stored) *part {
+	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, deadSince: p.deadSince, onDisk: p.onDisk, madeWhileBusy: p.madeWhileBusy}
+	made.ofHugePush = p.ofHugePush
+	made.written.Store(p.onDisk)
+	made.hold()
+	return made
+}
+
+func (p place) content(seg *segment.Segment) content {
+	file := disk.Stored{Path: p.base.WithExt(segmentExt), Checksums: seg.Checksums()}
+	return content{Segment: seg, part: p.part(seg, []disk.Stored{file})}
+}
+
+func (p place) run(r *locations.Run) run { return run{r, p.part(r, r.Files(p.base))} }
+
+func (m *partMaker) buildRun(ctx context.Context, events []locations.Event) (run, error) {
+	const bytesPerEvent, usualPath = 200, 60 // The first has such a path, and the indexes.
+	size := len(events) * bytesPerEvent
+	for i := range events {
+		size += max(0, len(events[i].Path)-usualPath)
+	}
+	at := m.newPlace(size > maxRunInMemory)
+	r, err := locations.Build(ctx, at.target(""), events)
+	if err != nil {
+		return run{}, err
+	}
+	return at.run(r), nil
+}
+
+// buildRuns makes a run for each stack that some events belong to.
+func (m *partMaker) buildRuns(ctx context.Context, events []locations.Event) (built []run, err error) {
+	defaults, refs := locations.SplitEvents(events)
+	for _, own := range [][]locations.Event{defaults, refs} {
+		if len(own) == 0 {
+			continue
+		}
+		r, err := m.buildRun(ctx, own)
+		if err != nil {
+			letGo(built)
+			return nil, err
+		}
+		built = append(built, r)
+	}
+	return built, nil
+}
+
+func (m *partMaker) mergeRuns(ctx context.Context, inputs []run, horizon uint64, oldest, quiet bool) (run, error) {
+	var size int64
+	for _, r := range inputs {
+		size += r.Size()
+	}
+	isLargeFile := func(r run) bool { return r.onDisk && r.Len() > maxLooseEvents }
+	at := m.mergedPlace(partsOf(inputs), size > maxRunInMemory || slices.ContainsFunc(inputs, isLargeFile), quiet)
+	merged, err := locations.Merge(ctx, at.target(""), stackOf(inputs), horizon, oldest)
+	if err != nil {
+		return run{}, err
+	}
+	return at.run(merged), nil
+}
