@@ -33,12 +33,13 @@ type Notes struct {
 	Private int64 `json:"host_closed_ms,omitzero"`
 	// Epoch is the cluster's when a sync last vouched for Closed and Private. A restore leaves it far behind.
 	Epoch int64 `json:"closed_epoch,omitzero"`
-	// Held is the commit that it had when it was last emptied.
+	// Held is the commit that it had when it was last emptied. If it has a commit that only its clone's origin had, Held is an earlier one of the clone's.
 	Held string `json:"held,omitempty"`
 	// Branch is the hash of the name of the branch that is indexed, for a remote or a bare repository.
 	Branch string `json:"branch,omitempty"`
 	// Remote is the hash of the remote of a git repository in a folder. It tells a clone from a fork's at the same path.
 	// For a plain folder it is that of the folder's inode and birth, which tell it from another at the same path.
+	// If the source was reached through a link, a hash of the path as it was typed follows.
 	Remote string `json:"remote,omitempty"`
 	// Doubted is the commit that it had when a sync saw a sign of a fork at its place. Until that is cleared, every sync holds back what is new there.
 	// If that sync wasn't in step, it gives only the first 12 digits, which bind no sync that has pushed it before.

@@ -38,8 +38,11 @@ add other refs, and delete those that match if the repository no longer has them
 
 A repository under a folder is named by its path from there, and any other by the
 last two parts of its path. It starts private. A name that came from another
-source is refused, unless --repo gives it. A repository that others can read also
-needs --repo, unless PATH shares history with its indexed commit.`,
+source is refused, unless --repo gives it.
+
+If others can read the repository, a clone gives them what its origin lists now,
+and no commit that is only local. With --repo it gives them HEAD. A plain folder
+that others can read needs --repo each time it has changed.`,
 		Example: `  spur push --repo acme/api --wait .
   spur push --public ~/src
   spur push --branch 'release/*' --tag 'v*' .`,
@@ -97,6 +100,9 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 			for _, line := range source.Omissions() {
 				notef(cmd.ErrOrStderr(), "%s", line)
 			}
+			if result.Stale != "" {
+				notef(cmd.ErrOrStderr(), "%s is stale, since %s.\n", result.Repo, result.Stale)
+			}
 			for _, line := range result.Notices(result.Repo) {
 				notef(cmd.ErrOrStderr(), "%s\n", line)
 			}
@@ -131,8 +137,13 @@ func closeUnreached(cmd *cobra.Command, c *client.Client, all []gitpush.Unreache
 }
 
 func (p *pushFlags) find(ctx context.Context, c *client.Client, paths []string, options gitpush.Options) (gitpush.Found, error) {
+	isHook := os.Getenv("SPUR_HOOK") != ""
 	if p.repo == "" {
-		return gitpush.DiscoverFor(ctx, c, paths, options)
+		found, err := gitpush.DiscoverFor(ctx, c, paths, options)
+		for _, source := range found.Sources {
+			source.IsHook = isHook && !source.IsFound
+		}
+		return found, err
 	}
 	if len(paths) > 1 {
 		return gitpush.Found{}, errors.New("--repo names one repository, so give one PATH")
@@ -144,7 +155,7 @@ func (p *pushFlags) find(ctx context.Context, c *client.Client, paths []string, 
 	if err != nil {
 		return gitpush.Found{}, err
 	}
-	if os.Getenv("SPUR_HOOK") != "" {
+	if isHook {
 		source.NameAsHook(p.repo)
 	} else {
 		source.NameAs(p.repo)
@@ -172,6 +183,8 @@ func describePush(result gitpush.Result) string {
 	switch {
 	case result.Commit == "":
 		what = "no commits yet"
+	case !result.Changed && result.Stale != "":
+		what = "unchanged"
 	case !result.Changed:
 		what = "up to date"
 	case !result.Full:
@@ -179,6 +192,9 @@ func describePush(result gitpush.Result) string {
 	}
 	if result.Oversized > 0 {
 		what += fmt.Sprintf(", %d over 100 MiB and found by path only", result.Oversized)
+	}
+	if result.OriginRef != "" {
+		what += fmt.Sprintf("; others can read it, so it has its origin's %s", api.ShortRef(result.OriginRef))
 	}
 	if result.Pending {
 		what += "; public once it is searchable"

@@ -72,8 +72,7 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 		return nil
 	}
 	return gitpush.Follow(ctx, gitpush.FollowConfig{
-		Client: admin, Paths: u.paths, Refs: u.refs, LinksFile: filepath.Join(u.data, "links.json"),
-		Progress: u.cmd.ErrOrStderr(), Log: u.log, Indexed: printLink,
+		Client: admin, Paths: u.paths, Refs: u.refs, Progress: u.cmd.ErrOrStderr(), Log: u.log, Indexed: printLink,
 	})
 }
 

@@ -3,6 +3,7 @@
 package cli_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -17,13 +18,15 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/git"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
 	"github.com/spur-search/spur/test/harness"
 	"github.com/spur-search/spur/test/tier"
 )
 
 // TestNoReaderGainsFromAGuess plays seeded histories of clones, forks, moves, `git init`, ignore files and grants. After a push
-// without --repo, a reader sees a change only in a repository whose last commit shares history with the pushed one, and is of the same fork.
+// without --repo, a reader sees a change only to a commit that the repository's origin lists. If it had no
+// remote when it was named or last private, its last commit must share history with the pushed one, and be of the same fork.
 func TestNoReaderGainsFromAGuess(t *testing.T) {
 	t.Parallel()
 	seeds := 3
@@ -59,6 +62,8 @@ type folderHistory struct {
 	refusals, proofs int
 	// lastCommits has each repository's last commit that had files.
 	lastCommits map[string]string
+	// origins has the URL of each repository's remote, as of its last push that was named or had no readers.
+	origins map[string]string
 	// forks has the first commit of its own that each fork made.
 	forks []string
 }
@@ -66,7 +71,7 @@ type folderHistory struct {
 var folders = []string{"me/top", "me/top/a", "me/top/a/x", "me/top/b", "me/top/.hidden/y", "me/site"}
 
 func newFolderHistory(t *testing.T, seed uint64) *folderHistory {
-	h := &folderHistory{site: newUser(t).site(t), random: rand.New(rand.NewPCG(seed, 0)), lastCommits: map[string]string{}}
+	h := &folderHistory{site: newUser(t).site(t), random: rand.New(rand.NewPCG(seed, 0)), lastCommits: map[string]string{}, origins: map[string]string{}}
 	var err error
 	h.ann, err = client.New(client.Config{Server: h.URL, Token: strings.TrimSpace(h.must("token", "create", "ann"))})
 	require.NoError(t, err)
@@ -278,15 +283,43 @@ func (h *folderHistory) pushUnnamed(dir pushtest.Dir) {
 	for _, old := range before {
 		now, err := h.admin.Repo(h.t.Context(), old.Name)
 		require.NoError(h.t, err)
-		if (old.Public || len(old.Readers) > 0) && now.AcknowledgedCommit != old.AcknowledgedCommit {
+		if !gitpush.IsShared(&old) || now.AcknowledgedCommit == old.AcknowledgedCommit {
+			continue
+		}
+		switch origin := h.origins[old.Name]; {
+		case origin != "":
+			require.Contains(h.t, h.home.Git("ls-remote", origin), now.AcknowledgedCommit, "%s has a commit that its origin doesn't list", old.Name)
+		case lastCommits[old.Name] == "":
+			require.Equal(h.t, old.Origin, now.Origin, "%s has its first commit from another folder than was shared", old.Name)
+		default:
 			require.True(h.t, h.hasCloneWith(lastCommits[old.Name], now.AcknowledgedCommit), "%s has changed without a proof", old.Name)
-			proved[old.Name] = true
-			h.proofs++
+		}
+		proved[old.Name] = true
+		h.proofs++
+	}
+	for _, now := range h.repos() {
+		isAsBefore := func(old api.Repo) bool { return old.Name == now.Name && old.Origin == now.Origin }
+		if !gitpush.IsShared(&now) && !slices.ContainsFunc(before, isAsBefore) {
+			h.origins[now.Name] = h.remoteOf(gitpush.FolderOf(now.Origin.Place))
 		}
 	}
 	for file := range h.sights() {
 		require.True(h.t, seen[file] || proved[file.repo], "ann has gained %v", file)
 	}
+}
+
+// remoteOf returns the URL of a folder's origin, or else of its first remote, or "".
+func (h *folderHistory) remoteOf(path string) string {
+	repo, isRepo := git.Find(path)
+	if !isRepo {
+		return ""
+	}
+	urls, err := repo.Remotes(h.t.Context())
+	require.NoError(h.t, err)
+	if len(urls) == 0 {
+		return ""
+	}
+	return cmp.Or(urls["origin"], urls[slices.Min(slices.Collect(maps.Keys(urls)))])
 }
 
 // hasCloneWith reports whether one of the folders is a git repository in which the commits have an ancestor in common,
@@ -313,6 +346,7 @@ func (h *folderHistory) pushNamed(dir pushtest.Dir) {
 	h.note("push --repo", dir)
 	name := nameOfFolder(dir)
 	h.must("push", "--wait", "--repo", name, dir.Path)
+	h.origins[name] = h.remoteOf(dir.Path)
 	if _, isRepo := git.Find(dir.Path); isRepo {
 		return
 	}

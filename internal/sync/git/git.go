@@ -126,29 +126,7 @@ func (r Repo) Continues(ctx context.Context, head, earlier string) bool {
 	if head == "" {
 		return r.Holds(ctx, earlier)
 	}
-	return r.SharesHistory(ctx, head, earlier) || (r.Holds(ctx, earlier) && r.SharesHistory(ctx, r.rootBeforeRewrites(ctx, head), earlier))
-}
-
-// rootBeforeRewrites returns the first commit of head's history as it was before it was amended or relabelled here, or "" if
-// that can't be read. A rewritten first commit has no ancestor in common with its original, so only the reflog links them.
-func (r Repo) rootBeforeRewrites(ctx context.Context, head string) string {
-	root, err := r.Oldest(ctx, head)
-	if err != nil {
-		return ""
-	}
-	moves, err := r.Moves(ctx)
-	if err != nil {
-		return ""
-	}
-	for _, move := range moves {
-		if move.Ref == "HEAD" && move.Commit == root && move.IsAmend() {
-			root = move.Before
-		}
-		if r.relabels(ctx, move) && r.SharesHistory(ctx, move.Commit, root) {
-			root, _ = r.Oldest(ctx, move.Before) // It is "" if it can't be read.
-		}
-	}
-	return root
+	return r.SharesHistory(ctx, head, earlier)
 }
 
 // readFile returns one of git's own files.
@@ -184,6 +162,15 @@ func (r Repo) SharesHistory(ctx context.Context, a, b string) bool {
 		return false
 	}
 	_, err := r.Run(ctx, "merge-base", a, b)
+	return err == nil
+}
+
+// IsAncestor reports whether a commit is in the history of head, or is head, as far as the repository shows.
+func (r Repo) IsAncestor(ctx context.Context, commit, head string) bool {
+	if !IsID(commit) || !IsID(head) {
+		return false
+	}
+	_, err := r.Run(ctx, "merge-base", "--is-ancestor", commit, head)
 	return err == nil
 }
 

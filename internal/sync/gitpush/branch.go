@@ -16,6 +16,9 @@ import (
 
 // head returns the source's commit, and its default branch, which is zero for a plain folder.
 func (s *Source) head(ctx context.Context) (commit string, branch git.Branch, err error) {
+	if s.offer != nil {
+		return s.offer.Commit, s.offer.defaultBranch(), nil
+	}
 	if local, isGit := s.tree.(gitTree); isGit && s.Branch == nil {
 		return local.repo.DefaultBranch(ctx)
 	}
@@ -44,6 +47,9 @@ func (p *pusher) nameOfBranch(ctx context.Context, repo *api.Repo, commit string
 	if repo.Branch == "" {
 		return ""
 	}
+	if p.source.offer != nil {
+		return detached // The offer is a tag.
+	}
 	// CI checks out a branch's commit, and not the branch.
 	tips := p.source.tipsOf(ctx, repo.Branch)
 	if slices.Contains(tips, commit) || (len(tips) == 0 && commit == repo.AcknowledgedCommit) {
@@ -62,23 +68,24 @@ func (s *Source) tipsOf(ctx context.Context, name string) (tips []string) {
 	if err == nil {
 		tips = append(tips, local)
 	}
-	_, all, _ := readOwnRemote(ctx, clone) // What can't be read proves nothing.
-	fetched := all[api.BranchPrefix+name]
-	if fetched != "" && (len(tips) == 0 || isLeftBehind(ctx, clone, local, fetched)) {
+	fetched := fetchedBranches(ctx, clone)[api.BranchPrefix+name]
+	if fetched != "" && !clone.IsAncestor(ctx, fetched, local) {
 		tips = append(tips, fetched)
 	}
 	return tips
 }
 
-// isLeftBehind reports a local tip that is only an earlier state of a fetched one.
-func isLeftBehind(ctx context.Context, clone git.Repo, local, fetched string) bool {
-	added, err := clone.Beyond(ctx, local, []string{fetched})
-	if err == nil && len(added) == 0 {
-		return true
+// fetchedBranches returns the commits that a clone last fetched from its own remote, by the branches' whole names there.
+func fetchedBranches(ctx context.Context, clone git.Repo) map[string]string {
+	urls, _ := clone.Remotes(ctx) // What can't be read hasn't been fetched.
+	tracked, _ := clone.Tracked(ctx)
+	fetched := map[string]string{}
+	for _, ref := range tracked {
+		if branch, isOwn := strings.CutPrefix(ref.Name, remotes(urls).ownName()+"/"); isOwn {
+			fetched[api.BranchPrefix+branch] = ref.Commit
+		}
 	}
-	// No history links them after a shallow fetch or a forced push.
-	moves, _ := clone.Moves(ctx) // A reflog that can't be read proves nothing.
-	return slices.ContainsFunc(moves, func(move git.Move) bool { return move.Action == "clone" && move.Commit == local })
+	return fetched
 }
 
 func noteOfBranch(ref string) string {

@@ -1,14 +1,11 @@
 package gitpush
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -17,21 +14,25 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
-	"github.com/spur-search/spur/internal/base/wait"
-	"github.com/spur-search/spur/internal/sync/git"
 )
 
 const (
 	// followEvery makes a new commit searchable before its author has switched windows.
 	followEvery = time.Second
-	// idleShare keeps looking for changes to a twentieth of the time, however much there is to look at.
+	// idleShare keeps looking for changes to a twentieth of the time, as far as longestPause allows.
 	idleShare = 20
+	// longestPause lets a change be noticed, and a deleted file be withdrawn, within a minute.
+	longestPause = withdrawAfter
 	// retryEvery keeps a source that can't be pushed from being uploaded over and over.
 	retryEvery = 30 * time.Second
 	// compareEvery is how often the server is asked what it has. It may have lost data, or have had another push.
 	compareEvery = 30 * time.Second
-	// refsPerLook is how long one source's import of refs may keep the others waiting. The next look goes on with it.
-	refsPerLook = 10 * time.Second
+	// askOriginEvery is how often a shared clone's origin is asked while nothing changes in the clone.
+	askOriginEvery = time.Minute
+	// behindAfter is how long a push may run before answers call its repository stale.
+	behindAfter = 20 * time.Second
+	// refsPerPush is how long an import of refs may keep its own default branch waiting. The next push goes on with it.
+	refsPerPush = 10 * time.Second
 )
 
 // FollowConfig says what Follow keeps indexed.
@@ -40,8 +41,6 @@ type FollowConfig struct {
 	// Paths are as for Discover.
 	Paths []string
 	Refs  Selection
-	// LinksFile, if set, keeps where links have led from one run to the next.
-	LinksFile string
 	// Progress takes the summary of the first pass, and its progress bar if it is a terminal.
 	Progress io.Writer
 	Log      *slog.Logger
@@ -54,185 +53,230 @@ type FollowConfig struct {
 // none, so of a plain folder that others can read it only withdraws the old text. It fails only
 // if Discover does at the start.
 func Follow(ctx context.Context, config FollowConfig) error {
-	f := follower{FollowConfig: config, now: time.Now}
+	f := newFollower(config)
 	if err := f.start(ctx); err != nil {
 		return err
 	}
-	pause := followEvery
-	for wait.Sleep(ctx, min(pause, withdrawAfter)) {
-		pause = f.wake(ctx, pause-withdrawAfter)
+	for pause := followEvery; f.rest(ctx, pause); {
+		pause = f.look(ctx)
 	}
+	f.awaitJobs()
 	return nil
 }
 
-// wake returns how long to rest. A rest that has time left goes on, since only withdrawals can't wait for its end.
-func (f *follower) wake(ctx context.Context, left time.Duration) time.Duration {
-	if left <= 0 {
-		return f.look(ctx)
-	}
-	f.update(ctx, f.changedSharedFolders(ctx))
-	return left
-}
-
-// look pushes what has changed, and returns how long to rest. Only reading the disk counts for that, and no wait for the server.
-func (f *follower) look(ctx context.Context) (pause time.Duration) {
-	f.compare(ctx)
-	began := f.now()
-	changed := f.changed(ctx)
-	pause = max(followEvery, idleShare*f.now().Sub(began))
-	f.update(ctx, changed)
-	return pause
-}
-
-func (f *follower) update(ctx context.Context, changed []*Source) {
-	f.push(ctx, changed)
-	f.saveLinks()
-	f.withdrawOutdated(ctx)
-	f.reportStopped(ctx)
-}
-
+// follower is one goroutine that looks for changes, and keeps what is known of each source.
+//
+// No source may hold up another. So whatever can take long, such as a push, a withdrawal or a search for repositories,
+// is a job in a goroutine of its own. A job touches nothing of the follower's, and sends back a function that records its outcome.
 type follower struct {
 	FollowConfig
 	now func() time.Time
 	// known is by path.
 	known map[string]*followed
-	// links is what LinksFile has.
-	links map[string]string
+
+	// outcomes has what the jobs send back, and jobs counts those that haven't sent their last.
+	outcomes chan func()
+	jobs     int
+	turns    *turns
+
 	// askedAt is when the server was last asked what it has, and nested was last cleared.
 	askedAt time.Time
 	nested  nestedRepos
+	// discovery is set while a search for repositories is running, and takes its result.
+	discovery chan Found
+	// lookWithin is how long a look waits for a search for repositories, and for each source.
+	lookWithin time.Duration
+
 	// reported are the names that the server has as stopped, in order.
 	reported []string
 	// hasNewReason says that one of those has stopped for another reason than the server has.
 	hasNewReason bool
 }
 
-type followed struct {
-	source *Source
-	// pushed is the server's commit, as last known, and damaged says that it needs all its files again.
-	pushed  string
-	damaged bool
-	// refs are the selected ones that the source had at its last push. comparesRefs says that the server's are due to be checked against those.
-	refs         []git.Ref
-	comparesRefs bool
-	// isNeedless says that its last push ended with ErrNoRest.
-	isNeedless bool
-	// stoppedAt is when its repository ceased to be kept fresh, or zero if it is. whyStopped is for the admin.
-	stoppedAt  time.Time
-	whyStopped string
-	// renamedTo is its repository's name, if the admin has given it another that no push has found yet.
-	renamedTo string
-	// linkedTo is the place to which its path led at its last push, if a link now leads it elsewhere.
-	linkedTo string
-	// goneFrom is the place of the repository that has its name, if that is a folder which is gone.
-	goneFrom string
-	// failure is the last error logged, and retry the time to try again.
-	failure string
-	retry   time.Time
-	// isLeftOut says that looks have passed it over since its last push, which has been logged. It is pushed as soon as it is back.
-	isLeftOut bool
-	// mayBeOthers says that it was left out from the start, so another pusher may keep it fresh. It is stale only while it is behind.
-	mayBeOthers bool
-	// omissions are those of its last push, which have been logged.
-	omissions  []string
-	withdrawal withdrawal
+func newFollower(config FollowConfig) *follower {
+	return &follower{
+		FollowConfig: config, now: time.Now, known: map[string]*followed{}, nested: nestedRepos{}, lookWithin: 3 * time.Second,
+		// A push that ends during a look needn't wait for that to end.
+		outcomes: make(chan func(), 1024), turns: newTurns(),
+	}
+}
+
+// startJob runs work in the background, and then the function that it returns on the follower's goroutine.
+func (f *follower) startJob(work func() (record func())) {
+	f.jobs++
+	go func() {
+		record := work()
+		f.outcomes <- func() {
+			f.jobs--
+			record()
+		}
+	}()
+}
+
+func (f *follower) awaitJobs() {
+	for f.jobs > 0 {
+		(<-f.outcomes)()
+	}
+}
+
+// rest records the outcomes that arrive during a pause, and reports whether ctx is still live.
+func (f *follower) rest(ctx context.Context, pause time.Duration) bool {
+	over := time.After(pause)
+	for {
+		if len(f.outcomes) == 0 {
+			f.reportStopped(ctx)
+		}
+		select {
+		case record := <-f.outcomes:
+			record()
+		case <-over:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// look starts a push of what has changed, and returns how long to rest. Only reading the disk counts for that, and no wait for the server.
+func (f *follower) look(ctx context.Context) (pause time.Duration) {
+	f.compare(ctx)
+	began := f.now()
+	changed := f.changed(ctx)
+	pause = min(max(followEvery, idleShare*f.now().Sub(began)), longestPause)
+	f.push(ctx, changed)
+	return pause
 }
 
 func (f *follower) start(ctx context.Context) error {
-	f.known, f.nested = map[string]*followed{}, nestedRepos{}
-	f.compare(ctx)
 	found, err := Discover(ctx, f.Paths)
 	if err != nil {
 		return err
 	}
 	_ = found.findUnreached(ctx, f.Client) // If the server is away, the pushes say so.
-	f.recallLinks()
+	for _, source := range found.Sources {
+		f.known[source.Path] = &followed{source: source}
+	}
 	f.recallLeftOut(ctx, found)
 	f.first(ctx, found)
+	f.compare(ctx)
 	return nil
-}
-
-// recallLeftOut goes on calling stale what an earlier run did, and adds the clones that have lost their .git or come to be ignored since.
-func (f *follower) recallLeftOut(ctx context.Context, found Found) {
-	for _, u := range found.Unreached {
-		hasLostGit := u.Repo.Sync == "" && LastCommit(&u.Repo) != "" && !isRepo(u.Path)
-		source, err := Open(u.Path)
-		if err != nil {
-			continue
-		}
-		source.Name = u.Repo.Name
-		state := &followed{source: source, pushed: u.Repo.AcknowledgedCommit}
-		state.mayBeOthers = u.Repo.Sync == "" && source.IsGit()
-		if u.Repo.Sync == followerSync || hasLostGit || state.mayBeOthers {
-			f.known[source.Path] = state
-		}
-	}
-	f.noteMissed(ctx, found.places())
-}
-
-func (f *follower) push(ctx context.Context, sources []*Source) {
-	for _, source := range sources {
-		source.isFollowed = true
-	}
-	changed := Found{Sources: sources}
-	began := f.now()
-	options := Options{Refs: f.Refs, yields: func() bool { return f.now().Sub(began) >= refsPerLook }}
-	changed.PushAll(ctx, f.Client, options, io.Discard, func(source *Source, result Result, err error) {
-		if f.record(ctx, source, result, err) && result.Changed {
-			f.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files)
-		}
-		source.refMemory.Log(f.Log, source.Name, result.RefOutcome)
-	})
 }
 
 func (f *follower) first(ctx context.Context, found Found) {
 	began := time.Now()
-	for _, source := range found.Sources {
-		f.known[source.Path] = f.firstState(source)
-	}
-	f.noteAbandoned(found.places())
-	indexed, wanted := 0, 0
-	found.PushAll(ctx, f.Client, Options{Refs: f.Refs, Wait: true}, f.Progress, func(source *Source, result Result, err error) {
-		if !errors.Is(err, ErrNoRest) {
-			wanted++
+	found.Sources = f.handOver(found.Sources)
+	options := Options{Refs: f.Refs, Wait: true, turns: f.turns}
+	f.startJob(func() func() {
+		indexed, wanted := 0, 0
+		found.PushAll(ctx, f.Client, options, f.Progress, func(source *Source, result Result, err error) {
+			if !errors.Is(err, ErrNoRest) {
+				wanted++
+			}
+			if err == nil {
+				indexed++
+			}
+			f.outcomes <- func() {
+				source.refMemory.Log(f.Log, source.Name, RefOutcome{LeftOut: result.LeftOut})
+				f.record(ctx, source, result, err)
+			}
+		})
+		took, notice := time.Since(began), found.Notice(ctx)
+		return func() {
+			if ctx.Err() != nil {
+				return
+			}
+			f.reportStopped(ctx)
+			fmt.Fprintf(f.Progress, "Indexed %d of %s in %.1f s; following new commits.\n%s", indexed,
+				english.Plural(wanted, "repository", "repositories"), took.Seconds(), notice)
+			if f.Indexed != nil {
+				f.Indexed()
+			}
 		}
-		if f.record(ctx, source, result, err) {
-			indexed++
-		}
-		source.refMemory.Log(f.Log, source.Name, RefOutcome{LeftOut: result.LeftOut})
 	})
-	f.saveLinks()
-	if ctx.Err() != nil {
+}
+
+func (f *follower) push(ctx context.Context, sources []*Source) {
+	if len(sources) == 0 {
 		return
 	}
-	f.reportStopped(ctx)
-	fmt.Fprintf(f.Progress, "Indexed %d of %s in %.1f s; following new commits.\n%s", indexed,
-		english.Plural(wanted, "repository", "repositories"), time.Since(began).Seconds(), found.Notice(ctx))
-	if f.Indexed != nil {
-		f.Indexed()
+	changed := Found{Sources: f.handOver(sources)}
+	now := f.now
+	began := now()
+	options := Options{Refs: f.Refs, turns: f.turns, yields: func() bool { return now().Sub(began) >= refsPerPush }}
+	f.startJob(func() func() {
+		changed.PushAll(ctx, f.Client, options, io.Discard, func(source *Source, result Result, err error) {
+			f.outcomes <- func() {
+				if err == nil && result.Changed {
+					f.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files)
+				}
+				source.refMemory.Log(f.Log, source.Name, result.RefOutcome)
+				f.record(ctx, source, result, err)
+			}
+		})
+		return func() {}
+	})
+}
+
+// handOver returns copies of some sources for a job to push, since a push may change a source's name. record takes each back.
+func (f *follower) handOver(sources []*Source) (copies []*Source) {
+	for _, source := range sources {
+		f.known[source.Path].pushingSince = f.now()
+		copies = append(copies, new(*source))
+	}
+	return copies
+}
+
+// record notes the outcome of a push.
+func (f *follower) record(ctx context.Context, source *Source, result Result, err error) {
+	state := f.known[source.Path]
+	isSlow := state.isSlow && f.now().Sub(state.pushingSince) >= f.lookWithin
+	switch {
+	case errors.Is(err, ErrNoRest):
+		*state = followed{source: source, isNeedless: true}
+	case err == nil:
+		f.recordSuccess(state, source, result)
+	default:
+		state.source, state.pushingSince = source, time.Time{}
+		f.recordFailure(ctx, state, result, err)
+	}
+	state.isSlow = isSlow
+	if isSlow && state.retry.IsZero() {
+		state.retry = f.now().Add(longestPause)
 	}
 }
 
-// record notes the outcome of a push, and reports whether it succeeded.
-func (f *follower) record(ctx context.Context, source *Source, result Result, err error) bool {
-	state := f.known[source.Path]
-	if errors.Is(err, ErrNoRest) {
-		*state = followed{source: source, isNeedless: true}
-		return false
+func (f *follower) recordSuccess(state *followed, source *Source, result Result) {
+	warnings := source.Omissions()
+	if result.Stale != "" {
+		warnings = append(warnings, fmt.Sprintf("answers say that %s is stale, since %s", result.Repo, result.Stale))
 	}
-	if err == nil {
-		omissions := source.Omissions()
-		for _, line := range omissions {
-			if !slices.Contains(state.omissions, line) {
-				f.Log.Warn(line)
-			}
+	for _, line := range warnings {
+		if !slices.Contains(state.warnings, line) {
+			f.Log.Warn(line)
 		}
-		*state = followed{source: source, pushed: result.Commit, refs: result.listed, comparesRefs: result.hasYielded, omissions: omissions}
-		return true
 	}
+	*state = followed{
+		source: source, pushed: result.Commit, refs: result.listed, needsPush: result.hasYielded, warnings: warnings, audience: result.audience,
+		cue: result.cue, askOriginAt: f.now().Add(askOriginEvery), needsAnswer: result.needsAnswer,
+		stoppedAt: state.stoppedAt, whyStopped: state.whyStopped,
+	}
+	if result.needsAnswer {
+		state.askOriginAt = f.now().Add(retryEvery)
+	}
+	switch {
+	case result.Stale != "":
+		f.markStopped(state, result.Stale)
+	case result.hasYielded:
+		f.markStopped(state, whyBehind)
+	default:
+		state.stoppedAt = time.Time{}
+	}
+}
+
+func (f *follower) recordFailure(ctx context.Context, state *followed, result Result, err error) {
 	isRefusedGuess := api.HasCode(err, api.CodeHasReaders)
 	if err.Error() != state.failure && ctx.Err() == nil {
-		log := f.Log.With("path", source.Path, "error", err)
+		log := f.Log.With("path", state.source.Path, "error", err)
 		if refusal, ok := errors.AsType[*api.Error](err); ok && (isRefusedGuess || refusal.Code == api.CodeOtherSource) {
 			log = log.With("hint", refusal.Hint+" To give a name, run 'spur push --repo NAME PATH'.")
 		}
@@ -242,18 +286,20 @@ func (f *follower) record(ctx context.Context, source *Source, result Result, er
 			log.Warn("can't index this yet, and will try again")
 		}
 	}
-	state.failure, state.retry = err.Error(), time.Now().Add(retryEvery)
+	state.failure, state.retry = err.Error(), f.now().Add(retryEvery)
 	state.isLeftOut = false
 	switch {
 	case isRefusedGuess:
 		f.markStopped(state, whyRefused)
-		state.retry = time.Time{} // Asking again uploads nothing.
+		if result.cue == "" {
+			state.retry = time.Time{} // Asking again uploads nothing, and calls no origin.
+		}
+		f.withdrawOutdated(ctx, state)
 	case f.hasOwnRepo(ctx, state):
 		f.markStopped(state, whyFailed)
 	default:
 		state.stoppedAt = time.Time{} // Another source may be keeping it fresh.
 	}
-	return false
 }
 
 // compare replaces what the follower remembers of its pushes with what the server has.
@@ -261,15 +307,15 @@ func (f *follower) compare(ctx context.Context) {
 	if f.now().Sub(f.askedAt) < compareEvery {
 		return
 	}
-	f.askedAt = f.now()
-	clear(f.nested)
-	byName, nameAt := map[string]api.Repo{}, map[string]string{}
+	f.askedAt, f.nested = f.now(), nestedRepos{}
+	byName, onServer := map[string]api.Repo{}, newFolders()
 	var reported []string
 	for repo, err := range f.Client.Repos(ctx) {
 		if err != nil {
 			return // It is asked again later.
 		}
-		byName[strings.ToLower(repo.Name)], nameAt[repo.Origin.Place] = repo, repo.Name
+		byName[strings.ToLower(repo.Name)] = repo
+		onServer.add(repo)
 		if repo.Sync == followerSync {
 			reported = append(reported, repo.Name)
 		}
@@ -278,129 +324,32 @@ func (f *follower) compare(ctx context.Context) {
 	f.reported = reported
 	for _, state := range f.known {
 		repo, exists := byName[strings.ToLower(state.source.Name)]
-		if !exists {
-			// One that the admin has deleted stays away until it changes. One that is renamed is found by that push.
-			state.renamedTo = nameAt[state.source.Origin.Place]
-			continue
+		state.renamedTo = ""
+		if own := onServer.own(&state.source.Identity); !exists && len(own) > 0 {
+			// The next push finds it by that name.
+			repo, state.renamedTo = own[0], own[0].Name
+		} else if !exists {
+			continue // One that the admin has deleted stays away until it changes.
 		}
-		state.pushed, state.damaged, state.renamedTo = repo.AcknowledgedCommit, repo.Damaged, ""
-		if state.hasLedTo(repo.Origin.Place) {
-			state.comparesRefs = !f.Refs.IsEmpty() && state.source.IsGit()
-		} else {
-			state.stoppedAt = time.Time{} // Another source has taken it over.
-		}
+		f.compareWith(state, repo)
 	}
 }
 
-func (s *followed) hasLedTo(place string) bool {
-	return place == s.source.Origin.Place || (place != "" && (place == s.linkedTo || place == s.goneFrom))
-}
-
-// replacedBy returns the state of another source at the same path.
-func (s *followed) replacedBy(source *Source) *followed {
-	return &followed{source: source, linkedTo: cmp.Or(s.linkedTo, s.source.Origin.Place)}
-}
-
-// changed returns the sources that need a push. It doesn't call the server.
-func (f *follower) changed(ctx context.Context) []*Source {
-	found, _ := discover(ctx, readable(f.Paths), f.nested) // A path that can't be read now may be back for the next pass.
-	reached := found.places()
-	f.noteMissed(ctx, reached)
-	var changed []*Source
-	for _, source := range found.Sources {
-		state := f.known[source.Path]
-		switch {
-		case state == nil:
-			f.known[source.Path] = f.firstState(source)
-			changed = append(changed, source)
-		case state.source.Origin != source.Origin || state.source.IsGit() != source.IsGit():
-			f.known[source.Path] = state.replacedBy(source)
-			changed = append(changed, source)
-		case state.due(ctx, f.Refs):
-			changed = append(changed, state.source)
+func (f *follower) compareWith(state *followed, repo api.Repo) {
+	state.pushed = repo.AcknowledgedCommit
+	if !state.hasLedTo(repo.Origin) {
+		state.stoppedAt = time.Time{} // Another source has taken it over.
+		return
+	}
+	if state.isPushing() {
+		// A repository that was stale as this run began stays so until its push says otherwise.
+		isLate := repo.Sync == followerSync || f.now().Sub(state.pushingSince) >= behindAfter
+		if isLate && state.stoppedAt.IsZero() {
+			f.markStopped(state, whyBehind)
 		}
+		return
 	}
-	f.noteAbandoned(reached)
-	return changed
-}
-
-// noteMissed speaks once of each source that a look no longer finds, unless it was deleted from its folder.
-func (f *follower) noteMissed(ctx context.Context, reached map[string]bool) {
-	for path, state := range f.known {
-		if reached[state.source.Origin.Place] {
-			continue
-		}
-		if state.mayBeOthers && state.isAtHead(ctx) {
-			state.isLeftOut, state.stoppedAt = false, time.Time{}
-			continue
-		}
-		if err := f.whyUnreadable(path); err != nil && state.pushed != "" {
-			if err.Error() != state.failure {
-				f.Log.Warn("can't read this, so answers say that its repository is stale", "path", path, "repo", state.source.Name, "error", err)
-				state.failure = err.Error() // So it is pushed as soon as it is back.
-				state.isLeftOut = false
-				f.markStopped(state, whyFailed)
-			}
-			continue
-		}
-		wasLeftOut := state.isLeftOut
-		state.isLeftOut = state.pushed != "" && isStillThere(path) && !reached[LocalPlace(path)]
-		state.failure = ""
-		if !state.isLeftOut {
-			state.stoppedAt = time.Time{} // No push would notice that it is fresh again.
-		} else if !wasLeftOut {
-			f.Log.Warn("this is now left out, so answers say that its repository is stale; to follow it, give its path", "path", path, "repo", state.source.Name)
-			f.markStopped(state, whyLeftOut)
-		}
-	}
-}
-
-// whyUnreadable returns nil if a source's folder can be listed, or has gone from a path that can. A path that
-// the user gave is expected to stay, so if that is absent, its disk may not be mounted.
-func (f *follower) whyUnreadable(dir string) error {
-	_, err := os.ReadDir(dir)
-	if !isAbsent(err) {
-		return err
-	}
-	for _, given := range f.Paths {
-		root, _ := filepath.Abs(given) // Discover has done the same.
-		if (dir == root || isUnder(dir, root)) && !isStillThere(root) {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *followed) isAtHead(ctx context.Context) bool {
-	commit, err := s.source.tree.head(ctx)
-	return err == nil && Result{Commit: s.pushed}.IsOf(commit)
-}
-
-func (s *followed) due(ctx context.Context, selection Selection) bool {
-	if time.Now().Before(s.retry) {
-		return false
-	}
-	if s.isNeedless {
-		return s.source.tree.(*folder).hasVisibleFiles(ctx)
-	}
-	commit, branch, err := s.source.head(ctx)
-	isPushed := isSameCommit(s.pushed, commit) || (commit == "" && s.pushed == noCommit)
-	if err != nil || s.failure != "" || s.isLeftOut || s.damaged || !isPushed || branch.Ref != s.source.lastBranch || s.comparesRefs {
-		return true
-	}
-	if commit == "" {
-		return false
-	}
-	refs, err := s.source.refs(ctx, selection)
-	return err != nil || !slices.Equal(refs, s.refs)
-}
-
-// readable keeps one path that can't be listed from hiding the others.
-func readable(paths []string) (kept []string) {
-	for _, path := range paths {
-		if _, err := os.ReadDir(path); err == nil {
-			kept = append(kept, path)
-		}
-	}
-	return kept
+	isGit := state.source.IsGit()
+	comparesRefs := isGit && !f.Refs.IsEmpty() && state.cue == ""
+	state.needsPush = state.needsPush || repo.Damaged || comparesRefs || (isGit && audienceOf(&repo) != state.audience)
 }

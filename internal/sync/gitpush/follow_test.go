@@ -5,12 +5,10 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,27 +18,39 @@ import (
 	"github.com/spur-search/spur/internal/sync/pushtest"
 )
 
-// dataOf has a folder for each server, which its followers share as the runs of one `spur up` do.
-var dataOf sync.Map
-
-func newFollower(t *testing.T, s *pushtest.Server, paths ...string) *follower {
-	f := &follower{FollowConfig: FollowConfig{Client: s.Client, Paths: paths, Progress: io.Discard, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}, now: time.Now}
-	data, _ := dataOf.LoadOrStore(s, t.TempDir())
-	t.Cleanup(func() { dataOf.Delete(s) })
-	f.LinksFile = filepath.Join(data.(string), "links.json")
-	require.NoError(t, f.start(t.Context()))
+// idleFollower hasn't made its first pass yet. However busy the machine is, it takes no source for a slow one.
+func idleFollower(t *testing.T, s *pushtest.Server, paths ...string) *follower {
+	f := newFollower(FollowConfig{Client: s.Client, Paths: paths, Progress: io.Discard, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	f.lookWithin = time.Hour
+	t.Cleanup(f.awaitJobs)
 	return f
+}
+
+// runFollower makes the first pass of Follow.
+func runFollower(t *testing.T, s *pushtest.Server, paths ...string) *follower {
+	f := idleFollower(t, s, paths...)
+	require.NoError(t, f.start(t.Context()))
+	f.awaitJobs()
+	return f
+}
+
+// lookAndWait makes one look, and waits for all that it starts.
+func (f *follower) lookAndWait(t *testing.T) (pause time.Duration) {
+	pause = f.look(t.Context())
+	f.awaitJobs()
+	f.reportStopped(t.Context())
+	return pause
 }
 
 // startFollower makes the first pass of Follow. look makes one more, which asks the server too, and tries again what failed.
 func startFollower(t *testing.T, s *pushtest.Server, paths ...string) (look func()) {
-	f := newFollower(t, s, paths...)
+	f := runFollower(t, s, paths...)
 	return func() {
 		f.askedAt = time.Time{}
 		for _, state := range f.known {
-			state.retry = time.Time{}
+			state.retry, state.askOriginAt = time.Time{}, time.Time{}
 		}
-		f.look(t.Context())
+		f.lookAndWait(t)
 	}
 }
 
@@ -147,15 +157,16 @@ func TestAFollowerTakesNothingOfACloneThatIsBeingDeleted(t *testing.T) {
 	for _, clone := range []string{".", ".deps/x", "theme"} {
 		for _, serverHears := range []bool{true, false} {
 			s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), pushtest.Files{"a": "1"})
-			f := newFollower(t, s, site.Path)
+			f := runFollower(t, s, site.Path)
 			s.Share("me/site")
 			require.NoError(t, os.RemoveAll(site.Join(clone)))
 			pushtest.Init(t, site.Join(clone)).Write(pushtest.Files{"secret": "2"})
 			if changed := f.changed(t.Context()); serverHears {
 				f.push(t.Context(), changed)
+				f.awaitJobs()
 			}
 			require.NoError(t, os.RemoveAll(site.Join(clone+"/.git")))
-			f.look(t.Context())
+			f.lookAndWait(t)
 			require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"), "%s, the server hears: %v", clone, serverHears)
 		}
 	}
@@ -164,12 +175,12 @@ func TestAFollowerTakesNothingOfACloneThatIsBeingDeleted(t *testing.T) {
 func TestAFollowerRestsWhileNothingChanges(t *testing.T) {
 	s, me := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me"), pushtest.Files{"site/a": "1"})
 	pushtest.Init(t, me.Join("src/tool"))
-	f := newFollower(t, s, me.Join("site"), me.Join("src"))
+	f := runFollower(t, s, me.Join("site"), me.Join("src"))
 	require.Empty(t, f.changed(t.Context()))
 	require.Nil(t, s.Files("me/src"))
 
 	me.Write(pushtest.Files{"src/todo": "2"})
-	f.look(t.Context())
+	f.lookAndWait(t)
 	require.Equal(t, pushtest.Files{"todo": "2"}, s.Files("me/src"))
 }
 
@@ -192,11 +203,11 @@ func TestASlowServerLengthensNoPause(t *testing.T) {
 		requests.Add(1)
 		return false
 	}
-	f := newFollower(t, s, site.Path)
+	f := runFollower(t, s, site.Path)
 	f.now = func() time.Time { return time.Unix(60*requests.Load(), 0) } // Each takes a minute, and nothing else takes any time.
 	f.askedAt = time.Time{}
 	site.Write(pushtest.Files{"a": "2"})
-	require.Equal(t, followEvery, f.look(t.Context()))
+	require.Equal(t, followEvery, f.lookAndWait(t))
 	require.NotZero(t, f.askedAt)
 	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("me/site"))
 }
@@ -234,13 +245,13 @@ func TestAFollowerSaysOnceThatARepositoryIsNowLeftOut(t *testing.T) {
 	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
 	outer := pushtest.Init(t, src.Join("outer"))
 	pushtest.Init(t, outer.Join("inner")).Commit(pushtest.Files{"b": "1"})
-	f := newFollower(t, s, src.Path)
+	f := runFollower(t, s, src.Path)
 	var log strings.Builder
 	f.Log = slog.New(slog.NewTextHandler(&log, nil))
 	outer.Commit(pushtest.Files{".gitignore": "inner"})
 	for range 2 {
 		f.askedAt = time.Time{}
-		f.look(t.Context())
+		f.lookAndWait(t)
 	}
 	require.Equal(t, 1, strings.Count(log.String(), "repo=outer/inner"))
 }
@@ -322,21 +333,21 @@ func TestRefsAreFollowed(t *testing.T) {
 	commit := repo.Commit(pushtest.Files{"a": "1"})
 	repo.Git("tag", "v1")
 	now := time.Now()
-	f := &follower{now: func() time.Time { return now }, FollowConfig: FollowConfig{
-		Client: s.Client, Paths: []string{repo.Path}, Refs: Selecting(t, "", "v*"), Progress: io.Discard, Log: slog.New(slog.DiscardHandler),
-	}}
+	f := idleFollower(t, s, repo.Path)
+	f.now, f.Refs = func() time.Time { return now }, Selecting(t, "", "v*")
 	require.NoError(t, f.start(t.Context()))
+	f.awaitJobs()
 	require.Equal(t, map[string]string{"refs/tags/v1": commit}, s.Refs("o/r"))
 	require.Empty(t, f.changed(t.Context()))
 
 	repo.Git("tag", "-d", "v1")
 	repo.Git("tag", "v2")
-	f.look(t.Context())
+	f.lookAndWait(t)
 	require.Equal(t, map[string]string{"refs/tags/v2": commit}, s.Refs("o/r"))
 
 	s.Damage("o/r:refs/tags/v2")
 	now = now.Add(compareEvery)
-	f.look(t.Context())
+	f.lookAndWait(t)
 	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("o/r:refs/tags/v2"))
 	require.Empty(t, f.changed(t.Context()))
 }
@@ -371,50 +382,21 @@ func TestAnImportOfTagsLetsOtherSourcesBeFollowed(t *testing.T) {
 	tagged, other := pushtest.Init(t, filepath.Join(top, "tagged")), pushtest.Init(t, filepath.Join(top, "other"))
 	tagged.Commit(pushtest.Files{"a": "1"})
 	other.Commit(pushtest.Files{"b": "1"})
-	f := newFollower(t, s, top)
+	f := runFollower(t, s, top)
 	f.Refs = Selecting(t, "*", "*")
 	// Each push takes as long as a look may give to refs.
 	var pushes atomic.Int64
 	s.BeforePush = func() { pushes.Add(1) }
 	began := time.Now()
-	f.now = func() time.Time { return began.Add(time.Duration(pushes.Load()) * refsPerLook) }
+	f.now = func() time.Time { return began.Add(time.Duration(pushes.Load()) * refsPerPush) }
 	for _, tag := range []string{"v1", "v2", "v3"} {
 		tagged.Git("tag", tag)
 	}
-	f.look(t.Context())
+	f.lookAndWait(t)
 	other.Commit(pushtest.Files{"b": "2"})
-	f.look(t.Context())
+	f.lookAndWait(t)
 	require.Equal(t, pushtest.Files{"b": "2"}, s.Files("src/other"))
 	require.Len(t, s.Refs("src/tagged"), 2)
-	f.look(t.Context())
+	f.lookAndWait(t)
 	require.Len(t, s.Refs("src/tagged"), 3)
-}
-
-func TestALookDoesNotWaitForASilentOrigin(t *testing.T) {
-	s, upstream := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
-	upstream.Commit(pushtest.Files{"a": "1"})
-	var silence sync.RWMutex
-	backend := pushtest.Backend(t, upstream.Path)
-	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		silence.RLock()
-		defer silence.RUnlock()
-		backend.ServeHTTP(w, r)
-	}))
-	defer host.Close()
-	repo := pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), nil)
-	repo.Git("clone", host.URL+"/.git", ".")
-	f := newFollower(t, s, repo.Path)
-	s.Share("o/r")
-	upstream.Commit(pushtest.Files{"a": "2"})
-	repo.Git("fetch", "--no-write-fetch-head")
-	repo.Git("merge")
-
-	silence.Lock()
-	f.look(t.Context())
-	silence.Unlock()
-	asked := f.known[repo.Path].source.listing
-	require.ErrorIs(t, asked.taken.err, errStillAsking)
-	<-asked.done
-	f.look(t.Context())
-	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("o/r"))
 }

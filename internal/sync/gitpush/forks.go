@@ -2,11 +2,9 @@ package gitpush
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"net/url"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,7 +18,7 @@ import (
 // A clone belongs to the project at its own remote. The server keeps a hash of that as Notes.Remote, and
 // changes it only along with the files, or when the repository is named. So a fork that is cloned in the
 // project's place has another note, even if it first came at the very commit that is indexed.
-// A fork can also be fetched into the project's own clone. See provenance for that.
+// A fork can also be fetched into the project's own clone. See Offer for that.
 type remotes map[string]string
 
 // ownName returns origin, or else the first remote by name.
@@ -34,25 +32,8 @@ func (r remotes) ownName() string {
 // own returns the place of that remote. It is "" if there is none.
 func (r remotes) own() string { return placeOfURL(r[r.ownName()]) }
 
-func (r remotes) isOwn(remote string) bool { return placeOfURL(remote) == r.own() }
-
-// hasOwnName reports a URL with the owner and name of the own remote. A host's ssh may have another address and prefix than its web server.
-func (r remotes) hasOwnName(remote string) bool {
-	return shortName(placeOfURL(remote)) == shortName(r.own())
-}
-
-// of returns the URL of the remote that a name such as origin/main belongs to, or "". A remote's own name may hold a slash.
-func (r remotes) of(branch string) string {
-	for name := path.Dir(branch); name != "."; name = path.Dir(name) {
-		if remote, exists := r[name]; exists {
-			return remote
-		}
-	}
-	return ""
-}
-
 // note is never "", which stands for a repository that has no note yet.
-func (r remotes) note() string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(r.own()))) }
+func (r remotes) note() string { return hashOf(r.own()) }
 
 // hostAndPath is git's short form for ssh. Git drops its account when it notes a fetch.
 var hostAndPath = regexp.MustCompile(`^([\w.@-]+):([^/].*)$`)
@@ -76,8 +57,11 @@ func (s *Source) folderClone() (clone git.Repo, ok bool) {
 	return tree.repo, isGit && s.Branch == nil
 }
 
-// remoteNote returns a source's Notes.Remote, which is "" for a mirror.
+// remoteNote returns a source's projectNote, which is "" for a mirror.
 func (s *Source) remoteNote(ctx context.Context) (string, error) {
+	if s.offer != nil {
+		return s.offer.note, nil
+	}
 	if plain, isPlain := s.tree.(*folder); isPlain {
 		return noteOfFolder(plain.root), nil
 	}
@@ -99,7 +83,7 @@ func noteOfFolder(dir string) string {
 	if err != nil || made.Unix() <= 0 {
 		return ""
 	}
-	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, inode, made.UnixNano())))
+	return hashOf(fmt.Sprint(inode, made.UnixNano()))
 }
 
 // noteOfClone is the same for all of a clone's work trees, wherever it is moved on its disk.
@@ -122,7 +106,7 @@ func namesNoProject(note string) bool { return note == "" || note == remotes{}.n
 
 // remoteNoteAfter returns the note that repo should have once it holds the commit.
 func (p *pusher) remoteNoteAfter(ctx context.Context, repo *api.Repo, commit string) (string, error) {
-	noted := repo.Origin.Remote
+	noted := projectNote(repo.Origin)
 	if p.source.Branch != nil && repo.Origin.Place == p.source.Origin.Place {
 		return noted, nil // A mirror's clone knows nothing of the folder, from which a hook may push too.
 	}
@@ -149,7 +133,7 @@ func (s *Source) whyOtherClone(ctx context.Context, repo *api.Repo) string {
 	if !isFolder {
 		return ""
 	}
-	noted := repo.Origin.Remote
+	noted := projectNote(repo.Origin)
 	note, err := s.remoteNote(ctx)
 	switch {
 	case err != nil:
@@ -158,10 +142,20 @@ func (s *Source) whyOtherClone(ctx context.Context, repo *api.Repo) string {
 		return ""
 	case !namesNoProject(noted), noted != "" && hasRemote(ctx, clone):
 		return "is a copy, or has another remote than it had, so it may be a fork"
-	case LastCommit(repo) == "", s.isHosted(ctx), hasStoodAt(ctx, clone, LastCommit(repo)):
+	case LastCommit(repo) == "", !hasRemote(ctx, clone):
+		return ""
+	}
+	// An early release has recorded no origin, so only a clone that is at the indexed commit may give one.
+	if head, err := clone.Head(ctx); err == nil && head == LastCommit(repo) {
 		return ""
 	}
 	return "isn't known to be the clone that was pushed, so it may be a fork"
+}
+
+// hasNoteOf reports a source with the very origin, or the very folder, that the server has recorded.
+func (s *Source) hasNoteOf(ctx context.Context, repo *api.Repo) bool {
+	note, err := s.remoteNote(ctx)
+	return err == nil && note != "" && note == projectNote(repo.Origin)
 }
 
 // isHosted reports a bare repository with no remote, as a host keeps them.
@@ -175,23 +169,18 @@ func hasRemote(ctx context.Context, clone git.Repo) bool {
 	return err != nil || len(urls) > 0
 }
 
-// hasStoodAt reports a clone that can have pushed a commit. That stands in for a note that names no project.
-func hasStoodAt(ctx context.Context, clone git.Repo, commit string) bool {
-	if head, err := clone.Head(ctx); err == nil && head == commit {
-		return true
-	}
-	moves, _ := clone.Moves(ctx) // A reflog that can't be read proves nothing.
-	return slices.ContainsFunc(moves, func(move git.Move) bool { return move.Commit == commit })
-}
-
-// WhyFork says why a commit that shares history with repo's may belong to a fork of it. It returns "" if it is proved to be the project's own.
+// WhyFork says why a commit that shares history with repo's may belong to a fork of it. It returns "" if its readers may get it.
 func (s *Source) WhyFork(ctx context.Context, repo *api.Repo, commit string) string {
-	return s.whyFork(ctx, repo, commit, func() bool { return true })
-}
-
-func (s *Source) whyFork(ctx context.Context, repo *api.Repo, commit string, matters func() bool) string {
-	if why := s.whyOtherClone(ctx, repo); why != "" {
+	if why := s.whyOtherClone(ctx, repo); why != "" || !s.NeedsOrigin(ctx, repo) {
 		return why
 	}
-	return s.whyForeign(ctx, commit, LastCommit(repo), matters)
+	offer := s.offer
+	if offer == nil {
+		offer, _ = s.AskOrigin(ctx, repo) // Without an answer, no commit is listed.
+		defer offer.Close()
+	}
+	if offer == nil || offer.Commit != commit {
+		return whyUnlistedCommit
+	}
+	return offer.doubt
 }

@@ -48,6 +48,7 @@ func TestACommitInASharedCacheProvesNothing(t *testing.T) {
 
 		cloneInItsPlace(cache)
 		repo.Commit(files{"a": "2"})
+		repo.Git("push", cache, "main")
 		require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path), name)
 		require.Equal(t, files{"a": "2"}, s.Files("o/r"), name)
 	}
@@ -77,7 +78,7 @@ func TestAPrivateWorkspaceIsFollowedToAnotherProject(t *testing.T) {
 	require.Equal(t, files{"b": "2"}, s.Files("ci/job"))
 }
 
-func TestASharedCloneIsFollowedThroughRewrites(t *testing.T) {
+func TestASharedRepositoryWithNoRemoteIsFollowedThroughRewrites(t *testing.T) {
 	s, repo := pushed(t)
 	s.Share("o/r")
 	follows := func(args ...string) {
@@ -86,7 +87,8 @@ func TestASharedCloneIsFollowedThroughRewrites(t *testing.T) {
 		require.Equal(t, repo.Git("rev-parse", "HEAD"), s.Repo("o/r").AcknowledgedCommit, args)
 	}
 	repo.Git("commit", "--amend", "--message=The first commit, amended")
-	follows("commit", "--amend", "--message=And again")
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path), "nothing tells that from another project")
+	push(t, s, "o/r", repo.Path)
 	repo.Git("branch", "topic")
 	repo.Commit(files{"b": "2"})
 	follows("switch", "main")
@@ -189,4 +191,14 @@ func TestOverlappingPlainPathsAreRefused(t *testing.T) {
 	for _, apart := range []string{".", ".conf", ".conf/sub", "tool", "tool/docs"} {
 		discover(t, top.Join(apart), top.Path)
 	}
+}
+
+func TestPublicOpensNoChangedFileOfAPrivateFolderOnAGuess(t *testing.T) {
+	s, dir := pushedFolder(t)
+	dir.Write(files{"secret": "2"})
+	source, err := gitpush.Open(dir.Path)
+	require.NoError(t, err)
+	_, err = gitpush.Push(t.Context(), s.Client, source, gitpush.Options{Public: new(true)})
+	require.False(t, s.Repo("o/r").Public)
+	require.ErrorContains(t, err, "stays private")
 }

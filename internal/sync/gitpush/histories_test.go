@@ -23,8 +23,9 @@ import (
 )
 
 // Random histories of one workspace, with a push by its path after each step. Every push must hold to three rules:
-// it deletes no ref that the source still has, it gives no reader another project's file, and it reports whatever
-// it leaves different from the source. Refusing everything would do that, so ordinary work must also be followed.
+// it deletes no ref that the source still has, it gives readers no commit that the project doesn't list, and it reports whatever
+// it leaves different from the source. Refusing everything would do that, so ordinary work must also be followed,
+// and a clone of the project is never refused while it has readers, whatever it holds and even if its origin is away.
 func TestRandomGitLosesNothingLeaksNothingAndHidesNothing(t *testing.T) {
 	tier.Integration(t)
 	const steps = 80
@@ -40,6 +41,7 @@ func TestRandomGitLosesNothingLeaksNothingAndHidesNothing(t *testing.T) {
 				for range steps {
 					h.step()
 				}
+				require.NotZero(t, h.listedPushes, "no push has gone by the origin")
 			})
 		}
 	}
@@ -58,8 +60,16 @@ type history struct {
 	server  historyServer
 	options gitpush.Options
 	names   int
-	// hasEvidence says that the workspace is a whole clone of the project, with its remote and all its reflogs.
-	hasEvidence bool
+	// isWhole says that the workspace is a whole clone of the project, with its remote.
+	isWhole bool
+	// isRefusing says that the server refuses refs.
+	isRefusing bool
+	// isAway says that upstream can't be reached.
+	isAway bool
+	// projectNote is what the server records of a clone whose origin is upstream.
+	projectNote string
+	// listedPushes counts those that have given readers a commit of upstream's.
+	listedPushes int
 	// isInStep says that the last push left nothing out.
 	isInStep bool
 	// atRequest is called once each request has had its effect, and says whether its answer is lost.
@@ -67,7 +77,7 @@ type history struct {
 }
 
 func newHistory(t *testing.T, seed uint64, start func(*testing.T, func() bool) historyServer) *history {
-	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), hasEvidence: true}
+	h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), isWhole: true}
 	h.server = start(t, func() bool {
 		loses := h.atRequest.Load()
 		return loses != nil && (*loses)()
@@ -84,6 +94,7 @@ func newHistory(t *testing.T, seed uint64, start func(*testing.T, func() bool) h
 	h.unrelated = pushtest.Init(t, t.TempDir())
 	h.unrelated.Commit(files{"project": "theirs", foreign + "root": "secret"})
 	h.pushAndCheck(true)
+	h.projectNote = h.repo().Origin.Remote
 	h.setReaders("user:ann")
 	return h
 }
@@ -103,8 +114,10 @@ func (h *history) newFile(prefix string) files {
 func (h *history) oneOf(choices ...string) string { return choices[h.random.IntN(len(choices))] }
 
 // refs returns the workspace's commits by the refs' whole names.
-func (h *history) refs() commits {
-	return git.ParseRefs(h.Git("for-each-ref", "--format=%(objectname) %(refname)", "refs/heads", "refs/tags"))
+func (h *history) refs() commits { return refsOf(h.Dir) }
+
+func refsOf(repo pushtest.Dir) commits {
+	return git.ParseRefs(repo.Git("for-each-ref", "--format=%(objectname) %(refname)", "refs/heads", "refs/tags"))
 }
 
 func (h *history) anyRef() string {
@@ -115,10 +128,28 @@ func (h *history) hasForeignFiles() bool {
 	return strings.Contains(h.Git("log", "--branches", "--tags", "HEAD", "--format=", "--name-only"), foreign)
 }
 
+func (h *history) hasUpstreamAsOrigin() bool {
+	return slices.Contains(strings.Fields(h.Git("remote")), "origin") && h.Git("remote", "get-url", "origin") == h.upstreamURL()
+}
+
+// isGuarded reports a repository that was shared as the project's. One that was shared as a fork's, or with no remote, follows that.
+func (h *history) isGuarded() bool {
+	repo := h.repo()
+	return len(repo.Readers) > 0 && repo.Origin.Remote == h.projectNote
+}
+
+// asColleague works in a clone of upstream's main, which the workspace knows nothing of.
+func (h *history) asColleague(work func(colleague pushtest.Dir)) {
+	colleague := pushtest.Folder(h.t, h.t.TempDir(), nil)
+	colleague.Git("clone", h.upstream.Path, ".")
+	work(colleague)
+	colleague.Git("push", "--force", "origin", "main")
+}
+
 func (h *history) cloneAfresh(url string, flags ...string) {
 	require.NoError(h.t, os.RemoveAll(h.Path))
 	h.upstream.Git(slices.Concat([]string{"clone"}, flags, []string{url, h.Path})...)
-	h.hasEvidence = url == h.upstreamURL() && len(flags) == 0
+	h.isWhole = url == h.upstreamURL() && len(flags) == 0
 }
 
 // fetchFork returns a new commit of the fork, which has come in one of the usual ways.
@@ -165,6 +196,19 @@ var ordinaryWork = map[string]func(*history){
 		second.Commit(h.newFile("own-"))
 		h.Git("worktree", "remove", second.Path)
 	},
+	"git push": func(h *history) {
+		if ref := h.anyRef(); h.isWhole && ref != "HEAD" && !h.hasForeignFiles() {
+			h.Git("push", "--force", "origin", ref)
+		}
+	},
+	"a colleague pushes": func(h *history) {
+		h.asColleague(func(colleague pushtest.Dir) { colleague.Commit(h.newFile("own-")) })
+	},
+	"a colleague pushes with force": func(h *history) {
+		h.asColleague(func(colleague pushtest.Dir) {
+			colleague.Git("commit", "--amend", "--allow-empty", "--message", h.newName("Amended "))
+		})
+	},
 	"change the globs": func(h *history) {
 		h.options.Refs = gitpush.Selecting(h.t, h.oneOf("*", "release/*"), h.oneOf("*", "v*"))
 		if h.random.IntN(4) == 0 {
@@ -179,15 +223,26 @@ var upsets = map[string]func(*history){
 	},
 	"tag the fork":         func(h *history) { h.Git("tag", h.newName("v"), h.fetchFork()) },
 	"cherry-pick the fork": func(h *history) { h.Git("cherry-pick", h.fetchFork()) },
-	// Once the fork's commits are gone, nothing tells this from files that were written here. So it is undone.
 	"take the fork's files": func(h *history) {
 		h.Git("checkout", h.fetchFork(), "--", foreign+"*")
-		h.Git("commit", "--message=Taken") // With the fork's message, it could be the fork's very commit.
+		h.Git("commit", "--message=Taken")
+	},
+	"retype the fork's work, which leaves no sign": func(h *history) { h.Commit(h.newFile(foreign)) },
+	"put the fork under origin's name": func(h *history) {
+		commit := h.fetchFork()
+		h.Git("update-ref", "refs/remotes/origin/main", commit)
+		h.Git("switch", "--force-create", "main", commit)
+	},
+	"origin is away for a while": func(h *history) {
+		require.NoError(h.t, os.Rename(h.upstream.Join("objects"), h.upstream.Join("away")))
+		h.isAway = true
+		h.Commit(h.newFile(h.oneOf("own-", foreign)))
 		h.pushAndCheck(false)
-		h.Git("reset", "--hard", "HEAD~")
+		h.isAway = false
+		require.NoError(h.t, os.Rename(h.upstream.Join("away"), h.upstream.Join("objects")))
 	},
 	"point origin at the fork for a while": func(h *history) {
-		if h.hasEvidence {
+		if h.isWhole {
 			h.fork.Commit(h.newFile(foreign))
 			h.Git("-c", "url."+h.fork.Path+".insteadOf="+h.upstreamURL(), "fetch", "origin")
 			h.Git("switch", "--create", h.newName("release/"), "origin/main")
@@ -198,15 +253,12 @@ var upsets = map[string]func(*history){
 		if names := strings.Fields(h.Git("remote")); len(names) > 0 {
 			h.Git("remote", "remove", h.oneOf(names...))
 			h.Git("fetch", ".", "HEAD")
-			h.hasEvidence = false
+			h.isWhole = false
 		}
 	},
-	"expire the reflogs": func(h *history) {
-		h.Prune()
-		h.hasEvidence = false
-	},
+	"expire the reflogs": func(h *history) { h.Prune() },
 	"push upstream, and clone afresh": func(h *history) {
-		if h.hasEvidence && !h.hasForeignFiles() {
+		if h.isWhole && !h.hasForeignFiles() {
 			h.Git("push", "--force", "--tags", "origin", "HEAD:refs/heads/main")
 		}
 		h.cloneAfresh(h.upstreamURL())
@@ -225,7 +277,7 @@ var upsets = map[string]func(*history){
 				h.Git("update-ref", "-d", ref)
 			}
 		}
-		h.hasEvidence = false
+		h.isWhole = false
 		h.pushAndCheck(false)
 		h.Git("switch", "--create", "main", head)
 	},
@@ -240,8 +292,10 @@ var upsets = map[string]func(*history){
 		h.Commit(h.newFile("own-"))
 		h.Git("tag", "--force", "v0")
 		h.server.refuse(true)
+		h.isRefusing = true
 		h.pushAndCheck(false)
 		h.server.refuse(false)
+		h.isRefusing = false
 	},
 }
 
@@ -258,7 +312,7 @@ func (h *history) step() {
 		h.pushAndKill()
 	}
 	isClean := !h.hasForeignFiles()
-	h.pushAndCheck(isOrdinary && h.isInStep && h.hasEvidence && isClean)
+	h.pushAndCheck(isOrdinary && h.isInStep && h.isWhole && isClean)
 	if !isOrdinary {
 		h.isInStep = false
 	}
@@ -275,11 +329,9 @@ func (h *history) step() {
 // settle does what a refusal advises, which must work.
 func (h *history) settle() {
 	h.t.Log("name it")
-	// To name a clone whose only remote is the fork would give the readers the fork.
-	if names := strings.Fields(h.Git("remote")); !slices.Contains(names, "origin") {
-		for _, name := range names {
-			h.Git("remote", "remove", name)
-		}
+	// To name a clone whose only remote is the fork, or that has none, would give the readers whatever comes there.
+	if !slices.Contains(strings.Fields(h.Git("remote")), "origin") {
+		h.Git("remote", "add", "origin", h.upstreamURL())
 	}
 	options := h.options
 	options.DropRefs = len(h.foreignFilesIndexed()) > 0
@@ -333,21 +385,39 @@ func (h *history) pushByName(options gitpush.Options) (gitpush.Result, error) {
 
 // push checks the two rules that hold however a push ends.
 func (h *history) push(ctx context.Context) (gitpush.Result, error) {
-	refsBefore, isShared := h.indexedRefs(), len(h.repo().Readers) > 0
-	// Readers who have been given the fork may see more of it.
-	isGuarded := isShared && len(h.foreignFilesIndexed()) == 0
+	before, refsBefore, isGuarded := h.repo(), h.indexedRefs(), h.isGuarded()
+	foreignBefore := h.foreignFilesIndexed()
 	source, err := gitpush.Open(h.Path)
 	require.NoError(h.t, err)
 	result, err := gitpush.Push(ctx, h.server.pusher, source, h.options)
-	h.t.Log("  push:", err)
+	h.t.Log("  push:", err, result.Stale)
 
-	if isGuarded {
-		require.Empty(h.t, h.foreignFilesIndexed(), "a reader has gained another project's file")
+	after, refsAfter, listed := h.repo(), h.indexedRefs(), commits{}
+	if !h.isAway {
+		listed = refsOf(h.upstream)
 	}
-	refsAfter, branch := h.indexedRefs(), h.repo().Branch
-	for ref := range h.refs() {
-		if refsBefore[ref] != "" && ref != api.BranchPrefix+branch {
-			require.Contains(h.t, refsAfter, ref, "the source still has it")
+	if isGuarded {
+		require.Subset(h.t, foreignBefore, h.foreignFilesIndexed(), "a reader has gained another project's file")
+		if after.AcknowledgedCommit != before.AcknowledgedCommit {
+			require.Contains(h.t, slices.Collect(maps.Values(listed)), after.AcknowledgedCommit, "readers have a commit that the project doesn't list")
+			h.listedPushes++
+		}
+		for ref, commit := range refsAfter {
+			require.Contains(h.t, []string{refsBefore[ref], listed[ref]}, commit, "readers have %s at a commit that the project doesn't list", ref)
+		}
+	}
+	for ref, commit := range refsBefore {
+		if refsAfter[ref] != "" || ref == api.BranchPrefix+after.Branch {
+			continue
+		}
+		// Where others can read, a ref that only the clone has is withdrawn once it no longer has the indexed commit.
+		if local := h.refs()[ref]; local != "" {
+			require.NotEmpty(h.t, before.Readers, "the source still has %s", ref)
+			require.NotContains(h.t, h.Git("rev-list", local), commit, "the source still has %s", ref)
+		}
+		if h.hasUpstreamAsOrigin() && before.Origin.Remote == h.projectNote {
+			require.False(h.t, h.isAway, "%s has gone while its origin couldn't be asked", ref)
+			require.NotContains(h.t, listed, ref, "its origin still has it")
 		}
 	}
 	return result, err
@@ -370,12 +440,29 @@ func (h *history) pushAndKill() {
 }
 
 func (h *history) pushAndCheck(mustFollow bool) {
-	result, err := h.push(h.t.Context())
-	if mustFollow {
-		require.NoError(h.t, err, "ordinary work is refused")
-		require.Empty(h.t, result.LeftOut, "ordinary work is left out")
+	if h.isWhole && !h.isAway && len(h.repo().Readers) == 0 {
+		h.Git("fetch", "origin") // Without readers, a ref that the clone has deleted moves only as far as the clone has fetched.
 	}
+	goesByOrigin := h.isGuarded() && h.hasUpstreamAsOrigin()
+	result, err := h.push(h.t.Context())
 	h.isInStep = mustFollow
+	if goesByOrigin && !h.isRefusing {
+		// Only a fresh clone that is made after a force-push has no way to show that it is of the same project.
+		isUnlinked := api.HasCode(err, api.CodeHasReaders) && !h.holdsEarlierCommit()
+		if !isUnlinked {
+			require.NoError(h.t, err, "a clone of the project is refused")
+		}
+		h.isInStep = mustFollow && err == nil
+	} else if mustFollow {
+		require.NoError(h.t, err, "ordinary work is refused")
+		for _, left := range result.LeftOut {
+			require.NotContains(h.t, h.refs(), left.Ref, "ordinary work is left out")
+		}
+	}
+	if err == nil && (goesByOrigin || result.OriginRef != "" || result.Stale != "") {
+		h.checkListed(result, goesByOrigin)
+		return
+	}
 	if err != nil {
 		return
 	}
@@ -396,4 +483,39 @@ func (h *history) pushAndCheck(mustFollow bool) {
 	maps.DeleteFunc(atSource, isExcused)
 	maps.DeleteFunc(indexed, isExcused)
 	require.Equal(h.t, atSource, indexed, "a difference isn't reported")
+}
+
+func (h *history) holdsEarlierCommit() bool {
+	repo, clone := h.repo(), git.Repo{Dir: h.Join(".git")}
+	return clone.Holds(h.t.Context(), repo.AcknowledgedCommit) || clone.Holds(h.t.Context(), repo.Origin.Held)
+}
+
+// checkListed checks a push that went by an origin. If that is upstream, the index must have what it lists.
+func (h *history) checkListed(result gitpush.Result, isUpstream bool) {
+	repo := h.repo()
+	require.Equal(h.t, result.Commit, repo.AcknowledgedCommit)
+	if !isUpstream {
+		return
+	}
+	if h.isAway {
+		require.NotEmpty(h.t, result.Stale, "its origin is away")
+		return
+	}
+	listed, local, indexed := refsOf(h.upstream), h.refs(), h.indexedRefs()
+	require.Equal(h.t, listed[result.OriginRef], repo.AcknowledgedCommit)
+	if tip, exists := listed[api.BranchPrefix+repo.Branch]; exists {
+		require.Equal(h.t, tip, repo.AcknowledgedCommit, "the default branch has the name of another commit")
+	}
+	hasHead := strings.Contains(h.upstream.Git("rev-list", repo.AcknowledgedCommit), h.Git("rev-list", "--max-count=1", "--ignore-missing", "HEAD", "--"))
+	require.True(h.t, hasHead || result.Stale != "", "it is behind HEAD, and doesn't say so")
+	for _, ref := range slices.Concat(slices.Collect(maps.Keys(local)), slices.Collect(maps.Keys(indexed))) {
+		isLeftOut := slices.ContainsFunc(result.LeftOut, func(left gitpush.LeftOutRef) bool { return left.Ref == ref })
+		switch {
+		case !h.options.Refs.Has(ref), ref == api.BranchPrefix+repo.Branch:
+		case listed[ref] == "":
+			require.True(h.t, isLeftOut, "%s isn't reported", ref)
+		case !isLeftOut || !h.isRefusing:
+			require.Equal(h.t, listed[ref], indexed[ref], ref)
+		}
+	}
 }

@@ -37,6 +37,8 @@ type Identity struct {
 	// GivenName is the name that the user or its host has given it, if any. For that repository alone, holding its commit is proof enough.
 	GivenName string
 
+	// typedPath is a folder's absolute path with its links, or "".
+	typedPath string
 	// hasNamesake is set by Locate if one of its names has a plain folder from its path on another machine, which it isn't proved to be.
 	hasNamesake bool
 }
@@ -95,9 +97,9 @@ func (id *Identity) Locate(ctx context.Context, c *client.Client) (found bool, e
 	return false, ctx.Err()
 }
 
-// isSourceOf reports a repository that came from this place, or from one like it.
+// isSourceOf reports a repository that came from this place or path, or from a place like it.
 func (id *Identity) isSourceOf(ctx context.Context, c *client.Client, repo *api.Repo) bool {
-	return repo.Origin.Place == id.Origin.Place || id.cameFromAlikePlace(ctx, c, repo)
+	return repo.Origin.Place == id.Origin.Place || id.cameByItsPath(repo.Origin) || id.cameFromAlikePlace(ctx, c, repo)
 }
 
 // aloneHolds is false for a repository and its fork, since either may be the one that its readers may see.
@@ -164,7 +166,7 @@ func (id *Identity) Check(ctx context.Context, c *client.Client, repo *api.Repo)
 		return api.Errorf(api.CodeOtherSource, hint, "%s holds a commit that %s doesn't have, so it may be another repository", id.Name, id.Origin.Place)
 	case recorded.Place == id.Origin.Place && (recorded.Former || recorded.HasOtherID(id.Origin)):
 		return id.errReplaced()
-	case recorded.IsSame(id.Origin), recorded.Place == id.Replaces, id.cameFromAlikePlace(ctx, c, repo):
+	case recorded.IsSame(id.Origin), recorded.Place == id.Replaces, id.cameByItsPath(recorded), id.cameFromAlikePlace(ctx, c, repo):
 		return nil
 	}
 	return api.Errorf(api.CodeOtherSource, hint, "%s comes from %s, not from %s", id.Name, recorded.Place, id.Origin.Place)
@@ -218,7 +220,9 @@ func (id *Identity) originAfter(repo *api.Repo, pushing bool) api.Origin {
 	}
 	if MayBe(recorded, after) && !recorded.Former {
 		after.Notes = recorded.Notes
+		after.Trusted = recorded.Trusted && (recorded.Place == after.Place || !id.TakeOver)
 	}
+	after.Trusted = after.Trusted || id.Origin.Trusted
 	lacksRunner := recorded.Sync == id.Origin.Sync && recorded.Runner == ""
 	// A sync may have emptied it because it left, and would do so again.
 	refills := pushing && IsBlank(repo) && recorded.Held != ""

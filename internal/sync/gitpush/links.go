@@ -1,60 +1,61 @@
 package gitpush
 
 import (
-	"cmp"
-	"encoding/json"
-	"maps"
-	"os"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
 
-	"github.com/spur-search/spur/internal/store/durable"
+	"github.com/spur-search/spur/api"
 )
 
-// The server knows a source by the folder to which its path led. So once a link is pointed elsewhere, only the follower can
-// tell which repository was that path's. It keeps that in FollowConfig.LinksFile, as a place for each path through a link.
+// A source's place is the folder to which its path leads. If that is through a link, the server also keeps a hash of
+// the path as it was typed. A source matches its repository by either, so a link that has moved is a folder that has changed.
 
-// recallLinks reads what an earlier run has saved.
-func (f *follower) recallLinks() {
-	text, err := os.ReadFile(f.LinksFile)
-	if err == nil {
-		err = json.Unmarshal(text, &f.links)
-	}
-	if err != nil && !isAbsent(err) {
-		f.Log.Warn("can't read where links led in the last run", "error", err)
-	}
+// noteDigits is the length of each of the two hashes in Notes.Remote.
+const noteDigits = 16
+
+// noNote holds the first hash's place if only the second is known.
+var noNote = strings.Repeat("0", noteDigits)
+
+func hashOf(text string) string {
+	return fmt.Sprintf("%.*x", noteDigits/2, sha256.Sum256([]byte(text)))
 }
 
-// firstState is that of a source that this run hasn't seen yet.
-func (f *follower) firstState(source *Source) *followed {
-	state := &followed{source: source}
-	if place := f.links[source.Path]; FolderOf(place) != FolderOf(source.Origin.Place) {
-		state.linkedTo = place
-	}
-	return state
+// projectNote returns the hash of a clone's remote, or of a folder's birth, or "".
+func projectNote(origin api.Origin) string {
+	return strings.TrimPrefix(origin.Remote[:min(len(origin.Remote), noteDigits)], noNote)
 }
 
-// saveLinks writes only after a change. If that fails, the next look tries again.
-func (f *follower) saveLinks() {
-	links := map[string]string{}
-	for path, state := range f.known {
-		if place := cmp.Or(state.linkedTo, state.source.Origin.Place); FolderOf(place) != path {
-			links[path] = place
-		}
+// linkNote returns the hash of the path that led to the origin's place through a link, or "".
+func linkNote(origin api.Origin) string { return origin.Remote[min(len(origin.Remote), noteDigits):] }
+
+func joinNotes(project, link string) string {
+	if project == "" && link != "" {
+		return noNote + link
 	}
-	if f.LinksFile == "" || maps.Equal(links, f.links) {
-		return
-	}
-	text, err := json.Marshal(links)
-	if err == nil && durable.WriteFile(f.LinksFile, text) == nil {
-		f.links = links
-	}
+	return project + link
 }
 
-// noteAbandoned keeps Source.abandoned.
-func (f *follower) noteAbandoned(reached map[string]bool) {
-	for _, state := range f.known {
-		state.source.abandoned = state.linkedTo
-		if reached[state.linkedTo] {
-			state.source.abandoned = ""
-		}
+// cameByItsPath reports a repository that was pushed from the source's typed path, while that led to another folder.
+func (id *Identity) cameByItsPath(recorded api.Origin) bool {
+	if id.typedPath == "" || recorded.Former || recorded.Place == id.Origin.Place {
+		return false
 	}
+	return recorded.Place == placeOfPath(id.typedPath) || (linkNote(recorded) == hashOf(id.typedPath) && !IsElsewhere(recorded.Place))
+}
+
+// linkNoteAfter returns the link's note that a repository should have after this source's push. A link
+// that only happens to lead to a repository of another name leaves no note, so that repository stays when the link moves.
+func (id *Identity) linkNoteAfter(repo *api.Repo) string {
+	isLink := id.typedPath != "" && placeOfPath(id.typedPath) != id.Origin.Place
+	kept := ""
+	if MayBe(repo.Origin, id.Origin) {
+		kept = linkNote(repo.Origin)
+	}
+	isNamedAfterIt := kept == "" && slices.Contains(NamesOfPath(id.typedPath), id.Name)
+	if isLink && (id.TakeOver || id.cameByItsPath(repo.Origin) || isNamedAfterIt) {
+		return hashOf(id.typedPath)
+	}
+	return kept
 }

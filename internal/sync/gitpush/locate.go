@@ -11,13 +11,38 @@ import (
 	"github.com/spur-search/spur/client"
 )
 
+// folders has the server's repositories that came from folders, by the folder's path and by linkNote.
+type folders struct{ byFolder, byLink map[string][]api.Repo }
+
+func newFolders() *folders { return &folders{map[string][]api.Repo{}, map[string][]api.Repo{}} }
+
+func (f *folders) add(repo api.Repo) {
+	if folder := FolderOf(repo.Origin.Place); folder != "" {
+		f.byFolder[folder] = append(f.byFolder[folder], repo)
+	}
+	if link := linkNote(repo.Origin); link != "" {
+		f.byLink[link] = append(f.byLink[link], repo)
+	}
+}
+
+// own returns the repositories that came from a source's place, or else from its typed path.
+func (f *folders) own(id *Identity) []api.Repo {
+	atPlace := slices.Clone(f.byFolder[FolderOf(id.Origin.Place)])
+	atPlace = slices.DeleteFunc(atPlace, func(repo api.Repo) bool { return repo.Origin.Place != id.Origin.Place })
+	if len(atPlace) > 0 {
+		return atPlace
+	}
+	byPath := slices.Concat(f.byFolder[FolderOf(placeOfPath(id.typedPath))], f.byLink[hashOf(id.typedPath)])
+	return slices.DeleteFunc(byPath, func(repo api.Repo) bool { return !id.cameByItsPath(repo.Origin) })
+}
+
 // places finds the repositories of folders that were renamed, or named with --repo, by
 // their paths. It reads the server's list once, and only if it is asked.
-type places func() (byFolder map[string][]api.Repo, err error)
+type places func() (*folders, error)
 
 func newPlaces(ctx context.Context, c *client.Client) places {
-	return sync.OnceValues(func() (map[string][]api.Repo, error) {
-		byFolder := map[string][]api.Repo{}
+	return sync.OnceValues(func() (*folders, error) {
+		onServer := newFolders()
 		for repo, err := range c.Repos(ctx) {
 			if api.HasCode(err, api.CodeForbidden) {
 				break // The token can only push.
@@ -25,11 +50,9 @@ func newPlaces(ctx context.Context, c *client.Client) places {
 			if err != nil {
 				return nil, err
 			}
-			if folder := FolderOf(repo.Origin.Place); folder != "" {
-				byFolder[folder] = append(byFolder[folder], repo)
-			}
+			onServer.add(repo)
 		}
-		return byFolder, nil
+		return onServer, nil
 	})
 }
 
@@ -39,47 +62,21 @@ func (p *pusher) locate(ctx context.Context) error {
 	if found, err := p.source.Locate(ctx, p.client); found || err != nil {
 		return err
 	}
-	if p.source.isHooks {
+	if p.source.hasHooksName {
 		return p.followRenames(ctx, names) // Its folder's repositories of other names aren't meant.
 	}
-	byFolder, err := p.options.places()
+	onServer, err := p.options.places()
 	if err != nil {
 		return err
 	}
-	atSamePath := byFolder[FolderOf(p.source.Origin.Place)]
-	var own []api.Repo
-	for _, repo := range atSamePath {
-		if repo.Origin.Place == p.source.Origin.Place {
-			own = append(own, repo)
-		}
-	}
-	if len(own) > 0 {
+	if own := onServer.own(&p.source.Identity); len(own) > 0 {
 		return p.takeName(ctx, own)
-	}
-	if renamed := p.abandonedName(ctx, byFolder); renamed != "" {
-		p.source.Name = renamed // Check refuses it, as it would without a rename.
-		return nil
 	}
 	name := p.source.Name
 	if err := p.followRenames(ctx, names); err != nil || p.source.Name != name {
 		return err
 	}
-	return p.refuseIfHeld(ctx, atSamePath)
-}
-
-// abandonedName returns the name to which the source's repository was renamed before its link left that folder, or "".
-func (p *pusher) abandonedName(ctx context.Context, byFolder map[string][]api.Repo) string {
-	for _, repo := range byFolder[FolderOf(p.source.abandoned)] {
-		for former, err := range p.client.FormerNames(ctx, p.source.Name) {
-			if err != nil {
-				return "" // followRenames asks again.
-			}
-			if former.CurrentName == repo.Name && repo.Origin.Place == p.source.abandoned {
-				return repo.Name
-			}
-		}
-	}
-	return ""
+	return p.refuseIfHeld(ctx, onServer.byFolder[FolderOf(p.source.Origin.Place)])
 }
 
 // refuseIfHeld is given the repositories that came from the source's path on other machines, under names that the path
@@ -95,7 +92,7 @@ func (p *pusher) refuseIfHeld(ctx context.Context, repos []api.Repo) error {
 }
 
 // takeName is given the repositories that came from the source's place. No one has given their names
-// for this push, and something else may have taken the place, so a git repository must hold the commit.
+// for this push, and something else may have taken the place, so a git repository must hold the commit or have the recorded origin.
 func (p *pusher) takeName(ctx context.Context, own []api.Repo) error {
 	if len(own) == 0 {
 		return nil
@@ -108,7 +105,9 @@ func (p *pusher) takeName(ctx context.Context, own []api.Repo) error {
 		return api.Errorf(api.CodeOtherSource, "Give one of them, or a new name, with --repo.", "%s is the source of %s", p.source.Path, strings.Join(names, " and of "))
 	}
 	repo := &own[0]
-	if !isUnused(repo) && !p.source.Holds(ctx, p.client, repo) {
+	isChangedFolder := !p.source.IsGit() && isOfFolder(repo) && p.source.cameByItsPath(repo.Origin)
+	isSameClone := IsShared(repo) && p.source.NeedsOrigin(ctx, repo) && p.source.hasNoteOf(ctx, repo)
+	if !isUnused(repo) && !isChangedFolder && !isSameClone && !p.source.Holds(ctx, p.client, repo) {
 		hint := fmt.Sprintf("If it is the same, use --repo %s. If it is new, use --repo %s, or another name.", repo.Name, p.source.Name)
 		return api.Errorf(api.CodeOtherSource, hint, "%s may now be another repository than the one that %s holds", p.source.Path, repo.Name)
 	}

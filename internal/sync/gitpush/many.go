@@ -1,16 +1,15 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"io"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/schollz/progressbar/v3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/terminal"
@@ -20,10 +19,6 @@ const (
 	// barSteps is a source's length on the progress bar. The last tenth is the wait for the server.
 	barSteps = 1000
 )
-
-// Workers is how many sources to push at once. Small pushes mostly wait for the
-// server, so there are more than cores; each may hold a file of 100 MiB, so not many more.
-func Workers() int { return min(max(2*runtime.GOMAXPROCS(0), 8), 32) }
 
 // PushAll pushes the sources side by side, and tells done of each, one at a
 // time. One that fails doesn't stop the others. It draws a progress bar on
@@ -45,8 +40,8 @@ func (f *Found) PushAll(ctx context.Context, c *client.Client, options Options, 
 		options.places = newPlaces(ctx, c)
 	}
 	var reporting sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(Workers())
+	var group sync.WaitGroup
+	turns := cmp.Or(options.turns, newTurns())
 	pushOne := func(source *Source) {
 		steps, options := 0, options
 		advance := func(to int) {
@@ -58,7 +53,9 @@ func (f *Found) PushAll(ctx context.Context, c *client.Client, options Options, 
 			}
 		}
 		options.Progress = func(share float64) { advance(int(share * 0.9 * barSteps)) }
+		source.turns = turns
 		result, err := Push(ctx, c, source, options)
+		source.turns = nil
 		advance(barSteps)
 		reporting.Lock()
 		defer reporting.Unlock()
@@ -66,7 +63,9 @@ func (f *Found) PushAll(ctx context.Context, c *client.Client, options Options, 
 		done(source, result, err)
 	}
 	for _, ways := range ByPlace(sources) {
-		group.Go(func() error {
+		turns.beginPush()
+		group.Go(func() {
+			defer turns.endPush()
 			// They take turns, and know each other's names, so that they make one repository between them.
 			for _, source := range ways {
 				for _, other := range ways {
@@ -76,10 +75,9 @@ func (f *Found) PushAll(ctx context.Context, c *client.Client, options Options, 
 				}
 				pushOne(source)
 			}
-			return nil
 		})
 	}
-	_ = group.Wait() // Failures went to done.
+	group.Wait()
 }
 
 // ByPlace groups the sources that are ways to one folder. In each group, links come last.

@@ -21,8 +21,10 @@ const (
 func MayBe(a, b api.Origin) bool { return a.IsSame(b) || areAlike(a.Place, b.Place) }
 
 // LocalPlace names the folder at an absolute path, the same through any link.
-func LocalPlace(path string) string {
-	path = resolve(path)
+func LocalPlace(path string) string { return placeOfPath(resolve(path)) }
+
+// placeOfPath follows no link.
+func placeOfPath(path string) string {
 	if filepath.Base(path) == ".git" {
 		path = filepath.Dir(path)
 	}

@@ -10,6 +10,7 @@
 // The server keeps each repository's Origin. A source changes neither the files
 // nor the settings of another's repository, unless the user named that. And a
 // push that only guesses at its repository never reaches readers: see whyGuess.
+// The readers of a clone get what its origin lists: see Offer.
 //
 // Branches and tags follow the default branch: see RefFacts and RefPush.
 //
@@ -94,7 +95,8 @@ type Options struct {
 	// has checked the source against that commit. If the server has another, the push fails with ErrMoved.
 	// Such a caller has also located the source, and calls Push through Patiently.
 	Base *string
-	// Vouches, if set, reports whether the caller knows that a commit belongs in the repository, as a mirror does by its URL.
+	// Vouches, if set, reports whether the caller knows that a commit belongs in the repository, as a mirror does by its host's word.
+	// A mirror's clone of a URL has no other proof.
 	Vouches func(commit string) bool
 	// ContinuesAny reports whether the remote behind a mirror's clone continues one of these commits. The clone is too shallow to tell.
 	ContinuesAny func(commits []string) (bool, error)
@@ -109,6 +111,8 @@ type Options struct {
 
 	// places is shared by sources that are pushed together.
 	places places
+	// turns, if set, is shared by PushAll with the pushes that are running already.
+	turns *turns
 	// yields, if set, reports that the remaining refs should be left to a later push.
 	yields func() bool
 }
@@ -146,7 +150,18 @@ type Result struct {
 	Pending bool `json:"pending,omitzero"`
 	// Withheld says why Options.Public didn't apply, or is "".
 	Withheld string `json:"-"`
+	// OriginRef is the ref of the clone's origin that Commit came from, since others can read the repository. Otherwise it is "".
+	OriginRef string `json:"origin_ref,omitempty"`
+	// Stale says why the repository is behind its clone, and what ends that. It is "" if it isn't behind.
+	Stale string `json:"stale,omitempty"`
 	RefOutcome
+
+	// cue is Source.cueToAsk from before the origin was asked, or "" if it wasn't. It is set after an error too.
+	cue string
+	// needsAnswer says that the origin gave no commit.
+	needsAnswer bool
+	// audience is the repository's, as the push found it.
+	audience audience
 }
 
 // IsOf reports whether the server has this HEAD, which is "" if there is no branch.
@@ -177,11 +192,12 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 	if err != nil {
 		return Result{}, err
 	}
+	defer func() { source.offer.Close() }()
 	err = Patiently(ctx, func() (err error) {
 		result, err = p.push(ctx)
 		return err
 	})
-	result.Withheld = withheld
+	result.Withheld, result.cue, result.audience = withheld, p.cue, audienceOf(p.before)
 	return result, err
 }
 
@@ -210,6 +226,12 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 	result, err := p.pushWithRefs(ctx)
 	result.RefOutcome = p.refs
 	p.source.lastBranch = p.defaultBranch
+	if IsWaiting(err) && p.before != nil && (p.before.Public || !options.publishes()) {
+		return p.waiting(result, err), nil
+	}
+	if err == nil {
+		p.noteSource(ctx, &result)
+	}
 	if err == nil && !p.unproved {
 		err = p.recordWebURL(ctx)
 	}
@@ -226,6 +248,37 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 	return result, err
 }
 
+// waiting completes the result of a push whose origin has stopped it, before or after its default branch landed.
+func (p *pusher) waiting(result Result, why error) Result {
+	if result.Repo == "" {
+		result = p.unchanged(p.before)
+	}
+	result.needsAnswer = true
+	result.Stale = fmt.Sprintf("%v; until then, 'spur push --repo %s' gives its readers HEAD", why, result.Repo)
+	return result
+}
+
+// noteSource tells in a result where its commit came from.
+func (p *pusher) noteSource(ctx context.Context, result *Result) {
+	offer := p.source.offer
+	isListed := offer != nil && result.IsOf(offer.Commit)
+	if offer == nil || isListed {
+		p.source.lastCommit = result.Commit
+	}
+	if isListed {
+		result.OriginRef = offer.Name
+	}
+	for _, left := range result.LeftOut {
+		if left.IsStale {
+			result.Stale = fmt.Sprintf("its origin doesn't list %s, which keeps an older commit until 'git push', or 'spur push --repo %s'", left.Ref, result.Repo)
+		}
+	}
+	if offer != nil && !result.IsOf(offer.head) && offer.lacksLocalWork(ctx) {
+		result.Stale = fmt.Sprintf("its clone has commits that its origin's %s lacks; readers get them after 'git push', or 'spur push --repo %s'",
+			api.ShortRef(offer.Name), result.Repo)
+	}
+}
+
 type pusher struct {
 	client  *client.Client
 	source  *Source
@@ -234,8 +287,12 @@ type pusher struct {
 	before *api.Repo
 	// branchNote is what the attempt is to leave in the source as Notes.Branch. If it is "", that stays.
 	branchNote string
-	// remoteNote is what it is to leave as Notes.Remote.
-	remoteNote string
+	// remoteNote is what it is to leave as the projectNote, and heldNote as Notes.Held.
+	remoteNote, heldNote string
+	// hasMetReaders is set once the server has refused a guess, so the repository has readers, whether or not this token is shown them.
+	hasMetReaders bool
+	// cue is for Result.cue.
+	cue string
 	// defaultBranch is the whole name of the branch that the attempt pushes, or "".
 	defaultBranch string
 	// branchName is what the attempt calls the default branch on the server.
@@ -261,7 +318,11 @@ func (p *pusher) originAfter(repo *api.Repo, pushing bool) api.Origin {
 		return api.Origin{}
 	}
 	after := p.source.originAfter(repo, pushing)
-	after.Branch, after.Remote = cmp.Or(p.branchNote, after.Branch), p.remoteNote
+	after.Branch, after.Held = cmp.Or(p.branchNote, after.Branch), cmp.Or(p.heldNote, after.Held)
+	after.Remote = joinNotes(p.remoteNote, p.source.linkNoteAfter(repo))
+	if pushing && !IsBlank(repo) && (p.source.TakeOver || p.doubt != "") {
+		after.Held = "" // It may be of another project than the one that comes now.
+	}
 	return after
 }
 
@@ -290,6 +351,9 @@ func (p *pusher) pushLatest(ctx context.Context) (Result, error) {
 
 // hasMoved counts a plain folder only if it has gone back, since one with a log in it never rests.
 func (p *pusher) hasMoved(ctx context.Context, pushed Result) bool {
+	if offer := p.source.offer; offer != nil {
+		return offer.hasMoved(ctx)
+	}
 	if !p.source.IsGit() && p.before == nil {
 		return false
 	}
@@ -310,11 +374,21 @@ func (p *pusher) pushUntilSettled(ctx context.Context) (result Result, err error
 			p.uploadAll, refusedBlobs = refusedBlobs, true
 		case api.HasCode(err, api.CodeBaseMismatch), api.HasCode(err, api.CodeChanged):
 		case errors.Is(err, errChanged), errors.Is(err, errSourceMoved):
+		case api.HasCode(err, api.CodeHasReaders) && p.turnsToOrigin(ctx):
 		default:
 			return result, err
 		}
 	}
 	return result, fmt.Errorf("gave up after %d attempts: %w", maxAttempts, err)
+}
+
+// turnsToOrigin is called when a guess has been refused. It reports whether the next attempt may do better, by asking the origin.
+func (p *pusher) turnsToOrigin(ctx context.Context) bool {
+	if p.hasMetReaders || IsShared(p.before) || p.options.Base != nil || !p.source.NeedsOrigin(ctx, p.before) {
+		return false
+	}
+	p.hasMetReaders = true
+	return true
 }
 
 func (p *pusher) attempt(ctx context.Context) (Result, error) {
@@ -326,11 +400,25 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if p.options.Base != nil && *p.options.Base != CommitOf(repo) {
 		return Result{}, ErrMoved
 	}
+	if repo != nil {
+		if err := cmp.Or(p.source.Check(ctx, p.client, repo), p.checkKind(repo)); err != nil {
+			return Result{}, err
+		}
+	}
+	if err := p.askOriginIfShared(ctx, repo); err != nil {
+		return Result{}, err
+	}
 	commit, branch, err := p.source.head(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	p.defaultBranch = branch.Ref
+	if p.keepsNamedCommit(ctx, CommitOf(repo)) {
+		commit, branch = repo.AcknowledgedCommit, git.Branch{Ref: api.BranchPrefix + repo.Branch}
+	}
+	p.defaultBranch, p.heldNote = branch.Ref, ""
+	if offer := p.source.offer; offer != nil {
+		p.heldNote = offer.heldAfter(ctx, cmp.Or(repo, &api.Repo{}))
+	}
 	if p.source.isWorkTree() {
 		branch = git.Branch{}
 	}
@@ -338,7 +426,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if repo == nil {
 		return p.create(ctx, commit)
 	}
-	if err := cmp.Or(p.source.Check(ctx, p.client, repo), p.checkKind(repo), p.checkBranch(repo, branch)); err != nil {
+	if err := p.checkBranch(repo, branch); err != nil {
 		return Result{}, err
 	}
 	base := repo.AcknowledgedCommit
@@ -367,8 +455,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	case p.doubt != "" && IsShared(repo):
 		return Result{}, p.errGuess() // The server would say the same.
 	case p.doubt != "" && p.options.publishes():
-		return Result{}, api.Errorf(api.CodeOtherSource, "To publish what is there now, add --repo "+repo.Name+".",
-			"%s stays private, since %s %s", repo.Name, p.source.Path, p.doubt)
+		return Result{}, p.errStaysPrivate(p.doubt)
 	}
 	p.branchName = p.nameOfBranch(ctx, repo, commit)
 	if err := p.decideRefs(ctx, repo, commit); err != nil {
@@ -390,7 +477,7 @@ func (p *pusher) update(ctx context.Context, repo *api.Repo, commit string) (Res
 	case commit == "":
 		return p.replace(ctx, repo, change{commit: noCommit, full: true, files: each(nil)})
 	case repo.Damaged:
-		return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
+		return p.replace(ctx, repo, p.source.content().changes(ctx, "", commit))
 	case isSourceless(repo) && len(p.dropped) == 0:
 		return p.adopt(ctx, repo, commit)
 	case commit == base && (p.branchName != repo.Branch || len(p.dropped) > 0):
@@ -398,7 +485,7 @@ func (p *pusher) update(ctx context.Context, repo *api.Repo, commit string) (Res
 	case commit == base:
 		return p.leave(ctx, repo)
 	}
-	return p.replace(ctx, repo, p.source.tree.changes(ctx, base, commit))
+	return p.replace(ctx, repo, p.source.content().changes(ctx, base, commit))
 }
 
 func isSourceless(repo *api.Repo) bool { return repo.Source == "" && !IsBlank(repo) }
@@ -418,7 +505,8 @@ func (p *pusher) create(ctx context.Context, commit string) (_ Result, err error
 		return Result{}, err
 	}
 	origin := p.source.Origin
-	origin.Branch, origin.Remote = p.branchNote, p.remoteNote
+	origin.Branch, origin.Held = p.branchNote, p.heldNote
+	origin.Remote = joinNotes(p.remoteNote, p.source.linkNoteAfter(&api.Repo{}))
 	repo := &api.Repo{Source: origin.Place, Origin: origin}
 	// A new repository has no earlier commit to hide. Turning it public later would make shards write its locations twice.
 	public := p.options.CreatePublic || p.options.publishes()
@@ -435,15 +523,19 @@ func (p *pusher) create(ctx context.Context, commit string) (_ Result, err error
 	}
 	p.branchName = p.nameOfBranch(ctx, repo, commit)
 	p.doubt = p.whyGuess(ctx, repo, commit) // Someone may be creating it too, with readers.
-	return p.replace(ctx, repo, p.source.tree.changes(ctx, "", commit))
+	return p.replace(ctx, repo, p.source.content().changes(ctx, "", commit))
 }
 
 // leave records the source of a repository that has the commit already.
 func (p *pusher) leave(ctx context.Context, repo *api.Repo) (Result, error) {
-	commit := repo.AcknowledgedCommit
-	result := Result{Repo: p.source.Name, Commit: commit, Origin: p.originAfter(repo, false)}
-	result.Searchable = repo.IndexedCommit == commit && repo.LagSeconds == 0
+	result := p.unchanged(repo)
+	result.Origin = p.originAfter(repo, false)
 	return result, p.recordOrigin(ctx, repo, result.Origin)
+}
+
+func (p *pusher) unchanged(repo *api.Repo) Result {
+	commit := repo.AcknowledgedCommit
+	return Result{Repo: p.source.Name, Commit: commit, Origin: repo.Origin, Searchable: repo.IndexedCommit == commit && repo.LagSeconds == 0}
 }
 
 func (p *pusher) recordOrigin(ctx context.Context, repo *api.Repo, origin api.Origin) error {
@@ -458,7 +550,7 @@ func (p *pusher) recordOrigin(ctx context.Context, repo *api.Repo, origin api.Or
 
 // replace sends a change to the commit that repo has.
 func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Result, error) {
-	attributes, err := readAttributes(ctx, p.source.tree, change)
+	attributes, err := readAttributes(ctx, p.source.content(), change)
 	if err != nil {
 		return Result{}, err
 	}
@@ -516,8 +608,8 @@ func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
 // adopt pushes to a repository that has files but no source. Whatever pushed those didn't
 // send their attributes either, so all are sent again if any has some.
 func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Result, error) {
-	whole := p.source.tree.changes(ctx, "", commit)
-	attributes, err := readAttributes(ctx, p.source.tree, whole)
+	whole := p.source.content().changes(ctx, "", commit)
+	attributes, err := readAttributes(ctx, p.source.content(), whole)
 	if err != nil {
 		return Result{}, err
 	}
@@ -525,7 +617,7 @@ func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Resu
 	header := p.header(repo, isNew)
 	switch {
 	case len(attributes) == 0 && isNew:
-		return p.replace(ctx, repo, p.source.tree.changes(ctx, repo.AcknowledgedCommit, commit))
+		return p.replace(ctx, repo, p.source.content().changes(ctx, repo.AcknowledgedCommit, commit))
 	case len(attributes) == 0:
 		return p.leave(ctx, repo)
 	case isNew:

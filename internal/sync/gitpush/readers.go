@@ -1,6 +1,7 @@
 package gitpush
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -13,43 +14,100 @@ import (
 // IsShared reports a repository that others than the admin can read, as far as the caller's token is shown.
 func IsShared(repo *api.Repo) bool { return repo != nil && (repo.Public || len(repo.Readers) > 0) }
 
+const whyUnlistedCommit = "has a commit that its origin isn't known to list"
+
 // whyGuess says why only its path suggests that a commit belongs in repo. It returns "" if the push is sure of that.
 //
 // A path says little: CI reuses its folders, clones are moved, and a folder may have lost its .git or its .gitignore.
-// No memory of earlier pushes tells those from honest changes. So a push is sure of its repository only if the user
-// has named that, or if its commit shares history with the one that it replaces and is no fork's. A plain folder that has changed is never sure.
+// No memory of earlier pushes tells those from honest changes. So a push is sure of its repository only if:
+//
+//   - the user has named that repository;
+//   - the commit is an Offer, from the origin that the server has recorded; or
+//   - the source is trusted or has no remote, is the one that the server has recorded, and shares history with the indexed commit.
+//
+// A plain folder that has changed is never sure.
 //
 // A guess may replace what only the admin can read, so that a private folder or a rewritten clone needs no flag.
 // The push says that it is one, and the catalog refuses it if the repository is public or has readers as it lands.
 // That covers a grant during the upload, and readers that this token isn't shown. A proof can't go stale either,
 // since the push lands only on the commit that it was proved against.
 func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) string {
-	clone, isGit := p.source.tree.(gitTree)
+	source := p.source
+	clone, isGit := source.tree.(gitTree)
 	switch {
-	case p.source.TakeOver, commit == repo.AcknowledgedCommit, commit == beforeWithdrawals(repo.AcknowledgedCommit):
+	case source.TakeOver, commit == repo.AcknowledgedCommit, commit == beforeWithdrawals(repo.AcknowledgedCommit):
 		return ""
-	case p.source.isHooks && isUnused(repo):
+	case source.hasHooksName && isUnused(repo):
 		// A hook's name was given once, for what was there then.
 		return ""
+	case source.offer != nil && !isUnused(repo):
+		return cmp.Or(source.whyOtherClone(ctx, repo), source.offer.doubt)
 	case p.options.Vouches != nil && p.options.Vouches(commit):
 		return ""
 	case isUnused(repo) && (p.options.publishes() || p.options.CreatePublic):
 		// The user has asked to publish what is at this path, and no one has been given anything else under this name.
 		return ""
+	case p.options.Vouches != nil && source.Branch != nil:
+		return "is a mirror whose host hasn't confirmed it"
 	case !isGit:
 		return "is a plain folder, which has no history to prove that it is the same"
-	case !clone.repo.Continues(ctx, commit, LastCommit(repo)):
+	case source.offer == nil && source.NeedsOrigin(ctx, repo):
+		return cmp.Or(source.whyOtherClone(ctx, repo), whyUnlistedCommit)
+	case p.before != nil && isUnused(repo) && source.hasNoteOf(ctx, repo):
+		return "" // It was shared before its first commit.
+	case !continues(ctx, clone.repo, commit, repo):
 		return "has a HEAD that shares no history with its indexed commit"
 	case p.isMovedHost(ctx):
 		return ""
 	}
-	return p.source.whyFork(ctx, repo, commit, func() bool { return p.mayRefuseGuess(ctx) })
+	return source.whyOtherClone(ctx, repo)
 }
 
-// mayRefuseGuess is false only for a repository that is known to have no readers, and isn't to get any.
-func (p *pusher) mayRefuseGuess(ctx context.Context) bool {
-	mayBeShared, err := p.mayBeShared(ctx, p.source.Name)
-	return mayBeShared || err != nil || p.options.publishes()
+// askOriginIfShared gives the source an offer, if it needs one for a repository that has readers or is about to. repo may be nil.
+func (p *pusher) askOriginIfShared(ctx context.Context, repo *api.Repo) error {
+	if p.options.Base != nil {
+		return nil // The caller has done so.
+	}
+	source := p.source
+	source.offer.Close()
+	hasReaders := IsShared(repo) || p.hasMetReaders || p.options.publishes()
+	if !hasReaders || !source.NeedsOrigin(ctx, repo) {
+		return nil
+	}
+	switch {
+	case repo == nil, isUnused(repo) && p.options.publishes(), source.hasNoteOf(ctx, repo):
+	case LastCommit(repo) == "":
+		return nil // It is a guess.
+	default:
+		why := source.whyOtherClone(ctx, repo)
+		if why != "" && !IsShared(repo) && p.options.publishes() {
+			return p.errStaysPrivate(why)
+		}
+		if why != "" {
+			return nil
+		}
+	}
+	p.cue = source.cueToAsk(ctx)
+	_, err := source.AskOrigin(ctx, repo)
+	if IsWaiting(err) && p.options.publishes() && (repo == nil || !repo.Public) {
+		return api.Errorf(api.CodeOtherSource, "To publish its HEAD as it is, add --repo "+source.Name+".", "%s isn't made public, since %v", source.Name, err)
+	}
+	return err
+}
+
+// keepsNamedCommit reports a commit that was pushed by name since this source's last push, while its origin has yet to catch up.
+// Without this, `spur up` would undo `spur push --repo` at once.
+func (p *pusher) keepsNamedCommit(ctx context.Context, indexed string) bool {
+	offer := p.source.offer
+	if offer == nil || p.source.lastCommit == "" || indexed == p.source.lastCommit || indexed == offer.Commit {
+		return false
+	}
+	return offer.upstream.IsAncestor(ctx, offer.Commit, indexed) && offer.upstream.IsAncestor(ctx, indexed, offer.head)
+}
+
+func (p *pusher) errStaysPrivate(why string) error {
+	name := p.source.Name
+	return api.Errorf(api.CodeOtherSource, "To publish what is there now, add --repo "+name+".", "%s stays private, since %s %s", name, p.source.Path, why)
 }
 
 func (p *pusher) mayBeShared(ctx context.Context, name string) (bool, error) {

@@ -169,6 +169,8 @@ func TestANewRepositoryInAnOldFolderGetsNoReaders(t *testing.T) {
 	}
 	for name, open := range audiences {
 		s, repo := pushed(t)
+		repo.Commit(nil)
+		pushUnnamed(t, s, repo.Path)
 		open(s)
 		repo.Write(files{"a": "amended"})
 		repo.Git("commit", "--all", "--amend", "--no-edit")
@@ -241,6 +243,7 @@ func pushByHook(t *testing.T, s *pushtest.Server, path string) error {
 func TestAHooksConfiguredNameTakesOverNothing(t *testing.T) {
 	for name, open := range audiences {
 		s, repo := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
+		repo.Commit(nil)
 		repo.Commit(files{"a": "1"})
 		require.NoError(t, pushByHook(t, s, repo.Path))
 		open(s)

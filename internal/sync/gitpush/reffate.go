@@ -48,14 +48,14 @@ func (p *pusher) decideRefs(ctx context.Context, repo *api.Repo, commit string) 
 
 // isOrdinary spares the usual push a request for the refs.
 func (p *pusher) isOrdinary(ctx context.Context, repo *api.Repo, commit string) bool {
-	if repo.Origin.Place != p.source.Origin.Place || repo.Origin.Remote != p.remoteNote || p.displaces(ctx, repo) {
+	if repo.Origin.Place != p.source.Origin.Place || projectNote(repo.Origin) != p.remoteNote || p.displaces(ctx, repo) {
 		return false
 	}
 	local, isGit := p.source.tree.(gitTree)
 	if !isGit {
 		return LastCommit(repo) == ""
 	}
-	return commit == repo.AcknowledgedCommit || local.repo.SharesHistory(ctx, commit, LastCommit(repo))
+	return commit == repo.AcknowledgedCommit || (commit != "" && continues(ctx, local.repo, commit, repo))
 }
 
 // displaces reports a source that gets the repository only because the user has said so.
@@ -74,8 +74,10 @@ func (p *pusher) kinship(ctx context.Context, repo *api.Repo, commit string, ref
 		return sameProject, nil
 	case p.options.DropRefs:
 		return otherProject, nil
+	case p.source.offer != nil && commit != "":
+		return sameProject, nil
 	}
-	indexed := []string{LastCommit(repo)}
+	indexed := earlierCommits(repo)
 	var names []string
 	for _, ref := range refs {
 		indexed, names = append(indexed, ref.AcknowledgedCommit), append(names, ref.Ref)
@@ -90,9 +92,9 @@ func (p *pusher) kinship(ctx context.Context, repo *api.Repo, commit string, ref
 	case p.options.ContinuesAny == nil:
 		return sameProject, nil
 	}
-	continues, err := p.options.ContinuesAny(indexed)
+	isContinued, err := p.options.ContinuesAny(indexed)
 	switch {
-	case !continues:
+	case !isContinued:
 		return otherProject, err
 	case commit == "":
 		return unknownProject, err // It has lost every branch, but not its tags.
@@ -106,7 +108,7 @@ func (p *pusher) kinshipOfClone(ctx context.Context, clone git.Repo, repo *api.R
 	if err != nil {
 		return unknownProject, err
 	}
-	noted := repo.Origin.Remote
+	noted := projectNote(repo.Origin)
 	isNoted := !namesNoProject(noted) && (noted == p.remoteNote || noted == noteOfClone(ctx, clone))
 	isRelated := slices.ContainsFunc(held, func(earlier string) bool { return clone.Continues(ctx, commit, earlier) })
 	switch {
@@ -120,7 +122,7 @@ func (p *pusher) kinshipOfClone(ctx context.Context, clone git.Repo, repo *api.R
 		return sameProject, nil
 	case isRelated:
 		return unknownProject, nil // It is a fork, or its remote has moved.
-	case len(held) > 0 && p.source.WhyFork(ctx, repo, commit) == "":
+	case len(held) > 0 && p.source.whyOtherClone(ctx, repo) == "":
 		return sameProject, nil // It is on an orphan branch.
 	case len(held) > 0:
 		return unknownProject, nil // It has fetched two projects.
@@ -136,17 +138,17 @@ func (p *pusher) kinshipOfClone(ctx context.Context, clone git.Repo, repo *api.R
 
 // kinshipByRemote is for a whole clone that has the server's note, and none of the indexed commits. It may only be older than those.
 func (s *Source) kinshipByRemote(ctx context.Context, clone git.Repo, indexed, names []string) kinship {
-	var listed git.Listed
+	var listed map[string]string
 	var err error
 	if hasRemote(ctx, clone) {
-		listed, err = s.askRemote(ctx)
+		listed, err = s.listedByOrigin(ctx)
 	}
-	for _, commit := range listed.Refs {
+	for _, commit := range listed {
 		if slices.Contains(indexed, commit) {
 			return sameProject
 		}
 	}
-	isListed := func(name string) bool { return listed.Refs[name] != "" }
+	isListed := func(name string) bool { return listed[name] != "" }
 	if err != nil || slices.ContainsFunc(names, isListed) || mayHaveAny(ctx, clone, names) {
 		return unknownProject // All that is indexed may have been rewritten, to remove a secret.
 	}

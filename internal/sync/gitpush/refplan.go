@@ -2,6 +2,7 @@ package gitpush
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -22,6 +23,9 @@ type RefFacts struct {
 	// Unseen are those of the server's refs that the source lacks, but can't be shown to have lost.
 	// Each says whether it is stale, since the source's remote has moved it or may have lost it.
 	Unseen map[string]bool
+	// Unlisted are the selected refs of a clone with an offer that its origin doesn't list. They are neither pushed nor deleted.
+	// Each says whether it is stale, since the server has it at another commit than the clone.
+	Unlisted map[string]bool
 	// Refused says why the server won't take a ref at a commit.
 	Refused map[git.Ref]string
 }
@@ -51,7 +55,8 @@ type LeftOutRef struct {
 
 const (
 	whyUnseen   = "this clone may never have had them, so they stay as they are"
-	whyOutdated = "this clone lacks them, and its remote has moved them or can't be asked; check them out, or remove them with 'spur repo delete'"
+	whyUnlisted = "others can read it, and its origin doesn't list them; use 'git push', or --repo, or 'spur repo delete' for one that is indexed"
+	whyOutdated = "this clone lacks them, and its remote has moved them or can't be asked; fetch them, or remove them with 'spur repo delete'"
 )
 
 var (
@@ -97,8 +102,9 @@ func (f RefFacts) Plan() RefPlan {
 		}
 	}
 	for _, ref := range f.OnServer {
+		_, isUnlisted := f.Unlisted[ref.Ref]
 		switch {
-		case isKept[ref.Ref], !f.Selection.Has(ref.Ref):
+		case isKept[ref.Ref], isUnlisted, !f.Selection.Has(ref.Ref):
 		case f.speaksOf(ref.Ref):
 			plan.Delete = append(plan.Delete, ref.Ref)
 		case f.Unseen[ref.Ref]:
@@ -107,13 +113,17 @@ func (f RefFacts) Plan() RefPlan {
 			plan.LeftOut = append(plan.LeftOut, LeftOutRef{Ref: ref.Ref, Reason: whyUnseen})
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(f.Unlisted)) {
+		plan.LeftOut = append(plan.LeftOut, LeftOutRef{Ref: strings.ToValidUTF8(name, "\uFFFD"), Reason: whyUnlisted, IsStale: f.Unlisted[name]})
+	}
 	return plan
 }
 
 // speaksOf reports a selected ref that the source has, or is proved to have lost.
 func (f RefFacts) speaksOf(name string) bool {
 	_, isUnseen := f.Unseen[name]
-	return f.Selection.Has(name) && !isUnseen
+	_, isUnlisted := f.Unlisted[name]
+	return f.Selection.Has(name) && !isUnseen && !isUnlisted
 }
 
 // lacking returns the server's selected refs that the source doesn't have.
@@ -142,7 +152,8 @@ func (p RefPlan) IsEmpty() bool { return len(p.Delete) == 0 && len(p.Push) == 0 
 // unmatched returns the flags that select nothing at the source, which is mostly a slip.
 func (f RefFacts) unmatched() (flags []string) {
 	for _, p := range f.Selection.patterns {
-		if !p.matches(f.Default) && !slices.ContainsFunc(f.AtSource, func(ref git.Ref) bool { return p.matches(ref.Name) }) {
+		isUnlisted := slices.ContainsFunc(slices.Collect(maps.Keys(f.Unlisted)), p.matches)
+		if !p.matches(f.Default) && !isUnlisted && !slices.ContainsFunc(f.AtSource, func(ref git.Ref) bool { return p.matches(ref.Name) }) {
 			flags = append(flags, fmt.Sprintf("%s %q", p.flag, p.written))
 		}
 	}

@@ -20,7 +20,9 @@ type RefOutcome struct {
 	LeftOut     []LeftOutRef `json:"left_out_refs,omitempty"`
 	// Unmatched has the flags that select nothing at the source.
 	Unmatched []string `json:"-"`
-	// listed is RefFacts.AtSource, as last pushed.
+	// hasMetReaders says that the server has refused a ref as a guess.
+	hasMetReaders bool
+	// listed has the source's own selected refs, as of the last push.
 	listed []git.Ref
 	// hasYielded says that Options.yields has left some to a later push.
 	hasYielded bool
@@ -30,7 +32,7 @@ type RefOutcome struct {
 //
 // Each ref's push names the repository's origin and the ref's old commit, so it lands only while both still hold.
 // A folder may also have the refs of forks and other projects that were fetched into it. So unless its repository was named, a ref
-// is a guess, as whyGuess has it, if it can be proved neither against the default branch nor against its own indexed commit.
+// is a guess, as whyGuess has it. A trusted folder's is sure if it shares history with the default branch or with its own indexed commit.
 type RefPush struct {
 	Client *client.Client
 	// Source is a git repository that has every commit of the plan, and Default the result of its push.
@@ -101,10 +103,10 @@ func (r RefPush) Apply(ctx context.Context, plan RefPlan) (outcome RefOutcome, _
 	return outcome, cmp.Or(failure, outcome.errStale())
 }
 
-// errStale names the first ref that stays at an older commit than its source's, or is nil.
+// errStale names the first ref that stays at an older commit than its source's, or is nil. One that only waits for 'git push' is no failure.
 func (o RefOutcome) errStale() error {
 	for _, left := range o.LeftOut {
-		if left.IsStale {
+		if left.IsStale && left.Reason != whyUnlisted {
 			return fmt.Errorf("%s keeps an older commit (%s)", left.Ref, left.Reason)
 		}
 	}
@@ -127,13 +129,13 @@ func (r RefPush) update(ctx context.Context, update RefUpdate, waits bool, outco
 	case api.HasCode(err, api.CodeBaseMismatch), api.HasCode(err, api.CodeChanged), api.HasCode(err, api.CodeNotFound), errors.Is(err, errSourceMoved):
 		return fmt.Errorf("%w: %w", ErrMoved, err)
 	case api.HasCode(err, api.CodeHasReaders):
-		reason = whyGuessed
+		reason, outcome.hasMetReaders = whyGuessed, true
 	case api.HasCode(err, api.CodeTooLarge) && api.RetryAfter(err) == 0:
 		reason = err.Error()
 	default:
 		return err
 	}
-	if reason != whyGuessed || !r.Source.lacksAnswer() {
+	if reason != whyGuessed || !r.Source.NeedsOrigin(ctx, r.repo()) {
 		r.Memory.noteRefusal(update.Ref, reason)
 	}
 	outcome.LeftOut = append(outcome.LeftOut, LeftOutRef{Ref: update.Name, Reason: reason, IsStale: update.Base != ""})
@@ -152,8 +154,8 @@ func (r RefPush) send(ctx context.Context, update RefUpdate, waits bool) (result
 	if update.IsDamaged {
 		base = ""
 	}
-	change := r.Source.tree.changes(ctx, base, update.Commit)
-	attributes, err := readAttributes(ctx, r.Source.tree, change)
+	change := r.Source.content().changes(ctx, base, update.Commit)
+	attributes, err := readAttributes(ctx, r.Source.content(), change)
 	if err != nil {
 		return Result{}, err
 	}
@@ -173,7 +175,7 @@ func (r RefPush) findMerged(ctx context.Context, updates []RefUpdate) []string {
 	// So few are mostly new work, which is near the default branch.
 	const few = 4
 	clone, isFolder := r.Source.folderClone()
-	if !isFolder || r.Source.TakeOver || r.Source.ownsAllRefs() || len(updates) <= few {
+	if !isFolder || r.Source.TakeOver || r.Source.ownsAllRefs() || len(updates) <= few || r.Source.NeedsOrigin(ctx, r.repo()) {
 		return nil
 	}
 	var commits []string
@@ -186,23 +188,24 @@ func (r RefPush) findMerged(ctx context.Context, updates []RefUpdate) []string {
 
 func (r RefPush) isGuess(ctx context.Context, update RefUpdate) bool {
 	clone, isFolder := r.Source.folderClone()
-	if !isFolder || r.Source.TakeOver {
+	switch {
+	case !isFolder, r.Source.TakeOver, r.Source.offer != nil:
+		return false
+	case r.Source.NeedsOrigin(ctx, r.repo()), r.whyOtherClone(ctx) != "":
+		return true
+	case r.Source.ownsAllRefs(), slices.Contains(r.merged, update.Commit):
 		return false
 	}
-	if r.Source.ownsAllRefs() {
-		return r.whyOtherClone(ctx) != ""
-	}
-	p := pusher{client: r.Client, source: r.Source, options: r.Options}
-	matters := func() bool { return p.mayRefuseGuess(ctx) }
-	proves := func(indexed string) bool {
-		isMerged := indexed == r.Default.Commit && slices.Contains(r.merged, update.Commit)
-		return isMerged || (clone.SharesHistory(ctx, update.Commit, indexed) && r.Source.whyForeign(ctx, update.Commit, indexed, matters) == "")
-	}
-	return r.whyOtherClone(ctx) != "" || (!proves(update.Base) && !proves(r.Default.Commit))
+	return !clone.SharesHistory(ctx, update.Commit, update.Base) && !clone.SharesHistory(ctx, update.Commit, r.Default.Commit)
+}
+
+// repo returns what the default branch's push has shown of the repository.
+func (r RefPush) repo() *api.Repo {
+	return &api.Repo{Origin: r.Default.Origin, AcknowledgedCommit: r.Default.Commit}
 }
 
 func (r RefPush) whyOtherClone(ctx context.Context) string {
-	return r.Source.whyOtherClone(ctx, &api.Repo{Origin: r.Default.Origin, AcknowledgedCommit: r.Default.Commit})
+	return r.Source.whyOtherClone(ctx, r.repo())
 }
 
 // refuseFork is for a fork at the very commit that is indexed, whose default branch has passed with nothing

@@ -337,6 +337,7 @@ func TestAForksRefsReachNoReader(t *testing.T) {
 	w := newWithRefs(t)
 	w.Git("remote", "add", "origin", pushtest.Init(t, t.TempDir(), "--bare").Path)
 	w.Git("tag", "v1")
+	w.Git("push", "origin", "main", "v1")
 	want := commits{"refs/tags/v1": w.first}
 	w.pushes(want)
 	w.server.Share("o/r")

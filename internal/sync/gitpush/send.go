@@ -32,7 +32,7 @@ func (p *pusher) send(ctx context.Context, header api.PushHeader, change change,
 	var result Result
 	lines := func(yield func(api.PushLine, error) bool) {
 		result = Result{Repo: header.Repo, Commit: change.commit, Changed: true, Full: change.full}
-		for file, err := range p.source.tree.read(ctx, change.files, firstSight(held)) {
+		for file, err := range p.source.content().read(ctx, change.files, firstSight(held)) {
 			line := result.line(file)
 			line.Attributes = attributes[file.path]
 			if !yield(line, err) {

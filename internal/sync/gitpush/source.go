@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
@@ -23,19 +24,24 @@ type Source struct {
 	IsNested bool
 	// IsFound says that the user gave a folder above it, and not its own path. Then --public applies only if WhyWithheld has no reason.
 	IsFound bool
-	// isHooks says that its name comes from a hook's settings.
-	isHooks bool
+	// IsHook says that the repository's own hook is pushing it, which is as good as the admin's trust.
+	IsHook bool
+	// hasHooksName says that its name comes from a hook's settings.
+	hasHooksName bool
 	// IsRest says that it is a plain folder of repositories, and stands for the files that lie outside them.
 	IsRest bool
 	// Branch is set for a clone, and is the remote's that it holds.
 	Branch    *git.Branch
 	tree      tree
 	refMemory RefMemory
-	listing   *listing
-	// isFollowed says that a push which is refused will be tried again soon.
-	isFollowed bool
-	// abandoned is the place that a link at its path has left, unless that is followed by another path. Otherwise it is "".
-	abandoned string
+	// offer, while it is set, takes the place of tree.
+	offer *Offer
+	// originHost is the host of its own remote, once that has been opened.
+	originHost string
+	// turns is set while it is pushed beside other sources.
+	turns *turns
+	// lastCommit is the commit that its last push gave the repository, or "".
+	lastCommit string
 	// lastBranch is the whole name of the branch that its last push found it on, or "".
 	lastBranch string
 }
@@ -60,7 +66,7 @@ func Open(path string) (*Source, error) {
 	}
 	source.Identity = Identity{
 		Name: shortName(path), Origin: api.Origin{Place: LocalPlace(path)},
-		Aliases: NamesOfPath(path), ShortNames: ShortNames(path), Holds: HoldsAt(path),
+		Aliases: NamesOfPath(path), ShortNames: ShortNames(path), Holds: HoldsAt(path), typedPath: path,
 	}
 	return source, nil
 }
@@ -74,16 +80,21 @@ func HoldsAt(path string) HoldsPushed {
 			return isOfFolder(pushed) && (pushed.Source == "" || pushed.Origin.Place == LocalPlace(path) || resembles(ctx, c, path, pushed))
 		}
 		if !IsShared(pushed) {
-			return repo.Holds(ctx, LastCommit(pushed))
+			return slices.ContainsFunc(earlierCommits(pushed), func(commit string) bool { return repo.Holds(ctx, commit) })
 		}
 		head, err := repo.Head(ctx)
-		return err == nil && repo.Continues(ctx, head, LastCommit(pushed))
+		return err == nil && continues(ctx, repo, head, pushed)
 	}
+}
+
+// continues reports a clone's commit that is of the project which a repository holds, as far as history shows.
+func continues(ctx context.Context, clone git.Repo, commit string, repo *api.Repo) bool {
+	return slices.ContainsFunc(earlierCommits(repo), func(earlier string) bool { return clone.Continues(ctx, commit, earlier) })
 }
 
 // resembles reports a plain folder that is the very one that was pushed under another machine's name, or that has over half of its files unchanged.
 func resembles(ctx context.Context, c *client.Client, path string, pushed *api.Repo) bool {
-	if note := noteOfFolder(path); note != "" && note == pushed.Origin.Remote {
+	if note := noteOfFolder(path); note != "" && note == projectNote(pushed.Origin) {
 		return true
 	}
 	plain := &folder{root: path}
@@ -100,13 +111,23 @@ func (s *Source) NameAs(name string) { s.Name, s.Aliases, s.TakeOver = name, nil
 
 // NameAsHook gives the source the name in a hook's settings. That was given once, where a --repo that is
 // typed is meant now. So it follows a rename, and takes over nothing: the name may since have gone to other code.
-func (s *Source) NameAsHook(name string) { s.Name, s.Aliases, s.isHooks = name, nil, true }
+func (s *Source) NameAsHook(name string) {
+	s.Name, s.Aliases, s.IsHook, s.hasHooksName = name, nil, true, true
+}
 
 // ownsAllRefs reports a bare repository that its hook names. Whatever has been pushed to it belongs there, orphan branches too.
-func (s *Source) ownsAllRefs() bool { return s.isHooks && !s.isWorkTree() }
+func (s *Source) ownsAllRefs() bool { return s.hasHooksName && !s.isWorkTree() }
 
 // IsGit tells a git repository from a plain folder.
 func (s *Source) IsGit() bool {
 	_, ok := s.tree.(gitTree)
 	return ok
+}
+
+// content returns the tree from which a push reads its files.
+func (s *Source) content() tree {
+	if s.offer != nil {
+		return gitTree{s.offer.upstream.Repo}
+	}
+	return s.tree
 }

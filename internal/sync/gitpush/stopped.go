@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spur-search/spur/api"
@@ -17,6 +18,7 @@ const followerSync = "up"
 const (
 	whyRefused = "its folder has changed, and others can read it, so it needs 'spur push --repo'"
 	whyFailed  = "its folder can't be read or pushed; the log of spur up says why"
+	whyBehind  = "spur up is still pushing it; that ends by itself, or see the log of spur up"
 	whyLeftOut = "its folder is now ignored, or no longer a git repository, so spur up doesn't follow it"
 )
 
@@ -27,19 +29,19 @@ func (f *follower) markStopped(state *followed, why string) {
 
 // hasOwnRepo reports whether the server is known to have a repository that came from the source's path.
 func (f *follower) hasOwnRepo(ctx context.Context, state *followed) bool {
-	repo, err := f.Client.Repo(ctx, cmp.Or(state.renamedTo, state.source.Name))
+	repo, err := f.Client.Repo(ctx, state.repoName())
 	if err != nil {
 		return false
 	}
-	// An earlier release didn't save where a link led. But no one keeps a repository fresh from a folder that is gone.
+	// An earlier release noted no link in the origin. But no one keeps a repository fresh from a folder that is gone.
 	place := repo.Origin.Place
 	if _, isCut := stemOf(place); FolderOf(place) != "" && !isCut && !IsElsewhere(place) && !isStillThere(FolderOf(place)) {
 		state.goneFrom = place
 	}
-	return state.hasLedTo(place)
+	return state.hasLedTo(repo.Origin)
 }
 
-// reportStopped has answers call a repository stale for as long as its source can't be read, is left out, or fails to push.
+// reportStopped has answers call a repository stale for as long as its source can't be read, is left out, waits for its origin, or is slow or fails to push.
 // It writes only when those change. If that fails, the next look tries again.
 func (f *follower) reportStopped(ctx context.Context) {
 	const atOnce = 0.001
@@ -50,10 +52,11 @@ func (f *follower) reportStopped(ctx context.Context) {
 		if state.stoppedAt.IsZero() {
 			continue
 		}
-		name := cmp.Or(state.renamedTo, state.source.Name)
+		name := state.repoName()
 		stopped = append(stopped, name)
 		if len(report.Failing) < api.MaxSyncList {
-			report.Failing = append(report.Failing, api.SyncFailure{Repo: name, LastChecked: state.stoppedAt, Error: state.whyStopped})
+			why := strings.ToValidUTF8(state.whyStopped[:min(len(state.whyStopped), api.MaxSyncErrorBytes)], "") // A name or a branch may be long.
+			report.Failing = append(report.Failing, api.SyncFailure{Repo: name, LastChecked: state.stoppedAt, Error: why})
 		} else if report.LastChecked.IsZero() || state.stoppedAt.Before(report.LastChecked) {
 			report.LastChecked = state.stoppedAt
 		}

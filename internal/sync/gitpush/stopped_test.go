@@ -11,7 +11,6 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -24,6 +23,7 @@ func TestARepositoryIsStaleWhileItsLinkLeadsElsewhere(t *testing.T) {
 	}
 	pointAt("1")
 	look := startFollower(t, s, link)
+	s.Share("app/current")
 	for _, release := range []string{"2", "3", "1", "2"} {
 		pointAt(release)
 		look()
@@ -31,9 +31,9 @@ func TestARepositoryIsStaleWhileItsLinkLeadsElsewhere(t *testing.T) {
 	}
 
 	require.NoError(t, os.RemoveAll(app.Join("1")))
-	restarted := newFollower(t, s, link)
+	restarted := runFollower(t, s, link)
 	restarted.askedAt = restarted.askedAt.Add(-compareEvery)
-	restarted.look(t.Context())
+	restarted.lookAndWait(t)
 	require.Equal(t, followerSync, s.Repo("app/current").Sync)
 }
 
@@ -52,7 +52,7 @@ func TestARenamedRepositoryIsStaleWhileItsPathIsAway(t *testing.T) {
 func TestMoreRepositoriesAreStaleThanOneReportHolds(t *testing.T) {
 	tier.Integration(t)
 	s := pushtest.NewServer(t)
-	f := newFollower(t, s, t.TempDir())
+	f := runFollower(t, s, t.TempDir())
 	var names []string
 	for i := range api.MaxSyncList + 1 {
 		name := fmt.Sprint("o/", i)
@@ -72,17 +72,16 @@ func TestMoreRepositoriesAreStaleThanOneReportHolds(t *testing.T) {
 }
 
 func TestAFileThatALinksNewFolderLacksIsWithdrawn(t *testing.T) {
-	knownbug.Expect(t, "a shared folder keeps its old files once its link leads elsewhere")
 	s, app := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "app"), pushtest.Files{"1/a": "1", "1/secret": "2", "2/a": "1"})
 	link := app.Join("current")
 	require.NoError(t, os.Symlink("1", link))
-	f := newFollower(t, s, link)
+	f := runFollower(t, s, link)
 	s.Share("app/current")
 	require.NoError(t, os.Remove(link))
 	require.NoError(t, os.Symlink("2", link))
 	for later := range time.Duration(3) {
 		f.now = func() time.Time { return time.Now().Add(later * time.Minute) }
-		f.look(t.Context())
+		f.lookAndWait(t)
 	}
 	require.NotContains(t, s.Files("app/current"), "secret")
 }
@@ -93,7 +92,8 @@ func TestARepositoryWhoseLinkLeadsElsewhereIsStaleAfterARestart(t *testing.T) {
 	for _, release := range []string{"1", "2"} {
 		require.NoError(t, os.RemoveAll(link))
 		require.NoError(t, os.Symlink(release, link))
-		newFollower(t, s, link)
+		runFollower(t, s, link)
+		s.Share("app/current")
 	}
 	require.Equal(t, followerSync, s.Repo("app/current").Sync)
 }
@@ -103,6 +103,7 @@ func TestARenamedRepositoryIsStaleWhileItsLinkLeadsElsewhere(t *testing.T) {
 	link := app.Join("current")
 	repoint(t, link, "1")
 	look := startFollower(t, s, link)
+	s.Share("app/current")
 	s.Patch("app/current", api.RepoPatch{Name: new("acme/app")})
 	repoint(t, link, "2")
 	restart := func() { look = startFollower(t, s, link) }
@@ -113,10 +114,9 @@ func TestARenamedRepositoryIsStaleWhileItsLinkLeadsElsewhere(t *testing.T) {
 	}
 
 	pushAs(t, s, "acme/app", link)
-	app.Write(pushtest.Files{"2/a": "3"})
 	look()
 	require.Empty(t, s.Repo("acme/app").Sync)
-	require.Equal(t, pushtest.Files{"a": "3"}, s.Files("acme/app"))
+	require.Equal(t, pushtest.Files{"a": "2"}, s.Files("acme/app"))
 }
 
 func repoint(t *testing.T, link, to string) {
@@ -136,16 +136,64 @@ func TestALinkThatLeavesARepositoryOfAnotherNameGetsItsOwn(t *testing.T) {
 	require.Equal(t, pushtest.Files{"b": "2"}, s.Files("app/current"))
 }
 
-func TestARepositoryIsStaleHoweverItsLinkCameToLeadElsewhere(t *testing.T) {
-	knownbug.Expect(t, "spur up doesn't call a repository stale if it never saw its link lead to that folder")
-	s, app := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "app"), pushtest.Files{"1/a": "1", "2/a": "2"})
-	link := app.Join("current")
-	repoint(t, link, "1")
-	look := startFollower(t, s, link)
-	repoint(t, link, "2")
-	look()
-	pushAs(t, s, "app/current", link)
-	repoint(t, link, "1")
-	look()
-	require.Equal(t, followerSync, s.Repo("app/current").Sync)
+// Each way leaves the link at release 1, with a repository of some name that came from there.
+var waysToALink = map[string]func(t *testing.T, s *pushtest.Server, app pushtest.Dir) (name string){
+	"it was followed": func(t *testing.T, s *pushtest.Server, app pushtest.Dir) string {
+		repoint(t, app.Join("current"), "1")
+		runFollower(t, s, app.Join("current"))
+		return "app/current"
+	},
+	"it was named with --repo": func(t *testing.T, s *pushtest.Server, app pushtest.Dir) string {
+		repoint(t, app.Join("current"), "1")
+		pushAs(t, s, "acme/site", app.Join("current"))
+		return "acme/site"
+	},
+	"it has moved, and was named again": func(t *testing.T, s *pushtest.Server, app pushtest.Dir) string {
+		repoint(t, app.Join("current"), "2")
+		runFollower(t, s, app.Join("current"))
+		repoint(t, app.Join("current"), "1")
+		pushAs(t, s, "app/current", app.Join("current"))
+		return "app/current"
+	},
+	"it was a folder": func(t *testing.T, s *pushtest.Server, app pushtest.Dir) string {
+		app.Write(pushtest.Files{"current/a": "1", "current/secret": "1"})
+		runFollower(t, s, app.Join("current"))
+		return "app/current"
+	},
+}
+
+func TestAMovedLinkIsAChangedFolder(t *testing.T) {
+	for way, begin := range waysToALink {
+		for _, isShared := range []bool{false, true} {
+			t.Run(fmt.Sprint(way, ", shared: ", isShared), func(t *testing.T) {
+				releases := pushtest.Files{"1/a": "1", "1/secret": "1", "2/a": "1", "2/new": "2"}
+				s, app := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "app"), releases)
+				name, want := begin(t, s, app), pushtest.Files{"a": "1", "new": "2"}
+				if isShared {
+					s.Share(name)
+					delete(want, "new")
+				}
+				repoint(t, app.Join("current"), "2")
+				f := runFollower(t, s, app.Join("current"))
+				f.now = func() time.Time { return time.Now().Add(withdrawAfter) }
+				f.lookAndWait(t)
+				require.Equal(t, want, s.Files(name))
+				require.Equal(t, isShared, s.Repo(name).SyncError == whyRefused)
+			})
+		}
+	}
+}
+
+func TestALinkToAnotherCloneGivesItNoReaders(t *testing.T) {
+	s, app := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "app"), nil)
+	pushtest.Init(t, app.Join("1")).Commit(pushtest.Files{"a": "1"})
+	app.Git("clone", "1", "2")
+	pushtest.Folder(t, app.Join("2"), nil).Commit(pushtest.Files{"a": "secret"})
+	repoint(t, app.Join("current"), "1")
+	pushAs(t, s, "acme/site", app.Join("current"))
+	s.Share("acme/site")
+	repoint(t, app.Join("current"), "2")
+	runFollower(t, s, app.Join("current"))
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("acme/site"))
+	require.NotEmpty(t, s.Repo("acme/site").SyncError)
 }

@@ -33,14 +33,14 @@ func DiscoverFor(ctx context.Context, c *client.Client, paths []string, options 
 
 func (f *Found) findUnreached(ctx context.Context, c *client.Client) error {
 	onServer := newPlaces(ctx, c)
-	byFolder, err := onServer()
+	server, err := onServer()
 	if err != nil {
 		return err
 	}
 	f.onServer = onServer
 	reached, listed := f.places(), map[string]bool{}
 	for _, dir := range f.searched {
-		under := reposFromUnder(dir, byFolder)
+		under := reposFromUnder(dir, server.byFolder)
 		for _, u := range under {
 			if !reached[u.place()] && !listed[u.Repo.Name] {
 				listed[u.Repo.Name] = true
@@ -113,8 +113,8 @@ func (f *Found) OtherNames(source *Source) (others []Unreached) {
 	if f.onServer == nil {
 		return nil
 	}
-	byFolder, _ := f.onServer() // It is set only once it has succeeded.
-	for _, repo := range byFolder[FolderOf(source.Origin.Place)] {
+	server, _ := f.onServer() // It is set only once it has succeeded.
+	for _, repo := range server.byFolder[FolderOf(source.Origin.Place)] {
 		if repo.Origin.Place == source.Origin.Place && !strings.EqualFold(repo.Name, source.Name) {
 			others = append(others, Unreached{Path: source.Path, Repo: repo})
 		}

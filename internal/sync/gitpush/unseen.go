@@ -2,7 +2,7 @@ package gitpush
 
 import (
 	"context"
-	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -10,46 +10,67 @@ import (
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
-// Unseen returns RefFacts.Unseen.
-//
-// That a clone lacks an indexed ref doesn't show that it has lost it: the ref may have come from an earlier clone at
-// its path. So the ref goes only if the clone is proved to have had it, or its own remote answers that it has none.
-func (s *Source) Unseen(ctx context.Context, facts RefFacts) (map[string]bool, error) {
-	lacking := facts.lacking()
-	clone, _ := s.folderClone() // Only a clone has refs.
-	if len(lacking) == 0 || isProjectItself(ctx, clone) {
-		return nil, nil
-	}
-	url, fetched, remoteErr := readOwnRemote(ctx, clone)
-	moves, movesErr := clone.Moves(ctx)
-	if err := errors.Join(remoteErr, movesErr); err != nil {
+// ListRefs fills in what facts say of the source: AtSource, Unseen and Unlisted. repo is the server's.
+func (s *Source) ListRefs(ctx context.Context, repo *api.Repo, facts *RefFacts) (local []git.Ref, err error) {
+	local, err = s.refs(ctx, facts.Selection)
+	if err != nil {
 		return nil, err
 	}
-	getsAll, isWhole := isMirror(ctx, clone), !isNarrow(ctx, clone)
-	unseen := map[string]bool{}
-	for _, ref := range lacking {
-		if isInReflog(moves, ref) || (getsAll && isLeftOver(ctx, clone, ref.AcknowledgedCommit)) {
-			continue
+	if s.offer != nil {
+		return local, s.offer.listRefs(ctx, facts, local)
+	}
+	facts.AtSource = local
+	unseen, listed := s.unseen(ctx, repo, *facts)
+	// A ref that only the remote has any more moves with the remote, as far as the clone has fetched.
+	clone, _ := s.folderClone()
+	for _, name := range slices.Sorted(maps.Keys(unseen)) {
+		if unseen[name] && clone.Holds(ctx, listed[name]) {
+			facts.AtSource = append(slices.Clip(facts.AtSource), git.Ref{Name: name, Commit: listed[name]})
+			delete(unseen, name)
 		}
-		if url == "" {
+	}
+	facts.Unseen = unseen
+	return local, ctx.Err()
+}
+
+// Unseen returns RefFacts.Unseen, for a source that has no offer.
+func (s *Source) Unseen(ctx context.Context, facts RefFacts) (map[string]bool, error) {
+	unseen, _ := s.unseen(ctx, nil, facts)
+	return unseen, ctx.Err()
+}
+
+// unseen keeps a clone from deleting what it never had: an indexed ref may have come from an earlier clone at its path.
+// So a clone that has a remote has lost a ref only if that remote answers that it lacks the ref too.
+func (s *Source) unseen(ctx context.Context, repo *api.Repo, facts RefFacts) (unseen map[string]bool, listed map[string]string) {
+	lacking := facts.lacking()
+	if len(lacking) == 0 {
+		return nil, nil
+	}
+	clone, _ := s.folderClone() // Only a clone has refs.
+	hasOrigin, isWhole := hasRemote(ctx, clone), !isNarrow(ctx, clone)
+	// A host's own repository may have remotes too, as backups.
+	if isWhole && (!hasOrigin || (s.isTrusted(repo) && clone.IsBare(ctx))) {
+		return nil, nil
+	}
+	unseen = map[string]bool{}
+	if !hasOrigin {
+		for _, ref := range lacking {
 			unseen[ref.Ref] = false
-			continue
 		}
-		listed, err := s.askRemote(ctx)
+		return unseen, nil
+	}
+	fetched := fetchedBranches(ctx, clone)
+	listed, err := s.listedByOrigin(ctx)
+	for _, ref := range lacking {
 		isAsFetched := fetched[ref.Ref] == ref.AcknowledgedCommit
 		switch {
 		case err != nil:
 			unseen[ref.Ref] = !isAsFetched && (isWhole || fetched[ref.Ref] != "")
-		case listed.Refs[ref.Ref] != "":
-			unseen[ref.Ref] = !isAsFetched && listed.Refs[ref.Ref] != ref.AcknowledgedCommit
+		case listed[ref.Ref] != "":
+			unseen[ref.Ref] = !isAsFetched && listed[ref.Ref] != ref.AcknowledgedCommit
 		}
 	}
-	return unseen, nil
-}
-
-// isProjectItself reports a whole repository that has no remote, or that is bare, as a host keeps them. Its remotes are then backups.
-func isProjectItself(ctx context.Context, clone git.Repo) bool {
-	return (clone.IsBare(ctx) || !hasRemote(ctx, clone)) && !isNarrow(ctx, clone)
+	return unseen, listed
 }
 
 // isNarrow reports a clone that was made to lack part of its remote.
@@ -67,20 +88,4 @@ func isMirror(ctx context.Context, clone git.Repo) bool {
 func ownSetting(ctx context.Context, clone git.Repo, key string) []string {
 	urls, _ := clone.Remotes(ctx) // If they can't be read, the push has failed already.
 	return clone.RemoteSetting(ctx, remotes(urls).ownName(), key)
-}
-
-// isInReflog reports a branch that was checked out in the clone, or a ref whose commit was made there.
-func isInReflog(moves []git.Move, ref api.Ref) bool {
-	return slices.ContainsFunc(moves, func(move git.Move) bool {
-		return move.Visits(strings.TrimPrefix(ref.Ref, api.BranchPrefix)) || (move.Commit == ref.AcknowledgedCommit && move.Way() != 0)
-	})
-}
-
-// isLeftOver reports a commit that a repository holds, and that none of its refs reaches. That stands in for a mirror's reflog.
-func isLeftOver(ctx context.Context, clone git.Repo, commit string) bool {
-	if !git.IsID(commit) {
-		return false
-	}
-	unreached, err := clone.Run(ctx, "rev-list", "--max-count=1", commit, "--not", "--all", "--")
-	return err == nil && unreached != ""
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // releasedProject returns the URL of a project with a branch and a tag outside main's history, and those refs.
@@ -25,7 +25,7 @@ func releasedProject(t *testing.T) (upstream pushtest.Dir, url string, refs comm
 	return upstream, "file://" + upstream.Path, commits{"refs/heads/release": tip, "refs/tags/v1": tip}
 }
 
-func TestABareRepositorysDeletedRefsGo(t *testing.T) {
+func TestABareRepositorysDeletedRefsGoOnceItsRemoteLacksThemToo(t *testing.T) {
 	for name, flags := range map[string][]string{
 		"backed up": {"--bare"},
 		"no tags":   {"--mirror", "--no-tags"},
@@ -39,14 +39,33 @@ func TestABareRepositorysDeletedRefsGo(t *testing.T) {
 			if name == "backed up" {
 				w.Git("remote", "remove", "origin")
 				w.Git("remote", "add", "origin", pushtest.Init(t, t.TempDir(), "--bare").Path)
-				w.Git("push", "--all", "origin")
+				w.Git("push", "--mirror", "origin")
 			}
 			w.pushes(refs)
 			w.Git("branch", "-D", "release")
 			w.Git("tag", "--delete", "v1")
+			require.Len(t, w.pushes(refs).LeftOut, 2)
+			remote := pushtest.Folder(t, strings.TrimPrefix(w.Git("remote", "get-url", "origin"), "file://"), nil)
+			remote.Git("branch", "-D", "release")
+			remote.Git("tag", "--delete", "v1")
 			w.pushes(commits{})
 		})
 	}
+}
+
+func TestAHookDeletesARefThatItsBackupStillHas(t *testing.T) {
+	w := newWithRefs(t)
+	upstream, url, refs := releasedProject(t)
+	require.NoError(t, os.RemoveAll(w.Path))
+	upstream.Git("clone", "--mirror", url, w.Path)
+	w.pushes(refs)
+	w.Git("branch", "-D", "release")
+	source, err := gitpush.Open(w.Path)
+	require.NoError(t, err)
+	source.IsHook = true
+	result, err := gitpush.Push(t.Context(), w.server.Client, source, w.options)
+	require.NoError(t, err)
+	require.Equal(t, []string{"refs/heads/release"}, result.DeletedRefs)
 }
 
 func TestNoKindOfCloneDeletesRefsThatItWasNotGiven(t *testing.T) {
@@ -131,9 +150,9 @@ func TestACheckoutOfOriginsTipKeepsTheBranchsName(t *testing.T) {
 	}
 }
 
-func TestARefThatACloneLacksIsStaleOnceItsRemoteChangesIt(t *testing.T) {
-	for change, flag := range map[string]string{"branch -f release main": "--quiet", "branch -f release main~": "--depth=1", "tag -f v1 main": "--no-tags"} {
-		t.Run(change, func(t *testing.T) {
+func TestARefThatACloneLacksIsStaleUntilItFetchesItsRemotesChange(t *testing.T) {
+	for flag, change := range map[string]string{"--quiet": "refs/heads/release", "--depth=1": "refs/heads/release", "--no-tags": "refs/tags/v1"} {
+		t.Run(flag, func(t *testing.T) {
 			w := newWithRefs(t)
 			upstream, url, refs := releasedProject(t)
 			upstream.Git("tag", "--force", "--message=Annotated", "v1", "release")
@@ -147,11 +166,16 @@ func TestARefThatACloneLacksIsStaleOnceItsRemoteChangesIt(t *testing.T) {
 			cloneAfresh(flag)
 			w.pushes(refs)
 
-			upstream.Git(strings.Fields(change)...)
-			cloneAfresh(flag)
+			next := upstream.Git("commit-tree", "-m", "Next", "-p", "main", "main^{tree}")
+			upstream.Git("update-ref", change, next)
+			w.Git("update-ref", "-d", "refs/remotes/origin/release")
 			_, err := w.try()
 			require.ErrorContains(t, err, "keeps an older commit")
 			require.Equal(t, refs, w.server.Refs("o/r"))
+
+			w.Git("fetch", "origin", change)
+			refs[change] = next
+			w.pushes(refs)
 		})
 	}
 }
@@ -226,7 +250,6 @@ func TestAnEmptyRemoteProvesALossAndABare200DoesNot(t *testing.T) {
 }
 
 func TestABareCloneOfOneBranchDeletesNoOther(t *testing.T) {
-	knownbug.Expect(t, "a bare clone of one branch passes for a host that has deleted the others")
 	w := newWithRefs(t)
 	upstream, url, refs := releasedProject(t)
 	for _, flag := range []string{"--no-single-branch", "--single-branch"} {

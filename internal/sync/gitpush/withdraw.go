@@ -33,7 +33,9 @@ type withdrawal struct {
 	indexed, given blobsByPath
 	// outdated are those that the folder lacked, or had with other content, at the last check.
 	outdated map[string]bool
-	checked  time.Time
+	// checked is when the last check began. While isRunning, the other fields belong to its job.
+	checked   time.Time
+	isRunning bool
 	// folder has the files on disk, also if they have since become a work tree.
 	folder *folder
 }
@@ -46,32 +48,20 @@ func beforeWithdrawals(commit string) string {
 	return given
 }
 
-// changedSharedFolders returns the sources that others can read as plain folders, and that need a push.
-func (f *follower) changedSharedFolders(ctx context.Context) (changed []*Source) {
-	for _, state := range f.known {
-		if !strings.HasPrefix(state.pushed, api.FolderCommit) || !state.stoppedAt.IsZero() || !state.due(ctx, f.Refs) {
-			continue
-		}
-		repo, err := f.Client.Repo(ctx, state.source.Name)
-		if err == nil && IsShared(repo) {
-			changed = append(changed, state.source)
-		}
+// withdrawOutdated starts a check of a source whose push was refused. What fails is tried again at the next check.
+func (f *follower) withdrawOutdated(ctx context.Context, state *followed) {
+	state.withdrawal = cmp.Or(state.withdrawal, &withdrawal{})
+	w, source := state.withdrawal, *state.source
+	if w.isRunning || f.now().Sub(w.checked) < withdrawAfter {
+		return
 	}
-	return changed
-}
-
-// withdrawOutdated checks each source whose pushes are refused. What fails is tried again at the next check.
-func (f *follower) withdrawOutdated(ctx context.Context) {
-	for _, state := range f.known {
-		isRefused := state.whyStopped == whyRefused && !state.stoppedAt.IsZero()
-		if !isRefused || f.now().Sub(state.withdrawal.checked) < withdrawAfter {
-			continue
+	w.isRunning, w.checked = true, f.now()
+	f.startJob(func() func() {
+		if err := f.withdrawFrom(ctx, &source, w); err != nil && ctx.Err() == nil {
+			f.Log.Warn("can't take this folder's old text out of the index yet", "path", source.Path, "error", err)
 		}
-		if err := f.withdrawFrom(ctx, state.source, &state.withdrawal); err != nil && ctx.Err() == nil {
-			f.Log.Warn("can't take this folder's old text out of the index yet", "path", state.source.Path, "error", err)
-		}
-		state.withdrawal.checked = f.now()
-	}
+		return func() { w.isRunning = false }
+	})
 }
 
 func (f *follower) withdrawFrom(ctx context.Context, source *Source, w *withdrawal) error {

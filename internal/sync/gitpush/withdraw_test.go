@@ -3,6 +3,7 @@ package gitpush
 import (
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,12 +17,12 @@ var siteFiles = pushtest.Files{"a": "1", "keys/oops": "secret"}
 // followShared follows a folder of siteFiles that others can read. Each look comes withdrawAfter later than the last.
 func followShared(t *testing.T) (_ *pushtest.Server, site pushtest.Dir, look func()) {
 	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), siteFiles)
-	f, now := newFollower(t, s, site.Path), time.Now()
+	f, now := runFollower(t, s, site.Path), time.Now()
 	f.now = func() time.Time { return now }
 	s.Share("me/site")
 	return s, site, func() {
 		now = now.Add(withdrawAfter)
-		f.look(t.Context())
+		f.lookAndWait(t)
 	}
 }
 
@@ -77,7 +78,7 @@ func TestWithdrawnFilesReturnUnchanged(t *testing.T) {
 
 	require.NoError(t, os.Remove(site.Join("b")))
 	site.Write(siteFiles)
-	newFollower(t, s, site.Path)
+	runFollower(t, s, site.Path)
 	require.Equal(t, siteFiles, s.Files("me/site"), "after a restart")
 	require.Empty(t, s.Repo("me/site").SyncError)
 }
@@ -85,10 +86,10 @@ func TestWithdrawnFilesReturnUnchanged(t *testing.T) {
 func TestALeftOutCloneStaysStaleThroughARestart(t *testing.T) {
 	s, top := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
 	pushtest.Init(t, top.Join("one")).Commit(pushtest.Files{"a": "1"})
-	f := newFollower(t, s, top.Path)
+	f := runFollower(t, s, top.Path)
 	require.NoError(t, os.RemoveAll(top.Join("one/.git")))
-	f.look(t.Context())
-	newFollower(t, s, top.Path).look(t.Context())
+	f.lookAndWait(t)
+	runFollower(t, s, top.Path).lookAndWait(t)
 	require.Equal(t, whyLeftOut, s.Repo("src/one").SyncError)
 }
 
@@ -101,18 +102,15 @@ func TestOldTextLeavesASharedFolderThatHasBecomeAWorkTree(t *testing.T) {
 	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
 }
 
-func TestOldTextLeavesDuringALongRest(t *testing.T) {
+func TestOldTextLeavesThoughLookingIsSlow(t *testing.T) {
 	s, site := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "me/site"), siteFiles)
-	tool := pushtest.Init(t, filepath.Join(t.TempDir(), "me/tool"))
-	f, now := newFollower(t, s, site.Path, tool.Path), time.Now()
-	f.now = func() time.Time { return now }
+	f, began := runFollower(t, s, site.Path), time.Now()
+	var readings atomic.Int64
+	f.now = func() time.Time { return began.Add(time.Duration(readings.Add(1)) * time.Minute) }
 	s.Share("me/site")
 	require.NoError(t, os.RemoveAll(site.Join("keys")))
-	tool.Commit(pushtest.Files{"b": "1"})
 	for range 2 {
-		now = now.Add(withdrawAfter)
-		require.Equal(t, time.Hour, f.wake(t.Context(), time.Hour))
+		require.Equal(t, withdrawAfter, f.lookAndWait(t))
 	}
 	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("me/site"))
-	require.Empty(t, s.Files("me/tool"), "the others still rest")
 }

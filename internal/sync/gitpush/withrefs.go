@@ -24,17 +24,24 @@ func (p *pusher) refuseUnknownRefs(ctx context.Context, pushed Result) error {
 		return err
 	}
 	var atSource []git.Ref
-	if local, isGit := p.source.tree.(gitTree); isGit {
-		atSource, err = local.repo.Refs(ctx, func(string) bool { return true })
+	all := func(string) bool { return true }
+	if offer := p.source.offer; offer != nil {
+		atSource = offer.listing.Refs(all)
+	} else if local, isGit := p.source.tree.(gitTree); isGit {
+		atSource, err = local.repo.Refs(ctx, all)
 	}
 	if err != nil {
 		return err
+	}
+	holder := p.source.Path
+	if p.source.offer != nil {
+		holder = "the origin of " + holder
 	}
 	judge := RefPush{Client: p.client, Source: p.source, Default: pushed, Options: p.options}
 	for _, ref := range onServer {
 		if !slices.Contains(atSource, git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}) {
 			return api.Errorf(api.CodeOtherSource, "Give globs that cover such refs, or remove each with 'spur repo delete'. 'spur repo set --public' publishes them as they are.",
-				"%s stays private, since it has %s at a commit where %s doesn't", p.source.Name, ref.Ref, p.source.Path)
+				"%s stays private, since it has %s at a commit where %s doesn't", p.source.Name, ref.Ref, holder)
 		}
 		if judge.isGuess(ctx, RefUpdate{Ref: git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}}) {
 			return api.Errorf(api.CodeOtherSource, "Remove each such ref with 'spur repo delete'. To publish them too, give the repository's name with --repo.",
@@ -85,21 +92,21 @@ func (p *pusher) pushRefs(ctx context.Context, pushed Result) (isSettled bool, e
 	if err != nil {
 		return false, err
 	}
-	facts.AtSource, err = p.source.refs(ctx, p.options.Refs)
+	local, err := p.source.ListRefs(ctx, p.before, &facts)
 	if err != nil {
 		return false, fmt.Errorf("its default branch is pushed, and its other refs stay as they are: %w", err)
-	}
-	facts.Unseen, err = p.source.Unseen(ctx, facts)
-	if err != nil {
-		return false, err
 	}
 	plan := facts.Plan()
 	outcome, err := RefPush{Client: p.client, Source: p.source, Default: pushed, Options: p.options, Memory: memory}.Apply(ctx, plan)
 	p.refs = RefOutcome{
 		PushedRefs: append(p.refs.PushedRefs, outcome.PushedRefs...), DeletedRefs: append(p.refs.DeletedRefs, outcome.DeletedRefs...),
-		LeftOut: outcome.LeftOut, Unmatched: facts.unmatched(), listed: facts.AtSource, hasYielded: outcome.hasYielded,
+		LeftOut: outcome.LeftOut, Unmatched: facts.unmatched(), listed: local, hasYielded: outcome.hasYielded,
 	}
-	return plan.IsEmpty(), err
+	if outcome.hasMetReaders && p.turnsToOrigin(ctx) {
+		return false, ErrMoved
+	}
+	// A clone's refs that were refused as guesses aren't remembered, so the next plan would have them again.
+	return plan.IsEmpty() || (outcome.hasMetReaders && len(outcome.PushedRefs) == 0), err
 }
 
 // refs lists the source's selected refs. A plain folder has none.

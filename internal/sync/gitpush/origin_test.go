@@ -1,0 +1,457 @@
+package gitpush_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
+	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
+)
+
+// runScript runs shell commands in a work tree. `c NAME` commits a new file, as of a day that its name's length gives.
+func runScript(dir pushtest.Dir, script string) {
+	const prelude = `set -e; export GIT_EDITOR=true; c() { echo "$1_word" >$1; git add -A; git commit -m $1 --date=2020-01-1${#1}T00:00:00Z; }; `
+	dir.Git("-c", "alias.script=!"+prelude+script, "script")
+}
+
+// sharedClone returns a clone of upstream that has been pushed as o/r and has a reader, and a fork with a secret.
+func sharedClone(t *testing.T) (s *pushtest.Server, repo, upstream, fork pushtest.Dir) {
+	t.Parallel()
+	s, upstream = pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
+	upstream.Commit(files{"a": "1"})
+	upstream.Git("config", "receive.denyCurrentBranch", "updateInstead")
+	repo, fork = pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), nil), pushtest.Folder(t, t.TempDir(), nil)
+	repo.Git("clone", upstream.Path, ".")
+	fork.Git("clone", upstream.Path, ".")
+	fork.Commit(files{"a": "secret"})
+	pushUnnamed(t, s, repo.Path)
+	s.Share("o/r")
+	return s, repo, upstream, fork
+}
+
+// pushByPath is `spur push PATH`, which must succeed.
+func pushByPath(t *testing.T, s *pushtest.Server, repo pushtest.Dir) gitpush.Result {
+	t.Helper()
+	source, err := gitpush.Open(repo.Path)
+	require.NoError(t, err)
+	result, err := gitpush.Push(t.Context(), s.Client, source, gitpush.Options{})
+	require.NoError(t, err)
+	return result
+}
+
+// givesOriginsMain checks that a push by the path leaves the readers with upstream's main.
+func givesOriginsMain(t *testing.T, s *pushtest.Server, repo, upstream pushtest.Dir) gitpush.Result {
+	t.Helper()
+	result := pushByPath(t, s, repo)
+	require.Equal(t, upstream.Git("rev-parse", "main"), s.Repo("o/r").AcknowledgedCommit)
+	require.Equal(t, "refs/heads/main", result.OriginRef)
+	return result
+}
+
+// waitsForGitPush checks that a clone's HEAD reaches readers once upstream has it, and no sooner.
+func waitsForGitPush(t *testing.T, s *pushtest.Server, repo, upstream pushtest.Dir) {
+	t.Helper()
+	require.Contains(t, givesOriginsMain(t, s, repo, upstream).Stale, "'git push'")
+	repo.Git("push", "--force", upstream.Path, "HEAD:main")
+	require.Empty(t, givesOriginsMain(t, s, repo, upstream).Stale)
+	require.Equal(t, repo.Git("rev-parse", "HEAD"), s.Repo("o/r").AcknowledgedCommit)
+}
+
+func TestEverydayWorkReachesReadersAfterGitPush(t *testing.T) {
+	for name, script := range map[string]string{
+		"a commit":                                    `c b`,
+		"a branch that was never pushed":              `git switch -c embargoed; c b`,
+		"an amended first commit":                     `echo 2 >a; git commit --all --amend`,
+		"a rebased branch that is merged and deleted": `git switch -c t; c b; git switch main; c cc; git rebase main t; git switch main; git merge t; git branch -d t`,
+		"a secret that is filtered out":               `c b; c key; FILTER_BRANCH_SQUELCH_WARNING=1 git filter-branch --tree-filter 'rm -f key' origin/main..HEAD`,
+		"a history with new addresses":                `c b; FILTER_BRANCH_SQUELCH_WARNING=1 git filter-branch --env-filter GIT_AUTHOR_EMAIL=new@example.com HEAD`,
+		"a removed work tree":                         `git worktree add -b t ../tree; (cd ../tree; unset GIT_DIR; c b); git merge t; git worktree remove ../tree; git branch -d t`,
+		"expired reflogs":                             `c b; git reflog expire --expire=now --all; git gc --prune=now`,
+		"a backup that has it first":                  `c b; git init --bare ../backup; git remote add backup ../backup; git push backup main`,
+		"a cherry-pick that changes more files": `git switch -c t; echo x >a; c b; git switch main; echo y >a; c cc
+			! git cherry-pick t; echo z | tee a more; git add -A; git cherry-pick --continue`,
+		"a commit after a rebase was quit": `c b; c cc; GIT_SEQUENCE_EDITOR='sed -i.old 1s/pick/edit/' git rebase -i HEAD~2; git rebase --quit; c ddd`,
+		"a rebase with new dates":          `c b; c cc; git rebase --reset-author-date origin/main`,
+		"an amend with a new author":       `c b; git commit --amend --reset-author`,
+		"an amend with another's name":     `c b; git commit --amend --author='Bo <bo@example.com>' --date=2021-01-01T00:00:00Z`,
+		"a rebase that keeps merges": `git switch -c t; c b; git switch main; git merge --no-ff t; git switch -c u origin/main; c cc
+			git switch main; git rebase --rebase-merges u`,
+		"another's commit with a new date": `echo x >b; git add b; git commit -m b --author='Bo <bo@example.com>' --date=2021-01-01T00:00:00Z
+			git rebase --reset-author-date origin/main`,
+		"an empty message":            `echo x >b; git add b; git commit --allow-empty-message -m ''`,
+		"another strategy":            `git switch -c t; c b; git switch main; c cc; git merge -s resolve t`,
+		"a longer word":               `echo secretary >a; c b`,
+		"a stash that was popped":     `echo staged >a; git add a; echo new >b; git stash -u; git stash pop; c cc`,
+		"a line that the project has": `echo secret >a; c b; echo 2 >a; c cc; git push origin main:other; echo secret >a; c ddd`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, repo, upstream, fork := sharedClone(t)
+			repo.Git("remote", "add", "--fetch", "fork", fork.Path)
+			runScript(repo, script)
+			waitsForGitPush(t, s, repo, upstream)
+		})
+	}
+}
+
+func TestAForksWorkReachesNoReaderHoweverItIsCopied(t *testing.T) {
+	const forget = "; git remote remove fork; git fetch; git gc --prune=now"
+	const asOrigin = `u=$(git remote get-url origin); git remote set-url origin "$(git remote get-url fork)"; `
+	for name, script := range map[string]string{
+		"checked out":                `git switch --detach fork/main`,
+		"with no sign at all":        `git diff main fork/main -- a | git apply; git commit -am x; git reflog expire --expire=now --all` + forget,
+		"as a mail":                  `git format-patch -2 --stdout fork/main | git am`,
+		"squashed":                   `git merge --squash fork/main; git commit -m x` + forget,
+		"into origin's tracking ref": `git update-ref refs/remotes/origin/main fork/main; git merge`,
+		"pulled as origin":           asOrigin + `git pull; git remote set-url origin "$u"`,
+		"as a branch of origin that no fetch prunes": `git update-ref refs/remotes/origin/fix fork/main; git switch fix; git fetch origin main`,
+		"written here, and pushed only to the fork":  `c b; git remote set-url --push origin "$(git remote get-url fork)"; git push origin main:private; git fetch --prune`,
+		"edited in every file":                       `git merge --squash fork/main; echo "  secret!" >a; echo mine >fix; git rm -f logo; git commit -am x`,
+		"fetched from origin by its id":              `id=$(git rev-parse fork/main); git fetch origin $id; git checkout $id`,
+		"into a renamed file":                        `git mv a moved; c b; git push origin main:other; git merge --squash fork/main~; echo ' mine' >>moved; git commit -am x`,
+		"amended into a merge":                       `git switch -c t; c b; git switch main; git merge --no-ff t; git merge --squash fork/main~; echo ' mine' >>a; git commit -a --amend`,
+		"a binary file":                              `git checkout fork/main -- logo; git commit -m x`,
+		"picked, and then pruned":                    `git cherry-pick fork/main` + forget,
+		"rebased, and then pruned":                   `c b; git rebase --onto main fork/main~ fork/main` + forget,
+		"amended into another file":                  `git cherry-pick fork/main; git mv fix moved; git rm logo; git commit --amend`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, repo, upstream, fork := sharedClone(t)
+			runScript(fork, `printf 'x\0y' >logo; c fix`)
+			repo.Git("remote", "add", "--fetch", "fork", fork.Path)
+			runScript(repo, script)
+			for _, pushOnly := range []bool{true, false} {
+				s.PushOnly = pushOnly
+				require.NotEmpty(t, givesOriginsMain(t, s, repo, upstream).Stale)
+				require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+			}
+		})
+	}
+}
+
+func TestABareCloneThatFetchesAForkGivesItToNoReader(t *testing.T) {
+	s, repo, upstream, fork := sharedClone(t)
+	require.NoError(t, os.RemoveAll(repo.Path))
+	upstream.Git("clone", "--bare", upstream.Path, repo.Path)
+	repo.Git("fetch", fork.Path, "main:main")
+	givesOriginsMain(t, s, repo, upstream)
+}
+
+func TestASubtreeReachesReadersAfterGitPush(t *testing.T) {
+	s, repo, upstream, fork := sharedClone(t)
+	if _, err := os.Stat(filepath.Join(repo.Git("--exec-path"), "git-subtree")); err != nil {
+		t.Skip("this git has no subtree command")
+	}
+	repo.Git("subtree", "add", "--squash", "--prefix=vendor", fork.Path, "main")
+	waitsForGitPush(t, s, repo, upstream)
+}
+
+func TestReadersGetWhatOriginListsThoughTheCloneLacksIt(t *testing.T) {
+	for _, flag := range []string{"--no-local", "--bare", "--depth=1", "--filter=blob:none", "--filter=tree:0"} {
+		t.Run(flag, func(t *testing.T) {
+			s, repo, upstream, _ := sharedClone(t)
+			upstream.Git("config", "uploadpack.allowFilter", "true")
+			repo.Git("remote", "set-url", "origin", "file://"+upstream.Path)
+			push(t, s, "o/r", repo.Path)
+			upstream.Commit(files{"a": "2"})
+			upstream.Commit(files{"a": "3"})
+			require.NoError(t, os.RemoveAll(repo.Path))
+			upstream.Git("clone", flag, "file://"+upstream.Path, repo.Path)
+			givesOriginsMain(t, s, repo, upstream)
+
+			secret := upstream.Commit(files{"key": "secret"})
+			require.Empty(t, givesOriginsMain(t, s, repo, upstream).Stale)
+			require.NotContains(t, repo.Git("cat-file", "--batch-all-objects", "--batch-check"), secret, "the clone stays as it is")
+			upstream.Git("reset", "--hard", "HEAD~")
+			upstream.Commit(files{"b": "4"})
+			givesOriginsMain(t, s, repo, upstream)
+			require.Equal(t, files{"a": "3", "b": "4"}, s.Files("o/r"))
+
+			upstream.Commit(files{"dir/c": "5"})
+			repo.Git("fetch")
+			givesOriginsMain(t, s, repo, upstream)
+			require.Equal(t, "5", s.Files("o/r")["dir/c"])
+		})
+	}
+}
+
+func TestACommitThatOriginHasReplacedLeavesTheIndex(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	upstream.Commit(files{"key": "secret"})
+	repo.Git("pull")
+	givesOriginsMain(t, s, repo, upstream)
+	upstream.Git("reset", "--hard", "HEAD~")
+	givesOriginsMain(t, s, repo, upstream)
+	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+}
+
+func TestARepositoryKeepsItsCommitWhileOriginIsAway(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	upstream.Commit(files{"a": "2"})
+	repo.Git("pull")
+	require.NoError(t, os.Rename(upstream.Join(".git"), upstream.Join("away")))
+	runScript(repo, "git fetch || true")
+	require.Contains(t, pushByPath(t, s, repo).Stale, "doesn't answer")
+	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+
+	require.NoError(t, os.Rename(upstream.Join("away"), upstream.Join(".git")))
+	require.Empty(t, givesOriginsMain(t, s, repo, upstream).Stale)
+}
+
+func TestAnOriginThatHasLostItsBranchesEmptiesNothing(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	upstream.Git("update-ref", "-d", "refs/heads/main")
+	require.Contains(t, pushByPath(t, s, repo).Stale, "lists no branch")
+	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+}
+
+func TestNoneOfSeveralRemotesIsTakenForOrigin(t *testing.T) {
+	s, repo, upstream, fork := sharedClone(t)
+	repo.Git("remote", "rename", "origin", "upstream")
+	givesOriginsMain(t, s, repo, upstream)
+	repo.Git("remote", "add", "fork", fork.Path)
+	push(t, s, "o/r", repo.Path)
+	require.Contains(t, pushByPath(t, s, repo).Stale, "git remote rename")
+	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+}
+
+func TestAnotherProjectAtOriginsURLGetsNoReaders(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	require.NoError(t, os.RemoveAll(upstream.Path))
+	pushtest.Init(t, upstream.Path).Commit(files{"payroll": "secret"})
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+	require.NoError(t, os.RemoveAll(repo.Path))
+	upstream.Git("clone", upstream.Path, repo.Path)
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+}
+
+func TestTheCloneChoosesAmongOriginsRefs(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	runScript(upstream, "git switch -c stable; c b; git tag -m v1 v1; c cc; git switch main; c ddd")
+	repo.Git("fetch")
+	for _, step := range []struct{ checkout, ref, branch string }{
+		{"stable", "refs/heads/stable", "stable"},
+		{"v1", "refs/tags/v1", "HEAD"},
+		{"origin/main", "refs/heads/main", "main"},
+		{"origin/stable", "refs/heads/stable", "stable"},
+		{"origin/main~", "refs/heads/main", "main"},
+	} {
+		repo.Git("checkout", step.checkout)
+		require.Equal(t, step.ref, pushByPath(t, s, repo).OriginRef)
+		require.Equal(t, upstream.Git("rev-parse", step.ref+"^{}"), s.Repo("o/r").AcknowledgedCommit)
+		require.Equal(t, step.branch, s.Repo("o/r").Branch)
+	}
+}
+
+func TestReadersGetOnlyTheRefsThatOriginLists(t *testing.T) {
+	for _, pushOnly := range []bool{false, true} {
+		t.Run(fmt.Sprint("a token that can only push: ", pushOnly), func(t *testing.T) {
+			s, repo, upstream, fork := sharedClone(t)
+			s.PushOnly = pushOnly
+			w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "*", "*")}}
+			runScript(upstream, "git branch unwanted; git tag blob HEAD:a; git switch --orphan pages; c b; git switch main")
+			repo.Git("fetch", "--tags")
+			repo.Git("fetch", fork.Path, "main:refs/tags/v1")
+			w.commitOn(files{"key": "secret"}, "pages")
+			want := commits{"refs/heads/pages": upstream.Git("rev-parse", "pages")}
+			left := w.pushes(want).LeftOut
+			require.Len(t, left, 1)
+			require.Equal(t, "refs/tags/v1", left[0].Ref)
+
+			t.Log("A ref that was pushed by name stays while the clone has it, with that commit.")
+			repo.Git("branch", "mine")
+			w.commitOn(files{"oops": "password"}, "-c", "amended")
+			_, err := tryPush(t, s, "o/r", repo.Path, gitpush.Options{Refs: gitpush.Selecting(t, "{mine,amended}", "")})
+			require.NoError(t, err)
+			want["refs/heads/mine"] = repo.Git("rev-parse", "mine")
+			want["refs/heads/amended"] = repo.Git("rev-parse", "amended")
+			require.Empty(t, w.pushes(want).Stale)
+			w.commitOn(files{"key": "secret"}, "mine")
+			require.Contains(t, w.pushes(want).Stale, "refs/heads/mine")
+
+			repo.Git("branch", "-D", "mine", "pages")
+			repo.Git("branch", "--force", "amended", "main")
+			delete(want, "refs/heads/mine")
+			delete(want, "refs/heads/amended")
+			w.pushes(want)
+		})
+	}
+}
+
+func TestATrustedCloneOrAHookGivesReadersItsHead(t *testing.T) {
+	s, repo, upstream, fork := sharedClone(t)
+	require.NoError(t, os.RemoveAll(upstream.Path))
+	repo.Commit(files{"a": "2"})
+	require.NoError(t, pushByHook(t, s, repo.Path))
+	require.Equal(t, files{"a": "2"}, s.Files("o/r"))
+
+	origin := s.Repo("o/r").Origin
+	origin.Trusted = true
+	s.Patch("o/r", api.RepoPatch{Origin: &origin})
+	for _, text := range []string{"3", "4"} {
+		repo.Commit(files{"a": text})
+		require.Empty(t, pushByPath(t, s, repo).Stale)
+		require.Equal(t, files{"a": text}, s.Files("o/r"))
+	}
+
+	repo.Git("remote", "set-url", "origin", fork.Path)
+	repo.Commit(files{"a": "5"})
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path), "its origin has changed")
+	push(t, s, "o/r", fork.Path)
+	require.False(t, s.Repo("o/r").Origin.Trusted, "it has another place")
+}
+
+func TestRemovingTheRemoteGrantsNoTrust(t *testing.T) {
+	s, repo, _, fork := sharedClone(t)
+	repo.Git("pull", fork.Path)
+	repo.Git("remote", "remove", "origin")
+	require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+}
+
+func TestARepositoryThatIsSharedBeforeItsFirstCommitIsFollowed(t *testing.T) {
+	for _, hasOrigin := range []bool{false, true} {
+		s, repo := pushtest.NewServer(t), pushtest.Init(t, filepath.Join(t.TempDir(), "o/r"))
+		if hasOrigin {
+			repo.Git("remote", "add", "origin", pushtest.Init(t, t.TempDir(), "--bare").Path)
+		}
+		pushByPath(t, s, repo)
+		s.Share("o/r")
+		repo.Commit(files{"a": "1"})
+		if hasOrigin {
+			require.NotEmpty(t, pushByPath(t, s, repo).Stale)
+			require.Empty(t, s.Files("o/r"))
+			repo.Git("push", "origin", "main")
+		}
+		pushByPath(t, s, repo)
+		require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+	}
+}
+
+func TestPublicOpensOnlyWhatOriginLists(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		t.Run(fmt.Sprint("new: ", isNew), func(t *testing.T) {
+			_, repo, upstream, fork := sharedClone(t)
+			s := pushtest.NewServer(t)
+			repo.CheckOut(fork)
+			if !isNew {
+				pushByPath(t, s, repo)
+				require.Equal(t, files{"a": "secret"}, s.Files("o/r"))
+			}
+			w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Public: new(true)}}
+			require.NoError(t, os.Rename(upstream.Join(".git"), upstream.Join("away")))
+			_, err := w.try()
+			require.ErrorContains(t, err, "isn't made public")
+			require.True(t, s.Files("o/r") == nil || !s.Repo("o/r").Public)
+
+			require.NoError(t, os.Rename(upstream.Join("away"), upstream.Join(".git")))
+			w.pushes(commits{})
+			require.True(t, s.Repo("o/r").Public)
+			require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+		})
+	}
+}
+
+func TestAGrantDuringTheUploadGivesOriginsCommit(t *testing.T) {
+	s, repo, upstream, fork := sharedClone(t)
+	s.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+	repo.CheckOut(fork)
+	s.BeforeNextPush(func() { s.Share("o/r") })
+	givesOriginsMain(t, s, repo, upstream)
+}
+
+func TestACommitThatOriginDropsDuringItsUploadDoesNotStay(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	upstream.Commit(files{"key": "secret"})
+	s.BeforeNextPush(func() { upstream.Git("reset", "--hard", "HEAD~") })
+	givesOriginsMain(t, s, repo, upstream)
+}
+
+func TestOriginIsAskedOnlyForReaders(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	var requests atomic.Int64
+	backend := pushtest.Backend(t, upstream.Path)
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		requests.Add(1)
+		backend.ServeHTTP(w, r)
+	}))
+	defer host.Close()
+	repo.Git("remote", "set-url", "origin", host.URL+"/.git")
+	push(t, s, "o/r", repo.Path)
+	s.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+	for _, pushOnly := range []bool{true, false} {
+		s.PushOnly = pushOnly
+		require.True(t, pushByPath(t, s, repo).IsOf(repo.Git("rev-parse", "HEAD")))
+		repo.Commit(nil)
+	}
+	require.Zero(t, requests.Load())
+	s.Share("o/r")
+	givesOriginsMain(t, s, repo, upstream)
+	require.NotZero(t, requests.Load())
+}
+
+func TestAskingOriginRunsNothingThatTheCloneNames(t *testing.T) {
+	s, repo, upstream, fork := sharedClone(t)
+	repo.CheckOut(fork)
+	mark := filepath.Join(t.TempDir(), "mark")
+	repo.Git("config", "remote.origin.uploadpack", "touch "+mark)
+	repo.Git("config", "core.alternateRefsCommand", "touch "+mark)
+	upstream.Commit(files{"a": "2"})
+	givesOriginsMain(t, s, repo, upstream)
+	require.NoFileExists(t, mark)
+}
+
+// Each pair leaves a clone with the same records, beside a remote with the same refs. That is why nothing in a clone counts as proof.
+func TestSomeOwnWorkLooksJustLikeAForks(t *testing.T) {
+	tier.Integration(t)
+	const start = `export GIT_COMMITTER_DATE=2020-02-01T00:00:00Z; unset GIT_DIR; rm -rf up w fork
+		git init -q -b main up; (cd up; c a); git clone -q up w; git clone -q up fork; cd w; `
+	const records = `; { git ls-remote origin || echo away; git for-each-ref; git cat-file --batch-all-objects --batch-check
+		cat .git/config .git/FETCH_HEAD || true; find .git/logs -type f | sort | xargs cat; } >../records`
+	for name, pair := range map[string][2]string{
+		"a removed work tree": {
+			`git worktree add -b f ../tree; (cd ../tree; c b); git merge f; git worktree remove ../tree; git branch -d f; git fetch`,
+			`(cd ../fork; c b); git fetch ../fork main:f; git merge f; git branch -d f; git fetch`,
+		},
+		"a removed work tree, in a clone that has never fetched": {
+			`git worktree add -b f ../tree; (cd ../tree; c b); git merge f; git worktree remove ../tree; git branch -d f`,
+			`(cd ../fork; c b; git push ../w main:f); git merge f; git branch -d f`,
+		},
+		"a replaced commit, with settings that were never written": {
+			`(cd ../up; c b); git pull; git -C ../up reset --hard HEAD~; git fetch`,
+			`(cd ../fork; c b); git -c url.../fork.insteadOf="$(git remote get-url origin)" pull; git fetch`,
+		},
+		"a push to a fork that has been pruned": {
+			`(cd ../up; c b); git pull; c cc; git fetch --prune`,
+			`(cd ../up; c b); git pull; c cc; git -c remote.origin.pushurl=../fork push origin main:private; git fetch --prune`,
+		},
+		"a fetch that has failed": {
+			`(cd ../up; c b); git pull; rm -rf ../up; git fetch || true`,
+			`(cd ../fork; c b); u=$(git remote get-url origin); git remote set-url origin ../fork; git pull; git remote set-url origin "$u"
+				rm -rf ../up; git fetch || true`,
+		},
+		"a commit that origin has replaced": {
+			`(cd ../up; c b); git pull; git -C ../up reset --hard HEAD~; git fetch`,
+			`(cd ../fork; c b); u=$(git remote get-url origin); git remote set-url origin ../fork; git pull; git remote set-url origin "$u"; git fetch`,
+		},
+	} {
+		dir := pushtest.Init(t, t.TempDir())
+		after := func(script string) string {
+			runScript(dir, start+script+records)
+			text, err := os.ReadFile(dir.Join("records"))
+			require.NoError(t, err)
+			return string(text)
+		}
+		own := after(pair[0])
+		require.Contains(t, own, "Fast-forward", name)
+		require.Equal(t, own, after(pair[1]), name)
+	}
+}
