@@ -56,7 +56,8 @@ type DefinitionList struct {
 	Name string `json:"name"`
 	// Definitions has the likeliest first.
 	Definitions []Definition `json:"definitions"`
-	// Sure says that scopes and imports lead to the first definition and to no other. Otherwise a client should offer the choice.
+	// Sure says that scopes and imports lead to the first definition and to no other. Only Go can be sure.
+	// Otherwise the first is the best match, and a client should show the others beside it.
 	Sure bool `json:"sure"`
 	// With ReasonLimit, other definitions of the name may exist. A symbol: search lists them all.
 	Partial        bool     `json:"partial"`

@@ -933,7 +933,7 @@ components:
       properties:
         name: {type: string, description: Empty if no name is at that place.}
         definitions: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/Definition"}}
-        sure: {type: boolean, description: Scopes and imports lead to one definition. Otherwise offer the choice.}
+        sure: {type: boolean, description: Scopes and imports lead to one definition. Only Go can be sure. Otherwise the first is the best match.}
         oversized_files: {type: integer}
         damaged: {$ref: "#/components/schemas/Damaged"}
         damaged_repos: {type: integer, description: "How many are damaged, named or not."}

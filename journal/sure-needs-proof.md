@@ -1,5 +1,7 @@
 # What makes a definition sure
 
+Only Go is sure now: [the rules below didn't hold elsewhere](sure-only-in-go.md).
+
 ## The problem
 
 A click was sure whenever it had found one candidate. By real compilers, about one such answer in 50 was disputed outside Go and Python.

@@ -149,7 +149,7 @@ func printDefinitions(cmd *cobra.Command, list *api.DefinitionList) error {
 		return err
 	}
 	if !list.Sure && len(results) > 0 {
-		notef(cmd.ErrOrStderr(), "it isn't sure which definition is meant; the likeliest is first")
+		notef(cmd.ErrOrStderr(), "the first line is the best match, but it isn't sure")
 	}
 	if present.MayHaveOthers(list) {
 		notef(cmd.ErrOrStderr(), "there may be others; a search with symbol: finds them all")

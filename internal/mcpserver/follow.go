@@ -100,6 +100,9 @@ func definitionsText(list *api.DefinitionList) string {
 	}
 	var out strings.Builder
 	fmt.Fprintf(&out, "DEFINITION of %s: %s, at snapshot %s.\n%s", quoteIfOdd(list.Name), state, list.Snapshot, notes(covered))
+	if !list.Sure && len(list.Definitions) > 0 {
+		out.WriteString("- The first is the best match, but it isn't sure. Check it against the use.\n")
+	}
 	if present.MayHaveOthers(list) {
 		out.WriteString("- There may be others. Search with symbol: for all of them.\n")
 	}

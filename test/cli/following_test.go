@@ -30,7 +30,8 @@ func TestCodeIsFollowedFromAShellAndByAnAgent(t *testing.T) {
 	repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/shop"))
 	repo.Commit(files{"cart.py": "class Cart:\n    def total(self): pass\n", "use.py": "from cart import Cart\nCart.total(old)\n"})
 	repo.Git("tag", "v1")
-	repo.Commit(files{"cart.py": cartSource, "notes.txt": "total\n", "use.py": "from cart import Cart\nprint('total', Cart.total(c))\nunknown().total()\n# total\n"})
+	repo.Commit(files{"cart.py": cartSource, "notes.txt": "total\n", "a.go": "package a\nfunc f() { f() }\n",
+		"use.py": "from cart import Cart\nprint('total', Cart.total(c))\nunknown().total()\n# total\n"})
 	u.must("push", "--wait", "--tag=*", repo.Path)
 
 	t.Run("shell", func(t *testing.T) {
@@ -46,8 +47,9 @@ func TestCodeIsFollowedFromAShellAndByAnAgent(t *testing.T) {
 			{[]string{"outline", "acme/shop/use.py", "total"}, 1, "", "doesn't define"},
 			{[]string{"outline", "acme/shop/notes.txt"}, 1, "", "no definitions"},
 			{[]string{"outline", "cart.py"}, 2, "", "OWNER/NAME/PATH"},
-			{[]string{"definitions", "acme/shop/use.py:2:", "total"}, 0, "acme/shop/cart.py:9:    def total(self):\n", "^$"},
-			{[]string{"definitions", "acme/shop:refs/tags/v1//use.py", "total"}, 0, "acme/shop:refs/tags/v1//cart.py:2:    def total(self): pass\n", "^$"},
+			{[]string{"definitions", "acme/shop/use.py:2:", "total"}, 0, "acme/shop/cart.py:9:    def total(self):\nacme/shop/cart.py:2:    def total(self):\n", "best match"},
+			{[]string{"definitions", "acme/shop:refs/tags/v1//use.py", "total"}, 0, "acme/shop:refs/tags/v1//cart.py:2:    def total(self): pass\n", "best match"},
+			{[]string{"definitions", "acme/shop/a.go", "f"}, 0, "acme/shop/a.go:2:func f() { f() }\n", "^$"},
 			{[]string{"definitions", "acme/shop/use.py", "unknown"}, 1, "", "^$"},
 			{[]string{"definitions", "acme/shop/use.py:4", "total"}, 2, "", "line 4 has no name"},
 		} {
@@ -58,7 +60,7 @@ func TestCodeIsFollowedFromAShellAndByAnAgent(t *testing.T) {
 		}
 		unsure := u.run("definitions", "acme/shop/use.py:3", "total")
 		require.Regexp(t, `^(acme/shop/cart.py:[29]:    def total\(self\):\n){2}$`, unsure.Stdout)
-		require.Contains(t, unsure.Stderr, "isn't sure")
+		require.Contains(t, unsure.Stderr, "best match, but it isn't sure")
 	})
 
 	t.Run("agent", func(t *testing.T) {
@@ -76,9 +78,12 @@ func TestCodeIsFollowedFromAShellAndByAnAgent(t *testing.T) {
 		require.Regexp(t, `(?s)^not_found.*follow_name`, call("read_file", in("use.py", "symbol", "total")))
 		require.Contains(t, call("read_file", in("cart.py", "symbol", "total", "start_line", 2)), "either")
 
-		require.Regexp(t, `^DEFINITION of total: sure, at snapshot \S+
+		require.Regexp(t, `^DEFINITION of total: 2 candidates, the likeliest first, at snapshot \S+
+- The first is the best match.*
 repo=acme/shop path="cart.py"
 9:    def total\(self\):
+repo=acme/shop path="cart.py"
+2:    def total\(self\):
 
 USES, as search gives them for: uses:total repo:acme/shop
 Complete answer: 1 file, at snapshot \S+
@@ -87,7 +92,8 @@ repo=acme/shop path="use.py"
 2:print.*
 3:unknown.*
 $`, call("follow_name", in("use.py", "name", "total")))
-		require.Contains(t, call("follow_name", in("use.py", "name", "total", "line", 3)), "total: 2 candidates, the likeliest first")
+		require.Regexp(t, "^DEFINITION of f: sure, at snapshot \\S+\nrepo=", call("follow_name", in("a.go", "name", "f")))
+		require.Regexp(t, "total: 2 candidates, the likeliest first.*\n- The first is the best match", call("follow_name", in("use.py", "name", "total", "line", 3)))
 		require.Regexp(t, `(?s)v1 path="cart.py"\n2:.*v1 path="use.py"\n2:Cart.total\(old\)\n$`, call("follow_name", in("use.py", "name", "Cart.total", "ref", "v1")))
 
 		u.setenv("SPUR_TOKEN", "")

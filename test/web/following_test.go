@@ -37,6 +37,7 @@ func TestFollowingCode(t *testing.T) {
 	push(t, c, "acme/shop", "c1", public, shop...)
 	for name, test := range map[string]func(*tab, *harness.Cluster){
 		"a click leads there, and Back returns": clickAndReturn,
+		"a best match has the others beside it": jumpToABestMatch,
 		"so do the keys":                        followByKeys,
 		"text can still be selected":            selectingFollowsNothing,
 		"offsets count bytes":                   offsetsCountBytes,
@@ -120,11 +121,12 @@ func clickAndReturn(b *tab, c *harness.Cluster) {
 	b.expect("scrollY", place)
 
 	b.clickWord(108, "Close", chromedp.ButtonModifiers(kb.ModifierCtrl))
-	b.expectTexts(uses, "This file", "108unknown().Close()")
+	b.expectTexts(".crumbs b, .selected code", "till.go", "func (Till) Close() {}")
+	b.expectTexts(uses, "cmd/main.go", "108unknown().Close()")
 	b.expectSays(".definitions h3", "2 possible definitions")
 	b.expectTexts(".definitions code", "func (Till) Close() {}", "func (Door) Close() {}")
 	b.click(".followed .close")
-	b.expectTexts(".outline .stop", "Main", "run", "last")
+	b.expectTexts(".outline .stop", "Till", "Till.Close", "Door", "Door.Close")
 
 	push(b.t, c, "acme/doors", "c1", public, series(1, 7, "door#.py", "class Door#:\n    def shut(self): pass\nsomething().shut()\n")...)
 	b.open("/file?repo=acme/doors&path=door01.py")
@@ -137,6 +139,29 @@ func clickAndReturn(b *tab, c *harness.Cluster) {
 	b.expectTexts(".selected .number", "2")
 	b.eval("history.back()")
 	b.expectCount(".definitions details a:focus", 1)
+}
+
+func jumpToABestMatch(b *tab, c *harness.Cluster) {
+	push(b.t, c, "acme/till", "c1", public,
+		contract.File{Path: "main.c", Content: "#include \"till.h\"\nstatic int drawer;\nint main(void) {\n  return total(drawer);\n}\n"},
+		contract.File{Path: "till.h", Content: "// Sums.\nstatic int total(int a) { return a; }\n"},
+		contract.File{Path: "other.c", Content: "static int total(void) { return 0; }\nstatic long drawer;\n"})
+	const best, other = "static int total(int a) { return a; }", "static int total(void) { return 0; }"
+	ctrl := chromedp.ButtonModifiers(kb.ModifierCtrl)
+	b.open("/file?repo=acme/till&path=main.c")
+	b.clickWord(4, "total", ctrl)
+	b.expectTexts(".crumbs b, .selected code", "till.h", best)
+	b.expectSays(".definitions h3", "Best match")
+	b.expectTexts(".definitions :is(h4, code)", "This file", best, "other.c", other)
+	b.screenshot("following-best-match")
+	b.click(".definitions .place:nth-of-type(2) .stop")
+	b.expectTexts(".crumbs b, .selected code", "other.c", other)
+	b.eval("history.go(-2)")
+	b.expectTexts(".crumbs b, .definitions h4", "main.c", "till.h", "other.c")
+
+	b.clickWord(4, "drawer", ctrl)
+	b.expectTexts(".crumbs b, .selected code", "main.c", "static int drawer;")
+	b.expectTexts(".definitions code", "static int drawer;", "static long drawer;")
 }
 
 func followByKeys(b *tab, _ *harness.Cluster) {

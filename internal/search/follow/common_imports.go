@@ -143,12 +143,10 @@ func isShared(d *declaration) bool { return d.isAtTop() || d.owner != "" }
 // outermost drops members, such as constructors, if some of the targets are at the top of their files.
 func outermost(targets []target) []target { return preferring(targets, target.isAtTop) }
 
-// inModule returns the definitions that are declared under the module's path. Those whose files only fit it are in doubt.
+// inModule returns the definitions that are declared under the module's path, or else those whose files fit it.
 func (c *commonRules) inModule(r *resolver, s *source, m *module, name string) []target {
 	isInModule := func(t target) bool { return s.names(m, t.home()) }
-	found := preferring(c.fittingModule(r, s, m, name), isInModule)
-	r.doubtIf(len(found) > 0 && !isInModule(found[0]))
-	return found
+	return preferring(c.fittingModule(r, s, m, name), isInModule)
 }
 
 // fittingModule asks symbol: for the name in the module's last part, and takes the files whose paths fit the most parts.
@@ -181,7 +179,7 @@ func (r *resolver) searchInModule(q Query, m *module) []Hit {
 // paths returns a regex for the files and folders that are called as the whole module is.
 func (m *module) paths() string { return `(^|/)` + literally(strings.Join(m.parts(), "/")) + `[./]` }
 
-// inPackage takes the definitions that the language lets a file see. If it sees none, it takes the nearest, which are in doubt.
+// inPackage takes the definitions that the language lets a file see. If it sees none, it takes the nearest.
 func (*commonRules) inPackage(r *resolver, s *source, owner string, u use) []target {
 	if owner != "" && !s.reopensTypes || s.sees == thisFile {
 		return nil
@@ -199,7 +197,7 @@ func (*commonRules) inPackage(r *resolver, s *source, owner string, u use) []tar
 	mayBeSeen := func(t target) bool {
 		return u.admits(t) && (t.isAtTop() || t.role != function && t.end != none && s.sees == thisRepo || s.reach(u.at, t.home()) > 0)
 	}
-	var unproved []target
+	var unseen []target
 	for ring := thisFile; ring >= thisRepo; ring-- {
 		// In Java, a package's own names hide all that wildcards give. Elsewhere, a further file may have a nearer namespace.
 		inRing := best(hits, func(hit Hit) int { return count(around.ringOf(hit.File) == ring) })
@@ -210,15 +208,11 @@ func (*commonRules) inPackage(r *resolver, s *source, owner string, u use) []tar
 		found = found[:min(len(found), mostNamesakes)]
 		if seen := best(found, func(t target) int { return r.reach(u, t) }); len(seen) > 0 {
 			r.leftOut = r.leftOut || ring < whole
-			r.doubtIf(s.grammar == symbols.Ruby && len(seen) < len(found)) // Any ancestor or module around the use may hide it.
-			isImported := func(t target) bool { return r.reach(u, t) > 0 && !slices.Contains(seen, t) }
-			r.doubtIf(s.grammar == symbols.Scala && slices.ContainsFunc(found, isImported)) // A wildcard hides its package's other files.
 			return seen
 		}
-		unproved = append(unproved, found...)
+		unseen = append(unseen, found...)
 	}
-	r.doubtIf(len(unproved) > 0)
-	return outermost(preferring(unproved, func(t target) bool { return !t.isPrivate() }))
+	return outermost(preferring(unseen, func(t target) bool { return !t.isPrivate() }))
 }
 
 // reach says how directly a bare name can mean a definition that its own scopes don't have. It is zero without proof that it can.

@@ -4,8 +4,9 @@
 // its package, and for a member through the type that its qualifier was declared with or made from. If that leads nowhere,
 // or a step had no proof, it guesses too (guess.go): it ranks the definitions of that name by the qualifier, and by how near they are.
 //
-// An answer is sure only with proof. The declaration is of a kind that can stand there (uses.go), the file can see it (namespaces.go,
-// c_includes.go), nothing nearer may hide it (doubts.go, macros.go), and no search or limit left a candidate out (lookups.go).
+// An answer is sure only in Go, and only if no step was in doubt and no search or limit left a candidate out (lookups.go).
+// In other languages, macros, builds, overloads and assignments decide more than tokens show. There the first definition is a best
+// match. Nearer places that may declare the name (rivals.go) and its namesakes follow it.
 //
 // A file is a list of tokens (tokens.go) and of the declarations among them (source.go). language.go has a row for each language.
 //
@@ -67,7 +68,7 @@ type Answer struct {
 	// Definitions has the likeliest first, and at most api.MaxDefinitions. More says that others were left out.
 	Definitions []Definition
 	More        bool
-	// Sure says that scopes and imports lead to one definition.
+	// Sure says that scopes and imports lead to one definition. Otherwise the first is the best match.
 	Sure bool
 }
 
@@ -87,10 +88,14 @@ func Find(code Code, file File, text []byte, place Place) Answer {
 	s := r.parse(file, text)
 	at := s.tokenAt(name.Start)
 	answer := Answer{Name: clicked.name}
-	answer.Definitions = definitionsOf(r.resolveNearFirst(s, at))
-	isProved := len(answer.Definitions) > 0 && r.hasProof()
-	answer.Sure, answer.More = isProved && len(answer.Definitions) == 1, r.leftOut && len(answer.Definitions) > 0
+	targets := r.resolveNearFirst(s, at)
+	answer.Definitions = definitionsOf(targets)
+	isResolved := len(targets) > 0 && r.hasProof()
+	isProved := isResolved && s.grammar == symbols.Go
+	answer.Sure, answer.More = isProved && len(answer.Definitions) == 1, r.leftOut && len(targets) > 0
 	if !isProved && (clicked.isMember || !s.builtins[clicked.name]) && !s.namesPackage(at) {
+		clicked.isResolved = isResolved
+		clicked.isLocal = isResolved && targets[0].in == s && !isShared(targets[0].declaration)
 		r.describe(&clicked, s, at)
 		guessed, more := r.guess(s, clicked)
 		answer.Definitions, answer.More = appendNew(answer.Definitions, guessed...), answer.More || more

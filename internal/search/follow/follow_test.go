@@ -21,7 +21,7 @@ import (
 )
 
 // A file of testdata holds source files, each after a line "-- owner/repository/path". In them, ‹a› stands before a name to
-// click, and «a» on the line that must be the first answer. That must be sure, and for ‹a?› it must not. ‹› has no answer.
+// click, and «a» on the line that must be the first answer. In Go that must be sure, and for ‹a?› or elsewhere it must not. ‹› has no answer.
 // For ‹a~›, it is enough that an answer which isn't sure offers that line. ‹!› means nothing in the repository for certain, so no answer may be sure.
 var mark = regexp.MustCompile(`‹(\w*)([?~!]?)›|«(\w+)»`)
 
@@ -63,8 +63,11 @@ func (c *markedCode) check(t *testing.T) {
 	for _, click := range c.clicks {
 		answer := c.click(click.file, click.offset)
 		about := fmt.Sprintf("‹%s› at %s", click.label, placeOf(click.file, 1+strings.Count(string(c.texts[click.file][:click.offset]), "\n")))
-		if click.sign == "!" {
+		isProvable := strings.HasSuffix(click.file.Path, ".go")
+		if click.sign == "!" || !isProvable {
 			assert.False(t, answer.Sure, about)
+		}
+		if click.sign == "!" {
 			continue
 		}
 		if click.label == "" {
@@ -80,8 +83,8 @@ func (c *markedCode) check(t *testing.T) {
 			continue
 		}
 		first := answer.Definitions[0]
-		assert.Equal(t, fmt.Sprint(c.places[click.label], " ", click.sign != "?"), fmt.Sprint(placeOf(first.File, first.Number), " ", answer.Sure), about)
-		if answer.Sure && first.Repo == click.file.Repo {
+		assert.Equal(t, fmt.Sprint(c.places[click.label], " ", click.sign != "?" && isProvable), fmt.Sprint(placeOf(first.File, first.Number), " ", answer.Sure), about)
+		if click.sign == "" && first.Repo == click.file.Repo {
 			assert.False(t, slices.ContainsFunc(c.searches, func(q Query) bool { return q.Elsewhere }), "%s searched all repositories", about)
 		}
 	}
@@ -265,4 +268,72 @@ makeBox().‹size~›size
 const box = makeBox(), shelf = { sides: {
   «left»left } }
 box.‹size?›size + shelf.sides.‹left?›left`).check(t)
+}
+
+func TestAPythonNameThatIsBoundTwiceIsNotSure(t *testing.T) {
+	parseMarks(t, `-- o/r/a.py
+try:
+    import «module»zstandard
+except ImportError:
+    zstandard = None
+assert ‹module?›zstandard is not None`).check(t)
+}
+
+// Each of these macros hides a name, and no rule for tokens could tell so.
+func TestAClickThatAMacroMayMisleadIsNotSure(t *testing.T) {
+	parseMarks(t, `-- o/r/a.c
+typedef int item_t;
+int item;
+#define NARROW(name) typedef char name
+void f(void) {
+  NARROW(item_t);
+  ‹!›item_t a;
+  library_buffer(item);
+  g(‹!›item);
+}
+-- o/r/b.h
+#define handler(name) name(int item)
+#define FOREVER for (int item = 0;; item++)
+-- o/r/b.def
+#define LOCALS int item = 0
+-- o/r/b.c
+#include "b.h"
+#include "b.def"
+static int item;
+static void handler(on_click) { g(‹!›item); }
+void bare(void) { FOREVER g(‹!›item); }
+void table(void) { LOCALS; g(‹!›item); }
+-- o/r/macros.rs
+macro_rules! dbg { ($a:ident) => { let $a = 2; } }
+-- o/r/lib.rs
+#[macro_use] mod macros;
+fn f(item: u8) {
+  dbg!(item);
+  g(‹!›item);
+}`).check(t)
+}
+
+func TestABestMatchHasItsNamesakesBesideItAndALocalOneNeedsNoSearch(t *testing.T) {
+	code := parseMarks(t, `-- o/r/a.c
+#define ARRAY_SIZE(a) (sizeof(a)/sizeof((a)[0]))
+#define for_n(i,n) for (i=0;i<(n);i++)
+int «item»item[4];
+void f(int «local»count) {
+  for_n(i, ARRAY_SIZE(item))
+    g(‹item›item[‹local›count]);
+}
+-- o/r/b.c
+static int «other»item, count;
+-- far/away/c.c
+int item;`)
+	code.check(t)
+	placesOf := func(click markedClick) (places []string) {
+		for _, d := range code.click(click.file, click.offset).Definitions {
+			places = append(places, placeOf(d.File, d.Number))
+		}
+		return places
+	}
+	require.Equal(t, []string{code.places["item"], code.places["other"]}, placesOf(code.clicks[0]))
+	require.Equal(t, []string{code.places["local"]}, placesOf(code.clicks[1]))
+	require.Empty(t, code.searches)
 }

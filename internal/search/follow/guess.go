@@ -19,6 +19,9 @@ type click struct {
 	// from is the module that the name is known to be in, though it wasn't found there. importedBy is set if an import names it.
 	from       *module
 	importedBy *declaration
+	// isResolved says that a best match has been found, so only its namesakes in this repository are wanted.
+	// isLocal says that no other file can name that match, so only those in this file are.
+	isResolved, isLocal bool
 	// keys are those of its name in the objects that its qualifier is made of, in JavaScript.
 	keys []Definition
 }
@@ -60,8 +63,11 @@ type candidate struct {
 	owner string
 }
 
-// guess ranks the definitions of a name. It searches other repositories unless this one fills the answer.
+// guess ranks the definitions of a name. It searches other repositories unless this one fills the answer or has the best match.
 func (r *resolver) guess(s *source, c click) (ranked []Definition, more bool) {
+	if c.isResolved && c.name == "" { // a whole module
+		return nil, false
+	}
 	var candidates []candidate
 	own := s.named(c.name, func(d *declaration) bool { return d.role != imported && (isShared(d) || d.end != none) })
 	for _, t := range own {
@@ -69,6 +75,9 @@ func (r *resolver) guess(s *source, c click) (ranked []Definition, more bool) {
 		if len(candidates) <= api.MaxDefinitions && !slices.ContainsFunc(candidates, isRepeat) {
 			candidates = append(candidates, candidate{t.definition(), t.owner})
 		}
+	}
+	if c.isLocal {
+		return rank(candidates, surroundingsOf(s, nil), c), false
 	}
 	add := func(hits []Hit) {
 		for _, hit := range hits {
@@ -87,7 +96,7 @@ func (r *resolver) guess(s *source, c click) (ranked []Definition, more bool) {
 	}
 	hits, more := around.search(r.searchAnyway, q)
 	add(hits)
-	if len(candidates) <= api.MaxDefinitions || c.from != nil {
+	if !c.isResolved && (len(candidates) <= api.MaxDefinitions || c.from != nil) {
 		q.Lines = ""
 		hits, moreElsewhere := r.searchAnyway(r.elsewhere(q))
 		if moreElsewhere && c.from != nil {
@@ -121,7 +130,11 @@ func rankInModule(s *source, candidates []candidate, c click) []Definition {
 	if c.importedBy == nil {
 		return rank(fitting, around, c)
 	}
-	return slices.Concat(rank(fitting, around, c), []Definition{target{s, c.importedBy}.definition()}, rank(namesakes, around, c))
+	var itsImport []Definition
+	if !c.isResolved {
+		itsImport = []Definition{target{s, c.importedBy}.definition()}
+	}
+	return slices.Concat(rank(fitting, around, c), itsImport, rank(namesakes, around, c))
 }
 
 // rank puts the likeliest candidate first. Those that are alike stay in the order of the search that found them.

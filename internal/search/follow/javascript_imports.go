@@ -79,13 +79,10 @@ func readImportClause(s *source, first, end int, m *module) {
 // javaScriptEndings are what an import may leave out of a path, in the order in which they are tried.
 var javaScriptEndings = strings.Fields(".ts .tsx .js .jsx .mts .mjs .cts .cjs .vue .svelte .d.ts /index.ts /index.tsx /index.js /index.jsx /index.d.ts")
 
-// inModule follows a relative import to its file. Where any other leads is up to a build's settings,
-// unless it names a repository that has one such definition.
+// inModule follows a relative import to its file. Where any other leads is up to a build's settings, so it goes by paths.
 func (j *javaScriptRules) inModule(r *resolver, s *source, m *module, name string) []target {
 	if !strings.HasPrefix(m.path, ".") {
-		found := j.fittingModule(r, s, m, name)
-		r.doubtIf(len(found) > 0 && (found[0].in.Repo == s.Repo || path.Base(found[0].in.Repo) != m.path))
-		return found
+		return j.fittingModule(r, s, m, name)
 	}
 	files := r.open(javaScriptFile(r, s, m))
 	if len(files) == 0 {
@@ -120,11 +117,9 @@ func exportedBy(r *resolver, file *source, name string) []target {
 	if found := exportedByName(r, file, name); len(found) > 0 {
 		return found
 	}
-	found := firstFound(
+	return firstFound(
 		func() []target { return r.member(r.valueOf(file, file.defaultExport, 0), use{name: name}) },
 		func() []target { return file.named(name, (*declaration).isAtTop) })
-	r.doubtIf(len(found) > 0 && found[0].isAtTop())
-	return found
 }
 
 // exportedByName finds a name among a file's own exports, and then behind each "export *".

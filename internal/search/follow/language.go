@@ -20,8 +20,6 @@ type language struct {
 	impliesSelf bool
 	// reopensTypes says that a type may have members in any file of its repository.
 	reopensTypes bool
-	// basesAreClasses says that there are no interfaces, so a base that can't be found may have any member.
-	basesAreClasses bool
 	// lastBaseWins says that a mixin's members hide those of the bases before it.
 	lastBaseWins bool
 	// constructor is the name of the method that makes an instance, if all have the same.
@@ -90,7 +88,7 @@ var languages = map[symbols.Grammar]*language{
 		fieldLine: `^\t+NAME(\(.*\))? +[\w*\[(]`,
 	},
 	symbols.Python: {
-		rules: pythonRules{}, family: "Python,Cython", constructor: "__init__", basesAreClasses: true, selves: wordsOf("Self"), supers: wordsOf("super"),
+		rules: pythonRules{}, family: "Python,Cython", constructor: "__init__", selves: wordsOf("Self"), supers: wordsOf("super"),
 		keywords: wordsOf("False None True and as assert async await break class continue def del elif else except finally for from global if " +
 			"import in is lambda nonlocal not or pass raise return try while with yield"),
 		builtins: wordsOf("abs all any bool bytes callable classmethod dict dir enumerate filter float format frozenset getattr hasattr hash id int " +

@@ -38,10 +38,8 @@ type resolver struct {
 	texts                map[fileName][]byte
 	paths                map[string][]Hit
 	sources              map[fileName]*source
-	preprocessed         map[fileName]*preprocessed
-	macros               map[macroName][]target
+	includes             map[fileName][]include
 	steps, stepSize      int
-	expandedBytes        int
 	// following holds the declarations whose meaning is being worked out.
 	following map[*declaration]bool
 	// leftOut says that some candidates weren't read, and isDoubtful that some step had no proof.
@@ -68,8 +66,8 @@ type page struct {
 
 func newResolver(code Code, home string) *resolver {
 	return &resolver{
-		code: code, home: home, pages: map[Query]page{}, paths: map[string][]Hit{}, preprocessed: map[fileName]*preprocessed{},
-		texts: map[fileName][]byte{}, sources: map[fileName]*source{}, following: map[*declaration]bool{}, macros: map[macroName][]target{},
+		code: code, home: home, pages: map[Query]page{}, paths: map[string][]Hit{}, includes: map[fileName][]include{},
+		texts: map[fileName][]byte{}, sources: map[fileName]*source{}, following: map[*declaration]bool{},
 	}
 }
 

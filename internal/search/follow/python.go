@@ -297,3 +297,19 @@ func (p *pythonReader) readLambda(keyword int) {
 		}
 	}
 }
+
+// decoratorsOf returns their last names, given the first token of a def.
+func (s *source) decoratorsOf(first int) (names []string) {
+	for len(names) < mostNamesakes {
+		last := first - 1
+		if s.kind(last) == ')' {
+			last = s.partner(last) - 1
+		}
+		first = s.firstPart(last) - 1
+		if s.kind(first) != '@' || !s.startsLine(first) {
+			break
+		}
+		names = append(names, s.spelling(last))
+	}
+	return names
+}

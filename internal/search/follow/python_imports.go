@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"bytes"
 	"cmp"
 	"path"
 	"regexp"
@@ -83,17 +82,10 @@ func (p pythonRules) inPackage(r *resolver, s *source, owner string, u use) []ta
 			break
 		}
 		if found := p.atTopOf(r, p.filesOf(r, s, m), u.name); len(found) > 0 {
-			r.doubtIf(strings.HasPrefix(u.name, "_") || !found[0].in.mayList(u.name))
 			return found
 		}
 	}
 	return nil
-}
-
-// mayList reports whether "import *" may give a module's name: it has no __all__, or has the name in quotes.
-func (s *source) mayList(name string) bool {
-	has := func(text string) bool { return bytes.Contains(s.text, []byte(text)) }
-	return !has("\n__all__") && !bytes.HasPrefix(s.text, []byte("__all__")) || has(`"`+name+`"`) || has("'"+name+"'")
 }
 
 // inModule looks among what the module defines and imports, and then among the modules of its package.

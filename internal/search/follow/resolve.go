@@ -23,7 +23,7 @@ func (r *resolver) resolve(s *source, at int) []target {
 	found := r.pastImports(bound)
 	if len(bound) > 0 && bound[0].role == imported && (s.overloads || s.grammar == symbols.Rust) && s.declaredAt(at) == nil {
 		u := s.useAt(at)
-		return r.fittingUse(u, u.admitted(found))
+		return u.fitting(u.admitted(found))
 	}
 	return found
 }
@@ -37,25 +37,22 @@ func (r *resolver) bindings(s *source, at int) []target {
 	switch d := s.declaredAt(at); {
 	case d == nil:
 	case !d.isAlsoUse:
-		// In C's "cache_t cache ALIGNED = 0", the last name may be a macro.
-		r.doubtIf(s.grammar == symbols.C && d.role == variable && len(s.named(name, func(d *declaration) bool { return d.isMacro })) > 0)
-		r.doubtIf(target{s, d}.mayBeMisread())
 		return []target{{s, d}}
 	case d.from > at: // Go's "a, err :=" may use an earlier err of the same scope.
 		return s.named(name, func(other *declaration) bool { return other.scope == d.scope && other.name <= at })
 	}
 	u := s.useAt(at)
 	if s.isMember(at) {
-		return r.checkBuild(u, r.fittingUse(u, r.qualified(u)))
+		return u.fitting(r.qualified(u))
 	}
 	if found, isKey := s.key(r, s, at); isKey {
 		return found
 	}
-	found := r.checkBuild(u, r.fittingUse(u, r.lookUp(u)))
+	found := u.fitting(r.lookUp(u))
 	if s.selves[name] || len(found) == 0 && s.builtins[name] {
 		return found
 	}
-	return append(found, r.checkScope(u, found)...)
+	return append(found, r.rivalsOf(u, found)...)
 }
 
 // qualified finds the b of a.b.
@@ -70,24 +67,7 @@ func (r *resolver) qualified(u use) []target {
 	if len(found) == 0 && u.name == "new" { // in Ruby
 		found = r.member(of, use{name: s.constructor})
 	}
-	r.doubtIf(len(found) > 0 && r.mayMeanOtherMember(u, of, found[0]))
 	return found
-}
-
-// checkBuild notes a doubt if what a preprocessor or a linker does decides whether a use means its first target.
-func (r *resolver) checkBuild(u use, targets []target) []target {
-	if len(targets) == 0 {
-		return nil
-	}
-	switch t := targets[0]; {
-	case u.in.grammar == symbols.CSharp && t.role != variable:
-		r.doubtIf(r.isConditional(t.in, t.name, u))
-	case u.in.grammar == symbols.Kotlin: // Each platform has its own.
-		r.doubtIf(t.hasModifier("expect", "actual"))
-	case u.in.grammar == symbols.C:
-		r.doubtIf(r.isConditional(t.in, t.name, u) || u.mayPassOver(t))
-	}
-	return targets
 }
 
 // preferring returns the targets for which a test holds, or all of them if it holds for none.
@@ -217,7 +197,6 @@ func (r *resolver) mayAddTo(of, member target) bool {
 		return reopens && member.home() == of.home()+"."+member.owner
 	}
 	owner := r.ownerOf(member)
-	r.doubtIf(owner.class == nil)
 	return owner.class == nil || owner.class == of.declaration
 }
 
@@ -256,6 +235,5 @@ func (r *resolver) constructorArgument(made value, name string) []target {
 	if len(parameters) > 0 {
 		return parameters
 	}
-	r.doubtIf(s.family == onTheJVM || s.grammar == symbols.Swift && (!s.is(class.name-1, "struct") || bytes.Contains(s.text, []byte("init("))))
 	return r.member(made, use{name: name})
 }

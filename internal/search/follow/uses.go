@@ -166,13 +166,13 @@ func (u use) admitted(targets []target) []target {
 	return slices.DeleteFunc(targets, func(t target) bool { return !u.admits(t) })
 }
 
-// fittingUse chooses among overloads, by whether the name is called, and with how many arguments.
-func (r *resolver) fittingUse(u use, targets []target) []target {
+// fitting chooses among overloads, by whether the name is called, and with how many arguments.
+func (u use) fitting(targets []target) []target {
 	if len(targets) == 0 || len(targets) > mostNamesakes {
 		return targets
 	}
 	if !u.in.overloads {
-		return r.onSameSide(u, targets)
+		return u.onSameSide(targets)
 	}
 	opener := u.in.pastTypeArguments(u.at)
 	if u.position != asCall || u.in.kind(opener) != '(' {
@@ -182,7 +182,6 @@ func (r *resolver) fittingUse(u use, targets []target) []target {
 		u.in.kind(u.in.partner(opener)+1) == '{'
 	arguments := u.in.countItems(opener) + count(takesLambda)
 	takesThem := func(t target) bool { return t.takes(arguments) }
-	r.doubtIf(!slices.ContainsFunc(targets, takesThem))
 	targets = preferring(targets, takesThem)
 	isExact := func(t target) bool { return t.role == function && t.in.countItems(t.parameters()) == arguments }
 	slices.SortStableFunc(targets, func(a, b target) int { return count(isExact(b)) - count(isExact(a)) })
@@ -237,4 +236,31 @@ func (t target) hasModifier(modifiers ...string) bool {
 		}
 	}
 	return false
+}
+
+// onSameSide keeps the members of a class, or those of its instances, where a language keeps them apart.
+func (u use) onSameSide(members []target) []target {
+	s := u.in
+	if s.grammar != symbols.JavaScript && s.grammar != symbols.Ruby || u.name == "new" || len(members) == 0 {
+		return members
+	}
+	wantsStatic := u.wantsStatic()
+	fits := func(t target) bool {
+		hasSides := t.in.is(t.parent-1, "class") && (t.role == function || s.grammar == symbols.JavaScript)
+		return !hasSides || t.isStatic() == wantsStatic
+	}
+	return preferring(members, fits)
+}
+
+func (u use) wantsStatic() bool {
+	s := u.in
+	if s.isMember(u.at) && !s.selves[s.spelling(u.at-1)] && !s.supers[s.spelling(u.at-1)] {
+		return s.kind(u.at-1) != ')' && isCapitalized(s.spelling(u.at-1))
+	}
+	body := s.enclosing(u.at)
+	return body != nil && (target{s, body}.isStatic() || s.grammar == symbols.Ruby && body.role == class)
+}
+
+func (t target) isStatic() bool {
+	return t.hasModifier("static") || t.in.isMember(t.name) && t.in.grammar == symbols.Ruby || t.in.is(t.in.closureAround(t.name).opener, "class")
 }

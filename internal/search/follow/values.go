@@ -22,10 +22,6 @@ type value struct {
 	maps uint64
 	// isSuper leaves out the type's own members.
 	isSuper bool
-	// isWrapped says that it is still in a type that has members of its own, such as an Option.
-	isWrapped bool
-	// isOptional says that its type is written with a ?.
-	isOptional bool
 }
 
 func (v value) asTargets() []target {
@@ -51,9 +47,7 @@ func (r *resolver) valueOf(s *source, last, result int) value {
 	case word, embedded:
 		return r.valueOfName(s, last, result)
 	case '?', '!':
-		v := r.valueOf(s, last-1, result)
-		v.isWrapped = false
-		return v
+		return r.valueOf(s, last-1, result)
 	case '>':
 		return r.valueOf(s, s.otherAngle(last)-1, result)
 	case ')':
@@ -81,12 +75,7 @@ func (r *resolver) valueOf(s *source, last, result int) value {
 
 // valueFrom evaluates the expression that begins with a token. Of several operands it takes the last, which only in Go has the type of all.
 func (r *resolver) valueFrom(s *source, first, result int) value {
-	last := s.endOfValue(s, first)
-	v := r.valueOf(s, last, result)
-	r.doubtIf(v.in != nil && s.grammar != symbols.Go && !s.isOneOperand(first, last))
-	r.doubtIf(s.kind(first) == '*' && v.overloads("operator*"))
-	v.isWrapped = v.isWrapped && !s.is(first, "await")
-	return v
+	return r.valueOf(s, s.endOfValue(s, first), result)
 }
 
 // keepsTypeInBrackets reports whether the brackets after a name change nothing.
@@ -121,12 +110,12 @@ func (r *resolver) valueOfName(s *source, at, result int) value {
 	v := r.valueOfAny(found, result)
 	switch rest := s.text[s.at(at).end:]; {
 	case v.in != nil:
-		r.doubtIf(s.mayGiveOther(at, found[0], v))
+		holdsFunction := found[0].role == variable && v.class != nil && v.in.is(v.class.typed, "func")
+		r.doubtIf(holdsFunction && s.isBefore(at, "(")) // The call gives that function's result.
 	case len(found) > 0 && found[0].role == typeParameter:
 	case s.isMember(at) && unwrappers[name]:
 		v = r.valueOf(s, at-1, 0)
-		r.doubtIf(v.in != nil && !v.isWrapped && !s.is(at, "new", "clone", "await"))
-		v.isWrapped = v.isWrapped && s.is(at, "await", "clone", "as_ref", "as_mut", "lock")
+		r.doubtIf(v.in != nil && !s.is(at, "new", "clone"))
 	case bytes.HasPrefix(rest, []byte("::")) && !looksLikeType(name), bytes.HasPrefix(rest, []byte(`\`)) && s.isMember(at+1): // a namespace, which needs no import
 		return value{in: s, module: &module{dottedPath(s, "", s.firstPart(at), at+1), at}}
 	}
@@ -181,10 +170,8 @@ func (r *resolver) valueOfTarget(t target, result int) value {
 	if v.in == nil && t.value != none {
 		v = r.valueFrom(s, t.value, max(result, int(t.result)))
 		hasOtherType := t.typed != none && !s.is(t.typed, "var", "auto", "Final", "ClassVar")
-		r.doubtIf(v.in != nil && (hasOtherType || t.hasDefault() || s.isReassigned(t.declaration) || r.mayEnterOther(t, v)))
+		r.doubtIf(v.in != nil && hasOtherType)
 	}
-	r.doubtIf(v.in != nil && (t.isVariadic() || t.isDecorated()))
-	v.isWrapped = v.isWrapped || t.role == function && s.is(t.name-2, "async")
 	if !t.iterates {
 		return v
 	}
@@ -210,11 +197,8 @@ func (r *resolver) typeValue(s *source, at, result int) (v value) {
 	} else {
 		v = r.valueOfName(s, name, 0)
 	}
-	r.doubtIf(v.in != nil && s.isPartOfType(name))
-	v.isOptional = s.kind(name+1) == '?'
 	const longest = 32 // tokens, which is more than the containers of any usual type have
 	for i := max(at, name-longest); i < name; i++ {
-		v.isWrapped = v.isWrapped || wrappers[string(s.bytes(i))] && s.kind(i+1) == '<'
 		if s.is(i, "map") || pythonMaps[string(s.bytes(i))] {
 			// A signature's other types end at other names.
 			if last, within := s.typeAt(s, i, 0); last == name {
@@ -248,9 +232,7 @@ func (r *resolver) asContainer(v value) value {
 
 // self returns the type whose body or method holds a token.
 func (r *resolver) self(s *source, at int) value {
-	v, start := r.selfAround(s, at)
-	r.doubtIf(v.in != nil && (s.kind(start) == '{' || v.in == s && v.class != nil && s.rebindsThis(at, v.class)))
-	r.doubtIf(s.grammar == symbols.Kotlin && s.mayHaveOtherSelf(at) || s.grammar == symbols.PHP && s.isInUnnamedClass(at))
+	v, _ := r.selfAround(s, at)
 	return v
 }
 

@@ -41,7 +41,7 @@ func (r *jsReader) readAssignedMember() {
 	case r.open == 0:
 		a.ifArrow = Property
 	}
-	if r.followsWord(dot, "exports") && r.hasNewRules() {
+	if r.followsWord(dot, "exports", "prototype") && !r.is("constructor") && r.hasNewRules() {
 		r.readExport(a)
 	} else {
 		r.readProperty(a)
@@ -54,7 +54,8 @@ type exportChain struct {
 	foundBefore, nextName int
 }
 
-// readExport reads "exports.name = value". Compilers begin a module with "exports.a = exports.b = void 0", which defines nothing.
+// readExport reads "exports.name = value" or "Cart.prototype.name = value".
+// Compilers begin a module with "exports.a = exports.b = void 0", which defines nothing.
 func (r *jsReader) readExport(a assignment) {
 	if a.name.start != r.chain.nextName {
 		r.chain.foundBefore = len(r.found)

@@ -36,7 +36,7 @@ export async function findDefinitions(source, { line, offset }, signal) {
 const isSameRepo = (source, { repo }) => repo.toLowerCase() === source.repo.toLowerCase();
 
 /** @type {(source: Source, place: Place) => boolean} */
-const isSameFile = (source, place) => isSameRepo(source, place) && place.bytes === source.bytes;
+export const isSameFile = (source, place) => isSameRepo(source, place) && place.bytes === source.bytes;
 
 /**
  * A link within the file is only a fragment, so that following it loads nothing.
@@ -108,7 +108,7 @@ function definitionsPart(source, found, retry) {
   const lessLikely = rows.slice(firstCandidates);
   const folded = lessLikely.length > 0 && h("details", {}, h("summary", { class: "stop" }, `${lessLikely.length} less likely`), ...lessLikely);
   return h("section", { class: "definitions" },
-    h("h3", {}, sure || rows.length === 0 ? "Definition" : count(rows.length, "possible definition"), !sure && rows.length > 1 && h("small", {}, "likeliest first")),
+    h("h3", {}, sure || rows.length === 0 ? "Definition" : "Best match", rows.length > 1 && h("small", {}, `first of ${count(rows.length, "possible definition")}`)),
     ...gapNotices(found, retry),
     rows.length === 0 && remark(gapsOf(found).length > 0 ? "None in what could be searched." : "None found."),
     ...rows.slice(0, firstCandidates), folded, all);
@@ -141,11 +141,14 @@ function usesPart(source, name, { here, pages, files }, retry) {
     more && h("a", { class: "further stop", href: searchURL(`${query} ${exactPath(location.path)}`) }, "More in this file")));
   const total = files.reduce((sum, { lines }) => sum + lines.length, 0);
   const lacking = pages.find((page) => gapsOf(page).length > 0);
+  // The page wrote these queries, so their only suggestion is for the files in a language that uses: skips.
+  const skipped = pages.find((page) => page.suggestion);
   const whole = pages.every((page) => page.partial_reasons.length === 0);
   const otherRepos = `${usesTerm(name)} -${qualifier("repo", parentOf(source.repo))}`;
   return h("section", { class: "uses" },
     h("h3", {}, "Uses", total > 0 && h("small", {}, `${whole ? "" : "at least "}${count(total, "line")} in ${count(files.length, "file")}`)),
     ...(lacking ? gapNotices(lacking, retry) : []),
+    skipped && remark(`${skipped.hint} `, h("a", { class: "stop", href: searchURL(skipped.suggestion ?? "") }, "Search for the word")),
     total === 0 && remark(lacking ? "None in what could be searched." : "None in this repository."),
     ...rows,
     !whole && h("a", { class: "further stop", href: searchURL(query) }, "All uses in this repository"),

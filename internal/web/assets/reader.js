@@ -2,8 +2,8 @@
 import { addKeys } from "./controls.js";
 import { fill, h } from "./dom.js";
 import { showFolders } from "./folders.js";
-import { findDefinitions, nameSheet } from "./follow.js";
-import { isPlainClick } from "./links.js";
+import { findDefinitions, isSameFile, nameSheet } from "./follow.js";
+import { isPlainClick, placeOf } from "./links.js";
 import { outlineSheet } from "./outline.js";
 import { pane, reveal, sheet } from "./panes.js";
 import { distanceFromSight, looksNameless, watchPointer, wordCursor } from "./pointing.js";
@@ -58,7 +58,7 @@ export function fileReader(source, lines, signal) {
    * @param {Position | undefined} position
    */
   const restore = async (position) => {
-    const restored = position && names.restore(position);
+    const restored = names.showJumpedWith() ?? (position && names.restore(position));
     files.loadIfOpen();
     const loaded = symbols.loadIfOpen();
     await (restored ?? loaded);
@@ -74,6 +74,12 @@ export function fileReader(source, lines, signal) {
 
 // The second click of a double click comes within this time.
 const doubleClickMS = 350;
+
+/**
+ * The answer whose best match a click has just jumped to. The view of that place shows it, so that the others are at hand.
+ * @type {import("./follow.js").Found | undefined}
+ */
+let jumpedWith;
 
 /**
  * Shows a chosen word's definitions and uses in the outline's pane, in place of the outline.
@@ -153,12 +159,26 @@ function nameFollower(source, lines, symbols, outline, viewSignal) {
     if (opens && !byTouch) await new Promise((resolve) => setTimeout(resolve, doubleClickMS));
     if (choice.aborted || !getSelection()?.isCollapsed) return;
 
-    const { defined, signal, firstLink } = show(word, asked);
+    const { defined, signal, element } = show(word, asked);
     if (opens) scrollBy(0, distanceFromSight(lines, word));
     if (!click.ctrlKey && !click.metaKey) return;
     // The notice of a newer commit is in the pane, so the reader must get to see it.
     const found = await defined;
-    if (found?.sure && !found.newer && !signal.aborted) firstLink()?.click();
+    if (!found?.definitions[0] || found.newer || signal.aborted) return;
+    const staysInFile = isSameFile(source, placeOf(found.definitions[0], found.snapshot));
+    jumpedWith = found.sure || staysInFile ? undefined : found;
+    /** @type {HTMLElement | null} */ (element.querySelector(".definitions .place .stop"))?.click();
+  };
+
+  /** If a jump to a best match has led here, it shows that answer, and returns a promise of all its links. */
+  const showJumpedWith = () => {
+    const found = jumpedWith;
+    jumpedWith = undefined;
+    const best = found?.definitions[0];
+    if (!best || !isSameFile(source, placeOf(best, found.snapshot))) return undefined;
+    const words = wordsOf(lines.shownLine(best.line));
+    const word = words.find(({ text }) => text === found.name) ?? words[0];
+    return word && show(word, Promise.resolve(found)).done;
   };
 
   watchPointer(lines, highlight, onClick);
@@ -178,5 +198,5 @@ function nameFollower(source, lines, symbols, outline, viewSignal) {
     if (!word && followed) close();
     return undefined;
   };
-  return { cursor, drop, close, position, restore };
+  return { cursor, drop, close, position, restore, showJumpedWith };
 }

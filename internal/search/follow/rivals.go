@@ -4,16 +4,15 @@ import (
 	"bytes"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // The readers know the usual ways to declare a name, and not all. So what the scopes give is checked against
-// the tokens between it and the use. Any of those that spells the name is a doubt, unless it is a known declaration or plainly a use.
+// the tokens between it and the use. Any of those that spells the name is a rival, unless it is a known declaration or plainly a use.
 
-// checkScope notes a doubt if something nearer than what was found may give a bare name its meaning. It returns such places.
-func (r *resolver) checkScope(u use, found []target) (rivals []target) {
+// rivalsOf returns the places nearer than what was found that may give a bare name its meaning. They are offered beside it.
+func (r *resolver) rivalsOf(u use, found []target) (rivals []target) {
 	s := u.in
 	if s.grammar == symbols.Go {
 		return nil
@@ -36,18 +35,13 @@ func (r *resolver) checkScope(u use, found []target) (rivals []target) {
 		if s.mayBind(i, u.at) || isValue && s.isUnexplained(i, u.at) || isMethod && s.mayHideMethod(i) {
 			rivals = append(rivals, target{s, newDeclaration(i, variable, visibility{scope: i})})
 		}
-		r.doubtIf(isLocal && s.is(s.startOfLine(i), "global"))
 	}
 	if len(found) > 0 {
 		rivals = append(rivals, u.inOtherBuilds(found[0])...)
-		for _, call := range r.declaringCalls(u, found[0]) {
-			rivals = append(rivals, target{s, newDeclaration(call, variable, visibility{scope: call})})
-		}
 	}
 	if len(found) > 0 && isShared(found[0].declaration) {
 		rivals = slices.Concat(rivals, s.extendedInScala(u), r.extendedInSwift(u, found[0]))
 	}
-	r.doubtIf(len(rivals) > 0 || len(found) > 0 && (found[0].mayBeMisread() || r.mayMeanAnother(u, found[0])))
 	return rivals
 }
 
@@ -82,39 +76,9 @@ func (s *source) mayHideMethod(i int) bool {
 	return s.kind(i+1) == '=' && !s.isOperator(i+1) || endsPattern || s.is(first-1, "->") || s.is(s.startOfLine(i), "in")
 }
 
-// mayBeMisread reports a variable that a reader took to be declared where its name is plainly used. One of the two is wrong.
-func (t target) mayBeMisread() bool {
-	isLocal := t.role == variable && !t.isAlsoUse && t.owner == "" && t.end == none
-	return isLocal && t.in.checksOperands() && t.in.unprovedAt(t.name) == none
-}
-
 // checksOperands leaves out Go, whose reader knows every declaration, and the languages in which a block is no scope.
 func (s *source) checksOperands() bool {
 	return s.grammar != symbols.Go && s.grammar != symbols.Python && s.grammar != symbols.PHP && s.grammar != symbols.Shell
-}
-
-// blocksOfPHP are the words before the braces that share their variables with the code around them.
-var blocksOfPHP = wordsOf("catch declare do else elseif finally for foreach if match switch try while")
-
-// crossesUnknownBraces reports whether some braces of PHP that hold a use, and not its variable, are neither such a block nor a known function's.
-func (s *source) crossesUnknownBraces(u use, t target) bool {
-	if t.in != s || u.name[0] != '$' {
-		return false
-	}
-	for brace := range s.groupsAround(u.at) {
-		if brace < t.name {
-			break
-		}
-		if s.kind(brace) != '{' || blocksOfPHP[strings.ToLower(s.spelling(s.headOf(brace)))] {
-			continue
-		}
-		isOwn := s.kind(s.around(t.name)) == '(' && s.until(s.around(t.name), func(i int) bool { return s.kind(i) == '{' }) == brace
-		s.steps -= len(s.closures) / stepsPerToken
-		if !isOwn && s.closureAround(brace).end != s.next(brace) {
-			return true
-		}
-	}
-	return false
 }
 
 // headOf returns the token before a body, or before the parentheses that lead up to it.
@@ -123,40 +87,6 @@ func (s *source) headOf(body int) int {
 		return s.partner(body-1) - 1
 	}
 	return body - 1
-}
-
-// mayMeanAnother reports the places where a language looks a bare name up by other rules than those of its scopes.
-func (r *resolver) mayMeanAnother(u use, t target) bool {
-	s := u.in
-	switch s.grammar {
-	case symbols.Java: // The label of a case is looked up in the type that is switched on.
-		return s.is(u.at-1, "case") || s.kind(u.at-1) == ',' && s.is(s.startOfLine(u.at), "case")
-	case symbols.Kotlin:
-		isMember := t.role != class && t.role != imported && (t.owner != "" || t.isAtTop())
-		return isMember && (s.mayHaveOtherSelf(u.at) || s.followsExtensionProperty(u.at)) ||
-			s.mayMeanItsType(u, t) || s.mayMeanAnotherInKotlin(u, t) || r.mayCallOverload(u, t)
-	case symbols.Scala:
-		return s.isInfix(u.at) || s.leavesIndentation(u, t) || s.mayMeanItsType(u, t)
-	case symbols.JavaScript:
-		return s.mayMeanAnotherInJavaScript(u)
-	case symbols.Swift, symbols.CSharp:
-		return s.mayBeImplicit(u, t) || s.mayMeanItsType(u, t) || r.mayCallOverload(u, t)
-	case symbols.Rust:
-		return s.mayMeanAnotherInRust(u) || s.hasNearerWildcard(u, t)
-	case symbols.Ruby:
-		return r.mayMeanAnotherInRuby(u, t)
-	case symbols.Python:
-		if t.owner != "" { // A comprehension doesn't see its class's names.
-			return s.around(u.at) != none && s.is(s.until(u.at, func(i int) bool { return s.is(i, "for") }), "for")
-		}
-		hasLaterStar := t.in == s && t.isAtTop() && t.role != imported && bytes.Contains(s.text[s.at(t.name).end:], []byte(" import *"))
-		return hasLaterStar && len(s.inPackage(r, s, "", u)) > 0
-	case symbols.PHP:
-		return s.crossesUnknownBraces(u, t)
-	case symbols.Shell:
-		return s.mayMeanAnotherInShell(u, t)
-	}
-	return s.mayMeanItsType(u, t)
 }
 
 func (s *source) outermostFunction(at int) *declaration {
@@ -358,34 +288,55 @@ func (s *source) endOfPattern(i int) int {
 	return i
 }
 
-// plainScopes are the words before Kotlin's braces that leave its receiver as it is.
-var plainScopes = wordsOf("if else for while do when try catch finally init get set let also use forEach forEachIndexed map mapNotNull flatMap " +
-	"filter any all first firstOrNull repeat lazy synchronized require check")
-
-// mayHaveOtherSelf reports whether a token of Kotlin is in a lambda, which may have a receiver of any type.
-func (s *source) mayHaveOtherSelf(at int) bool {
-	body := s.enclosing(at)
-	for brace := range s.groupsAround(at) {
-		before := s.headOf(brace)
-		isOwnBody := body != nil && s.around(brace) <= s.around(body.name)
-		if s.kind(brace) == '{' && !isOwnBody && s.kind(before) != arrow && !plainScopes[s.spelling(before)] {
-			return true
+// extendedInScala returns the a of the last "extension (a: A)" before a use of that name.
+func (s *source) extendedInScala(u use) []target {
+	if s.grammar != symbols.Scala || !bytes.Contains(s.text, []byte("extension")) {
+		return nil
+	}
+	for i := u.at; i >= 0 && s.steps >= 0; i-- {
+		s.steps--
+		if !s.is(i, "extension") {
+			continue
+		}
+		name := s.until(i+1, func(j int) bool { return s.kind(j) != '[' }) + 1
+		if s.is(name, u.name) {
+			return []target{{s, newDeclaration(name, variable, visibility{scope: name})}}
 		}
 	}
-	return false
+	return nil
 }
 
-// mayMeanItsType reports C#'s "Color.Red" beside a property "Color Color", and a call beside a variable that has a method's name.
-// So it does a function that is named for a type, where it isn't called.
-func (s *source) mayMeanItsType(u use, t target) bool {
-	if t.role == function && s.family == onTheJVM && looksLikeType(u.name) && t.owner != u.name {
-		return !s.opens(s.pastTypeArguments(u.at)) || s.is(u.at-1, "new", "extends", "with", ":")
+// extendedInSwift returns what an extension's type has of a name that was found outside it.
+func (r *resolver) extendedInSwift(u use, t target) []target {
+	s, body := u.in, none
+	if s.grammar != symbols.Swift || !t.isAtTop() {
+		return nil
 	}
-	if t.role != variable || !s.overloads {
-		return false
+	for opener := range s.groupsAround(u.at) {
+		body = opener
 	}
-	if u.position == asCall {
-		return len(s.named(u.name, func(d *declaration) bool { return d.role == function })) > 0
+	keyword := s.until(s.startOfStatement(body), func(i int) bool { return i >= body || s.is(i, "extension") })
+	if !s.is(keyword, "extension") {
+		return nil
 	}
-	return s.is(u.at-2, "typeof", "default", "sizeof") || s.is(u.at-1, "is", "as") || t.in.is(t.typed, u.name) && !s.isAny(u.at+1, '=', ';')
+	extended := r.valueOf(s, s.lastPart(keyword+1), 0)
+	if extended.class == nil {
+		return nil
+	}
+	isParameter := func(d *declaration) bool { return d.role == typeParameter && d.scope == extended.class.name+1 }
+	return append(extended.in.named(u.name, isParameter), r.member(extended, u)...)
+}
+
+// inOtherBuilds returns the declarations that a let hides, if a #[cfg] may leave that out.
+func (u use) inOtherBuilds(t target) []target {
+	s := u.in
+	if s.grammar != symbols.Rust || t.in != s || !s.is(t.scope, "let") {
+		return nil
+	}
+	for end := t.scope - 1; s.kind(end) == ']'; end = s.partner(end) - 2 {
+		if s.is(s.partner(end)+1, "cfg") {
+			return s.named(u.name, func(d *declaration) bool { return d != t.declaration && d.from <= u.at && u.at < d.to })
+		}
+	}
+	return nil
 }
