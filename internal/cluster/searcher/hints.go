@@ -2,7 +2,6 @@ package searcher
 
 import (
 	"context"
-	"path"
 	"slices"
 	"strings"
 
@@ -22,17 +21,17 @@ const reposToRecall = 1000
 // and not just this page, found nothing. All that it uses must come from the query, or
 // from what the caller can read.
 func (j *job) advise(ctx context.Context, empty bool) advice.Advice {
-	return j.adviseWith(ctx, advice.Facts{Empty: empty})
+	return j.adviseWith(ctx, advice.Facts{Empty: empty, FirstFiles: j.filesFor(ctx)})
 }
 
 // advisePage is advise for a page, whose first hit shows whether any file has the query's words in a row.
 func (p *page) advisePage(ctx context.Context, isFirst bool) advice.Advice {
 	if !isFirst {
-		given := p.advise(ctx, false)
+		given := p.adviseWith(ctx, advice.Facts{})
 		given.Sure, given.Fallback = false, ""
 		return given
 	}
-	facts := advice.Facts{Empty: p.results == 0}
+	facts := advice.Facts{Empty: p.results == 0, FirstFiles: p.filesFor(ctx)}
 	if len(p.hits) > 0 {
 		role := scan.RoleOf(p.hits[0].Key)
 		facts.LacksPhrase = scan.ClassOf(p.hits[0].Key) > rank.Phrase
@@ -60,12 +59,12 @@ func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice 
 	}
 	facts.Readable = func(names []query.Term) []bool { return j.readable(ctx, names) }
 	facts.Called = func(name string) []string { return j.called(ctx, name) }
+	if !j.gaps.outOfBudget && j.gaps.missing.IsEmpty() {
+		facts.WhyUnsearched = func() string { return j.whyUnsearched(ctx) }
+	}
 	given := advice.For(j.query, facts)
 	if j.gaps.outOfBudget {
 		given.Hint = strings.TrimSpace("The search stopped before it had read every candidate. " + narrowing + " " + given.Hint)
-	}
-	if facts.Empty && given.Hint == "" && j.gaps.missing.IsEmpty() {
-		given.Hint = j.whyUnsearched(ctx)
 	}
 	if repo := j.begin.UnnamedBranch; repo != "" {
 		given.Hint = strings.TrimSpace(given.Hint + " No push has named the default branch of some repositories, such as " + repo +
@@ -95,7 +94,7 @@ func (j *job) refutedObstacles() query.Obstacles {
 	return suspected &^ scan.LikelyObstacles(sum)
 }
 
-// called returns the repositories whose names have this last part, among the first that
+// called returns the repositories whose names end with some parts in lower case, among the first that
 // the caller can read. Their private ones come first. It returns nil if they can't be listed.
 func (j *job) called(ctx context.Context, name string) (repos []string) {
 	ctx, cancel := catalogContext(ctx, j.due)
@@ -105,7 +104,7 @@ func (j *job) called(ctx context.Context, name string) (repos []string) {
 		return nil
 	}
 	for _, repo := range page.Repos {
-		if strings.EqualFold(path.Base(repo.Name), name) {
+		if strings.HasSuffix(strings.ToLower(repo.Name), "/"+name) {
 			repos = append(repos, repo.Name)
 		}
 	}

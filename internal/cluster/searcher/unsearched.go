@@ -11,6 +11,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/search/advice"
 	"github.com/spur-search/spur/internal/search/follow"
 	"github.com/spur-search/spur/internal/search/query"
 )
@@ -95,24 +96,42 @@ func anyStartOf(parts []string) string {
 	return "(" + strings.ReplaceAll(strings.Join(starts, "|"), "/", `\/`) + ")"
 }
 
-// firstFile searches at the job's snapshot. It returns nothing if that fails, since the answer is right without a hint.
+// filesFor returns advice.Facts.FirstFiles.
+func (j *job) filesFor(ctx context.Context) func(source string) []advice.File {
+	const enough = 20 // A few documents may rank before the code.
+	return func(source string) (files []advice.File) {
+		for _, hit := range j.firstHits(ctx, source, enough) {
+			files = append(files, advice.File{Repo: hit.Repo, Path: hit.Path, Language: hit.Language})
+		}
+		return files
+	}
+}
+
 func (j *job) firstFile(ctx context.Context, source string) follow.File {
+	if hits := j.firstHits(ctx, source, 1); len(hits) > 0 {
+		return hits[0].File
+	}
+	return follow.File{}
+}
+
+// firstHits searches at the job's snapshot. It returns nothing if that fails, since the answer is right without a hint.
+func (j *job) firstHits(ctx context.Context, source string, limit int) []follow.Hit {
 	left := lookAsideFor
 	if j.due != nil {
 		left = min(left, time.Until(*j.due))
 	}
 	if left <= 0 {
-		return follow.File{}
+		return nil
 	}
 	j.drivenBy.leave() // Otherwise this search could wait for the job's own turn.
-	req := &api.SearchRequest{Query: source, Snapshot: FormatSnapshot(j.begin.Snapshot()), Limit: 1, MaxLines: 1, MaxLocations: 1, TimeoutMS: int(budgetMS(left))}
+	req := &api.SearchRequest{Query: source, Snapshot: FormatSnapshot(j.begin.Snapshot()), Limit: limit, MaxLines: 1, MaxLocations: 1, TimeoutMS: int(budgetMS(left))}
 	var found gatheredHits
 	// As a part of another answer it gets no hint, which could take this same search again.
 	_, err := j.searchFor(ctx, j.caller, req, &found, &largerAnswer{missing: roaring.New()})
-	if err != nil || len(found.hits) == 0 {
-		return follow.File{}
+	if err != nil {
+		return nil
 	}
-	return found.hits[0].File
+	return found.hits
 }
 
 // whyUnsearched returns a hint for an empty answer whose path isn't in the index, or "".

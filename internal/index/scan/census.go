@@ -40,13 +40,15 @@ func LikelyObstacles(c *wire.Census) (found query.Obstacles) {
 	return found
 }
 
-func countIn(c *wire.Census, at locations.Ref) {
+// countIn counts a test or a copy as unsearched only if the query asks for it by its path. Many are fixtures that nobody looks for.
+func countIn(c *wire.Census, at locations.Ref, isAskedFor bool) {
 	c.Files++
 	role := locations.Role(at.Tier() / locations.Standings)
-	if at.Is(locations.IsBinarySource) && role <= locations.Document {
+	matters := role <= locations.Document || isAskedFor
+	if at.Is(locations.IsBinarySource) && matters {
 		c.BinarySources++
 	}
-	if at.Is(locations.IsLFSPointer) && role <= locations.Document && linguist.SuggestsText(string(at.Path()), at.Language()) {
+	if at.Is(locations.IsLFSPointer) && matters && linguist.SuggestsText(string(at.Path()), at.Language()) {
 		c.LfsSources++
 	}
 	if role == locations.Source {
@@ -64,6 +66,8 @@ type sampledCensus struct {
 	zeros, files int
 	// onlyFew gives up past fewCounted.
 	onlyFew bool
+	// byPath says that the query chooses its files by their paths.
+	byPath bool
 }
 
 // idBits are all that a sample looks at.
@@ -75,7 +79,7 @@ func leadingZeros(at locations.Ref) int {
 }
 
 func (s *sampledCensus) add(at locations.Ref) {
-	countIn(&s.byZeros[leadingZeros(at)], at)
+	countIn(&s.byZeros[leadingZeros(at)], at, s.byPath)
 	s.files++
 	for s.files > mostCounted {
 		s.files -= int(s.byZeros[s.zeros].Files)
@@ -86,6 +90,7 @@ func (s *sampledCensus) add(at locations.Ref) {
 func (s *sampledCensus) gaveUp() bool { return s.onlyFew && s.files > fewCounted }
 
 func choosesFiles(kind query.Kind) bool    { return kind.NamesRepos() || kind == query.Path }
+func choosesPaths(kind query.Kind) bool    { return kind == query.Path }
 func choosesLanguage(kind query.Kind) bool { return kind == query.Language }
 
 // needsQualifier reports whether e needs one of some kinds that is under no NOT, so that lists give its scope.
@@ -109,7 +114,7 @@ func (r *request) takeCensus(whole bool) *wire.Census {
 	if r.blind {
 		return c
 	}
-	sample := sampledCensus{onlyFew: !whole}
+	sample := sampledCensus{onlyFew: !whole, byPath: r.needsQualifier(r.query.Root, choosesPaths)}
 	for _, shard := range r.shards {
 		for run := range shard.parts.Stack {
 			shard.guard(func() { shard.sampleRun(run, &sample) })

@@ -41,9 +41,16 @@ type Facts struct {
 	// Readable, if set, reports which of some Repo and Org terms name something that the
 	// caller can read. It chooses among readings of a mistyped name, and may return nil.
 	Readable func([]query.Term) []bool
-	// Called, if set, returns repositories that the caller can read, and whose names have this last part.
+	// Called, if set, returns repositories that the caller can read, and whose names end with these parts.
 	Called func(name string) []string
+	// WhyUnsearched, if set, returns a hint for an empty answer whose path isn't in the index, or "".
+	WhyUnsearched func() string
+	// FirstFiles, if set, returns the best few files for another query, by the same caller at the same snapshot.
+	FirstFiles func(query string) []File
 }
+
+// File is one that a search has found.
+type File struct{ Repo, Path, Language string }
 
 const (
 	// maxRounds bounds the parses that one suggestion takes. Mending one fault may
@@ -83,11 +90,14 @@ func found(c confidence, hint string, edits ...edit) *finding {
 
 // tokenRules each look at one token. The first that finds a mistake in it decides.
 var tokenRules = []func(r *review, i int) *finding{
-	grepCommand, grepFlag, singleQuotes, escapedSpace, revisionInName, wrongName, absentRef, splitLanguage, symbolType, languageWithoutDefinitions,
+	grepCommand, grepFlag, singleQuotes, escapedSpace, revisionInName, wrongName, absentRef, splitLanguage, symbolType, languageWithoutDefinitions, nameAsWritten,
 	foreignQualifier, regexFlags, wrongPath, excludedWord,
-	foreignOperator, pastedOperator, swallowedOperator, severalLines, wildcards, brokenSlashes, missingSlashes, misleadingRegex, pastedPath,
+	foreignOperator, pastedOperator, swallowedOperator, severalLines, wildcards, brokenSlashes, pastedEscapes, missingSlashes, misleadingRegex, pastedPath,
 	fuzzyMark, pastedRepo, inheritedName,
 }
+
+// lastRules each name a limit that a term may have met. Any empty answer may seem to meet one, so they speak only if nothing else does.
+var lastRules = []func(r *review, i int) *finding{exactPathCase, blanksWithinLine, notADefinition}
 
 // queryRules look at how terms are combined.
 var queryRules = []func(r *review) *finding{
@@ -102,10 +112,56 @@ func For(q *query.Query, facts Facts) Advice {
 		return advice
 	}
 	advice = advise(q.Source, q, nil, facts)
-	if facts.Empty && advice.Suggestion == "" {
-		advice.Hint = strings.TrimSpace(advice.Hint + " " + strings.Join(obstacleHints(q, facts.Obstacles), " "))
+	if advice.Suggestion != "" {
+		return advice
+	}
+	skipped := skippedUses(q, facts)
+	if skipped.Hint != "" {
+		facts.Obstacles &^= query.NoDefinitions
+	}
+	hints := []string{advice.Hint, skipped.Hint}
+	if facts.Empty {
+		hints = append(hints, obstacleHints(q, facts.Obstacles&q.Obstacles())...)
+	}
+	advice = Advice{Hint: strings.Join(slices.DeleteFunc(hints, func(hint string) bool { return hint == "" }), " "), Suggestion: skipped.Suggestion}
+	if facts.Empty && advice.Hint == "" {
+		return lastAdvice(q, facts)
 	}
 	return advice
+}
+
+// lastAdvice is for an empty answer that neither a mistake nor an obstacle explains.
+func lastAdvice(q *query.Query, facts Facts) Advice {
+	if facts.WhyUnsearched != nil {
+		if hint := facts.WhyUnsearched(); hint != "" {
+			return Advice{Hint: hint}
+		}
+	}
+	r := &review{Facts: facts, Query: q}
+	for _, rule := range lastRules {
+		var hint string
+		var edits []edit
+		for i, t := range q.Tokens {
+			if t.Kind != query.TokenTerm || r.termOf(t) < 0 || r.excludes(t) {
+				continue
+			}
+			if f := rule(r, i); f != nil {
+				hint, edits = f.hint, append(edits, f.edits...)
+			}
+		}
+		if hint != "" {
+			return Advice{Hint: hint, Suggestion: parsing(apply(q.Source, edits))}
+		}
+	}
+	return Advice{}
+}
+
+// parsing returns a query if it parses, and otherwise "".
+func parsing(source string) string {
+	if _, err := query.Parse(source); err != nil {
+		return ""
+	}
+	return source
 }
 
 // forPasted recognizes a query whose whole text is a name, a stack frame, a place in a file or a message. The
@@ -138,11 +194,7 @@ func replacePassage(q *query.Query, passage query.Passage, text string) string {
 	if rest := q.Source[passage.End:]; rest != "" && !strings.ContainsAny(rest[:1], spaces) {
 		text += " "
 	}
-	replaced := apply(q.Source, []edit{{passage.At, passage.End, text}})
-	if _, err := query.Parse(replaced); err != nil {
-		return ""
-	}
-	return replaced
+	return parsing(apply(q.Source, []edit{{passage.At, passage.End, text}}))
 }
 
 // pasted tries each kind of pasted text, and returns the first that fits. Its one edit has only a text, which replaces the passage.
@@ -189,9 +241,9 @@ func advise(src string, q *query.Query, err error, facts Facts) Advice {
 	var hints []string
 	suggestion, text := "", src
 	for round := range maxRounds {
-		r.Query = q
+		r.Query, r.isMended = q, round > 0
 		var edits []edit
-		for _, f := range r.findings(text, err, round == 0) {
+		for _, f := range r.findings(text, err) {
 			if !slices.Contains(hints, f.hint) {
 				hints = append(hints, f.hint)
 			}
@@ -215,6 +267,8 @@ type review struct {
 	Facts
 	// Query is the query as mended so far.
 	*query.Query
+	// isMended says that Query is no longer the one that was typed.
+	isMended bool
 	// absent holds the terms, in print, that are known to name nothing.
 	absent map[string]bool
 	// lookups counts the calls to Readable.
@@ -222,7 +276,7 @@ type review struct {
 }
 
 // findings returns the mistakes that are worth pointing out, and guesses only if there is no other. If text doesn't parse, err says why.
-func (r *review) findings(text string, err error, mayGuess bool) []*finding {
+func (r *review) findings(text string, err error) []*finding {
 	odd := oddCharacters(r, text)
 	if len(odd) > 0 {
 		return odd // They hide where terms begin and end.
@@ -236,7 +290,7 @@ func (r *review) findings(text string, err error, mayGuess bool) []*finding {
 		return []*finding{refusal{fault, text}.finding()}
 	}
 	// A parenthesis that is left open shows that the query is code, which is meant as it stands.
-	mayGuess = mayGuess && strings.Count(text, "(") <= strings.Count(text, ")")
+	mayGuess := !r.isMended && strings.Count(text, "(") <= strings.Count(text, ")")
 	var kept, guesses []*finding
 	// A term is unproven if the results don't show that it matched anything.
 	keep := func(f *finding, unproven bool) {

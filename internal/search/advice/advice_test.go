@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -48,7 +47,7 @@ func adviceOn(src string, empty bool) (advice Advice, refused bool) {
 		return readable
 	}}
 	facts.Called = func(name string) []string {
-		return slices.DeleteFunc(slices.Clone(readableRepos), func(repo string) bool { return path.Base(repo) != name })
+		return slices.DeleteFunc(slices.Clone(readableRepos), func(repo string) bool { return !strings.HasSuffix(repo, "/"+name) })
 	}
 	for i, term := range q.Terms {
 		isAbsentRef := term.Kind == query.Ref && term.MatchesRef("refs/heads/absent")

@@ -10,7 +10,10 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 )
 
-const wholeFolderHint = "A glob must reach the end of a file's path. To take all that is in a folder, end it with /**."
+const (
+	wholeFolderHint = "A glob must reach the end of a file's path. To take all that is in a folder, end it with /**."
+	oneFolderHint   = "* stays in one folder, and ** crosses them."
+)
 
 var (
 	// characterClass is a class as shells and ripgrep write it. A folder such as [id] or [user-id] has the same form.
@@ -39,11 +42,13 @@ func wrongGlob(r *review, t query.Token) *finding {
 		return mend(likely, "Braces make a choice only if they hold a comma.", strings.NewReplacer("{", "", "}", "").Replace(glob))
 	case strings.HasSuffix(glob, "**"):
 		return nil
-	case strings.HasSuffix(glob, "*"):
-		return mend(guess, "* stays in one folder, and ** crosses them.", glob+"*")
-	case r.excludes(t) && namesFolder(lastPart):
-		// An exclusion that matches nothing leaves the answer full, so it is pointed out whatever was found.
+	// An exclusion that matches nothing leaves the answer full, so these two are pointed out whatever was found.
+	case r.excludes(t) && strings.HasSuffix(glob, "*") && strings.LastIndex(lastPart, ".") <= 0:
+		return mend(likely, oneFolderHint, glob+"*")
+	case r.excludes(t) && !strings.HasSuffix(glob, "*") && namesFolder(lastPart):
 		return mend(likely, wholeFolderHint, glob+"/**")
+	case strings.HasSuffix(glob, "*"):
+		return mend(guess, oneFolderHint, glob+"*")
 	case namesFolder(lastPart), !strings.Contains(lastPart, "."):
 		return mend(guess, wholeFolderHint, glob+"/**")
 	}

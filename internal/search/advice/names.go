@@ -143,14 +143,14 @@ func (r *review) readings(t query.Token) []query.Term {
 			}
 		}
 	}
-	if len(parts) == 1 && len(terms) == 0 && t.Qualifier == "repo" {
-		terms = r.onlyRepoCalled(parts[0])
+	if len(terms) == 0 && t.Qualifier == "repo" {
+		terms = r.onlyRepoCalled(strings.Join(parts, "/"))
 	}
 	terms = append(terms, readingsOfPath(parts)...)
 	return slices.DeleteFunc(terms, func(term query.Term) bool { return !isPossible(term) || r.absent[term.String()] })
 }
 
-// onlyRepoCalled returns the repository that has this last part of a name, if the caller can read just one.
+// onlyRepoCalled returns the repository whose name ends with some parts, if the caller can read just one.
 func (r *review) onlyRepoCalled(name string) []query.Term {
 	if r.Called == nil || r.lookups == maxLookups {
 		return nil

@@ -17,7 +17,7 @@ var obstacleAdvice = []struct {
 	{query.BinarySources, "Some source files in scope are binary (they hold a NUL, as UTF-16 with no byte-order mark does), so only their paths were searched", "is:binary-source"},
 	{query.LFSSources, "Some files in scope are kept in Git LFS, so only their paths and pointers were searched, and not their content", "is:lfs"},
 	{query.CROnlyFiles, `Some files in scope end their lines with a lone CR, which ^, $ and \n don't take for a line break`, "is:cr-only"},
-	{query.Notebooks, `Some notebooks in scope store their code as JSON strings, in which " is \" and \ is \\, and each line is quoted`, "path:*.ipynb"},
+	{query.Notebooks, `Some notebooks in scope store their code as JSON strings, in which " is \" and \ is \\, each line is quoted, and é may be \u00e9`, "path:*.ipynb"},
 }
 
 // obstacleHints tells of the obstacles that a search found. It suggests no query, since none would find what was wanted.

@@ -67,7 +67,7 @@ func pastedMessage(text string, phrase phrasePlace) *finding {
 	if !readsAsMessage(message, isDecorated) {
 		return nil
 	}
-	hint := "That looks like a message with values in it, which its source doesn't have."
+	hint := "That looks like a message. If values were filled into it, the code that did so has placeholders for them."
 	suggestion, fallback, layers := withoutValues(message), partsOf(message), layersOf(message)
 	switch {
 	case phrase == inSource:
@@ -77,12 +77,12 @@ func pastedMessage(text string, phrase phrasePlace) *finding {
 		suggestion, fallback = anyLayer(layers[innermost:]), anyLayer(layers[:innermost])
 	case suggestion != "":
 	case isDecorated && countLetters(message) >= leastFixed:
-		hint = "That looks like a message with a prefix, such as a time, a level or a class, which its source doesn't have."
+		hint = "That looks like a message with a prefix, such as a time, a level or a class, which is usually added as it is printed."
 		suggestion, fallback = query.Quote(message), cmp.Or(fallback, withAnyWordAsValue(message))
 	case phrase == nowhere:
-		hint, suggestion = "No file has those words in a row. If they are a message, one of them may be a value.", withAnyWordAsValue(message)
+		hint, suggestion = "No result has those words in a row. If they are a message, one of them may be a value.", withAnyWordAsValue(message)
 	case phrase == inTest:
-		hint, suggestion = "Only tests have those words in a row. If they are a message, one of them may be a value.", withAnyWordAsValue(message)
+		hint, suggestion = "The best file with those words in a row is a test. If they are a message, one of them may be a value.", withAnyWordAsValue(message)
 	}
 	switch {
 	case suggestion == "":
@@ -114,7 +114,7 @@ func pastedRecord(text string) *finding {
 	if err != nil || countLetters(message) < leastFixed || strings.ContainsFunc(message, unicode.IsControl) {
 		return nil
 	}
-	f := found(sure, "That looks like a line of a log, whose source has only its message.", edit{text: query.Quote(message)})
+	f := found(sure, "That looks like a line of a log, whose source usually has only its message.", edit{text: query.Quote(message)})
 	withValues := pastedMessage(message, nowhere)
 	if withValues != nil {
 		f.fallback = withValues.edits[0].text

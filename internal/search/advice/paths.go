@@ -58,6 +58,22 @@ func wrongPath(r *review, i int) *finding {
 	return wrongGlob(r, t)
 }
 
+// exactPathCase finds a path: that case:yes binds too.
+func exactPathCase(r *review, i int) *finding {
+	t := r.Tokens[i]
+	if t.Qualifier != "path" || !r.ExactCase || strings.ToLower(t.Value) == strings.ToUpper(t.Value) {
+		return nil
+	}
+	pattern, source := r.Terms[r.termOf(t)].Pattern, t.Value
+	if pattern.IgnoresCase() {
+		return nil
+	}
+	if t.Form != query.Slashed {
+		source = slashEscaper.Replace(pattern.Regexp.String())
+	}
+	return found(guess, "case:yes makes paths exact too. A regex with (?i) matches a path in any case.", edit{t.ValueAt, t.End, "/(?i)" + source + "/"})
+}
+
 // anchored writes a path with a leading slash so that it isn't read as a regex or split at a space.
 func anchored(path string) string {
 	if strings.ContainsAny(path, spaces+`"()`) {

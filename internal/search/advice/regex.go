@@ -224,7 +224,9 @@ var (
 	openRepeat           = regexp.MustCompile(`\{,(\d+)\}`)
 	grepRepeat           = regexp.MustCompile(`\\\{(\d+,?\d*)\\\}`)
 	grepGroup            = regexp.MustCompile(`\\\(([^()]*\\\|[^()]*)\\\)`)
-	grepSigns            = regexp.MustCompile(`[\pL\pN]\\\|[\pL\pN]|\\<\pL+\\>|\\\{\d+,?\d*\\\}`)
+	// anyCharacter matches what other tools need for any character or a line break.
+	anyCharacter = regexp.MustCompile(`\[(?:\\s\\S|\\S\\s|\\w\\W|\\W\\w|\\d\\D|\\D\\d)\]|\((?:\?:)?(?:\.\|\\s|\\s\|\.)\)`)
+	grepSigns    = regexp.MustCompile(`[\pL\pN]\\\|[\pL\pN]|\\<\pL+\\>|\\\{\d+,?\d*\\\}`)
 )
 
 // misleadingRegex finds valid regexes that mean something else in Go than in the tools that people know.
@@ -248,6 +250,8 @@ func misleadingRegex(r *review, i int) *finding {
 	case grepSigns.MatchString(t.Value):
 		mended := grepRepeat.ReplaceAllString(grepGroup.ReplaceAllString(t.Value, "($1)"), "{$1}")
 		return found(likely, `Unlike in grep, \|, \<, \> and \{ match those characters. Write |, \b and { for the operators.`, mend(grepSyntax.Replace(mended)))
+	case readsContent(t) && anyCharacter.MatchString(t.Value) && !r.Terms[r.termOf(t)].Pattern.Multiline:
+		return found(evident, withinLineHint, mend("(?s)"+t.Value))
 	case strings.Contains(t.Value, `\r\n`):
 		return found(likely, `A line ends in \n alone, even in a file that was saved with \r\n.`, mend(strings.ReplaceAll(t.Value, `\r\n`, `\n`)))
 	case strings.Contains(t.Value, `\w`) && utf8.RuneCountInString(t.Value) < len(t.Value) && !strings.Contains(t.Value, "["):
@@ -301,4 +305,35 @@ func severalLines(r *review, i int) *finding {
 	}
 	return found(likely, `A literal is matched against each line alone. A regex with \n can span lines.`,
 		edit{t.ValueAt, t.End, "/" + strings.Join(lines, `\s*\n\s*`) + "/"})
+}
+
+const withinLineHint = "A regex is matched against each line alone. With (?s) at its start it may span lines, and . matches a line break too."
+
+// blanksWithinLine finds a regex with a part such as \s* or [^}]*, which would take a line break if it could meet one.
+func blanksWithinLine(r *review, i int) *finding {
+	t := r.Tokens[i]
+	if !readsContent(t) || t.Form != query.Slashed {
+		return nil
+	}
+	pattern := r.Terms[r.termOf(t)].Pattern
+	if pattern.Multiline || !pattern.HasClassWith('\n') {
+		return nil
+	}
+	return found(guess, withinLineHint, edit{t.ValueAt, t.End, "/(?s)" + t.Value + "/"})
+}
+
+// pastedEscapes finds a literal with \\ or \", which may have been copied from a string in the source.
+func pastedEscapes(r *review, i int) *finding {
+	t := r.Tokens[i]
+	if !r.Empty || r.isMended || !readsContent(t) || t.Form == query.Slashed || r.excludes(t) {
+		return nil
+	}
+	typed := r.typedValue(t)
+	if t.Form == query.Quoted {
+		typed = typed[1 : len(typed)-1]
+	}
+	if !strings.Contains(typed, `\\`) && !strings.Contains(typed, `\"`) {
+		return nil
+	}
+	return found(likely, `In a query, \\ stands for \ and \" for ". To find code that has those escapes, write \\\\ and \\\".`, edit{t.ValueAt, t.End, query.Quote(typed)})
 }

@@ -2,9 +2,11 @@ package advice
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/symbols"
 )
@@ -88,4 +90,60 @@ func symbolType(r *review, i int) *finding {
 		return nil
 	}
 	return found(likely, t.Value+" is not a qualifier here, so it was searched for as text. To find only definitions, put symbol: before the name.", edits...)
+}
+
+// writtenName matches a name with what stands around it where it is used, as in bail!, total(), List<T>, @cached and #[test].
+var writtenName = regexp.MustCompile(`^(?:#\[|[@&*$])?([\pL_][\pL\pN_.:]*?)(?:!|!?[(\[{<].*|[\];:,])?$`)
+
+// nameAsWritten finds such a name after symbol: or uses:. Some signs belong to a name in Ruby or PHP, so only an empty answer shows a mistake.
+func nameAsWritten(r *review, i int) *finding {
+	t := r.Tokens[i]
+	if !r.Empty || !t.IsSymbol() && t.Qualifier != "uses" || t.Form == query.Slashed {
+		return nil
+	}
+	match := writtenName.FindStringSubmatch(t.Value)
+	if match == nil || match[1] == t.Value {
+		return nil
+	}
+	hint := fmt.Sprintf("%s: takes a name without its arguments, and without a sign that isn't part of it, such as the ! of a Rust macro.", r.Terms[r.termOf(t)].Kind)
+	return found(likely, hint, edit{t.ValueAt, t.End, match[1]})
+}
+
+// notADefinition says what symbol: leaves out.
+func notADefinition(r *review, i int) *finding {
+	t := r.Tokens[i]
+	if !t.IsSymbol() {
+		return nil
+	}
+	const hint = "symbol: finds only definitions, in the languages that Spur reads. Fields, parameters, local variables, prototypes and imports aren't definitions. " +
+		"The name by itself finds those too."
+	return found(guess, hint, edit{t.At, t.End, plainName(r, t)})
+}
+
+// mainLanguages leaves out the commonest languages that have definitions, so that their files don't fill a page.
+const mainLanguages = " -lang:c,c++,objective-c,c#,go,java,kotlin,scala,swift,javascript,typescript,vue,svelte,python,ruby,php,rust,shell"
+
+// skippedUses tells of code that would match a query if uses: read its language. It comes with results too, which seem complete.
+func skippedUses(q *query.Query, facts Facts) Advice {
+	var words []string
+	var edits []edit
+	for _, t := range q.Tokens {
+		isPositive := func(term query.Term) bool { return term.At == t.At && term.Positive }
+		if t.Qualifier == "uses" && slices.ContainsFunc(q.Terms, isPositive) {
+			word := "content:/(?-i)" + query.WordStart + slashEscaper.Replace(regexp.QuoteMeta(t.Value)) + query.WordEnd + "/"
+			words, edits = append(words, word), append(edits, edit{t.At, t.End, t.Sign() + word})
+		}
+	}
+	if len(words) == 0 || facts.FirstFiles == nil {
+		return Advice{}
+	}
+	asWords := apply(q.Source, edits)
+	for _, file := range facts.FirstFiles("( " + asWords + " ) ( " + strings.Join(words, " OR ") + " )" + mainLanguages) {
+		if symbols.GrammarOf(file.Language) == symbols.None && linguist.IsCode(file.Language) {
+			hint := fmt.Sprintf("uses: skips the languages that Spur doesn't read, such as %s, and %q in %s has that word. A search for the word finds it.",
+				file.Language, brief(file.Path), file.Repo)
+			return Advice{Hint: hint, Suggestion: parsing(asWords)}
+		}
+	}
+	return Advice{}
 }

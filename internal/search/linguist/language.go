@@ -160,6 +160,12 @@ func WithDialects(language string) []string {
 	return all
 }
 
+// IsCode reports the languages of programs and of templates, and not those of prose or data.
+func IsCode(language string) bool {
+	kind := enry.GetLanguageType(language)
+	return kind == enry.Programming || kind == enry.Markup && !strings.HasPrefix(language, "Roff")
+}
+
 // usuallyBinary are the extensions that Linguist gives a language, but which a common binary format has too.
 var usuallyBinary = strings.Fields(`.1 .2 .3 .4 .5 .6 .7 .8 .9 .anim .asset .eps .mat .mo .mod .obj .pb .pcbdoc .pkl .plist .prefab .ps .pt .raw .res .schdoc .scpt .stl .unity`)
 

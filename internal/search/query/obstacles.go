@@ -29,15 +29,17 @@ const (
 // Obstacles returns those that could keep this query from a match.
 func (q *Query) Obstacles() (all Obstacles) {
 	for _, t := range q.Terms {
-		if t.Positive && t.Kind.ReadsContent() {
-			all |= BinarySources | LFSSources | obstaclesOf(t.Pattern.Regexp)
-			if t.Kind == Symbol || t.Kind == Uses {
-				all |= NoDefinitions
-			}
-			if t.Pattern.Multiline {
-				all |= Notebooks | CROnlyFiles
-			}
+		if !t.Positive || !t.Kind.ReadsContent() {
+			continue
 		}
+		own := obstaclesOf(t.Pattern.Regexp)
+		switch {
+		case t.Kind == Symbol || t.Kind == Uses: // Its pattern is matched against a name, so its anchors aren't those of a line.
+			own = own&LossyFiles | NoDefinitions
+		case t.Pattern.Multiline:
+			own |= Notebooks
+		}
+		all |= own | BinarySources | LFSSources
 	}
 	return all
 }
@@ -51,7 +53,13 @@ func obstaclesOf(re *syntax.Regexp) (all Obstacles) {
 		if strings.ContainsAny(string(re.Rune), "\"\\\t") {
 			all |= Notebooks
 		}
+		if slices.Contains(re.Rune, '\n') {
+			all |= CROnlyFiles
+		}
 	case syntax.OpCharClass:
+		if hasRune(re.Rune, '\n') && !hasRune(re.Rune, '\r') {
+			all |= CROnlyFiles
+		}
 		if wantsNonASCII(re.Rune) {
 			all |= LossyFiles | Notebooks
 		}

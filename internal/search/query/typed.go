@@ -32,3 +32,10 @@ func (p *Pattern) IgnoresCase() bool { return ignoresCase(p.Regexp) }
 func ignoresCase(re *syntax.Regexp) bool {
 	return re.Flags&syntax.FoldCase != 0 || slices.ContainsFunc(re.Sub, ignoresCase)
 }
+
+// HasClassWith reports whether a class of characters in the pattern holds one, as \s and [^a] hold a newline.
+func (p *Pattern) HasClassWith(r rune) bool { return hasClassWith(p.Regexp, r) }
+
+func hasClassWith(re *syntax.Regexp, r rune) bool {
+	return re.Op == syntax.OpCharClass && hasRune(re.Rune, r) || slices.ContainsFunc(re.Sub, func(sub *syntax.Regexp) bool { return hasClassWith(sub, r) })
+}
