@@ -1444,7 +1444,7 @@ type GetRepoResponse struct {
 	StoreMarker *StoreMarker       `protobuf:"bytes,120,opt,name=store_marker,json=storeMarker,proto3" json:"store_marker,omitempty"`
 	// If pending_bytes is large: the part of it that isn't of the name's owner.
 	OthersPendingBytes uint64 `protobuf:"varint,560,opt,name=others_pending_bytes,json=othersPendingBytes,proto3" json:"others_pending_bytes,omitempty"`
-	// The cluster's format has Commit.size_bound.
+	// Always set, and no longer read. Without it, a gateway of format 6 would leave out Commit.size_bound.
 	KeepsSizeBounds bool `protobuf:"varint,561,opt,name=keeps_size_bounds,json=keepsSizeBounds,proto3" json:"keeps_size_bounds,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -95,10 +95,8 @@ type View struct {
 	FirstPageReader *Caller `protobuf:"bytes,551,opt,name=first_page_reader,json=firstPageReader,proto3" json:"first_page_reader,omitempty"`
 	// Asks for Work.lost_repos. Only a caller who is known to have asked this query before the loss may learn that much.
 	NotesLost bool `protobuf:"varint,559,opt,name=notes_lost,json=notesLost,proto3" json:"notes_lost,omitempty"`
-	// A location gets only its own lines: a side of an OR gives them only where it holds, and a File may have parts.
-	// Set from format 6 on, since twins must answer alike, and an earlier gateway would lose the parts.
+	// Both are always set, and no longer read. Without them, a process of format 6 would answer as format 5 did.
 	LinesByLocation bool `protobuf:"varint,552,opt,name=lines_by_location,json=linesByLocation,proto3" json:"lines_by_location,omitempty"`
-	// Always set, since a process of format 6 would otherwise rank as format 5 did.
 	RanksByAllNames bool `protobuf:"varint,553,opt,name=ranks_by_all_names,json=ranksByAllNames,proto3" json:"ranks_by_all_names,omitempty"`
 	// The cluster's format at the search's first page, which chooses its rules: see package edition.
 	Format uint32 `protobuf:"varint,562,opt,name=format,proto3" json:"format,omitempty"`

@@ -83,7 +83,6 @@ func beginRolling(t *testing.T, seed uint64, pair releases) *rolling {
 	r.balancer = newBalancer(t, fleet.Members(harness.Gateway))
 	r.trial = beginOn(t, seed, fleet, shape.Shards, func(c *checker.Config) {
 		c.Gateways, c.Proxied = []string{r.balancer.URL}, true
-		c.BeforeFormat6 = pair.oldFormat < 6
 	})
 	r.admin = &contract.Client{URL: r.balancer.URL, Token: r.AdminToken}
 	return r

@@ -15,7 +15,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
-	"github.com/spur-search/spur/internal/cluster/catalog/state/placement"
 	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
@@ -170,9 +169,7 @@ func (r *replica) write() (nodes int, wrote written) {
 		if !closed {
 			batch.Commands = r.queue.take(limit, v.MembersMoved, !overlaps)
 		}
-		if v.HasFormat(placement.RoomsFormat) {
-			batch.Rooms = r.tables.unlogged(now)
-		}
+		batch.Rooms = r.tables.unlogged(now)
 		var err error
 		anchor, err = anchorAfter(v, batch.Commands)
 		return err

@@ -93,7 +93,7 @@ func (r *replica) markStore(ctx context.Context, term uint64, check func() error
 		return err
 	}
 	// The new stamps would hide the copy from a catalog that starts later.
-	marker.OnUnconfirmedCopy = meta.Format >= 6 && !r.confirmed.Load() && r.isOnUnconfirmedCopy(ctx)
+	marker.OnUnconfirmedCopy = !r.confirmed.Load() && r.isOnUnconfirmedCopy(ctx)
 	if err := check(); err != nil {
 		return err
 	}

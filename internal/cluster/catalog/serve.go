@@ -266,16 +266,13 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if refusal := r.checkRoom(cmd); refusal != nil {
 		return &wire.Result{Refusal: refusal}, nil
 	}
-	if err := r.checkRefFate(cmd); err != nil {
-		return nil, err
-	}
 	if err := r.checkKeepsOrigin(cmd); err != nil {
 		return nil, err
 	}
 	if err := r.checkStored(ctx, cmd); err != nil {
 		return nil, err
 	}
-	return r.rightOfWay.submit(ctx, cmd, r.submitUnlessForged)
+	return r.rightOfWay.submit(ctx, cmd, r.submitWithinTables)
 }
 
 // earlierResult lets a follower answer the hedge of a command that has landed. The leader

@@ -256,9 +256,7 @@ func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 		return nil, err
 	}
 	commit.Files = p.refFiles()
-	if p.before.KeepsSizeBounds {
-		commit.SizeBound = p.references.sizeBoundAfter(p.last)
-	}
+	commit.SizeBound = p.references.sizeBoundAfter(p.last)
 	var overlengthBefore uint64
 	if !p.header.Full {
 		overlengthBefore = p.last.GetOverlength()

@@ -33,7 +33,7 @@ func (c *compiled) addAlternatives(e *query.Expr) (lineTerms []int) {
 }
 
 func (d *describer) hasAlternatives() bool {
-	return d.file.view.LinesByLocation && len(d.query.alternatives) > 0
+	return len(d.query.alternatives) > 0
 }
 
 // termsShownAt returns the terms that give lines at a matching location.

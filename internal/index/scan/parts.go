@@ -38,7 +38,7 @@ func (d *describer) withSameLines(found []locations.Ref) []locations.Ref {
 
 // partsOf groups a result's locations by the lines that each would show. Parts, and the locations in each, keep their order.
 func (d *describer) partsOf(found []locations.Ref, detail *wire.Detail) [][]locations.Ref {
-	if !d.file.view.LinesByLocation || len(d.withSameLines(found)) == len(found) {
+	if len(d.withSameLines(found)) == len(found) {
 		return [][]locations.Ref{found}
 	}
 	// A reading is the first location that is read in some way, and the part that it is in.

@@ -251,7 +251,7 @@ func (w *world) checkpoint(s *Shard) string {
 
 // view resolves repo:o/N and org:N to the id N.
 func view(source string, content, accessEpoch uint64) *wire.View {
-	v := &wire.View{Query: source, ContentEpoch: content, AccessEpoch: accessEpoch, LinesByLocation: true, Format: release.Format}
+	v := &wire.View{Query: source, ContentEpoch: content, AccessEpoch: accessEpoch, Format: release.Format}
 	if content != accessEpoch {
 		v.Ranker = new(wire.Caller)
 	}

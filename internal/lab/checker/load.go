@@ -33,8 +33,6 @@ type Config struct {
 	Proxied bool
 	// MayLoseData says that the faults may destroy every copy of something, which allows `damaged`.
 	MayLoseData bool
-	// BeforeFormat6 says that the cluster may be of an earlier format, where every side of an OR gives lines, and words are ASCII.
-	BeforeFormat6 bool
 	// Starved says that shards will be kept from indexing. Writers then don't wait for their
 	// pushes, and further clients change access around a push that lags.
 	Starved bool
@@ -89,7 +87,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	l := &Load{config: config, live: map[int]string{}, header: header{
 		Version: recordVersion, Namespace: "chk" + strconv.FormatInt(now.UnixMicro(), 36), Seed: config.Seed,
 		Started: now, Gateways: config.Gateways, SnapshotAge: config.SnapshotAge, MayLoseData: config.MayLoseData, AllAreHuge: config.AllAreHuge,
-		OwnLines: !config.BeforeFormat6, TellsOfLosses: !config.BeforeFormat6,
+		OwnLines: true, TellsOfLosses: true,
 	}}
 	for i := range userCount {
 		l.users = append(l.users, fmt.Sprintf("%s-u%d", l.header.Namespace, i))

@@ -109,7 +109,7 @@ func (e *Engine) Stats() shard.Stats { return e.shards[0].Stats() }
 
 func (e *Engine) request(q Query) (*wire.SearchRequest, scan.Run) {
 	epoch := e.shards[0].Position().Epoch
-	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch, LinesByLocation: true, Format: release.Format}
+	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch, Format: release.Format}
 	return firstRound(view), scan.Run{Reader: access.Reader{Lists: e.lists[q.User]}, MemoryPerShard: replicaCache}
 }
 

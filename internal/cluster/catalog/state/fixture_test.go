@@ -21,19 +21,8 @@ var writeFixture = flag.Bool("write-fixture", false, "write the fixture of the n
 // useNewestFormat writes entries that use what the newest format has added.
 func useNewestFormat(h *history) {
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_FinishUpgrade{FinishUpgrade: &wire.FinishUpgrade{Format: Format}}})
-	for _, name := range []string{"six/kept", "six/dropped", "six/replaced"} {
-		h.write(&wire.Batch{}, setPublic(name), changeRepo(&wire.SetRepo{Name: name, Source: new("old/" + name)}))
-		h.index(&wire.Commit{Id: "c1"}, name)
-		h.index(&wire.Commit{Id: "c1"}, name+":refs/tags/v1")
-	}
-	require.Empty(h.t, h.refusal(changeRepo(&wire.SetRepo{Name: "six/kept", Source: new("kept"), KeepRefs: true})))
-	require.Empty(h.t, h.refusal(changeRepo(&wire.SetRepo{Name: "six/dropped", Source: new("dropped"), DropRefs: true})))
-	replace := h.prepare("six/replaced", &wire.Commit{Id: "c2"})
-	replace.GetAccept().DropRefs = true
-	replace.GetAccept().Growth = &wire.TableGrowth{Total: 600, PerShard: 300}
-	require.Empty(h.t, h.refusal(replace))
-	// It is refused. A log floor that allowed it would end what the earlier formats have left pending.
-	require.NotEmpty(h.t, h.refusal(replaceKept(&wire.LostPush{Bundles: []string{"kept"}}, nil, h.Meta().Epoch)))
+	h.write(&wire.Batch{}, setPublic("seven/trusted"), changeRepo(&wire.SetRepo{Name: "seven/trusted", Source: new("place"), Origin: &wire.Origin{Trusted: true}}))
+	h.index(&wire.Commit{Id: "c1"}, "seven/trusted")
 }
 
 // Two releases fold one log during an upgrade, and only the fixtures show that a later one still folds it as this one does.
@@ -60,24 +49,10 @@ func TestWriteFixture(t *testing.T) {
 	h := replayFixture(t, fixtures[Format-2])
 	useNewestFormat(h)
 	h.storeAs(t, fixtures[Format-1])
-	if Format == 6 {
-		replaceKeptBundle(h)
-		h.storeAs(t, siftedFixture)
-	}
 }
 
 // siftedFixture goes on from that of format 6, until the log floor allows a ReplaceKept.
 const siftedFixture = "testdata/format6-sifted"
-
-func replaceKeptBundle(h *history) {
-	h.write(&wire.Batch{}, setPublic("six/lost"))
-	lost := h.pushBundle("six/lost", &wire.Commit{Id: "c1"})
-	h.write(&wire.Batch{Publish: []uint64{lost.Seq}, LostPushes: []*wire.LostPush{lost}})
-	h.forgetThePast()
-	quiet := h.Meta().Epoch
-	h.passFloor()
-	require.Empty(h.t, h.refusal(replaceKept(lost, &wire.BundleRef{Object: "rest", Salt: 9}, quiet)))
-}
 
 func (h *history) storeAs(t *testing.T, fixture string) {
 	require.NoError(t, os.RemoveAll(fixture))

@@ -25,7 +25,7 @@ import (
 
 // Each fixture is a log with every kind of command of its format, and a checkpoint of the catalog that read it.
 // A later one goes on from the one before. Never make one anew: add one beside them for a new format.
-var fixtures = []string{"testdata/format1", "testdata/format2", "testdata/format3", "testdata/format4", "testdata/format5", "testdata/format6"}
+var fixtures = []string{"testdata/format1", "testdata/format2", "testdata/format3", "testdata/format4", "testdata/format5", "testdata/format6", "testdata/format7"}
 
 // splitFixture is a log of format 5 alone, which takes a new cluster through a whole split. The other fixtures' cluster is damaged, and so can't split.
 const splitFixture = "testdata/format5-split"

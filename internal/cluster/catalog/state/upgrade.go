@@ -28,9 +28,6 @@ const Format = release.Format
 // IsCurrent reports whether requests may be answered from a state: whether it is of a format that this release serves.
 func IsCurrent(meta *wire.Meta) bool { return meta.Format >= release.OldestFormat }
 
-// HasFormat reports whether the cluster has reached a format.
-func (v *View) HasFormat(format uint32) bool { return v.meta.HasFormat(format) }
-
 // NextFormat returns the format of an entry with these commands, after a state. It stays the cluster's until an upgrade is finished.
 func NextFormat(before *wire.Meta, commands []*wire.Command) uint32 {
 	if before.Epoch == 0 {

@@ -107,7 +107,7 @@ func (v *View) knowsAllDamage(quietAt uint64) bool {
 
 // Siftable returns the bundles that a wire.ReplaceKept may name now, and the trees of the damaged repositories.
 func (v *View) Siftable(quietAt uint64) (kept []*wire.BundleRef, trees [][]*wire.Run) {
-	if !v.meta.HasFormat(6) || v.index.current.IsEmpty() || !v.knowsAllDamage(quietAt) {
+	if v.index.current.IsEmpty() || !v.knowsAllDamage(quietAt) {
 		return nil, nil
 	}
 	kept = slices.DeleteFunc(v.KeptBundles(noRepo), func(ref *wire.BundleRef) bool { return !v.objects.IsOnlyKeptForRefill(ref.Object) })

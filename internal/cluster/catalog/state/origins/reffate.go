@@ -13,16 +13,8 @@ import (
 // RefFateFormat is the first in which a command says what becomes of the refs.
 const RefFateFormat = 6
 
-// CheckRefFate refuses a command that would leave a repository with refs that may be of other code.
-// The leader asks this before the log, in any format. From RefFateFormat, the fold asks again.
-func (v *View) CheckRefFate(cmd *wire.Command) *api.Error {
-	if set := cmd.GetSetRepo(); set != nil && set.Source != nil {
-		return v.CheckSaysFate(v.repos.Named(set.Name), set)
-	}
-	return nil
-}
-
-// CheckSaysFate lets a rename on the host pass. repo may be nil.
+// CheckSaysFate refuses a change of source that doesn't say what becomes of the repository's refs, since those may be of
+// other code. A rename on the host is no such change. repo may be nil.
 func (v *View) CheckSaysFate(repo *wire.Repo, c *wire.SetRepo) *api.Error {
 	if c.Source == nil || c.KeepRefs || c.DropRefs || repo.GetSource() == "" || v.repos.RefTotals(repo.Id).Refs == 0 {
 		return nil

@@ -8,15 +8,12 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// CheckTokenOrigin keeps a token that can only push from writing what a sync trusts.
+// checkTokenOrigin keeps a token that can only push from writing what a sync trusts.
 //
 // A sync has the admin's rights, and takes most of an origin for its own word: which of the host's repositories this is, who
 // mirrors it, and whether the admin has opened it. Files and readers follow that. So such a token changes none of those
 // details, in either spelling, nor the place of which they speak.
-//
-// The leader also asks before it logs a command, so the rule holds in every format. That verdict lasts until the
-// command lands, since one is overtaken if its repository's origin changes meanwhile.
-func (v *View) CheckTokenOrigin(cmd *wire.Command) *api.Error {
+func (v *View) checkTokenOrigin(cmd *wire.Command) *api.Error {
 	if len(cmd.ByToken) == 0 {
 		return nil
 	}
@@ -75,30 +72,10 @@ func withoutMachine(place string) string {
 	return "file:///" + path
 }
 
-// CheckOrigin is the fold's side of CheckTokenOrigin.
+// CheckOrigin refuses a command whose token may not give a repository that origin.
 func (v *View) CheckOrigin(cmd *wire.Command) *api.Error {
 	if v.meta.HasFormat(6) {
-		return v.CheckTokenOrigin(cmd)
+		return v.checkTokenOrigin(cmd)
 	}
 	return v.checkHostID(cmd)
-}
-
-// checkHostID is all that format 5 has of CheckTokenOrigin.
-func (v *View) checkHostID(cmd *wire.Command) *api.Error {
-	var claim sourced
-	var repo *wire.Repo
-	switch set, accept := cmd.GetSetRepo(), cmd.GetAccept(); {
-	case v.meta.Permissions == nil || len(cmd.ByToken) == 0:
-		return nil
-	case set.GetOrigin().GetHostId() != "":
-		claim, repo = set, v.repos.Named(set.Name)
-	case accept.GetOrigin().GetHostId() != "":
-		claim, repo = accept, v.repos.Named(accept.Name)
-	default:
-		return nil
-	}
-	if !Of(repo).HasSameID(Of(claim)) {
-		return api.Errorf(api.CodeForbidden, "Leave host_id as it is, or use the admin token.", "this token can't give a repository an id on the code host")
-	}
-	return nil
 }

@@ -5,8 +5,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// RoomsFormat is the first in which the log keeps the room that each process has for its tables.
-const RoomsFormat = 6
+// roomsFormat is the first in which the log keeps the room that each process has for its tables.
+const roomsFormat = 6
 
 func roomKey(process string) rows.Key { return rows.In(rows.TableRoom).Text(process) }
 
@@ -22,7 +22,7 @@ func (v *View) Rooms() map[string]*wire.ProcessRoom {
 }
 
 func (t *Txn) KeepRooms() {
-	if !t.meta.HasFormat(RoomsFormat) {
+	if !t.meta.HasFormat(roomsFormat) {
 		return
 	}
 	for _, room := range t.entry.Batch.Rooms {

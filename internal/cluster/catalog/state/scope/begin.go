@@ -72,10 +72,8 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if s.content != s.access {
 		view.Reader, view.Ranker = encodeCaller(s.reader), view.Reader
 	}
-	if v.catalog.Meta.HasFormat(6) {
-		view.LinesByLocation, view.RanksByAllNames, view.Format = true, true, v.catalog.Meta.Format
-		s.addFirstPage(view, who, s.firstPageEpoch(req))
-	}
+	view.LinesByLocation, view.RanksByAllNames, view.Format = true, true, v.catalog.Meta.Format
+	s.addFirstPage(view, who, s.firstPageEpoch(req))
 	s.repoIDs = req.RepoIds
 	s.resolve(q)
 	if req.NewQuery && len(req.RepoIds) == 0 && s.namesHaveMoved() {
