@@ -24,6 +24,8 @@ type clusterStore struct {
 	settings *settings
 	// ofMachine says that --data is the folder of `spur machine`.
 	ofMachine bool
+	// machines is what `spur machine` last knew of them.
+	machines roll
 }
 
 func (c *clusterStore) add(flags *pflag.FlagSet, defaultData string) {
@@ -68,6 +70,9 @@ func (c *clusterStore) readFolder(flags *pflag.FlagSet) (err error) {
 		return err
 	}
 	c.settings, c.ofMachine = last, note != nil
+	if note != nil {
+		c.machines = note.Roll
+	}
 	if last != nil && note == nil {
 		note = &storeNote{Location: last.Store, Endpoints: last.S3Endpoints, Region: last.S3Region, Role: last.S3Role}
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -47,10 +48,10 @@ func variableOf(flag string) string {
 	return "SPUR_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
 }
 
-func readEnvironment(flags *pflag.FlagSet) (err error) {
+func readEnvironment(flags *pflag.FlagSet, except ...string) (err error) {
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := variableOf(flag.Name)
-		if value := os.Getenv(variable); value != "" && !flag.Changed {
+		if value := os.Getenv(variable); value != "" && !flag.Changed && !slices.Contains(except, flag.Name) {
 			if failure := flags.Set(flag.Name, value); failure != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", variable, failure))
 			}

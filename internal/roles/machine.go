@@ -78,7 +78,7 @@ func (m *machine) run(ctx context.Context, cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := m.store.saveNote(m.data); err != nil {
+	if err := m.store.saveNote(m.data, newRoll(m.host, m.catalogHosts, m.etcdHosts, m.nextEtcdHosts)); err != nil {
 		return err
 	}
 	m.plan(family)

@@ -37,7 +37,8 @@ func (u *up) checkStore(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, preflightTimeout)
 	defer cancel()
-	if _, err := archive.ForEmptyLog(ctx, store); errors.Is(err, archive.ErrUsed) {
+	_, err = archive.ForEmptyLog(ctx, store)
+	if errors.Is(err, archive.ErrUsed) || errors.Is(err, archive.ErrUndecided) {
 		return fmt.Errorf("%w.\nTo recover: spur recover %s", err, u.recoverFlags())
 	}
 	return nil

@@ -28,7 +28,14 @@ type recovering struct {
 	from       storeFlags
 	fromEpoch  uint64
 	acceptLoss bool
+	gather     bool
+	keep       string
+	lost       []string
 	logs       logFlags
+	// These are as for `spur machine`.
+	host                     string
+	catalogHosts             []string
+	etcdHosts, nextEtcdHosts etcdHosts
 
 	cmd *cobra.Command
 }
@@ -38,7 +45,9 @@ func recoverCommand() *cobra.Command {
 	cmd := newCommand("recover", "Bring a stopped cluster back after etcd was lost, from its object store or a backup",
 		"It goes on from the store's copy of the log, and from any catalog's disk in --data. Without etcd nothing\n"+
 			"proves that no answered write is missing, so it says what may be, changes nothing without --accept-loss,\n"+
-			"and ends all tokens. Then start the cluster as usual. docs/recovery.md has the steps for several machines.")
+			"and ends all tokens. Then start the cluster as usual.\n\n"+
+			"On several machines, first run it with --gather on each that has etcd or a catalog, and then once without.\n"+
+			"docs/recovery.md has the steps. --accept-loss, --gather, --keep and --lost count only on the command line.")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		r.cmd = cmd
 		slog.SetDefault(r.logs.logger(cmd.ErrOrStderr()))
@@ -52,6 +61,19 @@ func recoverCommand() *cobra.Command {
 	// It lets a recovery go on. It is off because a lost revocation gives access back, and because it ends all tokens. Turn it
 	// on once no newer etcd folder, store or catalog's disk can be found. There is no gain to measure. See journal/what-proves-a-store.md.
 	addAcceptLoss(cmd, &r.acceptLoss, "go on although answered writes, revocations included, may be lost")
+	flags.BoolVar(&r.gather, "gather", false, "only store this machine's disks for the run that decides, and set its etcd folder aside")
+	flags.StringVar(&r.keep, "keep", "", "if histories diverge, keep that of this `host`, and lose the writes of the others")
+	flags.StringSliceVar(&r.lost, "lost", nil, "decide without the disks of these `hosts`, which must stay powered off")
+	cmd.MarkFlagsMutuallyExclusive("gather", "keep")
+	cmd.MarkFlagsMutuallyExclusive("gather", "lost")
+	cmd.MarkFlagsMutuallyExclusive("gather", "from")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		return readEnvironment(flags, "accept-loss", "gather", "keep", "lost")
+	}
+	flags.StringVar(&r.host, "host", "", "this machine's `name`, if --data doesn't have it from spur machine")
+	flags.StringSliceVar(&r.catalogHosts, "catalog-hosts", nil, "likewise, the `hosts` that run a catalog")
+	flags.Var(&r.etcdHosts, "etcd-hosts", "likewise, the hosts that run etcd")
+	flags.Var(&r.nextEtcdHosts, "next-etcd-hosts", "likewise, the hosts of the etcd to which the log was moving")
 	r.logs.add(flags)
 	markRequired(cmd, "data")
 	return cmd
@@ -60,12 +82,7 @@ func recoverCommand() *cobra.Command {
 // addAcceptLoss adds the flag by which an operator consents. That is for one run, so it can't be left in the environment.
 func addAcceptLoss(cmd *cobra.Command, accepted *bool, usage string) {
 	cmd.Flags().BoolVar(accepted, "accept-loss", false, usage)
-	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
-		typed := *accepted
-		err := readEnvironment(cmd.Flags())
-		*accepted = typed
-		return err
-	}
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return readEnvironment(cmd.Flags(), "accept-loss") }
 }
 
 func (r *recovering) run(ctx context.Context) error {
@@ -83,7 +100,13 @@ func (r *recovering) run(ctx context.Context) error {
 	if err := r.settle(r.cmd.Flags()); err != nil {
 		return err
 	}
-	config := recovery.Config{Cluster: r.cluster, Work: filepath.Join(r.data, "recovering")}
+	if err := r.settleMachines(); err != nil {
+		return err
+	}
+	config := recovery.Config{
+		Host: cmp.Or(r.machines.Host, thisMachine), Hosts: r.machines.Hosts, Lost: r.lost, Keep: r.keep,
+		Cluster: r.cluster, Work: filepath.Join(r.data, "recovering"),
+	}
 	config.Disks, err = r.findDisks()
 	if err != nil {
 		return err
@@ -96,15 +119,73 @@ func (r *recovering) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.gather {
+		err = r.handIn(ctx, config)
+	} else {
+		err = r.decide(ctx, config)
+	}
+	if errors.Is(err, objstore.ErrNoStore) && r.from.location == "" {
+		return fmt.Errorf("%w\nName the store with --store, or a backup with --from", err)
+	}
+	return err
+}
+
+// thisMachine is the host of a folder that has no other: that of `spur up`, or one that an operator has given for the purpose.
+const thisMachine = "localhost"
+
+// settleMachines lets the flags go before what `spur machine` has left in --data.
+func (r *recovering) settleMachines() error {
+	given := newRoll(r.host, r.catalogHosts, r.etcdHosts, r.nextEtcdHosts)
+	r.machines.Host = cmp.Or(given.Host, r.machines.Host)
+	if len(given.Hosts) > 0 {
+		r.machines.Hosts = given.Hosts
+	}
+	r.ofMachine = r.ofMachine || r.machines.Host != ""
+	needsNames := r.ofMachine || r.gather || len(r.machines.Hosts) > 0
+	// A restore takes nothing from any disk.
+	if needsNames && r.from.location == "" && (r.machines.Host == "" || len(r.machines.Hosts) == 0) {
+		return errors.New("a recovery on machines needs this one's name, and those of all that have etcd or a catalog; " +
+			"give --host, --catalog-hosts and any --etcd-hosts as for spur machine, or put the settings of spur.env in the environment")
+	}
+	if r.machines.Host != "" && !hostPattern.MatchString(r.machines.Host) {
+		return fmt.Errorf("--host %q isn't a host's name or IP address (with no port)", r.machines.Host)
+	}
+	return nil
+}
+
+// handIn is the run with --gather.
+func (r *recovering) handIn(ctx context.Context, config recovery.Config) error {
+	if !r.acceptLoss {
+		return errLoss("This stores the catalog's disk for a recovery, and sets etcd's folder aside, with any write that only etcd has." + r.noteEtcd())
+	}
+	cluster, disks, err := recovery.Gather(ctx, config)
+	if err != nil {
+		return err
+	}
+	if err := r.emptyEtcd(cluster); err != nil {
+		return err
+	}
+	if err := r.store.saveNote(r.data, r.machines); err != nil {
+		return err
+	}
+	what := "The store now has the catalog's disk of " + config.Host
+	if disks == 0 {
+		what = "The store now says that " + config.Host + " has no usable catalog's disk"
+	}
+	fmt.Fprintf(r.cmd.OutOrStdout(), "%s. Nothing is decided yet.\n"+
+		"Do this on each of %s. Then run `spur recover --data DIR --accept-loss` on one of them.\n", what, strings.Join(config.Hosts, ", "))
+	return nil
+}
+
+// decide is the run without --gather.
+func (r *recovering) decide(ctx context.Context, config recovery.Config) error {
 	if r.from.location != "" {
 		if err := r.copyBackup(ctx, config); err != nil {
 			return err
 		}
 	}
 	plan, err := recovery.Prepare(ctx, config)
-	if errors.Is(err, objstore.ErrNoStore) {
-		return fmt.Errorf("%w\nName the store with --store, or a backup with --from", err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	defer plan.Close()
@@ -114,7 +195,10 @@ func (r *recovering) run(ctx context.Context) error {
 	if err := plan.Commit(ctx); err != nil {
 		return err
 	}
-	if err := r.prepareFolder(plan); err != nil {
+	if err := r.emptyEtcd(plan.Cluster.Id); err != nil {
+		return err
+	}
+	if err := r.saveSettings(plan); err != nil {
 		return err
 	}
 	r.report(plan)
@@ -193,9 +277,9 @@ func wasRecovered(dir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// prepareFolder leaves --data ready to start, with an empty etcd.
-func (r *recovering) prepareFolder(plan *recovery.Recovery) error {
-	if err := durable.WriteFile(filepath.Join(r.data, recoveredFile), []byte(plan.Cluster.Id+"\n")); err != nil {
+// emptyEtcd leaves --data ready to start from a seed, and from nothing else.
+func (r *recovering) emptyEtcd(cluster string) error {
+	if err := durable.WriteFile(filepath.Join(r.data, recoveredFile), []byte(cluster+"\n")); err != nil {
 		return err
 	}
 	members, err := r.children("etcd")
@@ -207,13 +291,13 @@ func (r *recovering) prepareFolder(plan *recovery.Recovery) error {
 			return err
 		}
 	}
-	return r.saveSettings(plan)
+	return nil
 }
 
 // saveSettings tells `spur up` where the store is, or it would begin a new cluster on one of its own.
 func (r *recovering) saveSettings(plan *recovery.Recovery) error {
-	if r.ofMachine || os.Getenv(variableOf("host")) != "" {
-		return r.store.saveNote(r.data)
+	if r.ofMachine {
+		return r.store.saveNote(r.data, r.machines)
 	}
 	s := cmp.Or(r.settings, defaultSettings())
 	s.takeShape(plan.Cluster)
@@ -223,11 +307,7 @@ func (r *recovering) saveSettings(plan *recovery.Recovery) error {
 
 func (r *recovering) report(plan *recovery.Recovery) {
 	out := r.cmd.OutOrStdout()
-	if plan.Done() {
-		fmt.Fprintln(out, "The store already holds a recovery that has more than this machine could add.")
-	} else {
-		fmt.Fprintf(out, "%s\n\nRecovered %s. Have the code host send its recent pushes and changes of access again.\n", plan.Loss, repositories(int(plan.Repos)))
-	}
-	fmt.Fprintln(out, "Start the cluster as usual. On several machines, first run this on each one that has etcd or a catalog.")
+	fmt.Fprintf(out, "%s\n\nRecovered %s. Have the code host send its recent pushes and changes of access again.\n", plan.Loss, repositories(int(plan.Repos)))
+	fmt.Fprintln(out, "Start the cluster as usual. Any other machine that still has etcd's folder needs `spur recover --gather --accept-loss` first.")
 	fmt.Fprintln(out, "If it uses an existing etcd, first delete every key under /spur/ there, or the catalogs will refuse to start.")
 }

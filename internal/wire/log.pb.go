@@ -613,12 +613,8 @@ type LogTail struct {
 	TimeMs int64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// In a seed: the last epoch that was recovered.
 	Recovered uint64 `protobuf:"varint,7,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	// In a seed: its recovery ended all tokens. A move keeps them, as earlier releases could.
-	AcceptedLoss bool `protobuf:"varint,8,opt,name=accepted_loss,json=acceptedLoss,proto3" json:"accepted_loss,omitempty"`
 	// In a backup's mark: who wrote the entry at after. Earlier releases left it out.
-	Leader string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
-	// In a seed: the store held entries that it lacks, and no catalog's disk showed them to be another copy's.
-	Guessed       bool `protobuf:"varint,10,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	Leader        string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,25 +698,11 @@ func (x *LogTail) GetRecovered() uint64 {
 	return 0
 }
 
-func (x *LogTail) GetAcceptedLoss() bool {
-	if x != nil {
-		return x.AcceptedLoss
-	}
-	return false
-}
-
 func (x *LogTail) GetLeader() string {
 	if x != nil {
 		return x.Leader
 	}
 	return ""
-}
-
-func (x *LogTail) GetGuessed() bool {
-	if x != nil {
-		return x.Guessed
-	}
-	return false
 }
 
 // Cluster is fixed when the log begins, but for its generation, replicas and splits.
@@ -7024,7 +7006,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"9\n" +
 	"\tWriterEnd\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb4\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x81\x02\n" +
 	"\aLogTail\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
@@ -7032,11 +7014,9 @@ const file_log_proto_rawDesc = "" +
 	"\bpayloads\x18\x04 \x03(\fR\bpayloads\x12(\n" +
 	"\x06anchor\x18\x05 \x03(\v2\x10.spur.CheckpointR\x06anchor\x12\x17\n" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12\x1c\n" +
-	"\trecovered\x18\a \x01(\x04R\trecovered\x12#\n" +
-	"\raccepted_loss\x18\b \x01(\bR\facceptedLoss\x12\x16\n" +
-	"\x06leader\x18\t \x01(\tR\x06leader\x12\x18\n" +
-	"\aguessed\x18\n" +
-	" \x01(\bR\aguessed\"\xd3\x01\n" +
+	"\trecovered\x18\a \x01(\x04R\trecovered\x12\x16\n" +
+	"\x06leader\x18\t \x01(\tR\x06leaderJ\x04\b\b\x10\tJ\x04\b\n" +
+	"\x10\v\"\xd3\x01\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +

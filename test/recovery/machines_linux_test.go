@@ -5,10 +5,12 @@ package recovery_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -94,15 +96,62 @@ func TestThreeMachinesRecoverWithTheBestOfTheirDisks(t *testing.T) {
 	s.spawn(s.hosts...)
 	s.awaitLog(s.hosts[0], "spur recover")
 	s.crash()
-	var said string
-	for _, host := range s.hosts {
-		said = succeed(t, "recover", "--data", filepath.Join(s.Dir, host), "--store", s.store, "--accept-loss")
+	decide := []string{"recover", "--data", filepath.Join(s.Dir, s.hosts[0]), "--accept-loss"}
+	for _, host := range s.hosts[1:] {
+		require.Regexp(t, "haven't handed in their disks .*"+regexp.QuoteMeta(host), fail(t, decide...))
+		succeed(t, "recover", "--data", filepath.Join(s.Dir, host), "--gather", "--accept-loss")
 	}
-	require.Contains(t, said, "already holds a recovery")
+	require.Contains(t, succeed(t, decide...), "the catalog's disk of "+s.hosts[1])
 	s.start()
 	requireSees(t, s.admin, "o/a@two")
 	push(t, s.admin, "o/b", "three")
 	verify(t, s.admin)
+}
+
+func TestMachinesGatherAtOnceAndOneThatIsLostComesBackLater(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.start()
+	push(t, s.admin, "o/a", "one")
+	ada := as(t, s.admin, "ada")
+	archived(t, s.store)
+	s.crash()
+	gather := func(host string) []string {
+		return []string{"recover", "--data", filepath.Join(s.Dir, host), "--gather"}
+	}
+	require.Contains(t, fail(t, gather(s.hosts[0])...), "--accept-loss")
+	require.Len(t, glob(t, s.Dir, "*", "etcd-*"), 3)
+	first, second := s.Spawn("first", append(gather(s.hosts[0]), "--accept-loss")...), s.Spawn("second", append(gather(s.hosts[1]), "--accept-loss")...)
+	first.AwaitSuccess()
+	second.AwaitSuccess()
+	require.Len(t, glob(t, s.Dir, "*", "etcd-*"), 1)
+
+	decide := []string{"recover", "--data", filepath.Join(s.Dir, s.hosts[1]), "--accept-loss"}
+	require.Contains(t, fail(t, decide...), "last ran: "+s.hosts[2]+".")
+	succeed(t, append(decide, "--lost", s.hosts[2])...)
+	s.start() // The third has etcd's old folder still.
+	requireSees(t, s.admin, "o/a@one")
+	_, err := ada.Search(t.Context(), contract.Search{Query: "needle"})
+	require.Equal(t, http.StatusUnauthorized, contract.StatusOf(err))
+	push(t, s.admin, "o/a", "two")
+	verify(t, s.admin)
+}
+
+// Release 5d20ddae noted only the store there.
+func TestAMachinesFolderThatNamesNoHostsIsNotTakenForTheOnlyOne(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.start()
+	push(t, s.admin, "o/a", "one")
+	s.crash()
+	host := s.hosts[0]
+	require.NoError(t, os.WriteFile(filepath.Join(s.Dir, host, "store.json"), fmt.Appendf(nil, `{"store": %q}`, s.store), 0o600))
+	decide := []string{"recover", "--data", filepath.Join(s.Dir, host), "--accept-loss"}
+	require.Contains(t, fail(t, decide...), "give --host, --catalog-hosts")
+	s.Env = []string{"SPUR_HOST=" + host, "SPUR_CATALOG_HOSTS=" + host, "SPUR_ETCD_HOSTS=" + host}
+	s.Spawn("recover", decide...).AwaitSuccess()
+	s.start()
+	requireSees(t, s.admin, "o/a@one")
 }
 
 func TestAMachineWaitsForItsStoreToBeMounted(t *testing.T) {

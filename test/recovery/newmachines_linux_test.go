@@ -5,6 +5,7 @@ package recovery_test
 import (
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/spur-search/spur/test/harness"
@@ -23,7 +24,8 @@ func TestABackupIsRestoredOntoNewMachinesAsTheManualSays(t *testing.T) {
 	s := newSite(t, 3)
 	succeed(t, "recover", "--data", filepath.Join(s.Dir, s.hosts[0]), "--store", s.store, "--accept-loss", "--from", backup)
 	for _, host := range s.hosts[1:] {
-		succeed(t, "recover", "--data", filepath.Join(s.Dir, host), "--store", s.store, "--accept-loss")
+		succeed(t, "recover", "--data", filepath.Join(s.Dir, host), "--store", s.store, "--gather", "--accept-loss",
+			"--host", host, "--catalog-hosts", strings.Join(s.hosts, ","))
 	}
 	s.start()
 	requireSees(t, s.admin, "o/a@one")

@@ -95,8 +95,8 @@ func TestTwoCopiesThatStartTogetherDeleteNothing(t *testing.T) {
 	require.NoError(t, original.Stop(syscall.SIGTERM))
 	archived(t, store) // The other now has the newer log.
 	require.NoError(t, duplicate.Stop(syscall.SIGTERM))
-	require.Contains(t, fail(t, "recover", "--data", original.Dir), "two copies")
-	succeed(t, "recover", "--data", original.Dir, "--accept-loss")
+	require.Regexp(t, "(?s)two copies.*--keep localhost", fail(t, "recover", "--data", original.Dir, "--accept-loss"))
+	succeed(t, "recover", "--data", original.Dir, "--accept-loss", "--keep", "localhost")
 	original.Start(churning...)
 	awaitCollected(t, before[0])
 	requireSees(t, original.Admin, "o/shared@original")

@@ -88,6 +88,10 @@ func (s *Server) prepareLog(ctx context.Context) (founding bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	// The recovery may have been cut short just before it did so.
+	if err := archive.EndEarlierGenerations(ctx, s.config.Store, seed); err != nil {
+		return false, err
+	}
 	slog.Info("starting the log from a recovery", "recovered", seed.Recovered, "epoch", seed.After)
 	return false, l.Start(ctx, archive.Entries(seed)[0], anchor)
 }

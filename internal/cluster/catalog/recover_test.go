@@ -3,12 +3,9 @@ package catalog
 import (
 	"context"
 	"os"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/recovery"
@@ -16,21 +13,36 @@ import (
 	"github.com/spur-search/spur/internal/store/log/memlog"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
-// recoverBeside recovers the cluster's store beside the catalogs' folders given, and returns what may be lost.
-func (c *cluster) recoverBeside(dirs ...string) (loss string) {
-	config := recovery.Config{Store: c.store, Work: c.t.TempDir()}
+// machine describes a run of a recovery on a host that has these catalogs' folders.
+func (c *cluster) machine(host string, dirs ...string) recovery.Config {
+	config := recovery.Config{Store: c.store, Host: host, Work: c.t.TempDir()}
 	for _, dir := range dirs {
 		config.Disks = append(config.Disks, DatabaseDir(dir))
 	}
-	plan, err := recovery.Prepare(c.t.Context(), config)
-	require.NoError(c.t, err)
+	return config
+}
+
+// decide makes a recovery, and returns what may be lost. If it succeeds, the cluster has an empty log.
+func (c *cluster) decide(ctx context.Context, config recovery.Config) (loss string, _ error) {
+	plan, err := recovery.Prepare(ctx, config)
+	if err != nil {
+		return "", err
+	}
 	defer plan.Close()
-	require.NoError(c.t, plan.Commit(c.t.Context()))
+	if err := plan.Commit(ctx); err != nil {
+		return "", err
+	}
 	c.log = memlog.New()
-	return plan.Loss
+	return plan.Loss, nil
+}
+
+// recoverBeside recovers the cluster's store beside the catalogs' folders given, and returns what may be lost.
+func (c *cluster) recoverBeside(dirs ...string) (loss string) {
+	loss, err := c.decide(c.t.Context(), c.machine("localhost", dirs...))
+	require.NoError(c.t, err)
+	return loss
 }
 
 func (m *member) runFor(d time.Duration) {
@@ -196,125 +208,5 @@ func TestARecoveryIsRefusedJustAfterTheLeaderOfARunningClusterHasStopped(t *test
 			plan.Close()
 		}
 		require.ErrorContains(t, err, "a cluster is running on this store")
-	})
-}
-
-func TestARecoveryKeepsTheCopyThatADiskFollowedInAnyOrderOfMachines(t *testing.T) {
-	for _, order := range []string{"newest behind old none", "none old behind newest"} {
-		t.Run(order, func(t *testing.T) {
-			run(t, 1, func(t *testing.T, c *cluster) {
-				m := c.members[0]
-				write := func(repo string, runTime time.Duration) (disk string) {
-					config := m.server.Load().config
-					config.Dir, config.Log, config.Store = m.dir, link{c.log, m}, memberStore{c.store, m}
-					config.ObjectAge = time.Hour // Copies that share a store delete nothing.
-					m.startWith(config)
-					time.Sleep(runTime)
-					c.set(&wire.SetRepo{Name: repo})
-					require.NoError(t, m.stop())
-					return copyOfFolder(t, m.dir)
-				}
-				require.NoError(t, m.stop())
-				old := write("o/shared", 3*time.Second)
-				otherLog, otherStore, store := c.copyOfLog(), c.copyOfStore(), c.store
-				behind := write("o/archived", 15*time.Second)
-				c.store = c.copyOfStore() // So only the newest disk has the next write.
-				newest := write("o/kept", 3*time.Second)
-
-				c.log, c.store, m.dir = otherLog, otherStore, copyOfFolder(t, old)
-				write("o/other", 40*time.Second)
-				for _, name := range otherStore.Names() {
-					data, err := otherStore.Get(t.Context(), name, 0, -1)
-					require.NoError(t, err)
-					store.Plant(name, data)
-				}
-
-				c.store, m.dir = store, t.TempDir()
-				disks := map[string][]string{"none": nil, "old": {old}, "behind": {behind}, "newest": {newest}}
-				for machine := range strings.FieldsSeq(order) {
-					c.recoverBeside(disks[machine]...)
-				}
-				m.runFor(3 * time.Second)
-				require.NotNil(t, m.repo("o/kept"))
-				require.Nil(t, m.repo("o/other"))
-			})
-		})
-	}
-}
-
-func TestARecoveryKeepsADisksCopyThoughOnlyTheOtherReachedTheStore(t *testing.T) {
-	knownbug.Expect(t, "a run on a machine with no catalog keeps the other copy, if that is the only one in the store")
-	run(t, 1, func(t *testing.T, c *cluster) {
-		m := c.members[0]
-		require.NoError(t, m.stop())
-		otherLog, otherStore, otherDisk, kept := c.copyOfLog(), c.copyOfStore(), copyOfFolder(t, m.dir), m.dir
-		m.runFor(3 * time.Second)
-		c.set(&wire.SetRepo{Name: "o/kept"})
-		require.NoError(t, m.stop())
-		c.log, c.store, m.dir = otherLog, otherStore, otherDisk
-		m.runFor(20 * time.Second)
-		require.NoError(t, m.stop())
-
-		c.recoverBeside(kept)
-		c.recoverBeside()
-		m.dir = kept
-		m.runFor(3 * time.Second)
-		require.NotNil(t, m.repo("o/kept"))
-	})
-}
-
-// beforeSeed calls a function before each seed is stored.
-type beforeSeed struct {
-	objstore.Store
-	do func()
-}
-
-func (s beforeSeed) Put(ctx context.Context, cluster, label string, begun uint64, data []byte) (string, error) {
-	if strings.Contains(label, "_seed_") {
-		s.do()
-	}
-	return s.Store.Put(ctx, cluster, label, begun, data)
-}
-
-// overlapRecoveries runs one with the only disk that has o/a just before one with no disk stores its seed. It calls
-// meanwhile before each object of that seed, and returns how that run ended. The run is then made again.
-func (c *cluster) overlapRecoveries(ctx context.Context, meanwhile func()) error {
-	m := c.members[0]
-	time.Sleep(3 * archiveEvery)
-	c.storeFull.Store(true)
-	c.set(&wire.SetRepo{Name: "o/a"})
-	require.NoError(c.t, m.stop())
-	c.storeFull.Store(false)
-
-	withDisk := sync.OnceFunc(func() { c.recoverBeside(m.dir) })
-	plan, err := recovery.Prepare(ctx, recovery.Config{Store: beforeSeed{c.store, func() { withDisk(); meanwhile() }}, Work: c.t.TempDir()})
-	require.NoError(c.t, err)
-	defer plan.Close()
-	err = plan.Commit(ctx)
-	c.recoverBeside()
-	m.runFor(3 * time.Second)
-	return err
-}
-
-func TestARecoveryThatOverlapsAnotherLosesNoWriteOfThatOnesDisk(t *testing.T) {
-	run(t, 1, func(t *testing.T, c *cluster) {
-		assert.ErrorContains(t, c.overlapRecoveries(t.Context(), func() {}), "run this one again")
-		require.NotNil(t, c.members[0].repo("o/a"))
-	})
-}
-
-func TestAnOverlappingRecoveryThatIsInterruptedLosesNoWrite(t *testing.T) {
-	knownbug.Expect(t, "a recovery that overlaps another, and is interrupted as it stores its seed, leaves that in force")
-	run(t, 1, func(t *testing.T, c *cluster) {
-		ctx, interrupt := context.WithCancel(t.Context())
-		defer interrupt()
-		seeds := 0
-		require.Error(t, c.overlapRecoveries(ctx, func() {
-			seeds++
-			if seeds == 2 {
-				interrupt()
-			}
-		}))
-		require.NotNil(t, c.members[0].repo("o/a"))
 	})
 }

@@ -106,7 +106,7 @@ func (r *replica) claim() (holder *wire.Scrubber, err error) {
 	return callLeader(r.ctx, r, wire.CatalogClient.ClaimScrub, own)
 }
 
-// trimArchive deletes the objects of the log's archive that both checkpoints have passed.
+// trimArchive deletes the objects of the log's archive that both checkpoints have passed, and the disks that were gathered before the cluster last started.
 // It is the leader's job, as only that knows how far the archive has come.
 func (r *replica) trimArchive() {
 	r.every(r.ObjectAge/sweepsPerAge, "collect", func(ctx context.Context) error {
@@ -114,7 +114,10 @@ func (r *replica) trimArchive() {
 		if err != nil {
 			return err
 		}
-		var dead []string
+		dead, err := archive.GatheredBefore(ctx, r.Store, r.state.Meta().Cluster.GetId(), r.archiver.Secured())
+		if err != nil {
+			return err
+		}
 		if err := r.read(func(v *state.View) error {
 			for _, o := range v.Outgrown(listing, r.archiver.Secured()) {
 				dead = append(dead, o.Name)

@@ -61,6 +61,30 @@ func TestACatalogThatStartsDoesNotTrustALeaderThatMissedARecovery(t *testing.T) 
 	})
 }
 
+func TestALeaderThatMissedARecoveryAcknowledgesNoPushHoweverSlowlyItsStoreLists(t *testing.T) {
+	for name, keepAway := range map[string]func(*member, bool){
+		"paused":             (*member).pause,
+		"cut from the store": func(m *member, cut bool) { m.cutFromStore.Store(cut); m.archiveUnlistable.Store(cut) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				c.report()
+				c.pushBundle("o/a")
+				m, old := c.members[0], c.log
+				keepAway(m, true)
+				time.Sleep(2 * longSilence)
+				c.recoverBeside()
+				c.log = old
+
+				c.archiveListingTime.Store(int64(time.Hour))
+				keepAway(m, false)
+				time.Sleep(2 * lookWait)
+				require.Error(t, c.pushInto(c.store, "o/lost"))
+			})
+		})
+	}
+}
+
 func TestACatalogThatJoinsWaitsForASlowStoreOnlyOnce(t *testing.T) {
 	for listingTime, wait := range map[time.Duration]time.Duration{0: 0, (longSilence + lookWait) / 2: lookWait, time.Hour: lookWait} {
 		t.Run(listingTime.String(), func(t *testing.T) {

@@ -12,15 +12,24 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// disk is a catalog's database that has survived.
+// disk is a catalog's database that has survived. It is either at path on this machine, or uploaded.
 type disk struct {
-	path string
+	path     string
+	uploaded *wire.Checkpoint
+	// name says which it is in messages.
+	name string
+	host string
+	// turn is that of its note. This machine's own come after all notes.
+	turn int
 	meta *wire.Meta
 }
+
+func furthestFirst(a, b disk) int { return cmp.Compare(b.meta.Epoch, a.meta.Epoch) }
 
 // readDisks returns those of the databases that prove whole, the furthest on first.
 func readDisks(paths []string) ([]disk, error) {
@@ -35,36 +44,19 @@ func readDisks(paths []string) ([]disk, error) {
 			return nil, fmt.Errorf("open %s (is its catalog still running?): %w", path, err)
 		}
 		if meta := st.Meta(); meta.Epoch > 0 {
-			disks = append(disks, disk{path, meta})
+			disks = append(disks, disk{path: path, name: path, meta: meta})
 		}
 		if err := st.Close(); err != nil {
 			return nil, err
 		}
 	}
-	slices.SortFunc(disks, func(a, b disk) int { return cmp.Compare(b.meta.Epoch, a.meta.Epoch) })
+	slices.SortFunc(disks, furthestFirst)
 	return disks, nil
 }
 
-// dropUnusedSeeds takes off the listing's end the recoveries that no cluster has started from. They are made
-// again, in case these disks have more. A disk of a seed's own generation shows that a cluster has.
-func (s *source) dropUnusedSeeds(ctx context.Context, disks []disk) error {
-	for s.listing.Newest().Kind == archive.Seed {
-		seed, err := archive.ReadNewest(ctx, s.store, s.listing)
-		switch {
-		case unusable(err) && !errors.Is(err, objstore.ErrUnread):
-		case err != nil:
-			return err
-		case slices.ContainsFunc(disks, func(d disk) bool { return d.meta.Cluster.History() == seed.Cluster.History() }):
-			return nil
-		case !seed.AcceptedLoss: // A move's or an earlier release's, which kept the tokens. A recovery that goes on from it ends them.
-			return nil
-		case s.unusedSeed == nil:
-			s.unusedSeed = seed
-		}
-		dropped := s.listing.Newest().Last
-		s.listing = s.listing.Where(func(o archive.Object) bool { return o.Last < dropped })
-	}
-	return nil
+// isPartOf reports whether a state of the disk's own generation has all its entries.
+func (d disk) isPartOf(v *state.View) bool {
+	return d.meta.Cluster.History() == v.Meta().Cluster.History() && v.Lineage.Contains(d.meta)
 }
 
 // isAccountedFor reports whether a history has all that a disk had, or has given the rest up in a recovery that said so.
@@ -72,23 +64,36 @@ func (d disk) isAccountedFor(v *state.View) bool {
 	return v.Lineage.Contains(d.meta) || d.meta.Epoch < v.Meta().TokensFrom
 }
 
-// ofNewestHistory leaves out the disks of any history but the one that the archive ends in, however
-// far they have come. A recovery ended theirs, and the store may lack their objects.
-func (s *source) ofNewestHistory(ctx context.Context, disks []disk) ([]disk, error) {
+// usable leaves out the disks of any generation but the one that last ran on the store and those of the seeds since, however far they have come.
+// The store may lack the objects of any other. A backup lacks those of every disk that is further on, so it counts as no generation.
+func (s *source) usable(ctx context.Context, disks []disk) ([]disk, error) {
+	var histories []uint64
 	for _, o := range slices.Backward(s.listing) {
+		if o.Kind == archive.Backup {
+			break
+		}
 		tail, err := s.read(ctx, o)
 		if err != nil {
 			return nil, err
 		}
 		if tail != nil {
-			return slices.DeleteFunc(disks, func(d disk) bool { return d.meta.Cluster.History() != tail.Cluster.History() }), nil
+			histories = append(histories, tail.Cluster.History())
+		}
+		if tail != nil && o.Kind != archive.Seed {
+			break
 		}
 	}
-	return disks, nil
+	if len(histories) == 0 && s.listing.Newest().Kind != archive.Backup {
+		return disks, nil
+	}
+	return slices.DeleteFunc(disks, func(d disk) bool { return !slices.Contains(histories, d.meta.Cluster.History()) }), nil
 }
 
-// copyTo links the database into dir, and checks every block of it.
-func (d disk) copyTo(dir string) (err error) {
+// copyTo downloads or links the database into dir, and checks every block of it.
+func (d disk) copyTo(ctx context.Context, store objstore.Store, dir string) (err error) {
+	if d.uploaded != nil {
+		return checkpoint.Download(ctx, store, d.uploaded, dir)
+	}
 	st, err := state.Open(vfs.Default, d.path)
 	if err != nil {
 		return err
@@ -103,82 +108,6 @@ func (d disk) copyTo(dir string) (err error) {
 		copied.Files = append(copied.Files, &wire.CheckpointFile{Name: name})
 	}
 	return st.Verify(dir, copied, nil)
-}
-
-// fromDisks begins with the first disk that is good. It returns nil if none is.
-func (s *source) fromDisks(ctx context.Context, disks []disk) (*history, error) {
-	for _, d := range disks {
-		h, err := s.fold(ctx, d.copyTo)
-		if unusable(err) {
-			slog.Warn("passing over a catalog's disk", "disk", d.path, "reason", err)
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		outdone, err := s.outdoesRollback(h)
-		if err == nil && !outdone {
-			h.disk = d.path
-			return h, nil
-		}
-		h.close()
-		if err != nil {
-			return nil, err
-		}
-		slog.Warn("passing over a catalog's disk that followed an old copy of etcd", "disk", d.path)
-	}
-	return nil, nil
-}
-
-// outdoesRollback reports whether a history is known to have been rolled back, and the store has entries that it lacks.
-func (s *source) outdoesRollback(h *history) (outdone bool, _ error) {
-	err := h.Read(func(v *state.View) error {
-		outdone = v.Meta().LostEntry != 0 && slices.ContainsFunc(s.listing, v.Lineage.Contradicts)
-		return nil
-	})
-	return outdone, err
-}
-
-// isGuess reports whether the store has entries that h lacks, and no disk shows them to be another copy's.
-// A disk does if it has followed h as far as the first object that has such entries.
-func (s *source) isGuess(h *history, disks []disk) (guess bool, _ error) {
-	err := h.Read(func(v *state.View) error {
-		others := s.listing.Where(v.Lineage.Contradicts)
-		hasChosen := func(d disk) bool { return d.meta.Epoch >= others[0].Last && v.Lineage.Contains(d.meta) }
-		guess = len(others) > 0 && !slices.ContainsFunc(disks, hasChosen)
-		return nil
-	})
-	return guess, err
-}
-
-// longest returns the longest history that has all that the best disk had, or nil if there is none.
-func (s *source) longest(ctx context.Context, disks []disk) (*history, error) {
-	kept, err := s.fromDisks(ctx, disks)
-	if err != nil || kept != nil && kept.epoch() >= s.listing.Newest().Last {
-		return kept, err
-	}
-	stored, err := s.fromStore(ctx)
-	if kept == nil {
-		return stored, err
-	}
-	superseded := false
-	if stored != nil {
-		err = stored.Read(func(v *state.View) error {
-			superseded = v.Lineage.Continues(kept.Meta())
-			return nil
-		})
-	}
-	if superseded {
-		kept, stored = stored, kept
-	}
-	if stored != nil {
-		stored.close()
-	}
-	if err != nil {
-		kept.close()
-		return nil, err
-	}
-	return kept, nil
 }
 
 // ErrNoDisk means that no catalog's disk was there to say what a store should have.

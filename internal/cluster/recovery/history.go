@@ -2,7 +2,7 @@
 //
 // Both begin by folding the log again: from a catalog's disk or a checkpoint, on through
 // the log's archive. Neither talks to a running process or to etcd, and neither changes
-// or deletes anything that it finds in the store that it reads. docs/recovery.md is the manual.
+// or deletes any data that it finds in the store that it reads. docs/recovery.md is the manual.
 package recovery
 
 import (
@@ -30,7 +30,7 @@ type history struct {
 	*state.State
 	// dir holds the database and its snapshots.
 	dir string
-	// disk is the catalog's disk that it began from, if any.
+	// disk names the catalog's disk that it began from, if any.
 	disk string
 	// asOf is a time by the leader's clock up to which it has every write, or zero.
 	asOf time.Time
@@ -51,8 +51,6 @@ type source struct {
 	listing archive.Listing
 	// work is a folder for copies of the catalog.
 	work string
-	// unusedSeed is the newest recovery that no cluster is known to have started from, or nil. It isn't in listing.
-	unusedSeed *wire.LogTail
 	// unread holds, by object, what was passed over because the store gave no verdict on it.
 	unread map[string]unreadObject
 }

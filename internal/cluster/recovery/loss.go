@@ -39,7 +39,7 @@ func (s *source) describeLoss(h *history, disks []disk) (string, error) {
 		loss = "etcd and the store were put back to old copies. Every write that was answered after those were made is lost."
 	case len(ahead) > 0:
 		loss = fmt.Sprintf("%s has entries that this recovery can't use: the store is an old copy, or that disk is damaged or another\n"+
-			"copy's. If you have a newer store, use that. Otherwise writes that were answered after %s may be lost.", ahead[0].path, h.when())
+			"copy's. If you have a newer store, use that. Otherwise writes that were answered after %s may be lost.", ahead[0].name, h.when())
 	case len(s.listing) == 0:
 		loss = fmt.Sprintf("The store has no copy of the log, so all comes from %s.\n"+
 			"Writes that were answered just before that catalog stopped, or afterwards, may be lost.", h.disk)
@@ -50,7 +50,7 @@ func (s *source) describeLoss(h *history, disks []disk) (string, error) {
 	default:
 		loss = fmt.Sprintf("The store has the log up to %s. After a crash, writes may be lost that were\n"+
 			"answered in the cluster's last 5 seconds, or while the store was down. A catalog's disk may have them:\n"+
-			"if one has survived, run this on its machine.\n%s", h.when(), ifLeftBehind)
+			"if one has survived, gather it first, or run this on its machine.\n%s", h.when(), ifLeftBehind)
 	}
 	return loss + "\n" + whatLossMeans, nil
 }

@@ -74,7 +74,7 @@ func Move(ctx context.Context, config MoveConfig) (*wire.Cluster, error) {
 		return nil, err
 	}
 	defer plan.Close()
-	if plan.done || !endsAt(config.StoppedLog, plan.history.Position()) {
+	if !endsAt(config.StoppedLog, plan.history.Position()) {
 		return nil, ErrNotCurrent
 	}
 	if err := config.Retire(); err != nil {

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/log"
@@ -19,29 +18,37 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// quietFor is how long the archive must stand still before its cluster is taken for
-// stopped. A leader extends it each second, and another takes over within two.
-const quietFor = 4 * time.Second
-
 var (
-	errRunning    = errors.New("a cluster is running on this store; stop it first, or recover from a backup into another store")
-	errOverlapped = errors.New("another recovery ran at the same time; run this one again, on one machine at a time")
+	// ErrHostsMissing refuses to decide until each host has gathered its disks, or is in Config.Lost.
+	ErrHostsMissing = errors.New("nothing was changed, since these hosts of etcd or a catalog haven't handed in their disks since the cluster last ran")
+	// ErrDiverged refuses to decide until Config.Keep has chosen.
+	ErrDiverged = errors.New("the histories diverge")
+	// ErrContested ends a run when another has begun to decide too.
+	ErrContested = errors.New("another run of `spur recover` has begun to decide meanwhile; let that one finish, or else run this again, on one machine only")
 )
 
 // Config says what a recovery can draw on.
 type Config struct {
 	Store objstore.Store
-	// Disks are the databases of the catalogs that have survived.
+	// Host is this machine's name, and Disks are the databases of its catalogs that have survived.
+	Host  string
 	Disks []string
+	// Hosts are all the machines that run etcd or a catalog. Lost are those that the operator has given up.
+	Hosts, Lost []string
+	// Keep chooses between histories that diverge, by a host or by another name that ErrDiverged has offered.
+	Keep string
 	// Cluster picks one by its id, if the store holds several.
 	Cluster string
-	// Work is a folder with room for two copies of the catalog.
+	// Work is a folder with room for two copies of the catalog, and one more for each further history.
 	Work string
 	// OnOtherMachines has all shards placed anew. They always are in a store that was filled from a backup.
 	OnOtherMachines bool
 }
 
-// Recovery is a plan to recover a cluster. It changes nothing until Commit.
+// Recovery is a decision on how a cluster goes on. It changes nothing until Commit.
+//
+// It draws on the archive, on this machine's disks, and on those that other machines have stored with Gather. It stores its own
+// disks there too. So any later run has all that this one had, and can simply decide again: seeds are never weighed against each other.
 type Recovery struct {
 	Cluster *wire.Cluster
 	// Repos counts the repositories that it brings back.
@@ -49,82 +56,72 @@ type Recovery struct {
 	// Loss says which answered writes may be missing, and what the store lacks. The operator must accept it before Commit.
 	Loss string
 
-	store      objstore.Store
+	survey *survey
+	// usable are the disks of this machine that the recovery could go on from, and current are the notes since the cluster last ran.
+	usable     []disk
+	current    []archive.Gathered
+	history    *history
 	placesAnew bool
-	// listing is the whole archive, as it was at listed.
-	listing archive.Listing
-	listed  time.Time
-	history *history
-	// reached is the last epoch that any disk or object shows to have been used.
-	reached uint64
-	// done says that an earlier recovery, which no cluster has started from yet, had more.
-	done bool
-	// guessed is as in a seed.
-	guessed bool
 	// lossless says that the history is proved to have every answered write.
 	lossless bool
 }
 
-// Prepare finds the longest history that is left. The caller must Close the result.
+// Prepare finds the history to go on from. The caller must Close the result.
 func Prepare(ctx context.Context, config Config) (*Recovery, error) {
-	listing, err := archive.List(ctx, config.Store)
+	found, err := takeSurvey(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	r := &Recovery{store: config.Store, placesAnew: config.OnOtherMachines, listing: listing, listed: time.Now(), reached: listing.Newest().Last}
-	disks, err := readDisks(config.Disks)
+	s := &source{store: config.Store, work: config.Work}
+	s.listing, err = found.withoutUnusedSeeds(ctx)
 	if err != nil {
 		return nil, err
 	}
-	id, err := pickCluster(config.Cluster, listing, disks)
-	if err != nil {
+	fromBackup := s.listing.Newest().Kind == archive.Backup
+	r := &Recovery{survey: found, placesAnew: config.OnOtherMachines || fromBackup}
+	r.current = slices.DeleteFunc(slices.Clone(found.notes), func(note archive.Gathered) bool { return !note.Seen.Cover(s.listing) })
+	if missing := checkAllGathered(config, r.current); missing != nil && !fromBackup {
+		return nil, r.refuse(ctx, missing)
+	}
+	if err := r.chooseHistory(ctx, s); err != nil {
 		return nil, err
 	}
-	isOwn := func(d disk) bool { return d.meta.Cluster.Id == id }
-	if len(disks) > 0 && config.Cluster == "" && !slices.ContainsFunc(disks, isOwn) {
-		return nil, fmt.Errorf("%s is of the cluster %s, but the store holds %s; check --data and --store, or insist with --cluster %[3]s",
-			disks[0].path, disks[0].meta.Cluster.Id, id)
-	}
-	disks = slices.DeleteFunc(disks, func(d disk) bool { return !isOwn(d) })
-	if len(disks) > 0 {
-		r.reached = max(r.reached, disks[0].meta.Epoch)
-	}
-	s := &source{store: config.Store, listing: listing.Of(id), work: config.Work}
-	if err := s.dropUnusedSeeds(ctx, disks); err != nil {
-		return nil, err
-	}
-	usable, err := s.ofNewestHistory(ctx, slices.Clone(disks))
-	if err != nil {
-		return nil, err
-	}
-	if s.listing.Newest().Kind == archive.Backup {
-		usable = nil // One that is further on names objects that the backup lacks.
-		r.placesAnew = true
-	}
-	r.history, err = s.longest(ctx, usable)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.assess(ctx, s, disks); err != nil {
+	if err := r.assess(ctx, s); err != nil {
 		r.Close()
 		return nil, err
 	}
 	return r, nil
 }
 
+// refuse returns a reason not to decide, unless the cluster still runs, which the operator needs to hear first.
+func (r *Recovery) refuse(ctx context.Context, reason error) error {
+	if err := r.survey.checkStopped(ctx); err != nil {
+		return err
+	}
+	return reason
+}
+
+func (r *Recovery) chooseHistory(ctx context.Context, s *source) error {
+	disks, err := s.usable(ctx, slices.Concat(r.survey.own, r.survey.gathered))
+	if err != nil {
+		return err
+	}
+	r.usable = slices.DeleteFunc(slices.Clone(disks), func(d disk) bool { return d.uploaded != nil })
+	found, err := s.findBranches(ctx, disks, r.survey.config.Lost)
+	defer found.close()
+	if err != nil {
+		return err
+	}
+	chosen, err := found.choose(r.survey.config.Keep, disks)
+	if err != nil {
+		return r.refuse(ctx, err)
+	}
+	r.history = found.remove(chosen)
+	return nil
+}
+
 // assess fills in what the recovery would bring back and lose, and fails if it can't go ahead.
-func (r *Recovery) assess(ctx context.Context, s *source, disks []disk) (err error) {
-	if r.history != nil {
-		if r.guessed, err = s.isGuess(r.history, disks); err != nil {
-			return err
-		}
-	}
-	if s.unusedSeed != nil && !r.replaces(s.unusedSeed) {
-		r.Cluster, r.done = s.unusedSeed.Cluster, true
-		r.Loss = fmt.Sprintf("The store holds a recovery from %s, at which answered writes may have been lost.\n%s\n%s",
-			Moment(time.UnixMilli(s.unusedSeed.TimeMs)), ifLeftBehind, whatLossMeans)
-		return nil
-	}
+func (r *Recovery) assess(ctx context.Context, s *source) (err error) {
 	if err := s.checkUnread(r.history); err != nil {
 		return err
 	}
@@ -133,19 +130,17 @@ func (r *Recovery) assess(ctx context.Context, s *source, disks []disk) (err err
 	}
 	meta := r.history.Meta()
 	r.Cluster, r.Repos = meta.Cluster, meta.Repos
-	if len(s.listing) == 0 && meta.LastPush > 0 {
-		if err := checkHolds(ctx, r.store, meta.Cluster.Id); err != nil {
-			return err
-		}
-	}
-	if err := r.checkStopped(ctx); err != nil {
+	if err := r.survey.checkStopped(ctx); err != nil {
 		return err
 	}
-	r.Loss, err = s.describeLoss(r.history, disks)
+	r.Loss, err = s.describeLoss(r.history, slices.Concat(r.survey.own, r.survey.gathered))
 	if err != nil {
 		return err
 	}
-	lack, err := r.history.lackIn(ctx, r.store, nil)
+	if lost := r.survey.config.Lost; len(lost) > 0 {
+		r.Loss += fmt.Sprintf("\nDon't let Spur run on %s with the old etcd folder: while it can't reach the store, it would answer from the old state.", strings.Join(lost, " and "))
+	}
+	lack, err := r.history.lackIn(ctx, s.store, nil)
 	if lack.Count > 0 {
 		r.Loss += fmt.Sprintf("\nTHE STORE ISN'T WHOLE. It lacks %v.\n"+
 			"If it is a copy that wasn't finished, finish that first. Otherwise the cluster repairs what it can.", lack)
@@ -153,136 +148,109 @@ func (r *Recovery) assess(ctx context.Context, s *source, disks []disk) (err err
 	return err
 }
 
-// replaces reports whether this recovery is as good as an earlier one. A guess may be longer only because the other copy ran longer.
-func (r *Recovery) replaces(seed *wire.LogTail) bool {
-	switch {
-	case r.history == nil:
-		return false
-	case r.guessed != seed.Guessed:
-		return seed.Guessed
-	}
-	return r.history.epoch() >= seed.Recovered
-}
+// recoveryName is the name in the log of the recovery that has stored a note. It ties the seed to the note.
+func recoveryName(note string) string { return "recovery#" + note }
 
-// pickCluster goes by the caller's word, then by the archive, then by the disks.
-func pickCluster(asked string, listing archive.Listing, disks []disk) (string, error) {
-	found := map[string]bool{}
-	for _, o := range listing {
-		found[o.Cluster] = true
-	}
-	for _, d := range disks {
-		id := d.meta.Cluster.Id
-		fitsStore := found[id] || len(listing) == 0
-		if asked == id || asked == "" && fitsStore {
-			return id, nil
-		}
-	}
-	ids := slices.Sorted(maps.Keys(found))
-	switch {
-	case found[asked]:
-		return asked, nil
-	case len(ids) == 0:
-		return "", errors.New("the store has no copy of the log, and no catalog's disk was found, so there is nothing to recover from; " +
-			"check --store, and give --catalog-disk if one has survived")
-	case len(ids) > 1 || asked != "":
-		return "", fmt.Errorf("pick one of the store's clusters with --cluster: %s", strings.Join(ids, ", "))
-	}
-	return ids[0], nil
-}
-
-// checkHolds guards against a wrong store where no archive can: version 1 kept none.
-func checkHolds(ctx context.Context, store objstore.Store, cluster string) error {
-	if used, err := archive.HasObjectOf(ctx, store, cluster); err != nil || used {
+// Commit begins a new generation: it stores checkpoints, and then the seed from which the
+// first catalog to find etcd empty starts the log. It may be cut short anywhere, and run again.
+//
+// The store has no locks, so the generation's marker is the run's claim. A run stores it and then looks for others, so of two runs
+// that haven't seen each other's at most one goes on. A run that has seen a claim takes over from it, with epochs that
+// are a whole gap later. The earlier run may be dead or only slow: no catalog starts from its seed any more.
+func (r *Recovery) Commit(ctx context.Context) error {
+	name, err := r.handIn(ctx)
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("the store has no object of the cluster %s, whose catalog this is; check --store", cluster)
-}
-
-// checkStopped fails if the archive has grown since it was listed.
-func (r *Recovery) checkStopped(ctx context.Context) error {
-	before := r.listing.Of(r.Cluster.Id).Newest()
-	if !before.Kind.Final() && !wait.Sleep(ctx, quietFor-time.Since(r.listed)) {
-		return ctx.Err()
+	marker, err := r.claim(ctx)
+	if err != nil {
+		return err
 	}
-	now, err := archive.List(ctx, r.store)
-	if err == nil && now.Of(r.Cluster.Id).Newest().Last > before.Last {
-		return errRunning
+	seed, err := r.beginGeneration(ctx, name, marker)
+	if err != nil {
+		return err
+	}
+	if err := r.survey.checkStopped(ctx); err != nil {
+		return err
+	}
+	store := r.survey.config.Store
+	if err := archive.WriteTwice(ctx, store, archive.Seed, archive.WriterOf(name), seed); err != nil {
+		return err
+	}
+	r.Cluster = seed.Cluster
+	err = archive.EndEarlierGenerations(ctx, store, seed)
+	if errors.Is(err, archive.ErrUndecided) {
+		return ErrContested
 	}
 	return err
 }
 
-// Done reports whether an earlier recovery that had more is waiting in the store. Commit then does nothing.
-func (r *Recovery) Done() bool { return r.done }
-
-// Commit begins a new generation: it stores checkpoints, and then the seed from which the
-// first catalog to find etcd empty starts the log. Until the seed, it may be cut short harmlessly.
-func (r *Recovery) Commit(ctx context.Context) error {
-	if r.done {
-		return nil
+// handIn stores this machine's disks, and returns the recovery's name in the log. A move stores none, so its seed is never decided again.
+func (r *Recovery) handIn(ctx context.Context) (name string, _ error) {
+	if r.lossless {
+		return recoveryName(rand.Text()), nil
 	}
-	h := r.history
-	name := "recovery#" + rand.Text()
-	recovered := h.Position()
-	skipTo := log.Position{Epoch: r.reached + r.epochsToSkip(), Hash: recovered.Hash}
-	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), PlacesAnew: r.placesAnew, EndsTokens: !r.lossless}
-	marker, err := archive.WriteMarker(ctx, r.store, r.Cluster.Id, skipTo.Epoch)
+	uploaded, err := gatheredDisks(r.current)
 	if err != nil {
-		return err
+		return "", err
 	}
+	note, err := r.survey.handIn(ctx, r.usable, uploaded)
+	return recoveryName(note.Name), err
+}
+
+// claim stores the new generation's marker, and fails if the store has another that the survey didn't show.
+func (r *Recovery) claim(ctx context.Context) (*wire.StoreMarker, error) {
+	store := r.survey.config.Store
+	marker, err := archive.WriteMarker(ctx, store, r.Cluster.Id, r.survey.reached+r.epochsToSkip())
+	if err != nil {
+		return nil, err
+	}
+	found, err := archive.ListMarkers(ctx, store, r.Cluster.Id, marker)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(found.Others, func(name string) bool { return !slices.Contains(r.survey.markers, name) }) {
+		return nil, r.withdraw(ctx, marker)
+	}
+	return marker, nil
+}
+
+// withdraw gives up a claim, which would otherwise stand in the way of the other run's seed.
+func (r *Recovery) withdraw(ctx context.Context, marker *wire.StoreMarker) error {
+	for _, name := range marker.Copies {
+		if err := r.survey.config.Store.Delete(ctx, name); err != nil {
+			return errors.Join(ErrContested, err)
+		}
+	}
+	return r.refuse(ctx, ErrContested)
+}
+
+// beginGeneration appends the recovery's entries to the history, stores its checkpoints, and returns the seed.
+func (r *Recovery) beginGeneration(ctx context.Context, name string, marker *wire.StoreMarker) (*wire.LogTail, error) {
+	h := r.history
+	recovered := h.Position()
+	skipTo := log.Position{Epoch: marker.Begun, Hash: recovered.Hash}
+	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), PlacesAnew: r.placesAnew, EndsTokens: !r.lossless}
 	if _, err := h.append(skipTo, name, &wire.Batch{Generation: generation, StoreMarker: marker}); err != nil {
-		return err
+		return nil, err
 	}
 	if err := h.publishPending(name); err != nil {
-		return err
+		return nil, err
 	}
-	commits, err := h.checkpointTwice(ctx, r.store)
+	commits, err := h.checkpointTwice(ctx, r.survey.config.Store)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	last, err := h.append(h.Position(), name, &wire.Batch{Commands: commits})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := r.checkStopped(ctx); err != nil {
-		return err
-	}
-	r.Cluster = h.Meta().Cluster
-	seed := archive.NewTail(r.Cluster, []log.Entry{last})
-	seed.Recovered, seed.TimeMs, seed.AcceptedLoss = recovered.Epoch, time.Now().UnixMilli(), !r.lossless
-	seed.Guessed = r.guessed
-	err = h.Read(func(v *state.View) error {
+	seed := archive.NewTail(h.Meta().Cluster, []log.Entry{last})
+	seed.Recovered, seed.TimeMs = recovered.Epoch, time.Now().UnixMilli()
+	return seed, h.Read(func(v *state.View) error {
 		seed.Anchor = v.Checkpoints.Of(nil)
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	if err := archive.WriteTwice(ctx, r.store, archive.Seed, archive.WriterOf(name), seed); err != nil {
-		return err
-	}
-	return r.withdrawIfOverlapped(ctx, archive.WriterOf(name))
-}
-
-// withdrawIfOverlapped deletes this recovery's seed, and fails, if another has stored one meanwhile. Neither has weighed
-// the other's, and the later epoch would win. Of runs that overlap, only the first to store its seed can see no other.
-func (r *Recovery) withdrawIfOverlapped(ctx context.Context, writer uint64) error {
-	listing, err := archive.List(ctx, r.store)
-	if err != nil {
-		return err
-	}
-	fresh := listing.Of(r.Cluster.Id).Where(func(o archive.Object) bool {
-		return o.Kind == archive.Seed && !slices.ContainsFunc(r.listing, func(known archive.Object) bool { return known.Writer == o.Writer })
-	})
-	own := fresh.Where(func(o archive.Object) bool { return o.Writer == writer })
-	if len(own) == len(fresh) {
-		return nil
-	}
-	for _, seed := range own {
-		if err := r.store.Delete(ctx, seed.Name); err != nil {
-			return err
-		}
-	}
-	return errOverlapped
 }
 
 // publishPending publishes every push that was accepted. The lost entries may have done so, and searches must
@@ -347,10 +315,7 @@ func (r *Recovery) epochsToSkip() uint64 {
 
 // writerEnds lists all that the new generation replaces. If a writer goes on past that, it is another live cluster.
 func (r *Recovery) writerEnds() (ends []*wire.WriterEnd) {
-	last := map[uint64]uint64{}
-	for _, o := range r.listing.Of(r.Cluster.Id) {
-		last[o.Writer] = o.Last
-	}
+	last := r.survey.listing.Ends()
 	for _, writer := range slices.Sorted(maps.Keys(last)) {
 		ends = append(ends, &wire.WriterEnd{Writer: writer, Epoch: last[writer]})
 	}

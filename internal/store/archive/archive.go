@@ -113,6 +113,28 @@ func (l Listing) Newest() Object {
 	return l[len(l)-1]
 }
 
+// BeforeSeeds returns the last object that isn't a seed, or the zero Object if there is none.
+func (l Listing) BeforeSeeds() Object {
+	return l.Where(func(o Object) bool { return o.Kind != Seed }).Newest()
+}
+
+// WriterEnds has the last epoch that each writer has stored.
+type WriterEnds map[uint64]uint64
+
+// Ends returns how far each writer of these objects has come.
+func (l Listing) Ends() WriterEnds {
+	ends := WriterEnds{}
+	for _, o := range l {
+		ends[o.Writer] = o.Last
+	}
+	return ends
+}
+
+// Cover reports whether no writer of these objects has come further.
+func (e WriterEnds) Cover(l Listing) bool {
+	return !slices.ContainsFunc(l, func(o Object) bool { return o.Last > e[o.Writer] })
+}
+
 // Reach returns the epoch up to which the objects hold every entry that follows the older of the catalog's checkpoints.
 func (l Listing) Reach(kept []*wire.Checkpoint) (reached uint64) {
 	var older uint64

@@ -178,6 +178,15 @@ func (m Markers) Outdated(before uint64) []string {
 	})
 }
 
+// LastBegun returns the highest epoch at which one of the others was stored, or which a recovery has claimed by it.
+func (m Markers) LastBegun() (last uint64) {
+	for _, name := range m.Others {
+		_, _, begun, _ := objstore.ParseName(name)
+		last = max(last, begun)
+	}
+	return last
+}
+
 // ListMarkers looks for a cluster's markers. current may be nil.
 func ListMarkers(ctx context.Context, store objstore.Store, cluster string, current *wire.StoreMarker) (found Markers, _ error) {
 	err := store.ListArchive(ctx, func(name string) error {

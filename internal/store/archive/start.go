@@ -13,8 +13,11 @@ import (
 var ErrUsed = errors.New("etcd has no data, but the object store holds a cluster. " +
 	"Put etcd's folder back, or run `spur recover` to go on from the store; a new cluster needs an empty store")
 
+// ErrUndecided refuses a seed that a later recovery has set out to replace.
+var ErrUndecided = errors.New("etcd has no data, and the last run of `spur recover` hasn't finished. Wait for it, or run it again if it was cut short")
+
 // ForEmptyLog says what may be done with an empty etcd. It returns the seed that
-// a recovery has left for it, or nil if the store was never used, or else ErrUsed.
+// a recovery has left for it, or nil if the store was never used, or else ErrUsed or ErrUndecided.
 func ForEmptyLog(ctx context.Context, store objstore.Store) (*wire.LogTail, error) {
 	listing, err := List(ctx, store)
 	if err != nil {
@@ -32,7 +35,40 @@ func ForEmptyLog(ctx context.Context, store objstore.Store) (*wire.LogTail, erro
 	if listing.Newest().Kind != Seed {
 		return nil, ErrUsed
 	}
-	return ReadNewest(ctx, store, listing)
+	seed, err := ReadNewest(ctx, store, listing)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := checkNotReplaced(ctx, store, seed); err != nil {
+		return nil, err
+	}
+	return seed, nil
+}
+
+// checkNotReplaced returns the cluster's markers, and ErrUndecided if one is of a later generation than a seed.
+func checkNotReplaced(ctx context.Context, store objstore.Store, seed *wire.LogTail) (Markers, error) {
+	found, err := ListMarkers(ctx, store, seed.Cluster.Id, nil)
+	if err == nil && found.LastBegun() >= seed.After+wire.GenerationGap {
+		err = ErrUndecided
+	}
+	return found, err
+}
+
+// EndEarlierGenerations deletes the markers of all generations before a stored seed's, or else returns ErrUndecided.
+//
+// A leader looks for its marker before it acknowledges any push, and lists the archive before it stores a new one.
+// So a leader that has missed the recovery finds the seed, and stops, before it acknowledges another push.
+func EndEarlierGenerations(ctx context.Context, store objstore.Store, seed *wire.LogTail) error {
+	found, err := checkNotReplaced(ctx, store, seed)
+	if err != nil {
+		return err
+	}
+	for _, name := range found.Outdated(seed.After - min(seed.After, wire.GenerationGap)) {
+		if err := store.Delete(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReadNewest reads the newest object of a listing that isn't empty, or else its copy.
