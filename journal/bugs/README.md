@@ -11,6 +11,9 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A malformed URL kept its password](a-malformed-url-kept-its-password.md)
 - [A listing skipped a row when another left between its pages](a-listing-skipped-a-row.md)
 - [A push token confirmed its first twenty guesses](a-push-token-confirmed-its-first-guesses.md)
+- [A later run of a recovery replaced the copy that a disk had chosen](a-later-run-replaced-the-chosen-copy.md)
+- [An interrupted recovery left a poorer seed in force](an-interrupted-recovery-left-a-poorer-seed.md)
+- [A leader that had missed a recovery took pushes while it listed the store](a-leader-that-missed-a-recovery-took-pushes.md)
 
 ## From fed33ff0 to 5d20ddae
 
