@@ -102,7 +102,7 @@ func TestARecoveryWaitsForEveryHostThatIsNotGivenUp(t *testing.T) {
 }
 
 func TestAHostThatWasGivenUpStillCountsIfItGathersBeforeTheStart(t *testing.T) {
-	run(t, 1, func(t *testing.T, c *cluster) {
+	run(t, 1, func(_ *testing.T, c *cluster) {
 		disk := c.stopWithUnarchived("o/a")
 		c.requireDecides(giveUp(c.among("a"), "b", "c"))
 		c.gather(c.among("b", disk))
@@ -190,7 +190,7 @@ func TestASeedWithoutItsDisksIsNotDecidedAgain(t *testing.T) {
 		c.removeObjects(slices.Concat(c.objectsWith("_gathered."), c.objectsWith("_disk."))...)
 	}
 	t.Run("it has a disk's writes", func(t *testing.T) {
-		run(t, 1, func(t *testing.T, c *cluster) {
+		run(t, 1, func(_ *testing.T, c *cluster) {
 			c.recoverBeside(c.stopWithUnarchived("o/a"))
 			dropGathered(c)
 			c.recoverBeside()
