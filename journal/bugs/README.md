@@ -7,6 +7,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 - [`symbol:` missed whole kinds of definitions](symbol-missed-whole-kinds-of-definitions.md)
 - [A click was sure of a namesake](a-click-was-sure-of-a-namesake.md)
+- [`Dockerfile.prod` had no language](a-suffix-lost-a-files-language.md)
 - [Hints were false, or missing where a miss was silent](hints-that-were-false.md)
 - [A malformed URL kept its password](a-malformed-url-kept-its-password.md)
 - [A listing skipped a row when another left between its pages](a-listing-skipped-a-row.md)

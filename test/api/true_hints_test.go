@@ -20,6 +20,7 @@ func TestHintsAreTrueAndNoMissIsSilent(t *testing.T) {
 		"a pointer to LFS among tests":             pointerAmongTests,
 		"the end of a name, if it can be read":     endOfALongName,
 		"definitions with no body or in a wrapper": onceMissedDefinitions,
+		"a known file's name with a suffix":        variantsOfKnownFiles,
 	})
 }
 
@@ -114,4 +115,14 @@ func onceMissedDefinitions(w *world) {
 	}
 	w.finds("repo:@/r symbol:ids")
 	w.finds("repo:@/r uses:Batch", "r/a.go:4")
+}
+
+func variantsOfKnownFiles(w *world) {
+	tree := numbered(200, "alpine")
+	tree["Dockerfile.prod"], tree["Dockerfile.md"], tree["ci/Makefile-win"], tree["profile.prod"] = "FROM alpine\n", "# alpine\n", "alpine:\n", "alpine\n"
+	w.push("r", tree)
+	w.finds("repo:@/r alpine lang:dockerfile", "r/Dockerfile.prod:1")
+	w.finds("org:@ lang:dockerfile,makefile", "r/Dockerfile.prod", "r/ci/Makefile-win")
+	w.finds("repo:@/r alpine path:Dockerfile -lang:dockerfile", "r/Dockerfile.md:1")
+	require.Equal(w, "Dockerfile", w.only("repo:@/r FROM").Language)
 }

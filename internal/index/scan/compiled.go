@@ -2,6 +2,7 @@ package scan
 
 import (
 	"regexp/syntax"
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -60,6 +61,8 @@ type pattern struct {
 	unplanned bool
 	// byName is for a symbol: term that the lists of names find, so that it reads little.
 	byName bool
+	// findsVariants is for a language term that may hold where no language is stored: see variants.go.
+	findsVariants bool
 	// usedNames are the spellings of a uses: term's name.
 	usedNames []string
 	// A path is always indexed as one line.
@@ -120,6 +123,7 @@ func compile(view *wire.View) (*compiled, error) {
 		}
 		if term.Kind == query.Language {
 			c.dialects[i] = linguist.WithDialects(term.Name)
+			c.patterns[i].findsVariants = c.edition == edition.Current && slices.ContainsFunc(c.dialects[i], linguist.HasVariants)
 		}
 		if readsContent(term.Kind) {
 			c.contentTerms = append(c.contentTerms, i)

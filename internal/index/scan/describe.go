@@ -103,7 +103,7 @@ func (d *describer) describePart(part []locations.Ref, out *wire.File, want *wir
 		return
 	}
 	given := min(int(want.GetLocationsGiven()), len(part))
-	out.Locations = copyLocations(d.fit(part[given:]))
+	out.Locations = d.query.copyLocations(d.fit(part[given:]))
 	given += len(out.Locations)
 	switch {
 	case given < len(part):
@@ -135,7 +135,7 @@ func (d *describer) addAnyLocations(out *wire.File, after *wire.Location, detail
 	if len(found) == 0 {
 		return len(d.file.best(true, 1)) > 0
 	}
-	out.Locations = copyLocations(d.fit(d.withSameLines(found[:min(limit, len(found))])))
+	out.Locations = d.query.copyLocations(d.fit(d.withSameLines(found[:min(limit, len(found))])))
 	out.MoreLocations = len(out.Locations) < len(found)
 	return true
 }
@@ -152,7 +152,7 @@ func (d *describer) fit(found []locations.Ref) []locations.Ref {
 	return found
 }
 
-func copyLocations(found []locations.Ref) []*wire.Location {
+func (c *compiled) copyLocations(found []locations.Ref) []*wire.Location {
 	values, pointers := make([]wire.Location, len(found)), make([]*wire.Location, len(found))
 	var path []byte
 	for i, at := range found {
@@ -160,7 +160,7 @@ func copyLocations(found []locations.Ref) []*wire.Location {
 			path = bytes.Clone(at.Path())
 		}
 		pointers[i] = &values[i]
-		values[i].Repo, values[i].Path, values[i].Language = at.Repo(), path, at.Language()
+		values[i].Repo, values[i].Path, values[i].Language = at.Repo(), path, c.languageAt(at)
 		values[i].Attributes = uint64(at.Attributes())
 	}
 	return pointers

@@ -56,7 +56,7 @@ func (l *locationTester) testAt(term int, at locations.Ref, on *account) (holds 
 		word, owner := l.settingsOf(at)
 		return l.holdsForSettings(term, word, owner), 0
 	case query.Language:
-		return slices.Contains(l.query.dialects[term], at.Language()), 0
+		return slices.Contains(l.query.dialects[term], l.query.languageAt(at)), 0
 	case query.Content, query.Symbol, query.Uses:
 		return false, 0
 	default:
@@ -107,7 +107,10 @@ func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 
 func (s *shardView) withLanguage(term int, in *locations.Run) segment.Iterator {
 	names := s.query.dialects[term]
-	lists := s.request.buffers.iterators.Make(len(names))[:0]
+	lists := s.request.buffers.iterators.Make(len(names) + 1)[:0]
+	if s.query.patterns[term].findsVariants {
+		lists = append(lists, s.visible.SeenWithPath(in, variantPaths()))
+	}
 	for _, name := range names {
 		if list := s.visible.SeenOf(term, in, locations.ListOfLanguage(name)); list.Estimate() > 0 {
 			lists = append(lists, list)

@@ -17,7 +17,7 @@ type tally struct {
 }
 
 // add counts an owner's location, and reports whether it began a group.
-func (t *tally) add(at locations.Ref, owner uint32) (newGroup bool) {
+func (t *tally) add(at locations.Ref, owner uint32, query *compiled) (newGroup bool) {
 	t.files++
 	var key wire.GroupKey
 	switch t.by {
@@ -28,7 +28,7 @@ func (t *tally) add(at locations.Ref, owner uint32) (newGroup bool) {
 	case wire.CountRequest_OWNER:
 		key.ID = owner
 	case wire.CountRequest_LANGUAGE:
-		key.Language = at.Language()
+		key.Language = query.languageAt(at)
 	}
 	if group := t.byKey[key]; group != nil {
 		group.Files++

@@ -207,3 +207,15 @@ func TestACommonNameAloneIsNotVendored(t *testing.T) {
 		require.Equal(t, c.vendored, NewFile([]byte(c.text)).Classify(c.path).Vendored, c.path)
 	}
 }
+
+func TestAVariantOfAKnownFileHasItsLanguage(t *testing.T) {
+	for path, want := range map[string]string{
+		"Dockerfile.prod": "Dockerfile", "ci/Makefile-win": "Makefile", "Gemfile_next": "Ruby", "Dockerfiles.prod": "", "Dockerfile.d/notes": "", "": "",
+	} {
+		require.Equal(t, want, OfVariant([]byte(path)), path)
+	}
+	for _, name := range variedNames {
+		require.Contains(t, name, InEveryVariant)
+		require.True(t, HasVariants(OfVariant([]byte(name+".x"))), name)
+	}
+}

@@ -1,0 +1,28 @@
+package scan
+
+import (
+	"sync"
+
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/edition"
+	"github.com/spur-search/spur/internal/search/linguist"
+	"github.com/spur-search/spur/internal/search/planner"
+)
+
+// A variant of a known file, such as Dockerfile.prod, is stored with no language. Searches give it one,
+// since a stored language would change its tier, and the previous edition's order with that.
+
+// languageAt returns a location's language, by the search's edition.
+func (c *compiled) languageAt(at locations.Ref) string {
+	language := at.Language()
+	if language != "" || c.edition != edition.Current || at.Is(locations.IsBinary) {
+		return language
+	}
+	return linguist.OfVariant(at.Path())
+}
+
+// variantPaths finds a superset of the paths of variants.
+var variantPaths = sync.OnceValue(func() *segment.Query {
+	return segment.CompileForPaths(&planner.Plan{Op: planner.Literal, Literal: linguist.InEveryVariant}, nil)
+})
