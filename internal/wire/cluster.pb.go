@@ -1446,8 +1446,10 @@ type GetRepoResponse struct {
 	OthersPendingBytes uint64 `protobuf:"varint,560,opt,name=others_pending_bytes,json=othersPendingBytes,proto3" json:"others_pending_bytes,omitempty"`
 	// Always set, and no longer read. Without it, a gateway of format 6 would leave out Commit.size_bound.
 	KeepsSizeBounds bool `protobuf:"varint,561,opt,name=keeps_size_bounds,json=keepsSizeBounds,proto3" json:"keeps_size_bounds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The cluster's format. A catalog of format 6 leaves it out.
+	Format        uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRepoResponse) Reset() {
@@ -1632,6 +1634,13 @@ func (x *GetRepoResponse) GetKeepsSizeBounds() bool {
 		return x.KeepsSizeBounds
 	}
 	return false
+}
+
+func (x *GetRepoResponse) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // ListReposRequest pages through all repositories at a snapshot, by id. For the admin.
@@ -5364,7 +5373,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1b\n" +
-	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\xba\x06\n" +
+	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\xd2\x06\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -5392,7 +5401,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04refs\x185 \x01(\v2\x17.spur.ListReposResponseR\x04refs\x124\n" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x121\n" +
 	"\x14others_pending_bytes\x18\xb0\x04 \x01(\x04R\x12othersPendingBytes\x12+\n" +
-	"\x11keeps_size_bounds\x18\xb1\x04 \x01(\bR\x0fkeepsSizeBoundsJ\x04\bP\x10Q\"}\n" +
+	"\x11keeps_size_bounds\x18\xb1\x04 \x01(\bR\x0fkeepsSizeBounds\x12\x16\n" +
+	"\x06format\x18\a \x01(\rR\x06formatJ\x04\bP\x10Q\"}\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +

@@ -1461,6 +1461,11 @@ func (m *GetRepoResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Format != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.PendingBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingBytes))
 		i--
@@ -5566,6 +5571,9 @@ func (m *GetRepoResponse) SizeVT() (n int) {
 	}
 	if m.PendingBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingBytes))
+	}
+	if m.Format != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Format))
 	}
 	if m.Damaged {
 		n += 3
@@ -10242,6 +10250,25 @@ func (m *GetRepoResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PendingBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format", wireType)
+			}
+			m.Format = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Format |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -6,7 +6,10 @@
 
 **Cause.** We had argued that a true repeat must get 200, so that a lost answer can be retried. But only the sender of a push can lose its answer, and nobody else needs the comparison.
 
-**Fix.** A token's push stores eight bytes of a hash of the token and the header's `key` in the commit's digest. Another token, or another key, gets 409 from the header alone. The count of wrong guesses is deleted.
+**Fix.** A token's push stores eight bytes of a hash of the token and the header's `key` in the commit's digest. Another token, or another key, gets 409 from the header alone.
+
+The first version deleted the count of wrong guesses at once. The checker then caught a 409 in a rolling upgrade: a gateway of 5d20ddae had taken a token's push without a mark, and the repeat came to a new one.
+So until `spur upgrade finish`, a push with no mark keeps the old rule and its count (`unmarked.go`). That file goes with the next release.
 
 | Option | Against it |
 |---|---|

@@ -19,6 +19,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -59,6 +60,8 @@ type cluster struct {
 	marker       *wire.StoreMarker
 	// room, unless it is zero, is the most growth that a push may have.
 	room uint64
+	// format, unless it is zero, is the cluster's.
+	format uint32
 }
 
 type repoModel struct {
@@ -99,7 +102,7 @@ func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.Ge
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, Epoch: c.epoch, Head: c.epoch, PendingBytes: c.pendingBytes}
-	now.OthersPendingBytes = c.othersPendingBytes
+	now.OthersPendingBytes, now.Format = c.othersPendingBytes, cmp.Or(c.format, release.Format)
 	now.PushRate, now.FloodRate, now.Damaged, now.StoreMarker = c.pushRate, cmp.Or(c.floodRate, c.pushRate), c.damaged, c.marker
 	if repo := c.repos[req.GetName()]; repo != nil {
 		now.Repo = &wire.Repo{Id: repo.id, Acknowledged: repo.last}

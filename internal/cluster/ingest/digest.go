@@ -56,12 +56,17 @@ func (s Sender) mayRepeat(stored []byte, key string) bool {
 	if s.Owners == nil {
 		return true
 	}
-	const markStart = 1 + attributeBytes
-	if len(stored) != markStart+markBytes+sha256.Size {
-		return false
-	}
-	mark := stored[markStart:][:markBytes]
+	mark := markOf(stored)
 	return bytes.Equal(mark, s.mark(key)) || bytes.Equal(mark, s.mark(""))
+}
+
+// markOf returns the mark in a digest, or nil if it has none.
+func markOf(digest []byte) []byte {
+	const markStart = 1 + attributeBytes
+	if len(digest) != markStart+markBytes+sha256.Size {
+		return nil
+	}
+	return digest[markStart:][:markBytes]
 }
 
 // isFull reports whether a digest is that of a full push, which listed every file.

@@ -104,7 +104,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 	if header.Full && before.NeedsFullPush {
 		p.replaceAll()
 	}
-	if p.repeat && !p.changesNothing() && !p.sender.mayRepeat(last.Digest, header.Key) {
+	if p.repeat && !p.changesNothing() && !p.sender.mayRepeat(last.Digest, header.Key) && !p.mayBeUnmarkedTokens() {
 		return nil, p.errNotItsPush()
 	}
 	return p, nil
