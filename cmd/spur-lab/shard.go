@@ -24,7 +24,7 @@ import (
 
 func shardCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "shard", Short: "Measure one full-size replica, as one shard of 2,000"}
-	cmd.AddCommand(shardLoadCommand(), shardRunCommand(), shardEngineCommand(), shardEachCommand(), shardFeaturesCommand())
+	cmd.AddCommand(shardLoadCommand(), shardRunCommand(), shardEngineCommand(), shardDeepCommand(), shardEachCommand(), shardFeaturesCommand())
 	return cmd
 }
 
@@ -68,6 +68,16 @@ func (s *source) reposOf(dir string, seed uint64, megabytes int64) ([]oneshard.R
 
 const termsUsage = "a `folder` of other git repositories, to draw terms from (default: other generated text)"
 
+const mixUsage = "the queries' `mix`: ordinary, or agents for 29% alternations and 11% regexes with .*"
+
+func mixNamed(name string) (oneshard.Mix, error) {
+	mix, ok := oneshard.Mixes[name]
+	if !ok {
+		return nil, fmt.Errorf("--mix must be ordinary or agents, not %q", name)
+	}
+	return mix, nil
+}
+
 func (s *source) termTexts(ctx context.Context, dir string) (queries.Source, error) {
 	const otherSeed, otherMB = 2, 300
 	others, err := s.reposOf(dir, otherSeed, otherMB)
@@ -91,7 +101,7 @@ func (c *shardContent) load(ctx context.Context, cluster *load.Cluster) (host on
 }
 
 func shardLoadCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "load", Short: "Push the content and its forks to a cluster of one shard, and wait for its merges"}
+	cmd := &cobra.Command{Use: "load", Short: "Push the content and its forks to a cluster of one shard process, and wait for its merges"}
 	var content shardContent
 	content.add(cmd, 0)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -132,6 +142,8 @@ func shardRunCommand() *cobra.Command {
 	// gateway sends none, which spares the commonest searches a round trip. Turn it on to weigh that again. See journal/larger-than-memory.md.
 	flags.BoolVar(&steps.cutLiterals, "cut-off-literals", false, "send literals one too, and regexes that hold a long one")
 	flags.StringVar(&run.Metrics, "metrics", "", "the `URL` of the shard process's metrics")
+	flags.BoolVar(&run.Apart, "apart", false, "send each of the process's shards a request of its own, to see what asking them together gains")
+	mix := flags.String("mix", "ordinary", mixUsage)
 	flags.Uint64Var(&run.Seed, "seed", 1, "for the queries; take a new one for each run on the same process")
 	flags.Float64Var(&run.Rate, "rate", 150, "queries a second")
 	flags.Float64Var(&run.WarmUpRate, "warm-up-rate", 150, "queries a second before measuring")
@@ -145,6 +157,10 @@ func shardRunCommand() *cobra.Command {
 		if !(run.Rate*run.Duration.Seconds() >= 2 && run.Rate > 0 && run.WarmUp >= 0 && run.WarmUpRate >= 0) {
 			return errors.New("--rate and --duration must allow some queries, and the warm-up's flags can't be negative")
 		}
+		var err error
+		if run.Mix, err = mixNamed(*mix); err != nil {
+			return err
+		}
 		trust, err := rpc.LoadTrust(*secretFile)
 		if err != nil {
 			return err
@@ -156,6 +172,11 @@ func shardRunCommand() *cobra.Command {
 			return err
 		}
 		defer run.Cluster.Close()
+		status, err := run.Cluster.Settle(ctx, false)
+		if err != nil {
+			return err
+		}
+		run.Shards = status.Shards.Total
 		run.Texts, err = content.termTexts(ctx, *terms)
 		if err != nil {
 			return err

@@ -47,7 +47,7 @@ func shardEachCommand() *cobra.Command {
 		}
 		pool := trust.NewPool()
 		defer pool.Close()
-		replica := oneshard.Replica{Catalog: catalogclient.New(pool, []string{*catalogAddress}), Shard: wire.NewShardsClient(pool.Mux(*shardAddress))}
+		replica := oneshard.Replica{Catalog: catalogclient.New(pool, []string{*catalogAddress}), Shard: wire.NewShardsClient(pool.Mux(*shardAddress)), Shards: 1}
 		return replica.AskEach(cmd.Context(), *metrics, list, cmd.OutOrStdout())
 	}
 	return cmd

@@ -18,10 +18,11 @@ import (
 type engineFlags struct {
 	source
 	terms, typed, answers, profile string
+	mix                            string
 	seed                           uint64
 	count, warmUp, rounds, slowest int
 	cacheMiB                       int64
-	large, check                   bool
+	large, check, merge            bool
 }
 
 func shardEngineCommand() *cobra.Command {
@@ -31,6 +32,8 @@ func shardEngineCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&f.terms, "terms", "", termsUsage)
 	flags.StringVar(&f.typed, "from", "", "a `file` with a query on each line, in place of drawn ones")
+	flags.StringVar(&f.mix, "mix", "ordinary", mixUsage)
+	flags.BoolVar(&f.merge, "merge", false, "at the end, merge all runs of locations, and report the time and memory that this takes")
 	flags.IntVar(&f.count, "queries", 3000, "how many to draw")
 	flags.Uint64Var(&f.seed, "seed", 1, "for the queries")
 	flags.BoolVar(&f.large, "large-reader", false, "ask them all as the large reader")
@@ -51,14 +54,35 @@ func shardEngineCommand() *cobra.Command {
 		}
 		headroom.PreferHugePages() // As a shard process does.
 		disk.LimitCache(f.cacheMiB << 20)
+		headroom.Keep()
+		out, memory := cmd.OutOrStdout(), oneshard.WatchMemory(cmd.Context())
+		defer memory.Stop()
 		engine, err := oneshard.OpenEngine(args[0])
 		if err != nil {
 			return err
 		}
+		memory.Report(out, "opening")
 		defer func() { err = errors.Join(err, engine.Close()) }()
 		stats := engine.Stats()
-		fmt.Fprintf(cmd.OutOrStdout(), "%d MB of content in %d segments, %d runs, %d MB stored\n", stats.ContentBytes/1e6, stats.Segments, stats.Runs, stats.IndexBytes/1e6)
-		return f.measure(cmd, engine, timed, others)
+		fmt.Fprintf(out, "%d MB of content in %d segments, %d runs, %d MB stored\n", stats.ContentBytes/1e6, stats.Segments, stats.Runs, stats.IndexBytes/1e6)
+		if err := engine.DealLists(); err != nil {
+			return err
+		}
+		engine.Spread(timed)
+		engine.Spread(others)
+		memory.Restart()
+		if err := f.measure(cmd, engine, timed, others); err != nil {
+			return err
+		}
+		memory.Report(out, "searching")
+		if !f.merge {
+			return nil
+		}
+		if err := engine.MergeRuns(cmd.Context()); err != nil {
+			return err
+		}
+		memory.Report(out, "merging")
+		return nil
 	}
 	return cmd
 }
@@ -68,7 +92,11 @@ func (f *engineFlags) queries(cmd *cobra.Command) (timed, others []oneshard.Quer
 	if err != nil {
 		return nil, nil, err
 	}
-	all, err := oneshard.Draw(f.seed, texts, f.count+f.warmUp)
+	mix, err := mixNamed(f.mix)
+	if err != nil {
+		return nil, nil, err
+	}
+	all, err := oneshard.Draw(f.seed, mix, texts, f.count+f.warmUp)
 	if err != nil {
 		return nil, nil, err
 	}

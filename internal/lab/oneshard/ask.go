@@ -53,7 +53,11 @@ type Answer struct {
 type Replica struct {
 	Catalog *catalogclient.Client
 	Shard   wire.ShardsClient
-	Truth   Truth
+	// Shards counts the cluster's shards, all of which the process holds. They are asked in one request, as a gateway asks a machine's.
+	Shards int
+	// Apart gives each shard a request of its own instead, one after another, as if each had its own process.
+	Apart bool
+	Truth Truth
 	// CutOffs has the CutOff of each query that is to be sent with one.
 	CutOffs map[string][]byte
 }
@@ -68,7 +72,7 @@ func (r Replica) ask(ctx context.Context, number int, answer *Answer) (aside tim
 	aside = time.Since(began)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	req := firstRound(begin.View)
+	req := firstRound(begin.View, r.Shards)
 	req.BudgetMs = uint32(timeout.Milliseconds() * 2 / 3)
 	if inSample := number%(clusterShards/sampleShards) == 0; !inSample {
 		req.Until = r.CutOffs[answer.key()]
@@ -77,29 +81,39 @@ func (r Replica) ask(ctx context.Context, number int, answer *Answer) (aside tim
 	if err != nil {
 		return aside, err
 	}
-	answer.CutOff = cutOff(hits)
+	answer.CutOff = cutOff(hits, r.Shards)
 	for _, hit := range hits {
 		answer.Blobs = append(answer.Blobs, hex.EncodeToString(hit.Blob()))
 	}
-	// A shard holds one of the page's files this often.
-	if len(hits) > 0 && hits[0].File == nil && number%(clusterShards/api.DefaultLimit) == 0 {
+	// The process holds one of the page's files this often.
+	if len(hits) > 0 && hits[0].File == nil && number%max(1, clusterShards/api.DefaultLimit/r.Shards) == 0 {
 		_, err = r.Shard.Fetch(ctx, &wire.FetchRequest{View: req.View, Detail: req.Detail, Wants: []*wire.Want{{Blob: hits[0].Blob()}}})
 	}
 	return aside, err
 }
 
-// firstRound returns what a gateway first asks of each shard of a large cluster.
-func firstRound(view *wire.View) *wire.SearchRequest {
+// firstRound returns what a gateway first asks of a process that holds so many shards of a large cluster.
+func firstRound(view *wire.View, shards int) *wire.SearchRequest {
 	return &wire.SearchRequest{
-		View: view, Shards: []uint32{0}, Limit: fanout.Quota(api.DefaultLimit+1, 1, clusterShards), Inline: inlineHits,
+		View: view, Shards: firstShards(shards), Limit: quota(shards), Inline: inlineHits,
 		Detail:   &wire.Detail{MaxLines: api.DefaultMaxLines, MaxLocations: api.DefaultMaxLocations},
 		BudgetUs: uint64(cost.Allowance.Microseconds()), CountOversized: true, OfShards: clusterShards,
 	}
 }
 
-// cutOff supposes that each shard of the sample has as many hits at the first one's rank, and none better. Ids are
+func firstShards(count int) (shards []uint32) {
+	for shard := range uint32(count) {
+		shards = append(shards, shard)
+	}
+	return shards
+}
+
+// quota returns the hits that a gateway asks of so many shards.
+func quota(shards int) uint32 { return fanout.Quota(api.DefaultLimit+1, shards, clusterShards) }
+
+// cutOff takes the hits of a process with so many shards. It supposes that each process of the sample has as many hits at the first one's rank, and none better. Ids are
 // hashes, so the hits that the sample wants lie in a known share of the ids. A real sample would often find better ranks.
-func cutOff(hits []*wire.Hit) []byte {
+func cutOff(hits []*wire.Hit, shards int) []byte {
 	if len(hits) == 0 {
 		return nil
 	}
@@ -110,10 +124,10 @@ func cutOff(hits []*wire.Hit) []byte {
 			alike++
 		}
 	}
-	wanted := fanout.Quota(api.DefaultLimit+1, sampleShards, clusterShards)
+	inSample := alike * sampleShards / uint32(shards)
 	key := make([]byte, wire.KeyLen)
 	copy(key, rank)
-	binary.BigEndian.PutUint32(key[len(rank):], math.MaxUint32/(alike*sampleShards)*wanted)
+	binary.BigEndian.PutUint32(key[len(rank):], uint32(min(math.MaxUint32, uint64(math.MaxUint32/max(1, inSample))*uint64(quota(sampleShards)))))
 	return key
 }
 
@@ -138,6 +152,7 @@ func (q Query) isSampled() bool {
 // match anywhere, 2,000 shards fill the page within their allowances. If not, none has, and all go on.
 func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *Answer) ([]*wire.Hit, error) {
 	var work wire.Work
+	processes := time.Duration(clusterShards / r.Shards)
 	for {
 		resp, err := r.scan(ctx, req)
 		if err != nil {
@@ -152,7 +167,7 @@ func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *An
 			return resp.Hits, nil
 		}
 		progress := cost.Progress{
-			Spent: cost.Charged(&work) * clusterShards, Remaining: time.Duration(resp.Work.GetRemainingUs()) * time.Microsecond * clusterShards,
+			Spent: cost.Charged(&work) * processes, Remaining: time.Duration(resp.Work.GetRemainingUs()) * time.Microsecond * processes,
 			Asked: clusterShards, Shards: clusterShards, Wanted: api.DefaultLimit + 1,
 		}
 		budget, tooBroad := progress.Decide(pageLimit)

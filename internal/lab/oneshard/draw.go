@@ -1,8 +1,11 @@
 package oneshard
 
 import (
+	"fmt"
+	"maps"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/internal/lab/queries"
@@ -80,9 +83,43 @@ var (
 	extensions = []string{".go", ".py", ".java", ".c", ".h", ".js", ".ts", ".md"}
 )
 
-// Draw returns n ordinary queries. Only common words repeat. A fifth are in the styles above, and the rest in
+// Mix gives some classes a percentage of all queries. The other classes divide the rest as usual.
+type Mix map[string]int
+
+// Mixes has the ordinary mix, and that of coding agents, who ask far more alternations and regexes with .* than people do.
+var Mixes = map[string]Mix{"ordinary": nil, "agents": {queries.Alternation: 29, "dot_star": 11}}
+
+// nextClass returns one of the mix's classes, or "" for any other.
+func (m Mix) nextClass(random *rand.Rand) string {
+	if len(m) == 0 {
+		return ""
+	}
+	drawn := random.IntN(100)
+	for _, class := range slices.Sorted(maps.Keys(m)) {
+		drawn -= m[class]
+		if drawn < 0 {
+			return class
+		}
+	}
+	return ""
+}
+
+// drawTerms draws until a query has the class that is next.
+func (m Mix) drawTerms(random *rand.Rand, sampler *queries.Sampler, texts queries.Source) (Query, error) {
+	const tries = 10_000
+	class := m.nextClass(random)
+	for range tries {
+		q := drawTerms(random, sampler, texts)
+		if _, isListed := m[q.Class]; q.Class == class || class == "" && !isListed {
+			return q, nil
+		}
+	}
+	return Query{}, fmt.Errorf("the texts give no query of the class %q", class)
+}
+
+// Draw returns n ordinary queries. Only common words repeat. In the ordinary mix, a fifth are in the styles above, and the rest in
 // the classes of package queries. A quarter of all have a filter. One in 100 is the large reader's, and the rest are members'.
-func Draw(seed uint64, texts queries.Source, n int) ([]Query, error) {
+func Draw(seed uint64, mix Mix, texts queries.Source, n int) ([]Query, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	sampler, err := queries.NewSampler(random, texts)
 	if err != nil {
@@ -90,7 +127,10 @@ func Draw(seed uint64, texts queries.Source, n int) ([]Query, error) {
 	}
 	list, seen := make([]Query, 0, n), map[string]bool{}
 	for len(list) < n {
-		q := drawTerms(random, sampler, texts)
+		q, err := mix.drawTerms(random, sampler, texts)
+		if err != nil {
+			return nil, err
+		}
 		q.User = member(random.Uint64())
 		if random.IntN(100) == 0 {
 			q.User = LargeReader

@@ -2,7 +2,6 @@ package oneshard
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -63,14 +62,14 @@ func (r Replica) AskEach(ctx context.Context, metrics string, list []Query, w io
 // askAsSample has the shard do the work that a gateway would spread over its sample, until
 // the page is known to be within the limit or beyond it, or the shard has no more candidates.
 func (r Replica) askAsSample(ctx context.Context, q Query) (cost.Progress, error) {
-	progress := cost.Progress{Asked: 1, Shards: clusterShards, Wanted: api.DefaultLimit + 1}
+	progress := cost.Progress{Asked: r.Shards, Shards: clusterShards, Wanted: api.DefaultLimit + 1}
 	begin, err := r.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{User: q.User}, Query: q.String()})
 	if err != nil {
 		return progress, err
 	}
-	req := &wire.SearchRequest{View: begin.View, Shards: []uint32{0}, Detail: &wire.Detail{}}
+	req := &wire.SearchRequest{View: begin.View, Shards: firstShards(r.Shards), Detail: &wire.Detail{}}
 	for budget := cost.Allowance; ; {
-		req.Limit, req.FurtherUs = uint32(progress.Wanted-progress.Hits), uint64(budget.Microseconds())
+		req.Limit, req.FurtherUs = uint32(progress.Wanted-progress.Hits), uint64(budget.Microseconds())/uint64(r.Shards)+1
 		resp, err := r.scan(ctx, req)
 		if err != nil {
 			return progress, err
@@ -85,16 +84,4 @@ func (r Replica) askAsSample(ctx context.Context, q Query) (cost.Progress, error
 		}
 		req.After = resp.Covered
 	}
-}
-
-// scan sends one round.
-func (r Replica) scan(ctx context.Context, req *wire.SearchRequest) (*wire.SearchResponse, error) {
-	scans, err := r.Shard.Search(ctx, req)
-	if err != nil {
-		return nil, err
-	}
-	if len(scans.Answered) == 0 {
-		return nil, errors.New("the shard was missing")
-	}
-	return scans.List[0], nil
 }

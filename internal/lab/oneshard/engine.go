@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard"
@@ -29,6 +31,8 @@ type Engine struct {
 	links string
 	// lists has each user's reader lists.
 	lists map[string]*roaring.Bitmap
+	// members counts the users among whom the private files are dealt.
+	members uint32
 }
 
 // OpenEngine opens the folder of a replica that Host.Load has filled, through hard links beside it. Close removes those.
@@ -62,11 +66,11 @@ func (e *Engine) open(folder string) error {
 		return err
 	}
 	e.shards = []*shard.Shard{opened}
-	return e.dealLists()
+	return nil
 }
 
-// dealLists gives users the shares of the small private repositories that a Host does. Only a catalog knows which those were.
-func (e *Engine) dealLists() error {
+// DealLists gives users the shares of the small private repositories that a Host does. Only a catalog knows which those were.
+func (e *Engine) DealLists() error {
 	snapshot, err := e.shards[0].Snapshot(new(wire.View))
 	if err != nil {
 		return err
@@ -84,16 +88,28 @@ func (e *Engine) dealLists() error {
 		}
 		e.lists[user].Add(list)
 	}
-	for list, count := range files {
-		if count > 2*privateFiles { // A rewritten file counts twice.
-			continue
-		}
-		grant(member(uint64(list)), list)
-		if list%largeShare == 0 {
+	maps.DeleteFunc(files, func(_ uint32, count int) bool { return count > 2*privateFiles }) // A rewritten file counts twice.
+	total := 0
+	for _, count := range files {
+		total += count
+	}
+	e.members = uint32(max(members, total/memberFiles))
+	for list := range files {
+		grant(memberNumbered(uint64(list%e.members)), list)
+		if list%(largeShare*e.members/members) == 0 {
 			grant(LargeReader, list)
 		}
 	}
 	return nil
+}
+
+// Spread gives members' queries to all the replica's members, of whom one with millions of private files has far more than Draw knows.
+func (e *Engine) Spread(list []Query) {
+	for i := range list {
+		if e.members > members && list[i].User != LargeReader {
+			list[i].User = memberNumbered(xxhash.Sum64String(list[i].key()) % uint64(e.members))
+		}
+	}
 }
 
 // Close frees the replica.
@@ -104,13 +120,29 @@ func (e *Engine) Close() (err error) {
 	return errors.Join(err, os.RemoveAll(e.links))
 }
 
+// MergeRuns merges all runs of locations into one, as a sweep does, and throws the result away.
+func (e *Engine) MergeRuns(ctx context.Context) error {
+	snapshot, err := e.shards[0].Snapshot(new(wire.View))
+	if err != nil {
+		return err
+	}
+	defer snapshot.Release()
+	return locations.Guard(func() error {
+		merged, err := locations.Merge(ctx, disk.Local().Path(e.links).Join("merged"), snapshot.Stack, e.shards[0].Position().Epoch, true)
+		if err == nil {
+			merged.Release()
+		}
+		return err
+	})
+}
+
 // Stats describes the replica.
 func (e *Engine) Stats() shard.Stats { return e.shards[0].Stats() }
 
 func (e *Engine) request(q Query) (*wire.SearchRequest, scan.Run) {
 	epoch := e.shards[0].Position().Epoch
 	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch, Format: release.Format}
-	return firstRound(view), scan.Run{Reader: access.Reader{Lists: e.lists[q.User]}, MemoryPerShard: replicaCache}
+	return firstRound(view, 1), scan.Run{Reader: access.Reader{Lists: e.lists[q.User]}, MemoryPerShard: replicaCache}
 }
 
 // Reference is what a query finds when no budget stops it. Every build must give the same, for the same folder.
@@ -155,7 +187,7 @@ func (e *Engine) References(ctx context.Context, list []Query) ([]Reference, err
 		}
 		all[i] = Reference{Query: strconv.Quote(q.key()), Digest: digest.Sum64()}
 		if len(q.Terms) > 0 && q.isSampled() {
-			all[i].CutOff = cutOff(found.Hits[:min(quota, len(found.Hits))])
+			all[i].CutOff = cutOff(found.Hits[:min(quota, len(found.Hits))], 1)
 		}
 	}
 	return all, nil

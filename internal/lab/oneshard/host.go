@@ -14,7 +14,7 @@ const (
 	// A shard of 2,000 has only a few files of each repository. So private code comes in repositories of privateFiles.
 	privateFiles, privatePercent = 100, 30
 	// Each private repository has one of so many members as a reader. In a full shard, that gives each about 600 files.
-	members = 500
+	members, memberFiles = 500, 600
 	// LargeReader is the user who reads one private repository in largeShare.
 	LargeReader = "large"
 	largeShare  = 18
@@ -22,7 +22,9 @@ const (
 	privateForks = 4
 )
 
-func member(n uint64) string { return fmt.Sprint("member-", n%members) }
+func member(n uint64) string { return memberNumbered(n % members) }
+
+func memberNumbered(n uint64) string { return fmt.Sprint("member-", n) }
 
 // Host says how source repositories become those of a code host, and what has happened to them since.
 // All of it follows from names and paths, so the loader and the judge agree without keeping anything.

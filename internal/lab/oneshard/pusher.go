@@ -47,10 +47,10 @@ func newPusher(ctx context.Context, cluster *load.Cluster, texts queries.Source)
 	return p, nil
 }
 
-// run pushes until ctx ends.
-func (p *pusher) run(ctx context.Context) error {
+// run sends the share of so many shards, until ctx ends.
+func (p *pusher) run(ctx context.Context, shards int) error {
 	random, began := rand.New(rand.NewPCG(rand.Uint64(), 0)), time.Now()
-	for wait.Sleep(ctx, time.Until(began.Add(time.Duration(len(p.sent))*pushGap))) {
+	for wait.Sleep(ctx, time.Until(began.Add(time.Duration(len(p.sent))*pushGap/time.Duration(shards)))) {
 		f := pushedPublic
 		if random.IntN(100) < privatePercent {
 			f = pushedPrivate

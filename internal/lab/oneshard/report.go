@@ -29,16 +29,16 @@ func sortedWaits(answers []Answer) []time.Duration {
 	return waits
 }
 
-// slowestHedged returns the p99 of the slowest of all shards, if each call's wait is drawn
+// slowestHedged returns the p99 of the slowest of so many calls, if each call's wait is drawn
 // independently from a sorted list, and the twin is asked too after a delay.
-func slowestHedged(waits []time.Duration, delay time.Duration) time.Duration {
+func slowestHedged(waits []time.Duration, delay time.Duration, calls int) time.Duration {
 	over := func(t time.Duration) float64 {
 		return 1 - float64(sort.Search(len(waits), func(i int) bool { return waits[i] > t }))/float64(len(waits))
 	}
 	const step, steps = 100 * time.Microsecond, 100_000
 	found := sort.Search(steps, func(i int) bool {
 		t := time.Duration(i) * step
-		return math.Pow(1-over(t)*over(t-delay), clusterShards) >= 0.99
+		return math.Pow(1-over(t)*over(t-delay), float64(calls)) >= 0.99
 	})
 	if found == steps {
 		return load.Endless
@@ -102,14 +102,16 @@ func (r *Result) Print(w io.Writer) {
 	}
 	printClasses(w, r.Measured)
 
-	waits := sortedWaits(r.Measured)
+	waits, processes := sortedWaits(r.Measured), clusterShards/r.shards
 	delay := max(leastHedge, hedgeMedians*load.Quantile(waits, 0.5))
-	fmt.Fprintf(w, "slowest of %d independent shards, hedged after %s ms: p99 %s ms\n", clusterShards, ms(delay), ms(slowestHedged(waits, delay)))
+	fmt.Fprintf(w, "slowest of %d independent processes, hedged after %s ms: p99 %s ms\n", processes, ms(delay), ms(slowestHedged(waits, delay, processes)))
 	each := func(metric string, unit float64) string {
 		return load.Number((r.after[metric] - r.before[metric]) / unit / float64(len(r.Measured)))
 	}
 	fmt.Fprintf(w, "for each query, pushes and merges included: %s ms of CPU, %s reads, %s KB read\n",
 		each("process_cpu_seconds_total", 1e-3), each("spur_shard_disk_reads_total", 1), each("spur_shard_disk_read_bytes_total", 1e3))
+	fmt.Fprintf(w, "over %d shards, in %d such processes: %s core-seconds, %s reads\n",
+		clusterShards, processes, each("process_cpu_seconds_total", 1/float64(processes)), each("spur_shard_disk_reads_total", 1/float64(processes)))
 	fmt.Fprintf(w, "at the end: %.0f MB resident, of which %.0f MB of cache; %d pushes\n",
 		r.after["process_resident_memory_bytes"]/1e6, r.after["spur_shard_cache_bytes"]/1e6, len(r.pushed))
 }

@@ -24,6 +24,7 @@ type Run struct {
 	Metrics string
 	Texts   queries.Source
 	Seed    uint64
+	Mix     Mix
 	// Rates are in queries a second. Those of the warm-up are left out of the figures.
 	WarmUpRate, Rate float64
 	WarmUp, Duration time.Duration
@@ -37,13 +38,15 @@ type Result struct {
 	pushed []hostedFile
 	// Awaited is how long the replica took to answer at all.
 	Awaited time.Duration
+	// shards counts those that each query asked.
+	shards int
 	// before and after are the shard's metrics at the ends of the measured part.
 	before, after map[string]float64
 }
 
 // Queries draws as many queries as the run has time for.
 func (r Run) Queries() ([]Query, error) {
-	return Draw(r.Seed, r.Texts, r.warmUpQueries()+int(r.Rate*r.Duration.Seconds()))
+	return Draw(r.Seed, r.Mix, r.Texts, r.warmUpQueries()+int(r.Rate*r.Duration.Seconds()))
 }
 
 func (r Run) warmUpQueries() int { return int(r.WarmUpRate * r.WarmUp.Seconds()) }
@@ -70,7 +73,7 @@ func (r Run) Play(ctx context.Context, list []Query) (result *Result, err error)
 	if err := r.awaitReplica(ctx); err != nil {
 		return nil, err
 	}
-	result = &Result{Answers: make([]Answer, len(list)), Awaited: time.Since(called)}
+	result = &Result{Answers: make([]Answer, len(list)), Awaited: time.Since(called), shards: r.Shards}
 	pusher, err := newPusher(ctx, r.Cluster, r.Texts)
 	if err != nil {
 		return nil, err
@@ -78,7 +81,7 @@ func (r Run) Play(ctx context.Context, list []Query) (result *Result, err error)
 	pushing, stopPushing := context.WithCancel(ctx)
 	defer stopPushing()
 	pushed := make(chan error, 1)
-	go func() { pushed <- pusher.run(pushing) }()
+	go func() { pushed <- pusher.run(pushing, r.Shards) }()
 
 	var asking sync.WaitGroup
 	defer asking.Wait()

@@ -1,6 +1,6 @@
-// Package oneshard measures one full-size replica, by asking it what a gateway would ask one shard of 2,000.
+// Package oneshard measures one shard process, by asking it what a gateway would ask its part of 2,000 shards.
 //
-// The cluster around it has a single shard. Content goes in through the public API, and searches go
+// The cluster around it has only that process. Content goes in through the public API, and searches go
 // straight to the shard process. The judge reads the content again, and shares only the classifier of languages with Spur.
 package oneshard
 
