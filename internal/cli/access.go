@@ -100,6 +100,9 @@ func repoShowCommand() *cobra.Command {
 		table := newTable(cmd.OutOrStdout())
 		table.row("name", repo.Name)
 		table.row("access", strings.Join(append([]string{visibility(*repo)}, repo.Readers...), ", "))
+		if repo.Origin.Trusted {
+			table.row("source", repo.Source+", which is trusted")
+		}
 		table.row("stars", repo.Stars)
 		table.row("fork", repo.Fork)
 		table.row("archived", repo.Archived)
@@ -150,26 +153,30 @@ func repoSetCommand() *cobra.Command {
 	}
 	s := settingsFlags(cmd.Flags())
 	links := cmd.Flags().String("web-url", "", "the `PATTERN` of links to its code host, as https://HOST/OWNER/NAME/blob/{commit}/{path}#L{line}")
-	cmd.MarkFlagsOneRequired("public", "readers", "stars", "fork", "archived", "web-url")
+	// It keeps a shared repository fresh where no host confirms its commits. It is off because a fork that takes the source's place would reach
+	// the readers. There is no gain to measure. See journal/mirror-identity.md.
+	trust := cmd.Flags().Bool("trust-source", false, "whatever is at its URL or path is this repository, so its readers may get those commits")
+	cmd.MarkFlagsOneRequired("public", "readers", "stars", "fork", "archived", "web-url", "trust-source")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		if err := reviewReaders(cmd, c, s.Readers); err != nil {
 			return err
 		}
-		return patchRepos(cmd, c, args, api.RepoPatch{
+		patch := api.RepoPatch{
 			Public:   changed(cmd, "public", s.Public),
 			Readers:  changed(cmd, "readers", s.Readers),
 			WebURL:   changed(cmd, "web-url", api.WebURL(*links)),
 			Stars:    changed(cmd, "stars", s.Stars),
 			Fork:     changed(cmd, "fork", s.Fork),
 			Archived: changed(cmd, "archived", s.Archived),
-		})
+		}
+		return changeRepos(cmd, c, args, func(name string) error { return setRepo(cmd, c, name, patch, changed(cmd, "trust-source", *trust)) })
 	})
 }
 
-// patchRepos changes none unless all exist. After that, one that fails doesn't spare the rest from a revocation.
-func patchRepos(cmd *cobra.Command, c *client.Client, names []string, patch api.RepoPatch) error {
+// changeRepos changes none unless all exist. After that, one that fails doesn't spare the rest from a revocation.
+func changeRepos(cmd *cobra.Command, c *client.Client, names []string, change func(name string) error) error {
 	if len(names) == 1 {
-		return patchRepo(cmd, c, names[0], patch)
+		return change(names[0])
 	}
 	for _, name := range names {
 		if _, err := c.Repo(cmd.Context(), name); err != nil {
@@ -178,17 +185,29 @@ func patchRepos(cmd *cobra.Command, c *client.Client, names []string, patch api.
 	}
 	var failures []error
 	for _, name := range names {
-		if err := patchRepo(cmd, c, name, patch); err != nil {
+		if err := change(name); err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", name, err))
 		}
 	}
 	return errors.Join(failures...)
 }
 
-func patchRepo(cmd *cobra.Command, c *client.Client, name string, patch api.RepoPatch) error {
-	change, err := c.ChangeRepo(cmd.Context(), name, patch)
-	tellIfPending(cmd, name, change)
-	return err
+// setRepo writes trust apart from the other settings, so that its refusal holds up no revocation. trust may be nil.
+func setRepo(cmd *cobra.Command, c *client.Client, name string, patch api.RepoPatch, trust *bool) error {
+	if patch != (api.RepoPatch{}) {
+		change, err := c.ChangeRepo(cmd.Context(), name, patch)
+		if err != nil {
+			return err
+		}
+		tellIfPending(cmd, name, change)
+	}
+	if trust != nil {
+		return setTrust(cmd.Context(), c, name, *trust)
+	}
+	if patch.Public != nil || patch.Readers != nil {
+		tellIfUntrusted(cmd, c, name)
+	}
+	return nil
 }
 
 // tellIfPending takes the answer to a change of a repository or a team, which is nil if that failed.

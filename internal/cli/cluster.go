@@ -47,11 +47,15 @@ func statusCommand() *cobra.Command {
 		if *slow {
 			return printSlow(cmd.OutOrStdout(), status.SlowQueries)
 		}
-		return printStatus(cmd.OutOrStdout(), status)
+		untrusted, err := untrustedMirrors(ctx, c, status)
+		if err != nil {
+			notef(cmd.ErrOrStderr(), "can't tell which mirrors wait for trust: %v", err)
+		}
+		return printStatus(cmd.OutOrStdout(), status, untrusted)
 	})
 }
 
-func printStatus(w io.Writer, s *api.Status) error {
+func printStatus(w io.Writer, s *api.Status, untrusted []string) error {
 	table := newTable(w)
 	table.row("shards", fmt.Sprintf("%d of %d serving, %d fully replicated", s.Shards.Serving, s.Shards.Total, s.Shards.Replicated))
 	printGrowth(table, s.Shards)
@@ -81,7 +85,7 @@ func printStatus(w io.Writer, s *api.Status) error {
 	table.row("content", content+counted)
 	table.row("index", humanize.Bytes(uint64(s.IndexBytes))+" for each replica"+counted)
 	table.row("pushes", fmt.Sprintf("%d pending; %s", s.PendingPushes, s.Lag))
-	printMirrors(table, s)
+	printMirrors(table, s, untrusted)
 	if s.DamagedRepos > 0 {
 		table.row("damaged", fmt.Sprintf("%s in all: %s", humanize.Comma(s.DamagedRepos), api.DescribeDamaged(s.Damaged)))
 	}

@@ -62,12 +62,15 @@ func describeSync(s api.Sync) []string {
 }
 
 // printMirrors adds the lease and the mirrors that are in trouble to the status.
-func printMirrors(table *table, s *api.Status) {
+func printMirrors(table *table, s *api.Status, untrusted []string) {
 	if s.Lease.Pass != "" {
 		table.row("access", s.Lease)
 	}
 	if s.Stale.Repos > 0 {
 		table.row("sources", s.Stale)
+	}
+	if len(untrusted) > 0 {
+		table.row("trust", describeUntrusted(untrusted))
 	}
 	for _, sync := range s.Syncs {
 		for _, line := range describeSync(sync) {

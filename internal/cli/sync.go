@@ -68,7 +68,10 @@ A host's bare URL covers all its owners. --permissions also copies who may read 
 A repository that leaves its file, folder or organisation is deleted from the index,
 or emptied if it has settings to keep. One whose remote is down, or refuses the
 credentials, keeps its files. One that strangers can no longer fetch turns private.
-A name that came from another source is refused, unless --repo gives it.`,
+A name that came from another source is refused, unless --once --repo gives it.
+
+A repository with readers gets a commit only once its Gitea, GitHub or GitLab confirms
+its id. Where no host can be asked, as over ssh, it waits until you trust its source.`,
 		Example: `  spur sync --once --public https://github.com/golang/go
   spur sync --github https://github.com/acme --host-token-file token
   spur sync --gitea https://git.example.com --host-token-file token --permissions
@@ -82,7 +85,7 @@ A name that came from another source is refused, unless --repo gives it.`,
 		forge.GitLab: flags.StringArray("gitlab", nil, "mirror the GitLab group at this `URL`, with its subgroups, or the whole host; may be repeated"),
 		forge.Gitea:  flags.StringArray("gitea", nil, "mirror the Gitea organisation at this `URL`, or the whole host; may be repeated"),
 	}
-	flags.StringVar(&s.hostTokenFile, "host-token-file", "", "the `FILE` with a token that can read the organisations' repositories")
+	flags.StringVar(&s.hostTokenFile, "host-token-file", "", "the `FILE` with a token for the host's API, which lists organisations and confirms the ids of URLs")
 	flags.Int64Var(&s.appID, "github-app-id", 0, "read GitHub as the App with this `ID`, in place of a token")
 	flags.StringVar(&s.appKeyFile, "github-app-key-file", "", "the `FILE` with that App's private key")
 	// It gives each person what the host does, with no work for the admin. It is off because it needs a token that sees everything, and takes over the
@@ -103,7 +106,10 @@ A name that came from another source is refused, unless --repo gives it.`,
 	// There is no gain to measure. See journal/sync-compares.md.
 	flags.BoolVar(&s.config.Public, "public", false, "make new repositories public, unless their host says otherwise; those that are private stay so")
 	flags.BoolVar(&s.config.PublicUnchecked, "public-unchecked", false, "update public repositories that only ssh reaches, though nothing would show if their host closed them")
-	flags.StringVar(&s.config.Repo, "repo", "", "mirror the one SOURCE as the repository `OWNER/NAME`, even if that came from another source")
+	flags.StringVar(&s.config.Repo, "repo", "", "mirror the one SOURCE as the repository `OWNER/NAME`; with --once, even if that came from another source")
+	// It keeps shared mirrors fresh where no host gives an id. It is off because a fork that takes such a URL would reach the original's readers.
+	// Turn it on where only people whom you trust can create or rename repositories. There is no gain to measure. See journal/mirror-identity.md.
+	flags.BoolVar(&s.config.TrustSources, "trust-sources", false, "where no id from its host is stored, say for good that whatever is at a URL or path is its repository")
 	flags.StringVar(&s.config.Data, "data", "", "the `DIR` for clones, and the record of what was mirrored (default: spur/sync in the user's cache folder)")
 	flags.IntVar(&s.config.MaxDelete, "max-delete", defaultMaxDelete, "delete nothing if more than `N` repositories have left at once")
 	// It follows a push at once, and not at the next pass. It is off because it opens a port and needs a secret. Turn it on if the code host can
@@ -215,8 +221,11 @@ func (s *syncFlags) openOrgs() error {
 			}
 		}
 	}
-	if hasSecret && len(s.config.Orgs) == 0 {
-		return errors.New("--host-token-file is for --github, --gitlab and --gitea, and an App for --github; other sources use git's own credentials")
+	if s.appKeyFile != "" && len(s.config.Orgs) == 0 {
+		return errors.New("an App is for --github; for a URL, give --host-token-file")
+	}
+	if s.hostTokenFile != "" {
+		s.config.HostAccount = account
 	}
 	return nil
 }

@@ -1,44 +1,66 @@
 package forge
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"regexp"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
 )
 
 const (
-	// identifyTimeout is the most that a request which hangs delays a commit.
-	identifyTimeout = 5 * time.Second
+	// identifyTimeout is the most that a request which hangs holds up a mirror.
+	identifyTimeout = 10 * time.Second
 	// loginTimeout is for finding a login, which may take a listing of the remote's branches.
 	loginTimeout = 15 * time.Second
-	// quietFor is how long a site that isn't seen to be a Gitea is spared questions.
+	// quietFor is how long a site or a URL that has given no id is spared the questions that nothing waits for.
 	quietFor = 10 * time.Minute
 )
 
-// giteaURL splits a git URL into what would be a Gitea's own address, and a repository's path there.
-var giteaURL = regexp.MustCompile(`^(https?://.+)/([^/]+/[^/]+?)(?:\.git)?/*$`)
+// ErrNoID says that a host has answered, and has no id to give. Any other failure may pass.
+var ErrNoID = errors.New("it gives no id")
+
+var (
+	errNoAPI   = fmt.Errorf("%w, and answers as no Gitea, GitHub or GitLab", ErrNoID)
+	errDenied  = fmt.Errorf("%w, and may need a token in --host-token-file", ErrNoID)
+	errDetours = fmt.Errorf("%w, since git's url.insteadOf leads to another address", ErrNoID)
+)
 
 // followNone keeps a login to the address that it was meant for.
 func followNone(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
-// Identifier asks the host of a plain git URL which repository is there. Only Gitea's API is at git's own
-// address and takes git's own login, so no other tells. It is safe for concurrent use.
+// Identifier asks the host of a plain git URL for the id of the repository there. It is safe for concurrent use.
+//
+// A URL doesn't say which kind of host it has, so the Identifier tries the API of each, and begins with the one that
+// last answered on that site. Git's own login goes only to a Gitea, whose API takes it at git's own address.
 type Identifier struct {
-	// quietUntil has a time for each site that has failed to answer as a Gitea.
-	quietUntil sync.Map
+	// Account's token is sent to the API of Site, a scheme and a host, and nowhere else. Site may be empty.
+	Site    string
+	Account *Account
+
+	limits Limits
+	// kinds has the Kind of each site that has given an id.
+	kinds sync.Map
+	// failures has a recentFailure for each site that has no API or can't be reached, and for each URL that its API denies.
+	failures sync.Map
 }
 
-// Question is about one URL.
+type recentFailure struct {
+	err error
+	at  time.Time
+}
+
+// Question is about one http or https URL.
 type Question struct {
 	URL string
-	// WasAnswered says that the host has given an id for it before.
-	WasAnswered bool
+	// IsAwaited says that a commit waits for the answer, so the host is asked even if it has just failed to give one.
+	IsAwaited bool
 	// IsDirect reports whether git itself goes to that address.
 	IsDirect func() bool
 	// Transport returns git's way to a URL's host.
@@ -47,25 +69,123 @@ type Question struct {
 	Logins []func(ctx context.Context, url string) string
 }
 
-// Identify returns the repository's id and time of creation, as one word. It returns "" if the host doesn't tell.
-func (i *Identifier) Identify(ctx context.Context, q Question) string {
-	parts := giteaURL.FindStringSubmatch(q.URL)
-	if parts == nil {
+// SiteOf returns the scheme and host of an http or https URL, or else "".
+func SiteOf(address string) string {
+	u, err := url.Parse(address)
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") {
 		return ""
 	}
-	site, address := parts[1], parts[1]+"/api/v1/repos/"+parts[2]
-	if (i.isQuiet(site) && !q.WasAnswered) || !q.IsDirect() {
-		return ""
+	return u.Scheme + "://" + strings.ToLower(u.Host)
+}
+
+// Identify returns a Repo that has only its ID and Created, or why the host doesn't tell those.
+func (i *Identifier) Identify(ctx context.Context, q Question) (Repo, error) {
+	site := SiteOf(q.URL)
+	if err := cmp.Or(i.failedLately(site), i.failedLately(q.URL)); err != nil && !q.IsAwaited {
+		return Repo{}, err
 	}
-	client := &http.Client{Transport: q.Transport(ctx, q.URL), CheckRedirect: followNone}
-	id, isGitea := askGitea(ctx, client, address, "")
-	if !isGitea {
-		i.quietUntil.Store(site, time.Now().Add(quietFor))
+	if !q.IsDirect() {
+		return Repo{}, errDetours
 	}
-	if id != "" || !isGitea {
-		return id
+	failure, failed := errNoAPI, site
+	for _, api := range i.lookups(q.URL) {
+		answer, err := i.askWithLogins(ctx, q, api)
+		if _, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+			return Repo{}, err // That passes, and a new repository should get its id before anyone is given it.
+		}
+		if err != nil {
+			failure, failed = err, site
+			break
+		}
+		if answer.ID != 0 {
+			i.kinds.Store(site, api.kind)
+			i.failures.Delete(site)
+			i.failures.Delete(q.URL)
+			return Repo{ID: answer.ID, Created: unixTime(&answer.Created)}, nil
+		}
+		if answer.isJSON {
+			failure, failed = errDenied, q.URL
+		}
 	}
+	i.failures.Store(failed, recentFailure{failure, time.Now()})
+	return Repo{}, failure
+}
+
+func (i *Identifier) failedLately(key string) error {
+	stored, _ := i.failures.Load(key)
+	if failure, _ := stored.(recentFailure); time.Since(failure.at) < quietFor {
+		return failure.err
+	}
+	return nil
+}
+
+// lookup is the address at which one kind of host would describe a repository.
+type lookup struct {
+	kind    Kind
+	address string
+}
+
+// lookups returns those for a git URL: all, or the ones of the kind that its site is known to be.
+func (i *Identifier) lookups(gitURL string) (all []lookup) {
+	u, err := url.Parse(gitURL)
+	if err != nil {
+		return nil
+	}
+	site := SiteOf(gitURL)
+	parts := strings.Split(strings.TrimSuffix(strings.Trim(u.Path, "/"), ".git"), "/")
+	if len(parts) < 2 {
+		return nil
+	}
+	known, _ := i.kinds.Load(site)
+	if isGitHubCloud(*u) {
+		known = GitHub
+	}
+	// A host may be served under a path. The repository's own path begins after the first `prefix` parts.
+	add := func(kind Kind, prefix int) {
+		if known != nil && known != kind {
+			return
+		}
+		host := Org{Kind: kind, root: url.URL{Scheme: u.Scheme, Host: u.Host, Path: strings.Join(append([]string{""}, parts[:prefix]...), "/")}}
+		endpoint, path := host.endpoint(), strings.Join(parts[prefix:], "/")
+		if kind == GitLab {
+			all = append(all, lookup{kind, endpoint.String() + "projects/" + url.PathEscape(path)})
+		} else {
+			all = append(all, lookup{kind, endpoint.JoinPath("repos", path).String()})
+		}
+	}
+	add(Gitea, len(parts)-2)
+	add(GitLab, 0)
+	if len(parts) == 2 {
+		add(GitHub, 0)
+	} else {
+		add(GitLab, 1)
+	}
+	return all
+}
+
+// described is what an API says of a repository, or its refusal.
+type described struct {
+	ID           int64
+	Created      time.Time `json:"created_at"`
+	Message, URL string
+	isJSON       bool
+}
+
+// isGiteasRefusal knows Gitea's errors by their link to its API's manual. A site that shows strangers nothing gives no link.
+func (d described) isGiteasRefusal() bool {
+	return strings.HasSuffix(d.URL, "/api/swagger") || strings.HasPrefix(d.Message, "Only signed in user")
+}
+
+func (i *Identifier) askWithLogins(ctx context.Context, q Question, api lookup) (described, error) {
+	client := &http.Client{Transport: q.Transport(ctx, api.address), CheckRedirect: followNone}
 	refused := ""
+	if i.Site != "" && i.Site == SiteOf(q.URL) {
+		refused = "Bearer " + i.Account.token()
+	}
+	answer, err := i.ask(ctx, client, api.address, refused)
+	if err != nil || api.kind != Gitea || !answer.isGiteasRefusal() {
+		return answer, err
+	}
 	for _, find := range q.Logins {
 		finding, cancel := context.WithTimeout(ctx, loginTimeout)
 		login := find(finding, q.URL)
@@ -73,46 +193,40 @@ func (i *Identifier) Identify(ctx context.Context, q Question) string {
 		if login == "" || login == refused {
 			continue
 		}
-		if id, _ := askGitea(ctx, client, address, login); id != "" {
-			return id
+		if again, err := i.ask(ctx, client, api.address, login); err != nil || again.ID != 0 {
+			return again, err
 		}
 		refused = login
 	}
-	return ""
+	return answer, nil
 }
 
-func (i *Identifier) isQuiet(site string) bool {
-	stored, _ := i.quietUntil.Load(site)
-	until, _ := stored.(time.Time)
-	return time.Now().Before(until)
-}
-
-func askGitea(ctx context.Context, client *http.Client, address, login string) (id string, isGitea bool) {
+// ask fails if the host gives no answer, is failing, or wants a pause. Any other refusal has no ID.
+func (i *Identifier) ask(ctx context.Context, client *http.Client, address, login string) (described, error) {
 	ctx, cancel := context.WithTimeout(ctx, identifyTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
-		return "", false
+		return described{}, err
 	}
 	if login != "" {
 		request.Header.Set("Authorization", login)
 	}
+	if err := i.limits.Await(ctx, request.Host); err != nil {
+		return described{}, fmt.Errorf("its API wants a pause: %w", err)
+	}
 	response, err := client.Do(request)
 	if err != nil {
-		return "", false
+		return described{}, errors.Unwrap(err) // The long address would hide the cause.
 	}
 	defer response.Body.Close()
-	var answer struct {
-		ID           int64
-		Created      time.Time `json:"created_at"`
-		Message, URL string
+	if i.limits.Note(request.Host, response.StatusCode, response.Header, nil) || response.StatusCode >= http.StatusInternalServerError {
+		return described{}, refusalIn(response)
 	}
-	if json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(&answer) != nil {
-		return "", false
+	var answer described
+	answer.isJSON = json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(&answer) == nil
+	if !answer.isJSON || response.StatusCode != http.StatusOK {
+		answer.ID = 0
 	}
-	if response.StatusCode == http.StatusOK && answer.ID != 0 {
-		return fmt.Sprint(answer.ID, "@", answer.Created.Unix()), true
-	}
-	// Its errors link to its API's manual, but for the one of a site that shows strangers nothing.
-	return "", strings.HasSuffix(answer.URL, "/api/swagger") || strings.HasPrefix(answer.Message, "Only signed in user")
+	return answer, nil
 }

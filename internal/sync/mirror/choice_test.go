@@ -83,6 +83,7 @@ func TestAnOldWebhookDoesNotKeepAClosedRemotePublic(t *testing.T) {
 
 func TestAChoiceSinceItClosedIsKeptOnTheServer(t *testing.T) {
 	w, repo := withLogin(t, true)
+	w.config.TrustSources = true
 	w.closeHost()
 	w.pass()
 	w.setPublic("o/r", true)
@@ -117,6 +118,7 @@ func TestARestoreBringsBackNoEndedChoiceWithoutTheRecords(t *testing.T) {
 
 func TestAChoiceOutlastsARestoreAndALaterLossOfTheRecords(t *testing.T) {
 	w, _ := withLogin(t, true)
+	w.config.TrustSources = true
 	w.closeHost()
 	w.pass()
 	w.setPublic("o/r", true)
@@ -138,6 +140,7 @@ func TestARestoreDoesNotUndoTheHostsWord(t *testing.T) {
 
 func TestAChoiceUnderAnEarlierReleaseHolds(t *testing.T) {
 	w, _ := withLogin(t, true)
+	w.config.TrustSources = true
 	w.closeHost()
 	w.pass()
 	origin := w.spur.Repo("o/r").Origin

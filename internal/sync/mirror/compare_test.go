@@ -280,6 +280,7 @@ func TestARenameToALinesNameGivesItNoReaders(t *testing.T) {
 
 func TestALineKeepsItsNewURL(t *testing.T) {
 	w := newWorld(t)
+	w.config.TrustSources = true
 	for _, name := range []string{"first", "second", "third"} {
 		w.repo("o/"+name, files{"a": name})
 	}

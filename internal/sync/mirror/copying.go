@@ -201,7 +201,9 @@ func (c *copying) factsOf(repo *api.Repo) facts {
 	for _, known := range c.fetched[repo.Origin.HostID] {
 		// Any repository may claim that origin: see isVouchedFor.
 		isItsRecord := strings.EqualFold(known.Name, repo.Name) && known.hasOwnOrigin()
-		if known.Origin.Place == repo.Origin.Place && (isItsRecord || repo.SourceConfirmed) {
+		// Another sync's copy of it has the same id, and files that this sync hasn't fetched.
+		isConfirmed := repo.SourceConfirmed && (repo.Sync == "" || strings.HasPrefix(repo.Sync, known.Origin.Sync))
+		if known.Origin.Place == repo.Origin.Place && (isItsRecord || isConfirmed) {
 			f.known.Origin = known.Origin
 		}
 	}

@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"cmp"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -26,10 +28,10 @@ type facts struct {
 	// name is the repository's on the server, and origin the one that it should have there.
 	name   string
 	origin api.Origin
-	// public is --public, and takeOver says that --repo has yet to have its effect.
-	public, takeOver bool
-	// publicUnchecked is --public-unchecked.
-	publicUnchecked bool
+	// public is --public. isNamed is --once --repo, and takeOver says that it has yet to have its effect.
+	public, isNamed, takeOver bool
+	// publicUnchecked is --public-unchecked, and trustSources --trust-sources.
+	publicUnchecked, trustSources bool
 	// syncs are the ids of the mirror's sources.
 	syncs []string
 	// selection is --branch and --tag.
@@ -48,12 +50,11 @@ type facts struct {
 	epoch, now int64
 
 	// The rest are the outcomes of this step's actions, and are nil or zero before those.
-	fetched  *fetched
-	access   map[string]verdict
-	relisted *forge.Repo
-	proofs   map[proof]bool
-	// identified is the outcome of identify. It points to "" if the host doesn't tell.
-	identified *string
+	fetched    *fetched
+	access     map[string]verdict
+	relisted   *forge.Repo
+	proofs     map[proof]bool
+	identified *identified
 	// changedFrom is the repository before the last change, which gave it the version changedTo.
 	changedFrom   *api.Repo
 	changedTo     string
@@ -62,8 +63,8 @@ type facts struct {
 	held          *heldRefs
 	hasPushedRefs bool
 	hasEmptied    bool
-	// keepsNoDoubts says that the server has refused Notes.Doubted, as it does until its upgrade is finished.
-	keepsNoDoubts bool
+	// trustErr is why the server hasn't stored trust.
+	trustErr error
 	// outrun has the refs that stillGives couldn't confirm. They stay as they are in this step.
 	outrun []string
 }
@@ -78,8 +79,20 @@ type fetched struct {
 	refsErr error
 	// unseen is gitpush.RefFacts.Unseen.
 	unseen map[string]bool
-	signs  signs
+	// redirect is the URL to which the host has sent git, as it does after a rename.
+	redirect string
+	// folder is set for a URL on this machine.
+	folder folderNotes
 }
+
+// folderNotes are gitpush.NotesOfClone.
+type folderNotes struct {
+	Birth  string `json:"birth,omitempty"`
+	Remote string `json:"remote,omitempty"`
+}
+
+// note is what the cluster keeps of them, as Notes.Remote.
+func (n folderNotes) note() string { return cmp.Or(n.Remote, n.Birth) }
 
 // tips returns the commits of the default branch and the refs, by the names under which they are fetched.
 func (f fetched) tips() map[string]string {
@@ -104,6 +117,8 @@ type pushed struct {
 	commit, ancestor string
 	// outdatesRefs says that the push may have deleted refs that the step has listed.
 	outdatesRefs bool
+	// isProved is that of the push.
+	isProved bool
 }
 
 // action is one of the types below.
@@ -120,7 +135,7 @@ type (
 	// relist asks the organisation's host what is at the target's path now.
 	relist struct{}
 	// identify asks a URL's host for the id of the repository there.
-	identify struct{}
+	identify struct{ isAwaited bool }
 	// proof asks whether a claim about the target is true.
 	proof struct {
 		claim claim
@@ -144,10 +159,6 @@ const (
 	stillGives
 	// wasCalled says that the admin has renamed the server's repository from one of the target's own names, or that its name leads to the target on the host.
 	wasCalled
-	// isOutage says that its host denies having other mirrored repositories too, and admits to none.
-	isOutage
-	// hasMovedOn says that the URL to which its own redirected now leads where its own does, as after a second rename.
-	hasMovedOn
 )
 
 // Writes.
@@ -158,8 +169,8 @@ type (
 		origin api.Origin
 		why    string
 	}
-	// noteDoubt gives it an origin that differs in Notes.Doubted.
-	noteDoubt struct{ origin api.Origin }
+	// trust sets Origin.Trusted. The step goes on if the cluster can't keep that yet.
+	trust struct{}
 	// rename gives it a name and an origin. The step goes on if the name is taken.
 	rename struct {
 		name   string
@@ -175,6 +186,10 @@ type (
 	push struct {
 		public bool
 		notes  api.Notes
+		// storesID says that the id which the host has given goes with the commit.
+		storesID bool
+		// isProved says that the commit may reach readers. Otherwise the server refuses it if the repository has been shared meanwhile.
+		isProved bool
 	}
 	// pushRefs brings the refs in step.
 	pushRefs struct{ plan gitpush.RefPlan }
@@ -202,9 +217,9 @@ type rule func(*facts) action
 var (
 	// mirroring brings a target in step.
 	mirroring = []rule{
-		rememberPush, followRename, followGates, readServersRefs, fetchSource, carryDoubts, noteUsersWord, noteAbsence, obeyDeletion, tryAsStranger,
-		endOutage, noteOutage, shareDoubt, requireFetch, confirmListing, awaitRemovals, confirmFetch, requireOwnOrigin, requireSameRepository,
-		requireUnchangedReturn, requireSameSigns, obeySharedDoubt, requireCheck, pushCommit, copyListing, followRefs,
+		rememberPush, followRename, followGates, storeCachedIdentity, readServersRefs, fetchSource, obeyDeletion, tryAsStranger, endOutage,
+		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, askHost, storeTrust, requireIdentity, confirmFetch,
+		requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
 	renaming = []rule{followRename}
@@ -228,7 +243,7 @@ func decide(f facts, rules []rule) (state, action) {
 			return f.known, next
 		}
 	}
-	return f.known, finish{f.renameErr}
+	return f.known, finish{cmp.Or(f.renameErr, f.trustErr)}
 }
 
 // prove returns whether a claim is true, or else the question that will tell.

@@ -34,7 +34,7 @@ func usualFacts(t *testing.T) facts {
 		repo:    &api.Repo{Name: "acme/api", Public: true, Source: apiOrigin.Place, Origin: apiOrigin, AcknowledgedCommit: commitID(1), Version: "1"},
 		fetched: &fetched{head: commitID(2)},
 		access:  map[string]verdict{apiURL: {access: forge.Anyone}},
-		proofs:  map[proof]bool{}, identified: new(""),
+		proofs:  map[proof]bool{}, identified: &identified{err: errDown},
 	}
 }
 
@@ -55,13 +55,14 @@ func (f *facts) openedByAdmin() {
 func TestDecisionsForATarget(t *testing.T) {
 	closedNow := api.Notes{Closed: someNow, Epoch: 5}
 	continuesC1, holdsC1 := proof{claim: continues, commit: commitID(1)}, proof{claim: holds, commit: commitID(1)}
+	follows := push{storesID: true, isProved: true}
 	former := apiOrigin
 	former.Former = true
 	for name, c := range map[string]struct {
 		given func(*facts)
 		want  action
 	}{
-		"a new commit":               {func(*facts) {}, push{}},
+		"a new commit":               {func(*facts) {}, follows},
 		"nothing is fetched yet":     {func(f *facts) { f.fetched = nil }, fetch{}},
 		"no stranger has tried yet":  {func(f *facts) { clear(f.access) }, tryAccess{apiURL}},
 		"the fetch fails":            {func(f *facts) { f.fetched = &fetched{err: errDown} }, finish{errDown}},
@@ -72,7 +73,7 @@ func TestDecisionsForATarget(t *testing.T) {
 			change{origin: noted(api.Notes{Private: someNow, Epoch: 5}), why: whyClosed},
 		},
 		"it closed and opened unheard": {func(f *facts) { f.known.Host = gate{Is: open, Since: 9} }, change{origin: apiOrigin, why: whyClosed}},
-		"the admin has opened it":      {func(f *facts) { f.openedByAdmin(); f.proofs[continuesC1] = true }, push{notes: closedNow}},
+		"the admin has opened it":      {func(f *facts) { f.openedByAdmin(); f.repo.Origin.Trusted, f.proofs[continuesC1] = true, true }, push{notes: closedNow, storesID: true, isProved: true}},
 		"a backup has an ended choice": {
 			func(f *facts) { f.openedByAdmin(); f.known.Remote = gate{Is: closed, Since: 20, Obeyed: 20} },
 			change{origin: noted(closedNow), why: whyClosed},
@@ -85,16 +86,16 @@ func TestDecisionsForATarget(t *testing.T) {
 			func(f *facts) { f.repo.Public, f.known.HiddenVersion, f.fetched.head = false, "1", commitID(1) },
 			change{public: true, origin: apiOrigin, why: "public again, as its remote is back unchanged"},
 		},
-		"an outage ends with another commit": {func(f *facts) { f.repo.Public, f.known.HiddenVersion = false, "1" }, push{}},
+		"an outage ends with another commit": {func(f *facts) { f.repo.Public, f.known.HiddenVersion = false, "1" }, push{storesID: true}},
 		"it has readers":                     {func(f *facts) { f.repo.Readers = []string{"user:ann"} }, continuesC1},
 		"it has readers, and another history": {
 			func(f *facts) { f.repo.Readers, f.proofs[continuesC1] = []string{"user:ann"}, false },
 			change{origin: former, why: "private, as another repository has its path"},
 		},
 		"it is new":                {func(f *facts) { f.repo, f.known.Name = nil, "" }, proof{claim: isUnseen}},
-		"it is new and unseen":     {func(f *facts) { f.repo, f.known.Name, f.proofs[proof{claim: isUnseen}] = nil, "", true }, push{public: true}},
-		"the admin has deleted it": {func(f *facts) { f.repo = nil }, push{}},
-		"a deletion is disproved":  {func(f *facts) { f.known.News.Fate, f.proofs[holdsC1] = deleted, true }, push{}},
+		"it is new and unseen":     {func(f *facts) { f.repo, f.known.Name, f.proofs[proof{claim: isUnseen}] = nil, "", true }, push{public: true, storesID: true, isProved: true}},
+		"the admin has deleted it": {func(f *facts) { f.repo = nil }, follows},
+		"a deletion is disproved":  {func(f *facts) { f.known.News.Fate, f.proofs[holdsC1] = deleted, true }, follows},
 		"a deletion is confirmed":  {func(f *facts) { f.known.News.Fate, f.fetched = deleted, &fetched{err: errDown} }, remove{}},
 		"it is set aside":          {func(f *facts) { f.known.News.Fate = setAside }, remove{}},
 	} {
@@ -115,7 +116,7 @@ func TestDecisionsForRefs(t *testing.T) {
 	}{
 		"one tag has replaced another":    {func(*facts) {}, pushRefs{plan}},
 		"the server is listed first":      {func(f *facts) { f.held, f.fetched, f.pushed = nil, nil, nil }, listRefs{}},
-		"the default branch goes first":   {func(f *facts) { f.pushed = nil }, push{}},
+		"the default branch goes first":   {func(f *facts) { f.pushed = nil }, push{storesID: true, isProved: true}},
 		"the host is asked before a push": {inOrg, relist{}},
 		"and before a deletion":           {func(f *facts) { inOrg(f); f.fetched.refs = nil }, relist{}},
 		"a stranger gets no verdict":      {func(f *facts) { f.pushed, f.access[apiURL] = nil, verdict{err: errDown} }, finish{errors.Join(errDown)}},
@@ -130,7 +131,7 @@ func TestDecisionsForRefs(t *testing.T) {
 		require.NoError(t, f.selection.AddTags("*"))
 		f.held = &heldRefs{onServer: []api.Ref{{Ref: "refs/tags/v1"}}}
 		f.fetched = &fetched{head: commitID(1), refs: []git.Ref{newTag}}
-		f.pushed = &pushed{origin: apiOrigin, commit: commitID(1)}
+		f.pushed = &pushed{origin: apiOrigin, commit: commitID(1), isProved: true}
 		c.given(&f)
 		_, got := decide(f, mirroring)
 		require.Equal(t, c.want, got, name)

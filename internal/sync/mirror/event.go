@@ -10,8 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/spur-search/spur/internal/sync/git"
 )
 
 // event says that something happened to a repository, or to a group of them.
@@ -22,10 +20,6 @@ type event struct {
 	path, from string
 	// id is the host's own, if it gives one.
 	id string
-	// commit is the one that it says was pushed, or "".
-	commit string
-	// digest is the hash of its payload.
-	digest string
 	// group says that path and from are those of a group, with all the repositories under it.
 	group bool
 
@@ -39,9 +33,6 @@ type event struct {
 
 // payload has the fields of every host's events.
 type payload struct {
-	// A push at GitHub, Gitea or GitLab.
-	After string `json:"after"`
-
 	// GitHub, Gitea and Bitbucket.
 	Action     string     `json:"action"`
 	Repository repository `json:"repository"`
@@ -133,9 +124,6 @@ func parseEvent(header http.Header, body []byte) (event, error) {
 		id:   cmp.Or(p.Repository.UUID, p.Repository.ID.String(), p.Project.ID.String(), p.ProjectID.String()),
 	}
 	e.from, e.private = p.oldPath(), p.private()
-	if git.IsID(p.After) {
-		e.commit = p.After
-	}
 	kind := cmp.Or(header.Get("X-GitHub-Event"), header.Get("X-Gitea-Event"))
 	switch cmp.Or(p.EventName, header.Get("X-Event-Key"), kind+" "+p.Action) {
 	case "repository created", "project_create", "repo:created":
@@ -151,7 +139,6 @@ func parseEvent(header http.Header, body []byte) (event, error) {
 	case "group_destroy":
 		e = event{group: true, path: p.GroupPath, deleted: true}
 	}
-	e.digest = hash(string(body))
 	site := cmp.Or(p.Repository.HTMLURL, p.Repository.Links.HTML.Href, p.Project.WebURL, header.Get("X-Gitlab-Instance"))
 	if u, err := url.Parse(site); err == nil {
 		e.host = strings.ToLower(u.Hostname())
@@ -232,11 +219,9 @@ func (e event) hasID(known state) bool { return e.id != "" && e.id == known.News
 // Ids and deletions count only from the target's own host.
 func (e event) note(t target, known *state, now int64) {
 	news, ownHost := &known.News, e.isFrom(t)
-	if ownHost && e.id != "" && news.ID != "" && e.id != news.ID {
-		if e.deleted || e.retired {
-			return // It is about a repository that had the path before.
-		}
-		news.Doubt = replaced
+	isOfAnother := ownHost && e.id != "" && news.ID != "" && e.id != news.ID
+	if isOfAnother && (e.deleted || e.retired) {
+		return // It is about a repository that had the path before.
 	}
 	if e.privatized {
 		known.Host.see(false, now) // It was open until now, whatever was known.
@@ -244,7 +229,7 @@ func (e event) note(t target, known *state, now int64) {
 	if e.private != nil {
 		known.Host.see(*e.private, now)
 	}
-	if e.created || e.deleted || e.retired {
+	if e.deleted || e.retired {
 		news.Events++
 	}
 	isSetAside := news.Fate == setAside || news.Fate == retired
@@ -259,8 +244,9 @@ func (e event) note(t target, known *state, now int64) {
 	default:
 		e.noteAlive(t, known)
 	}
-	// An id that is first heard after an absence may be a fork's, and would vouch for its next event.
-	if ownHost && e.id != "" && (news.ID != "" || known.AbsentAt == "") {
+	// An id that the cluster has stored stands, since the event may be late.
+	hasStoredID := t.repo != nil && t.repo.Origin.HostID != ""
+	if ownHost && e.id != "" && (!isOfAnother || !hasStoredID) {
 		news.ID, news.Site = e.id, e.site()
 	}
 }
@@ -268,9 +254,6 @@ func (e event) note(t target, known *state, now int64) {
 // noteAlive is for an event about a repository that is at the target's path.
 func (e event) noteAlive(t target, known *state) {
 	news := &known.News
-	if e.created && !e.hasID(*known) {
-		news.Doubt = cmp.Or(news.Doubt, created)
-	}
 	if !e.isFrom(t) {
 		return
 	}
@@ -280,15 +263,8 @@ func (e event) noteAlive(t target, known *state) {
 	case retired:
 		news.Fate = ""
 	}
-	if !e.hasID(*known) {
-		return
-	}
-	news.MovedTo = ""
-	switch {
-	case e.commit == "":
-		known.endAbsence()
-	case known.AbsentAt != "":
-		known.vouch(e.commit) // It may be from before the absence, if its first delivery failed.
+	if e.hasID(*known) {
+		news.MovedTo = ""
 	}
 }
 
@@ -306,7 +282,6 @@ func (e event) isFromSiteOf(t target) bool {
 	if site := t.record.get().News.Site; site != "" {
 		return site == e.site()
 	}
-	isWeb := strings.HasPrefix(t.remote.scheme, "http")
 	isUnder := e.prefix == "" || strings.HasPrefix(strings.ToLower(t.remote.path), e.prefix+"/")
-	return !isWeb || (t.remote.port == e.port && isUnder)
+	return !t.remote.isHTTP() || (t.remote.port == e.port && isUnder)
 }

@@ -85,13 +85,15 @@ func TestRenamedRepositoryIsFollowedThroughItsRedirect(t *testing.T) {
 	require.False(t, w.isPublic("p/r"))
 }
 
-func TestAForkAtTheSamePathIsToldByItsID(t *testing.T) {
+func TestAPublicMirrorClosesWhenAPrivateForkTakesItsPath(t *testing.T) {
 	w, repo, m := publicWorld(t)
 	w.tell(m, about("o/r", 1, ""))
+	w.closeHost()
 	repo.Commit(files{"a": "secret"})
 	w.tell(m, about("o/r", 2, ""))
 	require.Error(t, m.Once())
 	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
+	require.False(t, w.isPublic("o/r"))
 }
 
 func TestDeletedAndMadeAgainStartsPrivate(t *testing.T) {
@@ -112,6 +114,7 @@ func TestGitLabGroupSetAsideTakesItsProjects(t *testing.T) {
 
 func TestAnotherUserTakesARenamedGitLabUsersPath(t *testing.T) {
 	w, repo, m := publicWorld(t)
+	w.spur.Share("o/r")
 	w.tell(m, `{"event_name": "user_rename", "old_username": "o", "username": "p"}`)
 	require.NoError(t, os.RemoveAll(repo.Path))
 	w.repo("o/r", files{"a": "secret"})

@@ -86,12 +86,7 @@ func (c clone) update(ctx context.Context, selection gitpush.Selection) fetched 
 	if !selection.IsEmpty() && c.goBack(ctx, branch, theirs.head, depth) == nil {
 		return theirs
 	}
-	// Nor do the earlier signs cover that commit.
-	later := c.list(ctx, gitpush.Selection{})
-	if later.err != nil {
-		return later
-	}
-	return fetched{head: head, branch: theirs.branch, refsErr: errOutrun, signs: later.signs}
+	return fetched{head: head, branch: theirs.branch, refsErr: errOutrun, redirect: theirs.redirect, folder: c.folderNotes(ctx)}
 }
 
 // goBack puts one of the clone's refs at a commit that the remote has listed, after a fetch by name has brought a later one.
@@ -129,7 +124,7 @@ func (c clone) moveTo(ctx context.Context, ref, commit string) error {
 func (c clone) list(ctx context.Context, selection gitpush.Selection) (found fetched) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	args := []string{"ls-remote", "--symref", "--", c.url, "HEAD", "refs/heads/*", "refs/pull/*/head"}
+	args := []string{"ls-remote", "--symref", "--", c.url, "HEAD", "refs/heads/*"}
 	if selection.HasTags() {
 		args = append(args, "refs/tags/*")
 	}
@@ -137,7 +132,7 @@ func (c clone) list(ctx context.Context, selection gitpush.Selection) (found fet
 	if err != nil {
 		return fetched{err: err}
 	}
-	found.signs = c.signsIn(ctx, listing, redirect)
+	found.redirect, found.folder = redirect, c.folderNotes(ctx)
 	found.branch, found.head, found.err = c.headIn(ctx, listing)
 	if found.err != nil || selection.IsEmpty() {
 		return found
@@ -155,6 +150,13 @@ func (c clone) onThisMachine() (git.Repo, bool) {
 		return git.Repo{}, false
 	}
 	return git.Find(c.folder)
+}
+
+func (c clone) folderNotes(ctx context.Context) (notes folderNotes) {
+	if local, ok := c.onThisMachine(); ok {
+		notes.Birth, notes.Remote = gitpush.NotesOfClone(ctx, local)
+	}
+	return notes
 }
 
 // headIn returns a listing's default branch and its commit, or "" if the remote has no branch.

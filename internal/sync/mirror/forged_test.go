@@ -23,6 +23,7 @@ func withForgedOrigin(t *testing.T) (*world, pushtest.Dir) {
 	repo.Origin.Place = strings.Replace(repo.Origin.Place, "acme/site", "hr/pay", 1)
 	require.NoError(t, w.spur.Client.PatchRepo(t.Context(), "acme/site", api.RepoPatch{Origin: &repo.Origin}))
 	w.loseCache()
+	w.config.TrustSources = true // Otherwise it would wait anyway.
 	w.list("hr/pay")
 	return w, site
 }

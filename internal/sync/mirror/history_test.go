@@ -30,6 +30,8 @@ type hosted struct {
 	isClosed bool
 }
 
+func (r *hosted) head() string { return r.commits[len(r.commits)-1] }
+
 // model is a host, a server and a mirror's records, in memory. It drives matching and decide as a pass does, and judges each action.
 type model struct {
 	t     *testing.T
@@ -40,9 +42,13 @@ type model struct {
 	seen map[string]int
 
 	host map[string]*hosted
-	// ownerOf has each commit's repository. published has the commits that anyone could fetch at some time.
-	ownerOf   map[string]*hosted
+	// hasAPI says that the host gives the id at a URL, unless it fails. Otherwise it is a plain server.
+	hasAPI bool
+	// histories has each commit with its ancestors. published has the commits that anyone could fetch at some time.
+	histories map[string][]string
 	published map[string]bool
+	// fetchedFrom is the repository of the step's fetch, and answeredBy the one that the host has named since.
+	fetchedFrom, answeredBy *hosted
 
 	server, backup map[string]api.Repo
 	epoch          int64
@@ -64,7 +70,7 @@ func TestRandomHistoriesLeakNothingAndLoseNothing(t *testing.T) {
 	for seed := range seeds {
 		w := &model{
 			t: t, rng: rand.New(rand.NewPCG(seed, 0)), story: []string{fmt.Sprint("seed ", seed)}, seen: seen, epoch: 1,
-			host: map[string]*hosted{}, ownerOf: map[string]*hosted{}, published: map[string]bool{},
+			host: map[string]*hosted{}, hasAPI: seed%4 != 3, histories: map[string][]string{}, published: map[string]bool{},
 			server: map[string]api.Repo{}, chosen: map[string]bool{}, from: &source{id: "source", dir: "."},
 		}
 		w.from.runner.Store(new("here"))
@@ -81,8 +87,11 @@ func TestRandomHistoriesLeakNothingAndLoseNothing(t *testing.T) {
 		}
 		w.requireSettles()
 	}
-	for _, kind := range []action{push{}, change{}, rename{}, empty{}, remove{}, forget{}, proof{}, relist{}} {
+	for _, kind := range []action{push{}, change{}, rename{}, empty{}, remove{}, forget{}, proof{}, relist{}, identify{}} {
 		require.Greater(t, seen[fmt.Sprintf("%T", kind)], 10, "%T", kind)
+	}
+	for _, outcome := range []string{"confirmed", "trusted", "waits"} {
+		require.Greater(t, seen[outcome], 10, outcome)
 	}
 }
 
@@ -124,7 +133,7 @@ func (w *model) event() {
 
 func (w *model) changeHost(path, other string) {
 	r := w.host[path]
-	switch kind := w.rng.IntN(8); {
+	switch kind := w.rng.IntN(9); {
 	case r != nil && kind < 2:
 		r.isClosed = !r.isClosed
 		w.tell("the host has %s closed: %t", path, r.isClosed)
@@ -135,10 +144,15 @@ func (w *model) changeHost(path, other string) {
 		w.tell("the host renames %s to %s", path, other)
 		delete(w.host, path)
 		w.host[other], r.path = r, other
+	case r != nil && kind == 4:
+		r = &hosted{id: w.tick(), path: path, commits: slices.Clone(r.commits), isClosed: w.rng.IntN(2) == 0}
+		w.host[path] = r
+		w.tell("a fork takes %s, and leaves no sign (id %d, closed: %t)", path, r.id, r.isClosed)
 	default:
 		r = cmp.Or(r, &hosted{id: w.tick(), path: path, isClosed: w.rng.IntN(3) == 0})
 		commit := commitID(w.tick())
-		w.host[path], w.ownerOf[commit], r.commits = r, r, append(r.commits, commit)
+		w.host[path], r.commits = r, append(r.commits, commit)
+		w.histories[commit] = slices.Clone(r.commits)
 		w.tell("the host commits to %s (id %d, closed: %t)", path, r.id, r.isClosed)
 	}
 	for _, commit := range r.commits {
@@ -159,19 +173,24 @@ func (w *model) administer(name, other string) {
 		return
 	case kind == 1 && !isTaken:
 		repo.Name = other
+	case kind == 2 && w.rng.IntN(2) == 0:
+		repo.Origin.Trusted = true
 	case kind < 5:
 		repo.Readers = []string{"user:ann"}
 	default:
 		repo.Public = !repo.Public
 		if repo.Public && (repo.Origin.Closed != 0 || repo.Origin.Private != 0) {
-			w.chosen[choiceOf(repo)] = true
+			w.chosen[w.choiceOf(repo)] = true
 		}
 	}
-	w.tell("the admin sets %s to %s, public: %t, readers: %v", name, repo.Name, repo.Public, repo.Readers)
+	w.tell("the admin sets %s to %s, public: %t, readers: %v, trusted: %t", name, repo.Name, repo.Public, repo.Readers, repo.Origin.Trusted)
 	w.put(repo)
 }
 
-func choiceOf(repo api.Repo) string { return cmp.Or(repo.Origin.HostID, repo.Origin.Place) }
+// choiceOf is a URL's place, since a list's old and new URL of one repository have the same id.
+func (w *model) choiceOf(repo api.Repo) string {
+	return cmp.Or(when(w.from.org != nil, repo.Origin.HostID), repo.Origin.Place)
+}
 
 func (w *model) put(repo api.Repo) {
 	repo.Version, repo.Source = strconv.Itoa(w.tick()), repo.Origin.Place
@@ -210,8 +229,8 @@ func (w *model) list() {
 	}
 }
 
-// pass returns the paths that it has found to be in step.
-func (w *model) pass() (inStep []string) {
+// pass returns the outcome for each path.
+func (w *model) pass() map[string]error {
 	w.list()
 	w.tell("a pass begins; its listing's error: %v", w.from.err)
 	var records []*pair
@@ -241,12 +260,17 @@ func (w *model) pass() (inStep []string) {
 	for _, f := range gone {
 		_ = w.step(f.target, rules) // The next pass tries again.
 	}
+	outcomes := map[string]error{}
 	for _, p := range m.listed {
-		if w.step(p.target, mirroring) == nil {
-			inStep = append(inStep, p.remote.path)
+		err := w.step(p.target, mirroring)
+		if earlier, isKnown := outcomes[p.remote.path]; !isKnown || earlier != nil {
+			outcomes[p.remote.path] = err
+		}
+		if api.HasCode(err, api.CodeHasReaders) {
+			w.seen["waits"]++
 		}
 	}
-	return inStep
+	return outcomes
 }
 
 func (w *model) factsOf(t target) facts {
@@ -257,6 +281,7 @@ func (w *model) factsOf(t target) facts {
 
 func (w *model) step(t target, rules []rule) error {
 	f := w.factsOf(t)
+	w.fetchedFrom, w.answeredBy = nil, nil
 	if !t.hasLeft() || t.repo != nil {
 		f.repo = w.lookup(f.name)
 	}
@@ -295,19 +320,22 @@ func (w *model) perform(f *facts, next action) error {
 	case fetch:
 		f.fetched = &fetched{err: errDown}
 		if onHost != nil && !w.faults() {
-			f.fetched = &fetched{head: onHost.commits[len(onHost.commits)-1]}
+			f.fetched, w.fetchedFrom = &fetched{head: onHost.head()}, onHost
 		}
 	case tryAccess:
 		f.access[a.url] = w.tryAccess(a.url)
 	case identify:
-		f.identified = new("")
+		f.identified = &identified{err: errDown}
+		if w.hasAPI && onHost != nil && !w.faults() {
+			f.identified, w.answeredBy = &identified{id: int64(onHost.id), created: int64(onHost.id)}, onHost
+		}
 	case relist:
 		if onHost == nil {
 			return errDown
 		}
-		f.relisted = new(onHost.listed())
+		f.relisted, w.answeredBy = new(onHost.listed()), onHost
 	case proof:
-		f.proofs[a] = a.claim == isUnseen || a.claim == stillGives || (a.claim != mayTake && w.ownerOf[a.commit] == w.ownerOf[f.fetched.head])
+		f.proofs[a] = w.isTrue(a, f.fetched, onHost)
 		return nil
 	case push:
 		return w.push(f, a)
@@ -316,6 +344,24 @@ func (w *model) perform(f *facts, next action) error {
 	}
 	f.repo = w.lookup(f.name)
 	return when(gitpush.CommitOf(f.repo) != base, gitpush.ErrMoved)
+}
+
+func (w *model) isTrue(p proof, got *fetched, onHost *hosted) bool {
+	switch p.claim {
+	case isUnseen:
+		return true
+	case stillGives:
+		return onHost != nil && slices.Contains(onHost.commits, got.head)
+	case holds:
+		return got != nil && slices.Contains(w.histories[got.head], p.commit)
+	case continues:
+		return w.sharesHistory(got.head, p.commit)
+	}
+	return false
+}
+
+func (w *model) sharesHistory(a, b string) bool {
+	return len(w.histories[a]) > 0 && slices.Contains(w.histories[b], w.histories[a][0])
 }
 
 func (w *model) tryAccess(gitURL string) verdict {
@@ -344,11 +390,12 @@ func (w *model) write(f *facts, next action) error {
 	case change:
 		w.require(repo.Public || !a.public || w.published[repo.AcknowledgedCommit], "the mirror opens only what anyone could fetch")
 		if repo.Origin.Epoch != 0 && a.origin.Epoch == 0 {
-			delete(w.chosen, choiceOf(repo))
+			delete(w.chosen, w.choiceOf(repo))
 		}
+		w.require(a.origin.Trusted == repo.Origin.Trusted, "only the admin gives or ends trust")
+		keepsID := a.origin.HostID == repo.Origin.HostID || a.origin.Former
+		w.require(keepsID || len(repo.Readers) == 0, "a repository with readers keeps its id")
 		repo.Public, repo.Origin = a.public, a.origin
-	case noteDoubt:
-		repo.Origin = a.origin
 	case rename:
 		if w.lookup(a.name) != nil {
 			f.renameErr = errors.New("taken")
@@ -381,31 +428,63 @@ func (w *model) write(f *facts, next action) error {
 	return nil
 }
 
+// push does to the origin what gitpush does, and judges what the readers get by the repository that was really fetched.
 func (w *model) push(f *facts, a push) error {
 	repo, exists := w.server[f.name]
-	commit := f.fetched.head
+	commit, origin := f.fetched.head, f.origin
+	if a.storesID {
+		origin = f.originNow()
+	}
+	isNew := commit != repo.AcknowledgedCommit
 	switch {
 	case repo.AcknowledgedCommit != gitpush.CommitOf(f.repo):
 		return gitpush.ErrMoved
 	case !exists:
-		repo = api.Repo{Name: f.name, Public: a.public, Origin: f.origin, SourceConfirmed: true}
+		repo = api.Repo{Name: f.name, Public: a.public, Origin: origin, SourceConfirmed: true}
 		repo.Origin.Notes = a.notes
-	case repo.Origin.Former || !repo.Origin.IsSame(f.origin):
+	case repo.Origin.Former || !repo.Origin.IsSame(origin):
 		return errors.New("another source")
+	case isNew && !a.isProved && gitpush.IsShared(&repo):
+		return errors.New("a guess")
 	}
-	if commit != repo.AcknowledgedCommit {
-		// A push doesn't name the version, so a grant that races with it counts as coming after it.
-		seen := cmp.Or(f.repo, &repo)
-		w.require(!seen.Public || w.published[commit] || w.chosen[choiceOf(repo)], "the public gets only what anyone could fetch, or what the admin has opened")
-		hasItsID := strconv.Itoa(w.ownerOf[commit].id) == repo.Origin.HostID
-		isSame := hasItsID || w.ownerOf[commit] == w.ownerOf[gitpush.LastCommit(&repo)]
-		w.require(len(seen.Readers) == 0 || isSame, "readers get no other repository's commit")
-		w.require(hasItsID || f.target.listed == nil, "no commit gets another repository's id")
-		repo.AcknowledgedCommit, repo.Origin.Place = commit, f.origin.Place
+	// A proved push doesn't name the version, so a grant that races with it counts as coming after it.
+	seen := cmp.Or(f.repo, &repo)
+	if isNew {
+		w.require(!seen.Public || w.published[commit] || w.chosen[w.choiceOf(repo)], "the public gets only what anyone could fetch, or what the admin has opened")
+	}
+	if isNew && gitpush.IsShared(seen) && (!seen.Public || !w.published[commit]) {
+		w.requireMayReachReaders(*seen, commit)
+	}
+	if origin.HostID != "" && repo.Origin.HostID == "" {
+		w.require(len(seen.Readers) == 0 || seen.Origin.Trusted, "a repository with readers gets an id only under trust")
+		repo.Origin.HostID, repo.Origin.Created = origin.HostID, origin.Created
 		w.put(repo)
 	}
-	f.repo, f.pushed = w.lookup(f.name), &pushed{origin: repo.Origin, commit: commit}
+	if isNew {
+		w.require(f.target.listed == nil || w.has(repo.Origin.HostID, commit), "no commit gets another repository's id")
+		repo.Origin.Trusted = repo.Origin.Trusted && repo.Origin.Place == origin.Place
+		repo.AcknowledgedCommit, repo.Origin.Place = commit, origin.Place
+		w.put(repo)
+	}
+	f.repo, f.pushed = w.lookup(f.name), &pushed{origin: repo.Origin, commit: commit, isProved: a.isProved}
 	return nil
+}
+
+// has reports whether the repository with an id, which the step has met, has a commit.
+func (w *model) has(id, commit string) bool {
+	return slices.ContainsFunc([]*hosted{w.fetchedFrom, w.answeredBy}, func(r *hosted) bool {
+		return r != nil && strconv.Itoa(r.id) == id && slices.Contains(r.commits, commit)
+	})
+}
+
+func (w *model) requireMayReachReaders(repo api.Repo, commit string) {
+	if w.has(repo.Origin.HostID, commit) {
+		w.seen["confirmed"]++
+		return
+	}
+	w.require(repo.Origin.Trusted, "readers get no commit but of the repository whose id is stored, or from a trusted source")
+	w.require(w.sharesHistory(commit, gitpush.LastCommit(&repo)), "a trusted source must share history with what the readers have")
+	w.seen["trusted"]++
 }
 
 // requireSettles checks what holds once the faults have ended. A name may take a pass to become free, and another to be used.
@@ -415,7 +494,7 @@ func (w *model) requireSettles() {
 		w.pass()
 	}
 	before := maps.Clone(w.server)
-	inStep := w.pass()
+	outcomes := w.pass()
 	w.require(maps.EqualFunc(before, w.server, func(a, b api.Repo) bool { return a.Version == b.Version }), "a pass with nothing new writes nothing")
 	indexed := map[string]bool{}
 	for _, repo := range w.server {
@@ -426,7 +505,15 @@ func (w *model) requireSettles() {
 		isRefused := nameIsTaken || slices.ContainsFunc(slices.Collect(maps.Values(w.server)), func(repo api.Repo) bool {
 			return repo.Origin.Former && repo.Origin.Place == "host/"+path
 		})
-		w.require(slices.Contains(inStep, path) || isRefused, path+" is in step, unless another repository is in its way")
-		w.require(!slices.Contains(inStep, path) || indexed[r.commits[len(r.commits)-1]], "what is called in step has its newest commit")
+		err, isChecked := outcomes[path]
+		isInStep := isChecked && err == nil
+		waits := api.HasCode(err, api.CodeHasReaders)
+		mustWait := slices.ContainsFunc(slices.Collect(maps.Values(w.server)), func(repo api.Repo) bool {
+			isCovered := repo.Origin.HostID == strconv.Itoa(r.id) || (repo.Origin.Trusted && repo.Origin.HostID == "")
+			return repo.Origin.Place == "host/"+path && gitpush.IsShared(&repo) && !isCovered
+		})
+		w.require(!waits || mustWait, path+" waits only if no rule covers it")
+		w.require(isInStep || isRefused || waits, path+" is in step, unless it waits or another repository is in its way")
+		w.require(!isInStep || indexed[r.head()], "what is called in step has its newest commit")
 	}
 }

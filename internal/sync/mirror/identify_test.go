@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -16,14 +17,10 @@ import (
 // serveAPI gives the host an API, and returns the count of its requests.
 func (w *world) serveAPI(api http.HandlerFunc) *atomic.Int64 {
 	asked := new(atomic.Int64)
-	w.answerWith(func(rw http.ResponseWriter, r *http.Request) {
-		if !strings.HasPrefix(r.URL.Path, "/api/") {
-			w.backend.ServeHTTP(rw, r)
-			return
-		}
+	w.api.Store(new(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 		asked.Add(1)
 		api(rw, r)
-	})
+	})))
 	return asked
 }
 
@@ -31,27 +28,75 @@ func givesID(id int) http.HandlerFunc {
 	return func(rw http.ResponseWriter, _ *http.Request) { fmt.Fprintf(rw, `{"id": %d}`, id) }
 }
 
-func TestAFailingAPIStopsNoMirrorAndEndsNoRefusal(t *testing.T) {
-	w, repo := mirroredWithBranch(t)
+func TestAHostIsNotAskedWhileNothingIsNew(t *testing.T) {
+	w, _ := mirroredWithBranch(t)
 	asked := w.serveAPI(givesID(1))
 	w.pass()
 	w.spur.Share("o/r")
 	w.pass()
-	require.EqualValues(t, 1, asked.Load(), "nothing is new")
-
-	w.serveAPI(func(rw http.ResponseWriter, _ *http.Request) { rw.WriteHeader(http.StatusBadGateway) })
-	repo.Commit(files{"a": "2"})
-	w.syncsTo("o/r", files{"a": "2"})
-
-	w.serveAPI(givesID(2))
-	commitOn(repo, "private", files{"a": "the fork's"})
-	require.Error(t, w.once())
-	require.Len(t, w.spur.Refs("o/r"), 1)
-	w.serveAPI(http.NotFound)
-	w.requireRefusedUntilNamed(repo)
+	require.EqualValues(t, 1, asked.Load())
 }
 
-func TestAHostThatIsNoGiteaIsAskedOnceAndGetsNoLogin(t *testing.T) {
+func TestGitHubAndGitLabAreAskedWithTheHostsToken(t *testing.T) {
+	for address, path := range map[string]string{
+		"/api/v3/repos/o/r": "o/r", "/api/v4/projects/o%2Fr": "o/r", "/api/v4/projects/o%2Fsub%2Fr": "o/sub/r", "/lab/api/v4/projects/o%2Fr": "lab/o/r",
+	} {
+		t.Run(address, func(t *testing.T) {
+			w := newWorld(t)
+			repo := w.repo(path, files{"a": "1"})
+			w.list(path)
+			w.useHostToken()
+			serve := func(id int) {
+				w.answerWith(func(rw http.ResponseWriter, r *http.Request) {
+					switch {
+					case r.RequestURI == address && r.Header.Get("Authorization") == "Bearer hosts-token":
+						givesID(id)(rw, r)
+					case strings.Contains(r.URL.Path, "/api/"):
+						http.Error(rw, `{"message": "Not Found"}`, http.StatusNotFound)
+					default:
+						assert.Empty(t, r.Header.Get("Authorization"))
+						w.backend.ServeHTTP(rw, r)
+					}
+				})
+			}
+			serve(1)
+			w.pass()
+			w.spur.Share(path)
+			repo.Commit(files{"a": "2"})
+			w.syncsTo(path, files{"a": "2"})
+			serve(2)
+			repo.Commit(files{"a": "the fork's"})
+			require.Error(t, w.once())
+			require.Equal(t, files{"a": "2"}, w.spur.Files(path))
+		})
+	}
+}
+
+func (w *world) useHostToken() {
+	w.home.Write(files{"token": "hosts-token"})
+	account, err := forge.NewAccount(w.home.Join("token"))
+	require.NoError(w.t, err)
+	w.config.HostAccount = account
+}
+
+func TestTheHostsTokenGoesToOneSite(t *testing.T) {
+	w, _ := mirroredWithBranch(t)
+	w.repo("o/other", files{"a": "other"})
+	other := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		assert.Empty(t, r.Header.Get("Authorization"))
+		w.backend.ServeHTTP(rw, r)
+	}))
+	defer other.Close()
+	w.useHostToken()
+	m := w.open()
+	w.home.Write(files{"urls": w.url + "/o/r\n" + other.URL + "/o/other"})
+	require.NoError(t, m.Once())
+	require.Equal(t, files{"a": "other"}, w.spur.Files("o/other"))
+	m.Close()
+	require.ErrorContains(t, w.once(), "one token would go to both")
+}
+
+func TestAHostThatGivesNoIDIsAskedOnceAndGetsNoLogin(t *testing.T) {
 	w, repo := withLogin(t, false)
 	asked := w.serveAPI(func(rw http.ResponseWriter, r *http.Request) {
 		assert.Empty(t, r.Header.Get("Authorization"))
@@ -62,12 +107,13 @@ func TestAHostThatIsNoGiteaIsAskedOnceAndGetsNoLogin(t *testing.T) {
 		repo.Commit(files{"a": fmt.Sprint(i)})
 		require.NoError(t, m.Once())
 	}
-	require.EqualValues(t, 1, asked.Load())
+	require.EqualValues(t, 3, asked.Load(), "once as each kind of host")
 }
 
 func TestALoginFollowsNoRedirectOfAnAPI(t *testing.T) {
 	w, _ := withLogin(t, false)
 	asked := w.serveAPI(func(rw http.ResponseWriter, r *http.Request) {
+		assert.NotEqual(t, "/api/elsewhere", r.URL.Path)
 		if r.Header.Get("Authorization") == "" {
 			http.Error(rw, `{"url": "/api/swagger"}`, http.StatusNotFound)
 			return
@@ -75,7 +121,7 @@ func TestALoginFollowsNoRedirectOfAnAPI(t *testing.T) {
 		http.Redirect(rw, r, "/api/elsewhere", http.StatusFound)
 	})
 	w.pass()
-	require.EqualValues(t, 2, asked.Load())
+	require.EqualValues(t, 4, asked.Load(), "as each kind of host, and as a Gitea with the login")
 }
 
 // requireForkIsTold gives git these files in its home. The host's API must then be heard to give o/r another id.
@@ -129,7 +175,7 @@ func TestAGiteaIsAskedWithTheLoginThatGitSends(t *testing.T) {
 
 func TestAGiteaIsAskedWithGitsOwnCertificates(t *testing.T) {
 	w := newSerialWorld(t)
-	secure := httptest.NewTLSServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { (*w.serve.Load()).ServeHTTP(rw, r) }))
+	secure := httptest.NewTLSServer(w)
 	t.Cleanup(secure.Close)
 	w.url = secure.URL
 	t.Setenv("GIT_SSL_CAINFO", w.home.Join("ca.pem"))

@@ -277,7 +277,7 @@ func (m *matching) lineWithNewURL(repo *api.Repo, deleted []api.FormerName) *pai
 // adoptLeftover returns a pair for a repository that this mirror has pushed, and that nothing else has claimed. It may be nil.
 func (m *matching) adoptLeftover(repo *api.Repo) *pair {
 	origin := repo.Origin
-	if m.sourceOf(origin.Sync) == nil {
+	if checker := m.sourceOf(repo.Sync); m.sourceOf(origin.Sync) == nil && checker != nil && checker.org != nil {
 		origin = inherited(repo)
 	}
 	from := m.sourceOf(origin.Sync)

@@ -3,7 +3,8 @@
 //
 // Each pass compares the server with the sources, and puts right what differs. Two pure functions make the decisions: matching
 // says which repository is which, and decide what to do about one. The rest reads the sources, and performs the actions.
-// The records under the data folder save work, and keep what webhooks have said; what is known of a repository's access is on the server.
+// The records under the data folder save work, and keep what webhooks have said; what is known of a repository's access and identity is on the server.
+// Readers get a commit only on its host's word, or from a source that the admin trusts: see rules_identity.go.
 //
 // A failure is never taken for a deletion. A repository leaves the index only
 // if this mirror pushed it, and then it left its list, folder or organisation, or if its host
@@ -42,7 +43,7 @@ type Config struct {
 	Sources []string
 	// Orgs are organisations, each of whose repositories is mirrored.
 	Orgs []*forge.Org
-	// Repo, if set, is the repository that the only source replaces, wherever that came from.
+	// Repo, if set, is the only source's repository. Unless IsService is set, the source replaces it, wherever it came from.
 	Repo string
 	// Data is a folder for clones, and for the record of what was pushed.
 	Data string
@@ -50,11 +51,15 @@ type Config struct {
 	Public bool
 	// PublicUnchecked goes on pushing to a public repository whose closing on its host couldn't be seen. See requireCheck.
 	PublicUnchecked bool
+	// TrustSources is the admin's word that a source with no id from its host holds the repository that it has held.
+	TrustSources bool
+	// HostAccount, if set, has a token for asking the ids of URLs. It goes to the host of Orgs, or else to the one host of the sources' URLs.
+	HostAccount *forge.Account
 	// Refs are mirrored beside each default branch.
 	Refs gitpush.Selection
 	// Wait counts a push as done only once it is searchable.
 	Wait bool
-	// IsService says that it keeps running, and may be started again with no one's word.
+	// IsService says that it keeps running, and may be started again with no one's word. So it takes over no repository.
 	IsService bool
 	// MaxDelete is the most repositories that may leave one source at once. If more do, they all stay.
 	MaxDelete int
@@ -135,12 +140,35 @@ func (m *Mirror) start() error {
 	var failures error
 	for _, s := range m.sources {
 		if s.err == nil {
-			return nil
+			return m.bindToken()
 		}
 		failures = errors.Join(failures, s.err)
 	}
 	m.withdrawDeparted(nil)
 	return errors.Join(failures, m.report(m.jobs.ctx))
+}
+
+// bindToken chooses the one site that is ever sent the host's token. A URL that joins a list later doesn't change it.
+func (m *Mirror) bindToken() error {
+	if m.config.HostAccount == nil {
+		return nil
+	}
+	var sites []string
+	for _, t := range m.plan.Load().targets {
+		sites = append(sites, forge.SiteOf(t.remote.url))
+	}
+	sites = without(sortedSet(sites), []string{""})
+	if len(m.config.Orgs) > 0 {
+		sites = []string{m.config.Orgs[0].Site()}
+	}
+	switch len(sites) {
+	case 0:
+		return errors.New("--host-token-file is for organisations, and for http or https URLs; other sources use git's own credentials")
+	case 1:
+		m.identifier.Site, m.identifier.Account = sites[0], m.config.HostAccount
+		return nil
+	}
+	return fmt.Errorf("one token would go to both %s and %s; run a 'spur sync' for each host", sites[0], sites[1])
 }
 
 func (m *Mirror) add(s *source) error {

@@ -29,7 +29,10 @@ type world struct {
 	// serve answers in place of the git host's own backend.
 	serve   atomic.Pointer[http.Handler]
 	backend http.Handler
-	config  mirror.Config
+	// api answers under /api/, unless it is nil. lastID is the last id that it has given out.
+	api    atomic.Pointer[http.HandlerFunc]
+	lastID atomic.Int64
+	config mirror.Config
 }
 
 func newWorld(t *testing.T) *world {
@@ -41,7 +44,7 @@ func newSerialWorld(t *testing.T) *world {
 	w := &world{t: t, spur: pushtest.NewServer(t), host: pushtest.Folder(t, t.TempDir(), nil), home: pushtest.Folder(t, t.TempDir(), nil)}
 	w.backend = pushtest.Backend(t, w.host.Path)
 	w.answerWith(w.backend.ServeHTTP)
-	server := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) { (*w.serve.Load()).ServeHTTP(rw, r) }))
+	server := httptest.NewServer(w)
 	t.Cleanup(server.Close)
 	w.url = server.URL
 	log, err := os.Create(w.home.Join("log"))
@@ -52,6 +55,14 @@ func newSerialWorld(t *testing.T) *world {
 		MaxDelete: 1, Log: slog.New(slog.NewTextHandler(log, nil)),
 	}
 	return w
+}
+
+func (w *world) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
+	if api := w.api.Load(); api != nil && strings.HasPrefix(r.URL.Path, "/api/") {
+		api.ServeHTTP(rw, r)
+		return
+	}
+	(*w.serve.Load()).ServeHTTP(rw, r)
 }
 
 func (w *world) answerWith(handler http.HandlerFunc) { w.serve.Store(new(http.Handler(handler))) }
@@ -290,6 +301,7 @@ func TestRemotesThatWantOneNameHoldUpNoOthers(t *testing.T) {
 
 func TestANameInTheListFollowsItsLine(t *testing.T) {
 	w := newWorld(t)
+	w.config.TrustSources = true
 	w.repo("o/r", files{"a": "first"})
 	w.repo("moved/r", files{"a": "second"})
 	w.list("o/r")

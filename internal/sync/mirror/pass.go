@@ -79,6 +79,9 @@ func (m *Mirror) syncJob(t target) job {
 			err = fmt.Errorf("%w: %w", errMissing, err)
 		}
 		t.from.health.noteCheck(name, began, err)
+		if api.HasCode(err, api.CodeHasReaders) {
+			t.from.health.noteWaiting(name, began.Add(-m.staleAfter()))
+		}
 		return m.noteJob(t, name, began, err)
 	}}
 }

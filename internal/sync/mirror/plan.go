@@ -145,6 +145,8 @@ func (m *Mirror) saveMatch(p *pair) error {
 		}
 		if p.listed != nil {
 			s.News.ID = p.listed.id()
+		} else if p.repo != nil && p.repo.Origin.HostID != "" {
+			s.News.ID = p.repo.Origin.HostID
 		}
 	})
 }

@@ -1,14 +1,15 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/git"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
@@ -24,10 +25,6 @@ func (s *step) check(ctx context.Context, p proof) (bool, error) {
 		return s.stillGives(ctx)
 	case wasCalled:
 		return s.wasCalled(ctx)
-	case isOutage:
-		return s.isOutage(ctx), ctx.Err()
-	case hasMovedOn:
-		return s.hasMovedOn(ctx), ctx.Err()
 	case mayTake:
 		return s.id.MayClose(ctx, s.config.Client, s.repo), nil
 	}
@@ -57,36 +54,21 @@ func (s *step) wasCalled(ctx context.Context) (bool, error) {
 	return err == nil && now.ID == listed.ID, nil
 }
 
-// isOutage asks for the target's neighbours, but for those that are known to be absent too. An owner may have been removed whole, so it asks a few of each.
-func (s *step) isOutage(ctx context.Context) bool {
-	const perOwner, inAll = 3, 100
-	isDenied, asked, askedOf := false, 0, map[string]int{}
-	for _, other := range s.plan.Load().targets {
-		isNeighbour := other.path == "" && other.remote.service() == s.target.remote.service() && other.remote.key() != s.target.remote.key()
-		if !isNeighbour {
-			continue
-		}
-		known, owner := other.record.get(), path.Dir(other.remote.path)
-		if known.Name == "" || known.WasGone {
-			continue
-		}
-		isDenied = true
-		if known.AbsentAt != "" || askedOf[owner] == perOwner || asked == inAll {
-			continue
-		}
-		asked++
-		askedOf[owner]++
-		if s.answers(ctx, other) {
-			return s.answers(ctx, s.target) // The outage may have just ended.
-		}
-	}
-	return isDenied
+// identify asks the host that git has fetched from, which may be behind a redirect.
+func (s *step) identify(ctx context.Context, isAwaited bool) *identified {
+	remote, at := s.target.clone(ctx), cmp.Or(s.fetched.redirect, s.target.remote.url)
+	repo, err := s.identifier.Identify(ctx, forge.Question{
+		URL: at, IsAwaited: isAwaited, Transport: remote.TransportFor,
+		IsDirect: func() bool { return isSameAddress(remote.ExpandURL(ctx, at), at) },
+		Logins:   []func(context.Context, string) string{remote.LoginFor, remote.LoginSentTo},
+	})
+	return &identified{id: repo.ID, created: repo.Created, err: err}
 }
 
-func (s *step) answers(ctx context.Context, t target) bool {
-	remote := t.clone(ctx)
-	remote.Dir = s.target.record.cloneDir() // Another's clone belongs to its own job.
-	return remote.list(ctx, gitpush.Selection{}).err == nil
+// isSameAddress passes over a login that git's url.insteadOf has added.
+func isSameAddress(expanded, plain string) bool {
+	r, err := parseRemote(expanded)
+	return expanded == plain || (err == nil && r.url == plain)
 }
 
 // local is the target's folder or clone, which the fetch has found to be a repository.

@@ -69,6 +69,7 @@ func TestWhatSyncOpenedClosesWithItsHostThoughItIsNowReachedBySSH(t *testing.T) 
 
 func TestAPublicMirrorThatCannotBeCheckedGetsNoNewCommit(t *testing.T) {
 	w, repo := bySSH(t, false)
+	w.config.TrustSources = true
 	w.listBySSH()
 	w.pass()
 	w.setPublic("acme/api", true)
@@ -82,6 +83,7 @@ func TestAPublicMirrorThatCannotBeCheckedGetsNoNewCommit(t *testing.T) {
 
 func TestTheAdminMayOpenWhatOnlySSHReaches(t *testing.T) {
 	w, repo := bySSH(t, false)
+	w.config.TrustSources = true
 	w.config.PublicUnchecked = true
 	w.listBySSH()
 	w.pass()

@@ -25,6 +25,8 @@ import (
 const (
 	recordSuffix = ".json"
 	cloneSuffix  = ".git"
+	// heardSuffix ends a file that releases up to 5d20ddae kept beside those.
+	heardSuffix  = ".heard"
 	recordFormat = 4
 )
 

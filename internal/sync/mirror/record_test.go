@@ -15,7 +15,7 @@ func TestStoredRecordsOpen(t *testing.T) {
 			Key: "example.com#7", Name: "acme/api", Given: "acme/api", Path: "/srv/git/api", Commit: "c1", Standing: left,
 			Origin:   api.Origin{Place: "example.com/acme/api", HostID: "7", Sync: "source"},
 			Replaces: "example.com/acme/old", ListedAs: "acme/api",
-			Host: gate{Is: closed, Since: 1}, News: news{ID: "7", MovedTo: "acme/next", Doubt: replaced, Fate: setAside},
+			Host: gate{Is: closed, Since: 1}, News: news{ID: "7", MovedTo: "acme/next", Fate: setAside},
 		},
 		"v3": {
 			Key: "example.com/acme/api", Name: "acme/api", Ancestor: "c0", URL: "https://example.com/acme/api",
@@ -26,7 +26,7 @@ func TestStoredRecordsOpen(t *testing.T) {
 			Origin:   api.Origin{Place: "example.com/acme/api", HostID: "7", Created: 5, Sync: "ab", Runner: "cd"},
 			Replaces: "example.com/acme/old", ListedAs: "acme/api", URL: "https://example.com/acme/api", HiddenVersion: "9",
 			Remote: gate{Is: closed, Since: 7, Obeyed: 6}, Host: gate{Is: open},
-			News: news{ID: "7", MovedTo: "acme/next", Doubt: created, Fate: deleted, Events: 2},
+			News: news{ID: "7", MovedTo: "acme/next", Fate: deleted, Events: 2},
 		},
 	} {
 		records, err := loadRecords("testdata/"+format, "source")

@@ -66,6 +66,7 @@ func TestMirrorsRefsThroughTheirLives(t *testing.T) {
 	for _, source := range []string{"a URL", "a folder"} {
 		t.Run(source, func(t *testing.T) {
 			w, repo, first := newWorldOfRefs(t)
+			w.config.TrustSources = true
 			if source == "a folder" {
 				w.config.Sources = []string{w.host.Path}
 			}

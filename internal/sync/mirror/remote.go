@@ -102,6 +102,8 @@ func (r *remote) parseURL(text string) error {
 
 func (r remote) isSSH() bool { return r.scheme == "ssh" }
 
+func (r remote) isHTTP() bool { return r.scheme == "http" || r.scheme == "https" }
+
 // address is the host, with its port if that is unusual. It is empty for a folder on this machine.
 func (r remote) address() string {
 	if r.port == "" {
@@ -137,7 +139,7 @@ func (r remote) name() string {
 
 // withoutRouting drops the parts of a path that some hosts put in a git URL, but not in the repository's name.
 func (r remote) withoutRouting(parts []string) []string {
-	n, isWeb := len(parts), strings.HasPrefix(r.scheme, "http")
+	n, isWeb := len(parts), r.isHTTP()
 	switch {
 	case n > 1 && parts[n-2] == "_git": // Azure DevOps: ORG/PROJECT/_git/NAME.
 		return slices.Delete(parts, n-2, n-1)

@@ -35,7 +35,7 @@ func commitMany(repo pushtest.Dir) {
 	}
 }
 
-// eachWay runs a test once ann has been given o/r, which has two commits.
+// eachWay runs a test once ann has been given o/r, which has two commits. Its URL is trusted, so only the history protects it.
 func eachWay(t *testing.T, test func(*testing.T, *world, pushtest.Dir)) {
 	for name, reach := range ways {
 		t.Run(name, func(t *testing.T) {
@@ -43,6 +43,7 @@ func eachWay(t *testing.T, test func(*testing.T, *world, pushtest.Dir)) {
 			repo := w.repo("o/r", files{"a": "0"})
 			repo.Commit(files{"a": "1"})
 			reach(w, "o/r")
+			w.config.TrustSources = w.config.Sources[0] != w.host.Path
 			w.pass()
 			w.spur.Share("o/r")
 			test(t, w, repo)
@@ -233,6 +234,7 @@ func TestTwoSSHAccountsAreTwoSources(t *testing.T) {
 
 func TestAnSSHAccountKeepsWhatAnEarlierReleasePushed(t *testing.T) {
 	w, list := sshWorld(t)
+	w.config.TrustSources = true
 	list("ann")
 	w.pass()
 	const name = "host.example/notes"

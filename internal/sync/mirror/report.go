@@ -98,6 +98,16 @@ func (h *health) noteCheck(repo string, began time.Time, err error) {
 	h.checks[strings.ToLower(repo)] = c
 }
 
+// noteWaiting follows the check of a repository that waits for its host or for trust. It dates the last good check no later than staleSince,
+// since a report has no other way to say that a repository is stale at once.
+func (h *health) noteWaiting(repo string, staleSince time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if c := h.checks[strings.ToLower(repo)]; c != nil && (c.passed.IsZero() || c.passed.After(staleSince)) {
+		c.passed = staleSince
+	}
+}
+
 // noteOrphan lets a repository turn stale that the source no longer has, unless another sync takes over its checks.
 func (h *health) noteOrphan(repo *api.Repo) {
 	h.mu.Lock()
@@ -117,12 +127,17 @@ func (h *health) noteWithdrawal(repo string, err error) {
 	}
 }
 
-// brief returns an error as one line that fits a report.
+// brief returns an error as one line that fits a report. Its hint has the command that ends it, so the rest is cut first.
 func brief(err error) string {
 	if err == nil {
 		return ""
 	}
+	hint := ""
+	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && refusal.Hint != "" {
+		hint = ". " + refusal.Hint
+	}
 	line := strings.ReplaceAll(err.Error(), "\n", "; ")
+	line = line[:min(len(line), max(api.MaxSyncErrorBytes-len(hint), api.MaxSyncErrorBytes/4))] + hint
 	return strings.ToValidUTF8(line[:min(len(line), api.MaxSyncErrorBytes)], "")
 }
 
@@ -198,9 +213,13 @@ func (m *Mirror) report(ctx context.Context) (failures error) {
 	return failures
 }
 
+func (m *Mirror) staleAfter() time.Duration {
+	return cmp.Or(m.config.StaleAfter, api.DefaultStaleAfter)
+}
+
 func (m *Mirror) reportOn(ctx context.Context, s *source) error {
 	for {
-		name, report := s.health.next(time.Now(), cmp.Or(m.config.StaleAfter, api.DefaultStaleAfter))
+		name, report := s.health.next(time.Now(), m.staleAfter())
 		if report == nil {
 			return nil
 		}

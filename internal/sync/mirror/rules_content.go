@@ -17,7 +17,11 @@ func rememberPush(f *facts) action {
 	if f.pushed != nil {
 		f.known.Key, f.known.Name, f.known.Standing = f.target.key(), f.name, ""
 		f.known.Origin, f.known.Commit, f.known.Ancestor = f.pushed.origin, f.pushed.commit, f.pushed.ancestor
-		f.known.Origin.Notes, f.known.IsCopied = api.Notes{}, false
+		f.known.Origin.Notes, f.known.Origin.Trusted, f.known.IsCopied = api.Notes{}, false, false
+		if f.target.onHost() == nil {
+			// A record has an id only from a listing, which is what a grant of the host's readers relies on.
+			f.known.Origin.HostID, f.known.Origin.Created = "", 0
+		}
 	}
 	return nil
 }
@@ -56,6 +60,7 @@ func followRename(f *facts) action {
 		f.known.Key, f.known.Name, f.known.Origin = "", f.name, origin
 		return finish{errIDReused}
 	}
+	origin.Trusted = origin.Trusted && origin.Place == f.origin.Place
 	origin.Place = f.origin.Place
 	if origin.Sync != "" {
 		origin.Sync, origin.Runner = f.origin.Sync, f.origin.Runner
@@ -94,7 +99,7 @@ func obeyDeletion(f *facts) action {
 			return deleteWithHost(f, "")
 		}
 		// An old event can be delivered again. Or another repository has the path by now.
-		isAlive, question := f.prove(proof{claim: holds, commit: f.known.Commit})
+		isAlive, question := f.isStillAtURL()
 		if question != nil {
 			return question
 		}
@@ -104,6 +109,19 @@ func obeyDeletion(f *facts) action {
 	}
 	f.known.News.Fate = ""
 	return nil
+}
+
+// isStillAtURL goes by the host's id where there is one, since a fork holds the indexed commit too.
+func (f *facts) isStillAtURL() (bool, action) {
+	if f.hasStoredID() && f.target.onHost() == nil && f.canAskHost() {
+		if f.identified == nil {
+			return false, identify{isAwaited: true}
+		}
+		if f.identified.err == nil {
+			return f.repo.Origin.HasSameID(f.originNow()), nil
+		}
+	}
+	return f.prove(proof{claim: holds, commit: f.known.Commit})
 }
 
 func deleteWithHost(f *facts, then fate) action {
@@ -151,7 +169,8 @@ func confirmListing(f *facts) action {
 
 // confirmFetch looks at the path again once the host has answered. Another repository may have had it only between the host's two answers.
 func confirmFetch(f *facts) action {
-	if f.relisted == nil || f.pushed != nil {
+	reliesOnID := f.identified != nil && f.identified.err == nil && !f.mayBecomeAnother()
+	if (f.relisted == nil && !reliesOnID) || f.pushed != nil {
 		return nil
 	}
 	isConfirmed, question := f.prove(proof{claim: stillGives})
@@ -164,51 +183,38 @@ func confirmFetch(f *facts) action {
 // requireSameRepository checks whether the target's place still holds the repository that was pushed from
 // there. If it doesn't, the server is told so, and every pusher refuses it until the user has decided.
 func requireSameRepository(f *facts) action {
-	if origin, inDoubt := f.doubts(); inDoubt {
-		if !origin.HasOtherID(f.origin) {
-			isSame, question := f.isSame()
-			if question != nil {
-				return question
-			}
-			if isSame {
-				f.known.News.Doubt = ""
-				return nil
-			}
-			origin.HostID, origin.Created = "", 0
+	origin, needsCheck := f.originToCheck()
+	if !needsCheck {
+		return nil
+	}
+	if !origin.HasOtherID(f.origin) {
+		if isSame, question := f.isSame(); isSame || question != nil {
+			return question
 		}
-		// It turns private, since the host's word on it is no longer followed, and a poll may have come before the webhook.
-		origin.Former = true
-		return change{origin: origin, why: "private, as another repository has its path"}
+		origin.HostID, origin.Created = "", 0
 	}
-	if f.target.listed == nil && f.pushed == nil {
-		f.known.News.Doubt, f.known.News.MovedTo = "", ""
-	}
-	return nil
+	// It turns private, since the host's word on it is no longer followed, and a poll may have come before the webhook.
+	origin.Former = true
+	return change{origin: origin, why: "private, as another repository has its path"}
 }
 
-// doubts returns the origin of a repository that came from the target's place, and whether another may have taken that since.
-func (f *facts) doubts() (origin api.Origin, inDoubt bool) {
+// originToCheck returns the origin of a repository that came from the target's place, and whether no id says that it is still there.
+func (f *facts) originToCheck() (origin api.Origin, needsCheck bool) {
 	if f.repo == nil || f.takeOver || f.pushed != nil {
 		return origin, false
 	}
 	origin = f.recordedOrigin()
 	// An organisation's own targets always have an id. A URL has one only while it is listed, so the server must remember a refusal.
-	idTells := origin.HasSameID(f.origin) || (origin.HostID != "" && f.target.listed != nil)
+	idTells := origin.HasSameID(f.originNow()) || (origin.HostID != "" && f.target.listed != nil)
 	return origin, origin.Place == f.origin.Place && !origin.Former && !idTells
 }
 
-// isSame asks for the indexed commit itself where a webhook or an absence gave cause for doubt, since a
-// fork may have taken the path. Otherwise any shared history will do, and none is needed if no one would gain.
+// isSame asks for the indexed commit itself from a repository that returns to its list.
+// Otherwise any shared history will do, and none is needed if no one would gain.
 func (f *facts) isSame() (bool, action) {
 	known, last := f.known, gitpush.LastCommit(f.repo)
-	switch {
-	case f.target.listed != nil:
-	case known.News.Doubt == replaced:
-		return false, nil
-	case known.Standing == left && gitpush.IsBlank(f.repo):
+	if f.target.listed == nil && known.Standing == left && gitpush.IsBlank(f.repo) {
 		return f.prove(proof{claim: holds, commit: cmp.Or(last, known.Commit)}) // Earlier releases emptied it with no note.
-	case known.News.Doubt == created || known.News.MovedTo != "":
-		return f.prove(proof{claim: holds, commit: cmp.Or(last, f.repo.AcknowledgedCommit)})
 	}
 	isOpen := len(f.repo.Readers) == 0 && f.isOpenToAll()
 	switch {
@@ -242,17 +248,19 @@ func pushCommit(f *facts) action {
 	if err := f.undecided(); err != nil && reliesOnRemote {
 		return finish{err}
 	}
+	next := push{storesID: f.mayStoreID() || f.repo.Origin.HasSameID(f.originNow()), isProved: f.mayTakeRepo() && f.whyUnproved() == nil}
 	if f.isNewUnderPublic() && f.isOpenToAll() {
 		isPublic, question := f.prove(proof{claim: isUnseen})
 		if question != nil {
 			return question
 		}
 		if isPublic {
-			return push{public: true}
+			next.public = true
+			return next
 		}
 	}
-	notes, _ := f.known.notes(api.Notes{}, f.epoch, f.now)
-	return push{notes: notes}
+	next.notes, _ = f.known.notes(api.Notes{}, f.epoch, f.now)
+	return next
 }
 
 // copyListing gives the server's repository the settings that the host decides.

@@ -41,11 +41,14 @@ func (f *facts) hasPushed() bool {
 	if f.repo != nil && f.repo.Source == "" {
 		return f.known.Standing == sourceless
 	}
-	return f.repo != nil && (slices.Contains(f.syncs, f.repo.Origin.Sync) || slices.Contains(f.syncs, inherited(f.repo).Sync))
+	if f.repo == nil {
+		return false
+	}
+	return slices.Contains(f.syncs, f.repo.Origin.Sync) || (f.target.from.org != nil && slices.Contains(f.syncs, inherited(f.repo).Sync))
 }
 
 // inherited returns a repository's origin, with the sync that now checks it in place of the one that pushed it, if
-// the host's id shows that both mean the same repository. So a sync whose URL has changed may delete all that it could before.
+// the host's id shows that both mean the same repository. So an organisation's sync whose URL has changed may delete all that it could before.
 func inherited(repo *api.Repo) api.Origin {
 	origin := repo.Origin
 	if length := len(origin.Sync); origin.HostID != "" && length > 0 && len(repo.Sync) > length {

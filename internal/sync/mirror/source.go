@@ -55,7 +55,7 @@ type source struct {
 	warnedOfTwin atomic.Bool
 	// lookedForLeftOut is set once a folder has been searched for repositories that it leaves out.
 	lookedForLeftOut atomic.Bool
-	// mayTakeOver is set until --repo has had its effect.
+	// mayTakeOver is set until --once --repo has had its effect.
 	mayTakeOver atomic.Bool
 }
 
@@ -74,7 +74,7 @@ func newSource(ctx context.Context, arg string, config Config) (*source, error) 
 		if err != nil || (statErr == nil && !info.IsDir()) {
 			return nil, errors.New("--repo names one repository, so give its URL or its folder")
 		}
-		s.mayTakeOver.Store(true)
+		s.mayTakeOver.Store(!config.IsService)
 		s.label, s.single, s.list = r.url, true, only(target{name: config.Repo, named: true, takeOver: true, remote: r})
 	case statErr == nil && info.IsDir():
 		s.list = func() ([]target, error) { return s.readFolder(ctx, config) }

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/wire"
@@ -27,11 +26,7 @@ type state struct {
 	IsCopied bool `json:"is_copied,omitzero"`
 	// Ancestor is an early commit in Commit's history. A force-push seldom replaces it.
 	Ancestor string `json:"ancestor,omitempty"`
-	doubts
-	// SharedDoubt is the Notes.Doubted that stands for those on the server, and ends with them. Any other is another record's.
-	SharedDoubt string `json:"shared_doubt,omitempty"`
-	// BeganUnder is the Notes.Doubted that the server had at its first push, until that is cleared.
-	BeganUnder string `json:"began_under,omitempty"`
+	cachedIdentity
 	// Replaces is the place that its line in the list had before.
 	Replaces string `json:"replaces,omitempty"`
 	// ListedAs is the name that its path in an organisation last gave it.
@@ -47,64 +42,11 @@ type state struct {
 	News news `json:"news,omitzero"`
 }
 
-// doubts is what tells whether a fork has taken a URL.
-type doubts struct {
-	// AbsentAt is the commit that the server had when the remote last said that there is no such repository. See noteAbsence.
-	AbsentAt string `json:"absent_at,omitempty"`
-	// WasGone says that no outage of its host explained that.
-	WasGone bool `json:"was_gone,omitzero"`
-	// Vouched has the last commits that webhooks with the repository's id have named since, with spaces between.
-	Vouched string `json:"vouched,omitempty"`
-	// Signs are those of the repository that was pushed. UnlikeAt is the commit that the server had when they ceased to match.
-	Signs    signs  `json:"signs,omitzero"`
-	UnlikeAt string `json:"unlike_at,omitempty"`
-	// HasLostPulls outlasts the count's return, since a fork gets pull requests of its own.
-	HasLostPulls bool `json:"has_lost_pulls,omitzero"`
-	// ID is what the URL's host has called the repository that was pushed. HasOtherID says that its last answer was another.
-	ID         string `json:"id,omitempty"`
-	HasOtherID bool   `json:"has_other_id,omitzero"`
-	// RefusedRef is one that either doubt has held back, and RefusedAt the commit that the server then had of it.
-	RefusedRef string `json:"refused_ref,omitempty"`
-	RefusedAt  string `json:"refused_at,omitempty"`
-	// DoubtEpoch is the cluster's when either doubt began. A restore leaves it far behind.
-	DoubtEpoch int64 `json:"doubt_epoch,omitzero"`
-}
-
-// doubtedAt is the commit that the server had when a doubt began, or "" if there is none.
-func (d doubts) doubtedAt() string { return cmp.Or(d.AbsentAt, d.UnlikeAt) }
-
-// maxVouched allows for a push of many refs, whose webhooks all come before the next fetch.
-const maxVouched = 64
-
-func (d *doubts) vouch(commit string) {
-	commits := append(strings.Fields(d.Vouched), commit)
-	d.Vouched = strings.Join(commits[max(0, len(commits)-maxVouched):], " ")
-}
-
-func (d *doubts) endAbsence() { d.AbsentAt, d.WasGone, d.Vouched = "", false, "" }
-
-// precedeRestore reports a doubt that began before the last restore of a cluster that is now at an epoch.
-func (d doubts) precedeRestore(epoch int64) bool {
-	return d.doubtedAt() != "" && d.DoubtEpoch != 0 && epoch-d.DoubtEpoch >= wire.GenerationGap
-}
-
-// weakDigits is how much of the commit a weak doubt gives in Notes.Doubted. That comes from a record that wasn't in step when its doubt
-// began, which may only have a weak login, or old signs. So it binds only records that are newer than it, and have seen nothing themselves.
-const weakDigits = 12
-
-func isWeak(doubted string) bool { return len(doubted) <= weakDigits }
-
-// offerDoubt has its doubt shared. One that began weak stays so.
-func (s *state) offerDoubt() {
-	at := s.doubtedAt()
-	wasInStep := s.Commit == at && !s.IsCopied
-	if s.SharedDoubt != "" {
-		wasInStep = !isWeak(s.SharedDoubt)
-	}
-	s.SharedDoubt = at
-	if !wasInStep {
-		s.SharedDoubt = at[:min(len(at), weakDigits)]
-	}
+// cachedIdentity is what releases up to 5d20ddae knew of a repository, and the cluster didn't. See storeCachedIdentity.
+type cachedIdentity struct {
+	// ID is a Gitea's id and time of creation, as ID@SECONDS.
+	ID     string      `json:"id,omitempty"`
+	Folder folderNotes `json:"signs,omitzero"`
 }
 
 // hasOwnOrigin reports an origin that a push has left. Earlier releases didn't mark their copies, which have no ancestor.
@@ -125,27 +67,16 @@ const (
 // news is what webhooks have said about a repository. It is saved before
 // a webhook is answered, so neither a restart nor an outage of Spur loses it.
 type news struct {
-	// ID is the host's own id, which stays through renames.
+	// ID is the host's own id, which stays through renames. It tells which events are about the repository, and proves nothing.
 	ID string `json:"id,omitempty"`
 	// Site is the event.site of the last webhook that gave the id.
 	Site string `json:"site,omitempty"`
-	// MovedTo is its path since a rename. Its URL redirects only until another repository takes the old path.
+	// MovedTo is its path since a rename. If it is private, --public won't open what is found there.
 	MovedTo string `json:"moved_to,omitempty"`
-	Doubt   doubt  `json:"doubt,omitempty"`
 	Fate    fate   `json:"fate,omitempty"`
-	// Events counts creations and deletions, so that one changes the state even while the last is being checked.
+	// Events counts deletions, so that one changes the state even while the last is being checked.
 	Events int `json:"events,omitzero"`
 }
-
-// doubt is a reason to think that another repository has taken the path.
-type doubt string
-
-const (
-	// created says that the host has made a repository there. The event may be an old one.
-	created doubt = "created"
-	// replaced says that the path has come with another id.
-	replaced doubt = "replaced"
-)
 
 // fate is how far the host's deletion of a repository has got.
 type fate string

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spur-search/spur/api"
@@ -71,22 +72,13 @@ func (m *Mirror) newStep(t target) *step {
 func (m *Mirror) factsOf(t target) facts {
 	return facts{
 		target: t, known: t.record.get(), repo: t.repo, public: m.config.Public, syncs: m.sourceIDs, selection: m.config.Refs,
-		publicUnchecked: m.config.PublicUnchecked,
-		copiesReaders:   m.config.Permissions.Host != nil, access: map[string]verdict{}, proofs: map[proof]bool{},
+		publicUnchecked: m.config.PublicUnchecked, trustSources: m.config.TrustSources, isNamed: t.takeOver && !m.config.IsService,
+		copiesReaders: m.config.Permissions.Host != nil, access: map[string]verdict{}, proofs: map[proof]bool{},
 	}
 }
 
 func (s *step) take(ctx context.Context, rules []rule) error {
 	if err := s.locate(ctx); err != nil {
-		return err
-	}
-	// A service's --repo was given for what was at the URL then.
-	hasHadEffect := s.known.Ancestor != "" || (s.repo != nil && s.repo.Origin.Place == s.origin.Place)
-	if s.takeOver && s.config.IsService && hasHadEffect {
-		s.takeOver, s.id.TakeOver = false, false
-		s.target.from.mayTakeOver.Store(false)
-	}
-	if err := s.inheritDoubts(); err != nil {
 		return err
 	}
 	for range maxActions {
@@ -146,17 +138,10 @@ func (s *step) locate(ctx context.Context) error {
 	if err == nil && s.repo == nil && s.known.Name != "" {
 		err = s.findUnderOtherName(ctx)
 	}
-	if err == nil && s.repo != nil && s.needsEpoch() {
+	if err == nil && s.repo != nil && s.repo.Origin.Epoch != 0 && s.clusterEpoch.Load() == 0 {
 		err = s.learnEpoch(ctx)
 	}
 	return err
-}
-
-// needsEpoch is also true before a doubt may end, since the cluster may have been restored since the pass began.
-func (s *step) needsEpoch() bool {
-	doubtedAt := s.known.doubtedAt()
-	mayBeOverruled := doubtedAt != "" && (doubtedAt != gitpush.LastCommit(s.repo) || s.known.RefusedRef != "")
-	return mayBeOverruled || (s.repo.Origin.Epoch != 0 && s.clusterEpoch.Load() == 0)
 }
 
 func (s *step) lookup(ctx context.Context) (err error) {
@@ -219,20 +204,15 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		}
 		return errors.Join(err, s.lookAgain(ctx))
 	case identify:
-		s.identified = new(s.identify(ctx))
+		s.identified = s.identify(ctx, a.isAwaited)
 		return s.lookAgain(ctx)
 	case proof:
 		s.proofs[a], err = s.check(ctx, a)
 		return err
 	case change:
 		return s.change(ctx, a)
-	case noteDoubt:
-		err = s.patch(ctx, api.RepoPatch{Origin: &a.origin})
-		s.keepsNoDoubts = api.HasCode(err, api.CodeInvalidRequest)
-		if s.keepsNoDoubts {
-			return nil
-		}
-		return err
+	case trust:
+		return s.trust(ctx)
 	case rename:
 		return s.rename(ctx, a)
 	case describe:
@@ -378,6 +358,9 @@ func (s *step) patch(ctx context.Context, patch api.RepoPatch) error {
 		return err
 	}
 	s.changedFrom, s.changedTo = s.repo, done.Version
+	if patch.Origin != nil && s.sent.Origin == s.repo.Origin {
+		s.sent.Origin = *patch.Origin // The refs land only under the origin that this step has left.
+	}
 	if patch.Name != nil {
 		s.id.Name = *patch.Name
 	}
@@ -389,6 +372,17 @@ func (s *step) change(ctx context.Context, a change) error {
 	err := s.patch(ctx, api.RepoPatch{Public: &a.public, Origin: &a.origin})
 	if err == nil && a.public != wasPublic && a.why != "" {
 		s.config.Log.Warn(a.why, "repo", s.name)
+	}
+	return err
+}
+
+func (s *step) trust(ctx context.Context) error {
+	origin := s.repo.Origin
+	origin.Trusted = true
+	err := s.patch(ctx, api.RepoPatch{Origin: &origin})
+	if api.HasCode(err, api.CodeInvalidRequest) {
+		s.trustErr = fmt.Errorf("%w; %w", err, errRestInStep)
+		return nil
 	}
 	return err
 }
@@ -429,6 +423,9 @@ func (s *step) push(ctx context.Context, a push) error {
 	if gitpush.IsUnreadable(err) && ctx.Err() == nil {
 		return errors.Join(err, os.RemoveAll(t.record.cloneDir()))
 	}
+	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && strings.Contains(refusal.Hint, "--repo") && !strings.Contains(refusal.Hint, "--once") {
+		refusal.Hint += " A sync takes a repository over only with --once --repo."
+	}
 	if err != nil {
 		return err
 	}
@@ -439,7 +436,7 @@ func (s *step) push(ctx context.Context, a push) error {
 		t.from.mayTakeOver.Store(false)
 	}
 	s.sent = result
-	s.pushed = &pushed{origin: result.Origin, commit: result.Commit, ancestor: s.ancestorAfter(ctx, result)}
+	s.pushed = &pushed{origin: result.Origin, commit: result.Commit, ancestor: s.ancestorAfter(ctx, result), isProved: a.isProved}
 	s.pushed.outdatesRefs = s.takeOver || len(result.DeletedRefs) > 0
 	if result.Changed {
 		s.config.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files, "bytes", result.Bytes)
@@ -473,6 +470,9 @@ func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
 	if err != nil {
 		return gitpush.Result{}, err
 	}
+	if a.storesID {
+		local.Origin = s.originNow()
+	}
 	local.Origin.Notes = a.notes
 	if a.public {
 		a.public = s.target.record.beginPublishing(local.Name)
@@ -481,10 +481,10 @@ func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
 	return gitpush.Push(ctx, s.config.Client, local, gitpush.Options{
 		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait, Refs: s.selection,
 		ContinuesAny: func(commits []string) (bool, error) { return s.continuesAny(ctx, commits) },
-		// A URL names its repository. A folder has been asked for proof only if the repository was shared just now, and its HEAD may have moved since.
+		// A folder has been asked for proof only if the repository was shared just now, and its HEAD may have moved since.
 		Vouches: func(commit string) bool {
 			if s.target.path == "" {
-				return true
+				return a.isProved
 			}
 			isProved := gitpush.IsShared(s.repo) && commit == s.fetched.head
 			return isProved && (s.proofs[proof{claim: isUnseen}] || local.WhyFork(ctx, s.repo, commit) == "")

@@ -45,9 +45,9 @@ type oldState struct {
 	Closed                     oldClosing
 	Word                       struct {
 		news
-		Private, Public, Created, Deleted, Replaced, Retired bool
-		MakePrivate                                          bool `json:"make_private"`
-		Closed                                               oldClosing
+		Private, Public, Deleted, Retired bool
+		MakePrivate                       bool `json:"make_private"`
+		Closed                            oldClosing
 	} `json:"host"`
 }
 
@@ -93,7 +93,6 @@ func (old oldState) upgraded(sourceID string) state {
 		s.Host.Since, s.Host.Obeyed = max(s.Host.Since, 1), 0
 	}
 	s.News = word.news
-	s.News.Doubt = cmp.Or(when(word.Replaced, replaced), when(word.Created, created))
 	s.News.Fate = cmp.Or(when(word.Deleted && word.Retired, setAside), when(word.Deleted, deleted), when(word.Retired, retired))
 	return s
 }

@@ -45,6 +45,7 @@ func TestOnlyWhatAnyoneCanFetchStartsPublic(t *testing.T) {
 	for name, refusal := range refusals {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
+			w.config.TrustSources = true
 			w.config.Public = true
 			w.repo("o/r", files{"a": "internal"})
 			w.listWithLogin("o/r")
@@ -108,6 +109,7 @@ func TestOnlyAnOutageIsUndone(t *testing.T) {
 				repo.Commit(files{"a": "2"})
 			}
 			if c.edits {
+				w.trust("o/r")
 				require.NoError(t, w.spur.Client.PatchRepo(t.Context(), "o/r", api.RepoPatch{Readers: &[]string{"user:ann"}}))
 			}
 			w.answerWith(w.backend.ServeHTTP)

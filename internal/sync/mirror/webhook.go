@@ -31,7 +31,7 @@ const (
 var PostReceiveHook string
 
 // Webhooks returns the handler for GitHub, GitLab, Gitea and Bitbucket, which refuses everything
-// while the secret is empty. An event can hide or delete a repository, and never opens one.
+// while the secret is empty. An event can hide or delete a repository, and never opens one or says whose commits are at a URL.
 // What is fetched, and from where, never comes from a request.
 func (m *Mirror) Webhooks(currentSecret func() []byte) http.Handler {
 	mux := http.NewServeMux()
@@ -115,7 +115,7 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 			meant = false // It is about another repository, which has or had this one's path.
 		}
 		if meant {
-			err = errors.Join(err, t.hear(e))
+			err = errors.Join(err, t.record.update(func(s *state) { e.note(t, s, time.Now().UnixMilli()) }))
 			m.forestallPublishing(ctx, t.record)
 			// The job may have to wait for a long fetch. If this fails, the job tries again, and logs why.
 			_ = m.follow(ctx, t, closing)

@@ -179,8 +179,10 @@ func TestAFetchDoesNotDisproveAWebhookThatCameAfterIt(t *testing.T) {
 		repo := w.repo("o/r", files{"a": "1"})
 		other := w.repo("o/other", files{"a": "for other readers"})
 		w.list("o/r")
+		w.giveIDs()
 		m := w.open()
 		require.NoError(t, m.Once())
+		w.spur.Share("o/r")
 		w.afterNextAnswer(func() {
 			assert.NoError(t, os.RemoveAll(repo.Path))
 			assert.NoError(t, os.Rename(other.Path, repo.Path))

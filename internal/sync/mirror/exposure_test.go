@@ -12,24 +12,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
-	"github.com/spur-search/spur/test/knownbug"
 )
-
-func TestAForkAtAURLThatWasAbsentGetsNoReaders(t *testing.T) {
-	w := newWorld(t)
-	repo := w.repo("o/r", files{"a": "1"})
-	w.list("o/r")
-	w.pass()
-	w.spur.Share("o/r")
-	fork := pushtest.Folder(t, t.TempDir(), nil)
-	fork.Git("clone", repo.Path, ".")
-	fork.Commit(files{"a": "secret"})
-	require.NoError(t, os.RemoveAll(repo.Path))
-	require.Error(t, w.once())
-	fork.Git("clone", ".", repo.Path)
-	_ = w.once()
-	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
-}
 
 // mirroredWithBranch mirrors o/r and its branch dev by their URL.
 func mirroredWithBranch(t *testing.T) (*world, pushtest.Dir) {
@@ -85,33 +68,6 @@ func TestAFailedFetchStopsNoDeletion(t *testing.T) {
 	require.NoError(t, os.Remove(repo.Join(".git/objects/"+object[:2]+"/"+object[2:])))
 	require.Error(t, w.once())
 	require.Empty(t, w.spur.Refs("o/r"))
-}
-
-func TestARemoteThatWasAbsentIsFollowedOnceItIsProved(t *testing.T) {
-	for name, prove := range map[string]func(*world, pushtest.Dir){
-		"it returns unchanged": func(w *world, _ pushtest.Dir) { w.pass() },
-		"the user names it": func(w *world, repo pushtest.Dir) {
-			repo.Commit(files{"a": "2"})
-			require.Error(w.t, w.once())
-			require.Contains(w.t, w.spur.Repo("o/r").SyncError, "may be a fork")
-			w.nameOnce("o/r", "o/r")
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, repo := mirroredWithBranch(t)
-			w.repo("o/other", files{"a": "other"})
-			w.list("o/r", "o/other")
-			w.pass()
-			w.spur.Share("o/r")
-			w.answerWith(http.NotFound)
-			require.Error(t, w.once())
-			w.openHost()
-			prove(w, repo)
-			repo.Commit(files{"a": "3"})
-			w.syncsTo("o/r", files{"a": "3"})
-			require.Len(t, w.spur.Refs("o/r"), 1)
-		})
-	}
 }
 
 // hideFromStrangers has the host list some refs only after a login. With isOld, it speaks git's first protocol.
@@ -241,94 +197,6 @@ func TestAMirrorGetsItsBranchesNameWithNoNewCommit(t *testing.T) {
 	require.Equal(t, "main", w.spur.Repo("o/r").Branch)
 }
 
-func TestAForkThatTakesAURLBetweenTwoPassesGetsNoReaders(t *testing.T) {
-	knownbug.Expect(t, "a fork that takes a mirror's URL between two passes gets its readers")
-	w := newWorld(t)
-	repo := w.repo("o/r", files{"a": "1"})
-	w.list("o/r")
-	w.pass()
-	w.spur.Share("o/r")
-	require.NoError(t, os.Rename(repo.Path, w.home.Join("original")))
-	w.home.Git("clone", "original", repo.Path)
-	repo.Commit(files{"a": "secret"})
-	_ = w.once()
-	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
-}
-
-func TestAForkAtAnAbsentURLsVeryCommitBringsNoBranch(t *testing.T) {
-	w, repo := mirroredWithBranch(t)
-	w.pass()
-	w.spur.Share("o/r")
-	before := w.spur.Refs("o/r")
-	w.answerWith(http.NotFound)
-	require.Error(t, w.once())
-	commitOn(repo, "private", files{"a": "secret"})
-	w.openHost()
-	require.Error(t, w.once())
-	require.Equal(t, before, w.spur.Refs("o/r"))
-}
-
-func TestAForkThatFirstArrivesAtTheIndexedCommitsGetsNoReaders(t *testing.T) {
-	w := newWorld(t)
-	repo := w.repo("o/r", files{"a": "1"})
-	w.list("o/r")
-	w.pass()
-	w.spur.Share("o/r")
-	fork := pushtest.Folder(t, t.TempDir(), nil)
-	fork.Git("clone", repo.Path, ".")
-	require.NoError(t, os.RemoveAll(repo.Path))
-	require.Error(t, w.once())
-	fork.Git("clone", ".", repo.Path)
-	_ = w.once()
-	repo.Commit(files{"a": "secret"})
-	_ = w.once()
-	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
-}
-
-func TestAURLThatAloneWasAbsentNeedsTheUsersWordOnce(t *testing.T) {
-	w := newWorld(t)
-	repo := w.repo("o/r", files{"a": "1"})
-	w.repo("o/other", files{"a": "other"})
-	w.list("o/r", "o/other")
-	w.pass()
-	w.spur.Share("o/r")
-	require.NoError(t, os.Rename(repo.Path, w.home.Join("away")))
-	require.Error(t, w.once())
-	require.NoError(t, os.Rename(w.home.Join("away"), repo.Path))
-	w.pass()
-	repo.Commit(files{"a": "2"})
-	require.Error(t, w.once())
-	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
-
-	w.nameOnce("o/r", "o/r")
-	repo.Commit(files{"a": "3"})
-	w.syncsTo("o/r", files{"a": "3"})
-}
-
-// nameOnce is `spur sync --once --repo NAME URL`.
-func (w *world) nameOnce(name, path string) {
-	usual := w.config
-	w.config.Sources, w.config.Repo = []string{w.url + "/" + path}, name
-	w.pass()
-	w.config = usual
-}
-
-func TestAForksOwnWebhooksDoNotVouchForIt(t *testing.T) {
-	w, repo := mirroredWithBranch(t)
-	m := w.open()
-	require.NoError(t, m.Once())
-	w.spur.Share("o/r")
-	w.answerWith(http.NotFound)
-	require.Error(t, m.Once())
-	repo.Commit(files{"a": "secret"})
-	w.openHost()
-	for range 2 {
-		w.tell(m, `{"repository": {"id": 7, "full_name": "o/r", "html_url": "HOST/o/r"}}`)
-	}
-	require.Error(t, m.Once())
-	require.Equal(t, files{"a": "1"}, w.spur.Files("o/r"))
-}
-
 func TestAWikiIsAsPrivateAsItsRepository(t *testing.T) {
 	w := newWorld(t)
 	w.repo("o/early.wiki", files{"a": "early"})
@@ -342,24 +210,6 @@ func TestAWikiIsAsPrivateAsItsRepository(t *testing.T) {
 	require.NoError(t, m.Once())
 	require.False(t, w.isPublic("o/early.wiki"))
 	require.False(t, w.isPublic("o/late.wiki"))
-}
-
-func TestAnOwnerThatIsRemovedWholeIsNoOutage(t *testing.T) {
-	w := newWorld(t)
-	names := []string{"o/a", "o/b", "o/c", "o/d", "o/e", "p/other"}
-	for _, name := range names {
-		w.repo(name, files{"a": name})
-	}
-	w.list(names...)
-	w.pass()
-	w.spur.Share("o/a")
-	require.NoError(t, os.Rename(w.host.Join("o"), w.home.Join("forks")))
-	require.Error(t, w.once())
-	require.NoError(t, os.Rename(w.home.Join("forks"), w.host.Join("o")))
-	w.pass()
-	pushtest.Folder(t, w.host.Join("o/a"), nil).Commit(files{"a": "secret"})
-	require.Error(t, w.once())
-	require.Equal(t, files{"a": "o/a"}, w.spur.Files("o/a"))
 }
 
 func TestWhatLeavesItsListLosesItsRefsThoughItHasNoBranch(t *testing.T) {
