@@ -713,7 +713,7 @@ components:
         held: {type: string, description: The commit that it had when it was last emptied.}
         branch: {type: string, description: A hash of the indexed branch's name.}
         remote: {type: string, description: "A hash of the remote of the clone that was pushed, or of a plain folder's inode and birth."}
-        doubted: {type: string, description: The commit that it had when a sync saw a sign of a fork at its place. A sync that wasn't in step gives 12 digits of it.}
+        doubted: {type: string, description: The commit that it had when an earlier release saw a sign of a fork at its place. A sync gives its readers nothing until the admin names it.}
     Version: {type: string, description: "For If-Match. The ETag is this, in quotes."}
     Readers: {type: array, items: {type: string, pattern: "^(user|team):.+"}}
 

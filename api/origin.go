@@ -8,7 +8,7 @@ type Origin struct {
 	// Place is the repository's source. Spur's own clients write file://MACHINE/PATH, or a remote's HOST/PATH.
 	// It holds no login, but for the ssh account in whose home folder PATH lies: ACCOUNT@HOST/PATH.
 	Place string `json:"place"`
-	// HostID is the host's own number for the repository, in decimal, if its organisation's listing gave one.
+	// HostID is the host's own number for the repository, in decimal, if a listing or its API has given one.
 	HostID string `json:"host_id,omitempty"`
 	// Created is the Unix time at which the host made the repository of that id, or 0 if that isn't known.
 	Created int64 `json:"host_created,omitzero"`
@@ -41,8 +41,8 @@ type Notes struct {
 	// For a plain folder it is that of the folder's inode and birth, which tell it from another at the same path.
 	// If the source was reached through a link, a hash of the path as it was typed follows.
 	Remote string `json:"remote,omitempty"`
-	// Doubted is the commit that it had when a sync saw a sign of a fork at its place. Until that is cleared, every sync holds back what is new there.
-	// If that sync wasn't in step, it gives only the first 12 digits, which bind no sync that has pushed it before.
+	// Doubted is the commit that it had when an earlier release saw a sign of a fork at its place. While others can read it,
+	// `spur sync` gives it nothing from there until the admin names it.
 	Doubted string `json:"doubted,omitempty"`
 }
 
