@@ -51,7 +51,7 @@ func TestAPassPutsEverythingRight(t *testing.T) {
 	t.Logf("seed %d", *mirrorSeed)
 	c := campaign{hosts: startHosts(t), random: rand.New(rand.NewPCG(*mirrorSeed, 0)), deletions: rand.New(rand.NewPCG(*mirrorSeed, 1)), taken: map[string]int{}}
 	c.makeHookToken()
-	c.args = slices.Concat([]string{"sync", "--once", "--max-delete=100", c.home.Join("urls"), c.folder}, c.org.args)
+	c.args = slices.Concat([]string{"sync", "--once", "--max-delete=100", "--trust-sources", c.home.Join("urls"), c.folder}, c.org.args)
 	for _, at := range []hostKind{byURL, inFolder, onGitea} {
 		c.create(at, c.fresh("first"), false)
 		c.create(at, c.fresh("first"), false)

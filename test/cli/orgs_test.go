@@ -226,7 +226,7 @@ func TestAListedProjectGetsNoReadersByItsShortName(t *testing.T) {
 	o.must("push", "--repo=bank/web", host.folder("bank/web"))
 	require.NoError(t, o.admin.PatchRepo(t.Context(), "bank/web", api.RepoPatch{Source: new(""), Readers: &[]string{"user:ann"}}))
 	host.commit("bank/web", "copyword")
-	o.fails("may have readers")
+	o.fails("Spur has no record")
 	o.finds(o.AdminToken, "copyword")
 }
 
@@ -237,7 +237,7 @@ func TestAListedProjectClosesNoPublicRepositoryByItsShortName(t *testing.T) {
 	o.must("push", "--public", "--repo=bank/web", host.folder("bank/web"))
 	require.NoError(t, o.admin.PatchRepo(t.Context(), "bank/web", api.RepoPatch{Source: new("")}))
 	host.commit("bank/web", "copyword")
-	o.fails("is public, and Spur has no record")
+	o.fails("Spur has no record")
 	o.finds(o.AdminToken, "copyword")
 	o.finds(stranger, "openword", "bank/web")
 }

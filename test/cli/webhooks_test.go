@@ -99,6 +99,7 @@ func TestTheHostsWordIsActedOn(t *testing.T) {
 		h := s.startHooked("hub/taken")
 		h.github("renamed", "hub/elsewhere", 2, `"changes": {"repository": {"name": {"from": "taken"}}},`)
 		h.stop()
+		s.must("repo", "set", "hub/taken", "--readers", "user:ann") // Without any, it would follow what anyone can fetch.
 		s.away("hub/taken")
 		s.repo("hub/taken", "takensecret")
 		s.run("sync", "--once", "--public", s.list("hub/taken"))

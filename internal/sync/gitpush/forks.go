@@ -57,7 +57,7 @@ func (s *Source) folderClone() (clone git.Repo, ok bool) {
 	return tree.repo, isGit && s.Branch == nil
 }
 
-// remoteNote returns a source's projectNote, which is "" for a mirror.
+// remoteNote returns a source's ProjectNote, which is "" for a mirror.
 func (s *Source) remoteNote(ctx context.Context) (string, error) {
 	if s.offer != nil {
 		return s.offer.note, nil
@@ -106,7 +106,7 @@ func namesNoProject(note string) bool { return note == "" || note == remotes{}.n
 
 // remoteNoteAfter returns the note that repo should have once it holds the commit.
 func (p *pusher) remoteNoteAfter(ctx context.Context, repo *api.Repo, commit string) (string, error) {
-	noted := projectNote(repo.Origin)
+	noted := ProjectNote(repo.Origin)
 	if p.source.Branch != nil && repo.Origin.Place == p.source.Origin.Place {
 		return noted, nil // A mirror's clone knows nothing of the folder, from which a hook may push too.
 	}
@@ -115,7 +115,7 @@ func (p *pusher) remoteNoteAfter(ctx context.Context, repo *api.Repo, commit str
 	if !keepsFiles || isNamed || !p.source.IsGit() {
 		return p.source.remoteNote(ctx)
 	}
-	if p.isMovedHost(ctx) || (namesNoProject(noted) && p.source.whyOtherClone(ctx, repo) == "") {
+	if p.isMovedHost(ctx) || (namesNoProject(noted) && p.source.WhyOtherClone(ctx, repo) == "") {
 		return p.source.remoteNote(ctx)
 	}
 	return noted, nil
@@ -127,13 +127,13 @@ func (p *pusher) isMovedHost(ctx context.Context) bool {
 	return p.options.KeepRefs && p.source.isHosted(ctx)
 }
 
-// whyOtherClone says why the source may be no clone of the project that repo came from. It returns "" if it is proved to be one.
-func (s *Source) whyOtherClone(ctx context.Context, repo *api.Repo) string {
+// WhyOtherClone says why the source may be no clone of the project that repo came from. It returns "" if it is proved to be one.
+func (s *Source) WhyOtherClone(ctx context.Context, repo *api.Repo) string {
 	clone, isFolder := s.folderClone()
 	if !isFolder {
 		return ""
 	}
-	noted := projectNote(repo.Origin)
+	noted := ProjectNote(repo.Origin)
 	note, err := s.remoteNote(ctx)
 	switch {
 	case err != nil:
@@ -155,7 +155,7 @@ func (s *Source) whyOtherClone(ctx context.Context, repo *api.Repo) string {
 // hasNoteOf reports a source with the very origin, or the very folder, that the server has recorded.
 func (s *Source) hasNoteOf(ctx context.Context, repo *api.Repo) bool {
 	note, err := s.remoteNote(ctx)
-	return err == nil && note != "" && note == projectNote(repo.Origin)
+	return err == nil && note != "" && note == ProjectNote(repo.Origin)
 }
 
 // isHosted reports a bare repository with no remote, as a host keeps them.
@@ -167,20 +167,4 @@ func (s *Source) isHosted(ctx context.Context) bool {
 func hasRemote(ctx context.Context, clone git.Repo) bool {
 	urls, err := clone.Remotes(ctx)
 	return err != nil || len(urls) > 0
-}
-
-// WhyFork says why a commit that shares history with repo's may belong to a fork of it. It returns "" if its readers may get it.
-func (s *Source) WhyFork(ctx context.Context, repo *api.Repo, commit string) string {
-	if why := s.whyOtherClone(ctx, repo); why != "" || !s.NeedsOrigin(ctx, repo) {
-		return why
-	}
-	offer := s.offer
-	if offer == nil {
-		offer, _ = s.AskOrigin(ctx, repo) // Without an answer, no commit is listed.
-		defer offer.Close()
-	}
-	if offer == nil || offer.Commit != commit {
-		return whyUnlistedCommit
-	}
-	return offer.doubt
 }

@@ -66,8 +66,8 @@ type history struct {
 	isRefusing bool
 	// isAway says that upstream can't be reached.
 	isAway bool
-	// projectNote is what the server records of a clone whose origin is upstream.
-	projectNote string
+	// ProjectNote is what the server records of a clone whose origin is upstream.
+	ProjectNote string
 	// listedPushes counts those that have given readers a commit of upstream's.
 	listedPushes int
 	// isInStep says that the last push left nothing out.
@@ -94,7 +94,7 @@ func newHistory(t *testing.T, seed uint64, start func(*testing.T, func() bool) h
 	h.unrelated = pushtest.Init(t, t.TempDir())
 	h.unrelated.Commit(files{"project": "theirs", foreign + "root": "secret"})
 	h.pushAndCheck(true)
-	h.projectNote = h.repo().Origin.Remote
+	h.ProjectNote = h.repo().Origin.Remote
 	h.setReaders("user:ann")
 	return h
 }
@@ -135,7 +135,7 @@ func (h *history) hasUpstreamAsOrigin() bool {
 // isGuarded reports a repository that was shared as the project's. One that was shared as a fork's, or with no remote, follows that.
 func (h *history) isGuarded() bool {
 	repo := h.repo()
-	return len(repo.Readers) > 0 && repo.Origin.Remote == h.projectNote
+	return len(repo.Readers) > 0 && repo.Origin.Remote == h.ProjectNote
 }
 
 // asColleague works in a clone of upstream's main, which the workspace knows nothing of.
@@ -415,7 +415,7 @@ func (h *history) push(ctx context.Context) (gitpush.Result, error) {
 			require.NotEmpty(h.t, before.Readers, "the source still has %s", ref)
 			require.NotContains(h.t, h.Git("rev-list", local), commit, "the source still has %s", ref)
 		}
-		if h.hasUpstreamAsOrigin() && before.Origin.Remote == h.projectNote {
+		if h.hasUpstreamAsOrigin() && before.Origin.Remote == h.ProjectNote {
 			require.False(h.t, h.isAway, "%s has gone while its origin couldn't be asked", ref)
 			require.NotContains(h.t, listed, ref, "its origin still has it")
 		}

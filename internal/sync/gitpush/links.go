@@ -22,9 +22,15 @@ func hashOf(text string) string {
 	return fmt.Sprintf("%.*x", noteDigits/2, sha256.Sum256([]byte(text)))
 }
 
-// projectNote returns the hash of a clone's remote, or of a folder's birth, or "".
-func projectNote(origin api.Origin) string {
+// ProjectNote returns the hash of a clone's remote, or of a folder's birth, or "".
+func ProjectNote(origin api.Origin) string {
 	return strings.TrimPrefix(origin.Remote[:min(len(origin.Remote), noteDigits)], noNote)
+}
+
+// WithProjectNote returns an origin with another ProjectNote.
+func WithProjectNote(origin api.Origin, note string) api.Origin {
+	origin.Remote = joinNotes(note, linkNote(origin))
+	return origin
 }
 
 // linkNote returns the hash of the path that led to the origin's place through a link, or "".

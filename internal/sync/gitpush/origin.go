@@ -37,7 +37,7 @@ func IsWaiting(err error) bool {
 //
 // A clone can hold anything: a fork's commits, a patch from one, or work that is under embargo. Nothing in
 // it tells those from the project's own, so it only chooses among its origin's refs, and saves fetching them.
-// The origin is the one whose hash the server has recorded, as whyOtherClone checks.
+// The origin is the one whose hash the server has recorded, as WhyOtherClone checks.
 //
 // While a source has an offer, its pushes send the offer's commits in place of its own.
 type Offer struct {
@@ -46,7 +46,7 @@ type Offer struct {
 	// head and branch are the clone's own.
 	head   string
 	branch string
-	// note is the projectNote of the very URL that was asked, whatever the clone's settings have become since.
+	// note is the ProjectNote of the very URL that was asked, whatever the clone's settings have become since.
 	note string
 	// doubt says why the origin may now have another project, or is "".
 	doubt string

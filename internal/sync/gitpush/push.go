@@ -287,7 +287,7 @@ type pusher struct {
 	before *api.Repo
 	// branchNote is what the attempt is to leave in the source as Notes.Branch. If it is "", that stays.
 	branchNote string
-	// remoteNote is what it is to leave as the projectNote, and heldNote as Notes.Held.
+	// remoteNote is what it is to leave as the ProjectNote, and heldNote as Notes.Held.
 	remoteNote, heldNote string
 	// hasMetReaders is set once the server has refused a guess, so the repository has readers, whether or not this token is shown them.
 	hasMetReaders bool

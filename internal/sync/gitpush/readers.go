@@ -41,7 +41,7 @@ func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) st
 		// A hook's name was given once, for what was there then.
 		return ""
 	case source.offer != nil && !isUnused(repo):
-		return cmp.Or(source.whyOtherClone(ctx, repo), source.offer.doubt)
+		return cmp.Or(source.WhyOtherClone(ctx, repo), source.offer.doubt)
 	case p.options.Vouches != nil && p.options.Vouches(commit):
 		return ""
 	case isUnused(repo) && (p.options.publishes() || p.options.CreatePublic):
@@ -52,7 +52,7 @@ func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) st
 	case !isGit:
 		return "is a plain folder, which has no history to prove that it is the same"
 	case source.offer == nil && source.NeedsOrigin(ctx, repo):
-		return cmp.Or(source.whyOtherClone(ctx, repo), whyUnlistedCommit)
+		return cmp.Or(source.WhyOtherClone(ctx, repo), whyUnlistedCommit)
 	case p.before != nil && isUnused(repo) && source.hasNoteOf(ctx, repo):
 		return "" // It was shared before its first commit.
 	case !continues(ctx, clone.repo, commit, repo):
@@ -60,7 +60,7 @@ func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) st
 	case p.isMovedHost(ctx):
 		return ""
 	}
-	return source.whyOtherClone(ctx, repo)
+	return source.WhyOtherClone(ctx, repo)
 }
 
 // askOriginIfShared gives the source an offer, if it needs one for a repository that has readers or is about to. repo may be nil.
@@ -79,7 +79,7 @@ func (p *pusher) askOriginIfShared(ctx context.Context, repo *api.Repo) error {
 	case LastCommit(repo) == "":
 		return nil // It is a guess.
 	default:
-		why := source.whyOtherClone(ctx, repo)
+		why := source.WhyOtherClone(ctx, repo)
 		if why != "" && !IsShared(repo) && p.options.publishes() {
 			return p.errStaysPrivate(why)
 		}

@@ -48,7 +48,7 @@ func (p *pusher) decideRefs(ctx context.Context, repo *api.Repo, commit string) 
 
 // isOrdinary spares the usual push a request for the refs.
 func (p *pusher) isOrdinary(ctx context.Context, repo *api.Repo, commit string) bool {
-	if repo.Origin.Place != p.source.Origin.Place || projectNote(repo.Origin) != p.remoteNote || p.displaces(ctx, repo) {
+	if repo.Origin.Place != p.source.Origin.Place || ProjectNote(repo.Origin) != p.remoteNote || p.displaces(ctx, repo) {
 		return false
 	}
 	local, isGit := p.source.tree.(gitTree)
@@ -108,7 +108,7 @@ func (p *pusher) kinshipOfClone(ctx context.Context, clone git.Repo, repo *api.R
 	if err != nil {
 		return unknownProject, err
 	}
-	noted := projectNote(repo.Origin)
+	noted := ProjectNote(repo.Origin)
 	isNoted := !namesNoProject(noted) && (noted == p.remoteNote || noted == noteOfClone(ctx, clone))
 	isRelated := slices.ContainsFunc(held, func(earlier string) bool { return clone.Continues(ctx, commit, earlier) })
 	switch {
@@ -122,7 +122,7 @@ func (p *pusher) kinshipOfClone(ctx context.Context, clone git.Repo, repo *api.R
 		return sameProject, nil
 	case isRelated:
 		return unknownProject, nil // It is a fork, or its remote has moved.
-	case len(held) > 0 && p.source.whyOtherClone(ctx, repo) == "":
+	case len(held) > 0 && p.source.WhyOtherClone(ctx, repo) == "":
 		return sameProject, nil // It is on an orphan branch.
 	case len(held) > 0:
 		return unknownProject, nil // It has fetched two projects.

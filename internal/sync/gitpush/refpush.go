@@ -205,7 +205,7 @@ func (r RefPush) repo() *api.Repo {
 }
 
 func (r RefPush) whyOtherClone(ctx context.Context) string {
-	return r.Source.whyOtherClone(ctx, r.repo())
+	return r.Source.WhyOtherClone(ctx, r.repo())
 }
 
 // refuseFork is for a fork at the very commit that is indexed, whose default branch has passed with nothing

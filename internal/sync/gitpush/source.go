@@ -94,7 +94,7 @@ func continues(ctx context.Context, clone git.Repo, commit string, repo *api.Rep
 
 // resembles reports a plain folder that is the very one that was pushed under another machine's name, or that has over half of its files unchanged.
 func resembles(ctx context.Context, c *client.Client, path string, pushed *api.Repo) bool {
-	if note := noteOfFolder(path); note != "" && note == projectNote(pushed.Origin) {
+	if note := noteOfFolder(path); note != "" && note == ProjectNote(pushed.Origin) {
 		return true
 	}
 	plain := &folder{root: path}

@@ -33,12 +33,6 @@ func (s *Source) ListRefs(ctx context.Context, repo *api.Repo, facts *RefFacts) 
 	return local, ctx.Err()
 }
 
-// Unseen returns RefFacts.Unseen, for a source that has no offer.
-func (s *Source) Unseen(ctx context.Context, facts RefFacts) (map[string]bool, error) {
-	unseen, _ := s.unseen(ctx, nil, facts)
-	return unseen, ctx.Err()
-}
-
 // unseen keeps a clone from deleting what it never had: an indexed ref may have come from an earlier clone at its path.
 // So a clone that has a remote has lost a ref only if that remote answers that it lacks the ref too.
 func (s *Source) unseen(ctx context.Context, repo *api.Repo, facts RefFacts) (unseen map[string]bool, listed map[string]string) {

@@ -50,11 +50,12 @@ type facts struct {
 	epoch, now int64
 
 	// The rest are the outcomes of this step's actions, and are nil or zero before those.
-	fetched    *fetched
-	access     map[string]verdict
-	relisted   *forge.Repo
-	proofs     map[proof]bool
-	identified *identified
+	fetched        *fetched
+	access         map[string]verdict
+	relisted       *forge.Repo
+	proofs         map[proof]bool
+	identified     *identified
+	hasAskedOrigin bool
 	// changedFrom is the repository before the last change, which gave it the version changedTo.
 	changedFrom   *api.Repo
 	changedTo     string
@@ -77,8 +78,12 @@ type fetched struct {
 	// refs are the selected ones, unless refsErr says why they aren't known.
 	refs    []git.Ref
 	refsErr error
-	// unseen is gitpush.RefFacts.Unseen.
-	unseen map[string]bool
+	// ownRefs are a folder's own. Its refs may differ by what its remote has.
+	ownRefs []git.Ref
+	// unseen and unlisted are those of gitpush.RefFacts.
+	unseen, unlisted map[string]bool
+	// isOffer says that all this is from the origin of a clone in a folder, which may lack those commits. See gitpush.Offer.
+	isOffer bool
 	// redirect is the URL to which the host has sent git, as it does after a rename.
 	redirect string
 	// folder is set for a URL on this machine.
@@ -136,6 +141,8 @@ type (
 	relist struct{}
 	// identify asks a URL's host for the id of the repository there.
 	identify struct{ isAwaited bool }
+	// listOrigin asks the origin of a clone in a folder, unless that is trusted or has none.
+	listOrigin struct{}
 	// proof asks whether a claim about the target is true.
 	proof struct {
 		claim claim
@@ -218,8 +225,8 @@ var (
 	// mirroring brings a target in step.
 	mirroring = []rule{
 		rememberPush, followRename, followGates, storeCachedIdentity, readServersRefs, fetchSource, obeyDeletion, tryAsStranger, endOutage,
-		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, askHost, storeTrust, requireIdentity, confirmFetch,
-		requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs,
+		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, askHost, storeTrust, requireIdentity, askOrigin,
+		confirmFetch, requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
 	renaming = []rule{followRename}

@@ -79,8 +79,12 @@ func (m *Mirror) syncJob(t target) job {
 			err = fmt.Errorf("%w: %w", errMissing, err)
 		}
 		t.from.health.noteCheck(name, began, err)
-		if api.HasCode(err, api.CodeHasReaders) {
+		if api.HasCode(err, api.CodeHasReaders) || errors.Is(err, errAhead) {
 			t.from.health.noteWaiting(name, began.Add(-m.staleAfter()))
+		}
+		if errors.Is(err, errAhead) {
+			m.config.Log.Info(err.Error(), "repo", name)
+			return nil
 		}
 		return m.noteJob(t, name, began, err)
 	}}

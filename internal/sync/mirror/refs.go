@@ -34,6 +34,11 @@ func (s *step) pushRefs(ctx context.Context, plan gitpush.RefPlan) error {
 	s.hasPushedRefs = true
 	outcome, err := s.applyRefs(ctx, plan)
 	s.target.record.refMemory.Log(s.config.Log, s.name, outcome)
+	for _, left := range outcome.LeftOut {
+		if left.IsStale && s.offer != nil {
+			s.sent.Stale = cmp.Or(s.sent.Stale, "its origin doesn't list "+left.Ref+", which keeps an older commit until 'git push'")
+		}
+	}
 	if err == nil && len(s.outrun) > 0 {
 		return fmt.Errorf("%s: %w", slices.Min(s.outrun), errOutrun)
 	}
@@ -79,11 +84,15 @@ func (s *step) countIndexed(updates []gitpush.RefUpdate) (count int) {
 // reviewRefs lists the source again after a change, and returns what is left of that change's failure.
 // A ref that has moved or gone since the first listing explains a failed fetch, and needs another step.
 func (s *step) reviewRefs(ctx context.Context, failure error) error {
-	if s.noteLimit(failure) || (failure != nil && !gitpush.IsUnreadable(failure)) {
+	if s.offer != nil || s.noteLimit(failure) || (failure != nil && !gitpush.IsUnreadable(failure)) {
 		return failure
 	}
 	now := s.target.list(ctx, s.selection)
-	hasMoved := !slices.Equal(now.refs, s.fetched.refs)
+	before := s.fetched.refs
+	if s.target.path != "" {
+		before = s.fetched.ownRefs
+	}
+	hasMoved := !slices.Equal(now.refs, before)
 	switch {
 	case now.err != nil || now.refsErr != nil:
 		return failure // A source that has just gone down is the next pass's business.

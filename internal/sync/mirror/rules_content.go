@@ -200,7 +200,7 @@ func requireSameRepository(f *facts) action {
 
 // originToCheck returns the origin of a repository that came from the target's place, and whether no id says that it is still there.
 func (f *facts) originToCheck() (origin api.Origin, needsCheck bool) {
-	if f.repo == nil || f.takeOver || f.pushed != nil {
+	if f.repo == nil || f.takeOver || f.pushed != nil || f.fetched.isOffer { // An offer has made its own check.
 		return origin, false
 	}
 	origin = f.recordedOrigin()

@@ -105,6 +105,25 @@ func askHost(f *facts) action {
 	return nil
 }
 
+// askOrigin is rule 4. From here on, what was fetched is what the clone's origin lists.
+func askOrigin(f *facts) action {
+	if f.target.path == "" || f.hasAskedOrigin || f.pushed != nil {
+		return nil
+	}
+	isPublished := false
+	if f.isNewUnderPublic() && f.isOpenToAll() {
+		var question action
+		isPublished, question = f.prove(proof{claim: isUnseen}) // That needs the history, which only the clone's own HEAD is sure to have.
+		if question != nil {
+			return question
+		}
+	}
+	if isPublished || gitpush.IsShared(f.repo) {
+		return listOrigin{}
+	}
+	return nil
+}
+
 // requireIdentity has a shared mirror wait unless a rule covers it.
 func requireIdentity(f *facts) action {
 	isCovered := f.pushed != nil && f.pushed.isProved
@@ -143,7 +162,8 @@ func (f *facts) whyUnproved() error {
 	case f.repo.Public && stored.Closed == 0 && f.undecided() != nil:
 		return f.undecided()
 	case !f.hasOwnRepo():
-		return f.errUntilNamed("the cluster has no record that it came from this URL")
+		return api.Errorf(api.CodeHasReaders, "If it is the same repository, run 'spur sync --once --repo "+f.name+" URL', or add --trust-sources.",
+			"others can read %s, and Spur has no record that it came from this URL", f.name)
 	case f.hasStoredID() && f.identified != nil:
 		return api.Errorf(api.CodeHasReaders, "If the host won't answer again, run '"+TrustCommand(f.name)+"'.",
 			"it waits for its host to confirm its id: %v", f.identified.err)
@@ -160,13 +180,13 @@ func (f *facts) errUntilNamed(why string) error {
 
 // isOtherFolder reports a URL on this machine that has neither the folder nor the remote that the cluster has noted.
 func (f *facts) isOtherFolder() bool {
-	noted, now := f.repo.Origin.Remote, f.fetched.folder
+	noted, now := gitpush.ProjectNote(f.repo.Origin), f.fetched.folder
 	return f.target.remote.folder != "" && f.hasOwnRepo() && noted != "" && noted != now.Birth && noted != now.Remote
 }
 
 // isItsOwnOrigin reports a URL on this machine whose repository had no remote when it was shared. It is trusted as it would be in a folder.
 func (f *facts) isItsOwnOrigin() bool {
-	return f.hasOwnRepo() && f.fetched.folder.Birth != "" && f.fetched.folder.Birth == f.repo.Origin.Remote
+	return f.hasOwnRepo() && f.fetched.folder.Birth != "" && f.fetched.folder.Birth == gitpush.ProjectNote(f.repo.Origin)
 }
 
 // updateIdentity removes from the origin what tells of a repository that the target replaces, and notes a local URL's folder.
@@ -182,8 +202,8 @@ func updateIdentity(f *facts) action {
 			origin.HostID, origin.Created = "", 0
 		}
 	}
-	if f.target.remote.folder != "" && (f.mayBecomeAnother() || origin.Remote == "") {
-		origin.Remote = f.fetched.folder.note()
+	if f.target.remote.folder != "" && (f.mayBecomeAnother() || gitpush.ProjectNote(origin) == "") {
+		origin = gitpush.WithProjectNote(origin, f.fetched.folder.note())
 	}
 	return f.changeOrigin(origin)
 }
@@ -220,7 +240,7 @@ func storeCachedIdentity(f *facts) action {
 			seconds, _ := strconv.ParseInt(created, 10, 64) // It is 0 if it isn't known.
 			origin.HostID, origin.Created = id, max(seconds, 0)
 		}
-		origin.Remote = cmp.Or(origin.Remote, cached.Folder.note())
+		origin = gitpush.WithProjectNote(origin, cmp.Or(gitpush.ProjectNote(origin), cached.Folder.note()))
 		if next := f.changeOrigin(origin); next != nil {
 			return next
 		}

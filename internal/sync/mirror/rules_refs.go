@@ -35,7 +35,10 @@ func (f *facts) refPlan() (gitpush.RefPlan, error) {
 	if err := cmp.Or(f.held.err, f.fetched.refsErr); err != nil {
 		return gitpush.RefPlan{}, err
 	}
-	refs := gitpush.RefFacts{Selection: f.selection, OnServer: f.held.onServer, Refused: f.held.refused, Default: f.fetched.branch.Ref, Unseen: f.fetched.unseen}
+	refs := gitpush.RefFacts{
+		Selection: f.selection, OnServer: f.held.onServer, Refused: f.held.refused,
+		Default: f.fetched.branch.Ref, Unseen: f.fetched.unseen, Unlisted: f.fetched.unlisted,
+	}
 	var hidden []gitpush.LeftOutRef
 	for _, ref := range f.fetched.refs {
 		if f.isHidden(ref) {

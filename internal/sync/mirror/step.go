@@ -29,6 +29,8 @@ var (
 	errRestInStep = errors.New("the rest is in step")
 	// errBehind says that a step has succeeded, and that the source has moved on since.
 	errBehind = errors.New("its source has moved on")
+	// errAhead is no failure: readers have what a clone's origin lists, and the clone has more.
+	errAhead = errors.New("it is stale")
 	// errOutrun says that the source moved on before a step had done its work.
 	errOutrun = errors.New("its source changes faster than it can be fetched")
 )
@@ -42,6 +44,9 @@ type step struct {
 	sent gitpush.Result
 	// isBehind says that the source has moved on from the commit that was pushed.
 	isBehind bool
+	// offer is that of the origin of folder, which is the target. Both are nil unless the origin has been asked.
+	offer  *gitpush.Offer
+	folder *gitpush.Source
 }
 
 // follow takes steps until neither the server, the record nor the source has moved during one.
@@ -81,6 +86,7 @@ func (s *step) take(ctx context.Context, rules []rule) error {
 	if err := s.locate(ctx); err != nil {
 		return err
 	}
+	defer func() { s.offer.Close() }()
 	for range maxActions {
 		s.name, s.epoch, s.now = s.id.Name, s.clusterEpoch.Load(), time.Now().UnixMilli()
 		s.surveyed = s.checks.surveyed()
@@ -92,6 +98,9 @@ func (s *step) take(ctx context.Context, rules []rule) error {
 		case finish:
 			if end.err == nil && s.isBehind {
 				return errBehind
+			}
+			if end.err == nil && s.sent.Stale != "" {
+				return fmt.Errorf("%w, since %s", errAhead, s.sent.Stale)
 			}
 			return end.err
 		case discard:
@@ -206,6 +215,8 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 	case identify:
 		s.identified = s.identify(ctx, a.isAwaited)
 		return s.lookAgain(ctx)
+	case listOrigin:
+		return s.listOrigin(ctx)
 	case proof:
 		s.proofs[a], err = s.check(ctx, a)
 		return err
@@ -304,18 +315,10 @@ func (s *step) fetch(ctx context.Context) fetched {
 		return s.fetchRemote(ctx)
 	}
 	found := s.target.list(ctx, s.selection)
-	if found.err == nil && found.refsErr == nil && !s.selection.IsEmpty() {
-		found.unseen, found.refsErr = s.unseen(ctx, found.refs)
+	if found.err == nil && found.refsErr == nil {
+		found = s.withFoldersRefs(ctx, found)
 	}
 	return found
-}
-
-func (s *step) unseen(ctx context.Context, atSource []git.Ref) (map[string]bool, error) {
-	local, err := gitpush.Open(s.target.path)
-	if err != nil {
-		return nil, err
-	}
-	return local.Unseen(ctx, gitpush.RefFacts{Selection: s.selection, OnServer: s.held.onServer, AtSource: atSource})
 }
 
 func (s *step) fetchRemote(ctx context.Context) fetched {
@@ -441,7 +444,7 @@ func (s *step) push(ctx context.Context, a push) error {
 	if result.Changed {
 		s.config.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files, "bytes", result.Bytes)
 		now := t.list(ctx, gitpush.Selection{})
-		s.isBehind = now.err == nil && !result.IsOf(now.head) // A remote that has just gone down is the next pass's business.
+		s.isBehind = now.err == nil && s.offer == nil && !result.IsOf(now.head) // A remote that has just gone down is the next pass's business.
 		if t.path == "" {
 			t.clone(ctx).tidy(ctx)
 		}
@@ -451,6 +454,9 @@ func (s *step) push(ctx context.Context, a push) error {
 
 // openLatest returns the target's folder or clone, as a source to push.
 func (s *step) openLatest() (*gitpush.Source, error) {
+	if s.offer != nil {
+		return s.folder, nil
+	}
 	local, err := gitpush.Open(s.target.latest())
 	if err != nil {
 		return nil, err
@@ -481,13 +487,13 @@ func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
 	return gitpush.Push(ctx, s.config.Client, local, gitpush.Options{
 		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait, Refs: s.selection,
 		ContinuesAny: func(commits []string) (bool, error) { return s.continuesAny(ctx, commits) },
-		// A folder has been asked for proof only if the repository was shared just now, and its HEAD may have moved since.
 		Vouches: func(commit string) bool {
 			if s.target.path == "" {
 				return a.isProved
 			}
-			isProved := gitpush.IsShared(s.repo) && commit == s.fetched.head
-			return isProved && (s.proofs[proof{claim: isUnseen}] || local.WhyFork(ctx, s.repo, commit) == "")
+			// A folder's history has been checked only if the repository was shared just now, and its HEAD may have moved since.
+			isChecked := gitpush.IsShared(s.repo) && commit == s.fetched.head && !local.NeedsOrigin(ctx, s.repo)
+			return isChecked && (s.proofs[proof{claim: isUnseen}] || local.WhyOtherClone(ctx, s.repo) == "")
 		},
 	})
 }
