@@ -11,6 +11,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [Hints were false, or missing where a miss was silent](hints-that-were-false.md)
 - [A malformed URL kept its password](a-malformed-url-kept-its-password.md)
 - [A listing skipped a row when another left between its pages](a-listing-skipped-a-row.md)
+- [A fork reached the readers while an API failed, or after `--data` was lost](a-fork-passed-while-an-api-failed.md)
 - [A push token confirmed its first twenty guesses](a-push-token-confirmed-its-first-guesses.md)
 - [A later run of a recovery replaced the copy that a disk had chosen](a-later-run-replaced-the-chosen-copy.md)
 - [An interrupted recovery left a poorer seed in force](an-interrupted-recovery-left-a-poorer-seed.md)

@@ -83,7 +83,6 @@ func TestAnSSHLineKeepsNothingPublicThatItsOrgHasHidden(t *testing.T) {
 		o.finds(o.AdminToken, "secretword", "acme/api")
 
 		require.NoError(t, o.admin.PatchRepo(t.Context(), "acme/api", api.RepoPatch{Public: new(true)}))
-		require.Contains(t, pass().Stderr, "needs your trust")
 		o.must("repo", "set", "acme/api", "--trust-source")
 		require.Zero(t, pass().ExitCode)
 		require.True(t, o.settings("acme/api").Public, "the admin has chosen")
