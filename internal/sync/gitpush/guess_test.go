@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestAShallowCloneInAnOldFolderGetsNoReaders(t *testing.T) {
@@ -29,6 +30,7 @@ func TestAShallowCloneInAnOldFolderGetsNoReaders(t *testing.T) {
 }
 
 func TestACommitInASharedCacheProvesNothing(t *testing.T) {
+	tier.Integration(t)
 	other := pushtest.Init(t, t.TempDir())
 	other.Commit(files{"secret": "1"})
 	for name, open := range audiences {

@@ -67,6 +67,7 @@ func waitsForGitPush(t *testing.T, s *pushtest.Server, repo, upstream pushtest.D
 }
 
 func TestEverydayWorkReachesReadersAfterGitPush(t *testing.T) {
+	tier.Integration(t)
 	for name, script := range map[string]string{
 		"a commit":                                    `c b`,
 		"a branch that was never pushed":              `git switch -c embargoed; c b`,
@@ -103,6 +104,7 @@ func TestEverydayWorkReachesReadersAfterGitPush(t *testing.T) {
 }
 
 func TestAForksWorkReachesNoReaderHoweverItIsCopied(t *testing.T) {
+	tier.Integration(t)
 	const forget = "; git remote remove fork; git fetch; git gc --prune=now"
 	const asOrigin = `u=$(git remote get-url origin); git remote set-url origin "$(git remote get-url fork)"; `
 	for name, script := range map[string]string{
@@ -155,6 +157,7 @@ func TestASubtreeReachesReadersAfterGitPush(t *testing.T) {
 }
 
 func TestReadersGetWhatOriginListsThoughTheCloneLacksIt(t *testing.T) {
+	tier.Integration(t)
 	for _, flag := range []string{"--no-local", "--bare", "--depth=1", "--filter=blob:none", "--filter=tree:0"} {
 		t.Run(flag, func(t *testing.T) {
 			s, repo, upstream, _ := sharedClone(t)
@@ -253,6 +256,7 @@ func TestTheCloneChoosesAmongOriginsRefs(t *testing.T) {
 }
 
 func TestReadersGetOnlyTheRefsThatOriginLists(t *testing.T) {
+	tier.Integration(t)
 	for _, pushOnly := range []bool{false, true} {
 		t.Run(fmt.Sprint("a token that can only push: ", pushOnly), func(t *testing.T) {
 			s, repo, upstream, fork := sharedClone(t)

@@ -21,6 +21,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 type files = pushtest.Files
@@ -103,6 +104,7 @@ func TestOddFilesArriveExactly(t *testing.T) {
 }
 
 func TestOversizedFiles(t *testing.T) {
+	tier.Integration(t)
 	s, dir := pushtest.NewServer(t), pushtest.Folder(t, t.TempDir(), files{"big": "", "z": "after"})
 	require.NoError(t, os.Truncate(dir.Join("big"), blob.MaxSize+1))
 	push(t, s, "o/plain", dir.Path)
@@ -118,6 +120,7 @@ func TestOversizedFiles(t *testing.T) {
 
 // Each path turns into a file, a link, a submodule, a folder or nothing, and history is rewritten.
 func TestRandomHistories(t *testing.T) {
+	tier.Integration(t)
 	const seed = 1
 	t.Logf("seed %d", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -198,6 +201,7 @@ func TestEmptyRepository(t *testing.T) {
 }
 
 func TestDamagedRepositoryChangesNothing(t *testing.T) {
+	tier.Integration(t)
 	object := func(repo pushtest.Dir, name string) string {
 		id := repo.Git("rev-parse", name)
 		return repo.Join(".git/objects/" + id[:2] + "/" + id[2:])

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 var refused = []string{"refused"}
@@ -163,6 +164,7 @@ var audiences = map[string]func(*pushtest.Server){
 }
 
 func TestANewRepositoryInAnOldFolderGetsNoReaders(t *testing.T) {
+	tier.Integration(t)
 	replace := func(repo pushtest.Dir) {
 		require.NoError(t, os.RemoveAll(repo.Path))
 		pushtest.Init(t, repo.Path)
@@ -241,6 +243,7 @@ func pushByHook(t *testing.T, s *pushtest.Server, path string) error {
 }
 
 func TestAHooksConfiguredNameTakesOverNothing(t *testing.T) {
+	tier.Integration(t)
 	for name, open := range audiences {
 		s, repo := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
 		repo.Commit(nil)

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestEverydayGitDeletesNoRef(t *testing.T) {
@@ -153,6 +154,7 @@ func TestARepositoryGetsItsBranchesNameWithNoNewCommit(t *testing.T) {
 }
 
 func TestAFreshCloneDeletesNoRefThatItNeverHad(t *testing.T) {
+	tier.Integration(t)
 	for _, flag := range []string{"--no-tags", "--single-branch", "--depth=1", "--quiet"} {
 		t.Run(flag, func(t *testing.T) {
 			s, repo, upstream, _ := sharedClone(t)

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 type commits = map[string]string
@@ -81,6 +82,7 @@ func TestABranchThroughItsLife(t *testing.T) {
 }
 
 func TestTagsStandForTheirCommits(t *testing.T) {
+	tier.Integration(t)
 	for _, format := range []string{"sha1", "sha256"} {
 		t.Run(format, func(t *testing.T) {
 			w := newWithRefs(t, "--object-format="+format)

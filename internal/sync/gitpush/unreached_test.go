@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestANestedRepositoryIsStillPushedOnceTheOuterOneHasAddedIt(t *testing.T) {
@@ -34,6 +35,7 @@ func TestANestedRepositoryIsStillPushedOnceTheOuterOneHasAddedIt(t *testing.T) {
 }
 
 func TestWhatTheServerHasAndAPushLeavesOutIsNamedAndCanBeClosed(t *testing.T) {
+	tier.Integration(t)
 	for name, leaveOut := range map[string]func(outer pushtest.Dir){
 		"a submodule": func(outer pushtest.Dir) {
 			outer.Git("submodule", "add", "./inner", "inner")

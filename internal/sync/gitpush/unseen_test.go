@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // releasedProject returns the URL of a project with a branch and a tag outside main's history, and those refs.
@@ -26,6 +27,7 @@ func releasedProject(t *testing.T) (upstream pushtest.Dir, url string, refs comm
 }
 
 func TestABareRepositorysDeletedRefsGoOnceItsRemoteLacksThemToo(t *testing.T) {
+	tier.Integration(t)
 	for name, flags := range map[string][]string{
 		"backed up": {"--bare"},
 		"no tags":   {"--mirror", "--no-tags"},
@@ -69,6 +71,7 @@ func TestAHookDeletesARefThatItsBackupStillHas(t *testing.T) {
 }
 
 func TestNoKindOfCloneDeletesRefsThatItWasNotGiven(t *testing.T) {
+	tier.Integration(t)
 	for _, kind := range []string{"another name", "pulled", "second remote", "mirror of one branch"} {
 		t.Run(kind, func(t *testing.T) {
 			w := newWithRefs(t)
@@ -96,6 +99,7 @@ func TestNoKindOfCloneDeletesRefsThatItWasNotGiven(t *testing.T) {
 }
 
 func TestARefThatItsRemoteListsOutlastsAnyCloneThatLacksIt(t *testing.T) {
+	tier.Integration(t)
 	for name, script := range map[string]string{
 		"an older clone":       `mv "$w.old" "$w"`,
 		"a narrow refspec":     `git init -b main "$w"; cd "$w"; git remote add -t 'ma*' origin $url; git fetch; git checkout main`,
@@ -151,6 +155,7 @@ func TestACheckoutOfOriginsTipKeepsTheBranchsName(t *testing.T) {
 }
 
 func TestARefThatACloneLacksIsStaleUntilItFetchesItsRemotesChange(t *testing.T) {
+	tier.Integration(t)
 	for flag, change := range map[string]string{"--quiet": "refs/heads/release", "--depth=1": "refs/heads/release", "--no-tags": "refs/tags/v1"} {
 		t.Run(flag, func(t *testing.T) {
 			w := newWithRefs(t)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // opened pushes to a new server as `spur push --public PATH...` does, and returns the last part of each path that became public.
@@ -50,6 +51,7 @@ func TestAPartOfAWorkTreeOpensNoRepositoryInIt(t *testing.T) {
 }
 
 func TestWhatAGitignoreLeavesOutIsOpenedOnlyByItsPath(t *testing.T) {
+	tier.Integration(t)
 	for _, rules := range []string{"private/", "/private/*", "keys\nnotes", "private/*/**"} {
 		site := pushtest.Folder(t, filepath.Join(t.TempDir(), "site"), files{".gitignore": rules, "private/notes/a": "secret"})
 		pushtest.Init(t, site.Join("lib")).Commit(files{".gitignore": "*"})
