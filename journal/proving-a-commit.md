@@ -1,5 +1,7 @@
 # Proving that a commit is the project's own
 
+[A later design](readers-get-what-origin-lists.md) has replaced this one.
+
 **Problem.** A work tree can hold a private fork's commits, and `spur push` must not give those to the project's readers. It must also follow commits that no remote has yet.
 The earlier code replayed the reflog to trace each amend, rebase and cherry-pick to its original, and guessed from `FETCH_HEAD` which URL `origin` once had. Three rounds of testers each found another leak, and more ordinary work that it refused.
 

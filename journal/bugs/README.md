@@ -5,6 +5,10 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since 5d20ddae
 
+- [A clone's local commits reached its readers](a-clones-local-commits-reached-readers.md)
+- [A bare clone of one branch deleted the other refs](a-bare-clone-of-one-branch-deleted-refs.md)
+- [`spur up` was five minutes behind, and said "up to date"](up-was-minutes-behind-and-said-up-to-date.md)
+- [A link that had moved was another source](a-moved-link-was-another-source.md)
 - [`symbol:` missed whole kinds of definitions](symbol-missed-whole-kinds-of-definitions.md)
 - [A click was sure of a namesake](a-click-was-sure-of-a-namesake.md)
 - [`Dockerfile.prod` had no language](a-suffix-lost-a-files-language.md)
