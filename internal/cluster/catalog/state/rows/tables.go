@@ -1,7 +1,7 @@
 package rows
 
 // A key starts with the letter of its table. The tables are listed here so that no two share a letter, but each belongs
-// to the package that its group names, and only that package writes it. docs/formats/log.md lists the keys and values.
+// to the package that its group names, and other packages go through that one. docs/formats/log.md lists the keys and values.
 
 // Owned by package rows. The last three hold the chores that fall due at the snapshot horizon, the membership horizon,
 // and the log floor.
