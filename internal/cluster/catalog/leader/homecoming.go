@@ -18,10 +18,10 @@ type homecoming struct {
 	isReturning bool
 }
 
-// followReturn takes the standing of one of a node's replicas.
-func (n *node) followReturn(shard uint32, replica standing) {
+// followReturn takes the readiness of one of a node's replicas.
+func (n *node) followReturn(shard uint32, replica readiness) {
 	switch {
-	case replica == absent && (n.standing == absent || len(n.replicas) == 0):
+	case replica == absent && (n.readiness == absent || len(n.replicas) == 0):
 		if n.behind == nil {
 			n.behind = map[uint32]bool{}
 		}

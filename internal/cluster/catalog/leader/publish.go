@@ -137,7 +137,7 @@ func (s *survey) progress(push *pushqueue.Pending, sliced uint32) staging {
 	return least
 }
 
-func (n *node) isUnheard() bool { return n.standing == unheard }
+func (n *node) isUnheard() bool { return n.readiness == unheard }
 
 // progressAside is progressOn for a shard in a split that searches don't ask. It gets the short grace of a twin that is
 // hindered, which usually lets it keep up. If it can't, as on cores that are full, it is the split that waits.
@@ -216,13 +216,13 @@ func (s *survey) visible() uint64 {
 	everyReplica, everyShard := s.meta.Epoch, s.meta.Epoch
 	serving := s.meta.Cluster.Serving()
 	for number, shard := range s.synced.All() {
-		replicas, standing := shard.reports, shard.standing
+		replicas, readiness := shard.reports, shard.readiness
 		var best uint64
 		for _, replica := range replicas {
 			best = max(best, replica.GetApplied())
 		}
 		// A shard that is already behind the visible epoch is missing, whatever is decided here.
-		if standing == unheard || best >= s.meta.Visible {
+		if readiness == unheard || best >= s.meta.Visible {
 			if serving.Has(number) { // Any other is like a twin.
 				everyShard = min(everyShard, best)
 			}
@@ -259,7 +259,7 @@ func (s *survey) survivable(shard uint32) uint64 {
 		switch {
 		case n.isUnheard():
 			reachedByAll = min(reachedByAll, s.meta.Visible)
-		case s.replicaStanding(n.standing, replica) != absent && replica.Applied >= s.meta.Visible:
+		case s.replicaReadiness(n.readiness, replica) != absent && replica.Applied >= s.meta.Visible:
 			reachedByAll = min(reachedByAll, replica.Applied)
 			hadItsChance = min(hadItsChance, s.markBefore(n.heard, twinGrace).head)
 		}

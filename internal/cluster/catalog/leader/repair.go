@@ -114,7 +114,7 @@ func (r replicaSet) unreplaced(keep []*node) string {
 
 // mayNeedAnother reports whether a replica doesn't serve, or fails to stage a push, of which another may have the last good copy.
 func (p *planner) mayNeedAnother(n *node, shard uint32) bool {
-	return n.unreached || p.standing(n, shard) != current || reportsAny(n.replicas[shard], wire.PushState_FAILING)
+	return n.unreached || p.readiness(n, shard) != current || reportsAny(n.replicas[shard], wire.PushState_FAILING)
 }
 
 // replacement returns where to build a replica that a shard lacks, or nil if that can't begin now. Waiting

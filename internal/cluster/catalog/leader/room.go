@@ -40,7 +40,7 @@ func (p *planner) count(shard uint32) {
 		if n.replicas[shard] == nil && !n.logged.Down {
 			n.disk.incoming++
 		}
-		if p.standing(n, shard) < lagging {
+		if p.readiness(n, shard) < lagging {
 			n.restoring++
 		}
 	}

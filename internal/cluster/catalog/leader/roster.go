@@ -42,8 +42,8 @@ type node struct {
 	replicas map[uint32]*wire.ReplicaReport
 	// troubled lists the shards that it can't restore, or of which it can't read a push.
 	troubled []uint32
-	// standing is as of the last decision.
-	standing standing
+	// readiness is as of the last decision.
+	readiness readiness
 	homecoming
 	hindrance
 	// freeBytes is the free space on its disk, or nil if that isn't known.
@@ -127,22 +127,22 @@ func (s *survey) silence(n *node) time.Duration {
 	return s.now.Sub(n.heard)
 }
 
-// A replica's standing says how much the cluster waits for it.
-type standing int
+// A replica's readiness says how much the cluster waits for it.
+type readiness int
 
 const (
-	absent  standing = iota // down, restoring, or far behind
-	unheard                 // may be well, but the term is too young to know
-	lagging                 // a little quiet or behind
+	absent  readiness = iota // down, restoring, or far behind
+	unheard                  // may be well, but the term is too young to know
+	lagging                  // a little quiet or behind
 	current
 )
 
-func (s *survey) standing(n *node, shard uint32) standing {
-	return s.replicaStanding(s.nodeStanding(n), n.replicas[shard])
+func (s *survey) readiness(n *node, shard uint32) readiness {
+	return s.replicaReadiness(s.nodeReadiness(n), n.replicas[shard])
 }
 
-// nodeStanding returns the best that any of a node's replicas can have.
-func (s *survey) nodeStanding(n *node) standing {
+// nodeReadiness returns the best that any of a node's replicas can have.
+func (s *survey) nodeReadiness(n *node) readiness {
 	switch {
 	case s.isDown(n):
 		return absent
@@ -154,7 +154,7 @@ func (s *survey) nodeStanding(n *node) standing {
 	return current
 }
 
-func (s *survey) replicaStanding(ofNode standing, replica *wire.ReplicaReport) standing {
+func (s *survey) replicaReadiness(ofNode readiness, replica *wire.ReplicaReport) readiness {
 	switch {
 	case ofNode < lagging:
 		return ofNode
@@ -168,10 +168,10 @@ func (s *survey) replicaStanding(ofNode standing, replica *wire.ReplicaReport) s
 	return ofNode
 }
 
-// inSync holds the reports of a shard's replicas in the best standing. The report of an unheard replica is nil.
+// inSync holds the reports of a shard's replicas in the best readiness. The report of an unheard replica is nil.
 type inSync struct {
-	reports  []*wire.ReplicaReport
-	standing standing
+	reports   []*wire.ReplicaReport
+	readiness readiness
 }
 
 // findInSync fills s.synced, in the memory that the last decision used.
@@ -180,17 +180,17 @@ func (s *survey) findInSync() {
 		s.synced = sharding.NewTable[inSync](s.roster.placed.Span())
 	}
 	for _, n := range s.roster.nodes {
-		n.standing, n.isReturning = s.nodeStanding(n), false
+		n.readiness, n.isReturning = s.nodeReadiness(n), false
 	}
 	for shard, nodes := range s.roster.placed.All() {
 		best := inSync{reports: s.synced.At(shard).reports[:0]}
 		for _, n := range nodes {
-			standing := s.replicaStanding(n.standing, n.replicas[shard])
-			n.followReturn(shard, standing)
-			if standing > best.standing {
-				best = inSync{best.reports[:0], standing}
+			readiness := s.replicaReadiness(n.readiness, n.replicas[shard])
+			n.followReturn(shard, readiness)
+			if readiness > best.readiness {
+				best = inSync{best.reports[:0], readiness}
 			}
-			if standing == best.standing && standing != absent {
+			if readiness == best.readiness && readiness != absent {
 				best.reports = append(best.reports, n.replicas[shard])
 			}
 		}
@@ -276,7 +276,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 
 // serving returns the nodes whose replicas of a shard are current, and can be called.
 func (s *survey) serving(shard uint32) []*node {
-	return slices.DeleteFunc(slices.Clone(s.roster.placed.At(shard)), func(n *node) bool { return n.unreached || s.standing(n, shard) != current })
+	return slices.DeleteFunc(slices.Clone(s.roster.placed.At(shard)), func(n *node) bool { return n.unreached || s.readiness(n, shard) != current })
 }
 
 // withoutCover returns those of a shard's serving nodes that can't be spared. A replica that
