@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/store/log/memlog"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // These tests put each answered write against each read, at a catalog that has yet to apply the write.
@@ -148,6 +149,7 @@ func (m *member) checkReadsUntil(catchUp func(), snapshot, written uint64) {
 // The leader appends the write and can't apply it, as with a slow disk. A follower answers it.
 // The clock is the real one, since a virtual one stands still while a goroutine waits for a mutex.
 func TestALeaderWhoseFoldIsStalledHidesNoAnsweredWrite(t *testing.T) {
+	tier.Integration(t)
 	for name, write := range answeredWrites() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -169,6 +171,7 @@ func TestALeaderWhoseFoldIsStalledHidesNoAnsweredWrite(t *testing.T) {
 }
 
 func TestAReplicaThatHearsNothingHidesNoWriteThatAnotherAnswered(t *testing.T) {
+	tier.Integration(t)
 	for name := range answeredWrites() {
 		for _, deaf := range []string{"leader", "follower"} {
 			t.Run(name+"/"+deaf, func(t *testing.T) {
@@ -192,6 +195,7 @@ func TestAReplicaThatHearsNothingHidesNoWriteThatAnotherAnswered(t *testing.T) {
 // The leader's machine is frozen with both of its clocks stopped, and a successor answers the write.
 // Each has a virtual clock of its own, and the leader's stands still while it waits for a channel from outside.
 func TestAThawedLeaderHidesNoWriteThatItsSuccessorAnswered(t *testing.T) {
+	tier.Integration(t)
 	for name, write := range answeredWrites() {
 		t.Run(name, func(t *testing.T) {
 			type news struct {

@@ -20,6 +20,7 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // copyOfStore returns the store as a crash of everything else would leave it.
@@ -62,6 +63,7 @@ func (c *cluster) create(answered []time.Time, n int) []time.Time {
 }
 
 func TestTheStoreAloneHasAllButTheLastFiveSecondsThroughChangesOfLeader(t *testing.T) {
+	tier.Integration(t)
 	run(t, 3, func(t *testing.T, c *cluster) {
 		c.report()
 		var answered []time.Time
@@ -91,6 +93,7 @@ func TestTheStoreAloneHasAllButTheLastFiveSecondsThroughChangesOfLeader(t *testi
 }
 
 func TestNoOneDamagedObjectChangesWhatIsRecovered(t *testing.T) {
+	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
 		c.create(nil, 45)
@@ -168,6 +171,7 @@ func TestWritesGoOnWithoutTheStoreAfterTheLeaderHasStopped(t *testing.T) {
 }
 
 func TestWritesGoOnWhileTheStoreIsFullAndTheArchiveCatchesUp(t *testing.T) {
+	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.storeFull.Store(true)
 		c.create(nil, 2*archiver.MaxRecent) // Most of these must come from the log again.

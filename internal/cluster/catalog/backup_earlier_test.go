@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // losingCluster can lose pushes, and has one backup.
@@ -92,6 +93,7 @@ func (c *losingCluster) backUpKeeping(damaged ...uint64) []recovery.EarlierState
 }
 
 func TestABackupKeepsAnEarlierStateWhileARepositoryThatIsWholeInItIsDamaged(t *testing.T) {
+	tier.Integration(t)
 	runLosing(t, func(t *testing.T, c *losingCluster) {
 		c.backUpKeeping()
 		lastGood := c.part
@@ -151,6 +153,7 @@ func storesMark(kind string) bool {
 }
 
 func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) {
+	tier.Integration(t)
 	t.Run("before it has read the cluster's state", func(t *testing.T) {
 		runLosing(t, func(t *testing.T, c *losingCluster) {
 			c.backUpKeeping()

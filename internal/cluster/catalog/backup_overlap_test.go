@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestABackupThatIsCutOffErasesNothingOfAFinishedOne(t *testing.T) {
@@ -68,6 +69,7 @@ func TestABackupWritesNothingThatAFinishedOneHasCopied(t *testing.T) {
 }
 
 func TestAFirstBackupThatIsAlwaysCutShortEnds(t *testing.T) {
+	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
 		const bundles, runs = 80, 10
 		for i := range bundles {

@@ -25,6 +25,7 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // pushFile pushes one file to shard 0 as a gateway on this store does, and returns the name of its bundle.
@@ -204,6 +205,7 @@ func TestARestoreTakesOnlyAnEmptyStoreOrItsOwnBeginning(t *testing.T) {
 }
 
 func TestABackupNeverReplacesOneWithWritesThatItLacks(t *testing.T) {
+	tier.Integration(t)
 	const refusal = "It is left as it is"
 	t.Run("after a restore", func(t *testing.T) {
 		run(t, 1, func(t *testing.T, c *cluster) {
@@ -244,6 +246,7 @@ func TestABackupNeverReplacesOneWithWritesThatItLacks(t *testing.T) {
 }
 
 func TestARestoreThatABackupOvertakesMovesOn(t *testing.T) {
+	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
 		backup, first, last := memstore.New(), c.checkpointShard(""), ""
@@ -287,6 +290,7 @@ func TestAnObjectThatCannotBeReadIsReportedByABackupAndNeverGivenUpByARestore(t 
 
 // A first backup that outlasts --object-age finds all the bundles of its state collected.
 func TestABackupJudgesAllBundlesThatItLacksInOnePass(t *testing.T) {
+	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
 		const pushes = 600
 		c.report()

@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // cutOffAt runs a backup that is killed in its write of an object, and returns the note that it leaves.
@@ -84,6 +85,7 @@ func failingAtTheMark(store objstore.Store, object string) objstore.Store {
 }
 
 func TestAStandInStaysUntilItsObjectHasBeenRead(t *testing.T) {
+	tier.Integration(t)
 	eachKindOfObject(t, func(t *testing.T, c *cluster, object string) {
 		backup := memstore.New()
 		note := c.cutOffAt(backup, object)

@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // storeFile uploads a file for a checkpoint, as one object.
@@ -127,6 +128,7 @@ func requireWhole(t *testing.T, backup objstore.Store) uint64 {
 }
 
 func TestABackupThatIsCutShortAnywhereLeavesAWholeOne(t *testing.T) {
+	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
 		stopReports := c.report()
 		backup := memstore.New()

@@ -17,10 +17,12 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // Every answer must hold each entry that was in the log when it was asked for.
 func TestNoReadIsStaleWhileLinksStall(t *testing.T) {
+	tier.Integration(t)
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			run(t, 3, func(t *testing.T, c *cluster) {

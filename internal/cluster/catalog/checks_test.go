@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // The times in these tests are on the virtual clock.
@@ -178,6 +179,7 @@ func TestALeaderThatLosesEtcdDuringASlowCheckDoesNotBlameTheStore(t *testing.T) 
 }
 
 func TestAPushDoesNotBlameASoundStoreWhileItsCopyIsRead(t *testing.T) {
+	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
 		c.pinObjects()

@@ -20,6 +20,7 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // copyOfLog returns the log as it is now. It must not have been trimmed.
@@ -91,6 +92,7 @@ func TestAReplicaJoinsALivingClusterWithoutTheStore(t *testing.T) {
 }
 
 func TestNoOneBadObjectKeepsAWipedCatalogFromStarting(t *testing.T) {
+	tier.Integration(t)
 	for name, prepare := range map[string]func(*cluster){
 		"the first checkpoint": func(*cluster) { time.Sleep(checkpointEvery) },
 		// A restart flushes Pebble's memory to a table, which later checkpoints all have.

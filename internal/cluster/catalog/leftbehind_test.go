@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func (c *cluster) removeObjects(names ...string) {
@@ -68,6 +69,7 @@ func TestACopyWithoutTheMarkerIsListedTooIfItIsSwappedUnderTheLeader(t *testing.
 }
 
 func TestACopyTakesNoPushUntilItsListingEndsHoweverLongThatTakes(t *testing.T) {
+	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
 		c.pushBundle("o/a")
@@ -83,6 +85,7 @@ func TestACopyTakesNoPushUntilItsListingEndsHoweverLongThatTakes(t *testing.T) {
 }
 
 func TestNothingVouchesForAStoreThatTheClusterHasLeft(t *testing.T) {
+	tier.Integration(t)
 	for name, leave := range map[string]func(*cluster){
 		"after a stop":     func(*cluster) {},
 		"after a recovery": func(c *cluster) { c.recoverBeside() },
@@ -231,6 +234,7 @@ func TestAStoreThatWasJustRestoredCanBeMoved(t *testing.T) {
 }
 
 func TestAnAdoptedStoreIsKeptIfItsLeaderStopsBeforeAnythingIsArchived(t *testing.T) {
+	tier.Integration(t)
 	for name, adopt := range map[string]func(*cluster) *memstore.Store{
 		"an empty one": func(*cluster) *memstore.Store { return memstore.New() },
 		"an old copy":  (*cluster).copyOfStore,

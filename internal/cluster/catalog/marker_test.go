@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func (c *cluster) marker(ctx context.Context) (*wire.StoreMarker, error) {
@@ -166,6 +167,7 @@ func TestAnEntryThatIsOlderThanAllHashesIsJudgedByItsWriter(t *testing.T) {
 }
 
 func TestNoEntryThatAShardProcessWasGivenStopsARecoveredOrRestoredCluster(t *testing.T) {
+	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
 		var given []*wire.BeginResponse
@@ -216,6 +218,7 @@ func TestAStoreThatIsEmptiedUnderTheClusterTakesNoPushUntilItIsAdopted(t *testin
 
 // On Garage a write that a crash cut off may be in one listing and not in another.
 func TestAnObjectThatARecoveryDidNotSeeOnlyPausesDeletes(t *testing.T) {
+	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
 		c.create(nil, 10)
@@ -280,6 +283,7 @@ func TestACopyOfAnAdoptedStoreIsNotAdoptedWithIt(t *testing.T) {
 }
 
 func TestAMarkerThatIsDamagedAlongWithTheNewestPushStopsNothing(t *testing.T) {
+	tier.Integration(t)
 	harms := map[string]func(*cluster, string){
 		"overwritten": func(c *cluster, name string) { c.store.Plant(name, []byte("other")) },
 		"unreadable":  func(c *cluster, name string) { c.unreadable.Store(name, true) },

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func labels(repos []*wire.RepoName) (list []string) {
@@ -41,6 +42,7 @@ func TestDescribeAsksOnlyAboutWhatHasChanged(t *testing.T) {
 }
 
 func TestRememberedNamesAgreeWithTheCatalog(t *testing.T) {
+	tier.Integration(t)
 	ids := []uint32{1, 2, 3, 4, 5, 6, 7, 8}
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // join puts shard processes on the map.
@@ -31,6 +32,7 @@ func (m *member) refusals(who *wire.Credentials) []error {
 }
 
 func TestACatalogThatStartsLetsOnlyTheAdminReadUntilTheShardProcessesHaveHadTheirSay(t *testing.T) {
+	tier.Integration(t)
 	answered := make([]error, 4)
 	refused := []error{errUnconfirmed, errUnconfirmed, errUnconfirmed, errUnconfirmed}
 	ada, stranger := &wire.Credentials{User: "ada"}, &wire.Credentials{}
@@ -143,6 +145,7 @@ func (c *cluster) newPusher() (begin func() error) {
 }
 
 func TestOnACopyOfTheStoreTokensWaitForAllMachinesButOne(t *testing.T) {
+	tier.Integration(t)
 	for name, endWait := range map[string]func(*cluster){
 		"a second returns": func(c *cluster) { c.silent.Delete("second") },
 		"a second is drained": func(c *cluster) {

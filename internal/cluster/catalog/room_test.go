@@ -135,6 +135,7 @@ func TestWhileEtcdIsFullEveryCatalogCountsTheShardsThatServe(t *testing.T) {
 }
 
 func TestAnExportOutlastsAFullEtcd(t *testing.T) {
+	tier.Integration(t)
 	for _, told := range []string{"the leader", "a catalog that stands in"} {
 		t.Run("it renews its pin with "+told, func(t *testing.T) {
 			run(t, 3, func(t *testing.T, c *cluster) {

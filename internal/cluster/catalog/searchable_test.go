@@ -10,11 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func onShard(shard uint32) []byte { return wire.EncodeBitmap(roaring.BitmapOf(shard)) }
 
 func TestAPushIsSearchableOnlyOnceItsShardsHaveIt(t *testing.T) {
+	tier.Integration(t)
 	run(t, 2, func(t *testing.T, c *cluster) {
 		var down atomic.Bool
 		c.reportAs(func(replica *wire.ReplicaReport) bool { return replica.Shard != 1 || !down.Load() })

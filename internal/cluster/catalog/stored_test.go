@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // upload stores an object as another process would.
@@ -385,6 +386,7 @@ func TestAStallOfEtcdGivesNoLeadToACatalogWithoutTheStore(t *testing.T) {
 }
 
 func TestANewLeaderOutlastsALongListingOfTheArchive(t *testing.T) {
+	tier.Integration(t)
 	run(t, 2, func(t *testing.T, c *cluster) {
 		c.report()
 		leads, _ := c.roles()
@@ -490,6 +492,7 @@ func TestALeaderThatIsCutOffFromAStoreThatTakesSecondsIsRelieved(t *testing.T) {
 }
 
 func TestTheLeadStaysPutOnAStoreThatIsSlowForAll(t *testing.T) {
+	tier.Integration(t)
 	for _, request := range []time.Duration{time.Second, 3 * time.Second, 10 * time.Second} {
 		t.Run(request.String(), func(t *testing.T) {
 			run(t, 3, func(t *testing.T, c *cluster) {

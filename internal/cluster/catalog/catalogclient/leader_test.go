@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // member is a catalog that takes some time over a write if it leads, and otherwise refuses it.
@@ -68,6 +69,7 @@ func TestASlowLeadersWritesLeaveTheFollowersAlone(t *testing.T) {
 }
 
 func TestThousandsOfWritesFindANewLeaderWithFewCalls(t *testing.T) {
+	tier.Integration(t)
 	for name, end := range map[string]func(*member){
 		"paused": func(m *member) { m.paused.Store(true) },
 		"killed": func(m *member) { m.leads.Store(false) },

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // farm is a leader and processes that build each replica within one round.
@@ -161,6 +162,7 @@ func (f *farm) lose(machine string) {
 }
 
 func TestRunsOutlastAThousandReplacements(t *testing.T) {
+	tier.Integration(t)
 	for name, c := range map[string]struct {
 		machines, processes, atOnce int
 		newOnesFirst                bool

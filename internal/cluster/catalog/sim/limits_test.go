@@ -9,9 +9,11 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestFirstPlacementLargerThanAnEntryAppearsWholeDespiteRestarts(t *testing.T) {
+	tier.Integration(t)
 	const nodes, shards, replicas = 2400, 2000, 3
 	w := foundWorld(t, state.Format, nodes, &wire.Cluster{Id: cluster, Shards: shards, Replicas: replicas})
 	var placements []*wire.Placement

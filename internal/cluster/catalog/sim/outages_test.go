@@ -267,6 +267,7 @@ func TestShardsWithNoReplicaAreRebuiltFirst(t *testing.T) {
 }
 
 func TestTheLayoutGoesBackWhenLostMachinesReturn(t *testing.T) {
+	tier.Integration(t)
 	sizes := []uint32{240, 250}
 	if tier.Stress() {
 		sizes = slices.Repeat(sizes, 4)
@@ -297,6 +298,7 @@ func TestTheLayoutGoesBackWhenLostMachinesReturn(t *testing.T) {
 }
 
 func TestPlacementSettlesAfterAnyOutages(t *testing.T) {
+	tier.Integration(t)
 	seeds := uint64(5)
 	if tier.Stress() {
 		seeds = 100

@@ -15,6 +15,7 @@ var refNames = []string{"o/a:refs/heads/dev", "o/a:refs/tags/v1", "o/b:refs/head
 
 // TestSchedulesWithRefs plays several rounds. Between them refs are deleted and their ids freed, while paused senders still hold pushes to them.
 func TestSchedulesWithRefs(t *testing.T) {
+	tier.Integration(t)
 	const groups, rounds = 10, 3
 	seeds := 40
 	if tier.Stress() {

@@ -20,6 +20,7 @@ var names = []string{"o/a", "o/b", "o/c"}
 
 // TestSchedules runs one random history for each seed. Repeat one with -run 'TestSchedules/.*/^SEED$'.
 func TestSchedules(t *testing.T) {
+	tier.Integration(t)
 	const groups = 50
 	seeds := 200
 	if tier.Stress() {

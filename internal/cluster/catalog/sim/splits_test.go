@@ -82,6 +82,7 @@ func (w *world) wipeNodes() {
 
 // TestSchedulesWithSplits is TestSchedules while the shards double twice. The fold is also given steps that no leader would choose.
 func TestSchedulesWithSplits(t *testing.T) {
+	tier.Integration(t)
 	const groups = 10
 	seeds := 20
 	if tier.Stress() {
@@ -393,6 +394,7 @@ func TestHalvesThatAreSlowOrStuckHoldNoPushBack(t *testing.T) {
 }
 
 func TestAWideClusterDoublesAFewShardsAtATimeAndMovesNothing(t *testing.T) {
+	tier.Integration(t)
 	const roots = 128
 	f := newFleet(t, 32, roots, 100)
 	calls := f.calls()

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // BenchmarkLatePage begins a page whose snapshot is five minutes of peak traffic old.
@@ -157,6 +158,7 @@ func TestLagTellsWhichPushesANewerSnapshotHas(t *testing.T) {
 }
 
 func TestLagListsTheFurthestBehindOnceEach(t *testing.T) {
+	tier.Integration(t)
 	h := newHistory(t)
 	names := people(0, 5*fold.MaxBehind)
 	for _, name := range names {

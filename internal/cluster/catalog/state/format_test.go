@@ -21,6 +21,7 @@ import (
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // Each fixture is a log with every kind of command of its format, and a checkpoint of the catalog that read it.
@@ -164,6 +165,7 @@ func (h *history) dump() (lines []string) {
 
 // A catalog that restores and one that replays must go on to judge every command alike.
 func TestStoredLogStillFoldsToTheStoredRows(t *testing.T) {
+	tier.Integration(t)
 	for _, fixture := range slices.Concat(fixtures, []string{splitFixture, siftedFixture}) {
 		require.Equal(t, restoreFixture(t, fixture).dump(), replayFixture(t, fixture).dump(), fixture)
 	}
@@ -171,6 +173,7 @@ func TestStoredLogStillFoldsToTheStoredRows(t *testing.T) {
 
 // After each entry the power fails, and some of what wasn't synced is lost. The catalog then replays the rest.
 func TestAPowerCutAtAnyEntryOfTheUpgradeLosesNothing(t *testing.T) {
+	tier.Integration(t)
 	fixture := fixtures[len(fixtures)-1]
 	want, payloads := restoreFixture(t, fixture).dump(), readPayloads(t, fixture)
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))

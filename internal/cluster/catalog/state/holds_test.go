@@ -11,11 +11,13 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // Pushes keep some runs of the commit before, and are published or dropped at random. The first
 // are accepted in format 2, which holds each run once for every commit.
 func TestATreeObjectIsHeldForAsLongAsACommitNamesIt(t *testing.T) {
+	tier.Integration(t)
 	for seed := range uint64(20) {
 		h, random := openAt(t, t.TempDir()), rand.New(rand.NewPCG(seed, 0))
 		format := uint32(2)

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func (h *history) namesIn(encoded []byte, epoch uint64) string {
@@ -211,6 +212,7 @@ func (h *history) addTagged(owner string, repos, tags int, settings func(name st
 }
 
 func TestUnreadableRefsChangeNoAnswerAndNoCharge(t *testing.T) {
+	tier.Integration(t)
 	h := withRefs(t)
 	answers := func() (all []string) {
 		for _, text := range []string{

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 var pushRate = flag.Int("push-rate", 500, "pushes a second in BenchmarkSteady")
@@ -135,6 +136,7 @@ func (s *steady) floorTrail() time.Duration {
 }
 
 func TestUpkeepClearsABacklogAtThreeTimesThePeak(t *testing.T) {
+	tier.Integration(t)
 	const age = 200 * time.Millisecond
 	s := newSteady(t, 1000, 1500, leader.Config{SnapshotAge: age, ObjectAge: age})
 	s.elect() // A new leader leaves the horizons alone at first.

@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func changeTeam(name string, add, remove []string) *wire.Command {
@@ -140,6 +141,7 @@ func TestNewMembersShareAnEmbargoUnlessTheyHaveLeftSinceItBegan(t *testing.T) {
 }
 
 func TestTeamsFollowAModelThroughDraftsAndSweeps(t *testing.T) {
+	tier.Integration(t)
 	h, random := newHistory(t), rand.New(rand.NewPCG(1, 0))
 	everyone := fold.SortedSet(people(0, 3*identity.MembersAtOnce))
 	some := func() []string {

@@ -111,6 +111,7 @@ func (h *history) fillInFormat1(repos int) {
 }
 
 func TestAPowerCutInTheConversionLosesNothing(t *testing.T) {
+	tier.Integration(t)
 	const repos = fold.ConvertedPerEntry + 1
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
 	h := openOn(t, fs, "db")

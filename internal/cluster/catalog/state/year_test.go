@@ -24,6 +24,7 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 var pushesADay = flag.Int("pushes-a-day", 1000, "pushes in each day of BenchmarkYear")
@@ -399,6 +400,7 @@ func BenchmarkYear(b *testing.B) {
 }
 
 func TestNothingGrowsWithAge(t *testing.T) {
+	tier.Integration(t)
 	censuses := newYear(t, 200, 100, yearConfig).run(2, 8, 1000)
 	young, old := censuses[0], censuses[1]
 	// Ids of repositories and owners aren't reused, and each leader leaves one row.

@@ -23,9 +23,9 @@ func change(l *foldtest.Log, do func(*embargo.Txn)) uint64 {
 func view(l *foldtest.Log) *embargo.View { return new(embargo.NewView(embargo.Load(l.Rows()))) }
 
 // open adds readers to a repository, of whose pushes so many are acknowledged and so many are published.
-func open(l *foldtest.Log, id uint32, acknowledged, published uint64) uint64 {
+func open(l *foldtest.Log, id uint32, acknowledged, published uint64) {
 	repo := &wire.Repo{Id: id, Word: uint32(access.Private(1)), Acknowledged: &wire.Commit{Number: acknowledged}, Indexed: &wire.Commit{Number: published}}
-	return change(l, func(txn *embargo.Txn) { txn.Begin([]*wire.Repo{repo}, 0) })
+	change(l, func(txn *embargo.Txn) { txn.Begin([]*wire.Repo{repo}, 0) })
 }
 
 func TestNewReadersWaitOnlyWhereACommitHasBeenReplaced(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // playFlow offers pushes without end to shards that index so many a second. Every stuckEvery-th is never published.
@@ -48,6 +49,7 @@ func playAt(chosen func(Rates) float64, leastLag time.Duration, capacity float64
 }
 
 func TestPushesAreAdmittedAsFastAsShardsIndexThemAndNoFaster(t *testing.T) {
+	tier.Integration(t)
 	for _, capacity := range []float64{30, 300, 3000} {
 		rate, longest := playFlow(capacity, 1<<60)
 		require.InEpsilon(t, capacity, rate, 0.01)

@@ -22,7 +22,7 @@ func TestKeysSortAsTheirPartsDo(t *testing.T) {
 		table.ID(1).Text("a"), table.ID(1).Text("a").Epoch(255), table.ID(1).Text("a").Epoch(256), table.ID(1).Text("a").End(),
 		table.ID(1).Text("ab"), table.ID(255).Text("z"), table.ID(255).End(), table.ID(256).Text(""), table.End(),
 	}
-	require.True(t, slices.IsSortedFunc(ordered, func(a, b rows.Key) int { return slices.Compare(a, b) }))
+	require.True(t, slices.IsSortedFunc(ordered, slices.Compare))
 }
 
 func TestAnEntryReadsItsWritesBeforeAnyoneElseDoes(t *testing.T) {
