@@ -15,7 +15,7 @@ The only way out was a new cluster, and pushing everything again.
 | **Halve shards in a fixed order, beside their parent** | Chosen. [A number means one range for ever](shard-layouts.md), so a mistimed switch can't make an answer wrong. |
 
 These were weighed on paper. The chosen one was first checked in an exhaustive model of two blobs, which found most of the guards below.
-`catalog/state/split.go` has the three steps, `catalog/leader/split.go` their timing, and `node/half.go` and `shard/half.go` the replica's part.
+`catalog/state/placement/split.go` has the three steps, `catalog/leader/split.go` their timing, and `node/half.go` and `shard/half.go` the replica's part.
 
 ## What changed from the first design
 

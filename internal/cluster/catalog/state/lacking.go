@@ -125,8 +125,9 @@ func (v *View) isCutShort(object, path string, length uint64) bool {
 	return err != nil || uint64(info.Size()) < length
 }
 
-// isInUse judges any other object that is held. A tree or a checkpoint that was replaced stays held for a
-// few minutes, for those who were reading it. No backup has those, and so no store that was just restored.
+// isInUse judges a held object that partsAndPendingTrees doesn't list. A replaced tree or checkpoint stays held for a
+// few minutes, for its last readers, but isn't in use. No backup has such objects, so a store that was just restored
+// lacks them.
 func (v *View) isInUse(object string) bool {
 	_, kind, _, _ := objstore.ParseName(object)
 	if kind == tree.Kind {

@@ -51,8 +51,8 @@ func (t *txn) couldUndoPush(c *wire.SetRepo) bool {
 	return repos.AddsReaders(repo, c) || moves || c.DropRefs && t.meta.HasFormat(origins.RefFateFormat)
 }
 
-// wouldChange is false for a push that can only be refused or taken as a repeat. That needn't go
-// round again, which in a stream of other pushes it might do without end.
+// wouldChange is false for a push that can only be refused or taken as a repeat. Such a push needn't be sent again. In
+// a stream of other pushes, it might otherwise be overtaken for ever.
 func (t *txn) wouldChange(c *wire.Accept) bool {
 	repo := t.repos.Named(c.Name)
 	if c.Repeat || !repos.FollowsLast(c, repo.GetAcknowledged()) {

@@ -20,7 +20,8 @@ import (
 // and from here on they are held.
 func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.Error {
 	repo := t.repos.TargetOf(c)
-	// The rename may be one that was abandoned before this push began, and must not take it along.
+	// The repository has been renamed. That rename may have been abandoned before this push began, and must not take
+	// the push along.
 	if t.repos.ID(c.Name) != repo.GetId() {
 		return repos.ErrChangedMeanwhile(c.Name)
 	}
@@ -34,7 +35,8 @@ func (t *txn) accept(c *wire.Accept, askedAt uint64, result *wire.Result) *api.E
 		if repos.IsAcknowledged(repo, c.Commit) {
 			return t.acceptRepeat(repo, c, askedAt, result) // Or a twin of this request got there first.
 		}
-		// Settings written meanwhile may have created the repository. That is no conflict while it is empty.
+		// A write of settings may have created the repository meanwhile. The push still applies if the repository is
+		// empty.
 		if c.Repeat || c.Repo != 0 || last != nil {
 			return repos.ErrChangedMeanwhile(c.Name)
 		}
@@ -59,7 +61,7 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 		return nil, err
 	}
 	touched, err := wire.DecodeBitmap(c.Shards)
-	// A shard reads its own slice or an ancestor's. It would overlook one that was cut for its halves.
+	// A shard reads its own slice or an ancestor's. It would overlook a slice that was cut for its halves.
 	if err != nil || !t.meta.Cluster.Slicing().HasHadAll(touched) {
 		return nil, api.Errorf(api.CodeInvalidRequest, "Check that the gateway belongs to this cluster.", "the push names a shard that doesn't exist")
 	}
@@ -145,8 +147,8 @@ func (t *txn) acceptRepeat(repo *wire.Repo, c *wire.Accept, askedAt uint64, resu
 		repo.Version = t.entry.Version()
 		result.Version, t.meta.LastChange = repo.Version, t.meta.Epoch
 	}
-	// Repeats don't conflict, so every entry may have one. This stamp overtakes only the writes whose callers
-	// may have left before the repeat began, and lets through one that has gone round again since.
+	// Repeats don't conflict, so every entry may have one. This stamp overtakes only the writes whose callers may have
+	// left before the repeat began. It doesn't overtake a write that has been sent again since.
 	stamp := t.meta.Epoch
 	if askedAt != 0 {
 		stamp = askedAt + 1

@@ -9,8 +9,9 @@ import (
 // manyCommands take a millisecond to run, which pays for waking another core.
 const manyCommands = 16
 
-// readAhead reads, on another core, the rows that an entry's commands are sure to ask for. In an import those are at random
-// places in the database, and took a fifth of the fold's time. The caller must call next before each command.
+// readAhead reads, on another core, the rows that an entry's commands are sure to ask for. In an import these rows are
+// at random places in the database, and reading them took a fifth of the fold's time. The caller must call next before
+// each command.
 func (t *txn) readAhead() (next func()) {
 	commands := t.entry.Batch.Commands
 	if len(commands) < manyCommands {

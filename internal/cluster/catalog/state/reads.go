@@ -13,8 +13,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Searchable reports whether every search from now on sees a push. That is an
-// error once searches see that its repository is deleted, or once that is damaged with no full push on the way.
+// Searchable reports whether every search from now on sees a push. It fails once searches see that the push's
+// repository is deleted, or once the repository is damaged and no full push is pending.
 func (v *View) Searchable(req *wire.AwaitPushRequest) (bool, error) {
 	if v.meta.Epoch < req.Accepted {
 		return false, nil // Its id may yet be free, or an earlier ref's.

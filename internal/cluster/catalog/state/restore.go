@@ -49,7 +49,8 @@ func (v *View) addSplit(shard uint32, resp *wire.GetCheckpointsResponse) {
 	if cluster.Live().Has(shard) {
 		return
 	}
-	// A process asks about such a shard before it removes a folder of it. It hears the worst of those that have its range now.
+	// A process asks about a shard that is gone before it removes the shard's folder. The answer combines the worst
+	// states of the shards that have its range now.
 	resp.LogFloor = v.meta.Epoch
 	for heir := range cluster.Heirs(shard) {
 		resp.LogFloor = min(resp.LogFloor, v.Checkpoints.FloorOf(v.Checkpoints.Row(&heir)))

@@ -50,8 +50,9 @@ func (t *txn) deleteRefs(parent *wire.Repo, refs ...*wire.Repo) {
 	}
 }
 
-// freeRef is called once the log floor has passed a ref's deletion, so that no checkpoint has a live file of it, and no
-// shard will be given one of its pushes. A new ref must not inherit its damage or its kept bundles either.
+// freeRef is called once the log floor has passed a ref's deletion. By then no checkpoint has a live file of the ref,
+// and no shard will be given any of its pushes. The id also waits for the ref's damage and kept bundles to go, since a
+// new ref must not inherit them.
 func (t *txn) freeRef(id uint32) {
 	if t.damage.Tracks(id) {
 		t.rows.Later(rows.TableAtFloor, rows.ChoreFreeRef, rows.IDBytes(id))
@@ -126,7 +127,7 @@ func (t *txn) repoToSet(c *wire.SetRepo, required *wire.Precondition) (*wire.Rep
 	return repo, nil
 }
 
-// changeSettings gives a repository those that a command has. The caller saves it.
+// changeSettings gives a repository the name, source and settings that a command has. The caller saves the repository.
 func (t *txn) changeSettings(repo *wire.Repo, c *wire.SetRepo) {
 	if c.NewName != nil {
 		t.repos.KeepFormerName(repo, false)

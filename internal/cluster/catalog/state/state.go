@@ -1,9 +1,27 @@
-// Package state folds the log into the catalog's rows: names, access, commits,
-// placement, and which objects are still needed.
+// Package state folds the log into the catalog's rows.
 //
-// Apply is deterministic, so every replica judges each command alike, and the
-// database is only a cache of the log. Rows that searches read keep their old
-// values back to the snapshot horizon.
+// Apply is deterministic, so every replica judges each command alike, and the database is only a cache of the log. Rows
+// that searches read keep their old values back to the snapshot horizon.
+//
+// Each table belongs to one of the packages below this one. Such a package has a View, which reads one epoch, and a Txn,
+// which makes one entry's changes. A package uses only the packages above it in this list:
+//
+//	rows, fold            the database, and the entry that is being applied
+//	lineage               which history this is
+//	identity              tokens, sessions and teams
+//	readerlists           lists of readers
+//	repos, origins        repositories, refs and names, and the rules on their sources
+//	pushqueue             pending pushes
+//	objects, checkpoints  how long objects in the store must live
+//	damage                repositories that have lost data
+//	placement             shard processes, replicas and splits
+//	refiling, embargo     when a change of access reaches new readers
+//	audiences             access words, and the indexes by who may read
+//	syncs                 the reports of syncs
+//	scope                 what one caller may see of one snapshot
+//
+// This package sets the order of an entry's steps, and has the commands that change several packages' tables at once:
+// pushes, changes of settings and deletions.
 package state
 
 import (

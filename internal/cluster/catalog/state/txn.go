@@ -137,7 +137,7 @@ func (t *txn) finish() {
 	t.rows.Put(metaKey, t.meta)
 }
 
-// runCommands has each command judged, unless it is a retry of one that already was.
+// runCommands has each command judged. A retry of a command that was already judged gets the stored result.
 func (t *txn) runCommands(judge func(*wire.Command, *wire.Result) *api.Error) map[string]*wire.Result {
 	results := make(map[string]*wire.Result, len(t.entry.Batch.Commands))
 	takeRowsOfNext := t.readAhead()

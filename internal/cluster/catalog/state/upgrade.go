@@ -9,20 +9,20 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Format is the newest version of entries. Which one is written is for NextFormat to say.
+// Format is the newest version of entries. NextFormat says which version is written.
 //
-// This file is the boundary to those before 5. Only it and the files named legacy*.go know that there are any.
+// This file is the boundary to formats 1 to 4. Only it and the files named legacy*.go know of them.
 //
-// A catalog may be given an old database at any position, and old entries after it. Those were answered long
-// ago, and shard processes hold the ids that they gave out. So they must fold exactly as they did, which
-// type legacy does. The rows stay in their old form meanwhile, and no search reads them: see IsCurrent.
+// A catalog may be given an old database at any position, and old entries after it. The commands in those entries were
+// answered long ago, and shard processes hold the ids that they gave out. So the entries must fold exactly as they did,
+// which type legacy does. The rows stay in their old form meanwhile, and no search reads them: see IsCurrent.
 //
-// The first entry of format 5 converts the rows. It is the log that says when, and not the opening of a
-// database, for three reasons. All replicas convert the same rows, wherever each had stopped. The conversion is
-// one write with that entry, so a crash leaves all of it or none. And a recovery or backup can read an old disk without changing it.
+// The first entry of format 5 or later converts the rows. The log says when, and not the opening of a database, for
+// three reasons. All replicas convert the same rows, wherever each had stopped. The conversion is one write with that
+// entry, so a crash leaves all of it or none. And a recovery or backup can read an old disk without changing it.
 //
-// From format 5 on, two releases may fold one log side by side, so each released format's rules are fixed. A new
-// rule, field or command counts only in entries of a later format, and the first of those converts what it must.
+// From format 5 on, two releases may fold one log side by side, so each released format's rules are fixed. A new rule,
+// field or command counts only in entries of a later format, and the first such entry converts what it must.
 const Format = release.Format
 
 // IsCurrent reports whether requests may be answered from a state: whether it is of a format that this release serves.

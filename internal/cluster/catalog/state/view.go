@@ -58,7 +58,7 @@ func (e *edition) release() {
 	}
 }
 
-// issue makes the database as it now stands the one that readers get.
+// issue publishes the database as it now stands to readers.
 func (s *State) issue(m moment) {
 	m.backlog, m.pushRates = s.pushes.Snapshot(m.meta)
 	m.issued = time.Now()

@@ -6,6 +6,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// Key returns the prefix of the rows that list a Word's audience in order of id.
 func Key(word access.Word) rows.Key { return rows.In(rows.TableAudience).ID(word.Audience()) }
 
 // moveAudience lists a repository under its new Word, in place of its old one. A ref is found through its parent.

@@ -6,8 +6,9 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// TableBranch lets a query with ref: terms find the repositories that it may choose from, without touching one that its caller
-// can't read. Within each audience, it lists them under the name of their indexed default branch, and those with refs under AnyRef too.
+// TableBranch lets a query with ref: terms find the repositories that it may choose from, without touching any
+// repository that its caller can't read. Within each audience, it lists each repository under the name of its indexed
+// default branch. A repository that has refs is listed under AnyRef too.
 
 // AnyRef is no branch's name.
 const AnyRef = ""
@@ -27,7 +28,7 @@ func SplitBranchKey(k rows.Key) (group rows.Key, branch []byte, repo uint32) {
 	return group, group[1+idLen : len(group)-1], rows.ReadID(k[len(group):])
 }
 
-// ListBranch adds one of a repository's rows, or removes it.
+// ListBranch lists a repository under a branch's name, or removes it from there.
 func (t *Txn) ListBranch(repo *wire.Repo, branch string, listed bool) {
 	var value []byte
 	if listed {

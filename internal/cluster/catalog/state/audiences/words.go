@@ -74,7 +74,7 @@ func (t *Txn) WordOf(repo *wire.Repo) access.Word {
 	return access.Private(t.lists.Use(t.repos.UseOwner(repo), repo.Readers)).With(repo.Fork, repo.Archived)
 }
 
-// PublicWord is WordOf for a public repository, or with another id for one of its refs.
+// PublicWord is WordOf for a public repository. id is the repository's own, or the id of the ref that needs the Word.
 func (t *Txn) PublicWord(repo *wire.Repo, id uint32) access.Word {
 	owner := t.repos.UseOwner(repo)
 	word := access.Public(owner, repo.Stars)

@@ -112,8 +112,9 @@ func (v *View) FloorOf(kept *wire.Checkpoints) uint64 {
 	return max(v.meta.LogFloor, min(v.meta.BundleHorizon, floor(kept)))
 }
 
-// NeedlessSlices takes held bundles, each with the shards whose slices are bad, or with nil if any may be. It returns those of which no
-// shard would read a bad slice after restoring a kept checkpoint. It goes through all recent pushes, once for all the bundles.
+// NeedlessSlices returns the damaged bundles whose bad slices no shard would read after restoring a kept checkpoint.
+// bad maps each held bundle to the shards whose slices are bad, or to nil if any slice may be. The call goes through
+// all recent pushes once.
 func (v *View) NeedlessSlices(bad map[string][]uint32) (needless []string) {
 	if len(bad) == 0 {
 		return nil
@@ -156,7 +157,8 @@ func (v *View) NeedlessSlices(bad map[string][]uint32) (needless []string) {
 	return needless
 }
 
-// wouldStage reports whether one of these shards, or with nil any, has a kept checkpoint from before a push that was settled at an epoch.
+// wouldStage reports whether any of some shards has a kept checkpoint from before a push that was settled at an epoch.
+// If shards is nil, it considers all shards.
 func (v *View) wouldStage(push *wire.Push, settled uint64, shards []uint32) bool {
 	touched, err := push.ShardsIn(v.meta.Cluster.Live())
 	if err != nil {
@@ -178,7 +180,8 @@ func (v *View) wouldStage(push *wire.Push, settled uint64, shards []uint32) bool
 	return false
 }
 
-// PushesWithBundles yields each push whose bundles are held for shards. Of a settled one it knows only those and its shards.
+// PushesWithBundles yields each push whose bundles are held for shards. A settled push has only its bundles and shards
+// filled in.
 func (v *View) PushesWithBundles() iter.Seq[*wire.Push] {
 	return func(yield func(*wire.Push) bool) {
 		for _, queue := range v.backlog.ByRepo {

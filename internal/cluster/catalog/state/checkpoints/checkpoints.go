@@ -22,6 +22,7 @@ func checkpointKey(shard *uint32) rows.Key {
 // Of returns a shard's checkpoints, or with nil the catalog's, newest first.
 func (v *View) Of(shard *uint32) []*wire.Checkpoint { return v.Row(shard).List }
 
+// Row returns the stored row of a shard, or with nil of the catalog. The row is empty if there is none.
 func (v *View) Row(shard *uint32) *wire.Checkpoints {
 	row := &wire.Checkpoints{}
 	v.rows.Get(checkpointKey(shard), row)
@@ -71,6 +72,7 @@ func (v *View) After(c *wire.CommitCheckpoint) (*wire.Checkpoints, *api.Error) {
 	return &wire.Checkpoints{List: list[:KeptCheckpoints]}, nil
 }
 
+// Commit makes a checkpoint the newest of its shard or of the catalog, and releases the oldest.
 func (t *Txn) Commit(c *wire.CommitCheckpoint) *api.Error {
 	kept, err := t.After(c)
 	if err != nil {
@@ -92,8 +94,8 @@ func (t *Txn) Commit(c *wire.CommitCheckpoint) *api.Error {
 	return nil
 }
 
-// moveHolds holds the parts of a new checkpoint, and lets go of those of the dropped ones.
-// Where a part is in both, the hold passes from one to the other, and no row is touched.
+// moveHolds holds the parts of a new checkpoint, and releases the parts of the dropped checkpoints. A part that is in
+// both keeps its hold, so its row isn't written.
 func (t *Txn) moveHolds(dropped []*wire.Checkpoint, added *wire.Checkpoint) {
 	spare := map[string]int{}
 	for _, c := range dropped {

@@ -12,7 +12,8 @@ func (v *View) KeptFiles(shard uint32) []*wire.CheckpointFile {
 	return v.Row(&shard).KeptFiles
 }
 
-// keepFiles holds the earlier files that a shard's new checkpoint asks for, lets go of the other kept ones, and returns the first.
+// keepFiles holds the earlier files that a shard's new checkpoint asks to keep, and returns them. It releases the
+// shard's other kept files.
 func (t *Txn) keepFiles(c *wire.CommitCheckpoint) (kept []*wire.CheckpointFile) {
 	before := t.Row(c.Shard)
 	wanted := map[string]bool{}

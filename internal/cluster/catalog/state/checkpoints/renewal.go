@@ -34,10 +34,12 @@ func (v *View) Renewing() (count uint32) {
 	return count
 }
 
+// ErrNotLost refuses a step of a salvage, for a shard that can still be restored.
 func ErrNotLost(shard uint32) *api.Error {
 	return api.Errorf(api.CodeBaseMismatch, "Restore from its newest checkpoint.", "shard %d isn't lost", shard)
 }
 
+// Renew asks some shards for new checkpoints. If the command names no shard, it asks the catalog.
 func (t *Txn) Renew(c *wire.RenewCheckpoints) {
 	ask := func(row *wire.Renewal) {
 		row.BadFiles = slices.Compact(slices.Sorted(slices.Values(append(row.BadFiles, c.BadFiles...))))

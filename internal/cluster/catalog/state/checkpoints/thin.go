@@ -9,8 +9,8 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A shard that takes no checkpoints holds the log floor, since its acknowledged pushes exist only in the log.
-// It doesn't need the other shards' pushes, so those leave the updates at the same time as their bundles go.
+// A shard that takes no checkpoints holds the log floor back, since its acknowledged pushes exist only in the log. That
+// shard doesn't need the pushes to other shards, so they leave the updates when their bundles are released.
 
 // thinUpdates drops from the updates in (after, through] the pushes that no shard needs any longer.
 func (t *Txn) thinUpdates(after, through uint64) {

@@ -20,11 +20,6 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A repository is damaged once the log says that some of its data can't be had.
-// Shards may then leave out any of its pushes so far, so it is withheld at every epoch
-// until a later push that replaces all its files is published. What couldn't be read
-// may come back, so the bundles that shards went on without are kept: see kept.go.
-
 // markedAtOnce keeps the fold of one MarkShardRepos to tens of milliseconds.
 const markedAtOnce = 2000
 
@@ -39,14 +34,14 @@ type Index struct {
 
 // Set is the repositories that are withheld at some epoch.
 type Set struct {
-	// It is made of a damage's current, and that many of its last healed.
+	// The set was built from this bitmap of an Index, and from the last healed entries of that Index.
 	current *roaring.Bitmap
 	healed  int
 
 	Repos   *roaring.Bitmap
 	Encoded *wire.RepoSet
 	names   atomic.Pointer[nameCache]
-	// shards are those that may have their files.
+	// shards caches the shards that may have files of these repositories.
 	shards atomic.Pointer[roaring.Bitmap]
 }
 
@@ -63,6 +58,7 @@ type healing struct {
 
 func damageKey(repo uint32) rows.Key { return rows.In(rows.TableDamage).ID(repo) }
 
+// Load builds the index from the stored rows.
 func Load(r *rows.Reader) Index {
 	d := Index{current: roaring.New(), recent: new(atomic.Pointer[Set])}
 	for k, value := range r.Under(rows.In(rows.TableDamage)) {
@@ -97,6 +93,7 @@ func (d Index) at(epoch uint64) *Set {
 	return set
 }
 
+// EncodeRepos encodes a set of repositories for a search's view.
 func EncodeRepos(repos *roaring.Bitmap) *wire.RepoSet {
 	raw := wire.EncodeBitmap(repos)
 	return &wire.RepoSet{Repos: raw, Hash: HashIfLong(raw)}
@@ -109,8 +106,9 @@ func (v *View) Has(repo uint32, epoch uint64) bool {
 
 // IsHealing reports whether a shard must keep all its content, since its locations may not tell what is needed.
 //
-// That holds while a damaged repository may have files on it. A push of any other repository may name content that it found
-// live in such a one, up to the loss or the healing. It is published before the snapshot horizon passes that, so all shards wait until then.
+// A shard must do so while a damaged repository may have files on it. Until the loss or the healing, a push to any
+// other repository may name content that it found in the damaged repository. Such a push is published before the
+// snapshot horizon passes the loss or the healing, so all shards keep their content until then.
 func (v *View) IsHealing(shard uint32) bool {
 	if v.HasRecentDamage() {
 		return true
@@ -189,7 +187,8 @@ func (t *Txn) LosePushes() {
 	t.checkpoints.RenewUnstored(readElsewhere)
 }
 
-// markDamaged takes the first push that each repository has lost. One that has none there may have lost any.
+// markDamaged marks repositories as damaged. firstLost has the first push that each has lost. A repository that is
+// missing from firstLost may have lost any push.
 func (t *Txn) markDamaged(repos []uint32, firstLost map[uint32]uint64) {
 	if len(repos) == 0 {
 		return
@@ -351,6 +350,7 @@ func (t *Txn) ForgetHealed(through uint64) { t.index.healed = t.index.healedAfte
 // longSet is the size from which a set costs a gateway more to send than to name.
 const longSet = 1024
 
+// HashIfLong returns the hash by which a gateway may name an encoded set, or nil if the set is short enough to send.
 func HashIfLong(set []byte) []byte {
 	if len(set) < longSet {
 		return nil
@@ -359,7 +359,7 @@ func HashIfLong(set []byte) []byte {
 	return sum[:]
 }
 
-// Among returns the ids of those that are withheld at an epoch.
+// Among returns the ids of the given repositories that are withheld at an epoch.
 func (v *View) Among(repos []*wire.Repo, epoch uint64) (ids []uint32) {
 	for _, repo := range repos {
 		if v.Has(repo.Id, epoch) {

@@ -99,8 +99,8 @@ func (v *View) DamageQuietSince(earlier uint64) uint64 {
 	return v.meta.Epoch
 }
 
-// knowsAllDamage reports whether every repository that may need a kept bundle is marked as damaged, and has been since quietAt.
-// The reasons are those of releaseKeptLater.
+// knowsAllDamage reports whether every repository that may need a kept bundle is marked as damaged, and has been since
+// quietAt. releaseKeptLater explains the conditions.
 func (v *View) knowsAllDamage(quietAt uint64) bool {
 	return v.meta.LastLoss < quietAt && quietAt <= v.meta.LogFloor && !v.HasRecentDamage()
 }
@@ -120,6 +120,7 @@ func (v *View) Siftable(quietAt uint64) (kept []*wire.BundleRef, trees [][]*wire
 	return kept, trees
 }
 
+// ReplaceKept releases a bundle that is kept for refills. If the command names a smaller bundle, that is kept instead.
 func (t *Txn) ReplaceKept(c *wire.ReplaceKept) *api.Error {
 	switch {
 	case !t.meta.HasFormat(6):
@@ -155,7 +156,8 @@ func (v *View) hasKept(repo uint32) bool {
 	return v.index.current.Contains(repo) && v.rows.HasAny(rows.In(rows.TableKept).ID(repo))
 }
 
-// KeptBundles returns all of them, with a repository's own first, since those are the likeliest to have what it lacks.
+// KeptBundles returns all kept bundles. A repository's own come first, since they are the likeliest to have what it
+// lacks.
 func (v *View) KeptBundles(repo uint32) (refs []*wire.BundleRef) {
 	listed := map[string]bool{}
 	list := func(bundle string) {

@@ -17,16 +17,11 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Someone who pushes the removal of a secret and then opens the repository must not
-// publish the secret. But a change of settings or of a team holds at once, and the push only when
-// it is published. An embargo bridges that gap: until then, the repository is withheld
-// from everyone who couldn't read it before the change.
+// Who could read a repository before a change depends on the teams of that time, and not of today. Teams are taken as
+// they were before the change's entry, since that entry's commands were all in flight together and may count in any order.
 //
-// That depends on the teams of that time, and not of today. Teams are taken as they were before the
-// change's entry, whose commands were all in flight together, and so may count in any order.
-//
-// What is public is visible to everyone, and a search's time tells of what is visible. So a repository that is
-// made public has an access.Opening Word until its embargoes have ended, and the replaced commit is never filed as public.
+// Shards search public code for everyone, so a search's time could reveal a replaced commit that is filed as public. A
+// repository that is made public therefore has an access.Opening Word until its embargoes have ended.
 
 // Index indexes the rows of TableEmbargo. Readers share its slices, so no element is ever changed.
 type Index struct {
@@ -39,6 +34,7 @@ func embargoKey(e *wire.Embargo) rows.Key {
 	return rows.In(rows.TableEmbargo).ID(e.Repo).Epoch(e.Began).Epoch(e.PushNumber).ID(e.Before)
 }
 
+// Load builds the index from the stored rows.
 func Load(r *rows.Reader) (all Index) {
 	for _, value := range r.Under(rows.In(rows.TableEmbargo)) {
 		e := &wire.Embargo{}
@@ -117,8 +113,8 @@ func (t *Txn) embargoFor(pushes []awaiting, sameTeamsFrom uint64) {
 	}
 }
 
-// listsOpened returns a test of whether joining a team lets users into a reader list, as that was before this entry.
-// With no users it is for anyone.
+// listsOpened returns a test of whether joining a team lets some users into a reader list that existed before this
+// entry. If users is empty, the test is for any user.
 func (t *Txn) listsOpened(team string, users []string) (opens func(list uint32) bool) {
 	if team != api.RosterTeam || !t.meta.HasFormat(6) {
 		return t.lists.Naming("team:" + team).Contains
@@ -159,7 +155,8 @@ func (t *Txn) awaitedThrough(opens func(list uint32) bool) []*wire.AwaitedPush {
 	return append(t.awaitedIn(t.readThrough(opens)), t.refilings.AwaitedThrough(opens)...)
 }
 
-// readThrough returns a test of whether a repository had one of some lists before this entry. It reads no row for each.
+// readThrough returns a test of whether a repository's reader list, before this entry, passes opens. The test reads no
+// row.
 func (t *Txn) readThrough(opens func(list uint32) bool) func(repo uint32) bool {
 	return func(repo uint32) bool { return opens(t.table.Word(repo, rows.Now).List()) }
 }
@@ -190,7 +187,7 @@ func (t *Txn) awaitedIn(reads func(repo uint32) bool) (pushes []*wire.AwaitedPus
 	return pushes
 }
 
-// End ends those of a repository that wait for its pushes up to a number.
+// End ends a repository's embargoes that wait for its pushes up to a number.
 func (t *Txn) End(repo uint32, through uint64) {
 	over := func(e *wire.Embargo) bool { return e.Repo == repo && e.PushNumber <= through }
 	if !slices.ContainsFunc(t.index.running, over) {

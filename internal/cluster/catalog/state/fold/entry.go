@@ -69,7 +69,8 @@ func (e *Entry) SurelyPassed() int64 {
 	return min(e.Before.LogTimeMs(), e.Batch.TimeMs)
 }
 
-// NewID takes the lowest id in a table of free ones, which keeps every process's tables small, or else the one after last.
+// NewID takes the lowest id from a table of free ids, which keeps every process's tables small. If that table is empty,
+// NewID increments last and returns it.
 func (e *Entry) NewID(free byte, last *uint32) uint32 {
 	for k := range e.Rows.Under(rows.In(free)) {
 		id := rows.ReadID(k)

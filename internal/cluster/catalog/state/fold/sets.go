@@ -4,6 +4,7 @@ import (
 	"slices"
 )
 
+// SortedSet returns some names in order, without repeats.
 func SortedSet(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
 
 // Without returns the names of one sorted list that another lacks.

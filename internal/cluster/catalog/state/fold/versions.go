@@ -19,8 +19,10 @@ const (
 
 func firstPlace(hash uint64) uint64 { return hash % (1<<placeBits - mostPlaces) }
 
+// Version returns the version of the running command's writes.
 func (e *Entry) Version() uint64 { return e.Meta.Epoch<<placeBits | (e.FirstPlace + uint64(e.Serial)) }
 
+// EpochOf returns the epoch of the write that has a version.
 func EpochOf(version uint64) uint64 { return version >> placeBits }
 
 // CheckPrecondition judges a caller's If-Match or If-None-Match.

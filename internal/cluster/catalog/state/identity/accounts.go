@@ -12,7 +12,8 @@ import (
 
 func isHostUser(user string) bool { return strings.HasPrefix(user, api.HostUserPrefix) }
 
-// IsAdmitted reports whether a user who is in these teams has any rights. Off the roster, one of the host's has none.
+// IsAdmitted reports whether a user who is in these teams has any rights. A user of the code host has none unless they
+// are on the roster.
 func IsAdmitted(user string, teams []string) bool {
 	return !isHostUser(user) || slices.Contains(teams, "team:"+api.RosterTeam)
 }

@@ -1,8 +1,5 @@
 package identity
 
-// A reader list never changes, and its id is reused only when no reader can still meet the
-// old one. So which lists name a principal needs no history. Only who is in which team does.
-
 // SignedIn is the principal that every user has.
 const SignedIn = "signed-in"
 
@@ -14,5 +11,5 @@ type Caller struct {
 	PushOwners []string
 }
 
-// PrincipalsOf takes what View.teams returns.
+// PrincipalsOf takes what View.TeamsOf returns.
 func PrincipalsOf(user string, teams []string) []string { return append(teams, "user:"+user, SignedIn) }

@@ -18,6 +18,7 @@ import (
 // The lease is part of Meta, so every catalog has it, and checking it reads no row. Nothing is written when it ends:
 // each read works that out. A recovery may have lost removals, so it ends the lease, and the pass that was under way.
 
+// BeginPass starts a pass over the host's permissions, which ends any earlier pass. The result's version is its number.
 func (t *Txn) BeginPass(c *wire.BeginPass, result *wire.Result) *api.Error {
 	pass := &wire.Pass{Number: t.entry.Version(), BeganMs: t.entry.Batch.TimeMs, BeganAgeUs: t.meta.AgeUs, TtlMs: c.TtlMs}
 	// The first pass's grants must end too, even if it never finishes.
@@ -45,9 +46,11 @@ func (t *Txn) CheckPass(cmd *wire.Command) *api.Error {
 	return nil
 }
 
+// FinishPass renews the lease, from the moment at which the newest pass began.
 func (t *Txn) FinishPass() { t.meta.Permissions.Lease = t.meta.Permissions.Newest }
 
-// ResetPermissions leaves the readers and teams that were copied, which may be too many for one entry. The gateway removes those.
+// ResetPermissions empties the roster, and ends the lease and the tokens of the host's users. It leaves the readers and
+// teams that were copied, which may be too many for one entry. The gateway removes them afterwards.
 func (t *Txn) ResetPermissions(result *wire.Result) *api.Error {
 	if err := t.SetTeam(&wire.SetTeam{Name: api.RosterTeam}, nil, result); err != nil {
 		return err
@@ -60,10 +63,12 @@ func (v *View) precedesRecovery(pass *wire.Pass) bool {
 	return fold.EpochOf(pass.Number) < v.meta.GenerationStart
 }
 
-// leaseLeft returns how long the host's users may go on reading, which is not above zero once they may not. There must be a lease.
+// leaseLeft returns how long the host's users may go on reading. It is zero or negative once they may not. There must
+// be a lease.
 //
-// Two clocks measure its age, and the greater counts. The log's age can't be set back, but misses the time in which no
-// catalog ran. The wall clock has that time, but may be wrong. One that puts the beginning far in the future is surely wrong.
+// Two clocks measure the lease's age, and the greater age counts. The log's age can't be set back, but it misses the
+// time in which no catalog ran. The wall clock includes that time, but may be wrong. A wall clock by which the lease
+// begins far in the future is surely wrong, so that difference counts as age too.
 func (v *View) leaseLeft(at time.Time) time.Duration {
 	lease := v.meta.Permissions.Lease
 	byWall := at.Sub(time.UnixMilli(lease.BeganMs)).Abs()

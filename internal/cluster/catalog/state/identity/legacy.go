@@ -14,6 +14,7 @@ import (
 // user's. Up to format 4, a team left those lists when it was next written.
 type LegacyTxn struct{ *Txn }
 
+// DraftRoster stores a part of a large team. Formats 1 to 3 stored the command itself.
 func (l LegacyTxn) DraftRoster(c *wire.DraftTeam) *api.Error {
 	if !l.meta.HasFormat(4) {
 		k := rows.In(rows.TableDraft).Raw(c.Id)
@@ -32,6 +33,7 @@ func (l LegacyTxn) DraftRoster(c *wire.DraftTeam) *api.Error {
 	return nil
 }
 
+// SetTeam replaces a team's members.
 func (l LegacyTxn) SetTeam(c *wire.SetTeam, required *wire.Precondition, result *wire.Result) *api.Error {
 	if !l.meta.HasFormat(2) {
 		l.listMembers(c.Name, fold.SortedSet(c.Members))
@@ -63,6 +65,7 @@ func (l LegacyTxn) SetTeam(c *wire.SetTeam, required *wire.Precondition, result 
 	return nil
 }
 
+// ChangeTeam adds and removes some members.
 func (l LegacyTxn) ChangeTeam(c *wire.ChangeTeam, required *wire.Precondition, result *wire.Result) *api.Error {
 	row := l.TeamRow(c.Name)
 	isMember := func(user string) bool {

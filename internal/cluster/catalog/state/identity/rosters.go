@@ -15,8 +15,8 @@ import (
 // one short command then puts that in force. A roster that has ended is swept away, a little in each entry.
 
 const (
-	// MembersAtOnce is the most that one command should name. They take about 10 ms to fold.
-	// A team that has more is given a new roster when it is replaced.
+	// MembersAtOnce is the most members that a command should name. So many take about 10 ms to fold. A team that has
+	// more members gets a new roster when it is replaced.
 	MembersAtOnce = 1024
 	// draftMark begins the name of each drafted roster. No team's name has a control character.
 	draftMark = "\x01"
@@ -46,7 +46,7 @@ func inForce(roster *wire.Roster, epoch uint64) bool {
 	return roster.Draft == nil && roster.From <= epoch && (roster.Until == 0 || epoch < roster.Until)
 }
 
-// openDraft returns a team's drafted roster, unless that is in force already, or was given up.
+// openDraft returns a team's drafted roster. It fails if the roster is already in force, or was given up.
 func (t *Txn) openDraft(name, team string) (*wire.Roster, *api.Error) {
 	roster := t.roster(name)
 	if _, givenUp := t.rows.Bytes(sweepKey(name)); givenUp || roster.Draft == nil || roster.Team != team {
@@ -70,7 +70,7 @@ func (t *Txn) DraftRoster(c *wire.DraftTeam) *api.Error {
 	}
 	draft := roster.Draft
 	for _, user := range c.Members {
-		// It needs no past, since nobody reads a roster at an epoch before it came into force.
+		// The membership needs no history, since nobody reads a roster at an epoch before it came into force.
 		t.rows.Set(membershipKey(user, name), rows.Key{}.Epoch(t.meta.Epoch).Raw([]byte{1}))
 		t.rows.Set(membersOf(name).Text(user), nil)
 		draft.HasNewMember = draft.HasNewMember || !t.isMember(c.Team, row, user)
@@ -107,7 +107,7 @@ func (t *Txn) switchRoster(c *wire.SetTeam, result *wire.Result) *api.Error {
 	row, draft := t.TeamRow(c.Name), next.Draft
 	// If the team has changed since the draft began, any member may be new.
 	mayAdmit := draft.HasNewMember || draft.Size > 0 && draft.TeamVersion != row.GetVersion()
-	// One that changes nothing may be the retry of one that added members.
+	// A command that changes nothing may be the retry of a command that added members.
 	mayRepeat := draft.Size > 0 && draft.Size == row.GetSize()
 	if (mayAdmit || mayRepeat) && !c.OnlyRemoves {
 		t.embargoes.HoldBackAll(c.Name, c.Members, mayAdmit, result)

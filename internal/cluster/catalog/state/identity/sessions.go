@@ -9,9 +9,9 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A browser's session is a token of its own, so checking one costs what checking any token does.
-// It ends with its parent, the token that signed it in. The admin token and JWTs have no row here:
-// the gateway checks those.
+// A browser's session is a token of its own, so checking a session costs the same as checking any token. A session ends
+// with its parent, the token that signed it in. The admin token and JWTs have no row here, since the gateway checks
+// them.
 
 func isSession(token *wire.AddToken) bool { return len(token.Parent) > 0 }
 

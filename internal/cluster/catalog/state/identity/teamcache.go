@@ -39,7 +39,7 @@ type teamsKey struct {
 	written, epoch uint64
 }
 
-// userTeams is what View.teams returns.
+// userTeams is what View.TeamsOf returns.
 type userTeams struct {
 	principals []string
 	changed    uint64
@@ -69,7 +69,8 @@ func (c *TeamCache) Apply(epoch uint64, written iter.Seq[string]) {
 	}
 }
 
-// TeamsOf returns the principals of a user's teams at an epoch, and the newest epoch that changed them. The caller must not change those.
+// TeamsOf returns the principals of a user's teams at an epoch, and the newest epoch that changed the user's teams. The
+// caller must not change the slice.
 func (v *View) TeamsOf(user string, epoch uint64) (principals []string, changed uint64) {
 	c := v.teamCache
 	if c == nil {

@@ -9,12 +9,13 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A change of some members can undo only a write that concerned one of them. So from format 6 only such a write overtakes it,
-// and any number of people can join or leave a team in one entry. Each write leaves one of three stamps:
+// A change of some members can undo only a write that concerned one of those members. So from format 6 only such a
+// write overtakes the change, and any number of people can join or leave a team in one entry. Each write leaves one of
+// three stamps:
 //
-//   - A user who joined or left has their membership's own.
+//   - A user who joined or left has the stamp of their membership's row.
 //   - A user who was named to no effect has an empty row in TableNamed, until the horizon.
-//   - A replacement concerns everyone. Its epoch is the team's version, and after the next change it is in TableReplaced.
+//   - A replacement concerns everyone. Its epoch is in the team's version, and after the next change in TableReplaced.
 
 func namedKey(team, user string) rows.Key { return rows.In(rows.TableNamed).Text(team).Text(user) }
 func replacedKey(team string) rows.Key    { return rows.In(rows.TableReplaced).Text(team) }

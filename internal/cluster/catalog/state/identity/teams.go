@@ -61,7 +61,7 @@ func (v *View) ListTeams(req *wire.ListTeamsRequest) *wire.ListTeamsResponse {
 	return resp
 }
 
-// readTeams is View.teams without the cache.
+// readTeams is View.TeamsOf without the cache.
 func (v *View) readTeams(user string, epoch uint64) (teams []string, changed uint64) {
 	prefix := rows.In(rows.TableMembership).Text(user)
 	for k, stamped := range v.rows.Between(prefix, prefix.End()) {
@@ -82,6 +82,7 @@ func (v *View) teamsChanged(user string) uint64 {
 	return changed
 }
 
+// SetTeam replaces a team's members, with the users that the command names or with a drafted roster.
 func (t *Txn) SetTeam(c *wire.SetTeam, required *wire.Precondition, result *wire.Result) *api.Error {
 	row := t.TeamRow(c.Name)
 	if err := fold.CheckPrecondition(required, "team:"+c.Name, row != nil, row.GetVersion()); err != nil {
@@ -93,7 +94,7 @@ func (t *Txn) SetTeam(c *wire.SetTeam, required *wire.Precondition, result *wire
 	members := fold.SortedSet(c.Members)
 	before := t.Team(c.Name).GetMembers()
 	joining, leaving := fold.Without(members, before), fold.Without(before, members)
-	// One that changes nothing may be the retry of one that added members.
+	// A command that changes nothing may be the retry of a command that added members.
 	if len(joining) > 0 || len(leaving) == 0 && len(members) > 0 {
 		t.embargoes.HoldBack(c.Name, members, joining, t.teamsChanged, result)
 	}
@@ -102,6 +103,7 @@ func (t *Txn) SetTeam(c *wire.SetTeam, required *wire.Precondition, result *wire
 	return nil
 }
 
+// ChangeTeam adds and removes some members.
 func (t *Txn) ChangeTeam(c *wire.ChangeTeam, required *wire.Precondition, result *wire.Result) *api.Error {
 	row := t.TeamRow(c.Name)
 	if err := fold.CheckPrecondition(required, "team:"+c.Name, row != nil, row.GetVersion()); err != nil {

@@ -84,7 +84,8 @@ func (t *Txn) dropToken(hash []byte) {
 	}
 }
 
-// RevokeTokens spares a user's tokens that were added after askedAt, unless that is 0.
+// RevokeTokens ends one token, or all tokens of a user. It spares the user's tokens that were added after the epoch
+// askedAt, unless askedAt is 0.
 func (t *Txn) RevokeTokens(c *wire.RevokeTokens, askedAt uint64, result *wire.Result) {
 	end := func(hash []byte) {
 		token := t.LiveToken(hash)
@@ -122,7 +123,7 @@ func (t *Txn) ExpireTokens(atMs int64, limit int) {
 	}
 }
 
-// ListTokens returns the unexpired ones of the next tokens, in the order of their hashes.
+// ListTokens returns the next page of live tokens, in the order of their hashes. It leaves out sessions.
 func (v *View) ListTokens(req *wire.ListTokensRequest, at time.Time) *wire.ListTokensResponse {
 	table := rows.In(rows.TableToken)
 	if req.User != "" {

@@ -12,10 +12,6 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Two clusters that began as copies of one have the same id and the same epochs.
-// What tells their histories apart is who wrote them: a leader is one run of one
-// process, on one etcd. So the state keeps the last epoch that each has written.
-
 func writerKey(writer uint64) rows.Key { return rows.In(rows.TableWriter).Epoch(writer) }
 
 // WriterEnd returns the last epoch that a writer has in this history, or that a recovery has superseded.
@@ -27,8 +23,8 @@ func (v *View) WriterEnd(writer uint64) uint64 {
 	return binary.BigEndian.Uint64(value)
 }
 
-// Owns reports whether an object of the archive is of this history, or of one that
-// a recovery has ended. v must hold every entry written before the object was listed.
+// Owns reports whether an object of the archive belongs to this history, or to a history that a recovery has ended. v
+// must hold every entry that was written before the object was listed.
 func (v *View) Owns(o archive.Object) bool {
 	if o.Kind == archive.Backup {
 		return o.Last <= v.meta.Epoch
@@ -49,7 +45,8 @@ func (v *View) Continues(older *wire.Meta) bool {
 	return older.Epoch < v.meta.GenerationStart || v.Contains(older)
 }
 
-// Contains reports whether a state's last entry is one of this history, or one that a recovery saw in the archive and ended.
+// Contains reports whether a state's last entry is in this history, or is an entry that a recovery saw in the archive
+// and ended.
 func (v *View) Contains(older *wire.Meta) bool {
 	if leader := RecordedLeader(older); leader != "" {
 		return older.Epoch <= v.WriterEnd(archive.WriterOf(leader))
@@ -130,8 +127,9 @@ func (t *Txn) checkStore(cmd *wire.Command) *api.Error {
 	return api.Errorf(wire.CodeOtherStore, "Find the log's marker in the store, and send it again.", "the command wasn't made with the cluster's store")
 }
 
-// ReportLostEntry records a rollback that nobody announced. That stops the cluster, so it takes proof:
-// the log has yet to reach the epoch, or is known to have another hash there, or the entry's writer wrote nothing so late in it.
+// ReportLostEntry records a rollback that nobody announced. Recording it stops the cluster, so the report needs proof:
+// the log has yet to reach the epoch, or is known to have another hash there, or the entry's writer wrote nothing so
+// late in this log.
 func (t *Txn) ReportLostEntry(c *wire.ReportLostEntry) {
 	if c.Hash == 0 || c.Epoch < t.meta.GenerationStart {
 		return
@@ -179,7 +177,7 @@ func (t *Txn) setWriterEnd(writer, epoch uint64) {
 	t.rows.Set(writerKey(writer), rows.Key{}.Epoch(epoch))
 }
 
-// RecordedLeader returns who wrote a state's last entry, or "" if later states have no record of that.
+// RecordedLeader returns who wrote a state's last entry. It returns "" for format 1, whose writers weren't recorded.
 func RecordedLeader(meta *wire.Meta) string {
 	if meta.Format < 2 {
 		return ""

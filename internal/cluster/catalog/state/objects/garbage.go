@@ -14,7 +14,7 @@ func garbageKey(object string) rows.Key {
 	return rows.In(rows.TableGarbage).Epoch(begun).Raw([]byte(object))
 }
 
-// noteIfGarbage is called when one of an object's holds has ended.
+// noteIfGarbage lists an object as garbage if it has no hold left.
 func (t *Txn) noteIfGarbage(object string) {
 	if !t.IsHeld(object) {
 		t.noteGarbage(object)
@@ -25,8 +25,9 @@ func (t *Txn) noteGarbage(object string) {
 	t.rows.Set(garbageKey(object), nil)
 }
 
-// Garbage returns up to limit of the listed objects that the object horizon has passed, oldest
-// first. They follow the one named, unless that is empty. Some may have been held again since.
+// Garbage returns up to limit of the listed objects that the object horizon has passed, oldest first. The list starts
+// after the object named after, or at the beginning if after is empty. Some of the objects may have been held again
+// since they were listed.
 func (v *View) Garbage(after string, limit int) (objects []string) {
 	from := rows.In(rows.TableGarbage)
 	if after != "" {
@@ -50,6 +51,7 @@ func (v *View) Stray(object string) bool {
 	return !listed
 }
 
+// ForgetGarbage takes objects off the list, once the collector has dealt with them.
 func (t *Txn) ForgetGarbage(c *wire.ForgetGarbage) {
 	for _, object := range c.Objects {
 		t.rows.Delete(garbageKey(object))

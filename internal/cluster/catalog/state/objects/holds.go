@@ -10,9 +10,6 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// An object is needed while it has a hold. Holds are counted by object, and for
-// trees by run as well, so that the live part of a shared object can be found.
-
 func holdsOn(object string) rows.Key { return rows.In(rows.TableHold).Text(object) }
 
 func runHold(repo uint32, run *wire.Run) rows.Key {
@@ -26,6 +23,7 @@ func (v *View) Collectable(object string) bool {
 	return ok && cluster == v.meta.Cluster.GetId() && begun < v.meta.ObjectHorizon && !v.IsHeld(object)
 }
 
+// IsHeld reports whether an object has any hold.
 func (v *View) IsHeld(object string) bool {
 	for range v.rows.Under(holdsOn(object)) {
 		return true
@@ -33,7 +31,8 @@ func (v *View) IsHeld(object string) bool {
 	return false
 }
 
-// NewObjects returns the objects that a command names, and that nothing holds yet. It leaves out those for which the fold will refuse it.
+// NewObjects returns the objects that a command names, and that nothing holds yet. It leaves out collectable objects,
+// since the fold will refuse a command that names any.
 func (v *View) NewObjects(cmd *wire.Command) []string {
 	return slices.DeleteFunc(objectsOf(cmd), func(object string) bool { return v.IsHeld(object) || v.Collectable(object) })
 }
@@ -65,6 +64,7 @@ func (t *Txn) addHold(k rows.Key, fresh *wire.Hold) {
 	t.rows.Put(k, fresh)
 }
 
+// EndHold does the chore that a release has queued. k is the key of the hold's row.
 func (t *Txn) EndHold(k rows.Key) {
 	hold := &wire.Hold{}
 	t.rows.Get(k, hold)
@@ -85,8 +85,8 @@ func (t *Txn) EndHold(k rows.Key) {
 	}
 }
 
-// reviewTreeObject is called when a repository has let go of a run. It notes an object that is
-// garbage, or that is worth rewriting: one that is mostly dead, or has the paths of a deleted repository.
+// reviewTreeObject is called when a repository has released a run. It lists the object as garbage if no run is left. It
+// lists the object for rewriting if most of it is dead, or if it has the paths of a deleted repository.
 func (t *Txn) reviewTreeObject(object string, size uint64, repo uint32) {
 	var live uint64
 	for _, value := range t.rows.Under(holdsOn(object)) {
@@ -120,6 +120,7 @@ func (v *View) Sparse(after string) (object string, repos []uint32) {
 	return object, slices.Compact(repos)
 }
 
+// TreeUsable reports whether a command may still name all runs of a tree.
 func (v *View) TreeUsable(tree []*wire.Run) bool {
 	return !slices.ContainsFunc(tree, func(run *wire.Run) bool { return v.Collectable(run.Object) })
 }
@@ -131,8 +132,8 @@ func RunsNotIn(other, tree []*wire.Run) []*wire.Run {
 	})
 }
 
-// Unshared returns the runs of a tree that have a hold apart from another's. One tree
-// is the push's, and the other that of the commit before it.
+// Unshared returns the runs of tree that have holds of their own, and don't share the holds of other. The two trees
+// belong to a push and to the commit before it, in either order.
 func Unshared(push *wire.PushRow, other, tree []*wire.Run) []*wire.Run {
 	if push.SharesHolds {
 		return RunsNotIn(other, tree)
@@ -140,12 +141,14 @@ func Unshared(push *wire.PushRow, other, tree []*wire.Run) []*wire.Run {
 	return tree
 }
 
+// HoldTree adds a repository's hold on each run of a tree.
 func (t *Txn) HoldTree(repo uint32, tree []*wire.Run) {
 	for _, run := range tree {
 		t.addHold(runHold(repo, run), &wire.Hold{Length: run.Length, ObjectSize: run.ObjectSize})
 	}
 }
 
+// ReleaseTree ends the holds that HoldTree took, once the snapshot horizon has passed this entry.
 func (t *Txn) ReleaseTree(repo uint32, tree []*wire.Run) {
 	for _, run := range tree {
 		t.rows.Later(rows.TableAtHorizon, rows.ChoreRelease, runHold(repo, run))

@@ -39,4 +39,6 @@ func DropsRefsAgain(repo *wire.Repo, c *wire.Accept) bool {
 	return c.DropRefs && repo.RefsDroppedBy == ClientsNumber(repo.Acknowledged) && !ChangesSource(repo, c)
 }
 
+// ClientsNumber returns the number of the client's push that a commit comes from. A refill has the number of the push
+// that it repeats.
 func ClientsNumber(commit *wire.Commit) uint64 { return cmp.Or(commit.RefillOf, commit.Number) }

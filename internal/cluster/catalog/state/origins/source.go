@@ -80,7 +80,8 @@ func UnlinkOldSource(repo *wire.Repo, c sourced) {
 	}
 }
 
-// TakeSource gives a repository a command's source. Naming the one that it has leaves its details.
+// TakeSource gives a repository a command's source. A command that names the present source and has no origin leaves
+// the origin alone.
 func TakeSource(repo *wire.Repo, c sourced) {
 	if c.GetOrigin() != nil || c.GetSource() != repo.Source {
 		repo.SourceConfirmed = repo.SourceConfirmed && Of(repo).IsSame(Of(c))

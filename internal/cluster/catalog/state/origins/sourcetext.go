@@ -15,8 +15,9 @@ var sourceText = regexp.MustCompile(`(?s)^(formerly )?(.*?)` +
 	`(?: \(epoch ([0-9]{1,18})\))?(?: \(branch ([0-9a-f]+)\))?(?: \(without [^()]+\))?` +
 	`(?: \(sync ([0-9a-f]{1,16})([0-9a-f]*)\))?$`)
 
-// originOfText converts a source that was stored without an origin. One that another program wrote is all Place.
-// The text itself stays until an origin replaces it, since such a program compares it with its own.
+// originOfText converts a source that was stored without an origin. If another program wrote the source, all of it
+// becomes Place. The text itself stays until an origin replaces it, since such a program compares the text with its
+// own.
 func originOfText(source string) api.Origin {
 	if !strings.Contains(source, " ") {
 		return api.Origin{Place: source}

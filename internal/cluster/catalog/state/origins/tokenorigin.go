@@ -10,9 +10,9 @@ import (
 
 // checkTokenOrigin keeps a token that can only push from writing what a sync trusts.
 //
-// A sync has the admin's rights, and takes most of an origin for its own word: which of the host's repositories this is, who
-// mirrors it, and whether the admin has opened it. Files and readers follow that. So such a token changes none of those
-// details, in either spelling, nor the place of which they speak.
+// A sync has the admin's rights, and assumes that it wrote most of an origin itself: which of the host's repositories
+// this is, who mirrors it, and whether the admin has opened it. The sync sets files and readers by these details. So a
+// push token may change neither the details, whether as an origin or as text, nor the place that they describe.
 func (v *View) checkTokenOrigin(cmd *wire.Command) *api.Error {
 	if len(cmd.ByToken) == 0 {
 		return nil

@@ -15,6 +15,7 @@ func nodeKey(name string) rows.Key { return rows.In(rows.TableNode).Text(name) }
 
 func placementKey(shard uint32) rows.Key { return rows.In(rows.TablePlacement).ID(shard) }
 
+// Load builds the map from the stored rows.
 func Load(r *rows.Reader, meta *wire.Meta) *wire.Map {
 	layout := &wire.Map{Cluster: meta.Cluster, Epoch: meta.MapEpoch}
 	for _, value := range r.Under(rows.In(rows.TableNode)) {
@@ -33,7 +34,8 @@ func Load(r *rows.Reader, meta *wire.Meta) *wire.Map {
 	return layout
 }
 
-// Dealt returns how many shards have been given replicas. They are the lowest ones.
+// Dealt returns how many shards have been given replicas. Shards get their first replicas in the order of their
+// numbers.
 func (v *View) Dealt() (shards int) {
 	for range v.rows.Under(rows.In(rows.TablePlacement)) {
 		shards++
@@ -41,6 +43,7 @@ func (v *View) Dealt() (shards int) {
 	return shards
 }
 
+// Reload starts a new map at this epoch, from the rows and the cluster's shape as they now are.
 func (t *Txn) Reload() {
 	t.meta.MapEpoch = t.meta.Epoch
 	t.layout = Load(&t.rows.Reader, t.meta)
@@ -83,6 +86,7 @@ func (t *Txn) forgetPlacement() {
 	}
 }
 
+// Drain marks all processes of a machine as draining, or clears the mark.
 func (t *Txn) Drain(c *wire.Drain) *api.Error {
 	found := false
 	for _, node := range t.layout.Nodes {

@@ -21,6 +21,7 @@ func (v *View) Rooms() map[string]*wire.ProcessRoom {
 	return rooms
 }
 
+// KeepRooms stores the rooms that the entry has.
 func (t *Txn) KeepRooms() {
 	if !t.meta.HasFormat(roomsFormat) {
 		return

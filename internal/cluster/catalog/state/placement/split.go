@@ -20,14 +20,15 @@ import (
 // switch can't make an answer wrong, and it is the leader's choice alone. The other two steps can lose data, so the
 // fold checks them again. Between them, whatever keeps or repairs data for a shard does so for each live one that overlaps it.
 
-// MayBegin reports whether a shard's split may begin, once those of all lower shards have.
+// MayBegin reports whether a shard's split may begin, given that the splits of all lower shards have begun.
 func (v *View) MayBegin(shard uint32) bool {
 	cluster := v.meta.Cluster
 	isWanted := cluster.Shards+shard < cluster.Target()
 	return isWanted && cluster.Slicing().Has(shard) && v.IsSound(shard)
 }
 
-// MayRetire reports whether a shard may go, once all lower ones have. Its halves must be restorable without it.
+// MayRetire reports whether a split shard may retire, given that all lower shards have. Its halves must be restorable
+// without it.
 func (v *View) MayRetire(shard uint32) bool {
 	cluster := v.meta.Cluster
 	for _, half := range cluster.Live().Halves(shard) {
@@ -87,7 +88,8 @@ func (t *Txn) AdvanceSplits() {
 	t.Reload()
 }
 
-// beginSplit places the halves beside their parent. That keeps every process's load, zone and run of shards as they are.
+// beginSplit places the halves beside their parent, so that every process keeps its load, its zone and its run of
+// shards.
 func (t *Txn) beginSplit(parent uint32) {
 	beside := &wire.Placement{}
 	t.rows.Get(placementKey(parent), beside)

@@ -9,7 +9,7 @@ import (
 const (
 	// A push's work is its bytes, and sliceWork for each shard that it touches, which costs as much to stage.
 	sliceWork = 8 << 10
-	// Larger pushes are staged apart, so mostWork is all that one can cost the others.
+	// Larger pushes are staged apart, so mostWork is the most that a push can cost the other pushes.
 	mostWork = 2 << 20
 	// The backlog may be what shards index in flowWindow, and spareWork more. A core indexes that in a few seconds.
 	// Shards that barely keep up are two to three seconds behind, and that must hold no push back. A flood may keep them ten behind.
@@ -21,30 +21,35 @@ const (
 	spareWorkPerShard = 256 << 10
 	// A push that has been pending for stuckAfter waits for one shard that is in trouble, or is huge. Holding others back wouldn't help it.
 	stuckAfter = 10 * time.Second
-	// In a flood the window is floodWindow more than the shortest lag of the last lagMemory. That keeps a third of a second's work waiting.
+	// In a flood the window is floodWindow more than the shortest lag of the last lagMemory, which keeps a third of a
+	// second's work waiting.
 	floodWindow, lagMemory = 1300 * time.Millisecond, 30 * time.Second
 	// Each shard adds windowPerShard. Among many, some are always busy with a merge, and the others need work meanwhile.
 	windowPerShard = 4 * time.Millisecond
 )
 
-// flow bounds the backlog of pushes that shards have yet to index, by telling gateways how many may begin each second.
+// flow bounds the backlog of pushes that shards have yet to index, by telling gateways how many pushes may begin each
+// second.
 //
-// The bound follows the shards' speed, so it needs no knowledge of their cores, and falls when searches take those. Their speed is
-// what they have published since the oldest pending push was accepted, for they have had work all that time. So a load that starts
-// from nothing is at full speed as soon as its first pushes are published. If the whole window gives more, that counts, so a stall holds nothing back at once.
+// The bound follows the shards' speed, so it needs no knowledge of their cores, and it falls when searches take the
+// cores. The speed is measured since the oldest pending push was accepted, because the shards have had work for all
+// that time. So a load that starts from nothing reaches full speed as soon as its first pushes are published. If the
+// speed over all of flowWindow is higher, the higher speed counts, so a stall doesn't hold pushes back at once.
 //
-// The rate would fill the room under the bound in a second. While shards keep up, the backlog is short, and the rate is about five times
-// the present one. When they don't, it settles at theirs, with a backlog of four seconds and the spare.
-// Each gateway may use all of it, since the load may be on one alone. Together they overshoot only until their pushes have landed.
+// The rate would fill the room under the bound in a second. While shards keep up, the backlog is short, and the rate is
+// about five times the present load. When they don't, the rate settles at their speed, with a backlog of four seconds
+// and the spare work. Each gateway may use the whole rate, since all the load may be on one gateway. Together they
+// overshoot only until their pushes have landed.
 //
-// Such a backlog spares pushes a wait when shards stall. But once a gateway's line stands, as in a flood, they wait anyway, and it only delays those
-// that pass the line. So that gateway goes by a lower rate, whose backlog is just enough to keep the shards at work.
+// Such a backlog spares pushes a wait when shards stall. But once pushes queue at a gateway, as in a flood, they wait
+// anyway, and the backlog only delays the pushes that skip the queue. So that gateway uses a lower rate, whose backlog
+// is just enough to keep the shards at work.
 //
-// It is no part of the state that is stored: a catalog that starts has a rate within seconds.
+// Nothing here is stored. A catalog that starts has a rate within seconds.
 type flow struct {
 	// settled holds the pushes of the last flowWindow, oldest first.
 	settled []settledPush
-	// work is that of all pushes that were ever settled. Only differences of it count, so it may wrap around.
+	// work sums the work of all pushes that were ever settled. Only differences of it count, so it may wrap around.
 	work uint64
 	// lags has one for each second of the last lagMemory in which a push was settled, oldest first.
 	lags []lagOfSecond
@@ -87,7 +92,7 @@ func (f *flow) shortestLag(ageUs uint64) time.Duration {
 	return shortest
 }
 
-// rates returns those that hold when the log has some age.
+// rates returns the rates that hold when the log's age is ageUs.
 func (f *flow) rates(pending map[uint64]*Pending, shards int, ageUs uint64) Rates {
 	since := func(thenUs uint64) time.Duration { return time.Duration(ageUs-thenUs) * time.Microsecond }
 	settledWithin := func(span time.Duration) []settledPush {

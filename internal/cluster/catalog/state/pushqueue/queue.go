@@ -14,13 +14,14 @@ import (
 // Pending is a push that is accepted and not yet published. It never changes.
 type Pending struct {
 	*wire.PushRow
-	// Shards lists those that it has slices for. They may have been split since.
+	// Shards lists the shards that the push has slices for. They may have been split since.
 	Shards []uint32
 	// Since is when it was accepted, by this process's clock.
 	Since time.Time
 }
 
-// Published is what lag needs to know of a push that some snapshot lacks. One that was dropped with its repository is among them.
+// Published is what a report of lag needs to know of a push that some snapshot lacks. A push that was dropped with its
+// repository counts as published.
 type Published struct {
 	Repo  uint32
 	Epoch uint64
@@ -97,8 +98,8 @@ func (p *Queue) removeOldest(repo uint32) {
 	}
 }
 
-// findLargest looks for the largest pending push after the previous largest has left. It stops at
-// one of the same size, so that many equal pushes don't make it quadratic.
+// findLargest looks for the largest pending push after the previous largest has left. It stops at a push of the same
+// size, so that many equal pushes don't make it quadratic.
 func (p *Queue) findLargest() {
 	was := p.Largest
 	p.Largest = 0
@@ -120,6 +121,8 @@ func (p *Queue) OldestReuseEpoch(limit uint64) uint64 {
 	return limit
 }
 
+// PublishedAfter returns the pushes that were published after an epoch, oldest first. The epoch must not be before the
+// snapshot horizon.
 func (p *Backlog) PublishedAfter(epoch uint64) []Published {
 	i, _ := slices.BinarySearchFunc(p.published, epoch+1, func(p Published, e uint64) int { return cmp.Compare(p.Epoch, e) })
 	return p.published[i:]
@@ -133,6 +136,7 @@ func (p *Queue) notePublished(push Published) {
 	p.published = append(p.published, push)
 }
 
+// Forget drops the pushes that were published up to the snapshot horizon.
 func (p *Queue) Forget(horizon uint64) {
 	kept := p.PublishedAfter(horizon)
 	for _, push := range p.published[:len(p.published)-len(kept)] {
@@ -198,8 +202,8 @@ func Stored(r *rows.Reader, seq uint64) *wire.PushRow {
 // usualSkew is how far ahead a good clock may be.
 const usualSkew = time.Second
 
-// DateUnobserved converts the stamp of an entry that this process didn't see written to its own clock.
-// One from the future says nothing of its age, so its pushes count as late.
+// DateUnobserved converts an entry's stamp to this process's clock, if the process didn't see the entry written. A
+// stamp from the future says nothing of the entry's age, so its pushes count as late.
 func DateUnobserved(stamp, now time.Time) time.Time {
 	age := now.Sub(stamp)
 	if age < -usualSkew {

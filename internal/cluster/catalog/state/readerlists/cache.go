@@ -12,11 +12,10 @@ import (
 // cachedPrincipals takes about 50 MB. A miss costs a scan of one row for each list.
 const cachedPrincipals = 200_000
 
-// Cache maps a principal to the reader lists that name it. Its bitmaps are replaced, never
-// changed.
+// Cache maps a principal to the reader lists that name it. Its bitmaps are replaced, never changed.
 //
-// A View may get a bitmap that is newer than the View. That is harmless: a list is added before
-// any repository uses it, and removed only after none does.
+// A View may get a bitmap that is newer than the View. No answer changes by it, since a list is added before any
+// repository uses it, and removed only after none does.
 type Cache struct {
 	mu      sync.Mutex
 	bitmaps *simplelru.LRU[string, *roaring.Bitmap]
@@ -24,6 +23,7 @@ type Cache struct {
 	changed uint64
 }
 
+// NewCache returns an empty Cache.
 func NewCache() *Cache {
 	bitmaps, _ := simplelru.NewLRU[string, *roaring.Bitmap](cachedPrincipals, nil)
 	return &Cache{bitmaps: bitmaps}
@@ -57,6 +57,7 @@ func (c *Cache) apply(epoch uint64, byPrincipal map[string][]listEdit) {
 	}
 }
 
+// Naming returns the ids of the lists that name a principal. The caller must not change the bitmap.
 func (v *View) Naming(principal string) *roaring.Bitmap {
 	c := v.cache
 	c.mu.Lock()

@@ -53,6 +53,8 @@ func (t *Txn) Keep(id uint32) {
 	t.rows.Put(listKey(id), list)
 }
 
+// EndUse does the chore that Release has queued. k is the key of the list's row. A list with no use left waits for
+// Sweep.
 func (t *Txn) EndUse(k rows.Key) {
 	list := &wire.ReaderList{}
 	t.rows.Get(k, list)
@@ -67,8 +69,8 @@ func (t *Txn) EndUse(k rows.Key) {
 	t.rows.Put(rows.In(rows.TableUnusedList).ID(id), list)
 }
 
-// Sweep drops some of the lists that have no use left. One entry can end the last use of
-// many long ones, so their rows go over several. Meanwhile their readers read nothing through them.
+// Sweep drops some of the lists that have no use left. A single entry can end the last use of many long lists, so their
+// rows are deleted over several entries. Meanwhile no repository has these lists, so they let nobody read anything.
 func (t *Txn) Sweep() {
 	// This keeps up with any traffic, as maxStep does.
 	left := fold.SweptPerEntry + t.rowsAdded
@@ -131,6 +133,7 @@ func HasAll(readers, principals []string) bool {
 	})
 }
 
+// LacksID reports whether the ids of lists are used up.
 func (t *Txn) LacksID() bool {
 	return t.meta.LastList == access.MaxID && t.rows.IsEmpty(rows.TableFreeList)
 }

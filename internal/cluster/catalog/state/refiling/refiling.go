@@ -16,19 +16,22 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Shards file each location under its repository's Word, so a new Word costs them work for every file, and all later entries
-// wait for that. A huge repository's change therefore takes two entries.
+// Shards file each location under its repository's Word, so a new Word costs them work for every file, and all later
+// entries wait for that work. A huge repository's change therefore takes two entries.
 //
-// The first is an ordinary change of the settings and the access tables, and holds at once. But it tells shards to leave the files as they
-// are filed, and to prepare their refiling beside other work. Once they report that they have, the leader ends the refiling in a second entry.
+// The first entry is an ordinary change of the settings and the access tables, and holds at once. But it tells shards
+// to leave the files as they are filed, and to prepare their refiling beside other work. Once shards report that they
+// are prepared, the leader ends the refiling in a second entry.
 //
-// At a snapshot between the two:
-//   - The repository is withheld from whoever may read only one of the two Words. So a removal needs no work on its files. New readers wait, as in an embargo.
-//   - It ranks by the Word that it is filed under, on every replica. Qualifiers go by the new one.
+// At a snapshot between the two entries:
+//   - The repository is withheld from whoever may read only one of the two Words. So a removal needs no work on its
+//     files. New readers wait, as in an embargo.
+//   - The repository ranks by the Word that it is filed under, on every replica. Qualifiers go by the new Word.
 //   - None of its pushes is published.
 //
-// A further change usually gives the refiling a new goal, and shards start again. A stream of those would never let it end. So once something
-// waits for it, it keeps its goal, and another refiling follows at once for the rest. The pushes that have waited are published during that one.
+// A further change usually gives the refiling a new goal, and shards start again. A stream of changes would never let
+// the refiling end. So once something waits for a refiling, it keeps its goal, and a second refiling follows at once
+// for the later changes. The pushes that have waited are published during the second refiling.
 
 // ChainFormat is the first in which refilings follow each other, and each has its own clock.
 const ChainFormat = 6
@@ -52,6 +55,7 @@ func refilingKey(r *wire.Refiling) rows.Key {
 	return rows.In(rows.TableRefiling).ID(r.Repo).Epoch(r.Began)
 }
 
+// Load builds the index from the stored rows.
 func Load(r *rows.Reader) Index {
 	all := Index{running: map[uint32]*wire.Refiling{}}
 	for _, value := range r.Under(rows.In(rows.TableRefiling)) {
@@ -72,7 +76,7 @@ func (all Index) endedAfter(epoch uint64) []*wire.Refiling {
 	return all.ended[first:]
 }
 
-// At yields those that hold at an epoch, in no order.
+// At yields the refilings that hold at an epoch, in no order.
 func (v *View) At(epoch uint64) iter.Seq[*wire.Refiling] {
 	return func(yield func(*wire.Refiling) bool) {
 		for _, r := range slices.AppendSeq(slices.Clip(v.index.endedAfter(epoch)), maps.Values(v.index.running)) {
@@ -116,7 +120,7 @@ func (v *View) firstWithNone(epoch uint64) uint64 {
 	return v.firstWithNone(next)
 }
 
-// Running returns those that have yet to end, by repository. The caller must not change them.
+// Running returns the refilings that have yet to end, by repository. The caller must not change them.
 func (v *View) Running() map[uint32]*wire.Refiling { return v.index.running }
 
 // ChangeWords calls change, which may give some repositories or refs other Words. It defers their refiling if they are huge together.
@@ -161,8 +165,8 @@ func treeEntries(commit *wire.Commit) (entries uint64) {
 	return entries
 }
 
-// beginRefilings marks some of the entry's changes as deferred. One whose repository is being refiled already joins that.
-// due is the log's age until which they should be postponed, or 0.
+// beginRefilings marks some of the entry's changes as deferred. If a change's repository is already being refiled, the
+// change joins that refiling. due is the log's age until which the refilings should be postponed, or 0.
 func (t *Txn) beginRefilings(changes []*wire.AccessChange, before map[uint32]uint32, due uint64) {
 	if len(t.index.running) == 0 {
 		t.meta.RefilingSinceUs = t.meta.AgeUs
@@ -209,14 +213,14 @@ func (t *Txn) keepGoal(row, earlier *wire.Refiling) {
 	}
 }
 
-// areFiledAlike reports whether two Words are both public or both private. Only then does filing code under one of
-// them, in place of the other, make nothing private visible to everyone.
+// areFiledAlike reports whether two Words are both public or both private. Only then can code be filed under either
+// Word without making anything private visible to everyone.
 func areFiledAlike(first, second uint32) bool {
 	a, b := access.Word(first), access.Word(second)
 	return a != 0 && b != 0 && a.IsPublic() == b.IsPublic() && !a.IsOpening() && !b.IsOpening()
 }
 
-// EndReady ends those that the leader has found ready, and those that are overdue.
+// EndReady ends the refilings that the leader has found ready, and the refilings that are overdue.
 func (t *Txn) EndReady() {
 	if len(t.index.running) == 0 {
 		return

@@ -26,8 +26,8 @@ func (t *Txn) KeepFormerName(repo *wire.Repo, deleted bool) {
 	t.rows.Put(formerNamesOf(repo.Name).ID(repo.Id), former)
 }
 
-// DropEarlierDeletions is called before a repository is deleted. It removes the rows of those that had its name
-// and source and are gone, so that a source that is deleted and pushed over and over keeps one row.
+// DropEarlierDeletions is called before a repository is deleted. It removes the rows of deleted repositories that had
+// the same name and source. So a source that is deleted and pushed over and over keeps one row.
 func (t *Txn) DropEarlierDeletions(repo *wire.Repo) {
 	if repo.Source == "" {
 		return

@@ -8,6 +8,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// LacksOwnerID reports whether the ids of owners are used up.
 func (t *Txn) LacksOwnerID() bool {
 	return t.meta.LastOwner >= access.MaxOwner && t.rows.IsEmpty(rows.TableFreeOwner)
 }
@@ -24,6 +25,7 @@ func OwnerOf(repo string) string {
 // IDOfOwnerOf takes a repository's name. It returns 0 for a new owner.
 func (v *View) IDOfOwnerOf(repo string) uint32 { return v.OwnerID(OwnerOf(repo)) }
 
+// OwnerID returns an owner's id, or 0 if there is no such owner.
 func (v *View) OwnerID(owner string) uint32 {
 	value, _ := v.rows.Bytes(ownerKey(strings.ToLower(owner)))
 	return rows.ReadID(value)

@@ -7,10 +7,11 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 )
 
-// RefList is a repository's refs at one epoch, in the order of their names. It is one versioned row.
+// RefList is a repository's refs at one epoch, in the order of their names. It is stored in one versioned row.
 //
-// TableRef has the same names, but until the horizon it also keeps a row for each that was deleted or found absent. A walk
-// through those would take time for refs that the caller never could read, and no limit bounds their number.
+// TableRef has the same names, but until the horizon it also keeps a row for each ref that was deleted or found absent.
+// A walk through those rows would take time for refs that the caller never could read, and no limit bounds their
+// number.
 type RefList []listedRef
 
 type listedRef struct {
@@ -18,8 +19,10 @@ type listedRef struct {
 	ID   uint32
 }
 
+// RefListKey returns the key of a repository's RefList.
 func RefListKey(parent uint32) rows.Key { return rows.In(rows.TableRefList).ID(parent) }
 
+// DecodeRefList decodes the value of a RefList's row.
 func DecodeRefList(row []byte) (list RefList) {
 	const idLen = 4
 	for rest := string(row); len(rest) > idLen; {
@@ -42,6 +45,7 @@ func (list RefList) Find(name string) (index int, found bool) {
 	return slices.BinarySearchFunc(list, name, func(ref listedRef, name string) int { return strings.Compare(ref.Name, name) })
 }
 
+// Has reports whether the list has a ref with that name and that id.
 func (list RefList) Has(ref listedRef) bool {
 	index, found := list.Find(ref.Name)
 	return found && list[index] == ref

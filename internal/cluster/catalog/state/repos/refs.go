@@ -8,13 +8,14 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A ref is a branch or a tag other than the default branch. It has a Repo row of its own, so its pushes,
-// watermark, embargoes, damage and stored tree are those of any repository. It differs in four ways.
+// A ref is a branch or a tag other than the default branch. It has a Repo row of its own, so its pushes, watermark,
+// embargoes, damage and stored tree work as any repository's do. It differs in four ways.
 //
 //   - Its id has wire.RefBit, and is reused. Branches come and go so often that ids would run out.
-//   - Its name is found under its parent's id, in exact case. So no list of repositories meets it, and a rename moves no key.
-//   - It has no settings. Each command that changes the parent's gives the ref its name, links and Word: see PassOn.
-//   - No search sees it unless a ref: term selects it: see refChoice.
+//   - Its name is found under its parent's id, in exact case. So no list of repositories meets it, and a rename moves
+//     no key.
+//   - It has no settings. Each command that changes the parent's settings gives the ref its name, links and Word.
+//   - No search sees it unless a ref: term selects it.
 
 func refKey(parent uint32, ref string) rows.Key { return rows.In(rows.TableRef).ID(parent).Text(ref) }
 func refTotalsKey(parent uint32) rows.Key       { return rows.In(rows.TableRefTotals).ID(parent) }
@@ -28,6 +29,7 @@ func (v *View) keyOfName(name string) rows.Key {
 	return refKey(v.ID(parent), ref)
 }
 
+// RefTotals returns the counts of a repository's refs and of their files.
 func (v *View) RefTotals(parent uint32) *wire.RefTotals {
 	totals := &wire.RefTotals{}
 	if v.meta.Refs > 0 {
@@ -49,7 +51,7 @@ func (v *View) RefsOf(parent uint32) (refs []*wire.Repo) {
 	return refs
 }
 
-// WithSettings returns a ref's row with its parent's settings. ref may be nil, for one that is yet to be made.
+// WithSettings returns a ref's row with its parent's settings. ref may be nil, if the ref doesn't exist yet.
 func WithSettings(ref, parent *wire.Repo) *wire.Repo {
 	return &wire.Repo{
 		Id: ref.GetId(), Parent: parent.Id, Name: ref.GetName(), Word: ref.GetWord(), Version: ref.GetVersion(),
@@ -66,12 +68,13 @@ func ErrNoRef(name string) *api.Error {
 		"there is no branch or tag %s", name)
 }
 
-// IsRefMadeAfter reports whether a row is that of a ref which didn't exist at an epoch. Its id may have been another's then.
+// IsRefMadeAfter reports whether a row belongs to a ref that didn't exist at an epoch. Another ref may have had its id
+// then.
 func IsRefMadeAfter(repo *wire.Repo, epoch uint64) bool {
 	return repo.Parent != 0 && fold.EpochOf(repo.Version) > epoch
 }
 
-// StarsOf returns those of a repository, or of a ref's parent.
+// StarsOf returns the stars of a repository, or of a ref's parent.
 func (v *View) StarsOf(id uint32, epoch uint64) uint32 {
 	repo := v.Brief(id, epoch)
 	if wire.IsRef(id) {
@@ -162,7 +165,8 @@ type RefRoom struct {
 	AllFiles uint64
 }
 
-// Check refuses a push that would leave a ref so many files, if that is growth past a limit. ref is nil if it is new.
+// Check refuses a push that would leave a ref with so many files, if the ref would grow past a limit. ref is nil if it
+// is new.
 func (room RefRoom) Check(name string, ref *wire.Repo, files uint64) *api.Error {
 	const hint = "Delete refs that needn't be searched, or choose fewer."
 	if ref == nil && room.Own.GetRefs() >= api.MaxRefs {

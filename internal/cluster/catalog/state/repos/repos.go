@@ -12,7 +12,10 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-func Key(id uint32) rows.Key       { return rows.In(rows.TableRepo).ID(id) }
+// Key returns the key of the versioned row of a repository or a ref.
+func Key(id uint32) rows.Key { return rows.In(rows.TableRepo).ID(id) }
+
+// NameKey returns the key of the versioned row that has the id of a repository's name.
 func NameKey(name string) rows.Key { return rows.In(rows.TableName).Text(strings.ToLower(name)) }
 
 // At returns a repository as it was at an epoch, or nil if it didn't exist. A row that has been replaced since lacks its readers.
@@ -36,6 +39,7 @@ func (v *View) Brief(id uint32, epoch uint64) *wire.Repo {
 
 var readersField = new(wire.Repo).ProtoReflect().Descriptor().Fields().ByName("readers").Number()
 
+// DecodeBrief decodes the value of a repository's row, without its readers. It returns nil for an empty value.
 func (v *View) DecodeBrief(value []byte) *wire.Repo { return v.decodeRepo(withoutReaders(value)) }
 
 // withoutReaders takes an encoded Repo.
@@ -54,11 +58,15 @@ func withoutReaders(value []byte) []byte {
 	return brief
 }
 
+// ID returns the id that a repository's name, or a ref's long name, has now. It returns 0 if the name is free.
 func (v *View) ID(name string) uint32 {
 	return rows.ReadID(v.rows.ValueAt(v.keyOfName(name), rows.Now))
 }
+
+// Named returns the current row of the repository or ref with a name, or nil.
 func (v *View) Named(name string) *wire.Repo { return v.At(v.ID(name), rows.Now) }
 
+// Put saves the row of a repository or a ref.
 func (t *Txn) Put(repo *wire.Repo) { t.setRepoRow(repo.Id, t.rows.Encode(repo)) }
 
 // setRepoRow writes a repository's encoded row, or deletes it if the value is empty.
@@ -121,6 +129,7 @@ func KeysReadByPush(name string) []rows.Key {
 	return []rows.Key{NameKey(name), ownerKey(OwnerOf(name))}
 }
 
+// LacksRepoID reports whether the ids of repositories are used up.
 func (t *Txn) LacksRepoID() bool { return t.meta.LastRepo >= wire.RefBit-1 }
 
 // TargetOf returns the repository that a push is for, or nil.
@@ -138,6 +147,7 @@ func FollowsLast(c *wire.Accept, last *wire.Commit) bool {
 	return c.PushNumber == last.GetNumber() || onlyRefilledSince
 }
 
+// ErrChangedMeanwhile refuses a push whose repository is no longer as the gateway read it.
 func ErrChangedMeanwhile(name string) *api.Error {
 	return api.Errorf(api.CodeBaseMismatch, "Read the repository's acknowledged_commit, and push again from it.", "%s changed while this push was uploading", name)
 }
@@ -154,9 +164,10 @@ func (v *View) ShortensReaders(c *wire.SetRepo) bool {
 	return c.Readers != nil && len(c.Readers.Principals) < len(v.Named(c.Name).GetReaders())
 }
 
-// NoID is the id of no repository and of no owner. It stands for all those that a query doesn't name.
+// NoID is the id of no repository and of no owner. It stands for all repositories or owners that a query doesn't name.
 const NoID = ^uint32(0)
 
+// ErrAbsent refuses a write to a name that no repository or ref has.
 func ErrAbsent(name string) *api.Error {
 	if _, ref := api.SplitLongName(name); ref != "" {
 		return ErrNoRef(name)

@@ -27,8 +27,8 @@ func RemovesReaders(repo *wire.Repo, c *wire.SetRepo) bool {
 	return !readerlists.HasAll(fold.SortedSet(c.Readers.Principals), repo.Readers)
 }
 
-// IsGrant reports whether the answer to a change waits for the repository's embargoes. One that names the
-// same readers again may be the retry of a grant. A removal never waits.
+// IsGrant reports whether the answer to a change waits for the repository's embargoes. A change that names the same
+// readers again may be the retry of a grant. A removal never waits.
 func IsGrant(repo *wire.Repo, c *wire.SetRepo) bool {
 	if repo.Public {
 		return c.GetPublic()
@@ -49,6 +49,7 @@ func AssignSettings(repo *wire.Repo, c *wire.SetRepo) {
 	Assign(&repo.WebUrl, c.WebUrl)
 }
 
+// Assign sets a field to a command's optional value, if the command has it.
 func Assign[T any](field, value *T) {
 	if value != nil {
 		*field = *value

@@ -10,7 +10,8 @@ import (
 // ShardsOf returns a superset of the shards that hold a repository's files.
 func ShardsOf(repo *wire.Repo) sharding.Set { return repo.GetShards() }
 
-// FewerShards encodes the shards of a layout that a repository occupies, if they are at most half of those that it is recorded on.
+// FewerShards encodes the shards that a repository occupies, if they are at most half of the shards that its row lists.
+// Otherwise it returns nil.
 func FewerShards(repo *wire.Repo, layout sharding.Layout, occupied *roaring.Bitmap) []byte {
 	if 2*occupied.GetCardinality() > ShardsOf(repo).In(layout.Span).GetCardinality() {
 		return nil

@@ -14,13 +14,15 @@ import (
 // roomPause spaces the attempts at a write that a full disk refuses.
 const roomPause = 100 * time.Millisecond
 
-// FullDiskGuard has the writes that Pebble can't do without wait while the disk is full.
+// FullDiskGuard makes Pebble's essential writes wait while the disk is full.
 //
-// Pebble tries a table again later, and a snapshot just fails, so those are left alone. But it has no way on from a failed write to its log or
-// its manifest: it panics, on any goroutine and with its locks held. A write that waits is only a stalled disk, on which reads go on.
+// Pebble retries a failed table later, and a snapshot just fails, so the guard leaves both alone. But Pebble can't go
+// on from a failed write to its log or its manifest: it panics, on any goroutine and with its locks held. A write that
+// waits looks like a stalled disk, on which reads go on.
 //
-// A failed sync can't be repeated, since the kernel may have dropped the data. That ends the process, as does a disk that is still
-// full when the database is closed. Nothing is lost, since etcd has every entry, and the next start waits until there is room.
+// A failed sync can't be repeated, since the kernel may have dropped the data. So a failed sync ends the process, as
+// does a disk that is still full when the database is closed. Nothing is lost, since etcd has every entry, and the next
+// start waits until there is room.
 type FullDiskGuard struct {
 	vfs.FS
 	dir      string
@@ -29,11 +31,12 @@ type FullDiskGuard struct {
 	opened, met, closing atomic.Bool
 }
 
+// NewFullDiskGuard guards the writes to the database in dir.
 func NewFullDiskGuard(fs vfs.FS, dir string) *FullDiskGuard {
 	return &FullDiskGuard{FS: fs, dir: filepath.Clean(dir), warnings: rate.Sometimes{Interval: time.Minute}}
 }
 
-// isFull reports whether an error is that of a full disk, met by an open database.
+// isFull reports whether an error comes from a full disk, and the database is already open.
 func (g *FullDiskGuard) isFull(err error) bool {
 	if !vfs.IsNoSpaceError(err) {
 		return false
@@ -63,10 +66,12 @@ func (g *FullDiskGuard) exit() {
 	os.Exit(2)
 }
 
+// Create implements vfs.FS.
 func (g *FullDiskGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return g.guard(name, func() (vfs.File, error) { return g.FS.Create(name, category) })
 }
 
+// ReuseForWrite implements vfs.FS.
 func (g *FullDiskGuard) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return g.guard(name, func() (vfs.File, error) { return g.FS.ReuseForWrite(old, name, category) })
 }

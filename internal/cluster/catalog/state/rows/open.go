@@ -15,7 +15,8 @@ var notDamage = []syscall.Errno{
 	syscall.EAGAIN, syscall.EACCES, syscall.EPERM, syscall.EROFS, syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM,
 }
 
-// OpenPebble tells a database that is damaged from one that can't be opened just now.
+// OpenPebble opens a database. It fails with ErrDamaged if the files are at fault, and with another error if the
+// machine is.
 func OpenPebble(guard *FullDiskGuard, options *pebble.Options) (db *pebble.DB, err error) {
 	options.FS = guard
 	defer func() {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// Message is a protobuf message that is stored as a row's value.
 type Message interface {
 	MarshalVT() ([]byte, error)
 	UnmarshalVT([]byte) error
@@ -37,6 +38,7 @@ func NewReader(from pebble.Reader) Reader { return Reader{from: from} }
 // Err returns the first error that the Reader has met. It wraps ErrDamaged.
 func (r *Reader) Err() error { return r.err }
 
+// Check keeps an error as damage, unless it is nil or the Reader already has an error.
 func (r *Reader) Check(err error) {
 	if err != nil && r.err == nil {
 		r.err = fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -68,12 +70,14 @@ func (r *Reader) read(k Key) ([]byte, bool) {
 	return bytes.Clone(value), true
 }
 
+// Get decodes a row into a message, and reports whether the row exists.
 func (r *Reader) Get(k Key, into Message) bool {
 	value, ok := r.Bytes(k)
 	r.Decode(value, into)
 	return ok
 }
 
+// Decode decodes a row's value. A value that can't be decoded counts as damage.
 func (r *Reader) Decode(value []byte, into Message) { r.Check(into.UnmarshalVT(value)) }
 
 // Between yields the rows in [from, to). A key and its value last until the next.

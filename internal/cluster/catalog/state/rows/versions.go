@@ -18,6 +18,8 @@ const Now = math.MaxUint64
 // A versioned row holds the epoch at which it was written, then its value. An
 // empty value is a deletion. Each replaced value stays in TableHistory, under
 // the row's key and the epoch that replaced it, until the horizon passes.
+
+// StampLen is the length of the epoch that begins a versioned row.
 const StampLen = 8
 
 // WrittenAt returns the epoch that wrote a versioned row, or 0 if there is no row.
@@ -34,6 +36,7 @@ func (r *Reader) ValueAt(k Key, epoch uint64) []byte {
 	return r.Version(k, stamped, epoch)
 }
 
+// Version is ValueAt for a row that the caller has already read. stamped is the row as it is stored.
 func (r *Reader) Version(k Key, stamped []byte, epoch uint64) []byte {
 	if len(stamped) < StampLen {
 		return nil

@@ -59,13 +59,16 @@ func (w *Writer) Set(k Key, value []byte) {
 	w.known[string(k)] = knownRow{value: slices.Clone(value), exists: true, written: true}
 }
 
+// Delete deletes a row.
 func (w *Writer) Delete(k Key) {
 	w.Check(w.writes.Delete(k, nil))
 	w.known[string(k)] = knownRow{written: true}
 }
 
+// Put writes a message as a row.
 func (w *Writer) Put(k Key, m Message) { w.Set(k, w.Encode(m)) }
 
+// Encode returns a message as a row's value.
 func (w *Writer) Encode(m Message) []byte {
 	value, err := m.MarshalVT()
 	w.Check(err)

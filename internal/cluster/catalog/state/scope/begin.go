@@ -115,7 +115,8 @@ func (s *scope) firstPageEpoch(req *wire.BeginRequest) uint64 {
 	return cmp.Or(req.FirstPageEpoch, s.access)
 }
 
-// addFirstPage gives a view the rights that its caller had at the search's first page, if that came after the snapshot.
+// addFirstPage gives a view the rights that its caller had at the search's first page, if the first page came after the
+// snapshot.
 func (s *scope) addFirstPage(view *wire.View, who identity.Caller, epoch uint64) {
 	epoch = min(epoch, s.access)
 	if epoch <= s.content {

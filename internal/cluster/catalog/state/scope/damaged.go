@@ -21,8 +21,9 @@ func (v *View) DamagedRepos() (count uint64, names []string) {
 	return count, names
 }
 
-// damaged returns the damaged repositories that a search must leave out, counts those that concern it, and names the first.
-// Unless the query names a few repositories, the set is that of every search, so that it need travel only once.
+// damaged returns the damaged repositories that a search must leave out. It also counts the damaged repositories in the
+// search's scope, and names the first few. Unless the query names a few repositories, every search gets the same set,
+// so that the set travels only once.
 func (s *scope) damaged() (set *wire.RepoSet, names []string, count uint64) {
 	all := s.catalog.Damage.At(s.content)
 	suspects, set := all.Repos, all.Encoded

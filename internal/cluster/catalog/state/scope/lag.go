@@ -195,7 +195,7 @@ func (s *scope) namesAllow(repo, owner uint32) bool {
 	return query.No != s.query.Eval(func(i int) query.Tri { return s.nameHolds(i, repo, owner) })
 }
 
-// nameHolds evaluates one term for a repository, if that is a repo: or an org: term.
+// nameHolds evaluates a repo: or org: term for a repository. It returns query.Maybe for any other term.
 func (s *scope) nameHolds(i int, repo, owner uint32) query.Tri {
 	term, matches := &s.terms[i], false
 	switch s.query.Terms[i].Kind {

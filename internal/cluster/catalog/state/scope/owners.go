@@ -6,11 +6,6 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 )
 
-// A repository's audience is its reader list or, if it is public, everyone. Each audience belongs
-// to one owner. Repositories are indexed by audience, so that an org: search finds the ones that
-// its caller can read without touching any other. Then nothing about the search, not even the
-// number of shards that it asks, reveals unreadable repositories.
-
 // maxScopedLists bounds the reader lists that are looked through to find an owner's.
 const maxScopedLists = 16_384
 
@@ -50,7 +45,7 @@ func (s *scope) audiences(owner uint32) (words []access.Word, ok bool) {
 	if s.then.Lists.GetCardinality() > maxScopedLists {
 		return nil, false
 	}
-	// An owner that doesn't exist takes as long as one that has nothing for the caller.
+	// An owner that doesn't exist takes as long as an owner that has nothing for the caller.
 	words = append(words, access.Public(owner, 0))
 	s.then.Lists.Iterate(func(list uint32) bool {
 		if s.catalog.Table.Owner(access.Private(list)) == owner {

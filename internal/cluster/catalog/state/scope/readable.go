@@ -20,8 +20,8 @@ import (
 
 // ListReadable returns the next repositories that a caller can read, as GetRepo gives them.
 //
-// All pages are ordered by the names of the first one's epoch, for as long as that is kept. So
-// a repository that is renamed meanwhile keeps its place, and one that is made meanwhile has none.
+// All pages are ordered by the names at the first page's epoch, for as long as that epoch is kept. So a repository that
+// is renamed meanwhile keeps its place, and a repository that is created meanwhile isn't listed.
 func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.ListReadableResponse, error) {
 	who, err := v.catalog.Identity.Authenticate(req.Credentials, at)
 	if err != nil {
@@ -95,10 +95,11 @@ type listing struct {
 
 func (s listing) includes(repo uint32) bool { return s.scope.mayRead(repo) && s.visible.mayKnow(repo) }
 
-// find returns the first repositories that a request lists: as many as are wanted, or more, or all.
+// find returns the first repositories that a request lists. It returns at least as many as are wanted, or else all.
 //
-// A walk through the names takes longer for each hidden one that it passes. A caller who could choose where it begins could so
-// spell hidden names out. Therefore a prefix is looked for only among the caller's own repositories, and gateways sign the places that lists go on from.
+// A walk through the names takes longer for each hidden name that it passes. A caller who could choose where the walk
+// begins could work out hidden names from its time. So a prefix is looked for only among the caller's own repositories,
+// and gateways sign the places that lists go on from.
 func (s listing) find(req *wire.ListReadableRequest, wanted int) ([]*wire.Repo, error) {
 	from, to := listedNames(req)
 	if bytes.Compare(from, to) >= 0 {
@@ -121,7 +122,8 @@ func (s listing) find(req *wire.ListReadableRequest, wanted int) ([]*wire.Repo, 
 // listGrowth is how many times more rows each try of readableBetween may read than the last.
 const listGrowth = 4
 
-// AlwaysSorted is as many repositories as the longest page sorts anyway, so no request costs more than that one.
+// AlwaysSorted is as many repositories as the longest page sorts anyway, so no request costs more than the longest
+// page.
 const AlwaysSorted = listGrowth * fold.MaxListed
 
 // readableBetween returns the first readable repositories whose names' keys are in a range: as many as are wanted, or more, or all.
@@ -162,7 +164,7 @@ func (s listing) walkNames(from, to rows.Key, wanted, budget int) (repos []*wire
 	return repos, true
 }
 
-// sortedBetween returns those of some repositories whose names' keys are in a range, in that order.
+// sortedBetween returns the given repositories whose names' keys are in a range, in the order of those keys.
 func (s listing) sortedBetween(ids []uint32, from, to rows.Key) []*wire.Repo {
 	byKey := map[string]*wire.Repo{}
 	for _, id := range ids {

@@ -31,9 +31,10 @@ type refChoice struct {
 	// selected and byTerm are for wire.RefScope.
 	selected *roaring.Bitmap
 	byTerm   []roaring.Bitmap
-	// newer has those that a later snapshot would select. They count only for the reports of lag and damage.
+	// newer has the refs and default branches that only a later snapshot would select. They count only for the reports
+	// of lag and damage.
 	newer *roaring.Bitmap
-	// ofNamed has the readable ones of both whose repositories the query names.
+	// ofNamed has the members of selected and newer that the caller can read, and whose repositories the query names.
 	ofNamed []uint32
 	// found says, for each term, that it holds for something that the caller can still read.
 	found []bool
@@ -44,7 +45,7 @@ type refChoice struct {
 	// wantedBranches holds the verdicts of wantsBranch.
 	wantedBranches map[string]bool
 
-	// wildcards counts those of all ref: terms, and inScope the refs selected so far.
+	// wildcards counts the wildcards in all ref: terms, and inScope counts the refs that are selected so far.
 	wildcards, inScope int
 	work               time.Duration
 }
@@ -170,7 +171,8 @@ func (c *refChoice) consider(one candidate) {
 		}
 	}
 	isAllowed := c.scope.query.Eval(func(i int) query.Tri { return c.holds[i] }) != query.No
-	// A shard may try the terms on any default branch, so it must know the name of one that they rule out.
+	// A shard may try the terms on any default branch, so it must be told the name of a default branch even if the
+	// terms rule it out.
 	if !isAllowed && one.id != one.parent {
 		return
 	}
@@ -221,7 +223,8 @@ func (c *refChoice) selects(id uint32) bool {
 	if wire.IsRef(id) || c.parents.Contains(id) {
 		return false
 	}
-	// findParents leaves out those that only ref:HEAD or ref:* selects, and those whose names are still pending.
+	// findParents leaves out the default branches that only ref:HEAD or ref:* selects, and the default branches whose
+	// names are still pending.
 	unlisted := candidate{id: id, parent: id, owner: c.scope.ownerOf(id)}
 	// Shards search its files, whatever name it is about to get.
 	if c.allows(unlisted) && (!c.choosesByName() || c.catalog.Repos.Brief(id, c.scope.content).GetIndexed() != nil) {

@@ -19,8 +19,8 @@ import (
 // stepsPerSeek is how many unwanted rows are stepped over before the rest of their group is skipped.
 const stepsPerSeek = int(cost.CatalogSeek / cost.CatalogStep)
 
-// findParents returns the repositories that a query's ref: terms choose from: those that it names, and of the
-// owners that it allows, those that have refs, or a default branch whose name it asks for.
+// findParents returns the repositories that a query's ref: terms choose from. They are the repositories that the query
+// names, and each repository of an allowed owner that has refs or whose default branch the query asks for by name.
 func (c *refChoice) findParents() *roaring.Bitmap {
 	parents := roaring.New()
 	for i, term := range c.scope.terms {
@@ -66,7 +66,7 @@ func (c *refChoice) readableRanges(table byte) iter.Seq2[rows.Key, rows.Key] {
 // otherAudiences yields the caller's reader lists. Without anyOwner it keeps to the owners that the query names, and adds their public audiences.
 func (c *refChoice) otherAudiences(anyOwner bool) iter.Seq[access.Word] {
 	return func(yield func(access.Word) bool) {
-		// An owner that doesn't exist costs as much as one that has nothing for the caller.
+		// An owner that doesn't exist costs as much as an owner that has nothing for the caller.
 		owners, seen := roaring.New(), map[string]bool{}
 		for i, term := range c.scope.query.Terms {
 			owner := c.scope.terms[i].id
@@ -138,7 +138,7 @@ func (c *refChoice) couldChooseFrom(repo uint32) bool {
 	return c.scope.then.CanRead(c.catalog.Table.Word(repo, c.scope.content)) || c.scope.mayKnow(repo)
 }
 
-// wantsBranch reports whether the repositories that are listed under a name are among those to choose from.
+// wantsBranch reports whether the query chooses from the repositories that are listed under a branch's name.
 func (c *refChoice) wantsBranch(branch []byte) bool {
 	wanted, known := c.wantedBranches[string(branch)]
 	if known {

@@ -75,7 +75,8 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	return resp, nil
 }
 
-// setWatermarks gives current rows the indexed commits that the caller sees at the snapshot. It returns the lag of those that are behind, by id.
+// setWatermarks gives current rows the indexed commits that the caller sees at the snapshot. It returns, by id, the lag
+// of each repository that is behind.
 func (s *scope) setWatermarks(repos []*wire.Repo, at time.Time) map[uint32]float64 {
 	lag := map[uint32]float64{}
 	for _, repo := range repos {

@@ -80,7 +80,7 @@ func (v *Sources) rightsAt(c identity.Caller, epoch uint64) rights {
 	return rights{reader, changed}
 }
 
-// addRefilings completes a scope with those that hold at its snapshot.
+// addRefilings adds the refilings that hold at the snapshot to the scope.
 func (s *scope) addRefilings() {
 	for r := range s.catalog.Refilings.At(s.content) {
 		readsFiled := s.then.CanRead(access.Word(r.Filed))
@@ -96,7 +96,8 @@ func (s *scope) addRefilings() {
 	s.withheld = slices.Compact(s.withheld)
 }
 
-// awaitedRefilings returns, by repository, those that keep something in scope from the caller, who is one of its new readers.
+// awaitedRefilings returns, by repository, the refilings that withhold something in scope from the caller because the
+// caller is a new reader.
 func (s *scope) awaitedRefilings() map[uint32]*wire.Refiling {
 	if len(s.withheld) == 0 {
 		return nil

@@ -26,7 +26,8 @@ type scope struct {
 	content, access uint64
 	// then is the caller at the first, and reader at the second.
 	then, reader access.Reader
-	// withheld lists, in order, the repositories that the caller may know of but not yet look into, and those that shards have yet to take from them.
+	// withheld lists, in order, the repositories that an embargo or a refiling keeps from the caller. The caller may
+	// know of a repository that they have just been given, but may not look into it yet.
 	withheld []uint32
 	// filed is wire.View's.
 	filed []*wire.FiledRepo
@@ -47,7 +48,8 @@ type namedTerm struct {
 	id uint32
 	// newer is the repository that has the name now, if it was made after the snapshot.
 	newer uint32
-	// repos lists those that the caller may read, unless there are many.
+	// repos lists the term's repositories that the caller may read. If there are too many to list, many is set
+	// instead.
 	repos []uint32
 	many  bool
 }
@@ -76,8 +78,8 @@ func (s *scope) mayKnow(repo uint32) bool {
 	return s.reader.CanRead(s.wordOfNew(repo))
 }
 
-// wordOfNew returns the Word of a repository that the snapshot lacks. One that
-// its first push created may be newer even than the access epoch.
+// wordOfNew returns the Word of a repository that the snapshot lacks. A repository that was created by its first push
+// may be even newer than the access epoch.
 func (s *scope) wordOfNew(repo uint32) access.Word {
 	if word := s.catalog.Table.Word(repo, s.access); word != 0 {
 		return word

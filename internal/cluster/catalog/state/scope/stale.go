@@ -23,7 +23,7 @@ func (s *scope) stale(at time.Time) *wire.Lag {
 	return &wire.Lag{Repos: uint32(count), Behind: s.nameBehind(&report.worst)}
 }
 
-// allowsOwner reports whether the query's names allow those of an owner's repositories that it doesn't name themselves.
+// allowsOwner reports whether the query allows an owner's repositories, apart from any that it names with repo:.
 func (s *scope) allowsOwner(owner uint32) bool { return !s.hasNames || s.namesAllow(repos.NoID, owner) }
 
 // staleReport shows a scope to package syncs, and collects the repositories that are furthest behind.

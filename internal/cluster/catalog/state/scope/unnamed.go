@@ -17,8 +17,9 @@ import (
 // It passes all that a query can select, and reads about a thousand others.
 const mostUnnamedWork = 2*api.MaxRefsInScope*cost.CatalogStep + 1000*cost.CatalogRow
 
-// findUnnamed returns a repository that a query for default branches by name omits, since no push has named its own, or "".
-// It tries those that the query chooses from, and then others in scope until it gives up. It counts only what the caller can read.
+// findUnnamed looks for a repository that a query for default branches by name omits, because no push has named the
+// repository's default branch. It tries the repositories that the query chooses from, and then others in scope until it
+// gives up. It counts only work on what the caller can read.
 func (c *refChoice) findUnnamed() (name string, gaveUp bool) {
 	if !c.asksForDefaultsByName() {
 		return "", false

@@ -15,22 +15,22 @@ import (
 
 // Index knows, for each sync, its newest report and its repositories. It is safe for concurrent use.
 //
-// A sync that has died reports nothing, so staleness is never stored: a reader works it out from the times in the
-// last report. That report has one time for all of the sync's repositories, and a bounded list of exceptions, so
-// its size doesn't grow with the sync. Which repositories those are is stored apart, and changes only by differences.
+// A report has one time for all of the sync's repositories, and a bounded list of exceptions, so its size doesn't grow
+// with the sync. The list of a sync's repositories is stored apart from the report, and changes only by differences.
 //
-// When a sync of a million repositories dies, every search has to count those that its caller can read. So they are
-// grouped in the two ways in which a search selects them: by owner, and by reader list. A search adds up the sizes of
-// the groups that it selects, and looks at single repositories only where they may differ from their group: see staleCount.
+// When a sync of a million repositories dies, every search has to count the repositories that its caller can read. So
+// they are grouped in the two ways in which a search selects them: by owner, and by reader list. A search adds up the
+// sizes of the groups that it selects, and looks at single repositories only where they may differ from their group:
+// see staleCount.
 //
-// Like the access table, this may be ahead of a View. It is never ahead of that table, so the table
-// lists every repository whose group here isn't the one that it had at a reader's epoch.
+// Like the access table, the index may be ahead of a reader's epoch. It is never ahead of that table, so the table
+// lists every repository whose group has changed since a reader's epoch.
 type Index struct {
 	table *access.Table
 
 	mu     sync.RWMutex
 	byName map[string]*mirror
-	// reporting has those with a report, sorted by name.
+	// reporting has the syncs that have a report, sorted by name.
 	reporting []*mirror
 	members   map[uint32]member
 }
@@ -185,11 +185,12 @@ func uncheckedSince(report *wire.Sync, checkedMs int64) int64 {
 	return cmp.Or(checkedMs, report.BeganMs)
 }
 
+// IsStale reports whether something that a sync last checked at checkedMs has gone unchecked for too long.
 func IsStale(report *wire.Sync, checkedMs int64, at time.Time) bool {
 	return at.UnixMilli()-uncheckedSince(report, checkedMs) > report.StaleAfterMs
 }
 
-// lastCheck returns when one of its repositories was last checked, and why it hasn't been since.
+// lastCheck returns when the sync last checked a repository, and why it hasn't done so since.
 func (m *mirror) lastCheck(repo uint32) (checkedMs int64, failure string) {
 	if own := m.failing[repo]; own != nil {
 		return own.CheckedMs, cmp.Or(own.Error, m.report.Error)
@@ -197,7 +198,7 @@ func (m *mirror) lastCheck(repo uint32) (checkedMs int64, failure string) {
 	return m.report.CheckedMs, m.report.Error
 }
 
-// Describe returns the state of those of some repositories that are mirrored, by id.
+// Describe returns, by id, the state of each of the given repositories that a sync mirrors.
 func (all *Index) Describe(repos []*wire.Repo, at time.Time) map[uint32]*wire.Mirrored {
 	all.mu.RLock()
 	defer all.mu.RUnlock()

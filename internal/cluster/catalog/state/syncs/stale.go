@@ -17,7 +17,7 @@ type Scope interface {
 	Readers() (then, now access.Reader)
 	// Includes reports whether the caller may know of a repository and the query allows it.
 	Includes(repo uint32) bool
-	// AllowsOwner reports whether the query allows those of an owner's repositories that it doesn't name one by one.
+	// AllowsOwner reports whether the query allows an owner's repositories, apart from any that it names with repo:.
 	AllowsOwner(owner uint32) bool
 	// NamedOwners returns the owners that the query names. AllowsOwner gives one answer for all other owners.
 	NamedOwners() []uint32

@@ -15,6 +15,7 @@ import (
 func syncKey(name string) rows.Key   { return rows.In(rows.TableSync).Text(name) }
 func syncOfKey(repo uint32) rows.Key { return rows.In(rows.TableSyncOf).ID(repo) }
 
+// Report stores a sync's report, and changes which repositories the sync has.
 func (t *Txn) Report(c *wire.ReportSync) *api.Error {
 	report, earlier := proto.CloneOf(c.Sync), &wire.Sync{}
 	if !t.rows.Get(syncKey(report.Name), earlier) && t.countSyncs() >= limits.Syncs {
@@ -50,7 +51,7 @@ func (t *Txn) Report(c *wire.ReportSync) *api.Error {
 
 // failingRepo returns the id of the repository that a sync means, or 0. It may not have heard of a rename yet.
 func (t *Txn) failingRepo(sync string, failure *wire.SyncFailure) uint32 {
-	// One that has never been checked may be a new repository, which wants a freed name.
+	// A repository that has never been checked may be new, and want a freed name.
 	if repo := t.repos.ID(failure.Name); repo != 0 || failure.CheckedMs == 0 || !t.meta.HasFormat(6) {
 		return repo
 	}
