@@ -309,5 +309,8 @@ func (r *recovering) report(plan *recovery.Recovery) {
 	out := r.cmd.OutOrStdout()
 	fmt.Fprintf(out, "%s\n\nRecovered %s. Have the code host send its recent pushes and changes of access again.\n", plan.Loss, repositories(int(plan.Repos)))
 	fmt.Fprintln(out, "Start the cluster as usual. Any other machine that still has etcd's folder needs `spur recover --gather --accept-loss` first.")
+	if len(r.lost) > 0 {
+		fmt.Fprintln(out, "A new etcd needs all its members: replace a lost host of etcd with an empty one of the same name, or change --etcd-hosts.")
+	}
 	fmt.Fprintln(out, "If it uses an existing etcd, first delete every key under /spur/ there, or the catalogs will refuse to start.")
 }

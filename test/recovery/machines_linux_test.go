@@ -108,7 +108,7 @@ func TestThreeMachinesRecoverWithTheBestOfTheirDisks(t *testing.T) {
 	verify(t, s.admin)
 }
 
-func TestMachinesGatherAtOnceAndOneThatIsLostComesBackLater(t *testing.T) {
+func TestMachinesGatherAtOnceAndOneThatIsLostIsReplaced(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3)
 	s.start()
@@ -129,7 +129,8 @@ func TestMachinesGatherAtOnceAndOneThatIsLostComesBackLater(t *testing.T) {
 	decide := []string{"recover", "--data", filepath.Join(s.Dir, s.hosts[1]), "--accept-loss"}
 	require.Contains(t, fail(t, decide...), "last ran: "+s.hosts[2]+".")
 	succeed(t, append(decide, "--lost", s.hosts[2])...)
-	s.start() // The third has etcd's old folder still.
+	lose(t, s.Dir, s.hosts[2])
+	s.start()
 	requireSees(t, s.admin, "o/a@one")
 	_, err := ada.Search(t.Context(), contract.Search{Query: "needle"})
 	require.Equal(t, http.StatusUnauthorized, contract.StatusOf(err))

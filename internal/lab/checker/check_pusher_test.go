@@ -40,3 +40,18 @@ func TestPushTokensAreJudged(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyARecoveryLetsAPushTokensRepeatBeRefused(t *testing.T) {
+	for recovers, broken := range map[bool][]Rule{true: nil, false: {RuleDurable}} {
+		s := newStory()
+		first := s.pushOnly("ns-a/r", file("f", "sent"))
+		if recovers {
+			s.events = append(s.events, event{Recovery: &recovery{window: s.call().window}})
+		}
+		repeat := *first
+		repeat.call = s.call()
+		s.events = append(s.events, event{Write: &repeat})
+		repeat.refused(http.StatusConflict, "base_mismatch")
+		s.requireBroken(t, broken...)
+	}
+}
