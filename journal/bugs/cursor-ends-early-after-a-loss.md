@@ -29,6 +29,6 @@ So either cursors grow, or the cluster keeps a record of each walk that outlasts
 | Leave out every blob that its tree has | A search would read the store, and leave out other repositories' matches |
 | Have only a replica that went on without the push end the cursor | That spares cursors which already lack its shard, and leaves the rest |
 
-**Tests.** `TestACursorOutlastsALossOfWhatRankedIt`, which is marked.
+**Tests.** `TestACursorOutlastsALossOfWhatRankedIt`, which is marked, and `TestACursorExpiresOnALossOfWhatRankedIt`.
 
 **Cost.** None.

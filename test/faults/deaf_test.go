@@ -59,7 +59,7 @@ func TestALeaderThatOnlyItsOwnHostsGatewayReachesGivesWay(t *testing.T) {
 
 func TestALeaderThatIsWalledInWithMostGatewaysGivesWay(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "a leader behind a firewall keeps the lead if most gateways are beside it")
+	knownbug.Expect(t, "a leader behind a firewall keeps the lead if most gateways are beside it", "the gateway outside found no leader")
 	fleet := harness.NewFleet(t, harness.Shape{
 		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 3, harness.Shard: 1}, Shards: 1, Replicas: 1,
 	})
@@ -72,7 +72,7 @@ func TestALeaderThatIsWalledInWithMostGatewaysGivesWay(t *testing.T) {
 			break
 		}
 	}
-	require.NoError(t, err)
+	require.NoError(t, err, "the gateway outside found no leader")
 }
 
 func TestACatalogThatIsElectedBehindAFirewallGivesWay(t *testing.T) {

@@ -109,7 +109,7 @@ func TestARepositoryThatHasMovedOutOfTheTokensReachStopsNoRemoval(t *testing.T) 
 
 func TestAnAccountThatMustChangeItsPasswordReadsNothing(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "an account that must change its password can search what it can't clone")
+	knownbug.Expect(t, "an account that must change its password can search what it can't clone", "search, by ann")
 	g := startGitea(t)
 	g.addUsers("ann")
 	g.addRepo("ann/secret", true)

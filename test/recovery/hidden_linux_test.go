@@ -204,7 +204,7 @@ func TestARollbackOfAllButTheShardsDisksLetsNoRevokedTokenPush(t *testing.T) {
 // All that is up is as after a plain restart, and a push is promised to need no shard.
 func TestARollbackToSnapshotsOfTheDisksLetsNoRevokedTokenPush(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "after a rollback that leaves no sign of a copy, a revoked token pushes until a shard process is back")
+	knownbug.Expect(t, "after a rollback that leaves no sign of a copy, a revoked token pushes until a shard process is back", "the revoked token has pushed")
 	r := rollBackWith(t, revertToSnapshot, "--object-age", "1h") // So the old marker is never collected, and keeps its stamp.
-	require.Error(t, r.pushWithRevokedToken())
+	require.Error(t, r.pushWithRevokedToken(), "the revoked token has pushed")
 }

@@ -3,7 +3,9 @@
 package upgrade_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -35,25 +37,38 @@ func leaveWaiting(t *testing.T, c *harness.Cluster) {
 	require.NoError(t, err)
 	require.NoError(t, c.Admin.PutTeam(ctx, "core", "ada", "bob"))
 	require.NoError(t, c.Admin.PutRepo(ctx, "acme/late", contract.Settings{Readers: []string{"team:core"}}))
-	require.NoError(t, c.Admin.PutRepo(ctx, "acme/first", contract.Settings{Readers: []string{"user:bob"}}))
-	push(t, c, "acme/late", "", "d1", contract.File{Path: "a.txt", Content: "waiting 1\n"})
+	push(t, c, "acme/late", "", "d1", firstLate)
 	require.NoError(t, c.Admin.PutTeam(ctx, "core", "ada"))
+	harness.Eventually(t, "a crash with three pending pushes", func(context.Context) error { return crashWithPending(t, c) })
+}
 
+var firstLate = contract.File{Path: "a.txt", Content: "waiting 1\n"}
+
+// crashWithPending races the leader, which gives a paused shard process only seconds before it publishes without it.
+// If a busy machine loses that race, it undoes the pushes and returns an error.
+func crashWithPending(t *testing.T, c *harness.Cluster) error {
+	ctx := t.Context()
 	send := func(repo, base, commit string, files ...contract.File) {
 		_, err := c.Admin.Push(ctx, contract.Push{Repo: repo, Base: &base, Commit: commit, Full: base == "", Files: files})
 		require.NoError(t, err)
 	}
-	c.Processes("shard")[0].Pause(t)
+	require.NoError(t, c.Admin.PutRepo(ctx, "acme/first", contract.Settings{Readers: []string{"user:bob"}}))
+	shard := c.Processes("shard")[0]
+	shard.Pause(t)
 	send("acme/late", "d1", "d2", contract.File{Path: "a.txt", Content: "waiting 2\n"}, contract.File{Path: "b.rs", Content: "fn waiting() {}\n"})
 	send("acme/late", "d2", "d3", contract.File{Path: "c.txt", Content: "waiting 1\n"})
 	send("acme/first", "", "e1", contract.File{Path: "a.txt", Content: "waiting first\n"})
-	// On a busy machine the leader may have published them without the shard by now. Only a fixture must have them pending.
-	if *write != "" {
-		status, err := c.Admin.Status(ctx)
-		require.NoError(t, err)
-		require.EqualValues(t, 3, status.PendingPushes)
+	status, err := c.Admin.Status(ctx)
+	require.NoError(t, err)
+	if status.PendingPushes == 3 {
+		c.Crash()
+		return nil
 	}
-	c.Crash()
+	shard.Resume(t)
+	require.NoError(t, c.Admin.DeleteRepo(ctx, "acme/first"))
+	push(t, c, "acme/late", "d3", "d1", firstLate, contract.File{Path: "b.rs", Delete: true}, contract.File{Path: "c.txt", Delete: true})
+	harness.AwaitSettled(t, c.Admin)
+	return fmt.Errorf("%d were pending", status.PendingPushes)
 }
 
 // checkWaiting searches with the tokens that leaveWaiting stored. The oldest folder has none.

@@ -80,7 +80,7 @@ func TestASurgesFirstSecondsAdmitNoMoreThanFullShardsCanAnswer(t *testing.T) {
 }
 
 func TestASurgeLeavesTimeForTheLaterRoundsOfSearchesThatHaveBegun(t *testing.T) {
-	knownbug.Expect(t, "new searches keep the cores from the later rounds of those that were admitted")
+	knownbug.Expect(t, "new searches keep the cores from the later rounds of those that were admitted", "later rounds came too late")
 	_, late := onset{gateways: 1, perSecond: 700, laterRound: 6 * time.Millisecond}.play(t)
-	require.Zero(t, late)
+	require.Zero(t, late, "later rounds came too late")
 }

@@ -53,14 +53,14 @@ func TestNoSearchIsHeldBackForPushesThatFillTheShardsCores(t *testing.T) {
 }
 
 func TestNoSearchIsHeldBackForPushesOnCoresThatWereNearlyFull(t *testing.T) {
-	knownbug.Expect(t, "pushes at their least rate can tip cores that were nearly full")
+	knownbug.Expect(t, "pushes at their least rate can tip cores that were nearly full", "searches were held back")
 	_, heldBack := playPushes(func(_ time.Duration, lately int) time.Duration {
 		if lately > 1 {
 			return 5 * toleratedDelay
 		}
 		return time.Millisecond
 	})
-	require.Zero(t, heldBack)
+	require.Zero(t, heldBack, "searches were held back")
 }
 
 func TestSlowAnswersAloneRefuseNoneOfASurgeThroughManyGateways(t *testing.T) {

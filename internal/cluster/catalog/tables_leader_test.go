@@ -197,7 +197,7 @@ func TestAFullProcessLimitsPushesThoughTheLogLacksItsRoom(t *testing.T) {
 }
 
 func TestAFullProcessThatOpensSlowlyLimitsPushesThoughTheLogLacksItsRoom(t *testing.T) {
-	knownbug.Expect(t, "a slow first start after an upgrade takes pushes before it knows that the tables are full")
+	knownbug.Expect(t, "a slow first start after an upgrade takes pushes before it knows that the tables are full", "the push took room that the unopened replicas fill")
 	requireFullAfterOpening(t, 2*firstRoomWait)
 }
 

@@ -184,15 +184,15 @@ func (p *twoProcesses) hearOnly(holders ...holder) {
 }
 
 func TestDeletionsFreeRoomWhileAFullProcessIsDown(t *testing.T) {
-	knownbug.Expect(t, "a process that is down counts as full though its twin has been emptied")
+	knownbug.Expect(t, "a process that is down counts as full though its twin has been emptied", "the push was refused")
 	p := heardOnce(1000)
 	p.hearOnly(holder{"a", 900, []uint32{0}}, holder{"b", 900, []uint32{0}})
 	p.hearOnly(holder{"b", 0, []uint32{0}})
-	require.True(t, p.lands("o", 300, 0))
+	require.True(t, p.lands("o", 300, 0), "the push was refused")
 }
 
 func TestAProcessThatIsDownWithTheLargerShardsLimitsPushes(t *testing.T) {
-	knownbug.Expect(t, "a process that is down passes its limit if its shards are the larger ones of its twins")
+	knownbug.Expect(t, "a process that is down passes its limit if its shards are the larger ones of its twins", "the limit was passed")
 	p := heardOnce(1000)
 	p.hearOnly(holder{"a", 0, []uint32{0, 1}})
 	var sizes [2]uint64
@@ -202,5 +202,5 @@ func TestAProcessThatIsDownWithTheLargerShardsLimitsPushes(t *testing.T) {
 			sizes[push%2] += 100
 		}
 	}
-	require.LessOrEqual(t, sizes[0]+sizes[1], uint64(1000))
+	require.LessOrEqual(t, sizes[0]+sizes[1], uint64(1000), "the limit was passed")
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestAPlainNameWithManyFalseCandidatesGetsAWholeAnswer(t *testing.T) {
-	knownbug.Expect(t, "a rare or absent name of common words is refused as too broad, or cut short")
+	knownbug.Expect(t, "a rare or absent name of common words is refused as too broad, or cut short", "the index rules out too few files")
 	synctest.Test(t, func(t *testing.T) {
 		shards, queue := haystack{newWorld(2000, 0)}, admit.New()
 		queue.Report(admit.Load{Cores: 4000})

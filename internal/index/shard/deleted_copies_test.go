@@ -55,7 +55,7 @@ func TestRefiledRowsAndTombstonesArePassingRowsOfTheirOwner(t *testing.T) {
 }
 
 func TestTurningPrivateTakesNoRoomThatWasLeftToOthers(t *testing.T) {
-	knownbug.Expect(t, "private files take more room than public ones, and closing a repository is never refused")
+	knownbug.Expect(t, "private files take more room than public ones, and closing a repository is never refused", "it took the others' room")
 	const owner = 7
 	w := newWorld(t, 1)
 	w.setWord(1, access.Public(owner, 0))
@@ -68,5 +68,5 @@ func TestTurningPrivateTakesNoRoomThatWasLeftToOthers(t *testing.T) {
 	w.setWord(1, access.Private(8))
 	w.expire()
 	w.settle(w.shards[0])
-	require.Less(t, w.shards[0].Stats().TableBytes, held+limits.TableBytesForOthers(held))
+	require.Less(t, w.shards[0].Stats().TableBytes, held+limits.TableBytesForOthers(held), "it took the others' room")
 }

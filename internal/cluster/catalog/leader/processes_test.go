@@ -65,7 +65,7 @@ func TestAChangeOfTheReplicasLeavesRunsWholeAcrossAnElection(t *testing.T) {
 }
 
 func TestAChangeOfTheReplicasLeavesRunsWholeOnUnequalMachines(t *testing.T) {
-	knownbug.Expect(t, "a change of the replicas scatters shards if weights or shards are unequal")
+	knownbug.Expect(t, "a change of the replicas scatters shards if weights or shards are unequal", "the runs were scattered")
 	f := newFarm(t, 120, 2)
 	f.add(slices.Repeat([]int{1}, 12)...)
 	for i, n := range f.layout.Nodes {
@@ -79,5 +79,5 @@ func TestAChangeOfTheReplicasLeavesRunsWholeOnUnequalMachines(t *testing.T) {
 	f.meta.Cluster.Replicas, f.built = 3, 0
 	f.settle(3)
 	t.Logf("%d runs became %d, with %d copies", fresh, f.runs(), f.built)
-	require.LessOrEqual(t, f.runs(), fresh+len(f.layout.Nodes))
+	require.LessOrEqual(t, f.runs(), fresh+len(f.layout.Nodes), "the runs were scattered")
 }

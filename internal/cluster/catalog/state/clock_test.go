@@ -117,11 +117,11 @@ func TestATokenGets401OnlyIfTheGatewaysClockAgreesThatItHasExpired(t *testing.T)
 }
 
 func TestALiveTokenGetsNo401ThoughBothClocksAreAhead(t *testing.T) {
-	knownbug.Expect(t, "a live token gets 401 while the clocks of its gateway and its catalog are both ahead")
+	knownbug.Expect(t, "a live token gets 401 while the clocks of its gateway and its catalog are both ahead", "the token got 401")
 	h, add := newHistory(t), addToken("hash", "ann")
 	add.GetAddToken().ExpiresMs = dawn.Add(time.Hour).UnixMilli()
 	h.writeAt(dawn, 0, add)
 	ahead := dawn.AddDate(0, 0, 1)
 	_, err := h.search(&wire.Credentials{TokenHash: []byte("hash"), NowMs: ahead.UnixMilli()}, "needle", ahead)
-	require.False(t, api.HasCode(err, api.CodeUnauthenticated))
+	require.False(t, api.HasCode(err, api.CodeUnauthenticated), "the token got 401")
 }

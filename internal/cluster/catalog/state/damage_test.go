@@ -321,8 +321,8 @@ func testCursorAfterLosses(t *testing.T, heals, losesALaterPush bool) {
 	require.NoError(t, nextPage("stranger", "word"))
 }
 
-// Shards no longer have the ranks that its later pages need, so for now it gets 410, and repeats nothing.
-func TestACursorOutlastsALossOfWhatRankedIt(t *testing.T) {
+// continueAfterLoss asks for a cursor's next page once a repository that ranked its first has lost data.
+func continueAfterLoss(t *testing.T) error {
 	h := newHistory(t)
 	h.write(&wire.Batch{}, setPublic("o/r"))
 	lost := h.pushBundle("o/r", &wire.Commit{Id: "c1"})
@@ -335,11 +335,21 @@ func TestACursorOutlastsALossOfWhatRankedIt(t *testing.T) {
 	h.view(func(v *View) {
 		_, err = v.Search.Begin(&wire.BeginRequest{Query: "word", Snapshot: first.View.ContentEpoch, RankedAt: first.Head}, parsed, dawn)
 	})
-	require.True(t, err == nil || api.HasCode(err, api.CodeSnapshotExpired), "%v", err)
-	t.Run("and goes on", func(t *testing.T) {
-		knownbug.Expect(t, "a loss of data ends the cursors whose order it changes")
-		require.NoError(t, err)
-	})
+	return err
+}
+
+// Shards no longer have the ranks that its later pages need, so it could repeat files.
+func TestACursorExpiresOnALossOfWhatRankedIt(t *testing.T) {
+	err := continueAfterLoss(t)
+	require.True(t, api.HasCode(err, api.CodeSnapshotExpired), "%v", err)
+}
+
+// A fix replaces the test above with one that the later pages repeat nothing.
+func TestACursorOutlastsALossOfWhatRankedIt(t *testing.T) {
+	knownbug.Expect(t, "a loss of data ends the cursors whose order it changes", "the cursor has expired")
+	err := continueAfterLoss(t)
+	require.False(t, api.HasCode(err, api.CodeSnapshotExpired), "the cursor has expired")
+	require.NoError(t, err)
 }
 
 func TestShardsThatMayHaveReadALostBundleAreAskedForCheckpoints(t *testing.T) {

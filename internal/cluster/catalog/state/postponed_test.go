@@ -93,13 +93,13 @@ func postponesAll(t *testing.T, repos int) {
 		push := &wire.Command{Kind: &wire.Command_Accept{Accept: &wire.Accept{Name: name, Commit: &wire.Commit{Id: "c1", Tree: tree}}}}
 		h.write(&wire.Batch{}, push, withoutRoom(setReaders(name, "user:ann")))
 	}
-	require.Equal(t, repos, len(h.refilingRepos())) //nolint:testifylint // Len would print them all.
+	require.Equal(t, repos, len(h.refilingRepos()), "not all were postponed") //nolint:testifylint // Len would print them all.
 }
 
 func TestHundredsOfSmallRepositoriesArePostponed(t *testing.T) { postponesAll(t, 200) }
 
 func TestOverAThousandSmallRepositoriesArePostponed(t *testing.T) {
-	knownbug.Expect(t, "every search goes through the postponed refilings, so only about a thousand small ones can be")
+	knownbug.Expect(t, "every search goes through the postponed refilings, so only about a thousand small ones can be", "not all were postponed")
 	postponesAll(t, 1100)
 }
 
@@ -154,7 +154,7 @@ func TestAPushAwaitsAPostponedRefilingOnlyForNewReaders(t *testing.T) {
 }
 
 func TestAReaderWhoseTeamIsReplacedDoesNotWaitForAPostponedRefiling(t *testing.T) {
-	knownbug.Expect(t, "a reader who leaves the team that a repository is filed under waits as a new one does")
+	knownbug.Expect(t, "a reader who leaves the team that a repository is filed under waits as a new one does", "once the old team is empty")
 	h := withFiles(t, 10)
 	h.write(&wire.Batch{}, setTeam("old", "bob"), setTeam("new", "bob"), setReaders("o/r", "team:old"))
 	h.write(&wire.Batch{}, withoutRoom(setReaders("o/r", "team:new")))

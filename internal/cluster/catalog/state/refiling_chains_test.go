@@ -56,14 +56,14 @@ func TestEachRefilingHasItsOwnClock(t *testing.T) {
 }
 
 func TestAHugeRepositoryThatTurnsPrivateRanksSoOnceThatIsAnswered(t *testing.T) {
-	knownbug.Expect(t, "a huge repository that turns private keeps its public rank until it is refiled")
+	knownbug.Expect(t, "a huge repository that turns private keeps its public rank until it is refiled", "it still ranks as public")
 	h := withFiles(t, refiling.HugeFiles)
 	h.write(&wire.Batch{}, setPublic("o/r"))
 	h.refile()
 	removal := setPrivate("user:ann")
 	h.write(&wire.Batch{}, removal)
 	ranksAsBefore := len(h.begin("ann", "needle", 0).View.Filed) > 0
-	require.False(t, h.isAnswered(removal) && ranksAsBefore)
+	require.False(t, h.isAnswered(removal) && ranksAsBefore, "it still ranks as public")
 }
 
 func TestTheHorizonPassesARefilingThatSpansManyChores(t *testing.T) {
