@@ -35,6 +35,14 @@ var (
 // followNone keeps a login to the address that it was meant for.
 func followNone(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
+// followWithinSite lets an API lead to a repository that has been renamed.
+func followWithinSite(next *http.Request, earlier []*http.Request) error {
+	if len(earlier) > maxRedirects || SiteOf(next.URL.String()) != SiteOf(earlier[0].URL.String()) {
+		return http.ErrUseLastResponse
+	}
+	return nil
+}
+
 // Identifier asks the host of a plain git URL for the id of the repository there. It is safe for concurrent use.
 //
 // A URL doesn't say which kind of host it has, so the Identifier tries the API of each, and begins with the one that
@@ -87,8 +95,12 @@ func (i *Identifier) Identify(ctx context.Context, q Question) (Repo, error) {
 	if !q.IsDirect() {
 		return Repo{}, errDetours
 	}
+	lookups := i.lookups(q.URL)
 	failure, failed := errNoAPI, site
-	for _, api := range i.lookups(q.URL) {
+	if _, hasAPI := i.kinds.Load(site); hasAPI || len(lookups) == 0 {
+		failed = q.URL // Its neighbours may still have ids.
+	}
+	for _, api := range lookups {
 		answer, err := i.askWithLogins(ctx, q, api)
 		if _, isRefusal := errors.AsType[*Refusal](err); isRefusal {
 			return Repo{}, err // That passes, and a new repository should get its id before anyone is given it.
@@ -177,26 +189,27 @@ func (d described) isGiteasRefusal() bool {
 }
 
 func (i *Identifier) askWithLogins(ctx context.Context, q Question, api lookup) (described, error) {
-	client := &http.Client{Transport: q.Transport(ctx, api.address), CheckRedirect: followNone}
-	refused := ""
+	client := &http.Client{Transport: q.Transport(ctx, api.address), CheckRedirect: followWithinSite}
+	tried := ""
 	if i.Site != "" && i.Site == SiteOf(q.URL) {
-		refused = "Bearer " + i.Account.token()
+		tried = "Bearer " + i.Account.token()
 	}
-	answer, err := i.ask(ctx, client, api.address, refused)
+	answer, err := i.ask(ctx, client, api.address, tried)
 	if err != nil || api.kind != Gitea || !answer.isGiteasRefusal() {
 		return answer, err
 	}
+	client.CheckRedirect = followNone
 	for _, find := range q.Logins {
 		finding, cancel := context.WithTimeout(ctx, loginTimeout)
 		login := find(finding, q.URL)
 		cancel()
-		if login == "" || login == refused {
+		if login == "" || login == tried {
 			continue
 		}
 		if again, err := i.ask(ctx, client, api.address, login); err != nil || again.ID != 0 {
 			return again, err
 		}
-		refused = login
+		tried = login
 	}
 	return answer, nil
 }

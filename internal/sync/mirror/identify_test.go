@@ -72,6 +72,39 @@ func TestGitHubAndGitLabAreAskedWithTheHostsToken(t *testing.T) {
 	}
 }
 
+func TestAnAPIIsFollowedToARenamedRepositoryOnItsOwnSiteOnly(t *testing.T) {
+	w, repo := sharedWithID(t)
+	w.useHostToken()
+	elsewhere := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { assert.Fail(t, "another site is asked") }))
+	defer elsewhere.Close()
+	redirectTo := func(site string) {
+		w.serveAPI(func(rw http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/api/v3/repositories/1" {
+				givesID(1)(rw, r)
+			} else {
+				http.Redirect(rw, r, site+"/api/v3/repositories/1", http.StatusMovedPermanently)
+			}
+		})
+	}
+	repo.Commit(files{"a": "2"})
+	redirectTo(elsewhere.URL)
+	require.Error(t, w.once())
+	redirectTo(w.url)
+	w.syncsTo("o/r", files{"a": "2"})
+}
+
+func TestAURLWithNoOwnerKeepsNoNeighbourFromItsID(t *testing.T) {
+	w, _ := mirroredWithBranch(t)
+	w.repo("tool", files{"a": "tool"})
+	w.giveIDs()
+	w.list("tool")
+	m := w.open()
+	require.NoError(t, m.Once())
+	w.list("tool", "o/r")
+	require.NoError(t, m.Once())
+	require.NotEmpty(t, w.spur.Repo("o/r").Origin.HostID)
+}
+
 func (w *world) useHostToken() {
 	w.home.Write(files{"token": "hosts-token"})
 	account, err := forge.NewAccount(w.home.Join("token"))
