@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func (w *world) closeHost() { w.answerStrangers(refusals["401"]) }
@@ -200,6 +201,7 @@ func (w *world) editRecords(edit func(fields map[string]any)) {
 }
 
 func TestARemoteWhoseURLIsNotRecordedStillTurnsPrivate(t *testing.T) {
+	tier.Integration(t)
 	for records, age := range map[string]func(*world){
 		"lost": (*world).loseCache,
 		"of format 2": func(w *world) {

@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/mirror"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // withTwo has mirrored o/stays and o/leaves with --public.
@@ -38,6 +39,7 @@ func (w *world) setRunner(runner string, names ...string) {
 }
 
 func TestWhatLeftIsWithdrawnWithoutItsRecord(t *testing.T) {
+	tier.Integration(t)
 	for name, before := range map[string]func(*world){
 		"on this machine":           func(*world) {},
 		"in a container's last run": func(w *world) { w.setRunner("0000aaaa", "o/stays", "o/leaves") },
@@ -99,6 +101,7 @@ func TestAPassThatIsStoppedAfterItsPushForgetsNothing(t *testing.T) {
 }
 
 func TestWhatARestoreBringsBackIsWithdrawnAgain(t *testing.T) {
+	tier.Integration(t)
 	for name, want := range map[string]files{"deleted": nil, "emptied": {}} {
 		t.Run(name, func(t *testing.T) {
 			w := withTwo(t)
@@ -115,6 +118,7 @@ func TestWhatARestoreBringsBackIsWithdrawnAgain(t *testing.T) {
 }
 
 func TestTheAdminsSettingsOutlastAnAbsence(t *testing.T) {
+	tier.Integration(t)
 	for name, patch := range map[string]api.RepoPatch{"public": {Public: new(true)}, "links": {WebURL: new(api.WebURL("https://code.example/{path}"))}} {
 		t.Run(name, func(t *testing.T) {
 			w, _ := withLogin(t, false)
@@ -132,6 +136,7 @@ func TestTheAdminsSettingsOutlastAnAbsence(t *testing.T) {
 }
 
 func TestARenamedRepositoryIsFollowed(t *testing.T) {
+	tier.Integration(t)
 	for name, then := range map[string]func(*world){"with its record": func(*world) {}, "without": (*world).loseCache} {
 		t.Run(name, func(t *testing.T) {
 			w, repo := withLogin(t, true)
@@ -246,6 +251,7 @@ func TestItsOwnClonesAreNotMirrored(t *testing.T) {
 }
 
 func TestARenameToALinesNameGivesItNoReaders(t *testing.T) {
+	tier.Integration(t)
 	renameAside := func(w *world) { w.spur.Patch("o/api", api.RepoPatch{Name: new("o/legacy")}) }
 	deleteIt := func(w *world) { require.NoError(w.t, w.spur.Client.DeleteRepo(w.t.Context(), "o/api")) }
 	unlist := func(w *world) { w.list("o/api o/api") }
@@ -322,6 +328,7 @@ func TestWhatIsRenamedWhileAwayReturnsUnderOneName(t *testing.T) {
 }
 
 func TestWhatTheAdminDeletedStaysPrivateWithoutItsRecord(t *testing.T) {
+	tier.Integration(t)
 	for name, meanwhile := range map[string]func(*world) (returnsAs string){
 		"under its name": func(*world) string { return "o/leaves" },
 		"under another name": func(w *world) string {

@@ -11,6 +11,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/mirror"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // publicWorld has mirrored o/r with --public.
@@ -39,6 +40,7 @@ func (w *world) tell(m *mirror.Mirror, body string, headers ...string) {
 }
 
 func TestEachHostsWordForPrivate(t *testing.T) {
+	tier.Integration(t)
 	for name, body := range map[string]string{
 		"GitHub or Gitea": `{"repository": {"full_name": "o/r", "private": true, "html_url": "https://another-name.example/o/r"}}`,
 		"Gitea's owner":   `{"repository": {"full_name": "o/r", "private": false, "internal": false, "owner": {"visibility": "limited"}}}`,
@@ -131,6 +133,7 @@ func TestBitbucketDataCenter(t *testing.T) {
 }
 
 func TestALiveGitLabProjectMayBeCalledDeleted(t *testing.T) {
+	tier.Integration(t)
 	for name, body := range map[string]string{
 		"a push":                  `{"event_name": "push", "project": {"id": 9, "path_with_namespace": "o/r-deleted-2024"}}`,
 		"a push, by chance of id": `{"event_name": "push", "project": {"id": 2024, "path_with_namespace": "o/r-deleted-2024"}}`,

@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // mirroredWithBranch mirrors o/r and its branch dev by their URL.
@@ -44,6 +45,7 @@ func TestAPublicMirrorGetsOnlyAStrangersRefs(t *testing.T) {
 }
 
 func TestABusyMirrorFollowsItsRefs(t *testing.T) {
+	tier.Integration(t)
 	w, repo := mirroredWithBranch(t)
 	w.pass()
 	repo.Git("branch", "-D", "dev")
@@ -86,6 +88,7 @@ func (w *world) hideFromStrangers(refs string, isOld bool) {
 }
 
 func TestWhatAHostComesToHideLeavesThePublic(t *testing.T) {
+	tier.Integration(t)
 	for name, isOld := range map[string]bool{"first protocol": true, "second protocol": false} {
 		t.Run(name, func(t *testing.T) {
 			w, repo := mirroredWithBranch(t)
@@ -129,6 +132,7 @@ func TestAWebhookKeepsPrivateWhatNoPassHasListedYet(t *testing.T) {
 }
 
 func TestABusyBranchIsIndexedAsItWasListed(t *testing.T) {
+	tier.Integration(t)
 	w, repo := mirroredWithBranch(t)
 	w.pass()
 	commitOn(repo, "dev", files{"a": "clean"})

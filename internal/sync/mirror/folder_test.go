@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // withCloneInFolder mirrors a folder with the clone o/r, whose origin is a bare repository elsewhere. author is another clone of that.
@@ -32,6 +33,7 @@ func (w *world) requireStale(why string) {
 }
 
 func TestASharedCloneInAFolderShowsWhatItsOriginLists(t *testing.T) {
+	tier.Integration(t)
 	w, clone, author := withCloneInFolder(t)
 	w.pass()
 	w.spur.Share("o/r")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // withForgedOrigin returns the source of acme/site, which others read, and whose origin says that the sync pushed it from hr/pay.
@@ -44,6 +45,7 @@ func TestAStoredForgeryThatNamesACommitOfItsVictimGetsNoFiles(t *testing.T) {
 }
 
 func TestAForgeryGainsNothingByWaiting(t *testing.T) {
+	tier.Integration(t)
 	for name, listedFirst := range map[string]string{"at its victim's commit": "hr/pay", "until its victim is listed": "hr/other"} {
 		t.Run(name, func(t *testing.T) {
 			w, site := withForgedOrigin(t)

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/mirror"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // giveIDs gives the host a Gitea's API. A repository's id is kept in its folder, so it stays through a rename, and a clone gets another.
@@ -143,6 +144,7 @@ var takings = map[string]func(*world, pushtest.Dir){
 }
 
 func TestAForkThatTakesAURLGetsNoReaders(t *testing.T) {
+	tier.Integration(t)
 	for name, take := range takings {
 		t.Run(name+", on a host with ids", func(t *testing.T) {
 			w, repo := sharedWithID(t)
@@ -160,6 +162,7 @@ func TestAForkThatTakesAURLGetsNoReaders(t *testing.T) {
 }
 
 func TestAForkGetsNoReadersWhileTheAPIFails(t *testing.T) {
+	tier.Integration(t)
 	for name, fail := range map[string]func(*world){
 		"503":                  (*world).breakAPI,
 		"404":                  func(w *world) { w.serveAPI(http.NotFound) },
@@ -177,6 +180,7 @@ func TestAForkGetsNoReadersWhileTheAPIFails(t *testing.T) {
 }
 
 func TestASharedRepositoryGetsNoFirstIDWithoutTheAdminsWord(t *testing.T) {
+	tier.Integration(t)
 	w, repo := mirroredWithBranch(t)
 	w.breakAPI()
 	w.pass()
@@ -220,6 +224,7 @@ func TestAGrantDuringTheUploadGetsNoUnconfirmedCommit(t *testing.T) {
 }
 
 func TestAnOriginalIsFollowedWhateverHasHappenedAroundIt(t *testing.T) {
+	tier.Integration(t)
 	for name, happen := range map[string]func(*world, pushtest.Dir){
 		"it was absent": func(w *world, _ pushtest.Dir) { w.passWhileAbsent() },
 		"another sync has lost its right": func(w *world, _ pushtest.Dir) {
@@ -305,6 +310,7 @@ func TestACopyInAListedFoldersPlaceGetsNoReaders(t *testing.T) {
 }
 
 func TestAURLIsFollowedThroughRenamesAndBack(t *testing.T) {
+	tier.Integration(t)
 	w, _ := sharedWithID(t)
 	former := []string{"o/r"}
 	for _, path := range []string{"o/second", "o/third", "o/r"} {
@@ -315,6 +321,7 @@ func TestAURLIsFollowedThroughRenamesAndBack(t *testing.T) {
 }
 
 func TestARepositoryWithNoReadersTakesTheIDOfWhatItFollows(t *testing.T) {
+	tier.Integration(t)
 	for name, isPublic := range map[string]bool{"private": false, "public": true} {
 		t.Run(name, func(t *testing.T) {
 			w, repo := mirroredWithBranch(t)
@@ -332,6 +339,7 @@ func TestARepositoryWithNoReadersTakesTheIDOfWhatItFollows(t *testing.T) {
 }
 
 func TestAPublicForkGivesItsIDToNoRepositoryWithReaders(t *testing.T) {
+	tier.Integration(t)
 	w, repo := mirroredWithBranch(t)
 	w.config.Public = true
 	w.pass()
@@ -359,6 +367,7 @@ func (w *world) tellOnce(events ...string) {
 }
 
 func TestNoWebhookOfTheOriginalVouchesForAFork(t *testing.T) {
+	tier.Integration(t)
 	for name, fail := range map[string]func(*world){"the API answers": func(*world) {}, "the API fails": (*world).breakAPI} {
 		t.Run(name, func(t *testing.T) {
 			w, repo := sharedWithID(t)
@@ -381,6 +390,7 @@ func TestADeletedRepositoryLeavesTheIndexThoughAForkHasItsCommit(t *testing.T) {
 }
 
 func TestAServiceTakesNoRepositoryBackFromItsNewURL(t *testing.T) {
+	tier.Integration(t)
 	for name, hasNewData := range map[string]bool{"after a restart": false, "with new data": true} {
 		t.Run(name, func(t *testing.T) {
 			w, repo := mirroredWithBranch(t)
@@ -407,6 +417,7 @@ func TestAServiceTakesNoRepositoryBackFromItsNewURL(t *testing.T) {
 }
 
 func TestNamingAMirrorEndsItsRefusalThoughOnlyARefIsGone(t *testing.T) {
+	tier.Integration(t)
 	w, repo := sharedWithID(t)
 	w.forkInPlace(repo)
 	service := w.open()
@@ -430,6 +441,7 @@ func TestANewURLInAListKeepsTheReadersOfTheSameID(t *testing.T) {
 }
 
 func TestTrustLastsUntilTheRepositoryMoves(t *testing.T) {
+	tier.Integration(t)
 	for name, trust := range map[string]func(*world){
 		"repo set": func(w *world) { w.trust("o/r") },
 		"sync": func(w *world) {
@@ -459,6 +471,7 @@ func TestTrustLastsUntilTheRepositoryMoves(t *testing.T) {
 }
 
 func TestTrustOverrulesNoOtherID(t *testing.T) {
+	tier.Integration(t)
 	w, repo := sharedWithID(t)
 	w.trust("o/r")
 	w.breakAPI()
@@ -470,6 +483,7 @@ func TestTrustOverrulesNoOtherID(t *testing.T) {
 }
 
 func TestAnEarlierReleasesDoubtLastsUntilTheRepositoryIsNamed(t *testing.T) {
+	tier.Integration(t)
 	w, repo := sharedWithID(t)
 	origin := w.spur.Repo("o/r").Origin
 	origin.Doubted, origin.Trusted = repo.Git("rev-parse", "HEAD"), true
@@ -492,6 +506,7 @@ func (w *world) asBeforeIDs() {
 }
 
 func TestAnUpgradeStoresTheCachedID(t *testing.T) {
+	tier.Integration(t)
 	t.Run("the original is followed", func(t *testing.T) {
 		w, repo := sharedWithID(t)
 		w.asBeforeIDs()

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/tier"
 )
 
 func askToWait(rw http.ResponseWriter, seconds string) {
@@ -37,6 +39,7 @@ func TestAHostThatAsksToWaitIsLeftAloneAndNoOther(t *testing.T) {
 }
 
 func TestAShortWaitDoesNotFailThePass(t *testing.T) {
+	tier.Integration(t)
 	for name, agent := range map[string]func(string) bool{
 		"for git":        func(agent string) bool { return agent != "git/spur" },
 		"for a stranger": func(agent string) bool { return agent == "git/spur" },

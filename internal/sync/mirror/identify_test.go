@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/spur-search/spur/internal/sync/forge"
+	"github.com/spur-search/spur/test/tier"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -38,6 +39,7 @@ func TestAHostIsNotAskedWhileNothingIsNew(t *testing.T) {
 }
 
 func TestGitHubAndGitLabAreAskedWithTheHostsToken(t *testing.T) {
+	tier.Integration(t)
 	for address, path := range map[string]string{
 		"/api/v3/repos/o/r": "o/r", "/api/v4/projects/o%2Fr": "o/r", "/api/v4/projects/o%2Fsub%2Fr": "o/sub/r", "/lab/api/v4/projects/o%2Fr": "lab/o/r",
 	} {
@@ -178,6 +180,7 @@ func (w *world) requireForkIsTold(home files, serve func(id int)) {
 }
 
 func TestAGiteaIsAskedWithTheLoginThatGitSends(t *testing.T) {
+	tier.Integration(t)
 	const login = "Basic Ym90OnNlY3JldA=="
 	for name, home := range map[string]files{
 		".netrc":           {".netrc": "machine 127.0.0.1 login bot password secret\n"},
@@ -207,6 +210,7 @@ func TestAGiteaIsAskedWithTheLoginThatGitSends(t *testing.T) {
 }
 
 func TestAGiteaIsAskedWithGitsOwnCertificates(t *testing.T) {
+	tier.Integration(t)
 	w := newSerialWorld(t)
 	secure := httptest.NewTLSServer(w)
 	t.Cleanup(secure.Close)

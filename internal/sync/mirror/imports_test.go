@@ -130,6 +130,7 @@ func TestAPathThatChangesHandsAndBackGivesItsReadersNothing(t *testing.T) {
 }
 
 func TestRepositoriesMaySwapNames(t *testing.T) {
+	tier.Integration(t)
 	for name, ids := range map[string]map[string]int{
 		"two":     {"o/r0": 2, "o/r1": 1, "o/r2": 3},
 		"a ring":  {"o/r0": 2, "o/r1": 3, "o/r2": 1},
@@ -150,6 +151,7 @@ func TestRepositoriesMaySwapNames(t *testing.T) {
 }
 
 func TestASyncWithANewURLDeletesWhatTheOldOnePushed(t *testing.T) {
+	tier.Integration(t)
 	for name, losesRecords := range map[string]bool{"with its records": false, "without them": true} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroup(t, 2, "")
@@ -182,6 +184,7 @@ func TestSyncsThatTakeTurnsInOneFolderDeleteNothingOfEachOthers(t *testing.T) {
 }
 
 func TestOverlappingSyncsDeleteOnlyWhatBothHaveMissed(t *testing.T) {
+	tier.Integration(t)
 	g := newGroup(t, 2, "")
 	both, one := map[string]int{"o/sub/r0": 1, "o/sub/r1": 2}, map[string]int{"o/sub/r1": 2}
 	g.home.Write(files{"token": "a-token-that-sees-less"})
@@ -224,6 +227,7 @@ func TestASyncWhoseFetchFailsHasNotMissedARepository(t *testing.T) {
 }
 
 func TestASyncThatIsStillFetchingHasNotMissedARepository(t *testing.T) {
+	tier.Integration(t)
 	for name, weakPassesFirst := range map[string]int{"it began before the loss": 0, "it began after the loss": 1} {
 		t.Run(name, func(t *testing.T) {
 			g := newGroup(t, 2, "")
@@ -281,6 +285,7 @@ func (g *group) requireWeakerSyncDeletesNothing(t *testing.T) {
 }
 
 func TestABranchThatIsAlwaysForcedHoldsUpNoOther(t *testing.T) {
+	tier.Integration(t)
 	g := newGroup(t, 1, "")
 	require.NoError(t, g.config.Refs.AddBranches("*"))
 	repo := g.repo("busy", files{"a": "1"})

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/mirror"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 type files = pushtest.Files
@@ -111,6 +112,7 @@ func (w *world) syncsTo(name string, want files) {
 }
 
 func TestFollowsARemoteThroughItsLife(t *testing.T) {
+	tier.Integration(t)
 	for _, format := range []string{"sha1", "sha256"} {
 		t.Run(format, func(t *testing.T) {
 			w := newWorld(t)
@@ -170,6 +172,7 @@ func TestRemoteThatIsDownDeletesNothing(t *testing.T) {
 }
 
 func TestDeletesOnlyItsOwnThatLeftTheList(t *testing.T) {
+	tier.Integration(t)
 	w := newWorld(t)
 	for _, name := range []string{"o/a", "o/b", "o/c", "o/d"} {
 		w.repo(name, files{"f": name})
@@ -238,6 +241,7 @@ func TestPublicAppliesOnlyToNewRepositories(t *testing.T) {
 }
 
 func TestDamagedCloneMendsItself(t *testing.T) {
+	tier.Integration(t)
 	w := newWorld(t)
 	repo := w.repo("o/r", files{"a": "1"})
 	w.list("o/r")
@@ -300,6 +304,7 @@ func TestRemotesThatWantOneNameHoldUpNoOthers(t *testing.T) {
 }
 
 func TestANameInTheListFollowsItsLine(t *testing.T) {
+	tier.Integration(t)
 	w := newWorld(t)
 	w.config.TrustSources = true
 	w.repo("o/r", files{"a": "first"})

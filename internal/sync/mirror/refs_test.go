@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 type commits = map[string]string
@@ -63,6 +64,7 @@ func commitOn(repo pushtest.Dir, branch string, content files) string {
 }
 
 func TestMirrorsRefsThroughTheirLives(t *testing.T) {
+	tier.Integration(t)
 	for _, source := range []string{"a URL", "a folder"} {
 		t.Run(source, func(t *testing.T) {
 			w, repo, first := newWorldOfRefs(t)
@@ -87,6 +89,7 @@ func TestMirrorsRefsThroughTheirLives(t *testing.T) {
 }
 
 func TestAPassWithNoChangedRefFetchesAndPushesNothing(t *testing.T) {
+	tier.Integration(t)
 	w, repo, _ := newWorldOfRefs(t)
 	want := repo.MakeAwkwardRefs()
 	w.syncsRefs(want)
@@ -135,6 +138,7 @@ func TestATagThatIsLostOnThisMachineStays(t *testing.T) {
 }
 
 func TestARefThatChangesAfterItsListingIsNoFailure(t *testing.T) {
+	tier.Integration(t)
 	w, repo, _ := newWorldOfRefs(t)
 	w.syncsRefs(commits{})
 	newer := commitOn(repo, "dev", files{"a": "newer"})
@@ -221,6 +225,7 @@ func TestAnEmptiedMirrorLosesItsRefsFirst(t *testing.T) {
 }
 
 func TestACloneKeepsNoLostRefAndIsMended(t *testing.T) {
+	tier.Integration(t)
 	w, repo, _ := newWorldOfRefs(t)
 	w.syncsRefs(commits{"refs/heads/old": commitOn(repo, "old", files{"a": "old"})})
 	repo.Git("branch", "-D", "old")

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // ways are how a mirror may reach the host's repositories.
@@ -112,6 +113,7 @@ func TestOnlyWhatPublicWouldPublishReplacesAPublicFolder(t *testing.T) {
 }
 
 func TestAnotherRepositoryAtAnOldPathGetsNoReaders(t *testing.T) {
+	tier.Integration(t)
 	for name, c := range map[string]struct {
 		before func(*world)
 		kept   files
@@ -141,6 +143,7 @@ func TestAnotherRepositoryAtAnOldPathGetsNoReaders(t *testing.T) {
 }
 
 func TestAnOrdinaryForcePushIsFollowed(t *testing.T) {
+	tier.Integration(t)
 	eachWay(t, func(_ *testing.T, w *world, repo pushtest.Dir) {
 		follows := func(content string) {
 			repo.Commit(files{"a": content})
@@ -179,6 +182,7 @@ func TestTheHookGivesAnEmptiedRepositorysReadersToNoOther(t *testing.T) {
 }
 
 func TestAPrivateRepositoryThatMovesAndGrowsStaysPrivate(t *testing.T) {
+	tier.Integration(t)
 	for name, reach := range ways {
 		for _, link := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", leaving a link: ", link), func(t *testing.T) {
@@ -303,6 +307,7 @@ func (w *world) forgetNotes() {
 }
 
 func TestAnUpgradeGivesANewRepositoryNoReaders(t *testing.T) {
+	tier.Integration(t)
 	for name, steps := range map[string][]func(*world){
 		"with no source":                     {(*world).forgetSources},
 		"with no source, emptied since":      {(*world).forgetSources, (*world).pass},

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/tier"
 )
 
 // withTwoLists mirrors o/a and o/b from the world's list, and o/x, o/y and o/z from the list "other".
@@ -21,6 +23,7 @@ func withTwoLists(t *testing.T) *world {
 }
 
 func TestEachSourceIsJudgedAlone(t *testing.T) {
+	tier.Integration(t)
 	for why, spoil := range map[string]func(*world){
 		"no such file":              func(w *world) { require.NoError(w.t, os.Remove(w.home.Join("other"))) },
 		"holds no git repositories": func(w *world) { w.home.Write(files{"other": ""}) },
@@ -41,6 +44,7 @@ func TestEachSourceIsJudgedAlone(t *testing.T) {
 }
 
 func TestWhatHasMovedToAListThatFailsIsKept(t *testing.T) {
+	tier.Integration(t)
 	w := withTwoLists(t)
 	w.list("o/a")
 	w.home.Write(files{"other": w.url + "/o/x\n" + w.url + "/o/y\n" + w.url + "/o/b\n"})

@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestAFailingRemoteKeepsItsLastCheckThroughRestarts(t *testing.T) {
+	tier.Integration(t)
 	w := newWorld(t)
 	w.repo("o/a", files{"f": "a"})
 	w.repo("o/b", files{"f": "b"})

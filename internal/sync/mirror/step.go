@@ -384,7 +384,7 @@ func (s *step) trust(ctx context.Context) error {
 	origin.Trusted = true
 	err := s.patch(ctx, api.RepoPatch{Origin: &origin})
 	if api.HasCode(err, api.CodeInvalidRequest) {
-		s.trustErr = fmt.Errorf("%w; %w", err, errRestInStep)
+		s.trustErr = fmt.Errorf("its trust holds only for this run, until 'spur upgrade finish': %w; %w", err, errRestInStep)
 		return nil
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/pushtest"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // serveStrangers leaves git's own requests, which stand for those with a login, to the host.
@@ -26,6 +27,7 @@ func (w *world) serveStrangers(isOld bool, handler http.HandlerFunc) {
 var protocols = map[string]bool{"first protocol": true, "second protocol": false}
 
 func TestAHostThatListsForStrangersButRefusesTheirFetchIsClosed(t *testing.T) {
+	tier.Integration(t)
 	for name, isOld := range protocols {
 		t.Run(name, func(t *testing.T) {
 			w, repo := mirroredWithBranch(t)
@@ -64,6 +66,7 @@ func TestAMirrorWithNoLoginClosesWhenItsFetchIsRefused(t *testing.T) {
 }
 
 func TestThePublicGetsNoCommitThatOnlyALoginIsShown(t *testing.T) {
+	tier.Integration(t)
 	for name, isOld := range protocols {
 		t.Run(name, func(t *testing.T) {
 			w, repo := mirroredWithBranch(t)

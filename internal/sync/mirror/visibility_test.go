@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // refusals are the ways in which a host turns away someone who has no login.
@@ -42,6 +43,7 @@ func (w *world) listWithLogin(name string) {
 }
 
 func TestOnlyWhatAnyoneCanFetchStartsPublic(t *testing.T) {
+	tier.Integration(t)
 	for name, refusal := range refusals {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -61,6 +63,7 @@ func TestOnlyWhatAnyoneCanFetchStartsPublic(t *testing.T) {
 }
 
 func TestARemoteThatClosesTurnsPrivateBeforeItsNextCommit(t *testing.T) {
+	tier.Integration(t)
 	for name, refusal := range refusals {
 		t.Run(name, func(t *testing.T) {
 			w, repo, m := publicWorld(t)
@@ -91,6 +94,7 @@ func TestNoVerdictHoldsBackACommitAndHidesNothing(t *testing.T) {
 }
 
 func TestOnlyAnOutageIsUndone(t *testing.T) {
+	tier.Integration(t)
 	for name, c := range map[string]struct {
 		refusal                  string
 		commits, edits, isPublic bool

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/sync/mirror"
+	"github.com/spur-search/spur/test/tier"
 )
 
 const secret = "s3cret"
@@ -54,6 +55,7 @@ func deliver(m *mirror.Mirror, body string, headers ...string) int {
 const githubPush = `{"ref": "refs/heads/main", "repository": {"full_name": "Acme/API"}}`
 
 func TestPushWebhooks(t *testing.T) {
+	tier.Integration(t)
 	w := newWorld(t)
 	repo := w.repo("acme/api", files{"a": "0"})
 	w.repo("acme/not-api", files{"a": "0"})
@@ -151,6 +153,7 @@ func (w *world) postGitLab(m *mirror.Mirror, eventName string) {
 }
 
 func TestAFetchDoesNotDisproveAWebhookThatCameAfterIt(t *testing.T) {
+	tier.Integration(t)
 	for name, startFetch := range map[string]func(*world, *mirror.Mirror){
 		"a deletion during a pass": func(_ *world, m *mirror.Mirror) {
 			_ = m.Once() // What it leaves on the server is checked.
