@@ -30,6 +30,8 @@ The previous edition was compared with a copy of 5d20ddae's finder, on definitio
 
 Finding definitions is [about 2% of indexing](definitions.md), so the second pass costs at most as much again.
 
+On real processes, `TestACursorKeepsItsOrderWhileAnUpgradeAddsDefinitions` turns the pages of one search while three machines go from 5d20ddae to this release, and after the finish.
+
 ## What went
 
 The rules of format 5 for reading names from a query (`rank.Rules`), the comparison with a doc's earlier copy, and the queries that asked a segment of version 4 for only the grams that it has.

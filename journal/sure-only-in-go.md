@@ -17,9 +17,13 @@ No rule had come from these repositories. The clicks ran on real processes, with
 | `go/types` | go-chi/chi | 1,500 | 1,498 | 0 |
 | | hashicorp/raft | 1,500 | 1,500 | 0 |
 | | nats-io/nats.go | 1,500 | 1,500 | 0 |
+| | go-gorm/gorm | 5,000 | 4,981 | 0 |
+| | spf13/afero | 5,000 | 4,997 | 0 |
+| | grpc/grpc-go | 5,000 | 4,982 | 0 |
 | Python's `ast` | encode/httpx | 1,500 | 1,426 | 1 |
 | | python-poetry/poetry | 1,500 | 1,499 | 0 |
 | | Textualize/rich | 1,500 | 1,486 | 0 |
+| | paramiko/paramiko | 5,000 | 4,997 | 0 |
 | | tornadoweb/tornado | 5,000 | 4,878 | 9 |
 | | pydantic/pydantic | 5,000 | 4,760 | 54 |
 

@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| An empty `symbol:` answer blamed files with lone CRs | A name's pattern is anchored, and every anchor was taken for a line's | Only a character outside ASCII makes an obstacle for a name. A regex that spans lines meets lone CRs only if it has `\n` or an anchor. If nothing else explains the answer, the hint says that fields, locals and prototypes aren't definitions |
+| An empty `symbol:` answer blamed files with lone CRs | A name's pattern is anchored, and every anchor was taken for a line's | Only a character outside ASCII makes an obstacle for a name. A regex that spans lines meets lone CRs only if it has `\n` or an anchor. If the name by itself finds a file, the hint says that fields, locals and prototypes aren't definitions |
 | A hint said that the source lacks a message, beside the source line that has it | The sentence was the same wherever the message had been found, and later pages don't know where | No hint about a message claims more than the page shows |
 | `uses:` left out the calls in `.y` files with no word | The hint came only with an empty answer, and only if a quarter of the scope was in such languages | A second search looks for the word in code that `uses:` doesn't read, and the hint names one file |
 | `symbol:bail!`, `C:\\Temp`, `/try[\s\S]*catch/`, `case:yes … path:makefile` and `-path:build-*` were silently wrong | No rule knew them | Each has a hint, with the query that works |
@@ -19,8 +19,8 @@ The second search is the same caller's, at the same snapshot, so a file that the
 | Have shards report the files that they skip | They would have to read files that can't match, and a full page ends the scan before it meets them |
 | Read `.y` files as C | It mends one language of some 400 |
 
-We also weighed a second search for an empty `symbol:` answer, to show where the name is. That would double the cost of a common query, so the hint only names the limit.
+At first every empty `symbol:` answer got the hint about fields, with no second search. That blamed them for a name that is nowhere, so the suggestion is now tried first. The one for `(?s)` isn't, since empty regexes are common and that search is costly.
 
 **Tests.** `TestHintsAreTrueAndNoMissIsSilent`, and `advice/testdata/advice.txt`.
 
-**Cost.** The first page of `uses:` takes one more search, for a whole word.
+**Cost.** An empty `symbol:` answer and the first page of `uses:` each take one more search. On 16 repositories and a busy machine, `uses:Close` went from 4 to 7 ms to 7 to 10 ms.

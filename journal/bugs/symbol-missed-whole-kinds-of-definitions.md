@@ -15,6 +15,14 @@
 
 Tokens can't prove that a call returns a function. A plain function's call with a function first is taken for a wrapper, and a method's isn't; short lists name the well-known exceptions either way. Such a guess is a variable, which ranks after functions and types.
 
+**On real code.** We compared 16 repositories with Ctags 5.9, before and after. Its misses showed one more kind, what a JavaScript prototype holds, which took JavaScript's "found" from 89.6% to 93.3%. Go's 463 methods of interfaces are all found now.
+"Agreed" fell by 3 points in C++ and JavaScript and 1 in TypeScript, since Ctags takes the new ones for prototypes or fields. C#'s functions among top-level statements are still missed.
+
+| `spur-lab ranking names`, judged as before | MRR before and after | First | Not on the page |
+|---|---|---|---|
+| 907 common names | 0.940, 0.942 (± 0.013) | 827, 825 | 20, 17 |
+| 1,500 of any names | 0.994, 0.994 | 1,484, 1,484 | 1, 1 |
+
 **Tests.** The examples in `internal/search/symbols/testdata`, and `TestVersion5sFilesGainDefinitionsWithNoPush` on a folder of the earlier format.
 
 **Cost.** Each replica indexes its text again, [while it serves](../editions.md).

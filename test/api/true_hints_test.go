@@ -30,6 +30,8 @@ func emptySymbolNamesItsCause(w *world) {
 	for _, query := range []string{"symbol:eviction_policy", "symbol:/^evict/", "uses:absent", "/(?s)old.*absent/"} {
 		require.NotContains(w, w.advice(query+" repo:@/r").Hint, "lone CR", query)
 	}
+	w.push("r", files{"parser.y": "%%\n"})
+	require.Regexp(w, "Fields.* language whose definitions", w.advice("symbol:eviction_policy repo:@/r").Hint)
 	require.Contains(w, w.advice(`/old\nmac/ repo:@/r`).Hint, "lone CR")
 }
 

@@ -145,6 +145,7 @@ func jumpToABestMatch(b *tab, c *harness.Cluster) {
 	push(b.t, c, "acme/till", "c1", public,
 		contract.File{Path: "main.c", Content: "#include \"till.h\"\nstatic int drawer;\nint main(void) {\n  return total(drawer);\n}\n"},
 		contract.File{Path: "till.h", Content: "// Sums.\nstatic int total(int a) { return a; }\n"},
+		contract.File{Path: "parser.y", Content: "%%\nsum: item { total($1); } ;\n"},
 		contract.File{Path: "other.c", Content: "static int total(void) { return 0; }\nstatic long drawer;\n"})
 	const best, other = "static int total(int a) { return a; }", "static int total(void) { return 0; }"
 	ctrl := chromedp.ButtonModifiers(kb.ModifierCtrl)
@@ -153,6 +154,7 @@ func jumpToABestMatch(b *tab, c *harness.Cluster) {
 	b.expectTexts(".crumbs b, .selected code", "till.h", best)
 	b.expectSays(".definitions h3", "Best match")
 	b.expectTexts(".definitions :is(h4, code)", "This file", best, "other.c", other)
+	b.expectSays(".uses .remark", `"parser.y" in acme/till has that word`)
 	b.screenshot("following-best-match")
 	b.click(".definitions .place:nth-of-type(2) .stop")
 	b.expectTexts(".crumbs b, .selected code", "other.c", other)

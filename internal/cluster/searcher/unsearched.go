@@ -97,10 +97,9 @@ func anyStartOf(parts []string) string {
 }
 
 // filesFor returns advice.Facts.FirstFiles.
-func (j *job) filesFor(ctx context.Context) func(source string) []advice.File {
-	const enough = 20 // A few documents may rank before the code.
-	return func(source string) (files []advice.File) {
-		for _, hit := range j.firstHits(ctx, source, enough) {
+func (j *job) filesFor(ctx context.Context) func(source string, limit int) []advice.File {
+	return func(source string, limit int) (files []advice.File) {
+		for _, hit := range j.firstHits(ctx, source, limit) {
 			files = append(files, advice.File{Repo: hit.Repo, Path: hit.Path, Language: hit.Language})
 		}
 		return files

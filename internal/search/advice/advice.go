@@ -5,6 +5,7 @@
 package advice
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,8 +46,8 @@ type Facts struct {
 	Called func(name string) []string
 	// WhyUnsearched, if set, returns a hint for an empty answer whose path isn't in the index, or "".
 	WhyUnsearched func() string
-	// FirstFiles, if set, returns the best few files for another query, by the same caller at the same snapshot.
-	FirstFiles func(query string) []File
+	// FirstFiles, if set, returns the best files for another query, by the same caller at the same snapshot.
+	FirstFiles func(query string, limit int) []File
 }
 
 // File is one that a search has found.
@@ -96,8 +97,12 @@ var tokenRules = []func(r *review, i int) *finding{
 	fuzzyMark, pastedRepo, inheritedName,
 }
 
-// lastRules each name a limit that a term may have met. Any empty answer may seem to meet one, so they speak only if nothing else does.
-var lastRules = []func(r *review, i int) *finding{exactPathCase, blanksWithinLine, notADefinition}
+// lastRules each name a limit that a term may have met. Any empty answer may seem to meet one, so they speak only if no mistake is found.
+var lastRules = []struct {
+	find func(r *review, i int) *finding
+	// isTried says that the hint is given only if its suggestion finds something. A regex across lines costs too much to try.
+	isTried bool
+}{{exactPathCase, true}, {blanksWithinLine, false}, {notADefinition, true}}
 
 // queryRules look at how terms are combined.
 var queryRules = []func(r *review) *finding{
@@ -116,27 +121,33 @@ func For(q *query.Query, facts Facts) Advice {
 		return advice
 	}
 	skipped := skippedUses(q, facts)
+	advice = advice.with(skipped)
+	if !facts.Empty {
+		return advice
+	}
 	if skipped.Hint != "" {
 		facts.Obstacles &^= query.NoDefinitions
 	}
-	hints := []string{advice.Hint, skipped.Hint}
-	if facts.Empty {
-		hints = append(hints, obstacleHints(q, facts.Obstacles&q.Obstacles())...)
+	obstacles := Advice{Hint: strings.Join(obstacleHints(q, facts.Obstacles&q.Obstacles()), " ")}
+	if advice.Hint != "" {
+		return advice.with(obstacles)
 	}
-	advice = Advice{Hint: strings.Join(slices.DeleteFunc(hints, func(hint string) bool { return hint == "" }), " "), Suggestion: skipped.Suggestion}
-	if facts.Empty && advice.Hint == "" {
-		return lastAdvice(q, facts)
-	}
-	return advice
-}
-
-// lastAdvice is for an empty answer that neither a mistake nor an obstacle explains.
-func lastAdvice(q *query.Query, facts Facts) Advice {
-	if facts.WhyUnsearched != nil {
+	if obstacles.Hint == "" && facts.WhyUnsearched != nil {
 		if hint := facts.WhyUnsearched(); hint != "" {
 			return Advice{Hint: hint}
 		}
 	}
+	return lastAdvice(q, facts).with(obstacles)
+}
+
+// with adds another's hint, and its suggestion if there is none.
+func (a Advice) with(other Advice) Advice {
+	a.Hint, a.Suggestion = strings.TrimSpace(a.Hint+" "+other.Hint), cmp.Or(a.Suggestion, other.Suggestion)
+	return a
+}
+
+// lastAdvice is for an empty answer that no mistake explains.
+func lastAdvice(q *query.Query, facts Facts) Advice {
 	r := &review{Facts: facts, Query: q}
 	for _, rule := range lastRules {
 		var hint string
@@ -145,12 +156,16 @@ func lastAdvice(q *query.Query, facts Facts) Advice {
 			if t.Kind != query.TokenTerm || r.termOf(t) < 0 || r.excludes(t) {
 				continue
 			}
-			if f := rule(r, i); f != nil {
+			if f := rule.find(r, i); f != nil {
 				hint, edits = f.hint, append(edits, f.edits...)
 			}
 		}
-		if hint != "" {
-			return Advice{Hint: hint, Suggestion: parsing(apply(q.Source, edits))}
+		if hint == "" {
+			continue
+		}
+		suggestion := parsing(apply(q.Source, edits))
+		if !rule.isTried || facts.FirstFiles == nil || suggestion != "" && len(facts.FirstFiles(suggestion, 1)) > 0 {
+			return Advice{Hint: hint, Suggestion: suggestion}
 		}
 	}
 	return Advice{}

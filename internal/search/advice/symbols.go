@@ -138,7 +138,8 @@ func skippedUses(q *query.Query, facts Facts) Advice {
 		return Advice{}
 	}
 	asWords := apply(q.Source, edits)
-	for _, file := range facts.FirstFiles("( " + asWords + " ) ( " + strings.Join(words, " OR ") + " )" + mainLanguages) {
+	const enough = 20 // A few documents may rank before the code.
+	for _, file := range facts.FirstFiles("( "+asWords+" ) ( "+strings.Join(words, " OR ")+" )"+mainLanguages, enough) {
 		if symbols.GrammarOf(file.Language) == symbols.None && linguist.IsCode(file.Language) {
 			hint := fmt.Sprintf("uses: skips the languages that Spur doesn't read, such as %s, and %q in %s has that word. A search for the word finds it.",
 				file.Language, brief(file.Path), file.Repo)
