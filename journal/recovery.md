@@ -45,7 +45,8 @@ history asks for updates after an epoch that nothing follows. The price was a ha
 `TestProcessesThatOutliveARecoveryForgetWhatWasLost` is that case.
 
 `spur recover` never talks to etcd. It leaves a seed in the store, and the first catalog to find etcd empty starts from it.
-So one command serves `spur up`, three machines and an existing etcd, and running it on each host picks the best disk with no copying.
+So one command serves `spur up`, three machines and an existing etcd, and running it on each host picked the best disk with no copying.
+That ranking has since been [replaced](a-recovery-decides-once.md).
 
 ## Proof that nothing is missing
 

@@ -57,6 +57,42 @@ func TestEarlierReleasesBucketOpens(t *testing.T) {
 	check(t, c)
 }
 
+// Its seed has a push that only a catalog's disk had, and that disk is gone before today's release starts from the seed, or recovers again.
+func TestEarlierReleasesRecoveryGoesOn(t *testing.T) {
+	for name, recoversAgain := range map[string]bool{"started": false, "recovered again": true} {
+		t.Run(name, func(t *testing.T) {
+			var c *harness.Cluster
+			recoverIt := func() {
+				out := harness.Run(t, "", "recover", "--data", c.Dir, "--accept-loss")
+				require.Zero(t, out.ExitCode, out.Stderr)
+			}
+			earlier(t, func() {
+				if !strings.Contains(harness.Run(t, "", "--help").Stdout, "recover") {
+					t.Skip("that release can't recover")
+				}
+				c = harness.Up(t, "--shards", "2", "--nodes", "1")
+				push(t, c, "acme/open", "", "a1", contract.File{Path: "lib/shared.go", Content: shared})
+				push(t, c, "acme/late", "", "b1", contract.File{Path: "a.txt", Content: "waiting\n"})
+				c.Crash()
+				entries, err := filepath.Glob(filepath.Join(c.Dir, "objects", "_log", "*_open_*"))
+				require.NoError(t, err)
+				require.NotEmpty(t, entries)
+				for _, object := range entries {
+					require.NoError(t, os.Remove(object))
+				}
+				recoverIt()
+			})
+			wipe(t, c, caches)
+			if recoversAgain {
+				recoverIt()
+			}
+			c.Start()
+			awaitUpgrade(t, c)
+			require.Equal(t, []string{"acme/late@b1 a.txt:1:waiting"}, find(t, c.Admin, "waiting"))
+		})
+	}
+}
+
 // The backup has a push that is waiting. It is restored by either release, and opened by today's, which also goes on with it.
 func TestEarlierReleasesBackupIsRestored(t *testing.T) {
 	succeed := func(args ...string) {

@@ -99,7 +99,7 @@ func discountStrangers(members []state) ([]state, error) {
 		return judged, nil
 	}
 	if len(holders) > 1 {
-		return nil, errors.New("the members' disks are from before and after a recovery, and no two agree; run `spur recover` on each machine")
+		return nil, errors.New("the members' disks are from before and after a recovery, and no two agree; run `spur recover --gather` on each machine, and then `spur recover` on one")
 	}
 	return members, nil
 }
