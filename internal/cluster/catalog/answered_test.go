@@ -141,7 +141,7 @@ func (m *member) checkReadsUntil(catchUp func(), snapshot, written uint64) {
 	}
 	time.Sleep(50 * time.Millisecond)
 	catchUp()
-	assert.NoError(m.t, server.live.Load().reach(ctx, written))
+	assert.NoError(m.t, server.live.Load().follower.Reach(ctx, written))
 	close(caughtUp)
 	readers.Wait()
 }
@@ -159,7 +159,7 @@ func TestALeaderWhoseFoldIsStalledHidesNoAnsweredWrite(t *testing.T) {
 			leads, _ := c.roles()
 			r := leads.server.Load().live.Load()
 			// Just after a heartbeat, the next entry is the write's.
-			require.NoError(t, r.reach(t.Context(), r.state.Meta().Epoch+1))
+			require.NoError(t, r.follower.Reach(t.Context(), r.state.Meta().Epoch+1))
 			r.applyMu.Lock()
 			resume := sync.OnceFunc(r.applyMu.Unlock)
 			defer resume()

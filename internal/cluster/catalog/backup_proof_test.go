@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/storeguard"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
@@ -166,14 +167,14 @@ func TestWritesThatLandLateDoNotProveABackupCurrent(t *testing.T) {
 		time.Sleep(3 * time.Second)
 
 		store.stalled.Store(true)
-		time.Sleep(2*archiveTimeout + 5*time.Second) // Two attempts have timed out, and a third waits.
+		time.Sleep(2*storeguard.ArchiveTimeout + 5*time.Second) // Two attempts have timed out, and a third waits.
 		c.set(&wire.SetRepo{Name: "o/answered"})
 		time.Sleep(10 * time.Second)
 		time.AfterFunc(time.Second, store.resume)
 		_, err := c.backUp(memstore.New())
 		require.ErrorIs(t, err, recovery.ErrUnproved)
 
-		time.Sleep(archiveTimeout)
+		time.Sleep(storeguard.ArchiveTimeout)
 		result, err := c.backUp(memstore.New())
 		require.NoError(t, err)
 		require.EqualValues(t, 1, result.Repos)

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
-	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/tier"
 )
@@ -118,51 +116,5 @@ func TestLosingTheLeaderCostsASearchOneHedge(t *testing.T) {
 		}
 		require.Equal(t, catalogclient.SearchHedge, waited)
 		require.True(t, c.begin(admin, 0).FromLeader)
-	})
-}
-
-func TestEntriesAreDatedByTheReadersClock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		now := time.Now()
-		checked := now.Add(-time.Second)
-		for name, c := range map[string]struct{ current, stamp, want time.Time }{
-			"clocks agree":                {checked, now.Add(-time.Millisecond), now.Add(-time.Millisecond)},
-			"leader an hour behind":       {checked, now.Add(-time.Hour), checked},
-			"leader an hour ahead":        {checked, now.Add(time.Hour), checked},
-			"replaying an old entry":      {time.Time{}, now.Add(-time.Hour), now.Add(-time.Hour)},
-			"replaying, and leader ahead": {time.Time{}, now.Add(time.Hour), now.Add(-10 * time.Second)},
-		} {
-			require.WithinDuration(t, c.want, (&barrier{current: c.current}).date(c.stamp), 0, name)
-		}
-	})
-}
-
-func TestSlowReadsOfTheHeadOverlapButStayFew(t *testing.T) {
-	run(t, 1, func(t *testing.T, c *cluster) {
-		const takes = 20 * slowRead
-		r, err := c.members[0].server.Load().replica()
-		require.NoError(t, err)
-		var shared sharedRead
-		var underWay atomic.Int32
-		fetch := func(context.Context) (log.Position, error) {
-			assert.LessOrEqual(t, underWay.Add(1), int32(mostReads))
-			defer underWay.Add(-1)
-			time.Sleep(takes)
-			return r.state.Position(), nil
-		}
-		var callers sync.WaitGroup
-		for i := range 100 {
-			callers.Go(func() {
-				called := time.Now()
-				read, err := r.share(c.t.Context(), &shared, fetch)
-				assert.NoError(t, err)
-				assert.False(t, read.began.Before(called), "its read began before it came")
-				if i < mostReads {
-					assert.Equal(t, takes, time.Since(called))
-				}
-			})
-			time.Sleep(slowRead)
-		}
-		callers.Wait()
 	})
 }

@@ -4,21 +4,12 @@ import (
 	"context"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
-
-// keptReads covers a second of slow reads. A confirmation that comes later waits for a new one.
-const keptReads = int(mostReads * time.Second / slowRead)
-
-func newProvisionalReads() *lru.Cache[uint64, *headRead] {
-	reads, _ := lru.New[uint64, *headRead](keptReads) // It fails only for a size of zero.
-	return reads
-}
 
 // beginning is one call of Begin.
 //
@@ -30,9 +21,9 @@ func newProvisionalReads() *lru.Cache[uint64, *headRead] {
 //
 // A refusal is never provisional.
 type beginning struct {
-	*replica
-	req   *wire.BeginRequest
-	query *query.Query
+	replica *replica
+	req     *wire.BeginRequest
+	query   *query.Query
 }
 
 // Begin implements wire.CatalogServer.
@@ -48,9 +39,9 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 	if err != nil {
 		return nil, err
 	}
-	mayBeRolledBack := b.checkConfirmed(req.Credentials)
+	mayBeRolledBack := b.replica.confirmation.checkConfirmed(req.Credentials)
 	resp, err := b.answer(ctx)
-	mayPush := len(resp.GetPushOwners()) > 0 && b.hearing.Load().trustsPushTokens()
+	mayPush := len(resp.GetPushOwners()) > 0 && b.replica.confirmation.hearing.Load().trustsPushTokens()
 	if mayBeRolledBack != nil && !mayPush {
 		return nil, mayBeRolledBack
 	}
@@ -58,63 +49,47 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 }
 
 func (b beginning) answer(ctx context.Context) (*wire.BeginResponse, error) {
-	witnessed := b.askWitnesses()
+	witnessed := b.replica.follower.AskWitnesses(b.req.Confirm)
 	if b.mayBeProvisional() {
 		if resp, err := b.readState(); err == nil {
-			b.provisionalReads.Add(witnessed.id, witnessed)
-			resp.Provisional = &wire.Provisional{Read: witnessed.id, Head: resp.Head, HeadHash: resp.HeadHash}
+			resp.Provisional = &wire.Provisional{Read: b.replica.follower.KeepRead(witnessed), Head: resp.Head, HeadHash: resp.HeadHash}
 			return resp, nil
 		}
 	}
-	if err := b.catchUpWith(ctx, witnessed); err != nil {
+	waiting := prometheus.NewTimer(beginWaitSeconds)
+	seen, err := b.replica.follower.CatchUpWith(ctx, witnessed)
+	waiting.ObserveDuration()
+	if err != nil {
 		return nil, err
 	}
 	if given := b.req.Confirm; given != nil {
-		if witnessed.head.Epoch <= given.Head && b.state.Access().Has(given.Head, given.HeadHash) {
+		if seen <= given.Head && b.replica.state.Access().Has(given.Head, given.HeadHash) {
 			return &wire.BeginResponse{Confirms: true}, nil
 		}
-		b.barrier.seen.countAnew() // So however busy this catalog is, few searches waste a round.
+		b.replica.follower.SetWitnessesAreFar(false) // So however busy this catalog is, few searches waste a round.
 	}
 	return b.readState()
-}
-
-// askWitnesses returns a read that began after the search did. It may be under way.
-func (b beginning) askWitnesses() *headRead {
-	if given := b.req.Confirm; given != nil {
-		if read, isKept := b.provisionalReads.Peek(given.Read); isKept && !read.hasFailed() {
-			return read
-		}
-	}
-	return b.join(&b.barrier.seen, b.Log.Seen)
 }
 
 // mayBeProvisional reports whether such an answer would save time, and is likely to hold. It isn't while the
 // leader is appending, since a follower may get the entry first, and tell the witnesses.
 func (b beginning) mayBeProvisional() bool {
-	if !b.req.TakesProvisional || !b.barrier.seen.isFar() {
+	if !b.req.TakesProvisional || !b.replica.follower.WitnessesAreFar() {
 		return false
 	}
-	meta := b.state.Meta()
-	return meta.Leader == b.name && meta.Epoch >= b.proposed.Load()
-}
-
-func (b beginning) catchUpWith(ctx context.Context, witnessed *headRead) error {
-	defer prometheus.NewTimer(beginWaitSeconds).ObserveDuration()
-	if err := witnessed.await(ctx); err != nil {
-		return err
-	}
-	return b.reach(ctx, witnessed.head.Epoch)
+	meta := b.replica.state.Meta()
+	return meta.Leader == b.replica.name && meta.Epoch >= b.replica.appender.proposed.Load()
 }
 
 func (b beginning) readState() (resp *wire.BeginResponse, err error) {
 	defer prometheus.NewTimer(beginReadSeconds).ObserveDuration()
-	err = b.read(func(v *state.View) (err error) {
+	err = b.replica.follower.Read(func(v *state.View) (err error) {
 		resp, err = v.Search.Begin(b.req, b.query, time.Now())
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	resp.FromLeader = resp.Leader == b.name
+	resp.FromLeader = resp.Leader == b.replica.name
 	return resp, nil
 }

@@ -9,11 +9,12 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // witnessesTake is the time of a read, once a test has moved them away.
-const witnessesTake = 4 * slowRead
+const witnessesTake = 4 * follower.SlowRead
 
 // runFarFromWitnesses begins its test just after an entry, so that no other comes unless the test waits for it.
 func runFarFromWitnesses(t *testing.T, test func(t *testing.T, leads, follows *member)) {
@@ -22,7 +23,7 @@ func runFarFromWitnesses(t *testing.T, test func(t *testing.T, leads, follows *m
 		time.Sleep(catalogclient.SeekEvery)
 		c.witnessDelay.Store(int64(witnessesTake))
 		require.Nil(t, leads.beginHastily().Provisional, "the witnesses aren't known to be far")
-		for range farAfter {
+		for range follower.FarAfter {
 			leads.beginHastily()
 			follows.beginHastily()
 		}
@@ -104,10 +105,8 @@ func TestADeposedLeadersAnswerIsNeverConfirmed(t *testing.T) {
 		// It has noticed nothing, as if it had been frozen.
 		r, err := deposed.server.Load().replica()
 		require.NoError(t, err)
-		for range farAfter {
-			r.barrier.seen.end(&headRead{done: make(chan struct{})})
-		}
-		r.proposed.Store(0)
+		r.follower.SetWitnessesAreFar(true)
+		r.appender.proposed.Store(0)
 		stale := deposed.beginHastily()
 		require.Less(t, stale.Head, answered)
 		require.GreaterOrEqual(t, follows.confirm(stale).Head, answered)

@@ -2,8 +2,9 @@
 // repositories, and writes the log.
 //
 // Each replica folds the log into its own database (package state), and answers
-// a read only once it knows that it has the newest entry, which it learns by
-// asking etcd. Whoever wrote that entry leads: it batches commands with
+// a read only once it knows that it has the newest entry (package follower), and
+// that the log and the store belong together (package storeguard).
+// Whoever wrote the newest entry leads: it batches commands with
 // its decisions (package leader) and appends by compare-and-swap, so a deposed
 // leader can write nothing.
 package catalog
@@ -21,15 +22,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
-
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/archiver"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/storeguard"
 	"github.com/spur-search/spur/internal/cluster/pacing"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/archive"
@@ -109,7 +108,7 @@ func (s *Server) Run(ctx context.Context) error {
 			return fmt.Errorf("refusing to answer: %w. Give the one that has it as --etcd, or as --etcd-hosts", err)
 		case errors.Is(err, log.ErrForked), errors.Is(err, log.ErrDamaged):
 			return fmt.Errorf("refusing to answer: %w. If etcd's data is lost or damaged, stop the cluster and run `spur recover`", err)
-		case errors.Is(err, archive.ErrUsed), errors.Is(err, errBehindStore), errors.Is(err, errRolledBack), errors.Is(err, errOtherShape), errors.Is(err, archive.ErrOtherStore):
+		case errors.Is(err, archive.ErrUsed), errors.Is(err, follower.ErrBehindStore), errors.Is(err, errRolledBack), errors.Is(err, errOtherShape), errors.Is(err, archive.ErrOtherStore):
 			return fmt.Errorf("refusing to start: %w", err)
 		default:
 			slog.Warn("catalog can't start yet", "error", err)
@@ -137,64 +136,45 @@ func (s *Server) discardDatabase() error {
 	return durable.Sync(s.config.Dir)
 }
 
-// replica is the life of one open database.
+// replica is the life of one open database. It connects the parts below, and runs the leader's loops and upkeep.
 type replica struct {
 	Config
-	// name tells this run from earlier ones at the same address.
+	// name tells this run from earlier runs at the same address.
 	name  string
 	state *state.State
-	ctx   context.Context
-	fail  context.CancelCauseFunc
+	// ctx is the follower's. It ends when the replica does.
+	ctx context.Context
 
-	barrier barrier
-	waking  waking
-	// provisionalReads holds, by id, the reads of the witnesses that provisional answers have named.
-	provisionalReads *lru.Cache[uint64, *headRead]
+	follower     *follower.Follower
+	guard        *storeguard.Guard
+	finder       *storeguard.Finder
+	archiver     *archiver.Archiver
+	confirmation *confirmation
+	appender     *appender
 
 	queue  queue
 	room   room
 	tables tableRoom
 	// rightOfWay orders the writes that reach the leader.
 	rightOfWay rightOfWay
-	// How long this replica's last decision and append took. Only lead uses them.
-	lastDecision, lastAppend time.Duration
+	// lastDecision is how long the leader's last decision took. Only lead uses it.
+	lastDecision time.Duration
 	// logStalled is when an election last found etcd silent. Only yields uses it.
 	logStalled time.Time
-	// Its last entry, and when that got its stamp. Only tryAppend uses them.
-	appended   log.Position
-	appendedAt time.Time
-	// proposed is the epoch of the last entry that it has begun to append.
-	proposed atomic.Uint64
-	// overlap is set while that entry may be unapplied. Only lead uses it.
-	overlap *overlap
-	// applied fires after each entry.
-	applied wait.Signal
 
-	governor   pacing.Governor
-	scrubClaim scrubClaim
-	rebuilds   rebuilds
+	governor     pacing.Governor
+	scrubClaim   scrubClaim
+	rebuilds     rebuilds
+	leaderHealth leaderHealth
+	sought       sought
+	gateways     knownGateways
 
-	archiver *archiver.Archiver
-	own      ownStore
 	// termStart is the first epoch of this replica's latest term as the leader.
 	termStart atomic.Uint64
 	// foundHead is where the log ended when this replica first caught up.
 	foundHead atomic.Uint64
-	// storeChecked is set once the store is known not to be ahead of the log.
-	storeChecked atomic.Bool
-	late         lateObjects
-	questions    singleflight.Group
-	swapChecks   *rate.Limiter
-	checks       checks
-	leaderHealth leaderHealth
-	// storeKeepsTimes is nil until a stamp that differs has given cause to find out.
-	storeKeepsTimes atomic.Pointer[bool]
 	// lastBackup is as in wire.ClusterStatus.
 	lastBackup atomic.Int64
-	// confirmed is set once the shard processes have had their chance to report a rollback.
-	confirmed atomic.Bool
-	// hearing is nil until they are first asked.
-	hearing atomic.Pointer[hearing]
 	// founding says that the log and the store were both found empty, so a cluster may be begun.
 	founding bool
 
@@ -209,9 +189,29 @@ type replica struct {
 	lastEntry time.Time
 	// foundFull is when etcd last refused an entry for lack of room.
 	foundFull time.Time
+}
 
-	sought   sought
-	gateways knownGateways
+// newReplica returns a replica that lives until running ends, or its follower fails. It starts none of its loops.
+func newReplica(running context.Context, config Config, st *state.State, founding bool) *replica {
+	r := &replica{
+		Config: config, name: config.Address + nameSeparator + rand.Text()[:10], state: st, founding: founding,
+		follower: follower.New(running, st, config.Log, config.Store),
+		leader:   leader.New(config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(),
+		sought: sought{runs: map[string]callRun{}}, scrubClaim: scrubClaim{claimants: map[string]time.Time{}},
+	}
+	r.ctx, r.archiver = r.follower.Context(), archiver.New(r.Log, r.Store, r.name)
+	r.guard = storeguard.New(storeguard.Config{
+		Name: r.name, Follower: r.follower, Store: r.Store, Archiver: r.archiver, ObjectAge: r.ObjectAge,
+		Leads: r.leads, TermStart: r.termStart.Load, LogIsStill: r.stale,
+		LogIsConfirmed: func() bool { return r.confirmation.confirmed.Load() },
+	})
+	r.finder = storeguard.NewFinder(r.guard)
+	r.confirmation = &confirmation{follower: r.follower, guard: r.guard, dial: r.DialTables}
+	r.appender = &appender{name: r.name, log: r.Log, follower: r.follower, lastApplied: r.lastApplied, apply: func(entry log.Entry) {
+		_ = r.apply(entry) // A failure ends the replica.
+		r.queue.poke()     // A push that touches no shard is ready to publish at once.
+	}}
+	return r
 }
 
 func (s *Server) runReplica(running context.Context) error {
@@ -223,26 +223,22 @@ func (s *Server) runReplica(running context.Context) error {
 	if err := s.checkRollbackStands(running, st.Meta()); err != nil {
 		return err
 	}
-	ctx, fail := context.WithCancelCause(running)
-	defer fail(nil)
-	r := &replica{
-		Config: s.config, name: s.config.Address + nameSeparator + rand.Text()[:10], state: st, ctx: ctx, fail: fail,
-		leader: leader.New(s.config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(), founding: founding,
-		swapChecks: rate.NewLimiter(rate.Every(swapCheckPace), swapCheckBurst), checks: checks{byID: map[string]*check{}},
-		provisionalReads: newProvisionalReads(), sought: sought{runs: map[string]callRun{}}, scrubClaim: scrubClaim{claimants: map[string]time.Time{}},
-	}
-	r.archiver = archiver.New(r.Log, r.Store, r.name)
+	r := newReplica(running, s.config, st, founding)
+	ctx := r.ctx
+	defer r.follower.Fail(nil)
 	var loops sync.WaitGroup
 	loops.Go(r.follow)
-	loops.Go(r.checkStoreAtStart)
-	if r.awaitAdmission() && r.hasShape() {
-		for _, loop := range []func(){r.lead, r.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.siftKept, r.tendStore} {
+	loops.Go(r.guard.CheckAtStart)
+	found, isAdmitted := r.guard.AwaitAdmission()
+	r.foundHead.Store(found)
+	if isAdmitted && r.hasShape() {
+		for _, loop := range []func(){r.lead, r.confirmation.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.siftKept, r.tendStore} {
 			loops.Go(loop)
 		}
 	}
 	// Regular reads also show a rewound log, and date the entries that come after them.
 	for wait.Sleep(ctx, s.checkDelay()) {
-		if r.sync(ctx) != nil || !state.IsCurrent(st.Meta()) || !r.hasShape() {
+		if r.follower.Sync(ctx) != nil || !state.IsCurrent(st.Meta()) || !r.hasShape() {
 			continue
 		}
 		if s.live.Swap(r) == nil {
@@ -263,7 +259,7 @@ func (s *Server) runReplica(running context.Context) error {
 func (r *replica) hasShape() bool {
 	err := r.checkShape(r.state.Meta().Cluster)
 	if err != nil {
-		r.fail(err)
+		r.follower.Fail(err)
 	}
 	return err == nil
 }
@@ -276,7 +272,7 @@ func (s *Server) checkDelay() time.Duration {
 }
 
 func (r *replica) follow() {
-	r.fail(r.Log.Follow(r.ctx, r.state.Position(), r.apply))
+	r.follower.Fail(r.Log.Follow(r.ctx, r.state.Position(), r.apply))
 }
 
 // apply folds in an entry unless it is already applied, and answers the commands in it.
@@ -287,12 +283,12 @@ func (r *replica) apply(entry log.Entry) error {
 		return nil
 	}
 	began := time.Now()
-	results, err := r.state.Apply(entry, r.barrier.date)
+	results, err := r.follower.Apply(entry)
 	if err == nil {
 		err = checkNotRolledBack(r.state.Meta())
 	}
 	if err != nil {
-		r.fail(err)
+		r.follower.Fail(err)
 		return err
 	}
 	r.archiver.Note(entry)
@@ -305,8 +301,7 @@ func (r *replica) apply(entry log.Entry) error {
 		r.leader.TakeOffice(now)
 		r.recallTables(now)
 		r.leaderHealth.beginTerm(now)
-		r.own.unlogged.Store(nil)
-		r.own.seen.forget()
+		r.guard.ForgetTerm()
 	}
 	r.last, r.lastEntry = meta, now
 	r.leader.Observe(now, meta)
@@ -314,7 +309,7 @@ func (r *replica) apply(entry log.Entry) error {
 	if len(results) > 0 {
 		go r.answerOnceSynced(r.queue.settle(results))
 	}
-	r.applied.Fire()
+	r.follower.Notify()
 	observeEntry(meta, meta.Leader == r.name, now.Sub(began))
 	return nil
 }
@@ -329,18 +324,9 @@ func (r *replica) answerOnceSynced(answer func()) {
 	impatient := time.AfterFunc(maxSyncWait, once)
 	defer impatient.Stop()
 	if err := r.state.Sync(); errors.Is(err, state.ErrDamaged) {
-		r.fail(err)
+		r.follower.Fail(err)
 	}
 	once()
-}
-
-// read runs f on the state, and retires this replica if that shows damage.
-func (r *replica) read(f func(*state.View) error) error {
-	err := r.state.Read(f)
-	if errors.Is(err, state.ErrDamaged) {
-		r.fail(err)
-	}
-	return err
 }
 
 // asLeader runs f with the leader's memory, if this replica leads.
@@ -348,7 +334,7 @@ func (r *replica) asLeader(f func(*leader.Leader)) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.leading {
-		return errNotLeader
+		return follower.ErrNotLeader
 	}
 	f(r.leader)
 	return nil
@@ -356,4 +342,12 @@ func (r *replica) asLeader(f func(*leader.Leader)) error {
 
 func (r *replica) leads() bool { return r.asLeader(func(*leader.Leader) {}) == nil }
 
-var errNotLeader = rpc.Unavailable("this catalog is not the leader")
+// lastApplied returns since when this replica has had the newest entry.
+func (r *replica) lastApplied() time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lastEntry
+}
+
+// stale reports whether the log has been still for so long that another replica may have taken the lead.
+func (r *replica) stale() bool { return time.Since(r.lastApplied()) > electionAfter }

@@ -24,7 +24,7 @@ func (c *cluster) replaceTrees(pushes int) (objects []string) {
 }
 
 func (m *member) garbage() (names []string) {
-	require.NoError(m.t, m.server.Load().live.Load().read(func(v *state.View) error {
+	require.NoError(m.t, m.server.Load().live.Load().follower.Read(func(v *state.View) error {
 		names = v.Objects.Garbage("", math.MaxInt)
 		return nil
 	}))

@@ -30,7 +30,7 @@ func (s *Server) Health(ctx context.Context, _ *wire.Empty) (*wire.CatalogHealth
 // answersUsers reports whether anyone's search could begin here now. Only then can this replica stand in for another.
 func (s *Server) answersUsers(ctx context.Context) bool {
 	r := s.live.Load()
-	return r != nil && r.confirmed.Load() && r.catchUp(ctx) == nil
+	return r != nil && r.confirmation.confirmed.Load() && r.follower.CatchUp(ctx) == nil
 }
 
 func describeMembers(members []log.Member) (described []*wire.EtcdMember) {

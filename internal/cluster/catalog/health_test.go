@@ -14,7 +14,7 @@ func TestACatalogCountsOnlyWhileItAnswersUsers(t *testing.T) {
 		time.Sleep(time.Second)
 		server := c.members[0].server.Load()
 		for _, confirmed := range []bool{false, true} {
-			server.live.Load().confirmed.Store(confirmed)
+			server.live.Load().confirmation.confirmed.Store(confirmed)
 			health, err := server.Health(t.Context(), &wire.Empty{})
 			require.NoError(t, err)
 			require.Equal(t, confirmed, health.CaughtUp)

@@ -2,16 +2,17 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
-	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/cluster/catalog/storeguard"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -107,30 +108,41 @@ func (h *hearing) trustsPushTokens() bool {
 	return h.hasSeenStore && !h.onCopy && len(h.objecting) == 0 && time.Since(h.began) >= objectionTime
 }
 
+// confirmation holds hearings, and knows whether the log may still be an old copy. It is safe for concurrent use.
+type confirmation struct {
+	follower *follower.Follower
+	guard    *storeguard.Guard
+	dial     func(address string) wire.TablesClient
+	// confirmed is set once the shard processes have had their chance to report a rollback.
+	confirmed atomic.Bool
+	// hearing is nil until they are first asked.
+	hearing atomic.Pointer[hearing]
+}
+
 // checkConfirmed refuses a caller whose rights the log decides, while that may be an old copy. The cluster's own processes pass no credentials.
-func (r *replica) checkConfirmed(who *wire.Credentials) error {
-	if who == nil || who.Admin || r.confirmed.Load() {
+func (c *confirmation) checkConfirmed(who *wire.Credentials) error {
+	if who == nil || who.Admin || c.confirmed.Load() {
 		return nil
 	}
 	return errUnconfirmed
 }
 
 // confirmLog holds a hearing, and sets confirmed once that is over.
-func (r *replica) confirmLog() {
+func (c *confirmation) confirmLog() {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := context.WithCancel(r.ctx)
+	ctx, cancel := context.WithCancel(c.follower.Context())
 	defer cancel()
 
 	h := &hearing{began: time.Now(), confirming: map[string]bool{}, objecting: map[string]bool{}}
-	r.hearing.Store(h)
-	calls.Go(func() { h.noteStore(r.isOnUnconfirmedCopy(ctx)) })
+	c.hearing.Store(h)
+	calls.Go(func() { h.noteStore(c.guard.IsOnUnconfirmedCopy(ctx)) })
 
 	type process struct{ name, address string }
 	asked, answered, lastComplaint := map[process]bool{}, make(chan struct{}, 1), time.Now()
 	for ctx.Err() == nil {
 		var nodes []*wire.Node
-		if err := r.read(func(v *state.View) error {
+		if err := c.follower.Read(func(v *state.View) error {
 			nodes = v.Placement.Map().Nodes
 			if v.Meta().StoreMarker.GetOnUnconfirmedCopy() {
 				h.noteStore(true) // The leader may reach the store while this replica doesn't.
@@ -141,7 +153,7 @@ func (r *replica) confirmLog() {
 		}
 		silent, isOver := h.outcome(nodes)
 		if isOver {
-			r.confirmed.Store(true)
+			c.confirmed.Store(true)
 			return
 		}
 		for _, node := range silent {
@@ -150,7 +162,7 @@ func (r *replica) confirmLog() {
 			}
 			asked[process{node.Name, node.Address}] = true
 			calls.Go(func() {
-				r.askToConfirm(ctx, h, node)
+				c.askToConfirm(ctx, h, node)
 				select {
 				case answered <- struct{}{}:
 				default:
@@ -171,10 +183,10 @@ func (r *replica) confirmLog() {
 }
 
 // askToConfirm returns once a shard process has confirmed the log, or ctx has ended.
-func (r *replica) askToConfirm(ctx context.Context, h *hearing, node *wire.Node) {
+func (c *confirmation) askToConfirm(ctx context.Context, h *hearing, node *wire.Node) {
 	for ctx.Err() == nil {
 		call, cancel := context.WithTimeout(ctx, peerTimeout)
-		verdict, err := r.DialTables(node.Address).CheckLog(call, &wire.Empty{})
+		verdict, err := c.dial(node.Address).CheckLog(call, &wire.Empty{})
 		cancel()
 		if err == nil {
 			h.noteVerdict(node, verdict)
@@ -184,13 +196,4 @@ func (r *replica) askToConfirm(ctx context.Context, h *hearing, node *wire.Node)
 		}
 		wait.Sleep(ctx, confirmPause)
 	}
-}
-
-// isOnUnconfirmedCopy reports whether the log's marker, or its stamps, show that the store has been copied.
-// Searches need no store, so one that doesn't answer shows nothing.
-func (r *replica) isOnUnconfirmedCopy(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, storeSilence)
-	defer cancel()
-	marker := r.state.Meta().StoreMarker
-	return marker.GetOnUnconfirmedCopy() || errors.Is(r.checkOriginal(ctx, marker), archive.ErrCopy)
 }

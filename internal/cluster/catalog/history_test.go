@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/log"
@@ -265,6 +266,6 @@ func TestAFollowerThatRunsOnDoesNotLeadAnOldCopyOfTheLog(t *testing.T) {
 
 		follows.pause(false)
 		time.Sleep(10 * time.Second)
-		require.ErrorIs(t, follows.stop(), errBehindStore)
+		require.ErrorIs(t, follows.stop(), follower.ErrBehindStore)
 	})
 }

@@ -51,7 +51,7 @@ func pace(nodes int) time.Duration { return max(leastPace, topology.Tick(nodes)/
 // lead writes the log while this replica leads, and stands for election while it doesn't.
 func (r *replica) lead() {
 	defer r.queue.close()
-	defer r.finishApplying()
+	defer r.appender.finishApplying()
 	limiter := rate.NewLimiter(rate.Every(pace(0)), burst)
 	for r.ctx.Err() == nil {
 		if !r.leads() {
@@ -103,14 +103,14 @@ func (r *replica) campaign() {
 		batch.Cluster = &wire.Cluster{Id: strings.ToLower(crand.Text()[:10]), Shards: r.Shards, Replicas: r.Replicas}
 	}
 	r.append(after, batch, nil)
-	r.finishApplying()
+	r.appender.finishApplying()
 }
 
 // yields reports whether this replica leaves an election to the others for now. The log has been still for so long.
 func (r *replica) yields(still time.Duration) bool {
 	// Nobody could stand while etcd took no write, so the others' head start begins when it answers again.
 	asked := time.Now()
-	if r.catchUp(r.ctx) != nil || time.Since(asked) >= electionAfter {
+	if r.follower.CatchUp(r.ctx) != nil || time.Since(asked) >= electionAfter {
 		r.logStalled = time.Now()
 	}
 	still = min(still, electionAfter+min(time.Since(r.logStalled), electionAfter))
@@ -119,7 +119,7 @@ func (r *replica) yields(still time.Duration) bool {
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, unfitElectionAfter-still)
 	defer cancel()
-	return r.checkFitToLead(ctx) != nil
+	return r.guard.CheckFitToLead(ctx) != nil
 }
 
 // written says what write did.
@@ -134,12 +134,12 @@ const (
 
 // write appends an entry if there is a reason to.
 func (r *replica) write() (nodes int, wrote written) {
-	limit := commandLimit(r.lastDecision + r.lastAppend)
+	limit := commandLimit(r.lastDecision + r.appender.lastAppend)
 	var batch *wire.Batch
 	var after log.Position
 	var anchor []byte
 	r.mu.Lock()
-	err := r.read(func(v *state.View) error {
+	err := r.follower.Read(func(v *state.View) error {
 		now := time.Now()
 		after, nodes = fold.PositionOf(v.Meta()), len(v.Placement.Map().Nodes)
 		if v.Meta().Leader != r.name {
@@ -147,25 +147,22 @@ func (r *replica) write() (nodes int, wrote written) {
 		}
 		decided, urgent := r.leader.Decide(now, v)
 		r.lastDecision = time.Since(now)
-		closed := r.awaitsArchive()
+		closed := r.guard.AwaitsArchive()
 		if !urgent && (closed || r.queue.empty()) && now.Sub(r.lastEntry) < heartbeat-tick {
 			return nil
 		}
 		batch = decided
-		overlaps := r.overlap != nil && r.overlap.Epoch > after.Epoch
+		overlaps := r.appender.overlap != nil && r.appender.overlap.Epoch > after.Epoch
 		if overlaps {
-			after, batch.Publish = r.overlap.Position, r.overlap.unpublished(batch.Publish)
+			after, batch.Publish = r.appender.overlap.Position, r.appender.overlap.unpublished(batch.Publish)
 		}
 		batch.Publish = batch.Publish[:min(len(batch.Publish), publishedPerCommand*limit)]
 		r.leader.MoveHorizons(now, batch)
 		// Objects are released at this horizon, and a recovery may go back to where the archive ends.
 		batch.SnapshotHorizon = min(batch.SnapshotHorizon, r.archiver.Secured())
-		batch.Closed, batch.StoreMarker = closed, r.markerToLog(v)
+		batch.Closed = closed
+		r.guard.AddNews(batch, v.Meta())
 		batch.Unhealthy = r.leaderHealth.isUnhealthy(now, r.CheckpointEvery)
-		archived := r.own.unlogged.Swap(nil)
-		if archived != nil {
-			batch.Archived, batch.ArchivedStamp = archived.name, archived.stamp
-		}
 		if !closed {
 			batch.Commands = r.queue.take(limit, v.MembersMoved, !overlaps)
 		}
@@ -181,7 +178,7 @@ func (r *replica) write() (nodes int, wrote written) {
 	r.append(after, batch, anchor)
 	full := len(batch.Commands) == limit || len(batch.Publish) == publishedPerCommand*limit
 	if !full || !mayOverlap(batch) || r.queue.empty() {
-		r.finishApplying()
+		r.appender.finishApplying()
 	}
 	if full {
 		return nodes, fullEntry
@@ -208,7 +205,7 @@ func anchorAfter(v *state.View, commands []*wire.Command) ([]byte, error) {
 
 // append begins to apply the entry, or sends the callers of a batch that fails off to retry.
 func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
-	err := r.tryAppend(r.ctx, after, batch, anchor)
+	err := r.appender.tryAppend(r.ctx, after, batch, anchor)
 	if err == nil || r.ctx.Err() != nil {
 		return
 	}
@@ -220,39 +217,4 @@ func (r *replica) append(after log.Position, batch *wire.Batch, anchor []byte) {
 	}
 	r.queue.abandon()
 	wait.Sleep(r.ctx, tick)
-}
-
-// tryAppend is the point at which commands become durable.
-func (r *replica) tryAppend(ctx context.Context, after log.Position, batch *wire.Batch, anchor []byte) error {
-	began := time.Now()
-	batch.Format, batch.Leader, batch.TimeMs = state.NextFormat(r.state.Meta(), batch.Commands), r.name, began.UnixMilli()
-	batch.ElapsedUs = uint64(max(0, began.Sub(r.writtenBy(after)).Microseconds()))
-	payload, err := batch.MarshalVT()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
-	defer cancel()
-	r.proposed.Store(after.Epoch + 1)
-	entry, err := r.Log.Append(ctx, after, payload, anchor)
-	took := time.Since(began)
-	r.finishApplying()
-	if err != nil {
-		return err
-	}
-	r.lastAppend = took
-	r.appended, r.appendedAt = entry.Position, began
-	appendSeconds.Observe(r.lastAppend.Seconds())
-	r.beginApplying(entry, batch)
-	return nil
-}
-
-// writtenBy returns a time by which an entry that this replica has applied had got its stamp.
-func (r *replica) writtenBy(entry log.Position) time.Time {
-	if entry.Epoch != 0 && entry == r.appended {
-		return r.appendedAt
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.lastEntry
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/storeguard"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -24,7 +25,7 @@ const (
 	// probeTime is for about five requests in a row, and once for the second that it takes to learn that a store keeps no times.
 	probeTime = 3 * time.Second
 	// A probe that takes longer goes on beside the next ones, for up to slowProbeTime. slowProbes bounds those that a mount which hangs can hold.
-	slowProbeTime = 6 * storeSilence
+	slowProbeTime = 6 * storeguard.StoreSilence
 	slowProbes    = 32
 	// On a store that is slow for all, every leader is unhealthy now and then, and the lead must not go round. So a slow probe counts only once the
 	// leader has been unhealthy for slowProbeFactor times as long as it took. That is time for the dozen requests with which a term begins.
@@ -52,7 +53,7 @@ type leaderHealth struct {
 func (a *leaderHealth) beginTerm(now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.archiveDue, a.firstFailure, a.probes = now.Add(archiveTimeout), time.Time{}, 0
+	a.archiveDue, a.firstFailure, a.probes = now.Add(storeguard.ArchiveTimeout), time.Time{}, 0
 }
 
 func (a *leaderHealth) noteArchived(now time.Time) {
@@ -151,6 +152,6 @@ func (r *replica) passesProbe(meta *wire.Meta) bool {
 	ctx, cancel := context.WithTimeout(r.ctx, slowProbeTime)
 	defer cancel()
 	began := time.Now()
-	works := archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil && r.checkCurrent(ctx, meta) == nil
+	works := archive.Probe(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker) == nil && r.guard.CheckCurrent(ctx, meta) == nil
 	return works && r.leaderHealth.outdoesLeader(time.Now(), time.Since(began))
 }

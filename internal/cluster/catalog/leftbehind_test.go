@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/storeguard"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -75,11 +76,11 @@ func TestACopyTakesNoPushUntilItsListingEndsHoweverLongThatTakes(t *testing.T) {
 		c.pushBundle("o/a")
 		require.NoError(t, c.members[0].stop())
 		c.store = c.copyOfStore()
-		c.listingTime.Store(int64(resumeTimeout + time.Minute))
+		c.listingTime.Store(int64(storeguard.ResumeTimeout + time.Minute))
 		c.members[0].runFor(2 * unfitElectionAfter)
 		require.Error(t, c.pushInto(c.store, "o/early"))
 		c.set(&wire.SetRepo{Name: "o/a"}) // A revocation doesn't wait.
-		time.Sleep(resumeTimeout + time.Minute)
+		time.Sleep(storeguard.ResumeTimeout + time.Minute)
 		require.NoError(t, c.pushInto(c.store, "o/next"))
 	})
 }

@@ -32,9 +32,6 @@ var (
 	_ = promauto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "spur_catalog_archive_lag_seconds", Help: "On the leader, the age of the log's copy in the object store.",
 	}, archiveLag)
-	storeShared = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "spur_catalog_store_shared", Help: "1 if another copy of this cluster has written to the object store.",
-	})
 	upkeepRate = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "spur_catalog_upkeep_bytes_per_second", Help: "On the leader, what checkpoints and deletes may now take of the object store.",
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/log"
@@ -18,7 +19,7 @@ func (s *Server) MoveLog(ctx context.Context, _ *wire.Empty) (*wire.MoveLogRespo
 		return nil, err
 	}
 	if !r.leads() {
-		return nil, errNotLeader
+		return nil, follower.ErrNotLeader
 	}
 	moving, canMove := r.Log.(*log.Moving)
 	if !canMove {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/storeguard"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -107,7 +108,7 @@ func TestASnapshotThatLacksAPushStopsALoneCatalogUntilItIsAdopted(t *testing.T) 
 				require.Error(t, c.pushInto(snapshot, "o/astray"))
 
 				require.NoError(t, archive.Adopt(t.Context(), snapshot, 0))
-				require.ErrorIs(t, c.restart(), errLeftBehind)
+				require.ErrorIs(t, c.restart(), storeguard.ErrLeftBehind)
 				require.NoError(t, c.pushInto(snapshot, "o/next"))
 			})
 		})
@@ -130,7 +131,7 @@ func TestPushesThatChangeNoFileDoNotHideASnapshot(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		oldRun := &wire.Run{Object: c.upload(c.store, "tree")}
 		snapshot := c.snapshotBeforePush(0)
-		for i := range findsAtOnce {
+		for i := range storeguard.FindsAtOnce {
 			unchanged := acceptOf(fmt.Sprint("o/r", i), "", oldRun)
 			unchanged.GetAccept().Bundles = nil
 			require.NoError(t, c.submitFrom(c.store, unchanged))
@@ -139,12 +140,6 @@ func TestPushesThatChangeNoFileDoNotHideASnapshot(t *testing.T) {
 		c.members[0].remounted.Store(snapshot)
 		require.Error(t, c.pushInto(snapshot, "o/astray"))
 	})
-}
-
-func TestAPushWhoseTreeWasLetGoIsNotJudgedByItsBundleAlone(t *testing.T) {
-	push := acceptOf("o/a", "bundle", &wire.Run{Object: "older"}, &wire.Run{Object: "run"}).GetAccept()
-	require.Equal(t, []string{"bundle", "run"}, lastObjects(push, []string{"bundle", "run"}))
-	require.Empty(t, lastObjects(push, []string{"bundle", "older"}))
 }
 
 func TestPushesThatArriveTogetherShareTheirChecksOfTheStore(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/checkpoint"
@@ -192,4 +193,21 @@ func clusterOf(ctx context.Context, l log.Log, anchor []*wire.Checkpoint) (strin
 		return "", fmt.Errorf("reading the first entry: %w", err)
 	}
 	return first.Cluster.Id, nil
+}
+
+// checkLogReachesStore needs no database. It returns follower.ErrBehindStore if the archive goes on past etcd's newest entry.
+func (s *Server) checkLogReachesStore(ctx context.Context, cluster string) error {
+	listing, err := archive.List(ctx, s.config.Store)
+	if err != nil {
+		return err
+	}
+	head, err := s.config.Log.Head(ctx)
+	if err != nil {
+		return err
+	}
+	newest := listing.Of(cluster).Newest()
+	if newest.Last > head.Epoch {
+		return fmt.Errorf("%w (it has %s)", follower.ErrBehindStore, newest.Name)
+	}
+	return nil
 }

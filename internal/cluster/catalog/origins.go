@@ -10,7 +10,7 @@ func (r *replica) checkKeepsOrigin(cmd *wire.Command) error {
 	if cmd.GetSetRepo() == nil && !cmd.GetAccept().GetTakeOver() {
 		return nil
 	}
-	return r.read(func(v *state.View) error {
+	return r.follower.Read(func(v *state.View) error {
 		if refusal := v.Origins.CheckKeepsOrigin(cmd); refusal != nil && v.ResultOf(cmd.Id) == nil {
 			return refusal
 		}

@@ -24,24 +24,6 @@ func mayOverlap(batch *wire.Batch) bool {
 	return decisions == 0 && batch.Splits == nil && batch.StoreMarker == nil && !batch.Closed && !raisesFormat(batch)
 }
 
-// beginApplying returns at once. Only lead may call it, and finishApplying.
-func (r *replica) beginApplying(entry log.Entry, batch *wire.Batch) {
-	o := &overlap{Position: entry.Position, published: batch.Publish, applied: make(chan struct{})}
-	r.overlap = o
-	go func() {
-		defer close(o.applied)
-		_ = r.apply(entry) // A failure ends the replica.
-		r.queue.poke()     // A push that touches no shard is ready to publish at once.
-	}()
-}
-
-func (r *replica) finishApplying() {
-	if r.overlap != nil {
-		<-r.overlap.applied
-		r.overlap = nil
-	}
-}
-
 // unpublished returns those of some pushes that the entry doesn't publish.
 func (o *overlap) unpublished(seqs []uint64) []uint64 {
 	return slices.DeleteFunc(seqs, func(seq uint64) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/pacing"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -16,7 +17,7 @@ func (s *Server) Pace(_ context.Context, req *wire.PaceRequest) (*wire.PaceRespo
 		return nil, err
 	}
 	if !r.leads() {
-		return nil, errNotLeader
+		return nil, follower.ErrNotLeader
 	}
 	return r.govern(req), nil
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/janitor"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
@@ -36,7 +37,7 @@ func (c Config) dialLeader(name string) wire.CatalogClient {
 func callLeader[Req, Resp any](ctx context.Context, r *replica, method func(wire.CatalogClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (none Resp, _ error) {
 	meta := r.state.Meta()
 	if meta.Epoch <= r.foundHead.Load() {
-		return none, errNotLeader
+		return none, follower.ErrNotLeader
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
@@ -93,7 +94,7 @@ func (q *queue) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, er
 	select {
 	case result := <-t.result:
 		if result == nil {
-			return nil, errNotLeader
+			return nil, follower.ErrNotLeader
 		}
 		return result, nil
 	case <-ctx.Done():

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/janitor"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
@@ -51,8 +52,8 @@ type rebuilds struct {
 }
 
 type rebuild struct {
-	*replica
-	repo uint32
+	replica *replica
+	repo    uint32
 	// bad is the commit whose tree was found bad, which needn't be read again.
 	bad *wire.Commit
 
@@ -82,7 +83,7 @@ func (s *Server) RepairTree(ctx context.Context, req *wire.RepairTreeRequest) (*
 
 func (r *replica) beginRebuild(repo uint32) (*rebuild, error) {
 	if !r.leads() {
-		return nil, errNotLeader
+		return nil, follower.ErrNotLeader
 	}
 	all := &r.rebuilds
 	all.mu.Lock()
@@ -111,33 +112,33 @@ func (r *replica) beginRebuild(repo uint32) (*rebuild, error) {
 // run tries until the tree is good, or can't be made so, or this replica stops leading.
 func (j *rebuild) run() (*wire.Commit, error) {
 	pauses := wait.Doubling(tick, longestRebuildPause)
-	for j.leads() {
-		j.rebuilds.slots <- struct{}{}
+	for j.replica.leads() {
+		j.replica.rebuilds.slots <- struct{}{}
 		commit, err := j.attempt()
-		<-j.rebuilds.slots
+		<-j.replica.rebuilds.slots
 		if rpc.IsFinal(err) {
 			return commit, err
 		}
 		pause := pauses.NextBackOff()
 		if pause > time.Second {
-			janitor.NoteFailure(j.ctx, "rebuild", fmt.Errorf("the tree of repository %d: %w", j.repo, err))
+			janitor.NoteFailure(j.replica.ctx, "rebuild", fmt.Errorf("the tree of repository %d: %w", j.repo, err))
 		}
-		if !wait.Sleep(j.ctx, pause) {
+		if !wait.Sleep(j.replica.ctx, pause) {
 			break
 		}
 	}
-	return nil, errNotLeader
+	return nil, follower.ErrNotLeader
 }
 
 func (j *rebuild) attempt() (*wire.Commit, error) {
-	ctx, cancel := context.WithCancel(j.ctx)
+	ctx, cancel := context.WithCancel(j.replica.ctx)
 	defer cancel()
 	var repo, visible *wire.Repo
 	var meta *wire.Meta
 	var layout *wire.Map
 	var damaged bool
 	var at wire.Point
-	if err := j.read(func(v *state.View) error {
+	if err := j.replica.follower.Read(func(v *state.View) error {
 		meta, layout = v.Meta(), v.Placement.Map()
 		at = wire.Point{Cluster: meta.Cluster, Epoch: meta.Visible, Hash: v.Lineage.Hash(meta.Visible)}
 		repo, visible, damaged = v.Repos.At(j.repo, meta.Epoch), v.Repos.At(j.repo, meta.Visible), v.Damage.Has(j.repo, meta.Visible)
@@ -148,7 +149,7 @@ func (j *rebuild) attempt() (*wire.Commit, error) {
 	if repo.GetAcknowledged() == nil {
 		return nil, api.Errorf(api.CodeNotFound, "Push it again.", "the repository was deleted")
 	}
-	commit, trees := repo.Acknowledged, tree.NewStore(j.Store, rebuildCache)
+	commit, trees := repo.Acknowledged, tree.NewStore(j.replica.Store, rebuildCache)
 	if !proto.Equal(commit, j.bad) {
 		if bad, err := j.isBad(ctx, trees, commit); !bad {
 			return commit, err
@@ -161,10 +162,10 @@ func (j *rebuild) attempt() (*wire.Commit, error) {
 	if visible.GetIndexed().GetNumber() != commit.Number {
 		return nil, errors.New("its last push isn't searchable yet")
 	}
-	if err := j.proveStore(ctx); err != nil {
+	if err := j.replica.guard.ProveStore(ctx); err != nil {
 		return nil, err
 	}
-	j.pin(ctx, &wire.PinRequest{Snapshot: meta.Visible, Objects: meta.Epoch})
+	j.replica.pin(ctx, &wire.PinRequest{Snapshot: meta.Visible, Objects: meta.Epoch})
 	files, err := j.listFiles(ctx, layout, repos.ShardsOf(repo).In(at.Cluster.Serving().Span), at)
 	if err != nil {
 		return nil, err
@@ -177,7 +178,7 @@ func (j *rebuild) attempt() (*wire.Commit, error) {
 	}); err != nil {
 		return nil, err
 	}
-	refusal, err := j.command(ctx, moveTree(repo, commit))
+	refusal, err := j.replica.command(ctx, moveTree(repo, commit))
 	if refusal != nil {
 		return nil, errors.New(refusal.Message)
 	}
@@ -192,7 +193,7 @@ func (j *rebuild) isBad(ctx context.Context, trees *tree.Store, commit *wire.Com
 	if len(commit.Tree) == 0 {
 		return false, nil
 	}
-	return scrub.Check(ctx, j.Store, j.state.Meta().Cluster.GetId(), scrub.Tree, commit.Tree[0].Object, func() error {
+	return scrub.Check(ctx, j.replica.Store, j.replica.state.Meta().Cluster.GetId(), scrub.Tree, commit.Tree[0].Object, func() error {
 		for _, err := range trees.Open(commit.Tree).Scan(ctx) {
 			if err != nil {
 				return err
@@ -227,7 +228,7 @@ func (j *rebuild) listFiles(ctx context.Context, layout *wire.Map, shards *roari
 func (j *rebuild) listShard(ctx context.Context, layout *wire.Map, req *wire.ListFilesRequest) ([]*wire.Op, error) {
 	failure := errors.New("none is up")
 	for _, node := range layout.UpWith(req.Shard) {
-		ops, err := listReplica(ctx, wire.NewReplicasClient(j.Pool.Conn(node.Address)), req)
+		ops, err := listReplica(ctx, wire.NewReplicasClient(j.replica.Pool.Conn(node.Address)), req)
 		if err == nil {
 			return ops, nil
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/log/memlog"
@@ -136,7 +137,7 @@ func TestAnOldLogWhoseCheckpointsAreCollectedNamesTheRecovery(t *testing.T) {
 		require.NoError(t, config.Log.Start(t.Context(), last[0], anchor))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		require.ErrorIs(t, New(config).Run(ctx), errBehindStore)
+		require.ErrorIs(t, New(config).Run(ctx), follower.ErrBehindStore)
 	})
 }
 

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -40,8 +42,8 @@ func relay[Req, Resp any](ctx context.Context, s *Server, method func(wire.Catal
 		return none, err
 	}
 	// A wait for a leader that has stopped writing would keep the caller from finding that this replica has taken over.
-	if !r.grewWithin(2 * heartbeat) {
-		return none, errNotLeader
+	if time.Since(r.lastApplied()) > 2*heartbeat {
+		return none, follower.ErrNotLeader
 	}
 	return callLeader(ctx, r, method, req)
 }

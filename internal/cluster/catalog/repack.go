@@ -19,7 +19,7 @@ func (r *replica) repack() {
 	r.every(r.ObjectAge/sweepsPerAge, "repack", func(ctx context.Context) error {
 		for after := ""; ; {
 			var pack treePack
-			if err := r.read(func(v *state.View) error {
+			if err := r.follower.Read(func(v *state.View) error {
 				after = pack.choose(v, after)
 				return nil
 			}); err != nil {
@@ -90,7 +90,7 @@ func (r *replica) rewrite(ctx context.Context, p *treePack) error {
 	if err != nil || len(p.repos) == 0 {
 		return err
 	}
-	if err := r.proveStore(ctx); err != nil {
+	if err := r.guard.ProveStore(ctx); err != nil {
 		return err
 	}
 	name, err := r.pacedStore().Put(ctx, meta.Cluster.Id, tree.Kind, meta.Epoch, data)

@@ -116,7 +116,7 @@ func (r *replica) mayUseReserve(cmd *wire.Command) (may bool) {
 	case *wire.Command_ChangeTeam:
 		may = len(kind.ChangeTeam.Add) == 0
 	case *wire.Command_SetRepo:
-		_ = r.read(func(v *state.View) error { // If that fails, so would the command.
+		_ = r.follower.Read(func(v *state.View) error { // If that fails, so would the command.
 			may = v.Repos.ShortensReaders(kind.SetRepo)
 			return nil
 		})

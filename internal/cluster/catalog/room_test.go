@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/log/memlog"
@@ -98,7 +99,7 @@ func TestWhileEtcdIsFullAShardProcessFindsTheGatewaysThoughNoCatalogLeads(t *tes
 		time.Sleep(time.Second)
 		_, follows := c.roles()
 		_, err = follows.server.Load().Report(t.Context(), &wire.Reports{Feeder: "gateway"})
-		require.ErrorIs(t, err, errNotLeader)
+		require.ErrorIs(t, err, follower.ErrNotLeader)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
@@ -21,7 +22,7 @@ func (s *Server) replica() (*replica, error) {
 	if r := s.live.Load(); r != nil {
 		return r, nil
 	}
-	return nil, errRestarting
+	return nil, follower.ErrRestarting
 }
 
 // readAfter waits as told, then answers from the state.
@@ -31,7 +32,7 @@ func readAfter[Resp any](s *Server, first func(*replica) error, f func(*state.Vi
 		err = first(r)
 	}
 	if err == nil {
-		err = r.read(func(v *state.View) (err error) {
+		err = r.follower.Read(func(v *state.View) (err error) {
 			resp, err = f(v)
 			return err
 		})
@@ -41,22 +42,22 @@ func readAfter[Resp any](s *Server, first func(*replica) error, f func(*state.Vi
 
 // readCurrent is a linearizable read.
 func readCurrent[Resp any](ctx context.Context, s *Server, f func(*state.View) (Resp, error)) (Resp, error) {
-	return readAfter(s, func(r *replica) error { return r.catchUp(ctx) }, f)
+	return readAfter(s, func(r *replica) error { return r.follower.CatchUp(ctx) }, f)
 }
 
 // readFor is readCurrent for a caller who may not be the admin.
 func readFor[Resp any](ctx context.Context, s *Server, who *wire.Credentials, f func(*state.View) (Resp, error)) (Resp, error) {
 	return readAfter(s, func(r *replica) error {
-		if err := r.checkConfirmed(who); err != nil {
+		if err := r.confirmation.checkConfirmed(who); err != nil {
 			return err
 		}
-		return r.catchUp(ctx)
+		return r.follower.CatchUp(ctx)
 	}, f)
 }
 
 // Describe implements wire.CatalogServer. Its epochs are fixed, so it needn't ask etcd.
 func (s *Server) Describe(ctx context.Context, req *wire.DescribeRequest) (*wire.DescribeResponse, error) {
-	return readAfter(s, func(r *replica) error { return r.reach(ctx, req.AccessEpoch) },
+	return readAfter(s, func(r *replica) error { return r.follower.Reach(ctx, req.AccessEpoch) },
 		func(v *state.View) (*wire.DescribeResponse, error) {
 			return v.Showing(req.AccessEpoch).Search.Describe(req)
 		})
@@ -100,8 +101,8 @@ func (s *Server) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*
 func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
 	var confirmed bool
 	return readAfter(s, func(r *replica) error {
-		confirmed = r.confirmed.Load()
-		return r.catchUp(ctx)
+		confirmed = r.confirmation.confirmed.Load()
+		return r.follower.CatchUp(ctx)
 	}, func(v *state.View) (*wire.IdentifyResponse, error) {
 		resp := v.Identity.Identify(req, time.Now())
 		// A log that was rolled back lacks good tokens.
@@ -122,7 +123,7 @@ func (s *Server) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsReq
 // GetMap implements wire.CatalogServer.
 func (s *Server) GetMap(ctx context.Context, req *wire.GetMapRequest) (*wire.Map, error) {
 	return readAfter(s, func(r *replica) error {
-		return r.until(ctx, func() bool { return r.state.Meta().MapEpoch > req.After })
+		return r.follower.Until(ctx, func() bool { return r.state.Meta().MapEpoch > req.After })
 	}, func(v *state.View) (*wire.Map, error) { return v.Placement.Map(), nil })
 }
 
@@ -136,7 +137,7 @@ func (s *Server) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wi
 	for {
 		var searchable bool
 		var epoch uint64
-		err := r.read(func(v *state.View) (err error) {
+		err := r.follower.Read(func(v *state.View) (err error) {
 			epoch = v.Meta().Epoch
 			searchable, err = v.Searchable(req)
 			return err
@@ -147,7 +148,7 @@ func (s *Server) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wi
 		if !wait.Sleep(ctx, awaitPause(time.Since(began))) {
 			return nil, ctx.Err()
 		}
-		if err := r.reach(ctx, epoch+1); err != nil {
+		if err := r.follower.Reach(ctx, epoch+1); err != nil {
 			return nil, err
 		}
 	}
@@ -161,7 +162,7 @@ func (s *Server) ShardsHave(_ context.Context, req *wire.AwaitPushRequest) (*wir
 	}
 	resp := &wire.ShardsHaveResponse{}
 	if refusal := r.asLeader(func(l *leader.Leader) {
-		err = r.read(func(v *state.View) error {
+		err = r.follower.Read(func(v *state.View) error {
 			if visible, err := v.Searchable(req); !visible {
 				return err
 			}
@@ -188,7 +189,7 @@ func awaitPause(waited time.Duration) time.Duration {
 func (s *Server) GetAccess(_ *wire.GetAccessRequest, stream grpc.ServerStreamingServer[wire.AccessPage]) error {
 	r, err := s.replica()
 	if err == nil {
-		err = r.catchUp(stream.Context())
+		err = r.follower.CatchUp(stream.Context())
 	}
 	if err != nil {
 		return err
@@ -202,7 +203,7 @@ func (s *Server) Follow(req *wire.FollowRequest, stream grpc.ServerStreamingServ
 		return err
 	}
 	for after := req.After; ; {
-		updates, err := readAfter(s, func(r *replica) error { return r.reach(stream.Context(), after+1) },
+		updates, err := readAfter(s, func(r *replica) error { return r.follower.Reach(stream.Context(), after+1) },
 			func(v *state.View) ([]*wire.Update, error) { return v.Updates(after) })
 		if err == nil {
 			err = stream.Send(&wire.Updates{List: updates})
@@ -220,7 +221,7 @@ func (s *Server) checkReached(ctx context.Context, epoch uint64) error {
 	if err != nil || epoch <= r.state.Meta().Epoch {
 		return err
 	}
-	if err := r.catchUp(ctx); err != nil {
+	if err := r.follower.CatchUp(ctx); err != nil {
 		return err
 	}
 	if epoch > r.state.Meta().Epoch {
@@ -236,12 +237,12 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 		return nil, err
 	}
 	// The log may take no write just now, and the report must not wait for that.
-	if cmd.GetReportLostEntry() != nil && r.confirmed.Swap(false) {
-		go r.confirmLog()
+	if cmd.GetReportLostEntry() != nil && r.confirmation.confirmed.Swap(false) {
+		go r.confirmation.confirmLog()
 	}
 	result, err := r.submit(ctx, cmd)
 	if err == nil {
-		err = r.checkWriteStands(ctx)
+		err = r.follower.CheckWriteStands(ctx)
 	}
 	if err != nil || result.Overtaken {
 		return result, err
@@ -251,7 +252,7 @@ func (s *Server) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 	changesSource := cmd.GetAccept().GetTakeOver() || cmd.GetAccept().GetDropRefs() || (cmd.GetAccept() != nil && result.Version != 0)
 	if changesSource || cmd.GetSetRepo() != nil || cmd.GetDeleteRepo() != nil || cmd.GetSetTeam() != nil || cmd.GetChangeTeam() != nil {
 		due := min(result.Epoch, r.state.Meta().LastChange)
-		err = r.until(ctx, func() bool { return r.state.Meta().Visible >= due })
+		err = r.follower.Until(ctx, func() bool { return r.state.Meta().Visible >= due })
 	}
 	return result, err
 }
@@ -269,7 +270,7 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if err := r.checkKeepsOrigin(cmd); err != nil {
 		return nil, err
 	}
-	if err := r.checkStored(ctx, cmd); err != nil {
+	if err := r.finder.CheckUploaded(ctx, cmd); err != nil {
 		return nil, err
 	}
 	return r.rightOfWay.submit(ctx, cmd, r.submitWithinTables)
@@ -278,12 +279,12 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 // earlierResult lets a follower answer the hedge of a command that has landed. The leader
 // answers only once its own disk has the command, and that disk may be the slow one.
 func (r *replica) earlierResult(id []byte) (result *wire.Result, _ error) {
-	err := r.read(func(v *state.View) error {
+	err := r.follower.Read(func(v *state.View) error {
 		result = v.ResultOf(id)
 		return nil
 	})
 	if err != nil || result == nil {
-		return nil, errNotLeader
+		return nil, follower.ErrNotLeader
 	}
 	synced := make(chan struct{})
 	go r.answerOnceSynced(func() { close(synced) })
@@ -322,7 +323,7 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 	})
 	r.reviewTables(time.Now())
 	if len(feeders.Addresses) == 0 && r.stale() {
-		return nil, errNotLeader // The gateways may be calling another that stands in.
+		return nil, follower.ErrNotLeader // The gateways may be calling another that stands in.
 	}
 	return feeders, err
 }
@@ -337,19 +338,10 @@ func (s *Server) tellLeader(f func(*leader.Leader)) (*wire.Empty, error) {
 	}
 	// A leader that is cut off from etcd doesn't know that it was deposed.
 	if r.stale() {
-		return nil, errNotLeader
+		return nil, follower.ErrNotLeader
 	}
 	defer r.queue.poke()
 	return &wire.Empty{}, r.asLeader(f)
-}
-
-func (r *replica) stale() bool { return !r.grewWithin(electionAfter) }
-
-// grewWithin reports whether the log has had an entry in the last so long.
-func (r *replica) grewWithin(d time.Duration) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return time.Since(r.lastEntry) <= d
 }
 
 // Status implements wire.CatalogServer.
@@ -358,11 +350,11 @@ func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.Cluste
 	if err != nil {
 		return nil, err
 	}
-	if err := r.catchUp(ctx); err != nil {
+	if err := r.follower.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	describe := func(l *leader.Leader) {
-		err = r.read(func(v *state.View) error {
+		err = r.follower.Read(func(v *state.View) error {
 			status = l.Status(time.Now(), v)
 			status.LastBackup = r.lastBackup.Load()
 			status.Format, status.Gateways = v.Meta().Format, r.gateways.releases(l.Feeders(time.Now(), ""))
@@ -370,7 +362,16 @@ func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.Cluste
 		})
 	}
 	if r.asLeader(describe) != nil && !r.standIn(describe) {
-		return nil, errNotLeader
+		return nil, follower.ErrNotLeader
 	}
 	return status, err
+}
+
+// FindObject implements wire.CatalogServer.
+func (s *Server) FindObject(ctx context.Context, req *wire.ObjectName) (*wire.Empty, error) {
+	r, err := s.replica()
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Empty{}, r.finder.Find(ctx, []string{req.Name})
 }

@@ -31,7 +31,7 @@ const (
 // repository's tree. Any blobs that they share are first copied to a new bundle, which is read back. The fold refuses
 // the command if more may have been lost since the damage was last quiet: see state.replaceKept.
 type sifter struct {
-	*replica
+	replica *replica
 	// quietAt is as in wire.ReplaceKept, or zero.
 	quietAt uint64
 	// whollyNeeded holds the bundles that had nothing to drop while the damaged repositories had the trees that grounds describes.
@@ -53,7 +53,7 @@ func (s *sifter) passIfDue(ctx context.Context) error {
 	defer func() { s.next = time.Now().Add(pausesPerSifting * time.Since(began)) }()
 	var kept []*wire.BundleRef
 	var trees [][]*wire.Run
-	if err := s.read(func(v *state.View) error {
+	if err := s.replica.follower.Read(func(v *state.View) error {
 		s.quietAt = v.Damage.DamageQuietSince(s.quietAt)
 		kept, trees = v.Damage.Siftable(s.quietAt)
 		return nil
@@ -98,7 +98,7 @@ func (s *sifter) listBlobs(ctx context.Context, kept []*wire.BundleRef) (readabl
 
 // markNeeded sets those of the blobs that some tree names.
 func (s *sifter) markNeeded(ctx context.Context, trees [][]*wire.Run, blobs map[blob.ID]bool) error {
-	store := tree.NewStore(s.Store, siftingTreeCache)
+	store := tree.NewStore(s.replica.Store, siftingTreeCache)
 	for _, runs := range trees {
 		for file, err := range store.Open(runs).Scan(ctx) {
 			if err != nil {
@@ -113,7 +113,7 @@ func (s *sifter) markNeeded(ctx context.Context, trees [][]*wire.Run, blobs map[
 }
 
 func (s *sifter) readWhole(ctx context.Context, ref *wire.BundleRef) (*wire.Slice, error) {
-	data, err := objstore.ReadUnchecked(ctx, s.Store, ref.Object)
+	data, err := objstore.ReadUnchecked(ctx, s.replica.Store, ref.Object)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +134,7 @@ func (s *sifter) sift(ctx context.Context, ref *wire.BundleRef, needed map[blob.
 	if err != nil {
 		return err
 	}
-	rest := bundle.NewBuilder(s.state.Meta().Cluster.Slicing())
+	rest := bundle.NewBuilder(s.replica.state.Meta().Cluster.Slicing())
 	dropsAny := len(all.Ops) > 0
 	for _, stored := range all.Blobs {
 		if id := blob.ID(stored.Id); needed[id] {
@@ -155,24 +155,24 @@ func (s *sifter) sift(ctx context.Context, ref *wire.BundleRef, needed map[blob.
 		}
 	}
 	// After a refusal the next pass begins anew.
-	_, err = s.command(ctx, &wire.Command{Kind: &wire.Command_ReplaceKept{ReplaceKept: replace}})
+	_, err = s.replica.command(ctx, &wire.Command{Kind: &wire.Command_ReplaceKept{ReplaceKept: replace}})
 	return err
 }
 
 // storeRest keeps the new bundle from being collected until ctx ends.
 func (s *sifter) storeRest(ctx context.Context, rest *bundle.Builder) (*wire.BundleRef, error) {
-	meta := s.state.Meta()
-	s.pin(ctx, &wire.PinRequest{Objects: meta.Epoch})
-	if err := s.proveStore(ctx); err != nil {
+	meta := s.replica.state.Meta()
+	s.replica.pin(ctx, &wire.PinRequest{Objects: meta.Epoch})
+	if err := s.replica.guard.ProveStore(ctx); err != nil {
 		return nil, err
 	}
 	data, ref := rest.Encode()
-	name, err := s.pacedStore().Put(ctx, meta.Cluster.Id, bundle.Kind, meta.Epoch, data)
+	name, err := s.replica.pacedStore().Put(ctx, meta.Cluster.Id, bundle.Kind, meta.Epoch, data)
 	if err != nil {
 		return nil, err
 	}
 	ref.Object = name
-	stored, err := objstore.ReadUnchecked(ctx, s.Store, name)
+	stored, err := objstore.ReadUnchecked(ctx, s.replica.Store, name)
 	if err != nil {
 		return nil, err
 	}

@@ -72,7 +72,7 @@ func (h *storeHistory) run() {
 func (h *storeHistory) oneIn(n int) bool { return h.random.IntN(n) == 0 }
 
 func (h *storeHistory) read(f func(*state.View)) {
-	require.NoError(h.t, h.members[0].server.Load().live.Load().read(func(v *state.View) error {
+	require.NoError(h.t, h.members[0].server.Load().live.Load().follower.Read(func(v *state.View) error {
 		f(v)
 		return nil
 	}))

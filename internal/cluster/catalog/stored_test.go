@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sharding"
+	"github.com/spur-search/spur/internal/cluster/catalog/storeguard"
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
@@ -390,10 +391,10 @@ func TestANewLeaderOutlastsALongListingOfTheArchive(t *testing.T) {
 	run(t, 2, func(t *testing.T, c *cluster) {
 		c.report()
 		leads, _ := c.roles()
-		c.archiveListingTime.Store(int64(resumeTimeout + time.Minute))
+		c.archiveListingTime.Store(int64(storeguard.ResumeTimeout + time.Minute))
 		require.NoError(t, leads.stop())
 		before := c.head()
-		time.Sleep(3 * (resumeTimeout + time.Minute))
+		time.Sleep(3 * (storeguard.ResumeTimeout + time.Minute))
 		listing, err := archive.List(t.Context(), c.store)
 		require.NoError(t, err)
 		require.Greater(t, listing.Newest().Last, before)
@@ -504,7 +505,7 @@ func TestTheLeadStaysPutOnAStoreThatIsSlowForAll(t *testing.T) {
 				require.NoError(t, first.stop()) // The next leader also has the checks of a new term to make.
 				time.Sleep(2 * unfitElectionAfter)
 				second := c.begin(admin, 0).Leader
-				time.Sleep(archiveTimeout + 20*request)
+				time.Sleep(storeguard.ArchiveTimeout + 20*request)
 				require.Equal(t, second, c.begin(admin, 0).Leader)
 			})
 		})

@@ -279,7 +279,7 @@ func (r *replica) reviewTables(now time.Time) {
 	if !r.tables.isDue(now) {
 		return
 	}
-	_ = r.read(func(v *state.View) error { // It fails only once the replica has ended.
+	_ = r.follower.Read(func(v *state.View) error { // It fails only once the replica has ended.
 		r.tables.follow(now, v.Placement.Map(), v.Placement.Rooms())
 		r.tables.review(now, v.Pending())
 		return nil
@@ -304,7 +304,7 @@ func (r *replica) submitWithinTables(ctx context.Context, cmd *wire.Command) (re
 	r.tables.unknown.await(ctx)
 	r.reviewTables(time.Now())
 	wanted.owner = repos.OwnerOf(cmd.GetAccept().GetName())
-	err = r.read(func(v *state.View) error {
+	err = r.follower.Read(func(v *state.View) error {
 		wanted.ownerID = v.Repos.IDOfOwnerOf(cmd.GetAccept().GetName())
 		return nil
 	})

@@ -21,7 +21,7 @@ const (
 
 // recallTables begins a term.
 func (r *replica) recallTables(now time.Time) {
-	_ = r.read(func(v *state.View) error { // It fails only once the replica has ended.
+	_ = r.follower.Read(func(v *state.View) error { // It fails only once the replica has ended.
 		r.tables.recall(now, v.Placement.Rooms(), v.Pending())
 		r.tables.unknown.beginTerm(now, v.Placement.Map(), v.Placement.Rooms())
 		return nil

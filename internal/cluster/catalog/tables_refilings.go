@@ -81,7 +81,7 @@ func (t *tableRoom) hasRoomToRefile(owner uint32, wanted growth) bool {
 
 // postponeWithoutRoom marks a change whose refiling must wait until earlier ones' rows have expired.
 func (r *replica) postponeWithoutRoom(change *wire.SetRepo) error {
-	return r.read(func(v *state.View) error {
+	return r.follower.Read(func(v *state.View) error {
 		refiled := v.Refilings.RefiledBy(change)
 		if refiled.Files > 0 && !r.tables.admitRefiling(time.Now(), refiled, uint64(v.Meta().Cluster.Serving().Len())) {
 			change.PostponeRefilingUs = uint64(r.SnapshotAge.Microseconds())

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/janitor"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
@@ -50,28 +51,28 @@ func (s *Server) ClaimScrub(_ context.Context, req *wire.Scrubber) (*wire.Scrubb
 		return nil, err
 	}
 	if !r.leads() {
-		return nil, errNotLeader
+		return nil, follower.ErrNotLeader
 	}
-	return r.grantClaim(req), nil
+	return r.scrubClaim.grant(req, r.name), nil
 }
 
-func (r *replica) grantClaim(req *wire.Scrubber) *wire.Scrubber {
-	claim := &r.scrubClaim
-	claim.mu.Lock()
-	defer claim.mu.Unlock()
+// grant gives the claim to a catalog that asks, unless another follower holds it. leader is the leader's own name.
+func (c *scrubClaim) grant(req *wire.Scrubber, leader string) *wire.Scrubber {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	address, _, _ := strings.Cut(req.Name, nameSeparator)
-	claim.claimants[address] = time.Now()
-	if claim.holder == req.Name || claim.holder == r.name || time.Since(claim.renewed) > claimLife {
-		claim.holder, claim.renewed = req.Name, time.Now()
+	c.claimants[address] = time.Now()
+	if c.holder == req.Name || c.holder == leader || time.Since(c.renewed) > claimLife {
+		c.holder, c.renewed = req.Name, time.Now()
 	}
-	return &wire.Scrubber{Name: claim.holder}
+	return &wire.Scrubber{Name: c.holder}
 }
 
 // tendStore runs the janitor while this replica holds the claim.
 func (r *replica) tendStore() {
 	j := &janitor.Janitor{
 		Store: r.Store, SweepEvery: r.ObjectAge / sweepsPerAge, ScrubEvery: r.ScrubEvery, CheckpointEvery: r.CheckpointEvery,
-		Meta: r.state.Meta, Read: r.read, CatchUp: r.catchUp, Submit: r.submitToLeader, Delete: r.deleteAll,
+		Meta: r.state.Meta, Read: r.follower.Read, CatchUp: r.follower.CatchUp, Submit: r.submitToLeader, Delete: r.deleteAll,
 		RepairTree: func(ctx context.Context, req *wire.RepairTreeRequest) (*wire.Commit, error) {
 			return callLeader(ctx, r, wire.CatalogClient.RepairTree, req)
 		},
@@ -101,7 +102,7 @@ func (r *replica) awaitClaim(held bool) bool {
 func (r *replica) claim() (holder *wire.Scrubber, err error) {
 	own := &wire.Scrubber{Name: r.name}
 	if r.leads() {
-		return r.grantClaim(own), nil
+		return r.scrubClaim.grant(own, r.name), nil
 	}
 	return callLeader(r.ctx, r, wire.CatalogClient.ClaimScrub, own)
 }
@@ -118,7 +119,7 @@ func (r *replica) trimArchive() {
 		if err != nil {
 			return err
 		}
-		if err := r.read(func(v *state.View) error {
+		if err := r.follower.Read(func(v *state.View) error {
 			for _, o := range v.Outgrown(listing, r.archiver.Secured()) {
 				dead = append(dead, o.Name)
 			}
@@ -146,8 +147,22 @@ func (r *replica) deleteAll(ctx context.Context, names []string) (deleted []stri
 			return nil, ctx.Err()
 		}
 	}
-	if _, err := r.compareWithStore(ctx); err != nil {
+	if _, err := r.guard.Compare(ctx); err != nil {
 		return nil, err
 	}
 	return janitor.DeleteEach(ctx, r.pacedStore(), names)
+}
+
+// markerEvery is how soon a lost copy of the marker is replaced. Each look lists the whole archive.
+const markerEvery = time.Minute
+
+// keepMarker has the store's marker kept in good repair, and deletes the earlier markers.
+func (r *replica) keepMarker() {
+	r.every(min(markerEvery, r.CheckpointEvery), "archive", func(ctx context.Context) error {
+		needless, err := r.guard.TendMarker(ctx)
+		if err == nil && len(needless) > 0 {
+			_, err = r.deleteAll(ctx, needless)
+		}
+		return err
+	})
 }

@@ -28,6 +28,6 @@ func (r *replica) resign(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, lastCallTimeout)
 	defer cancel()
 	batch := &wire.Batch{Closed: r.state.Meta().Closed, Resigns: true}
-	_ = r.tryAppend(ctx, r.state.Position(), batch, nil) // If it fails, there is an election as after a crash.
-	r.finishApplying()
+	_ = r.appender.tryAppend(ctx, r.state.Position(), batch, nil) // If it fails, there is an election as after a crash.
+	r.appender.finishApplying()
 }

@@ -40,7 +40,7 @@ func (r *replica) pin(ctx context.Context, req *wire.PinRequest) {
 
 // command runs one of the leader's own. It looks for the new objects as for a push's, since the store may have changed during their upload.
 func (r *replica) command(ctx context.Context, cmd *wire.Command) (*wire.Refusal, error) {
-	if err := r.findNewObjects(ctx, cmd, r.find); err != nil {
+	if err := r.finder.CheckOwn(ctx, cmd); err != nil {
 		return nil, err
 	}
 	cmd.Id = wire.NewCommandID()
@@ -56,7 +56,7 @@ func (r *replica) keepCheckpoints() {
 	due := time.Now().Add(r.CheckpointEvery)
 	r.every(min(r.CheckpointEvery, renewalCheck), "checkpoint", func(ctx context.Context) error {
 		var renewal *wire.Renewal
-		if err := r.read(func(v *state.View) error {
+		if err := r.follower.Read(func(v *state.View) error {
 			renewal = v.Checkpoints.Renewal(nil)
 			return nil
 		}); err != nil {
@@ -67,11 +67,11 @@ func (r *replica) keepCheckpoints() {
 		}
 		due = time.Now().Add(r.CheckpointEvery)
 		err := r.checkpoint(ctx, uploader)
-		if r.ownMarker() != nil { // None succeeds before that.
+		if r.guard.OwnMarker() != nil { // None succeeds before that.
 			r.leaderHealth.noteCheckpoint(time.Now(), err)
 		}
 		if errors.Is(err, state.ErrDamaged) {
-			r.fail(err)
+			r.follower.Fail(err)
 		}
 		return err
 	})
@@ -82,7 +82,7 @@ func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader)
 	defer cancel()
 	// The catalog has no replica with the same files to mend a checkpoint from, so its two share no object.
 	var parent, reusable *wire.Checkpoint
-	if err := r.read(func(v *state.View) error {
+	if err := r.follower.Read(func(v *state.View) error {
 		kept := v.Checkpoints.Of(nil)
 		if len(kept) > 0 {
 			parent = kept[0]
@@ -115,7 +115,7 @@ func (r *replica) checkpoint(ctx context.Context, uploader *checkpoint.Uploader)
 	if err := checkpoint.AddListing(ctx, r.Store, r.state.Meta().Cluster.Id, epoch, uploaded); err != nil {
 		return err
 	}
-	if err := r.proveStore(ctx); err != nil {
+	if err := r.guard.ProveStore(ctx); err != nil {
 		return err
 	}
 	commit := &wire.CommitCheckpoint{Checkpoint: uploaded.Since(reusable), FromOlder: true}

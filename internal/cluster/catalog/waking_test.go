@@ -5,22 +5,24 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 )
 
 func TestAStoreThatIsSlowAfterAPauseHoldsAnswersOnlyOnce(t *testing.T) {
-	for _, listingTime := range []time.Duration{(longSilence + lookWait) / 2, time.Hour} {
+	for _, listingTime := range []time.Duration{(follower.LongSilence + follower.LookWait) / 2, time.Hour} {
 		t.Run(listingTime.String(), func(t *testing.T) {
 			run(t, 1, func(t *testing.T, c *cluster) {
 				m, _ := c.roles()
 				m.pause(true)
-				time.Sleep(2 * longSilence)
+				time.Sleep(2 * follower.LongSilence)
 				c.archiveListingTime.Store(int64(listingTime))
 				m.pause(false)
 				require.True(t, m.refusesToAnswer())
-				time.Sleep(lookWait)
+				time.Sleep(follower.LookWait)
 				for range 100 {
 					require.False(t, m.refusesToAnswer())
-					time.Sleep(longSilence / 10)
+					time.Sleep(follower.LongSilence / 10)
 				}
 			})
 		})
@@ -32,7 +34,7 @@ func TestAnIdleClustersAnswersDoNotWaitForTheStore(t *testing.T) {
 		leads, follows := c.roles()
 		c.archiveListingTime.Store(int64(time.Hour))
 		for range 5 {
-			time.Sleep(10 * longSilence)
+			time.Sleep(10 * follower.LongSilence)
 			require.False(t, leads.refusesToAnswer())
 			require.False(t, follows.refusesToAnswer())
 		}
@@ -45,19 +47,19 @@ func TestACatalogThatStartsDoesNotTrustALeaderThatMissedARecovery(t *testing.T) 
 		leads, follows := c.roles()
 		require.NoError(t, follows.stop())
 		leads.pause(true)
-		time.Sleep(2 * longSilence)
+		time.Sleep(2 * follower.LongSilence)
 		old := c.log
 		c.recoverBeside()
 		c.log = old
 
-		const listingTime = lookWait / 2
+		const listingTime = follower.LookWait / 2
 		c.archiveListingTime.Store(int64(listingTime))
 		leads.pause(false)
 		follows.start()
-		for woke := time.Now(); time.Since(woke) < lookWait; time.Sleep(tick) {
+		for woke := time.Now(); time.Since(woke) < follower.LookWait; time.Sleep(tick) {
 			require.True(t, follows.refusesToAnswer(), "it answers from the old state after %v", time.Since(woke))
 		}
-		require.ErrorIs(t, follows.stop(), errBehindStore)
+		require.ErrorIs(t, follows.stop(), follower.ErrBehindStore)
 	})
 }
 
@@ -72,13 +74,13 @@ func TestALeaderThatMissedARecoveryAcknowledgesNoPushHoweverSlowlyItsStoreLists(
 				c.pushBundle("o/a")
 				m, old := c.members[0], c.log
 				keepAway(m, true)
-				time.Sleep(2 * longSilence)
+				time.Sleep(2 * follower.LongSilence)
 				c.recoverBeside()
 				c.log = old
 
 				c.archiveListingTime.Store(int64(time.Hour))
 				keepAway(m, false)
-				time.Sleep(2 * lookWait)
+				time.Sleep(2 * follower.LookWait)
 				require.Error(t, c.pushInto(c.store, "o/lost"))
 			})
 		})
@@ -86,7 +88,7 @@ func TestALeaderThatMissedARecoveryAcknowledgesNoPushHoweverSlowlyItsStoreLists(
 }
 
 func TestACatalogThatJoinsWaitsForASlowStoreOnlyOnce(t *testing.T) {
-	for listingTime, wait := range map[time.Duration]time.Duration{0: 0, (longSilence + lookWait) / 2: lookWait, time.Hour: lookWait} {
+	for listingTime, wait := range map[time.Duration]time.Duration{0: 0, (follower.LongSilence + follower.LookWait) / 2: follower.LookWait, time.Hour: follower.LookWait} {
 		t.Run(listingTime.String(), func(t *testing.T) {
 			run(t, 2, func(t *testing.T, c *cluster) {
 				_, follows := c.roles()

@@ -1,4 +1,4 @@
-package catalog
+package follower
 
 import (
 	"context"
@@ -15,11 +15,12 @@ import (
 const (
 	// headTimeout outlasts an election in etcd.
 	headTimeout = 2 * time.Second
-	// A read is slow once it has taken slowRead, which one within a machine seldom does. Up to mostReads then overlap.
-	slowRead  = time.Millisecond
+	// SlowRead is how long a read must take to count as slow. A read within one machine seldom takes so long.
+	SlowRead = time.Millisecond
+	// mostReads may overlap while reads are slow.
 	mostReads = 4
-	// After so many slow reads running, the cause is taken to be the distance and not a moment's load.
-	farAfter = 16
+	// FarAfter is how many slow reads in a row show that the cause is distance, and not a moment's load.
+	FarAfter = 16
 )
 
 // barrier makes reads linearizable. It relies on no clock, and the leader passes it as any replica does:
@@ -37,7 +38,7 @@ type barrier struct {
 // number of searches. A caller starts another if the latest is slow, since waiting for that one first would nearly double its own wait.
 type sharedRead struct {
 	mu      sync.Mutex
-	next    *headRead
+	next    *HeadRead
 	running int
 	// latest is when a read last began.
 	latest time.Time
@@ -45,7 +46,8 @@ type sharedRead struct {
 	slowStreak int
 }
 
-type headRead struct {
+// HeadRead is one read of the log's newest entry, which many callers share.
+type HeadRead struct {
 	// id is random.
 	id    uint64
 	done  chan struct{}
@@ -54,16 +56,16 @@ type headRead struct {
 	err   error
 }
 
-// sync returns once the state holds every entry written before the call.
-func (r *replica) sync(ctx context.Context) error {
-	read, err := r.share(ctx, &r.barrier.head, r.Log.Head)
+// Sync returns once the state holds every entry written before the call.
+func (f *Follower) Sync(ctx context.Context) error {
+	read, err := f.share(ctx, &f.barrier.head, f.log.Head)
 	if err != nil {
 		return err
 	}
-	if err := r.reach(ctx, read.head.Epoch); err != nil {
+	if err := f.Reach(ctx, read.head.Epoch); err != nil {
 		return err
 	}
-	b := &r.barrier
+	b := &f.barrier
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if read.began.After(b.current) {
@@ -72,38 +74,38 @@ func (r *replica) sync(ctx context.Context) error {
 	return nil
 }
 
-// catchUp returns once the state holds every entry that any replica had shown or answered before the call.
-func (r *replica) catchUp(ctx context.Context) error {
-	read, err := r.share(ctx, &r.barrier.seen, r.Log.Seen)
+// CatchUp returns once the state holds every entry that any replica had shown or answered before the call.
+func (f *Follower) CatchUp(ctx context.Context) error {
+	read, err := f.share(ctx, &f.barrier.seen, f.log.Seen)
 	if err != nil {
 		return err
 	}
-	return r.reach(ctx, read.head.Epoch)
+	return f.Reach(ctx, read.head.Epoch)
 }
 
 type readPosition func(context.Context) (log.Position, error)
 
 // share returns a read that began after the call.
-func (r *replica) share(ctx context.Context, b *sharedRead, fetch readPosition) (*headRead, error) {
-	read := r.join(b, fetch)
+func (f *Follower) share(ctx context.Context, b *sharedRead, fetch readPosition) (*HeadRead, error) {
+	read := f.join(b, fetch)
 	return read, read.await(ctx)
 }
 
 // join is share, but doesn't wait for the read.
-func (r *replica) join(b *sharedRead, fetch readPosition) *headRead {
+func (f *Follower) join(b *sharedRead, fetch readPosition) *HeadRead {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.next == nil {
-		b.next = &headRead{id: rand.Uint64(), done: make(chan struct{})}
+		b.next = &HeadRead{id: rand.Uint64(), done: make(chan struct{})}
 	}
-	if b.running == 0 || b.running < mostReads && time.Since(b.latest) >= slowRead {
+	if b.running == 0 || b.running < mostReads && time.Since(b.latest) >= SlowRead {
 		b.running, b.latest = b.running+1, time.Now()
-		go r.serveShared(b, fetch)
+		go f.serveShared(b, fetch)
 	}
 	return b.next
 }
 
-func (read *headRead) await(ctx context.Context) error {
+func (read *HeadRead) await(ctx context.Context) error {
 	select {
 	case <-read.done:
 	case <-ctx.Done():
@@ -115,7 +117,7 @@ func (read *headRead) await(ctx context.Context) error {
 	return nil
 }
 
-func (read *headRead) hasFailed() bool {
+func (read *HeadRead) hasFailed() bool {
 	select {
 	case <-read.done:
 		return read.err != nil
@@ -128,29 +130,31 @@ func (read *headRead) hasFailed() bool {
 func (b *sharedRead) isFar() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.slowStreak >= farAfter
+	return b.slowStreak >= FarAfter
 }
 
-// countAnew makes isFar false for the next farAfter reads.
-func (b *sharedRead) countAnew() {
+func (b *sharedRead) setFar(isFar bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.slowStreak = 0
+	if isFar {
+		b.slowStreak = FarAfter
+	}
 }
 
 // end lets a read's callers go on.
-func (b *sharedRead) end(read *headRead) {
+func (b *sharedRead) end(read *HeadRead) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.slowStreak++
-	if read.err != nil || time.Since(read.began) < slowRead {
+	if read.err != nil || time.Since(read.began) < SlowRead {
 		b.slowStreak = 0
 	}
 	close(read.done)
 }
 
 // take returns the read that callers wait for. If there is none, its caller no longer counts as running.
-func (b *sharedRead) take() *headRead {
+func (b *sharedRead) take() *HeadRead {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	read := b.next
@@ -162,45 +166,46 @@ func (b *sharedRead) take() *headRead {
 	return read
 }
 
-func (r *replica) serveShared(b *sharedRead, fetch readPosition) {
+func (f *Follower) serveShared(b *sharedRead, fetch readPosition) {
 	for {
 		read := b.take()
 		if read == nil {
 			return
 		}
-		ctx, cancel := context.WithTimeout(r.ctx, headTimeout)
-		applied := r.state.Position()
+		ctx, cancel := context.WithTimeout(f.ctx, headTimeout)
+		applied := f.state.Position()
 		read.began = time.Now()
 		read.head, read.err = fetch(ctx)
 		cancel()
 		if read.err == nil && read.head.Epoch <= applied.Epoch && read.head != applied {
 			read.err = fmt.Errorf("its head is %d, and this catalog has read %d: %w", read.head.Epoch, applied.Epoch, log.ErrForked)
-			r.fail(read.err)
+			f.fail(read.err)
 		}
 		if read.err == nil {
-			read.err = r.checkNoRecoveryMissed()
+			read.err = f.checkNoRecoveryMissed()
 		}
 		b.end(read)
 	}
 }
 
-// reach waits until an epoch is applied.
-func (r *replica) reach(ctx context.Context, epoch uint64) error {
-	return r.until(ctx, func() bool { return r.state.Meta().Epoch >= epoch })
+// Reach waits until an epoch is applied.
+func (f *Follower) Reach(ctx context.Context, epoch uint64) error {
+	return f.Until(ctx, func() bool { return f.state.Meta().Epoch >= epoch })
 }
 
-// until waits for an entry that makes done true, while this replica lives.
-func (r *replica) until(ctx context.Context, done func() bool) error {
+// Until waits for an entry that makes done true, while this replica lives.
+func (f *Follower) Until(ctx context.Context, done func() bool) error {
 	if done() {
 		return nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(r.ctx, func() { cancel(errRestarting) })()
-	return r.applied.Until(ctx, done)
+	defer context.AfterFunc(f.ctx, func() { cancel(ErrRestarting) })()
+	return f.applied.Until(ctx, done)
 }
 
-var errRestarting = rpc.Unavailable("this catalog is catching up with the log")
+// ErrRestarting refuses a call to a catalog that has no current database.
+var ErrRestarting = rpc.Unavailable("this catalog is catching up with the log")
 
 // date converts an entry's timestamp to this process's monotonic clock. The leader's clock may be
 // skewed, so the timestamp is clamped to what this process has observed. In doubt it gives the

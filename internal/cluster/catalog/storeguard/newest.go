@@ -1,4 +1,4 @@
-package catalog
+package storeguard
 
 import (
 	"context"
@@ -77,14 +77,14 @@ func lastObjects(push *wire.Accept, among []string) []string {
 
 // checkHasLastPushes returns errLacksNewest if the store lacks one of the last pushes in the entries in (after, through].
 // Elections wait for it, so it looks for as many as take one round of requests.
-func (r *replica) checkHasLastPushes(ctx context.Context, after, through uint64) error {
+func (g *Guard) checkHasLastPushes(ctx context.Context, after, through uint64) error {
 	var pushes [][]string
-	if err := r.eachCommand(ctx, after, through, func(v *state.View, cmd *wire.Command) {
+	if err := g.eachCommand(ctx, after, through, func(v *state.View, cmd *wire.Command) {
 		if objects := lastObjects(cmd.GetAccept(), v.Objects.HeldObjectsOf(cmd)); len(objects) > 0 {
 			pushes = append(pushes, objects)
 		}
 	}); err != nil {
 		return err
 	}
-	return findAnyOfEach(ctx, r.Store, pushes[max(0, len(pushes)-findsAtOnce):])
+	return findAnyOfEach(ctx, g.Store, pushes[max(0, len(pushes)-FindsAtOnce):])
 }

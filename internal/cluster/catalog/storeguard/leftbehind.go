@@ -1,4 +1,4 @@
-package catalog
+package storeguard
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/archiver"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
@@ -16,17 +17,18 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-var errLeftBehind = fmt.Errorf("%w (this one is an earlier state of the cluster's store, or a copy that isn't whole)", archive.ErrOtherStore)
+// ErrLeftBehind means that the store lacks what the cluster's own store has.
+var ErrLeftBehind = fmt.Errorf("%w (this one is an earlier state of the cluster's store, or a copy that isn't whole)", archive.ErrOtherStore)
 
-// checkFitToLead returns an error if another catalog may be better placed: this one's store is a copy,
+// CheckFitToLead returns an error if another catalog may be better placed: this one's store is a copy,
 // or lacks one of the newest objects, or doesn't answer. One without the marker is for checkMarker to judge.
-func (r *replica) checkFitToLead(ctx context.Context) error {
-	return r.askStore(ctx, "fit to lead", func() error {
-		meta := r.state.Meta()
+func (g *Guard) CheckFitToLead(ctx context.Context) error {
+	return g.askStore(ctx, "fit to lead", func() error {
+		meta := g.Follower.Meta()
 		if meta.StoreMarker == nil {
 			return nil
 		}
-		err := r.checkCurrent(r.ctx, meta)
+		err := g.CheckCurrent(g.Follower.Context(), meta)
 		if errors.Is(err, archive.ErrOtherStore) {
 			return nil
 		}
@@ -34,17 +36,17 @@ func (r *replica) checkFitToLead(ctx context.Context) error {
 	})
 }
 
-// checkCurrent returns nil if the store is the original, and has the object of the archive that the log last named, and the last pushes since.
-func (r *replica) checkCurrent(ctx context.Context, meta *wire.Meta) error {
-	if err := r.checkOriginal(ctx, meta.StoreMarker); err != nil || meta.Archived == "" {
+// CheckCurrent returns nil if the store is the original, and has the object of the archive that the log last named, and the last pushes since.
+func (g *Guard) CheckCurrent(ctx context.Context, meta *wire.Meta) error {
+	if err := g.checkOriginal(ctx, meta.StoreMarker); err != nil || meta.Archived == "" {
 		return err
 	}
-	if err := archive.Find(ctx, r.Store, meta.Archived); err != nil {
+	if err := archive.Find(ctx, g.Store, meta.Archived); err != nil {
 		return err
 	}
 	// While the archive is stalled, entries pile up behind it.
 	archived, _ := archive.Parse(meta.Archived)
-	return r.checkHasLastPushes(ctx, max(archived.Last, meta.Epoch-min(meta.Epoch, archiver.MaxRecent)), meta.Epoch)
+	return g.checkHasLastPushes(ctx, max(archived.Last, meta.Epoch-min(meta.Epoch, archiver.MaxRecent)), meta.Epoch)
 }
 
 // checkNotLeftBehind stops a leader whose store may lack what the cluster's own has, unless the operator has adopted it.
@@ -57,63 +59,63 @@ func (r *replica) checkCurrent(ctx context.Context, meta *wire.Meta) error {
 //     It passes only if it gives a good copy of everything that the cluster holds. That is how a store is moved.
 //   - What the original lacks is lost, and the repair needs a cluster that runs. But a snapshot of its disk has its
 //     stamps too. So it is refused only if its archive ends early, and it lacks a later push or minutes of the archive.
-func (r *replica) checkNotLeftBehind(untimed context.Context, own archive.Listing, term uint64) error {
-	meta := r.state.Meta()
+func (g *Guard) checkNotLeftBehind(untimed context.Context, own archive.Listing, term uint64) error {
+	meta := g.Follower.Meta()
 	if meta.LastPush == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(untimed, resumeTimeout)
+	ctx, cancel := context.WithTimeout(untimed, ResumeTimeout)
 	defer cancel()
-	original, err := r.isOriginal(ctx, meta)
+	original, err := g.isOriginal(ctx, meta)
 	if err != nil {
 		return err
 	}
 	if original {
-		old, err := r.isOldSnapshot(ctx, own, meta)
+		old, err := g.isOldSnapshot(ctx, own, meta)
 		if err != nil || !old {
 			return err
 		}
 	}
-	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker)
+	found, err := archive.ListMarkers(ctx, g.Store, meta.Cluster.Id, meta.StoreMarker)
 	if err != nil || found.Adopted {
 		return err
 	}
-	verdict := errLeftBehind
+	verdict := ErrLeftBehind
 	if !original {
-		verdict = r.checkWhole(untimed, own) // It takes as long as the store is large.
+		verdict = g.checkWhole(untimed, own) // It takes as long as the store is large.
 	}
-	if r.termStart.Load() != term {
-		return errNotLeader
+	if g.TermStart() != term {
+		return follower.ErrNotLeader
 	}
-	if errors.Is(verdict, errLeftBehind) {
-		r.fail(verdict)
+	if errors.Is(verdict, ErrLeftBehind) {
+		g.Follower.Fail(verdict)
 	}
 	return verdict
 }
 
 // isOriginal reports whether stamps show that the store is the one that was last marked. The logs of early releases name no marker.
-func (r *replica) isOriginal(ctx context.Context, meta *wire.Meta) (bool, error) {
+func (g *Guard) isOriginal(ctx context.Context, meta *wire.Meta) (bool, error) {
 	if meta.StoreMarker == nil {
 		return false, nil
 	}
-	verdict := r.checkOriginal(ctx, meta.StoreMarker)
+	verdict := g.checkOriginal(ctx, meta.StoreMarker)
 	if verdict != nil && !errors.Is(verdict, archive.ErrCopy) {
 		// A marker is lost only if the store fails to give it before and after it has shown that it works.
-		if err := objstore.Probe(ctx, r.Store, meta.Cluster.Id); err != nil {
+		if err := objstore.Probe(ctx, g.Store, meta.Cluster.Id); err != nil {
 			return false, err
 		}
-		verdict = r.checkOriginal(ctx, meta.StoreMarker)
+		verdict = g.checkOriginal(ctx, meta.StoreMarker)
 	}
 	if verdict == nil || errors.Is(verdict, archive.ErrCopy) {
 		return verdict == nil, nil
 	}
-	return r.hasArchivedStamp(ctx, meta)
+	return g.hasArchivedStamp(ctx, meta)
 }
 
 // hasArchivedStamp stands in for a marker that is lost. It reports whether any of the last objects that were archived since still has the stamp that the log gives it.
-func (r *replica) hasArchivedStamp(ctx context.Context, meta *wire.Meta) (bool, error) {
+func (g *Guard) hasArchivedStamp(ctx context.Context, meta *wire.Meta) (bool, error) {
 	after := max(meta.StoreMarker.Begun, meta.Epoch-min(meta.Epoch, archiver.MaxRecent))
-	entries, err := r.archiver.Entries(ctx, after+1, meta.Epoch)
+	entries, err := g.Archiver.Entries(ctx, after+1, meta.Epoch)
 	if err != nil {
 		return false, err
 	}
@@ -125,7 +127,7 @@ func (r *replica) hasArchivedStamp(ctx context.Context, meta *wire.Meta) (bool, 
 		if batch.ArchivedStamp == 0 {
 			continue
 		}
-		stamp, err := r.Store.Stamp(ctx, batch.Archived)
+		stamp, err := g.Store.Stamp(ctx, batch.Archived)
 		if err == nil && stamp == batch.ArchivedStamp {
 			return true, nil
 		}
@@ -133,23 +135,23 @@ func (r *replica) hasArchivedStamp(ctx context.Context, meta *wire.Meta) (bool, 
 	return false, ctx.Err()
 }
 
-// checkWhole lists and then reads the store, and returns errLeftBehind if it lacks a good copy of anything that the cluster holds.
-func (r *replica) checkWhole(ctx context.Context, own archive.Listing) error {
+// checkWhole lists and then reads the store, and returns ErrLeftBehind if it lacks a good copy of anything that the cluster holds.
+func (g *Guard) checkWhole(ctx context.Context, own archive.Listing) error {
 	slog.Info("the object store may be a copy, so pushes wait until all of it has been read")
-	r.own.readsCopy.Store(true)
-	defer r.own.readsCopy.Store(false)
-	inventory, err := objstore.TakeInventory(ctx, r.Store)
+	g.readsCopy.Store(true)
+	defer g.readsCopy.Store(false)
+	inventory, err := objstore.TakeInventory(ctx, g.Store)
 	if err != nil {
 		return err
 	}
-	return r.read(func(v *state.View) error {
+	return g.Follower.Read(func(v *state.View) error {
 		lack := v.LackOf(inventory, own)
 		// The logs of early releases name no marker, so this is how their own store is judged too. A bad byte there must get its repair.
 		if lack.Count == 0 && v.Meta().StoreMarker != nil {
-			lack, err = recovery.ReadCopy(ctx, v, r.Store, own)
+			lack, err = recovery.ReadCopy(ctx, v, g.Store, own)
 		}
 		if lack.Count > 0 {
-			return fmt.Errorf("%w. It lacks %v", errLeftBehind, lack)
+			return fmt.Errorf("%w. It lacks %v", ErrLeftBehind, lack)
 		}
 		return err
 	})
@@ -157,7 +159,7 @@ func (r *replica) checkWhole(ctx context.Context, own archive.Listing) error {
 
 // isOldSnapshot judges a store that passes for the original. It is no older than its marker, wherever its archive ends:
 // that of a store which was just adopted, or upgraded from the first release, may be yet to begin.
-func (r *replica) isOldSnapshot(ctx context.Context, own archive.Listing, meta *wire.Meta) (bool, error) {
+func (g *Guard) isOldSnapshot(ctx context.Context, own archive.Listing, meta *wire.Meta) (bool, error) {
 	marked := meta.StoreMarker.Begun
 	// The snapshot horizon waits for the archive.
 	if max(own.Newest().Last, marked) < meta.SnapshotHorizon {
@@ -173,7 +175,7 @@ func (r *replica) isOldSnapshot(ctx context.Context, own archive.Listing, meta *
 	if reached < meta.SnapshotHorizon {
 		return true, ctx.Err()
 	}
-	err := r.checkHasLastPushes(ctx, reached, meta.Epoch)
+	err := g.checkHasLastPushes(ctx, reached, meta.Epoch)
 	if errors.Is(err, errLacksNewest) {
 		return true, nil
 	}
@@ -181,14 +183,14 @@ func (r *replica) isOldSnapshot(ctx context.Context, own archive.Listing, meta *
 }
 
 // eachCommand visits those of the entries in (after, through], in order, with the state as it is now.
-func (r *replica) eachCommand(ctx context.Context, after, through uint64, visit func(*state.View, *wire.Command)) error {
+func (g *Guard) eachCommand(ctx context.Context, after, through uint64, visit func(*state.View, *wire.Command)) error {
 	for after < through {
-		entries, err := r.archiver.Entries(ctx, after+1, through)
+		entries, err := g.Archiver.Entries(ctx, after+1, through)
 		if err != nil {
 			return err
 		}
 		for _, entry := range entries {
-			if err := r.visitCommands(entry, visit); err != nil {
+			if err := g.visitCommands(entry, visit); err != nil {
 				return err
 			}
 			after = entry.Epoch
@@ -197,12 +199,12 @@ func (r *replica) eachCommand(ctx context.Context, after, through uint64, visit 
 	return nil
 }
 
-func (r *replica) visitCommands(entry log.Entry, visit func(*state.View, *wire.Command)) error {
+func (g *Guard) visitCommands(entry log.Entry, visit func(*state.View, *wire.Command)) error {
 	batch := &wire.Batch{}
 	if err := batch.UnmarshalVT(entry.Payload); err != nil {
 		return err
 	}
-	return r.read(func(v *state.View) error {
+	return g.Follower.Read(func(v *state.View) error {
 		for _, cmd := range batch.Commands {
 			visit(v, cmd)
 		}

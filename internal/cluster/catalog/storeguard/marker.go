@@ -1,4 +1,4 @@
-package catalog
+package storeguard
 
 import (
 	"cmp"
@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
@@ -16,57 +15,54 @@ import (
 // A leader that has found the log's marker in its store puts a new one there, and logs that. So
 // a copy of the store has the marker only until the catalogs have been restarted. Until then, its stamps tell it apart.
 
-// markerEvery is how soon a lost copy of the marker is replaced. Each look lists the whole archive.
-const markerEvery = time.Minute
-
 // termMarker is a marker, and the first epoch of the term in which it was stored.
 type termMarker struct {
 	*wire.StoreMarker
 	term uint64
 }
 
-// ownMarker returns the marker that this replica has stored since it last began to lead, or nil.
-func (r *replica) ownMarker() *wire.StoreMarker {
-	marked := r.own.marked.Load()
-	if marked == nil || marked.term != r.termStart.Load() {
+// OwnMarker returns the marker that this replica has stored since it last began to lead, or nil.
+func (g *Guard) OwnMarker() *wire.StoreMarker {
+	marked := g.marked.Load()
+	if marked == nil || marked.term != g.TermStart() {
 		return nil
 	}
 	return marked.StoreMarker
 }
 
-// proveStore returns nil if the store still has the marker that this leader put there.
-func (r *replica) proveStore(ctx context.Context) error {
-	return r.checkNotSwapped(ctx, r.ownMarker())
+// ProveStore returns nil if the store still has the marker that this leader put there.
+func (g *Guard) ProveStore(ctx context.Context) error {
+	return g.checkNotSwapped(ctx, g.OwnMarker())
 }
 
 // checkNotSwapped is for a marker that was stored in this leader's store. If a copy or a snapshot
 // may have taken the place of that, the replica starts again, which ends its term.
-func (r *replica) checkNotSwapped(ctx context.Context, marker *wire.StoreMarker) error {
+func (g *Guard) checkNotSwapped(ctx context.Context, marker *wire.StoreMarker) error {
 	hasNewest := make(chan error, 1)
-	go func() { hasNewest <- r.own.seen.check(ctx, r.Store) }()
-	err := r.checkOriginal(ctx, marker)
+	go func() { hasNewest <- g.seen.check(ctx, g.Store) }()
+	err := g.checkOriginal(ctx, marker)
 	err = cmp.Or(err, <-hasNewest)
 	if errors.Is(err, archive.ErrCopy) || errors.Is(err, errLacksNewest) {
-		r.fail(err)
+		g.Follower.Fail(err)
 	}
 	return err
 }
 
 // checkOriginal is archive.CheckOriginal, but it goes by the marker alone in a store that keeps no times.
-func (r *replica) checkOriginal(ctx context.Context, marker *wire.StoreMarker) error {
-	keepsTimes := r.storeKeepsTimes.Load()
+func (g *Guard) checkOriginal(ctx context.Context, marker *wire.StoreMarker) error {
+	keepsTimes := g.keepsTimes.Load()
 	if keepsTimes != nil && !*keepsTimes {
-		return archive.CheckMarker(ctx, r.Store, marker)
+		return archive.CheckMarker(ctx, g.Store, marker)
 	}
-	verdict := archive.CheckOriginal(ctx, r.Store, marker)
+	verdict := archive.CheckOriginal(ctx, g.Store, marker)
 	if keepsTimes != nil || !errors.Is(verdict, archive.ErrCopy) {
 		return verdict
 	}
-	keeps, err := archive.KeepsTimes(ctx, r.Store, marker)
+	keeps, err := archive.KeepsTimes(ctx, g.Store, marker)
 	if err != nil {
 		return err
 	}
-	isFirst := r.storeKeepsTimes.CompareAndSwap(nil, &keeps)
+	isFirst := g.keepsTimes.CompareAndSwap(nil, &keeps)
 	if keeps {
 		return verdict
 	}
@@ -76,36 +72,28 @@ func (r *replica) checkOriginal(ctx context.Context, marker *wire.StoreMarker) e
 	return nil
 }
 
-// markerToLog returns the leader's marker if the log has yet to name it.
-func (r *replica) markerToLog(v *state.View) *wire.StoreMarker {
-	if own := r.ownMarker(); own.GetId() != v.Meta().StoreMarker.GetId() {
-		return own
-	}
-	return nil
-}
-
 // markStore is for a leader whose store has passed checkMarker in this term. The new marker
 // counts only if check passes after it was stored, since the store may be swapped at any moment.
-func (r *replica) markStore(ctx context.Context, term uint64, check func() error) error {
-	meta := r.state.Meta()
-	marker, err := archive.WriteMarker(ctx, r.Store, meta.Cluster.Id, meta.Epoch)
+func (g *Guard) markStore(ctx context.Context, term uint64, check func() error) error {
+	meta := g.Follower.Meta()
+	marker, err := archive.WriteMarker(ctx, g.Store, meta.Cluster.Id, meta.Epoch)
 	if err != nil {
 		return err
 	}
 	// The new stamps would hide the copy from a catalog that starts later.
-	marker.OnUnconfirmedCopy = !r.confirmed.Load() && r.isOnUnconfirmedCopy(ctx)
+	marker.OnUnconfirmedCopy = !g.LogIsConfirmed() && g.IsOnUnconfirmedCopy(ctx)
 	if err := check(); err != nil {
 		return err
 	}
-	r.own.marked.Store(&termMarker{marker, term})
+	g.marked.Store(&termMarker{marker, term})
 	return nil
 }
 
 // checkMarker returns what the store has of the cluster's markers, and archive.ErrOtherStore unless it is the cluster's. listing is its whole archive.
-func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (found archive.Markers, _ error) {
+func (g *Guard) checkMarker(ctx context.Context, listing archive.Listing) (found archive.Markers, _ error) {
 	var meta *wire.Meta
 	var kept []*wire.Checkpoint
-	if err := r.read(func(v *state.View) error {
+	if err := g.Follower.Read(func(v *state.View) error {
 		meta, kept = v.Meta(), v.Checkpoints.Of(nil)
 		return nil
 	}); err != nil || meta.Epoch == 0 {
@@ -115,7 +103,7 @@ func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (fou
 	if own.Newest().Kind == archive.Backup {
 		return found, fmt.Errorf("%w (this one is a backup)", archive.ErrOtherStore)
 	}
-	found, err := archive.ListMarkers(ctx, r.Store, meta.Cluster.Id, meta.StoreMarker)
+	found, err := archive.ListMarkers(ctx, g.Store, meta.Cluster.Id, meta.StoreMarker)
 	if err != nil || len(found.Current) > 0 || found.Adopted {
 		return found, err
 	}
@@ -128,7 +116,7 @@ func (r *replica) checkMarker(ctx context.Context, listing archive.Listing) (fou
 	case len(own) > 0: // Earlier releases had no marker, so what they stored has to do.
 		isOwn = true
 	default:
-		isOwn, err = archive.HasObjectOf(ctx, r.Store, meta.Cluster.Id)
+		isOwn, err = archive.HasObjectOf(ctx, g.Store, meta.Cluster.Id)
 	}
 	if err == nil && !isOwn {
 		err = archive.ErrOtherStore
@@ -142,33 +130,38 @@ func lostOnlyMarker(own archive.Listing, marker *wire.StoreMarker, kept []*wire.
 	return own.Reach(kept) > marker.Begun
 }
 
-// keepMarker replaces a marker that has lost one copy or whose doubt is over, and deletes those that no process can still be looking for.
-func (r *replica) keepMarker() {
-	r.every(min(markerEvery, r.CheckpointEvery), "archive", func(ctx context.Context) error {
-		term, own, meta := r.termStart.Load(), r.ownMarker(), r.state.Meta()
-		if own == nil || own.Id != meta.StoreMarker.GetId() {
-			return nil
-		}
-		listing, err := archive.List(ctx, r.Store)
-		if err != nil {
-			return err
-		}
-		found, err := r.checkMarker(ctx, listing)
-		if err != nil {
-			return err
-		}
-		isOutdated := own.OnUnconfirmedCopy && r.confirmed.Load()
-		if isOutdated || !archive.HasEveryCopy(ctx, r.Store, own) {
-			return r.markStore(ctx, term, func() error { return r.proveStore(ctx) })
-		}
-		// A note of adoption goes at once, or every copy that is made from now on would count as adopted too.
-		needless := found.Adoptions
-		if own.Begun < meta.ObjectHorizon {
-			needless = append(needless, found.Outdated(meta.ObjectHorizon)...)
-		}
-		if len(needless) > 0 {
-			_, err = r.deleteAll(ctx, needless)
-		}
-		return err
-	})
+// IsOnUnconfirmedCopy reports whether the log's marker, or its stamps, show that the store has been copied.
+// Searches need no store, so one that doesn't answer shows nothing.
+func (g *Guard) IsOnUnconfirmedCopy(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, StoreSilence)
+	defer cancel()
+	marker := g.Follower.Meta().StoreMarker
+	return marker.GetOnUnconfirmedCopy() || errors.Is(g.checkOriginal(ctx, marker), archive.ErrCopy)
+}
+
+// TendMarker replaces a marker that has lost a copy, or that still says that the store is an unconfirmed copy. It returns
+// the markers that no process can still be looking for, which the caller should delete.
+func (g *Guard) TendMarker(ctx context.Context) ([]string, error) {
+	term, own, meta := g.TermStart(), g.OwnMarker(), g.Follower.Meta()
+	if own == nil || own.Id != meta.StoreMarker.GetId() {
+		return nil, nil
+	}
+	listing, err := archive.List(ctx, g.Store)
+	if err != nil {
+		return nil, err
+	}
+	found, err := g.checkMarker(ctx, listing)
+	if err != nil {
+		return nil, err
+	}
+	isOutdated := own.OnUnconfirmedCopy && g.LogIsConfirmed()
+	if isOutdated || !archive.HasEveryCopy(ctx, g.Store, own) {
+		return nil, g.markStore(ctx, term, func() error { return g.ProveStore(ctx) })
+	}
+	// A note of adoption goes at once, or every copy that is made from now on would count as adopted too.
+	needless := found.Adoptions
+	if own.Begun < meta.ObjectHorizon {
+		needless = append(needless, found.Outdated(meta.ObjectHorizon)...)
+	}
+	return needless, nil
 }

@@ -1,4 +1,4 @@
-package catalog
+package storeguard
 
 import (
 	"cmp"
@@ -12,9 +12,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/follower"
+	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
-	"github.com/spur-search/spur/internal/wire"
 )
 
 // Nothing on an old copy of etcd's folder says that it is old, and it may lack a revocation. Only the
@@ -26,8 +27,6 @@ const storeComplaintEvery = 30 * time.Second
 
 var (
 	errSharedStore = errors.New("another copy of this cluster has written to the object store, so nothing is deleted from it; see docs/recovery.md")
-	errBehindStore = errors.New("the object store holds later writes of this cluster than etcd does: either etcd's folder is an old copy, " +
-		"or a copy of the cluster uses this store. To go on from the store, stop every copy and run `spur recover`")
 	errLateObjects = errors.New("the object store has new objects of a history that a recovery ended, so nothing is deleted until no more have come for --object-age")
 )
 
@@ -36,47 +35,47 @@ func onlyStopsDeletes(err error) bool {
 	return errors.Is(err, errSharedStore) || errors.Is(err, errLateObjects)
 }
 
-// awaitAdmission returns true once the log is known not to be behind the store, and false if the replica ends first.
-func (r *replica) awaitAdmission() bool {
-	for r.sync(r.ctx) != nil {
-		if !wait.Sleep(r.ctx, tick) {
-			return false
+// AwaitAdmission waits until the log is known not to be behind the store. found is where the log ended when the replica first
+// caught up. ok is false if the replica ends first.
+func (g *Guard) AwaitAdmission() (found uint64, ok bool) {
+	for g.Follower.Sync(g.Follower.Context()) != nil {
+		if !wait.Sleep(g.Follower.Context(), retryPause) {
+			return 0, false
 		}
 	}
-	found := r.state.Meta().Epoch
-	r.foundHead.Store(found)
-	r.awaitOwnCheck()
-	return r.applied.Until(r.ctx, func() bool { return r.storeChecked.Load() || r.state.Meta().Epoch > found }) == nil
+	found = g.Follower.Meta().Epoch
+	g.awaitOwnCheck()
+	return found, g.Follower.Until(g.Follower.Context(), func() bool { return g.checked.Load() || g.Follower.Meta().Epoch > found }) == nil
 }
 
-// awaitOwnCheck gives the store lookWait to answer, since a leader that has just woken appends during its own look.
+// awaitOwnCheck gives the store follower.LookWait to answer, since a leader that has just woken appends during its own look.
 // It keeps reading the log, or the wait would count as a silence, and bring another.
-func (r *replica) awaitOwnCheck() {
-	look, cancel := context.WithTimeout(r.ctx, lookWait)
+func (g *Guard) awaitOwnCheck() {
+	look, cancel := context.WithTimeout(g.Follower.Context(), follower.LookWait)
 	defer cancel()
-	for look.Err() == nil && !r.storeChecked.Load() {
-		beat, endBeat := context.WithTimeout(look, heartbeat)
-		if r.applied.Until(beat, r.storeChecked.Load) != nil {
-			_ = r.sync(look) // No answer rests on this read.
+	for look.Err() == nil && !g.checked.Load() {
+		beat, endBeat := context.WithTimeout(look, leader.Heartbeat)
+		if g.Follower.Until(beat, g.checked.Load) != nil {
+			_ = g.Follower.Sync(look) // No answer rests on this read.
 		}
 		endBeat()
 	}
 }
 
-// checkStoreAtStart tries until the store has answered.
-func (r *replica) checkStoreAtStart() {
+// CheckAtStart tries until the store has answered.
+func (g *Guard) CheckAtStart() {
 	complaints := rate.Sometimes{Interval: storeComplaintEvery}
 	for {
-		_, err := r.compareWithStore(r.ctx)
+		_, err := g.Compare(g.Follower.Context())
 		if errors.Is(err, errSharedStore) {
 			slog.Error("the object store is shared", "error", err)
 		}
 		if err == nil || onlyStopsDeletes(err) {
-			r.storeChecked.Store(true)
-			r.applied.Fire()
+			g.checked.Store(true)
+			g.Follower.Notify()
 			return
 		}
-		if !wait.Sleep(r.ctx, heartbeat) {
+		if !wait.Sleep(g.Follower.Context(), leader.Heartbeat) {
 			return
 		}
 		complaints.Do(func() {
@@ -85,43 +84,43 @@ func (r *replica) checkStoreAtStart() {
 	}
 }
 
-// compareWithStore returns this history's objects of the archive. Its error is nil if the store is the cluster's, and no
+// Compare returns this history's objects of the archive. Its error is nil if the store is the cluster's, and no
 // other history has written to it. It stops the replica if the store has moved on without the log, or is another.
-func (r *replica) compareWithStore(ctx context.Context) (own archive.Listing, _ error) {
-	listing, err := archive.List(ctx, r.Store)
+func (g *Guard) Compare(ctx context.Context) (own archive.Listing, _ error) {
+	listing, err := archive.List(ctx, g.Store)
 	if err != nil {
 		return nil, err
 	}
-	own, verdict := r.compareArchive(ctx, listing)
+	own, verdict := g.compareArchive(ctx, listing)
 	if verdict == nil || onlyStopsDeletes(verdict) {
-		_, err := r.checkMarker(ctx, listing)
+		_, err := g.checkMarker(ctx, listing)
 		verdict = cmp.Or(err, verdict)
 	}
 	// A leader whose store is emptied under it goes on, since searches need no store. Its gateways take no pushes.
-	if errors.Is(verdict, errBehindStore) || errors.Is(verdict, archive.ErrOtherStore) && r.ownMarker() == nil {
-		r.fail(verdict)
+	if errors.Is(verdict, follower.ErrBehindStore) || errors.Is(verdict, archive.ErrOtherStore) && g.OwnMarker() == nil {
+		g.Follower.Fail(verdict)
 	}
 	return own, verdict
 }
 
-func (r *replica) compareArchive(ctx context.Context, listing archive.Listing) (own archive.Listing, _ error) {
-	if err := r.catchUp(ctx); err != nil {
+func (g *Guard) compareArchive(ctx context.Context, listing archive.Listing) (own archive.Listing, _ error) {
+	if err := g.Follower.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	var late, foreign archive.Listing
 	var overtaken bool
-	if err := r.read(func(v *state.View) error {
+	if err := g.Follower.Read(func(v *state.View) error {
 		listing = listing.Of(v.Meta().Cluster.GetId())
 		own, late, foreign = listing.Where(v.Lineage.Owns), listing.Where(v.Lineage.CameLate), listing.Where(v.Lineage.Contradicts)
-		overtaken = isOfLaterGeneration(foreign.Newest(), v.Meta().Epoch)
+		overtaken = follower.IsOfLaterGeneration(foreign.Newest(), v.Meta().Epoch)
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	silence := r.late.silence(late)
+	silence := g.late.silence(late)
 	if len(foreign) == 0 {
 		storeShared.Set(0)
-		if len(late) > 0 && silence < r.ObjectAge {
+		if len(late) > 0 && silence < g.ObjectAge {
 			return own, fmt.Errorf("%w (it has %s)", errLateObjects, late.Newest().Name)
 		}
 		return own, nil
@@ -129,13 +128,9 @@ func (r *replica) compareArchive(ctx context.Context, listing archive.Listing) (
 	storeShared.Set(1)
 	// Two copies that started at the same moment have both answered writes, and both may go on until one is recovered.
 	if own.Newest().Last < foreign[0].Last || overtaken {
-		return own, fmt.Errorf("%w (it has %s)", errBehindStore, foreign.Newest().Name)
+		return own, fmt.Errorf("%w (it has %s)", follower.ErrBehindStore, foreign.Newest().Name)
 	}
 	return own, fmt.Errorf("%w (it has %s)", errSharedStore, foreign.Newest().Name)
-}
-
-func isOfLaterGeneration(o archive.Object, epoch uint64) bool {
-	return o.Last >= epoch+wire.GenerationGap
 }
 
 // lateObjects watches those of the archive that a recovery didn't see. One may be a write that the crash cut off, which
@@ -157,19 +152,14 @@ func (l *lateObjects) silence(late archive.Listing) time.Duration {
 	return time.Since(l.since)
 }
 
-// checkLogReachesStore needs no database. It returns errBehindStore if the archive goes on past etcd's newest entry.
-func (s *Server) checkLogReachesStore(ctx context.Context, cluster string) error {
-	listing, err := archive.List(ctx, s.config.Store)
-	if err != nil {
-		return err
+// askStore runs ask, or joins the same question if that is under way. It returns in time even if a mount hangs.
+func (g *Guard) askStore(ctx context.Context, question string, ask func() error) error {
+	select {
+	case answer := <-g.questions.DoChan(question, func() (any, error) { return nil, ask() }):
+		return answer.Err
+	case <-time.After(StoreSilence):
+		return errSlowStore
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	head, err := s.config.Log.Head(ctx)
-	if err != nil {
-		return err
-	}
-	newest := listing.Of(cluster).Newest()
-	if newest.Last > head.Epoch {
-		return fmt.Errorf("%w (it has %s)", errBehindStore, newest.Name)
-	}
-	return nil
 }

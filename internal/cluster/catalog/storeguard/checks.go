@@ -1,4 +1,4 @@
-package catalog
+package storeguard
 
 import (
 	"context"
@@ -14,15 +14,15 @@ import (
 // Only a call that is under way puts its command in the queue, so a check whose caller has left lands nothing.
 
 const (
-	// answerWithin leaves a caller most of its time to find the leader, and lets its hedges reach every other catalog.
-	answerWithin = 3 * time.Second
+	// AnswerWithin leaves a caller most of its time to find the leader, and lets its hedges reach every other catalog.
+	AnswerWithin = 3 * time.Second
 	// A check ends, and its result is forgotten, when no call has joined it for abandonAfter.
-	abandonAfter = 2 * answerWithin
+	abandonAfter = 2 * AnswerWithin
 )
 
 var errStillChecking = api.Errorf(wire.CodeStillChecking, "Send it again.", "the object store is too slow: the catalogs' leader is still checking that it has what was stored")
 
-// checks holds those that are under way, each under an id for the objects that it looks for. It is safe for concurrent use.
+// checks holds the checks that are under way, each under an id for the objects that it looks for. It is safe for concurrent use.
 type checks struct {
 	mu   sync.Mutex
 	byID map[string]*check
@@ -43,7 +43,7 @@ func (cs *checks) await(ctx, life context.Context, id string, run func(context.C
 	case <-c.done:
 		cs.end(id, c)
 		return c.err
-	case <-time.After(answerWithin):
+	case <-time.After(AnswerWithin):
 		return errStillChecking
 	case <-ctx.Done():
 		return ctx.Err()

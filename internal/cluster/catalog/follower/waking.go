@@ -1,4 +1,4 @@
-package catalog
+package follower
 
 import (
 	"context"
@@ -8,17 +8,19 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // A catalog or its etcd may be paused through a recovery, and then run on. Only the store can tell it of that.
 // So a replica that hasn't read the log for a while looks there before it answers again.
 
 const (
-	// longSilence outlasts an election in etcd. A recovery takes longer, since it waits for the archive to stand still.
-	longSilence = 2 * time.Second
-	// lookWait is how long answers wait for the look. Searches must go on while the store is down.
-	lookWait = 3 * time.Second
+	// LongSilence outlasts an election in etcd. A recovery takes longer, since it waits for the archive to stand still.
+	LongSilence = 2 * time.Second
+	// LookWait is how long answers wait for the look. Searches must go on while the store is down.
+	LookWait = 3 * time.Second
 )
 
 // waking is what a replica knows of its last silence.
@@ -33,7 +35,7 @@ type waking struct {
 
 // wasSilent goes by both clocks, since the monotonic one may stand still while a machine is suspended. The caller holds mu.
 func (w *waking) wasSilent(now time.Time) bool {
-	return !w.lastRead.IsZero() && max(now.Sub(w.lastRead), now.Round(0).Sub(w.lastRead)) >= longSilence
+	return !w.lastRead.IsZero() && max(now.Sub(w.lastRead), now.Round(0).Sub(w.lastRead)) >= LongSilence
 }
 
 // isHolding is for a caller that holds mu.
@@ -56,7 +58,7 @@ func (w *waking) noteRead(ctx context.Context, look func(context.Context)) (hold
 			w.stopLook()
 		}
 		looking, stop := context.WithCancel(ctx)
-		held, release := context.WithTimeout(looking, lookWait)
+		held, release := context.WithTimeout(looking, LookWait)
 		w.hold, w.stopLook = held, stop
 		go func() {
 			defer release()
@@ -85,54 +87,55 @@ func (w *waking) await(hold context.Context) {
 }
 
 // checkNoRecoveryMissed follows each read of the log that succeeds.
-func (r *replica) checkNoRecoveryMissed() error {
-	if hold := r.waking.noteRead(r.ctx, r.lookForRecovery); hold != nil {
-		r.waking.await(hold)
+func (f *Follower) checkNoRecoveryMissed() error {
+	if hold := f.waking.noteRead(f.ctx, f.lookForRecovery); hold != nil {
+		f.waking.await(hold)
 	}
-	return context.Cause(r.ctx)
+	return context.Cause(f.ctx)
 }
 
-// checkWriteStands comes before a write's answer, which otherwise needs no read of the log.
-func (r *replica) checkWriteStands(ctx context.Context) error {
-	if r.waking.mayHaveMissedRecovery() || errors.Is(context.Cause(r.ctx), errBehindStore) {
-		return r.catchUp(ctx)
+// CheckWriteStands comes before a write's answer, which otherwise needs no read of the log.
+func (f *Follower) CheckWriteStands(ctx context.Context) error {
+	if f.waking.mayHaveMissedRecovery() || errors.Is(context.Cause(f.ctx), ErrBehindStore) {
+		return f.CatchUp(ctx)
 	}
 	return nil
 }
 
-// lookAfterGap is for a leader that has just extended the archive, and may have been cut off from the store since it last did.
-// No answer waits for this look, since on a slow store there is such a gap all the time.
-func (r *replica) lookAfterGap(lastArchived time.Time) {
-	if lastArchived.IsZero() || time.Since(lastArchived) < archiveEvery+longSilence {
-		return
-	}
-	r.questions.DoChan("recovered", func() (any, error) {
-		r.lookForRecovery(r.ctx)
-		return nil, r.ctx.Err()
+// LookInBackground looks in the store for a recovery that the log lacks, unless such a look is under way. No answer waits for it.
+func (f *Follower) LookInBackground() {
+	f.looks.DoChan("", func() (any, error) {
+		f.lookForRecovery(f.ctx)
+		return nil, f.ctx.Err()
 	})
 }
 
 // lookForRecovery tries until the store has answered, and stops the replica if that has a later generation than the log.
-func (r *replica) lookForRecovery(ctx context.Context) {
-	for r.stopIfOvertaken(ctx) != nil {
-		if !wait.Sleep(ctx, heartbeat) {
+func (f *Follower) lookForRecovery(ctx context.Context) {
+	for f.stopIfOvertaken(ctx) != nil {
+		if !wait.Sleep(ctx, leader.Heartbeat) {
 			return
 		}
 	}
 }
 
 // stopIfOvertaken asks etcd, which may have that generation though this replica doesn't yet.
-func (r *replica) stopIfOvertaken(ctx context.Context) error {
-	listing, err := archive.List(ctx, r.Store)
+func (f *Follower) stopIfOvertaken(ctx context.Context) error {
+	listing, err := archive.List(ctx, f.store)
 	if err != nil {
 		return err
 	}
-	head, err := r.Log.Seen(ctx)
+	head, err := f.log.Seen(ctx)
 	if err != nil {
 		return err
 	}
-	if newest := listing.Of(r.state.Meta().Cluster.GetId()).Newest(); isOfLaterGeneration(newest, head.Epoch) {
-		r.fail(fmt.Errorf("%w (it has %s)", errBehindStore, newest.Name))
+	if newest := listing.Of(f.state.Meta().Cluster.GetId()).Newest(); IsOfLaterGeneration(newest, head.Epoch) {
+		f.fail(fmt.Errorf("%w (it has %s)", ErrBehindStore, newest.Name))
 	}
 	return nil
+}
+
+// IsOfLaterGeneration reports whether an object of the archive was written after a recovery that a log at an epoch lacks.
+func IsOfLaterGeneration(o archive.Object, epoch uint64) bool {
+	return o.Last >= epoch+wire.GenerationGap
 }
