@@ -20,7 +20,7 @@ import (
 const (
 	zones = 3
 	// These bound a program's threads, which would otherwise be as many as this machine's cores.
-	gatewayThreads, zoneThreads = 3, 6
+	gatewayThreads, zoneThreads = 4, 6
 )
 
 // Site is a cluster on simulated machines, and what is played on it.
@@ -36,7 +36,7 @@ type Site struct {
 }
 
 // TestSite is fitted to a run on 165 virtual machines. See journal/simulated-machines.md.
-var TestSite = Site{Gateways: 15, PerMachine: 8, PacketCost: 28 * time.Microsecond, Scenes: []string{"peak", "ramp", "zone"}, Ramp: []float64{700, 1240}}
+var TestSite = Site{Gateways: 15, PerMachine: 8, PacketCost: 7 * time.Microsecond, Scenes: []string{"peak", "ramp", "zone"}, Ramp: []float64{700, 1240}}
 
 var scenes = map[string]func(*site, context.Context, *load.Player) error{
 	"peak": (*site).playPeak,
@@ -136,7 +136,7 @@ func (s *site) startTenants(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	lost := append(c.withRole(roleGateway)[s.survivingGateways():], leading.Process)
+	lost := slices.Concat(c.withRole(roleGateway)[s.survivingGateways():], []local.Process{leading.Process})
 	for _, role := range []string{roleGateway, roleCatalog} {
 		programs := c.withRole(role)
 		for i, hardware := range standin.Pool(len(programs), 1, c.Corpus.Seed) {

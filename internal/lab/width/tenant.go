@@ -27,7 +27,7 @@ func (t Tenant) Run(ctx context.Context) error {
 	machine := standin.NewMachine(tunnel)
 	charged, err := countPackets(t.Program.PID)
 	var owed time.Duration
-	for err == nil && wait.Sleep(ctx, chargeEvery/2) {
+	for err == nil && wait.Sleep(ctx, chargeEvery) {
 		var packets float64
 		packets, err = countPackets(t.Program.PID)
 		done, _ := machine.Book(time.Duration((packets - charged) * float64(t.PacketCost)))
