@@ -93,11 +93,11 @@ func (d *batcher) usualQuiet() time.Duration {
 	return 2 * (longestGap + d.stretch)
 }
 
-// forHedges returns how long so many hedges are to wait.
+// forRepeats returns how long so many hedges or retries are to wait.
 //
 // A search waits for its slowest call, so a hedge that waited for the next batch would add most of a gap to it. But
 // hedges grow with the searches, and packets must not. So they go early only within a budget, and otherwise with the batch.
-func (d *batcher) forHedges(calls int) time.Duration {
+func (d *batcher) forRepeats(calls int) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := clock()

@@ -50,13 +50,13 @@ func TestOnlyAVeryLongRangeGetsALongerGapAndOnlyWhileTheCoresAreFull(t *testing.
 func TestHedgesGoEarlyOnlyWithinTheirBudget(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		var d batcher
-		require.Zero(t, d.forHedges(1), "no batch is pending")
+		require.Zero(t, d.forRepeats(1), "no batch is pending")
 		const far = time.Hour
 		d.last = clock() + far
 		early := 0
 		for range time.Second / hedgeStep {
 			for range 10 {
-				if wait := d.forHedges(1); wait <= hedgeStep {
+				if wait := d.forRepeats(1); wait <= hedgeStep {
 					early++
 				} else {
 					require.Equal(t, d.last-clock(), wait)

@@ -32,7 +32,8 @@ type fake struct {
 	stalled bool
 	err     error
 	lacks   []uint32
-	calls   atomic.Int32
+	// calls counts searches, and probes the lookups that name shards.
+	calls, probes atomic.Int32
 }
 
 func (f *fake) Search(ctx context.Context, req *wire.SearchRequest, _ ...grpc.CallOption) (*wire.Scans, error) {
@@ -50,11 +51,16 @@ func (f *fake) Search(ctx context.Context, req *wire.SearchRequest, _ ...grpc.Ca
 }
 
 // Lookup answers pings, at once unless the peer is paused or stalled.
-func (f *fake) Lookup(ctx context.Context, _ *wire.LookupRequest, _ ...grpc.CallOption) (*wire.LookupResponse, error) {
+func (f *fake) Lookup(ctx context.Context, req *wire.LookupRequest, _ ...grpc.CallOption) (*wire.LookupResponse, error) {
 	if f.takes >= time.Minute || f.stalled {
 		wait.Sleep(ctx, f.takes)
 	}
-	return &wire.LookupResponse{}, ctx.Err()
+	resp := &wire.LookupResponse{}
+	if len(req.Wants) > 0 {
+		f.probes.Add(1)
+		resp.Answered = slices.DeleteFunc(wire.ShardsOf(req.Wants), func(shard uint32) bool { return slices.Contains(f.lacks, shard) })
+	}
+	return resp, ctx.Err()
 }
 
 // bubble runs a test on a virtual clock, on which no peer has been heard for a while.

@@ -20,6 +20,8 @@ const (
 	suspect
 	// silent has been pinged because a call was late, and has said nothing since.
 	silent
+	// behind is one replica's state, and never a peer's own. See lag.
+	behind
 	// down is what the catalog calls a peer that it doesn't hear.
 	down
 )

@@ -65,12 +65,8 @@ func (s *scatterer[Resp]) hedgeLate() {
 	if len(late) == 0 {
 		return
 	}
-	var wait time.Duration
-	if s.batcher != nil {
-		wait = s.batcher.forHedges(len(late))
-	}
 	before := len(s.inFlight)
-	s.launch(late, wait)
+	s.askAgain(late)
 	hedgedCalls.Add(float64(len(s.inFlight) - before))
 }
 
@@ -97,7 +93,11 @@ func (s *scatterer[Resp]) lateAfterFor(c *call) time.Duration {
 }
 
 // spendHedge charges a hedge to the twin, and reports whether its budget allowed that. With no twin, a hedge is only a ping, and is free.
+// A twin that is behind or down would hardly answer, and gets none.
 func (c *call) spendHedge() bool {
 	twin := c.twin()
-	return twin == nil || twin.hedges.Spend(savedHedges)
+	if twin == nil {
+		return true
+	}
+	return twin.stateFor(c.shards, twin.read(), clock()) < behind && twin.hedges.Spend(savedHedges)
 }

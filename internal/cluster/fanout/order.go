@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // A peer whose latency is over slowerBy times its twin's gets less than its half of the calls. It keeps
@@ -31,10 +33,23 @@ type candidate struct {
 	latency time.Duration
 }
 
-func (r *Route) appendCandidates(candidates []candidate, now time.Duration) []candidate {
-	for _, peer := range r.Peers {
+// stateFor returns the state of the peer's replicas of some shards.
+func (p *Peer) stateFor(shards []uint32, h health, now time.Duration) state {
+	if h.state < behind && p.lag.hasAny(shards) {
+		return behind
+	}
+	return h.stateAt(now)
+}
+
+// appendCandidates appends a group's replicas. It has those that are behind probed at a request's view, unless that is nil.
+func (g *group) appendCandidates(candidates []candidate, view *wire.View, now time.Duration) []candidate {
+	for _, peer := range g.route.Peers {
 		h := peer.read()
-		candidates = append(candidates, candidate{peer, h.stateAt(now), h.latency})
+		c := candidate{peer, peer.stateFor(g.shards, h, now), h.latency}
+		if c.state == behind && view != nil {
+			peer.probe(view)
+		}
+		candidates = append(candidates, c)
 	}
 	return candidates
 }

@@ -59,7 +59,8 @@ type wideCluster struct {
 
 type wideProcess struct {
 	way
-	hasLists atomic.Bool
+	hasLists, isBehind atomic.Bool
+	searches           atomic.Int64
 	// works is how long a search takes it, besides the way, and saysWait the wait for its cores that it reports.
 	works, saysWait atomic.Int64
 }
@@ -126,6 +127,10 @@ func (l processLink) pass(ctx context.Context) error {
 
 func (l processLink) Search(ctx context.Context, req *wire.SearchRequest, _ ...grpc.CallOption) (*wire.Scans, error) {
 	l.from.calls.Add(1)
+	l.to.searches.Add(1)
+	if l.to.isBehind.Load() {
+		return &wire.Scans{}, l.pass(ctx)
+	}
 	if len(req.View.Reader.GetLists()) > 0 {
 		l.to.hasLists.Store(true)
 	}
@@ -152,6 +157,9 @@ func (l processLink) Count(ctx context.Context, req *wire.CountRequest, _ ...grp
 }
 
 func (l processLink) Lookup(ctx context.Context, req *wire.LookupRequest, _ ...grpc.CallOption) (*wire.LookupResponse, error) {
+	if l.to.isBehind.Load() {
+		return &wire.LookupResponse{}, l.pass(ctx)
+	}
 	resp := &wire.LookupResponse{Answered: wire.ShardsOf(req.Wants)}
 	for _, want := range req.Wants {
 		l.from.lookedUp.Add(1)

@@ -34,6 +34,7 @@ type Peer struct {
 	caller        mux.Caller
 	// hedges bounds the calls that it gets because its twin is late.
 	hedges     hedge.Budget
+	lag        lag
 	failureLog rate.Sometimes
 }
 

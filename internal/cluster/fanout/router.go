@@ -31,6 +31,8 @@ type Router struct {
 
 type peerKey struct{ name, address string }
 
+func keyOf(node *wire.Node) peerKey { return peerKey{node.Name, node.Address} }
+
 // NewRouter returns a Router that calls through pool.
 func NewRouter(pool *rpc.Pool) *Router {
 	return newRouter(func(address string) mux.Caller { return pool.Caller(address) })
@@ -51,13 +53,14 @@ func IsWide(m *wire.Map) bool { return len(m.Nodes) >= wideRoutes*int(max(1, m.C
 // Adopt routes each shard of a map to its replicas. Calls must not overlap.
 func (r *Router) Adopt(m *wire.Map) {
 	peers := make(map[peerKey]*Peer, len(m.Nodes))
+	returned := map[peerKey]bool{}
 	for _, node := range m.Nodes {
-		key := peerKey{node.Name, node.Address}
+		key := keyOf(node)
 		peer := r.peers[key]
 		if peer == nil {
 			peer = NewPeer(node.Name, node.Address, r.dial(node.Address))
 		}
-		peer.list(node.Down)
+		returned[key] = peer.read().state == down && !node.Down
 		peers[key] = peer
 	}
 	Introduce(slices.Collect(maps.Values(peers)))
@@ -65,6 +68,11 @@ func (r *Router) Adopt(m *wire.Map) {
 	routes := sharding.NewTable[*Route](replicas.Span())
 	var distinct []*Route
 	for shard, nodes := range replicas.All() {
+		for _, node := range nodes {
+			if returned[keyOf(node)] {
+				peers[keyOf(node)].lag.add([]uint32{shard})
+			}
+		}
 		switch {
 		case len(nodes) == 0:
 		case slices.Equal(nodes, replicas.At(shard-1)):
@@ -73,13 +81,16 @@ func (r *Router) Adopt(m *wire.Map) {
 			route := &Route{index: len(distinct)}
 			distinct = append(distinct, route)
 			for _, node := range nodes {
-				route.Peers = append(route.Peers, peers[peerKey{node.Name, node.Address}])
+				route.Peers = append(route.Peers, peers[keyOf(node)])
 			}
 			routes.Set(shard, route)
 		}
 	}
 	for _, route := range distinct {
 		route.of = len(distinct)
+	}
+	for _, node := range m.Nodes {
+		peers[keyOf(node)].list(node.Down)
 	}
 	r.peers = peers
 	if isFirst := r.routes.Swap(&routes) == nil; isFirst {

@@ -147,7 +147,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	now := clock()
 	var candidates []candidate
 	for _, g := range groups {
-		candidates = g.route.appendCandidates(candidates[:0], now)
+		candidates = g.appendCandidates(candidates[:0], q.views.whole, now)
 		g.untried = appendInOrder(g.room[:0], candidates, p.rotation)
 	}
 	s := &scatterer[Resp]{
@@ -350,12 +350,24 @@ func (s *scatterer[Resp]) finish(c *call, resp Resp) {
 		}
 	}
 	if len(again) > 0 && s.ctx.Err() == nil {
-		s.launch(again, 0)
+		s.askAgain(again)
 	}
+}
+
+// askAgain launches hedges or retries. Those of a wide request share packets, so that a fault can't multiply them.
+func (s *scatterer[Resp]) askAgain(groups []*group) {
+	var wait time.Duration
+	if s.batcher != nil {
+		wait = s.batcher.forRepeats(len(groups))
+	}
+	s.launch(groups, wait)
 }
 
 // noteLack records that a call to a peer has ended, with an error or none, and left some of the shards unanswered.
 func (g *group) noteLack(peer *Peer, err error, took time.Duration) {
+	if err == nil {
+		peer.lag.add(g.shards)
+	}
 	switch code := status.Code(err); {
 	case code == codes.DeadlineExceeded:
 		// The request's own time ran out, which says nothing of the peer.
@@ -380,6 +392,7 @@ func (g *group) tries(peer *Peer) int {
 
 // take keeps a call's answer, if it is the first for any shard.
 func (s *scatterer[Resp]) take(c *call, resp Resp) {
+	c.peer.lag.remove(resp.GetAnswered())
 	before := len(s.fresh)
 	for _, shard := range resp.GetAnswered() {
 		if !s.isAnswered(shard) {

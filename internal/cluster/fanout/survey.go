@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -27,15 +26,14 @@ func (r *Router) Survey(ctx context.Context, at wire.Point) []Holders {
 		return nil // This gateway has had no map yet.
 	}
 	routes := *known
-	wants := map[*Peer][]*wire.Want{}
-	var anyBlob blob.ID
+	wants := map[*Peer][]uint32{}
 	for shard, route := range routes.All() {
 		if route == nil || !at.Cluster.Serving().Has(shard) {
 			continue
 		}
 		for _, peer := range route.Peers {
 			if peer.read().state != down {
-				wants[peer] = append(wants[peer], &wire.Want{Shard: shard, Blob: anyBlob[:]})
+				wants[peer] = append(wants[peer], shard)
 			}
 		}
 	}
@@ -44,13 +42,12 @@ func (r *Router) Survey(ctx context.Context, at wire.Point) []Holders {
 	var calls sync.WaitGroup
 	for peer, asked := range wants {
 		calls.Go(func() {
-			// A call that fails has answered for no shard.
-			resp, _ := peer.lookUp(ctx, &wire.LookupRequest{History: at.Cluster.History(), Epoch: at.Epoch, Hash: at.Hash, Wants: asked})
+			answered := peer.answersAt(ctx, at.Cluster.History(), at.Epoch, at.Hash, asked)
 			mu.Lock()
 			defer mu.Unlock()
-			for _, want := range asked {
-				holders := &shards[routes.Span().Index(want.Shard)]
-				if slices.Contains(resp.GetAnswered(), want.Shard) {
+			for _, shard := range asked {
+				holders := &shards[routes.Span().Index(shard)]
+				if slices.Contains(answered, shard) {
 					holders.Answering = append(holders.Answering, peer.address)
 				} else {
 					holders.Silent = append(holders.Silent, peer.address)
