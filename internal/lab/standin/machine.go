@@ -10,6 +10,9 @@ import (
 // meanHostStall is the mean time for which a virtual machine stands still while other tenants have its cores.
 const meanHostStall = 20 * time.Millisecond
 
+// timeSlice is the mean wait of a thread that wakes while all cores are busy.
+const timeSlice = time.Millisecond
+
 // Hardware describes one virtual machine of a shared pool.
 type Hardware struct {
 	Cores int
@@ -48,13 +51,17 @@ type Machine struct {
 	random *rand.Rand
 	// freeAt says when each core will have done the work that it has been given.
 	freeAt []time.Time
-	// resumed is the end of the last stall that any work has met, and nextStall the beginning of the one after it.
-	resumed, nextStall time.Time
+	// packetsFreeAt is the same for the packets alone.
+	packetsFreeAt time.Time
+	// stalls has at least the next one, in order.
+	stalls []stall
 }
+
+type stall struct{ begins, ends time.Time }
 
 // NewMachine returns an idle machine.
 func NewMachine(h Hardware) *Machine {
-	return &Machine{hardware: h, random: rand.New(rand.NewPCG(h.Seed, 0)), freeAt: make([]time.Time, h.Cores), nextStall: time.Now()}
+	return &Machine{hardware: h, random: rand.New(rand.NewPCG(h.Seed, 0)), freeAt: make([]time.Time, h.Cores), stalls: []stall{{ends: time.Now()}}}
 }
 
 // Book gives work to the core that is free first. It returns when the work will be done, and how long it waits for other work.
@@ -64,12 +71,41 @@ func (m *Machine) Book(work time.Duration) (done time.Time, queued time.Duration
 	core := slices.Index(m.freeAt, slices.MinFunc(m.freeAt, time.Time.Compare))
 	now := time.Now()
 	turn := later(now, m.freeAt[core])
-	for !later(turn, m.resumed).Before(m.nextStall) {
-		m.resumed = m.nextStall.Add(m.draw(1))
-		m.nextStall = m.resumed.Add(m.draw((1 - m.hardware.Stolen) / m.hardware.Stolen))
-	}
-	m.freeAt[core] = later(turn, m.resumed).Add(time.Duration(float64(work) * m.hardware.Slowness))
+	m.freeAt[core] = m.runsAt(turn, now).Add(m.slowed(work))
 	return m.freeAt[core], turn.Sub(now)
+}
+
+// BookPacket is Book for the work on a packet. The kernel runs a thread that has just woken ahead of
+// others, so the packet waits for earlier packets, but at most timeSlice for other work. It returns when that is done.
+func (m *Machine) BookPacket(work time.Duration) time.Time {
+	_, queued := m.Book(work)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	begins := m.runsAt(later(now.Add(min(queued, timeSlice)), m.packetsFreeAt), now)
+	m.packetsFreeAt = begins.Add(m.slowed(work) / time.Duration(m.hardware.Cores))
+	return begins.Add(m.slowed(work))
+}
+
+func (m *Machine) slowed(work time.Duration) time.Duration {
+	return time.Duration(float64(work) * m.hardware.Slowness)
+}
+
+// runsAt returns the first time from t on at which the machine doesn't stand still.
+func (m *Machine) runsAt(t, now time.Time) time.Time {
+	for i := 0; ; i++ {
+		if i == len(m.stalls)-1 {
+			begins := m.stalls[i].ends.Add(m.draw((1 - m.hardware.Stolen) / m.hardware.Stolen))
+			m.stalls = append(m.stalls, stall{begins, begins.Add(m.draw(1))})
+		}
+		if next := m.stalls[i]; t.Before(next.ends) {
+			m.stalls = slices.DeleteFunc(m.stalls, func(s stall) bool { return s.ends.Before(now) })
+			if t.Before(next.begins) {
+				return t
+			}
+			return next.ends
+		}
+	}
 }
 
 // draw returns a random time whose mean is so many stalls.

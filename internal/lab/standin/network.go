@@ -43,7 +43,7 @@ type machineConn struct {
 func (c *machineConn) Read(p []byte) (int, error) {
 	count, err := c.way.Read(p)
 	if count > 0 && !c.midPacket {
-		done, _ := c.machine.Book(PacketCost)
+		done := c.machine.BookPacket(PacketCost)
 		sleepUntil(done.Add(2 * Latency))
 	}
 	c.midPacket = count == len(p)
@@ -51,7 +51,7 @@ func (c *machineConn) Read(p []byte) (int, error) {
 }
 
 func (c *machineConn) Write(p []byte) (int, error) {
-	done, _ := c.machine.Book(PacketCost)
+	done := c.machine.BookPacket(PacketCost)
 	sleepUntil(done)
 	return c.way.Write(p)
 }
