@@ -22,12 +22,12 @@ func widthCommand() *cobra.Command {
 }
 
 // onTrial gives a command the flags of a trial, and runs it in a temporary folder.
-func onTrial(cmd *cobra.Command, shards, processes int, run func(cmd *cobra.Command, t *width.Trial, args []string) error) *cobra.Command {
-	t := &width.Trial{Traffic: load.Peak}
+func onTrial(cmd *cobra.Command, defaults width.Trial, run func(cmd *cobra.Command, t *width.Trial, args []string) error) *cobra.Command {
+	t := &defaults
 	rateFlags(cmd, &t.Traffic)
 	flags := cmd.Flags()
-	flags.IntVar(&t.Shards, "shards", shards, "how many shards")
-	flags.IntVar(&t.Processes, "processes", processes, "how many shard processes")
+	flags.IntVar(&t.Shards, "shards", t.Shards, "how many shards")
+	flags.IntVar(&t.Processes, "processes", t.Processes, "how many shard processes")
 	flags.DurationVar(&t.Traffic.Duration, "duration", 15*time.Second, "the length of each phase")
 	flags.Float64Var(&t.Traffic.WeakShare, "weak", 0, "add this share of weak regexes from many users, such as 0.05")
 	return onCorpus(cmd, func(cmd *cobra.Command, c *corpus.Corpus, args []string) (err error) {
@@ -52,7 +52,7 @@ func realWidthCommand() *cobra.Command {
 		Short: "Measure a spur up of many processes: idle, with searches, and with writes too",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	return onTrial(cmd, 2000, 64, func(cmd *cobra.Command, t *width.Trial, upFlags []string) error {
+	return onTrial(cmd, width.Trial{Shards: 2000, Processes: 64, Traffic: load.Peak}, func(cmd *cobra.Command, t *width.Trial, upFlags []string) error {
 		return width.Real(cmd.Context(), t, upFlags)
 	})
 }
@@ -71,7 +71,7 @@ func standInsCommand() *cobra.Command {
 	flags.IntVar(&shape.GatewayCores, "gateway-cores", shape.GatewayCores, "the cores that each has to itself")
 	flags.DurationVar(&shape.PacketCost, "packet-cost", shape.PacketCost, "what each packet takes of those cores")
 	flags.StringVar(&shape.Fault, "fault", "", "one of "+strings.Join(width.Faults(), ", "))
-	return onTrial(cmd, 2000, 1000, func(cmd *cobra.Command, t *width.Trial, _ []string) error {
+	return onTrial(cmd, width.Trial{Shards: 2000, Processes: 1000, Traffic: load.Peak}, func(cmd *cobra.Command, t *width.Trial, _ []string) error {
 		return width.StandIns(cmd.Context(), t, shape)
 	})
 }
@@ -91,7 +91,9 @@ func machinesCommand() *cobra.Command {
 	flags.DurationVar(&site.PacketCost, "packet-cost", site.PacketCost, "how long each packet holds up a gateway")
 	flags.StringSliceVar(&site.Scenes, "scenes", site.Scenes, "what to play, in this order")
 	flags.Float64SliceVar(&site.Ramp, "ramp", site.Ramp, "the searches a second in each step of the ramp")
-	return onTrial(cmd, 2016, 1008, func(cmd *cobra.Command, t *width.Trial, _ []string) error {
+	traffic := load.Peak
+	traffic.Pushes = 300
+	return onTrial(cmd, width.Trial{Shards: 1200, Processes: 600, Traffic: traffic}, func(cmd *cobra.Command, t *width.Trial, _ []string) error {
 		return width.Machines(cmd.Context(), t, site)
 	})
 }

@@ -35,8 +35,9 @@ type Site struct {
 	Ramp []float64
 }
 
-// TestSite is fitted to a run on 165 virtual machines. See journal/simulated-machines.md.
-var TestSite = Site{Gateways: 15, PerMachine: 8, PacketCost: 7 * time.Microsecond, Scenes: []string{"peak", "ramp", "zone"}, Ramp: []float64{700, 1240}}
+// TestSite is fitted to a run on 165 virtual machines. It is for three fifths of that run's processes and pushes, since all of them would fill
+// 32 real cores. Each gateway and each shard process has as many calls and packets as it had there. See journal/simulated-machines.md.
+var TestSite = Site{Gateways: 9, PerMachine: 8, PacketCost: 24 * time.Microsecond, Scenes: []string{"peak", "ramp", "zone"}, Ramp: []float64{700, 1240}}
 
 var scenes = map[string]func(*site, context.Context, *load.Player) error{
 	"peak": (*site).playPeak,
@@ -51,8 +52,8 @@ func (s Site) validate(t *Trial) error {
 		}
 	}
 	switch {
-	case s.Gateways < zones || s.Gateways > mostGateways:
-		return fmt.Errorf("there must be %d to %d gateways", zones, mostGateways)
+	case s.Gateways < zones || s.Gateways%zones != 0 || s.Gateways > mostGateways:
+		return fmt.Errorf("there must be the same number of gateways in each of %d zones, and at most %d", zones, mostGateways)
 	case s.PerMachine < 1 || t.Processes < 1 || t.Processes > mostProcesses || t.Processes%(zones*s.PerMachine) != 0:
 		return fmt.Errorf("the processes must fill the same number of machines in each of %d zones, and be at most %d", zones, mostProcesses)
 	}
@@ -80,7 +81,7 @@ func Machines(ctx context.Context, t *Trial, config Site) error {
 	s := &site{Site: config, cluster: c}
 	c.startCatalogs()
 	for i := range s.Gateways {
-		c.startGateway(ctx, i, "env", fmt.Sprint("GOMAXPROCS=", gatewayThreads), "nice")
+		c.startGateway(ctx, i, "env", fmt.Sprint("GOMAXPROCS=", gatewayThreads), "SPUR_ZONE="+zoneName(i*zones/s.Gateways), "nice")
 	}
 	s.startZones()
 	gateways, err := c.connect(c.withRole(roleGateway))
@@ -104,6 +105,8 @@ func Machines(ctx context.Context, t *Trial, config Site) error {
 	return nil
 }
 
+func zoneName(index int) string { return fmt.Sprint("zone", index) }
+
 // startZones starts a program for the stand-ins of each zone.
 func (s *site) startZones() {
 	c := s.cluster
@@ -119,13 +122,13 @@ func (s *site) startZones() {
 		for j := range s.PerMachine {
 			number := i*s.PerMachine + j
 			host.Nodes = append(host.Nodes, &wire.Node{
-				Name: fmt.Sprintf("shard%04d", number), Machine: machine, Zone: fmt.Sprint("zone", zone), Address: c.address(standInPort + number),
+				Name: fmt.Sprintf("shard%04d", number), Machine: machine, Zone: zoneName(zone), Address: c.address(standInPort + number),
 			})
 		}
 	}
 	for _, host := range hosts {
 		p := local.Process{Role: roleShard, Name: host.Nodes[0].Zone}
-		s.lastZone = []local.Process{c.startChild(p, Child{Host: &host}, "env", fmt.Sprint("GOMAXPROCS=", zoneThreads), "nice")}
+		s.lastZone = []local.Process{c.startChild(p, Child{Host: &host}, "env", fmt.Sprint("GOMAXPROCS=", zoneThreads))}
 	}
 }
 
