@@ -13,7 +13,7 @@ const spread = 5
 // first deals the shards out in runs. A process then holds neighbouring shards and
 // shares them with one twin, so a query needs one request for all of them.
 func (p *planner) first() {
-	shards, holder := p.meta.Cluster.Live(), p.newRows().holder
+	shards, holder := p.survey.meta.Cluster.Live(), p.newRows().holder
 	if ring := p.newRing(); ring != nil {
 		holder = ring.holder
 	}

@@ -35,7 +35,7 @@ func byName(a, b *node) int { return cmp.Compare(a.name, b.name) }
 // Each limit on where a replica may go has one place: mayTake for machines and disks, zones.go for
 // zones, and load.go for load. outage.go says when a process counts as lost.
 type planner struct {
-	*survey
+	survey *survey
 	// open lists the nodes that are up and not drained, by zone, machine and name, and hosts those of them that took more as the round began.
 	open, hosts []*node
 	// openCapacity is the sum of the open nodes'.
@@ -95,7 +95,7 @@ func (s *survey) plan(v *state.View) (placements []*wire.Placement, forget []str
 		s.lastOutage = s.now
 	}
 	p := s.newPlanner()
-	p.withoutRoom = 0
+	p.survey.withoutRoom = 0
 	if len(p.open) == 0 {
 		return nil, nil, nil
 	}
@@ -111,8 +111,8 @@ func (s *survey) plan(v *state.View) (placements []*wire.Placement, forget []str
 	if p.waiting {
 		return p.changes, nil, splits
 	}
-	if !slices.ContainsFunc(p.sets.Span().List(), func(shard uint32) bool { return len(p.nodesOf(shard)) > p.recountedFor.replicas }) {
-		p.recount = nil // None is left to add or to drop.
+	if !slices.ContainsFunc(p.sets.Span().List(), func(shard uint32) bool { return len(p.nodesOf(shard)) > p.survey.recountedFor.replicas }) {
+		p.survey.recount = nil // None is left to add or to drop.
 	}
 	if !outage {
 		p.sendHome()
@@ -183,7 +183,7 @@ func (s *survey) newPlanner() *planner {
 
 // holdSplitting keeps the shards of open splits from moving, except for a repair.
 func (p *planner) holdSplitting() {
-	cluster := p.meta.Cluster
+	cluster := p.survey.meta.Cluster
 	for parent := cluster.Splits.GetRetired(); parent < cluster.Splits.GetBegun(); parent++ {
 		for shard := range cluster.Live().Relatives(parent) {
 			p.sets.At(shard).settled = false
@@ -216,7 +216,7 @@ func (p *planner) add(shard uint32, n *node, role *wire.StandIn) {
 // short absence, because any other has different files and must upload them all.
 func (p *planner) list(shard uint32, nodes []*node) {
 	set := p.sets.At(shard)
-	set.nodes, set.settled = putLast(nodes, p.isOverdue), false
+	set.nodes, set.settled = putLast(nodes, p.survey.isOverdue), false
 	p.changes = append(p.changes, set.encode(shard))
 }
 

@@ -21,15 +21,15 @@ type recountGrounds struct{ replicas, open int }
 // followReplicas makes a recount if the map has another number of replicas than it should. New replicas
 // are listed last, so a leader that takes over in mid-change finds the same one from the others.
 func (p *planner) followReplicas() {
-	after := int(p.meta.Cluster.GetReplicas())
+	after := int(p.survey.meta.Cluster.GetReplicas())
 	grounds := recountGrounds{after, len(p.open)}
-	if grounds == p.recountedFor {
+	if grounds == p.survey.recountedFor {
 		return
 	}
-	p.recountedFor, p.recount = grounds, nil
-	shards, before := p.roster.placed.Span().List(), math.MaxInt
+	p.survey.recountedFor, p.survey.recount = grounds, nil
+	shards, before := p.survey.roster.placed.Span().List(), math.MaxInt
 	for _, shard := range shards {
-		before = min(before, len(p.roster.placed.At(shard)))
+		before = min(before, len(p.survey.roster.placed.At(shard)))
 	}
 	if before == after || len(shards) == 0 || len(p.open) == 0 {
 		return
@@ -40,9 +40,9 @@ func (p *planner) followReplicas() {
 	if isUneven {
 		return
 	}
-	p.recount = recount{}
+	p.survey.recount = recount{}
 	for _, shard := range shards {
-		p.recount[shard] = slices.Clone(p.roster.placed.At(shard)[:before])
+		p.survey.recount[shard] = slices.Clone(p.survey.roster.placed.At(shard)[:before])
 	}
 	count := min(len(p.open), len(shards))
 	blocks := make([][]uint32, count)
@@ -54,7 +54,7 @@ func (p *planner) followReplicas() {
 		p.addBlocks(blocks)
 	}
 	for range before - after {
-		p.recount.dropBlocks(blocks)
+		p.survey.recount.dropBlocks(blocks)
 	}
 }
 
@@ -65,10 +65,10 @@ func (r recount) beside(block []uint32) []*node {
 
 func (p *planner) addBlocks(blocks [][]uint32) {
 	isBarred := func(n *node, block []uint32) bool {
-		return !n.isOpen || slices.ContainsFunc(block, func(shard uint32) bool { return !p.mayJoin(n, p.recount[shard]) })
+		return !n.isOpen || slices.ContainsFunc(block, func(shard uint32) bool { return !p.mayJoin(n, p.survey.recount[shard]) })
 	}
 	chosen := matchBlocks(blocks, func(block []uint32) []*node {
-		return slices.DeleteFunc(p.recount.beside(block), func(n *node) bool { return isBarred(n, block) })
+		return slices.DeleteFunc(p.survey.recount.beside(block), func(n *node) bool { return isBarred(n, block) })
 	})
 	// The rest take any block, and trade it if they must.
 	spare := slices.DeleteFunc(slices.Clone(p.open), func(n *node) bool { return slices.Contains(chosen, n) })
@@ -93,7 +93,7 @@ func (p *planner) addBlocks(blocks [][]uint32) {
 			continue
 		}
 		for _, shard := range blocks[i] {
-			p.recount[shard] = append(p.recount[shard], n)
+			p.survey.recount[shard] = append(p.survey.recount[shard], n)
 		}
 	}
 }

@@ -31,13 +31,13 @@ func (p *planner) repairShard(shard uint32) {
 	isShort := len(keep) < p.want
 	if isShort {
 		if n := p.replacement(shard); n != nil {
-			p.add(shard, n, &wire.StandIn{Home: set.unreplaced(keep), Processes: uint32(len(p.roster.layout.Nodes))})
+			p.add(shard, n, &wire.StandIn{Home: set.unreplaced(keep), Processes: uint32(len(p.survey.roster.layout.Nodes))})
 			return
 		}
 	}
 	switch {
 	case isShort || slices.ContainsFunc(keep, func(n *node) bool { return p.mayNeedAnother(n, shard) }):
-		if !slices.Equal(set.nodes, putLast(set.nodes, p.isOverdue)) {
+		if !slices.Equal(set.nodes, putLast(set.nodes, p.survey.isOverdue)) {
 			p.list(shard, set.nodes) // Meanwhile another must upload.
 		}
 	case len(keep) < len(set.nodes):
@@ -56,13 +56,13 @@ func (p *planner) keepers(shard uint32) []*node {
 	keep := make([]*node, 0, len(set.nodes))
 	for _, n := range set.nodes {
 		lacksSpace := !n.logged.Down && !p.hasRoom(n, 1) && p.mayNeedAnother(n, shard)
-		if !p.lost(n) && !n.logged.Draining && !lacksSpace && !p.isHopeless(n, shard) {
+		if !p.survey.lost(n) && !n.logged.Draining && !lacksSpace && !p.survey.isHopeless(n, shard) {
 			keep = append(keep, n)
 		}
 	}
 	keep = p.withinZones(set, set.oneToAMachine(keep))
-	for len(keep) > int(p.meta.Cluster.Replicas) {
-		i := set.surplus(keep, p.recount[shard])
+	for len(keep) > int(p.survey.meta.Cluster.Replicas) {
+		i := set.surplus(keep, p.survey.recount[shard])
 		keep = slices.Delete(keep, i, i+1)
 	}
 	return keep
@@ -114,7 +114,7 @@ func (r replicaSet) unreplaced(keep []*node) string {
 
 // mayNeedAnother reports whether a replica doesn't serve, or fails to stage a push, of which another may have the last good copy.
 func (p *planner) mayNeedAnother(n *node, shard uint32) bool {
-	return n.unreached || p.readiness(n, shard) != current || reportsAny(n.replicas[shard], wire.PushState_FAILING)
+	return n.unreached || p.survey.readiness(n, shard) != current || reportsAny(n.replicas[shard], wire.PushState_FAILING)
 }
 
 // replacement returns where to build a replica that a shard lacks, or nil if that can't begin now. Waiting
@@ -127,7 +127,7 @@ func (p *planner) replacement(shard uint32) *node {
 	}
 	best := p.bestHost(shard, func(n *node) bool { return p.mayTake(n, shard, nil) })
 	if best == nil {
-		p.withoutRoom++
+		p.survey.withoutRoom++
 		return nil
 	}
 	if best.isBusy() {
@@ -141,7 +141,7 @@ func (p *planner) replacement(shard uint32) *node {
 func (p *planner) sendHome() {
 	for shard, set := range p.sets.All() {
 		for _, standIn := range set.standIns {
-			from, home := p.roster.nodes[standIn.Node], p.roster.nodes[standIn.Home]
+			from, home := p.survey.roster.nodes[standIn.Node], p.survey.roster.nodes[standIn.Home]
 			switch {
 			case from == set.leaving || home == nil || home.logged == nil || !p.mayTake(home, shard, from):
 			case set.settled && !home.isBusy():

@@ -40,7 +40,7 @@ func (p *planner) count(shard uint32) {
 		if n.replicas[shard] == nil && !n.logged.Down {
 			n.disk.incoming++
 		}
-		if p.readiness(n, shard) < lagging {
+		if p.survey.readiness(n, shard) < lagging {
 			n.restoring++
 		}
 	}
@@ -58,15 +58,15 @@ func (u *usage) isBusy() bool { return u.restoring >= maxRestores }
 // mayTake reports whether a node may be given a replica of a shard, once it isn't busy. In a move, leaving is the node that gives it up.
 func (p *planner) mayTake(n *node, shard uint32, leaving *node) bool {
 	// A lost process doesn't bar its machine's others.
-	isRival := func(other *node) bool { return other.disk == n.disk && !p.lost(other) }
+	isRival := func(other *node) bool { return other.disk == n.disk && !p.survey.lost(other) }
 	return !slices.ContainsFunc(p.nodesOf(shard), isRival) && p.zoneAllows(n, shard, leaving) && p.takesMore(n)
 }
 
 // takesMore reports whether a node may be given any replica. One that finishes nothing isn't waited for without end.
 func (p *planner) takesMore(n *node) bool {
-	stalled := n.isBusy() && p.now.Sub(n.busySince) >= p.config.RebuildAfter
+	stalled := n.isBusy() && p.survey.now.Sub(n.busySince) >= p.survey.config.RebuildAfter
 	spares := (n.disk.replicas + replicasPerSpare) / replicasPerSpare
-	return n.isOpen && !stalled && !p.wasLongHindered(n) && p.hasRoom(n, n.disk.incoming+1+spares)
+	return n.isOpen && !stalled && !p.survey.wasLongHindered(n) && p.hasRoom(n, n.disk.incoming+1+spares)
 }
 
 // hasRoom reports whether a node's disk has the space for so many more replicas, as far as is known.

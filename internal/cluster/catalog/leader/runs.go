@@ -44,8 +44,8 @@ func apart(a, b uint32) int { return int(max(a, b) - min(a, b)) }
 // bestHost returns which of the suitable nodes should build a replica, or nil. That is the one that a recount names, or one
 // below its share in which it continues a run, or else the nearest of those that it leaves least full.
 func (p *planner) bestHost(shard uint32, suits func(*node) bool) (best *node) {
-	if i := slices.IndexFunc(p.recount[shard], suits); i >= 0 {
-		return p.recount[shard][i]
+	if i := slices.IndexFunc(p.survey.recount[shard], suits); i >= 0 {
+		return p.survey.recount[shard][i]
 	}
 	for _, n := range p.nodesOf(shard - 1) {
 		if n.load < p.fairShare(n) && suits(n) {

@@ -28,8 +28,9 @@ const (
 // splitter decides which steps of splits come next: see state/split.go. Each kind goes in the order of
 // the shards' numbers, and stops at the first that isn't ready. A step that comes late costs only time.
 type splitter struct {
-	*planner
-	view *state.View
+	planner *planner
+	survey  *survey
+	view    *state.View
 	// obstacle is the first that has been met.
 	obstacle wire.SplitObstacle
 	// open counts each process's shards whose split has begun, and that aren't retired.
@@ -38,12 +39,12 @@ type splitter struct {
 
 // split returns how far splits may advance, or nil if they can't now. It is called once the round's repairs are planned.
 func (p *planner) split(v *state.View) *wire.Splits {
-	cluster := p.meta.Cluster
-	p.splitObstacle = wire.SplitObstacle_NO_OBSTACLE
+	cluster := p.survey.meta.Cluster
+	p.survey.splitObstacle = wire.SplitObstacle_NO_OBSTACLE
 	if !cluster.IsGrowing() {
 		return nil
 	}
-	s, done := &splitter{planner: p, view: v, open: map[*node]uint64{}}, cluster.Splits
+	s, done := &splitter{planner: p, survey: p.survey, view: v, open: map[*node]uint64{}}, cluster.Splits
 	for parent := done.GetRetired(); parent < done.GetBegun(); parent++ {
 		for _, n := range p.nodesOf(parent) {
 			s.open[n]++
@@ -55,7 +56,7 @@ func (p *planner) split(v *state.View) *wire.Splits {
 	// A half can split only once its parent has gone.
 	splittable := min(cluster.Target()-cluster.Shards, cluster.Shards+2*done.GetRetired())
 	next.Begun = s.advance(done.GetBegun(), min(splittable, done.GetRetired()+s.mostOpen()), s.begin)
-	p.splitObstacle = s.obstacle
+	p.survey.splitObstacle = s.obstacle
 	if next.Retired == done.GetRetired() && next.Switched == done.GetSwitched() && next.Begun == done.GetBegun() {
 		return nil
 	}
@@ -78,13 +79,13 @@ func (s *splitter) refuse(obstacle wire.SplitObstacle) bool {
 }
 
 func (s *splitter) mostOpen() uint32 {
-	byShare := uint64(s.meta.Cluster.Serving().Len() / openShare)
-	return uint32(max(1, byShare, openBytes/max(1, s.replicaBytes)))
+	byShare := uint64(s.survey.meta.Cluster.Serving().Len() / openShare)
+	return uint32(max(1, byShare, openBytes/max(1, s.planner.replicaBytes)))
 }
 
 // begin needs all the shard's replicas, since its halves are built beside them.
 func (s *splitter) begin(shard uint32) bool {
-	set := s.sets.At(shard)
+	set := s.planner.sets.At(shard)
 	if !s.view.Placement.MayBegin(shard) {
 		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
 	}
@@ -107,19 +108,19 @@ func (s *splitter) begin(shard uint32) bool {
 }
 
 // lacksRoom counts halves that are being built as incoming. They take the place of the seed.
-func (s *splitter) lacksRoom(n *node) bool { return !s.hasRoom(n, n.disk.incoming/2+splitRoom) }
+func (s *splitter) lacksRoom(n *node) bool { return !s.planner.hasRoom(n, n.disk.incoming/2+splitRoom) }
 
 // makeRoom moves a replica off each process on which a shard lacks the room to split. Balancing wouldn't, since it evens the load and not the space.
 func (s *splitter) makeRoom(shard uint32) {
 	if len(s.open) > 0 {
 		return // Those give their room back first.
 	}
-	holders := s.nodesOf(shard)
+	holders := s.planner.nodesOf(shard)
 	for _, n := range holders {
 		n.isOpen = false // So that no move of this round fills it again.
 	}
 	for _, n := range holders {
-		isShedding := slices.ContainsFunc(n.held, func(held uint32) bool { return s.sets.At(held).leaving == n })
+		isShedding := slices.ContainsFunc(n.held, func(held uint32) bool { return s.planner.sets.At(held).leaving == n })
 		if s.lacksRoom(n) && !isShedding {
 			s.shed(n, shard)
 		}
@@ -129,14 +130,14 @@ func (s *splitter) makeRoom(shard uint32) {
 // shed moves the shard that is to split to where it can. Failing that, it moves any other of a process's replicas.
 func (s *splitter) shed(from *node, splitting uint32) {
 	for _, shard := range append([]uint32{splitting}, from.held...) {
-		if !s.sets.At(shard).settled {
+		if !s.planner.sets.At(shard).settled {
 			continue
 		}
 		suits := func(n *node) bool {
-			return !n.isBusy() && s.mayTake(n, shard, from) && s.hasRoom(n, n.disk.incoming+1+splitRoom)
+			return !n.isBusy() && s.planner.mayTake(n, shard, from) && s.planner.hasRoom(n, n.disk.incoming+1+splitRoom)
 		}
-		if to := s.bestHost(shard, suits); to != nil {
-			s.move(shard, from, to)
+		if to := s.planner.bestHost(shard, suits); to != nil {
+			s.planner.move(shard, from, to)
 			return
 		}
 	}
@@ -150,8 +151,8 @@ func (s *splitter) lacksTableRoom(n *node) bool {
 
 // switchOver waits until all replicas of both halves serve, so that answers can lose as much after it as before.
 func (s *splitter) switchOver(parent uint32) bool {
-	for _, half := range s.meta.Cluster.Live().Halves(parent) {
-		set := s.sets.At(half)
+	for _, half := range s.survey.meta.Cluster.Live().Halves(parent) {
+		set := s.planner.sets.At(half)
 		if slices.ContainsFunc(set.nodes, func(n *node) bool { return n.logged.Down }) {
 			return s.refuse(wire.SplitObstacle_AWAITS_REPLICAS)
 		}
@@ -165,9 +166,9 @@ func (s *splitter) switchOver(parent uint32) bool {
 // someParentIsStuck reports whether one that searches have left needs a repair, and each of its replicas says that it can't go on.
 // After any loss a parent needs one for a while, as its halves do. Parents retire in order, so one that is stuck lets those before it go too.
 func (s *splitter) someParentIsStuck() bool {
-	splits := s.meta.Cluster.GetSplits()
+	splits := s.survey.meta.Cluster.GetSplits()
 	for parent := splits.GetRetired(); parent < splits.GetSwitched(); parent++ {
-		unreadable, unrestorable := s.agreed(s.view.Damage.GivenUp, parent)
+		unreadable, unrestorable := s.survey.agreed(s.view.Damage.GivenUp, parent)
 		if (len(unreadable) > 0 || unrestorable) && s.view.Checkpoints.Renewal(&parent) != nil {
 			return true
 		}
@@ -181,23 +182,23 @@ func (s *splitter) mayLoseParent(half uint32) bool {
 
 // retire needs the halves' replicas too. One of them has then read every push that only the parent's checkpoints have.
 func (s *splitter) retire(parent uint32) bool {
-	halves := s.meta.Cluster.Live().Halves(parent)
+	halves := s.survey.meta.Cluster.Live().Halves(parent)
 	switch {
 	case !s.mayLoseParent(halves[0]) || !s.mayLoseParent(halves[1]):
 		return s.refuse(wire.SplitObstacle_AWAITS_REPAIR)
-	case s.meta.Format < release.ShardFormat && slices.ContainsFunc(halves[:], s.needsCheckpoint):
+	case s.survey.meta.Format < release.ShardFormat && slices.ContainsFunc(halves[:], s.needsCheckpoint):
 		return s.refuse(wire.SplitObstacle_AWAITS_UPGRADE)
 	case s.lacksCheckpoint(halves[0]) || s.lacksCheckpoint(halves[1]):
 		return s.refuse(wire.SplitObstacle_AWAITS_CHECKPOINT)
 	case !s.switchOver(parent) || !s.view.Placement.MayRetire(parent):
 		return false
 	}
-	switched := s.markOfSwitch(parent)
-	if switched.at.IsZero() || s.now.Sub(switched.at) < lastRequest || s.now.Sub(s.since) < 2*PinRenewal {
+	switched := s.survey.markOfSwitch(parent)
+	if switched.at.IsZero() || s.survey.now.Sub(switched.at) < lastRequest || s.survey.now.Sub(s.survey.since) < 2*PinRenewal {
 		return false
 	}
-	for p, renewed := range s.pins {
-		if p.snapshot != 0 && p.snapshot < switched.head && s.now.Sub(renewed) <= pinLife && !s.lapsed(p, renewed, s.now) {
+	for p, renewed := range s.survey.pins {
+		if p.snapshot != 0 && p.snapshot < switched.head && s.survey.now.Sub(renewed) <= pinLife && !s.survey.lapsed(p, renewed, s.survey.now) {
 			return s.refuse(wire.SplitObstacle_AWAITS_REQUESTS)
 		}
 	}
@@ -207,7 +208,7 @@ func (s *splitter) retire(parent uint32) bool {
 // lacksCheckpoint reports whether a half needs another, and each of its replicas has failed at that.
 func (s *splitter) lacksCheckpoint(half uint32) bool {
 	mayStore := func(n *node) bool { return !n.replicas[half].GetFailsSplitCheckpoint() }
-	return !slices.ContainsFunc(s.nodesOf(half), mayStore) && s.needsCheckpoint(half)
+	return !slices.ContainsFunc(s.planner.nodesOf(half), mayStore) && s.needsCheckpoint(half)
 }
 
 func (s *splitter) needsCheckpoint(half uint32) bool {
