@@ -102,8 +102,8 @@ func BenchmarkIndex(b *testing.B) {
 				middle = append(middle, mergeAll(b, disk.InMemory, built))
 			}
 			s := mergeAll(b, disk.InMemory, middle)
-			stored, total.rawBytes, total.textBytes = stored+s.Size(), total.rawBytes+s.rawBytes, total.textBytes+s.textBytes
-			total.recordBytes, total.listBytes = total.recordBytes+s.recordBytes, total.listBytes+s.listBytes
+			stored, total.rawBytes, total.textBytes = stored+s.Size(), total.rawBytes+s.stored.rawBytes, total.textBytes+s.stored.textBytes
+			total.recordBytes, total.listBytes = total.recordBytes+s.stored.recordBytes, total.listBytes+s.stored.listBytes
 		}
 	}
 	b.SetBytes(int64(total.textBytes) / int64(b.N))
@@ -172,7 +172,7 @@ func corpusSegment(b *testing.B) *Segment {
 }
 
 func BenchmarkOpen(b *testing.B) {
-	path := corpusSegment(b).path
+	path := corpusSegment(b).stored.path
 	for b.Loop() {
 		s, err := Open(path)
 		require.NoError(b, err)

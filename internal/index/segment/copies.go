@@ -62,19 +62,19 @@ func (c *copying) isDue(expected int) bool {
 }
 
 // tryCopy gives a list all its blocks in the view's mask, unless they are more than it has earned.
-func (s *Segment) tryCopy(seen *seenList) {
+func (fd *finder) tryCopy(seen *seenList) {
 	// With more visible blocks it is stored as a bitmap, whatever is hidden. Reading that takes as long for a set bit as for a clear one.
-	longest := postings.LongestSparse(s.blocks)
+	longest := postings.LongestSparse(fd.stored.blocks)
 	wasTooLong := seen.tried >= longest
 	seen.tried = seen.earned
 	if wasTooLong {
 		return
 	}
-	sc, most := s.scratch, min(seen.earned, longest)
+	sc, most := fd.scratch, min(seen.earned, longest)
 	sc.work += costOfRead
 	blocks := sc.takeBlocks()
-	for p := range s.mask.regionsOf(0, s.blocks) {
-		blocks = s.appendSome(blocks, &seen.openList, p, most-len(blocks))
+	for p := range fd.mask.regionsOf(0, fd.stored.blocks) {
+		blocks = fd.appendSome(blocks, &seen.openList, p, most-len(blocks))
 	}
 	if len(blocks) <= most {
 		sc.keepCopy(seen, blocks)

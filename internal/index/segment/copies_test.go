@@ -88,7 +88,7 @@ func TestPublishingAGuessBuysNoFurtherReadsOfItsHiddenBlocks(t *testing.T) {
 			if part == 3*mostSets {
 				scratch.forgetCopies()
 			}
-			require.Equal(t, want, view.bind(Compile(literal("qzj"), false).root).appendRange(nil, 0, first))
+			require.Equal(t, want, view.finder.bind(Compile(literal("qzj"), false).root).appendRange(nil, 0, first))
 			work = append(work, scratch.work)
 		}
 		return work

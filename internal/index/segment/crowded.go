@@ -16,16 +16,16 @@ const (
 
 // MayBeCrowded returns the few docs for which CrowdedFor may be any grammar. The first call reads the table of docs.
 func (s *Segment) MayBeCrowded() []uint32 {
-	if known := s.mayBeCrowded.Load(); known != nil {
+	if known := s.stored.mayBeCrowded.Load(); known != nil {
 		return *known
 	}
 	var docs []uint32
-	for doc := range s.docs {
-		if le.Uint32(s.docRow(doc)[docRawSize:]) >= leastCrowdedText && s.seemsCrowded(doc) {
+	for doc := range s.stored.docs {
+		if le.Uint32(s.stored.docRow(doc)[docRawSize:]) >= leastCrowdedText && s.seemsCrowded(doc) {
 			docs = append(docs, doc)
 		}
 	}
-	s.mayBeCrowded.Store(&docs)
+	s.stored.mayBeCrowded.Store(&docs)
 	return docs
 }
 
@@ -34,7 +34,7 @@ func (s *Segment) seemsCrowded(doc uint32) bool {
 		return true
 	}
 	for block, end := s.Blocks(doc); block < end; block++ {
-		if from, to := s.extent(block, block+1); to-from >= leastCrowdedRecord && s.header(block).definitionBytes >= leastCrowdedRecord {
+		if from, to := s.stored.extent(block, block+1); to-from >= leastCrowdedRecord && s.reader.header(block).definitionBytes >= leastCrowdedRecord {
 			return true
 		}
 	}
@@ -43,15 +43,15 @@ func (s *Segment) seemsCrowded(doc uint32) bool {
 
 // CrowdedFor returns the grammars by which a doc has more definitions than are read. The first call for a doc reads them.
 func (s *Segment) CrowdedFor(doc uint32) Grammars {
-	if known, ok := s.crowdedFor.Load(doc); ok {
+	if known, ok := s.stored.crowdedFor.Load(doc); ok {
 		return known.(Grammars)
 	}
 	var counts definitionCounts
 	all := s.Info(doc).Grammars
 	for block, end := s.Blocks(doc); block < end && counts.full() != all; block++ {
-		s.readDefinitions(nil, s.header(block), 0, &counts)
+		s.reader.readDefinitions(nil, s.reader.header(block), 0, &counts)
 	}
-	s.crowdedFor.Store(doc, counts.full())
+	s.stored.crowdedFor.Store(doc, counts.full())
 	return counts.full()
 }
 

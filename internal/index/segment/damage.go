@@ -8,8 +8,8 @@ var ErrDamaged = disk.ErrDamaged
 // damage is the panic that carries an ErrDamaged out to Guard.
 type damage struct{ error }
 
-func (s *Segment) fail(format string, args ...any) {
-	panic(damage{s.path.Damaged(format, args...)})
+func (st *stored) fail(format string, args ...any) {
+	panic(damage{st.path.Damaged(format, args...)})
 }
 
 // Must takes the error of a read that is made inside Guard.

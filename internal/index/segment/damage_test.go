@@ -67,7 +67,7 @@ func TestAFlippedBitIsAnErrorOrHarmless(t *testing.T) {
 				data := bytesOf(t, whole)
 				at := r.IntN(len(data))
 				if i%3 == 0 { // The checksums and the footer get their share.
-					at = len(data) - 1 - r.IntN(len(data)-int(whole.sums))
+					at = len(data) - 1 - r.IntN(len(data)-int(whole.stored.sums))
 				}
 				data[at] ^= 1 << r.IntN(8)
 				s, err := openBytes(data)
@@ -88,7 +88,7 @@ func TestAFlippedBitIsAnErrorOrHarmless(t *testing.T) {
 
 // reopen opens a segment's file again, with a cache of so many pages.
 func reopen(t *testing.T, s *Segment, pages int64) *Segment {
-	again, err := Open((&disk.Disk{FS: s.path.Disk.FS, Cache: disk.NewCache(pages * disk.PageSize)}).Path(s.path.Name))
+	again, err := Open((&disk.Disk{FS: s.stored.path.Disk.FS, Cache: disk.NewCache(pages * disk.PageSize)}).Path(s.stored.path.Name))
 	require.NoError(t, err)
 	t.Cleanup(again.Release)
 	return again
@@ -97,11 +97,11 @@ func reopen(t *testing.T, s *Segment, pages int64) *Segment {
 func TestDamageAfterFirstUseIsNotServedOrCopied(t *testing.T) {
 	docs := randomDocs(rand.New(rand.NewPCG(1, 0)), 12, 1500)
 	for name, section := range map[string]func(*Segment) (from, to uint64){
-		"text":      func(s *Segment) (uint64, uint64) { return 0, s.recordBytes },
-		"lists":     func(s *Segment) (uint64, uint64) { return s.listsAt, s.directoryAt },
-		"tables":    func(s *Segment) (uint64, uint64) { return s.docsAt, s.listsAt },
-		"directory": func(s *Segment) (uint64, uint64) { return s.directoryAt, s.sums },
-		"trailer":   func(s *Segment) (uint64, uint64) { return s.sums, uint64(s.Size()) },
+		"text":      func(s *Segment) (uint64, uint64) { return 0, s.stored.recordBytes },
+		"lists":     func(s *Segment) (uint64, uint64) { return s.stored.listsAt, s.stored.directoryAt },
+		"tables":    func(s *Segment) (uint64, uint64) { return s.stored.docsAt, s.stored.listsAt },
+		"directory": func(s *Segment) (uint64, uint64) { return s.stored.directoryAt, s.stored.sums },
+		"trailer":   func(s *Segment) (uint64, uint64) { return s.stored.sums, uint64(s.Size()) },
 	} {
 		written := write(t, docs)
 		cached, uncached := reopen(t, written, 1000), reopen(t, written, 1)
@@ -113,7 +113,7 @@ func TestDamageAfterFirstUseIsNotServedOrCopied(t *testing.T) {
 		data := slices.Clone(whole)
 		from, to := section(written)
 		clear(data[from:to])
-		require.NoError(t, os.WriteFile(written.path.Name, data, 0o600))
+		require.NoError(t, os.WriteFile(written.stored.path.Name, data, 0o600))
 
 		require.ErrorIs(t, verify(cached), ErrDamaged, name)
 		got, err := answers(cached)
@@ -131,7 +131,7 @@ func TestDamageAfterFirstUseIsNotServedOrCopied(t *testing.T) {
 			require.Equal(t, want, got, name)
 		}
 		if !errors.Is(mergeErr, ErrDamaged) {
-			require.Equal(t, whole, merged.data, name)
+			require.Equal(t, whole, merged.stored.data, name)
 		}
 	}
 }
@@ -142,14 +142,14 @@ func TestAFileCutShortWhileOpenIsAnError(t *testing.T) {
 		s := reopen(t, write(t, docs), 1)
 		_, err := answers(s)
 		require.NoError(t, err)
-		for _, size := range []int64{s.Size() - footerSize - 1, r.Int64N(int64(s.recordBytes)), 0} {
-			require.NoError(t, os.Truncate(s.path.Name, size))
-			if size < int64(s.recordBytes) {
+		for _, size := range []int64{s.Size() - footerSize - 1, r.Int64N(int64(s.stored.recordBytes)), 0} {
+			require.NoError(t, os.Truncate(s.stored.path.Name, size))
+			if size < int64(s.stored.recordBytes) {
 				_, err = answers(s)
 				require.ErrorIs(t, err, ErrDamaged)
 			}
 			require.ErrorIs(t, verify(s), ErrDamaged)
-			_, err = Open(s.path)
+			_, err = Open(s.stored.path)
 			require.ErrorIs(t, err, ErrDamaged)
 		}
 		_, err = copyAll(s, docs)
@@ -167,7 +167,7 @@ func TestAMeterCountsReadsAndAMergeLeavesTheCacheAlone(t *testing.T) {
 		_, err = answers(s.Using(&Scratch{Meter: meter}))
 		require.NoError(t, err)
 	}
-	require.GreaterOrEqual(t, first.Bytes, s.recordBytes)
+	require.GreaterOrEqual(t, first.Bytes, s.stored.recordBytes)
 	require.Zero(t, second.Reads)
 	require.Greater(t, second.Hits, first.Hits)
 }
@@ -178,7 +178,7 @@ func TestGuardLetsBugsThrough(t *testing.T) {
 }
 
 func TestAnotherVersionIsNamedAndIsNotDamage(t *testing.T) {
-	data := slices.Clone(build(t, nil).data)
+	data := slices.Clone(build(t, nil).stored.data)
 	le.PutUint32(data[len(data)-footerSize+len(magic):], version+1)
 	_, err := openBytes(reseal(data))
 	require.ErrorContains(t, err, fmt.Sprint("version ", version+1))
@@ -224,7 +224,7 @@ func TestNonsenseUnderGoodChecksumsDoesNotCrash(t *testing.T) {
 		for _, s := range []*Segment{build(t, docs), write(t, docs)} {
 			whole := bytesOf(t, s)
 			require.Equal(t, whole, reseal(slices.Clone(whole)))
-			starts := []uint64{0, s.docsAt, s.blocksAt, s.tiersAt, s.listsAt, s.directoryAt, s.bucketsAt, s.sums, uint64(len(whole))}
+			starts := []uint64{0, s.stored.docsAt, s.stored.blocksAt, s.stored.tiersAt, s.stored.listsAt, s.stored.directoryAt, s.stored.bucketsAt, s.stored.sums, uint64(len(whole))}
 			for range 40 {
 				data, section := slices.Clone(whole), r.IntN(len(starts)-1)
 				part := data[starts[section]:starts[section+1]]
@@ -241,7 +241,7 @@ func TestNonsenseUnderGoodChecksumsDoesNotCrash(t *testing.T) {
 // from its end and a new byte. Inputs stay short, though a segment with postings is not.
 func FuzzSegment(f *testing.F) {
 	docs := randomDocs(rand.New(rand.NewPCG(1, 0)), 12, 20)
-	bases := map[bool][]byte{false: build(f, docs).data, true: bytesOf(f, write(f, docs))}
+	bases := map[bool][]byte{false: build(f, docs).stored.data, true: bytesOf(f, write(f, docs))}
 	f.Add(false, []byte{60, 0, 9}, uint16(0))
 	f.Add(true, []byte{0, 40, 255}, uint16(0))
 	f.Fuzz(func(_ *testing.T, indexed bool, edits []byte, cut uint16) {

@@ -123,22 +123,22 @@ type definitionDecoder struct {
 }
 
 // decodeDefinitions decodes until at most spare bytes are left, and returns those. It drops the definitions that crowd a text.
-func (s *Segment) decodeDefinitions(d *definitionDecoder, stored []byte, spare int) (rest []byte) {
+func (st *stored) decodeDefinitions(d *definitionDecoder, stored []byte, spare int) (rest []byte) {
 	for len(stored) > spare {
 		var gap, length, tag uint64
-		gap, stored = s.uvarint(stored)
-		length, stored = s.uvarint(stored)
-		tag, stored = s.uvarint(stored)
+		gap, stored = st.uvarint(stored)
+		length, stored = st.uvarint(stored)
+		tag, stored = st.uvarint(stored)
 		d.start += gap
 		grammar, change := symbols.Grammar(tag>>kindBits%(1<<grammarBits)), tag>>(kindBits+grammarBits)
 		if max(gap, length, d.start+length) > uint64(d.size) || grammar > MaxGrammar || change > uint64(Dropped) {
-			s.fail("a definition lies outside its block, or has no grammar")
+			st.fail("a definition lies outside its block, or has no grammar")
 		}
 		if d.counts[grammar] >= symbols.MaxDefinitions {
 			continue
 		}
 		d.counts[grammar]++
-		if s.Outdated() { // Its changes are from the edition before its own.
+		if st.isOutdated() { // Its changes are from the edition before its own.
 			if Change(change) == Dropped {
 				continue
 			}
@@ -155,7 +155,7 @@ func (s *Segment) decodeDefinitions(d *definitionDecoder, stored []byte, spare i
 
 // readDefinitions decodes a block's definitions a page at a time, as if its text started at an offset.
 // A long line's may take more room than its text.
-func (s *Segment) readDefinitions(into *[]Definition, h header, offset int, counts *definitionCounts) {
+func (rd *reader) readDefinitions(into *[]Definition, h header, offset int, counts *definitionCounts) {
 	decoder := definitionDecoder{into: into, counts: counts, size: h.size, offset: offset}
 	page := make([]byte, min(disk.PageSize, h.definitionBytes))
 	for at, end := h.definitionsAt, h.definitionsAt+h.definitionBytes; at < end; {
@@ -163,7 +163,7 @@ func (s *Segment) readDefinitions(into *[]Definition, h header, offset int, coun
 		if at+uint64(len(piece)) < end {
 			spare = mostDefinitionBytes
 		}
-		s.fill(piece, at, span(at, end))
-		at += uint64(len(piece) - len(s.decodeDefinitions(&decoder, piece, spare)))
+		rd.fill(piece, at, span(at, end))
+		at += uint64(len(piece) - len(rd.stored.decodeDefinitions(&decoder, piece, spare)))
 	}
 }

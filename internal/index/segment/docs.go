@@ -14,11 +14,11 @@ import (
 // Ids are hashes, so four guesses narrow a million docs to a handful.
 const maxGuesses = 5
 
-func (s *Segment) docRow(doc uint32) *[docSize]byte {
-	if doc >= s.docs {
-		s.fail("no doc %d", doc)
+func (st *stored) docRow(doc uint32) *[docSize]byte {
+	if doc >= st.docs {
+		st.fail("no doc %d", doc)
 	}
-	return (*[docSize]byte)(s.docTable[uint64(doc)*docSize:])
+	return (*[docSize]byte)(st.docTable[uint64(doc)*docSize:])
 }
 
 func rowKey(row *[docSize]byte) Key { return Key{Tier: row[0], ID: blob.ID(row[1:])} }
@@ -33,35 +33,37 @@ func appendDocRow(dst []byte, info Info, firstBlock uint32) []byte {
 }
 
 // Key returns a doc's key.
-func (s *Segment) Key(doc uint32) Key { return rowKey(s.docRow(doc)) }
+func (s *Segment) Key(doc uint32) Key { return rowKey(s.stored.docRow(doc)) }
 
 // Info returns all of a doc but its text.
 func (s *Segment) Info(doc uint32) Info {
-	row := s.docRow(doc)
+	row := s.stored.docRow(doc)
 	return Info{Key: rowKey(row), Flags: Flags(row[docFlags]), RawSize: le.Uint32(row[docRawSize:]), Grammars: Grammars(le.Uint16(row[docGrammars:]))}
 }
 
 // Blocks returns the range of a doc's blocks. An empty text has none.
-func (s *Segment) Blocks(doc uint32) (first, end uint32) {
-	first, end = s.firstBlock(doc), s.firstBlock(doc+1)
-	if first > end || first < end && (s.blockEntry(first).doc() != doc || s.blockEntry(end-1).doc() != doc) {
-		s.fail("doc %d has blocks %d to %d", doc, first, end)
+func (s *Segment) Blocks(doc uint32) (first, end uint32) { return s.stored.blocksOf(doc) }
+
+func (st *stored) blocksOf(doc uint32) (first, end uint32) {
+	first, end = st.firstBlock(doc), st.firstBlock(doc+1)
+	if first > end || first < end && (st.blockEntry(first).doc() != doc || st.blockEntry(end-1).doc() != doc) {
+		st.fail("doc %d has blocks %d to %d", doc, first, end)
 	}
 	return first, end
 }
 
-func (s *Segment) firstBlock(doc uint32) uint32 {
-	if s.ofLines {
+func (st *stored) firstBlock(doc uint32) uint32 {
+	if st.ofLines {
 		return doc
 	}
-	if doc == s.docs {
-		return s.blocks
+	if doc == st.docs {
+		return st.blocks
 	}
-	return le.Uint32(s.docRow(doc)[docFirstBlock:])
+	return le.Uint32(st.docRow(doc)[docFirstBlock:])
 }
 
 // Tiers returns each tier in use, in order. The caller must not change them.
-func (s *Segment) Tiers() []Tier { return s.tierList }
+func (s *Segment) Tiers() []Tier { return s.stored.tierList }
 
 // Tier is the docs in [First, End), whose keys have this Number.
 type Tier struct {
@@ -70,21 +72,21 @@ type Tier struct {
 }
 
 // readTiers takes the table of their first docs.
-func (s *Segment) readTiers(table []byte) {
-	s.tierList = make([]Tier, s.tiers)
-	end := s.docs
-	for i := range slices.Backward(s.tierList) {
+func (st *stored) readTiers(table []byte) {
+	st.tierList = make([]Tier, st.tiers)
+	end := st.docs
+	for i := range slices.Backward(st.tierList) {
 		first := le.Uint32(table[i*4:])
 		if first >= end {
-			s.fail("tier %d has no docs", i)
+			st.fail("tier %d has no docs", i)
 		}
-		s.tierList[i], end = Tier{s.docRow(first)[0], first, end}, first
+		st.tierList[i], end = Tier{st.docRow(first)[0], first, end}, first
 	}
 }
 
 // SeekKey returns the first doc whose key is not less than key, or Len.
 func (s *Segment) SeekKey(key Key) uint32 {
-	for _, tier := range s.tierList {
+	for _, tier := range s.stored.tierList {
 		if tier.Number == key.Tier {
 			return s.SeekID(tier.First, tier.End, key.ID)
 		}
@@ -92,7 +94,7 @@ func (s *Segment) SeekKey(key Key) uint32 {
 			return tier.First
 		}
 	}
-	return s.docs
+	return s.stored.docs
 }
 
 // SeekID returns the first doc in a range of one tier whose id is not less than id.
@@ -103,7 +105,7 @@ func (s *Segment) SeekID(first, end uint32, id blob.ID) uint32 {
 		hi, lo := bits.Mul64(want-low, uint64(end-first-1))
 		step, _ := bits.Div64(hi, lo, high-low)
 		guess := first + uint32(step)
-		if found := binary.BigEndian.Uint64(s.docRow(guess)[1:]); found < want {
+		if found := binary.BigEndian.Uint64(s.stored.docRow(guess)[1:]); found < want {
 			first, low = guess+1, found
 		} else if found > want {
 			end, high = guess, found
@@ -112,6 +114,6 @@ func (s *Segment) SeekID(first, end uint32, id blob.ID) uint32 {
 		}
 	}
 	return first + uint32(sort.Search(int(end)-int(first), func(i int) bool {
-		return string(s.docRow(first + uint32(i))[1:1+len(id)]) >= string(id[:])
+		return string(s.stored.docRow(first + uint32(i))[1:1+len(id)]) >= string(id[:])
 	}))
 }

@@ -52,7 +52,7 @@ func SetOfExtents(extents []Extent) (docs []uint32, set DocSet) {
 // Changed returns a set that has gained some docs which are new to it, and lost others. They may repeat, and it reorders them.
 func (s *Segment) Changed(set DocSet, gained, lost []uint32) DocSet {
 	if set.bitmap == nil {
-		return s.setOfRanges(set.ranges.changed(s.rangesOf(gained), s.rangesOf(lost)))
+		return s.stored.setOfRanges(set.ranges.changed(s.rangesOf(gained), s.rangesOf(lost)))
 	}
 	bitmap := set.bitmap.Fork(nil)
 	for _, own := range s.rangesOf(gained) {
@@ -61,12 +61,12 @@ func (s *Segment) Changed(set DocSet, gained, lost []uint32) DocSet {
 	for _, own := range s.rangesOf(lost) {
 		bitmap.removeRange(own.first, own.end)
 	}
-	if s.isBitmap(bitmap.size) {
+	if s.stored.isBitmap(bitmap.size) {
 		return DocSet{bitmap: &bitmap, blocks: bitmap.size}
 	}
 	var docs []uint32
 	for block := bitmap.Seek(0); block != End; block = bitmap.Seek(block + 1) {
-		docs = append(docs, s.blockEntry(block).doc())
+		docs = append(docs, s.stored.blockEntry(block).doc())
 	}
 	return s.SetOf(docs)
 }
@@ -91,8 +91,8 @@ func (set DocSet) Masked(v *Mask) DocSet {
 	return seen
 }
 
-func (s *Segment) isBitmap(blocks int) bool {
-	return blocks >= max(leastBitmap, int(s.blocks/bitmapShare))
+func (st *stored) isBitmap(blocks int) bool {
+	return blocks >= max(leastBitmap, int(st.blocks/bitmapShare))
 }
 
 func (s *Segment) rangesOf(docs []uint32) blockRanges {
@@ -106,15 +106,15 @@ func (s *Segment) rangesOf(docs []uint32) blockRanges {
 	return ranges
 }
 
-func (s *Segment) setOfRanges(ranges blockRanges) DocSet {
+func (st *stored) setOfRanges(ranges blockRanges) DocSet {
 	blocks := 0
 	for _, own := range ranges {
 		blocks += int(own.end - own.first)
 	}
-	if !s.isBitmap(blocks) {
+	if !st.isBitmap(blocks) {
 		return DocSet{ranges: ranges, blocks: blocks}
 	}
-	bitmap := NewSubset(s.blocks)
+	bitmap := NewSubset(st.blocks)
 	for _, own := range ranges {
 		bitmap.AddRange(own.first, own.end)
 	}
@@ -133,14 +133,14 @@ func (set DocSet) keep(blocks []uint32) []uint32 {
 type Within [][]DocSet
 
 // gatherWithin is gather for those sets.
-func (s *Segment) gatherWithin(within Within) bool {
+func (fd *finder) gatherWithin(within Within) bool {
 	for _, sets := range within {
-		some := s.gatherUnion(len(sets), func(i int) blockSet {
+		some := fd.gatherUnion(len(sets), func(i int) blockSet {
 			if sets[i].IsEmpty() {
 				return nil
 			}
-			set := s.scratch.docBlocks.New()
-			set.DocSet, set.mask = sets[i], s.mask
+			set := fd.scratch.docBlocks.New()
+			set.DocSet, set.mask = sets[i], fd.mask
 			return set
 		})
 		if !some {

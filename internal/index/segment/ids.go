@@ -31,18 +31,18 @@ func (t *idTable) after(place uint64) uint64 {
 
 func (t *idTable) tag(id *blob.ID) uint32 { return le.Uint32(id[8:]) &^ t.docBits }
 
-func (s *Segment) id(doc uint32) *blob.ID { return (*blob.ID)(s.docRow(doc)[1:]) }
+func (st *stored) id(doc uint32) *blob.ID { return (*blob.ID)(st.docRow(doc)[1:]) }
 
-func (s *Segment) buildIDs() {
-	table := idTable{entries: make([]uint32, s.docs+s.docs/2+1), docBits: 1<<bits.Len32(s.docs) - 1}
-	for doc := range s.docs {
-		place := table.home(s.id(doc))
+func (st *stored) buildIDs() {
+	table := idTable{entries: make([]uint32, st.docs+st.docs/2+1), docBits: 1<<bits.Len32(st.docs) - 1}
+	for doc := range st.docs {
+		place := table.home(st.id(doc))
 		for table.entries[place] != 0 {
 			place = table.after(place)
 		}
-		table.entries[place] = table.tag(s.id(doc)) | (doc + 1)
+		table.entries[place] = table.tag(st.id(doc)) | (doc + 1)
 	}
-	s.ids = table
+	st.ids = table
 }
 
 // Find returns the doc that has an id. If several tiers have it, that is the lowest tier's.
@@ -57,11 +57,11 @@ func (s *Segment) Find(id blob.ID) (doc uint32, ok bool) {
 // Copies yields each doc that has an id, by tier.
 func (s *Segment) Copies(id blob.ID) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		s.idsBuilt.Do(s.buildIDs)
-		table := &s.ids
+		s.stored.idsBuilt.Do(s.stored.buildIDs)
+		table := &s.stored.ids
 		for place, tag := table.home(&id), table.tag(&id); table.entries[place] != 0; place = table.after(place) {
 			entry := table.entries[place]
-			if doc := entry&table.docBits - 1; entry&^table.docBits == tag && *s.id(doc) == id && !yield(doc) {
+			if doc := entry&table.docBits - 1; entry&^table.docBits == tag && *s.stored.id(doc) == id && !yield(doc) {
 				return
 			}
 		}

@@ -64,12 +64,12 @@ func JoinLines(ctx context.Context, path disk.Path, inputs []*Segment) (joined *
 	err = Guard(func() error {
 		sources := make([]*listSource, len(inputs))
 		for i, s := range inputs {
-			sources[i] = &listSource{from: s.forScan(), renumber: make([]uint32, s.blocks)}
-			for line := range s.blocks {
+			sources[i] = &listSource{from: s.forScan(), renumber: make([]uint32, s.stored.blocks)}
+			for line := range s.stored.blocks {
 				sources[i].renumber[line] = w.blocks + line
 			}
-			w.docs += s.docs
-			w.blocks += s.blocks
+			w.docs += s.stored.docs
+			w.blocks += s.stored.blocks
 		}
 		joined, err = w.finish(sources)
 		return err

@@ -27,7 +27,7 @@ func (w *Writer) writeLists(sources []*listSource) error {
 		mostLists += int(min(count, binSlots))
 	}
 	for _, source := range sources {
-		mostLists += int(source.from.directoryBytes / 2)
+		mostLists += int(source.from.stored.directoryBytes / 2)
 		source.advance()
 		lists.nextMerged = min(lists.nextMerged, source.slot)
 	}
@@ -119,12 +119,12 @@ type listSource struct {
 }
 
 func (l *listSource) advance() {
-	for !l.next(l.from) {
-		if l.nextBucket == l.from.bucketCount() {
+	for !l.next(l.from.stored) {
+		if l.nextBucket == l.from.stored.bucketCount() {
 			l.slot = grams.Slots
 			return
 		}
-		l.bucketReader = l.from.readBucket(l.nextBucket)
+		l.bucketReader = l.from.stored.readBucket(l.nextBucket)
 		l.nextBucket++
 	}
 }
@@ -134,11 +134,11 @@ func (l *listSource) take(dst []uint32) []uint32 {
 	slot := l.slot
 	dst, ok := postings.AppendRenumbered(dst, l.nextData(), l.count, l.renumber)
 	if !ok {
-		l.from.fail("slot %d has a bad list", slot)
+		l.from.stored.fail("slot %d has a bad list", slot)
 	}
 	l.advance()
 	if l.slot <= slot {
-		l.from.fail("slot %d is out of order", l.slot)
+		l.from.stored.fail("slot %d is out of order", l.slot)
 	}
 	return dst
 }
@@ -146,14 +146,14 @@ func (l *listSource) take(dst []uint32) []uint32 {
 // nextData returns bytes that begin with the next list and its slack.
 func (l *listSource) nextData() []byte {
 	const leastWindow = 8 * disk.PageSize
-	size, offset := uint64(postings.Size(l.count, l.from.blocks)), l.at-l.windowAt
+	size, offset := uint64(postings.Size(l.count, l.from.stored.blocks)), l.at-l.windowAt
 	if offset < uint64(len(l.window)) && offset+size+postings.Slack <= uint64(len(l.window)) {
 		return l.window[offset:]
 	}
-	if l.at > l.from.listBytes || size > l.from.listBytes-l.at {
-		l.from.fail("the list of slot %d is out of range", l.slot)
+	if l.at > l.from.stored.listBytes || size > l.from.stored.listBytes-l.at {
+		l.from.stored.fail("the list of slot %d is out of range", l.slot)
 	}
-	size = min(max(size, leastWindow), l.from.listBytes-l.at)
-	l.window, l.windowAt = l.from.view(l.from.listsAt+l.at, size)[:size+postings.Slack], l.at
+	size = min(max(size, leastWindow), l.from.stored.listBytes-l.at)
+	l.window, l.windowAt = l.from.reader.view(l.from.stored.listsAt+l.at, size)[:size+postings.Slack], l.at
 	return l.window
 }

@@ -98,41 +98,39 @@ func (s *Segment) PreloadHeader() { prefetch.Value(s.stored) }
 
 // Expect notes that the request is about to ask a segment for a query's candidates.
 func (sc *Scratch) Expect(s *Segment, q *Query) {
-	first := q.leadsIn(s.ofLines)
-	if s.small() {
-		s.prefetchRows(first.rows)
+	first := q.leadsIn(s.stored.ofLines)
+	if s.stored.small() {
+		s.stored.prefetchRows(first.rows)
 		return
 	}
 	for _, list := range first.slots {
-		prefetch.Value(&s.buckets[list.slot>>s.bucketShift*4])
+		prefetch.Value(&s.stored.buckets[list.slot>>s.stored.bucketShift*4])
 		sc.ahead = append(sc.ahead, expectedList{in: s.stored, lead: list})
 	}
 }
 
-func (s *Segment) prefetchRows(rows []uint32) {
-	width := (uint64(s.blocks) + 7) / 8
-	if width == 0 || s.listBytes < width {
+func (st *stored) prefetchRows(rows []uint32) {
+	width := (uint64(st.blocks) + 7) / 8
+	if width == 0 || st.listBytes < width {
 		return
 	}
-	last := s.listBytes/width - 1
+	last := st.listBytes/width - 1
 	for _, row := range rows {
-		prefetch.Slice(s.rows[(uint64(row)&last)*width:][:width])
+		prefetch.Slice(st.rows[(uint64(row)&last)*width:][:width])
 	}
 }
 
 // Preload brings the lists that are expected into the processor's cache. With fromDisk, it starts to read those that aren't in memory.
 func (sc *Scratch) Preload(fromDisk bool) {
 	for _, list := range sc.ahead {
-		s := Segment{stored: list.in}
-		prefetch.Slice(s.bucketEntry(list.slot >> s.bucketShift))
+		prefetch.Slice(list.in.bucketEntry(list.slot >> list.in.bucketShift))
 	}
 	for i := range sc.ahead {
 		list := &sc.ahead[i]
-		s := Segment{stored: list.in}
-		place, _ := s.placeOf(list.slot)
-		list.at, list.size = s.listsAt+place.at, postings.Size(place.count, s.blocks)
-		if s.file != nil {
-			s.file.PreloadPlace(int64(list.at))
+		place, _ := list.in.placeOf(list.slot)
+		list.at, list.size = list.in.listsAt+place.at, postings.Size(place.count, list.in.blocks)
+		if list.in.file != nil {
+			list.in.file.PreloadPlace(int64(list.at))
 		}
 	}
 	for _, list := range sc.ahead {
@@ -161,11 +159,11 @@ func (lists lookahead) readMissing() {
 }
 
 // preload asks the processor for some bytes of the segment, if they are in memory.
-func (s *stored) preload(at uint64, size int) {
-	if s.file != nil {
-		s.file.Preload(int64(at), size)
+func (st *stored) preload(at uint64, size int) {
+	if st.file != nil {
+		st.file.Preload(int64(at), size)
 	} else {
-		prefetch.Range(prefetch.Address(s.data)+uintptr(at), size)
+		prefetch.Range(prefetch.Address(st.data)+uintptr(at), size)
 	}
 }
 

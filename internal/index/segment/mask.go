@@ -28,9 +28,9 @@ type DocRange struct{ First, End uint32 }
 
 // NewMask returns an empty one. It will be quickest if it gets most docs of some ranges, which must be in order, and few others.
 func (s *Segment) NewMask(wide ...DocRange) Mask {
-	v := Mask{blocks: NewSubset(s.blocks), ofLines: s.ofLines, narrowBlocks: int(s.blocks)}
-	if !s.ofLines {
-		v.docs = NewSubset(s.docs)
+	v := Mask{blocks: NewSubset(s.stored.blocks), ofLines: s.stored.ofLines, narrowBlocks: int(s.stored.blocks)}
+	if !s.stored.ofLines {
+		v.docs = NewSubset(s.stored.docs)
 	}
 	divide := func(first, end uint32, wide bool) {
 		if first < end {
@@ -39,13 +39,13 @@ func (s *Segment) NewMask(wide ...DocRange) Mask {
 	}
 	var divided uint32
 	for _, docs := range wide {
-		first, end := min(s.firstBlock(docs.First), s.blocks), min(s.firstBlock(docs.End), s.blocks)
+		first, end := min(s.stored.firstBlock(docs.First), s.stored.blocks), min(s.stored.firstBlock(docs.End), s.stored.blocks)
 		divide(divided, first, false)
 		divide(first, end, true)
 		divided = end
 		v.narrowBlocks -= int(end - first)
 	}
-	divide(divided, s.blocks, false)
+	divide(divided, s.stored.blocks, false)
 	return v
 }
 
@@ -61,8 +61,8 @@ type Extent struct{ doc, first, end uint32 }
 
 // Extent returns a doc's.
 func (s *Segment) Extent(doc uint32) Extent {
-	end := min(s.firstBlock(doc+1), s.blocks)
-	return Extent{doc, min(s.firstBlock(doc), end), end}
+	end := min(s.stored.firstBlock(doc+1), s.stored.blocks)
+	return Extent{doc, min(s.stored.firstBlock(doc), end), end}
 }
 
 // Doc returns the doc's number.
@@ -186,7 +186,7 @@ func (v *Mask) share(p region) float64 {
 // VisibleText returns roughly the bytes of text in a mask. It goes by nothing that is outside it.
 func (s *Segment) VisibleText(v *Mask) int64 {
 	if v == nil {
-		return int64(s.blocks) * blockSize
+		return int64(s.stored.blocks) * blockSize
 	}
 	return int64(v.blocks.size) * blockSize
 }
@@ -194,7 +194,7 @@ func (s *Segment) VisibleText(v *Mask) int64 {
 // VisibleInNarrow is a mask's InNarrow. For all docs it is every block.
 func (s *Segment) VisibleInNarrow(v *Mask) int {
 	if v == nil {
-		return int(s.blocks)
+		return int(s.stored.blocks)
 	}
 	return v.InNarrow()
 }
@@ -202,29 +202,33 @@ func (s *Segment) VisibleInNarrow(v *Mask) int {
 // Seeing is Using for a caller with a mask. One request must use only one for a segment.
 func (s *Segment) Seeing(sc *Scratch, mask *Mask) *Segment {
 	view := s.Using(sc)
-	view.mask = mask
+	view.finder.mask = mask
 	return view
 }
 
 // Seen counts the docs in the view's mask.
-func (s *Segment) Seen() int {
-	if s.mask == nil {
-		return int(s.docs)
+func (s *Segment) Seen() int { return s.finder.seenDocs() }
+
+func (fd *finder) seenDocs() int {
+	if fd.mask == nil {
+		return int(fd.stored.docs)
 	}
-	return s.mask.Len()
+	return fd.mask.Len()
 }
 
 // NextSeen returns the first doc in the view's mask from one on, or End.
-func (s *Segment) NextSeen(doc uint32) uint32 {
-	if s.mask == nil {
+func (s *Segment) NextSeen(doc uint32) uint32 { return s.finder.nextSeen(doc) }
+
+func (fd *finder) nextSeen(doc uint32) uint32 {
+	if fd.mask == nil {
 		return doc
 	}
-	return s.mask.docSubset().Seek(doc)
+	return fd.mask.docSubset().Seek(doc)
 }
 
-func (s *Segment) seenBlocks() int {
-	if s.mask == nil {
-		return int(s.blocks)
+func (fd *finder) seenBlocks() int {
+	if fd.mask == nil {
+		return int(fd.stored.blocks)
 	}
-	return s.mask.blocks.size
+	return fd.mask.blocks.size
 }

@@ -32,10 +32,10 @@ func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Sourc
 	sources := make([]*listSource, len(inputs))
 	for i, s := range inputs {
 		if s.Outdated() {
-			return nil, fmt.Errorf("%s must be indexed again before it is merged", s.path.Name)
+			return nil, fmt.Errorf("%s must be indexed again before it is merged", s.stored.path.Name)
 		}
-		small, text, size = small && s.small(), text+s.textBytes, size+int(s.Size())
-		sources[i] = &listSource{from: s.forScan(), renumber: slices.Repeat([]uint32{dropped}, int(s.blocks)), signatures: newColumnReader(s)}
+		small, text, size = small && s.stored.small(), text+s.stored.textBytes, size+int(s.Size())
+		sources[i] = &listSource{from: s.forScan(), renumber: slices.Repeat([]uint32{dropped}, int(s.stored.blocks)), signatures: newColumnReader(s)}
 		defer sources[i].signatures.release()
 	}
 	w, err := newWriter(ctx, path, small && staysSmall(path, text, len(order)), size)
@@ -46,14 +46,14 @@ func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Sourc
 	w.reserve(inputs)
 	err = Guard(func() error {
 		for _, next := range order {
-			if next.Segment < 0 || next.Segment >= len(inputs) || next.Doc >= inputs[next.Segment].docs {
+			if next.Segment < 0 || next.Segment >= len(inputs) || next.Doc >= inputs[next.Segment].stored.docs {
 				return fmt.Errorf("no doc %d in input %d of a merge", next.Doc, next.Segment)
 			}
 			if err := w.copyDoc(sources[next.Segment], next); err != nil {
 				return err
 			}
 		}
-		indexed := slices.DeleteFunc(slices.Clone(sources), func(source *listSource) bool { return source.from.small() })
+		indexed := slices.DeleteFunc(slices.Clone(sources), func(source *listSource) bool { return source.from.stored.small() })
 		merged, err = w.finish(indexed)
 		return err
 	})
@@ -64,7 +64,7 @@ func Merge(ctx context.Context, path disk.Path, inputs []*Segment, order []Sourc
 func (w *Writer) reserve(inputs []*Segment) {
 	var docs, blocks int
 	for _, s := range inputs {
-		docs, blocks = docs+int(s.docs), blocks+int(s.blocks)
+		docs, blocks = docs+int(s.stored.docs), blocks+int(s.stored.blocks)
 	}
 	w.docTable, w.blockTable = make([]byte, 0, docs*docSize), make([]byte, 0, blocks*8)
 }
@@ -85,13 +85,13 @@ func (w *Writer) copyDoc(source *listSource, next Source) error {
 		}
 		source.renumber[block] = w.blocks
 		switch {
-		case !from.small():
+		case !from.stored.small():
 			w.copyBlock(from, block)
 		case w.indexer != nil || source.signatures == nil:
 			w.indexBlock(source, block)
 		default:
 			w.copyBlock(from, block)
-			w.keptSlots = append(w.keptSlots, from.blockSlots[block].Load())
+			w.keptSlots = append(w.keptSlots, from.stored.blockSlots[block].Load())
 		}
 	}
 	if w.indexer == nil && source.signatures != nil && first < end {
@@ -103,31 +103,31 @@ func (w *Writer) copyDoc(source *listSource, next Source) error {
 // indexBlock adds a block of a small segment as new text.
 func (w *Writer) indexBlock(source *listSource, block uint32) {
 	from := source.from
-	start, stop := from.recordExtent(block)
-	stored := from.view(start, stop-start)
-	from.requireChecksum(block, le.Uint32(stored), disk.Checksum(stored[4:]))
-	r := from.parseRecord(block, stored)
+	start, stop := from.reader.recordExtent(block)
+	stored := from.reader.view(start, stop-start)
+	from.stored.requireChecksum(block, le.Uint32(stored), disk.Checksum(stored[4:]))
+	r := from.stored.parseRecord(block, stored)
 	source.definitions = source.definitions[:0]
-	from.decodeDefinitions(&definitionDecoder{into: &source.definitions, counts: new(definitionCounts), size: r.size}, r.definitions, 0)
-	w.addBlock(r.body, int(r.firstLine), source.definitions, 0, from.blockSlots[block].Load())
+	from.stored.decodeDefinitions(&definitionDecoder{into: &source.definitions, counts: new(definitionCounts), size: r.size}, r.definitions, 0)
+	w.addBlock(r.body, int(r.firstLine), source.definitions, 0, from.stored.blockSlots[block].Load())
 }
 
 // copyBlock copies a block as it is stored. It goes in pieces, since one line may have hundreds of megabytes.
 func (w *Writer) copyBlock(from *Segment, block uint32) {
-	start, stop := from.extent(block, block+1)
-	recordStart, _ := from.recordExtent(block)
-	w.startBlock(from.blockEntry(block)&hasFilter, from.header(block).size)
+	start, stop := from.stored.extent(block, block+1)
+	recordStart, _ := from.reader.recordExtent(block)
+	w.startBlock(from.stored.blockEntry(block)&hasFilter, from.reader.header(block).size)
 	w.copyRange(from, start, recordStart)
-	stored := from.view(recordStart, 4)
+	stored := from.reader.view(recordStart, 4)
 	want := le.Uint32(stored)
 	w.write(stored)
-	from.requireChecksum(block, want, w.copyRange(from, recordStart+4, stop))
+	from.stored.requireChecksum(block, want, w.copyRange(from, recordStart+4, stop))
 }
 
 // copyRange returns the checksum of the bytes that it has copied.
 func (w *Writer) copyRange(from *Segment, start, stop uint64) (sum uint32) {
 	for at := start; at < stop; at += flushSize {
-		piece := from.view(at, min(flushSize, stop-at))
+		piece := from.reader.view(at, min(flushSize, stop-at))
 		sum = disk.ExtendChecksum(sum, piece)
 		w.write(piece)
 	}
@@ -135,8 +135,8 @@ func (w *Writer) copyRange(from *Segment, start, stop uint64) (sum uint32) {
 }
 
 // requireChecksum keeps a bit that flipped in memory from getting a good checksum in a merge's output.
-func (s *Segment) requireChecksum(block, want, got uint32) {
+func (st *stored) requireChecksum(block, want, got uint32) {
 	if got != want {
-		s.fail("bad checksum for block %d", block)
+		st.fail("bad checksum for block %d", block)
 	}
 }

@@ -125,17 +125,17 @@ func tempPath(t testing.TB) disk.Path { return disk.Local().Path(t.TempDir() + "
 
 // bytesOf returns a copy of all of a segment.
 func bytesOf(t testing.TB, s *Segment) []byte {
-	if s.file == nil {
-		return slices.Clone(s.data)
+	if s.stored.file == nil {
+		return slices.Clone(s.stored.data)
 	}
 	require.NoError(t, verify(s))
-	data, err := os.ReadFile(s.path.Name)
+	data, err := os.ReadFile(s.stored.path.Name)
 	require.NoError(t, err)
 	return data
 }
 
 func verify(s *Segment) error {
-	return disk.Stored{Path: s.path, Checksums: s.Checksums()}.Verify(context.Background())
+	return disk.Stored{Path: s.stored.path, Checksums: s.Checksums()}.Verify(context.Background())
 }
 
 // write makes a file, which has postings however little text it holds.
@@ -186,11 +186,11 @@ func requireDocs(t *testing.T, s *Segment, docs []Doc) {
 
 // requireCover checks random plans against a scan, reading candidates in order and with jumps.
 func requireCover(t *testing.T, r *rand.Rand, s *Segment, docs []Doc, plans int) {
-	foldedDocs, foldedBlocks := make([][]byte, len(docs)), make([][]byte, s.blocks)
+	foldedDocs, foldedBlocks := make([][]byte, len(docs)), make([][]byte, s.stored.blocks)
 	for i, doc := range docs {
 		foldedDocs[i] = planner.Fold(nil, doc.Text)
 	}
-	for block := range s.blocks {
+	for block := range s.stored.blocks {
 		foldedBlocks[block] = planner.Fold(nil, s.AppendBlock(nil, block))
 	}
 	for range plans {

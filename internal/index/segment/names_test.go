@@ -47,7 +47,7 @@ func TestWordsAndDefinitionsAreListedInEveryKindOfSegment(t *testing.T) {
 		for _, s := range []*Segment{small, indexed, fromSmall, fromIndexed} {
 			requireDocs(t, s, docs)
 			for range 100 {
-				requireListed(t, r, s, r.Uint32N(s.blocks))
+				requireListed(t, r, s, r.Uint32N(s.stored.blocks))
 			}
 		}
 	})

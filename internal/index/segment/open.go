@@ -16,13 +16,13 @@ func Open(path disk.Path) (*Segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Segment{stored: &stored{path: path}}
-	if err := s.readTrailer(raw); err != nil {
+	s := new(Segment).viewOf(&stored{path: path})
+	if err := s.stored.readTrailer(raw); err != nil {
 		return nil, errors.Join(err, raw.Close())
 	}
-	s.file = raw.Checked(s.checksums)
+	s.stored.file = raw.Checked(s.stored.checksums)
 	s.Retain()
-	if err := Guard(s.loadTables); err != nil {
+	if err := Guard(s.stored.loadTables); err != nil {
 		s.Release()
 		return nil, err
 	}
@@ -30,64 +30,64 @@ func Open(path disk.Path) (*Segment, error) {
 }
 
 // readTrailer reads the footer and the pages' checksums. A bad one of those makes its page look bad.
-func (s *Segment) readTrailer(raw *disk.Raw) error {
+func (st *stored) readTrailer(raw *disk.Raw) error {
 	if raw.Size < footerSize {
-		return s.path.Damaged("too short")
+		return st.path.Damaged("too short")
 	}
 	footer := make([]byte, footerSize)
 	if err := raw.ReadUnchecked(footer, raw.Size-footerSize); err != nil {
 		return err
 	}
-	if err := s.parseFooter(footer, uint64(raw.Size)); err != nil {
+	if err := st.parseFooter(footer, uint64(raw.Size)); err != nil {
 		return err
 	}
-	trailer := make([]byte, raw.Size-int64(s.sums))
+	trailer := make([]byte, raw.Size-int64(st.sums))
 	sumsLen := len(trailer) - footerSize
 	copy(trailer[sumsLen:], footer)
-	if err := raw.ReadUnchecked(trailer[:sumsLen], int64(s.sums)); err != nil {
+	if err := raw.ReadUnchecked(trailer[:sumsLen], int64(st.sums)); err != nil {
 		return err
 	}
-	s.setTrailer(trailer)
+	st.setTrailer(trailer)
 	return nil
 }
 
-func (s *Segment) setTrailer(trailer []byte) {
-	s.checksums = disk.NewChecksums(int64(s.sums), trailer[:len(trailer)-footerSize], trailer)
+func (st *stored) setTrailer(trailer []byte) {
+	st.checksums = disk.NewChecksums(int64(st.sums), trailer[:len(trailer)-footerSize], trailer)
 }
 
 // fromBytes opens a segment that was just built in memory.
 func fromBytes(data []byte) (*Segment, error) {
-	s := &Segment{stored: &stored{data: data}}
-	if err := s.parseFooter(data[len(data)-footerSize:], uint64(len(data))); err != nil {
+	s := new(Segment).viewOf(&stored{data: data})
+	if err := s.stored.parseFooter(data[len(data)-footerSize:], uint64(len(data))); err != nil {
 		return nil, err
 	}
-	s.setTrailer(bytes.Clone(data[s.sums:])) // The checksums may outlive the segment.
+	s.stored.setTrailer(bytes.Clone(data[s.stored.sums:])) // The checksums may outlive the segment.
 	s.Retain()
-	return s, s.loadTables()
+	return s, s.stored.loadTables()
 }
 
-func (s *Segment) loadTables() error {
-	tables := s.load(s.docsAt, s.listsAt)
-	s.docTable = tables[:s.blocksAt-s.docsAt]
-	s.blockTable = tables[s.blocksAt-s.docsAt : s.tiersAt-s.docsAt]
-	s.readTiers(tables[s.tiersAt-s.docsAt:])
-	if s.small() {
-		s.blockSlots = make([]atomic.Pointer[grams.Set], s.blocks)
-		s.rows = s.load(s.listsAt, s.directoryAt)
+func (st *stored) loadTables() error {
+	tables := st.load(st.docsAt, st.listsAt)
+	st.docTable = tables[:st.blocksAt-st.docsAt]
+	st.blockTable = tables[st.blocksAt-st.docsAt : st.tiersAt-st.docsAt]
+	st.readTiers(tables[st.tiersAt-st.docsAt:])
+	if st.small() {
+		st.blockSlots = make([]atomic.Pointer[grams.Set], st.blocks)
+		st.rows = st.load(st.listsAt, st.directoryAt)
 		return nil
 	}
-	index := s.load(s.directoryAt, s.sums)
-	s.directory, s.buckets = index[:s.directoryBytes], index[s.directoryBytes:]
+	index := st.load(st.directoryAt, st.sums)
+	st.directory, st.buckets = index[:st.directoryBytes], index[st.directoryBytes:]
 	return nil
 }
 
 // load returns a range that stays in memory until the last Release.
-func (s *Segment) load(from, to uint64) []byte {
-	if s.file == nil {
-		return s.data[from:to]
+func (st *stored) load(from, to uint64) []byte {
+	if st.file == nil {
+		return st.data[from:to]
 	}
-	memory, err := s.file.Load(int64(from), int64(to-from))
+	memory, err := st.file.Load(int64(from), int64(to-from))
 	Must(err)
-	s.loaded = append(s.loaded, memory)
+	st.loaded = append(st.loaded, memory)
 	return memory.Bytes
 }

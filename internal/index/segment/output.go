@@ -76,7 +76,7 @@ func (o *output) open() (*Segment, error) {
 		return fromBytes(o.buffer)
 	}
 	s, err := Open(o.path)
-	if err == nil && !s.checksums.EndsWith(o.trailer) {
+	if err == nil && !s.stored.checksums.EndsWith(o.trailer) {
 		s.Release()
 		err = o.path.Damaged("it is not the file that was just written")
 	}

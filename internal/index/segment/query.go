@@ -32,7 +32,7 @@ func (q *Query) Rough() *Query {
 }
 
 // refinementOf returns a query's further condition, or nil.
-func (s *Segment) refinementOf(q *Query) *clause {
+func (fd *finder) refinementOf(q *Query) *clause {
 	if q.refinement == nil {
 		return nil
 	}

@@ -20,15 +20,15 @@ const manyWaits = 6
 const usualSpans = 32
 
 // readsListsAhead reports whether that may spare the view's request a wait.
-func (s *Segment) readsListsAhead() bool {
-	return s.file != nil && s.file.MayMiss() && s.meter != nil && !s.meter.Background
+func (rd *reader) readsListsAhead() bool {
+	return rd.stored.file != nil && rd.stored.file.MayMiss() && rd.meter != nil && !rd.meter.Background
 }
 
 // prefetchLeading starts to read the list that each of some sets begins with, if several are on disk.
-func (s *Segment) prefetchLeading(sets []blockSet) {
+func (st *stored) prefetchLeading(sets []blockSet) {
 	var space [usualSpans]disk.Span
 	if spans := appendLeading(space[:0], sets); len(spans) > 1 {
-		s.file.Prefetch(spans...)
+		st.file.Prefetch(spans...)
 	}
 }
 
@@ -37,7 +37,7 @@ func appendLeading(spans []disk.Span, sets []blockSet) []disk.Span {
 		switch set := set.(type) {
 		case *listSet:
 			if list := set.found(); !list.sampled && needsDisk(set) {
-				spans = append(spans, span(list.at, list.at+uint64(postings.Size(list.stored, set.segment.blocks))))
+				spans = append(spans, span(list.at, list.at+uint64(postings.Size(list.stored, set.finder.stored.blocks))))
 			}
 		case *allOf:
 			spans = appendLeading(spans, set.parts[:min(1, len(set.parts))])
@@ -50,15 +50,15 @@ func appendLeading(spans []disk.Span, sets []blockSet) []disk.Span {
 
 // Prefetch starts to read some blocks from disk, and doesn't wait for them.
 func (s *Segment) Prefetch(blocks []uint32) {
-	if s.file == nil {
+	if s.stored.file == nil {
 		return
 	}
 	var space [usualSpans]disk.Span
 	spans := space[:0]
 	for _, block := range blocks {
-		if stored := span(s.extent(block, block+1)); !s.file.Has(stored) {
+		if stored := span(s.stored.extent(block, block+1)); !s.stored.file.Has(stored) {
 			spans = append(spans, stored)
 		}
 	}
-	s.file.Prefetch(spans...)
+	s.stored.file.Prefetch(spans...)
 }

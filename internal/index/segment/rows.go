@@ -30,16 +30,16 @@ func staysSmall(path disk.Path, text uint64, docs int) bool {
 }
 
 // intersectRows clears the blocks of w whose signatures lack one of a literal's rows.
-func (s *Segment) intersectRows(literal *grams.Literal, w *postings.Bitmap) {
-	width := (uint64(s.blocks) + 7) / 8
-	if s.listBytes < width {
-		s.fail("the rows are too short")
+func (fd *finder) intersectRows(literal *grams.Literal, w *postings.Bitmap) {
+	width := (uint64(fd.stored.blocks) + 7) / 8
+	if fd.stored.listBytes < width {
+		fd.stored.fail("the rows are too short")
 	}
-	last := s.listBytes/width - 1
+	last := fd.stored.listBytes/width - 1
 	for _, row := range literal.Rows {
 		start := (uint64(row) & last) * width
-		s.scratch.work += costOfLookup
-		w.IntersectBytes(s.rows[start : start+width+postings.Slack])
+		fd.scratch.work += costOfLookup
+		w.IntersectBytes(fd.stored.rows[start : start+width+postings.Slack])
 		if w.Empty() {
 			return
 		}
@@ -49,17 +49,17 @@ func (s *Segment) intersectRows(literal *grams.Literal, w *postings.Bitmap) {
 // slotsOf returns the slots under which lists would have a block of a small segment. Signatures admit a few more
 // blocks than lists do, and which those are depends on the rest of the segment. So the slots have the last word.
 // They take about one and a half times the text's size, and are kept with the segment.
-func (s *Segment) slotsOf(block uint32) grams.Set {
-	if known := s.blockSlots[block].Load(); known != nil {
+func (fd *finder) slotsOf(block uint32) grams.Set {
+	if known := fd.stored.blockSlots[block].Load(); known != nil {
 		return *known
 	}
 	space := newBlockSpace()
 	defer space.releaseSpace()
 	space.definitions = space.definitions[:0]
-	space.text = s.AppendDefining(space.text[:0], block, &space.definitions)
+	space.text = fd.reader.appendBlock(space.text[:0], block, &space.definitions, new(definitionCounts))
 	set := grams.NewSet(space.findAll(space.text, space.definitions, 0))
-	s.scratch.work += costOfSlots * len(space.text)
-	s.scratch.spend()
-	s.blockSlots[block].Store(&set)
+	fd.scratch.work += costOfSlots * len(space.text)
+	fd.scratch.spend()
+	fd.stored.blockSlots[block].Store(&set)
 	return set
 }

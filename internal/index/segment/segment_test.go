@@ -64,7 +64,7 @@ func TestMergeEqualsBuildingAfresh(t *testing.T) {
 		defer merged.Release()
 		requireDocs(t, merged, docs)
 		fresh := build
-		if !merged.small() {
+		if !merged.stored.small() {
 			fresh = write
 		}
 		require.True(t, slices.Equal(bytesOf(t, fresh(t, docs)), bytesOf(t, merged)), "the bytes differ")
@@ -97,9 +97,9 @@ func TestMergeRefusesABadOrderAndLeavesNoFile(t *testing.T) {
 func TestAnExistingFileIsNeverReplaced(t *testing.T) {
 	docs := randomDocs(rand.New(rand.NewPCG(1, 0)), 5, 1000)
 	s := write(t, docs)
-	_, err := Create(t.Context(), s.path)
+	_, err := Create(t.Context(), s.stored.path)
 	require.ErrorIs(t, err, fs.ErrExist)
-	require.ErrorIs(t, build(t, nil).WriteFile(s.path), fs.ErrExist)
+	require.ErrorIs(t, build(t, nil).WriteFile(s.stored.path), fs.ErrExist)
 	requireDocs(t, s, docs)
 }
 
@@ -168,10 +168,10 @@ func TestCandidatesAreFew(t *testing.T) {
 		first, end := s.Blocks(3)
 		require.Equal(t, []uint32{first}, offered(s, literal("the needle"), false))
 		require.Empty(t, offered(s, both, false))
-		require.Less(t, len(offered(s, literal("hay"), false)), int(s.blocks)/2)
+		require.Less(t, len(offered(s, literal("hay"), false)), int(s.stored.blocks)/2)
 		require.Len(t, offered(s, both, true), int(end-first))
 		require.Empty(t, offered(s, &planner.Plan{Op: planner.None}, false))
-		require.Len(t, offered(s, &planner.Plan{Op: planner.All}, false), int(s.blocks))
+		require.Len(t, offered(s, &planner.Plan{Op: planner.All}, false), int(s.stored.blocks))
 	}
 
 	// A long line has every trigram of this number, but its filter knows that they aren't in a row.
@@ -202,7 +202,7 @@ func TestCandidatesBeyondOneStretch(t *testing.T) {
 		docs = docs[:manyDocs-100]
 		docs[0].Text = randomText(r, 2<<20)
 		small := build(t, docs)
-		require.True(t, !small.Indexed() && small.blocks > manyDocs)
+		require.True(t, !small.Indexed() && small.stored.blocks > manyDocs)
 		requireCover(t, r, small, docs, 20)
 	})
 }

@@ -56,7 +56,7 @@ func TestListsOnDiskAreAskedForTogether(t *testing.T) {
 		texts = append(texts, fmt.Appendf(nil, "%d\n", i*7919))
 	}
 	fs := disktest.New()
-	stored, err := os.ReadFile(write(t, docsOf(append(texts, []byte("111 444 888\n")))).path.Name)
+	stored, err := os.ReadFile(write(t, docsOf(append(texts, []byte("111 444 888\n")))).stored.path.Name)
 	require.NoError(t, err)
 	require.NoError(t, fs.Disk(8).Path("segment").Write(stored))
 	// steps has an "a" for each list that is asked for, and an "r" for each that is read.

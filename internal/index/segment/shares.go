@@ -37,20 +37,20 @@ func sharesOf(ofLines bool) string {
 }
 
 // expected returns a slot with the count that the tables give it in the view's mask.
-func (s *Segment) expected(slot uint32) listed {
-	share := sharesOf(s.ofLines)[slot]
-	return listed{slot: slot, share: share, count: 1 + uint32(decodedShares[share]*float32(s.seenBlocks()))}
+func (fd *finder) expected(slot uint32) listed {
+	share := sharesOf(fd.stored.ofLines)[slot]
+	return listed{slot: slot, share: share, count: 1 + uint32(decodedShares[share]*float32(fd.seenBlocks()))}
 }
 
 // CountSlots adds the length of each slot's list to counts, and returns the number of blocks. It leaves a small segment out.
 func (s *Segment) CountSlots(counts []int) (blocks int) {
-	if s.small() {
+	if s.stored.small() {
 		return 0
 	}
-	for bucket := range s.bucketCount() {
-		for r := s.readBucket(bucket); r.next(s); {
+	for bucket := range s.stored.bucketCount() {
+		for r := s.stored.readBucket(bucket); r.next(s.stored); {
 			counts[r.slot] += int(r.count)
 		}
 	}
-	return int(s.blocks)
+	return int(s.stored.blocks)
 }

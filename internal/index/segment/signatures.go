@@ -28,15 +28,15 @@ const (
 
 // Signatures is not ok for a segment that has none.
 func (s *Segment) Signatures() (_ Signatures, ok bool) {
-	width := (s.blocks + 7) / 8
-	if !s.small() || s.listBytes < uint64(width) {
+	width := (s.stored.blocks + 7) / 8
+	if !s.stored.small() || s.stored.listBytes < uint64(width) {
 		return Signatures{}, false
 	}
 	if width == 0 {
 		return Signatures{}, true
 	}
 	// A word may be read from the last byte of a row on, and the footer follows the last row.
-	return Signatures{rows: s.rows[:len(s.rows)+7], width: width, lastRow: uint32(s.listBytes/uint64(width)) - 1}, true
+	return Signatures{rows: s.stored.rows[:len(s.stored.rows)+7], width: width, lastRow: uint32(s.stored.listBytes/uint64(width)) - 1}, true
 }
 
 // newSieveSignatures returns blank ones for so many words of lines.

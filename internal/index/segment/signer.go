@@ -139,11 +139,11 @@ var readColumns = sync.Pool{New: func() any { return new([tileSide]grams.Signatu
 
 // newColumnReader returns nil unless the segment has whole signatures, as this release makes them.
 func newColumnReader(s *Segment) *columnReader {
-	width := (int(s.blocks) + 7) / 8
-	if !s.small() || s.version != version || s.listBytes != uint64(width*grams.Rows) {
+	width := (int(s.stored.blocks) + 7) / 8
+	if !s.stored.small() || s.stored.version != version || s.stored.listBytes != uint64(width*grams.Rows) {
 		return nil
 	}
-	return &columnReader{rows: s.rows[:len(s.rows)+tileSide], width: width}
+	return &columnReader{rows: s.stored.rows[:len(s.stored.rows)+tileSide], width: width}
 }
 
 // release may be called on nil.

@@ -52,7 +52,7 @@ func TestCopiedSignaturesAreThoseOfTheText(t *testing.T) {
 	require.NoError(t, err)
 	built, err := Build(t.Context(), kept)
 	require.NoError(t, err)
-	require.Equal(t, built.data, merged.data)
+	require.Equal(t, built.stored.data, merged.stored.data)
 }
 
 func TestKeptSlotsGiveTheIndexOfTheText(t *testing.T) {
@@ -70,7 +70,7 @@ func TestKeptSlotsGiveTheIndexOfTheText(t *testing.T) {
 		require.NoError(t, err)
 		s, err = Merge(t.Context(), disk.InMemory, []*Segment{s}, order)
 		require.NoError(t, err)
-		require.Equal(t, keepSlots, s.blockSlots[s.blocks-1].Load() != nil)
+		require.Equal(t, keepSlots, s.stored.blockSlots[s.stored.blocks-1].Load() != nil)
 		s, err = Merge(t.Context(), disk.Local().Path(t.TempDir()).Join("segment"), []*Segment{s}, order)
 		require.NoError(t, err)
 		require.True(t, s.Indexed())

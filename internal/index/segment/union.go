@@ -24,7 +24,7 @@ func (s *Subset) addSubset(other *Subset) {
 func (s *Segment) MaskBefore(end uint32) Mask {
 	v := s.NewMask(DocRange{End: end})
 	v.docs.AddRange(0, end)
-	v.blocks.AddRange(0, min(s.firstBlock(end), s.blocks))
+	v.blocks.AddRange(0, min(s.stored.firstBlock(end), s.stored.blocks))
 	v.countWide(0, 0)
 	return v
 }

@@ -257,7 +257,7 @@ func (w *Writer) finish(sources []*listSource) (*Segment, error) {
 		return nil, err
 	}
 	for block, slots := range w.keptSlots {
-		s.blockSlots[block].Store(slots)
+		s.stored.blockSlots[block].Store(slots)
 	}
 	return s, nil
 }
