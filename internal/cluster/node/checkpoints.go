@@ -38,17 +38,17 @@ const (
 
 // checkpoint uploads the replica, unless the newest checkpoint is as new, or it
 // hasn't got past a bad bundle that its checkpoint would then need. waited is as for pacing.Begin.
-func (r *replica) checkpoint(why occasion, waited time.Duration) error {
-	if !r.proved.Load() {
+func (k *keeper) checkpoint(why occasion, waited time.Duration) error {
+	if !k.position.proved.Load() {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(r.ctx)
+	ctx, cancel := context.WithCancel(k.life.ctx)
 	defer cancel()
-	if err := r.feed.uploading.Acquire(ctx, 1); err != nil {
+	if err := k.host.feed.uploading.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer r.feed.uploading.Release(1)
-	kept, err := r.checkpoints(ctx)
+	defer k.host.feed.uploading.Release(1)
+	kept, err := k.host.checkpoints(ctx)
 	if err != nil {
 		return err
 	}
@@ -60,8 +60,8 @@ func (r *replica) checkpoint(why occasion, waited time.Duration) error {
 	if len(kept.List) > 0 {
 		parent = kept.List[0]
 	}
-	needless := r.hold.needlessFiles() // Before the save, which then has what was needed of them.
-	saved, err := r.engine.Folder.Save(ctx)
+	needless := k.hold.needlessFiles() // Before the save, which then has what was needed of them.
+	saved, err := k.engine.Folder.Save(ctx)
 	if err != nil {
 		return err
 	}
@@ -71,28 +71,28 @@ func (r *replica) checkpoint(why occasion, waited time.Duration) error {
 	}
 	parent = checkpoint.Without(parent, kept.Renewal.GetBadFiles())
 	fresh := freshBytes(saved, parent)
-	if why == inTurn && !r.lastUpload.allowsNext(time.Now(), fresh, saved.Pushed) {
+	if why == inTurn && !k.lastUpload.allowsNext(time.Now(), fresh, saved.Pushed) {
 		return errUnpaid
 	}
-	if err := r.feed.prover.Prove(ctx, kept.StoreMarker, r.storeMarker); err != nil {
+	if err := k.host.feed.prover.Prove(ctx, kept.StoreMarker, k.host.storeMarker); err != nil {
 		return err
 	}
-	store, err := r.storeFor(ctx, why, fresh, waited)
+	store, err := k.storeFor(ctx, why, fresh, waited)
 	if err != nil {
 		return err
 	}
-	if err := r.feed.Catalog.HoldPin(ctx, &wire.PinRequest{Objects: kept.Head}); err != nil {
+	if err := k.host.feed.Catalog.HoldPin(ctx, &wire.PinRequest{Objects: kept.Head}); err != nil {
 		return err
 	}
 	commit := &wire.CommitCheckpoint{}
-	if kept.Healing || r.holdsContent() || len(r.listObstacles()) > 0 {
-		commit.Keep = filesToKeep(kept, saved.Files, r.ownCheckpoints[:], needless...)
+	if kept.Healing || k.hold.isHeld() || len(k.obstacles.list()) > 0 {
+		commit.Keep = filesToKeep(kept, saved.Files, k.ownCheckpoints[:], needless...)
 	}
-	if err := r.upload(trickle.With(ctx), store, saved, kept.Head, parent, commit); err != nil {
+	if err := k.host.upload(trickle.With(ctx), store, saved, kept.Head, parent, commit); err != nil {
 		return err
 	}
-	r.ownCheckpoints = [2]string{commit.Checkpoint.Id, r.ownCheckpoints[0]}
-	r.lastUpload = newUploadMark(time.Now(), saved.Pushed, r.feed.CheckpointEvery)
+	k.ownCheckpoints = [2]string{commit.Checkpoint.Id, k.ownCheckpoints[0]}
+	k.lastUpload = newUploadMark(time.Now(), saved.Pushed, k.host.feed.CheckpointEvery)
 	return nil
 }
 
@@ -107,14 +107,14 @@ func freshBytes(saved *shard.Saved, parent *wire.Checkpoint) (bytes int64) {
 }
 
 // storeFor returns the way to the store for a checkpoint, or pacing.ErrBusy. A repair or a split is never refused.
-func (r *replica) storeFor(ctx context.Context, why occasion, fresh int64, waited time.Duration) (objstore.Store, error) {
+func (k *keeper) storeFor(ctx context.Context, why occasion, fresh int64, waited time.Duration) (objstore.Store, error) {
 	switch {
 	case fresh <= freeBytes:
-		return r.feed.Store, nil
+		return k.host.feed.Store, nil
 	case why == asRepair || why == forSplit:
-		return pacing.NewPaced(r.feed.Store, r.feed.Catalog.Pace), nil
+		return pacing.NewPaced(k.host.feed.Store, k.host.feed.Catalog.Pace), nil
 	}
-	return pacing.Begin(ctx, r.feed.Store, r.feed.Catalog.Pace, fresh, waited)
+	return pacing.Begin(ctx, k.host.feed.Store, k.host.feed.Catalog.Pace, fresh, waited)
 }
 
 // upload stores a saved state, and fills in and submits commit. The caller has pinned begun.
@@ -131,72 +131,74 @@ func (h *host) upload(ctx context.Context, store objstore.Store, saved *shard.Sa
 }
 
 // askToRenew wakes renewCheckpoints. It never waits.
-func (r *replica) askToRenew() {
+func (k *keeper) askToRenew() {
 	select {
-	case r.renewals <- struct{}{}:
+	case k.renewals <- struct{}{}:
 	default:
 	}
 }
 
 // renewCheckpoints takes checkpoints out of turn, while the log says that the kept ones can't be relied on, or that a split waits for them.
-func (r *replica) renewCheckpoints() {
+func (k *keeper) renewCheckpoints() {
 	var uploader, splitUploader uploadWatch
 	for {
 		select {
-		case <-r.renewals:
-		case <-r.ctx.Done():
+		case <-k.renewals:
+		case <-k.life.ctx.Done():
 			return
 		}
-		unstored := r.unstored.Load()
-		kept, err := r.checkpoints(r.ctx)
+		unstored := k.unstored.Load()
+		kept, err := k.host.checkpoints(k.life.ctx)
 		if err == nil && kept.Head >= unstored {
 			why := kept.Renewal
 			if why.GetUnstored() == 0 {
-				r.unstored.CompareAndSwap(unstored, 0)
+				k.unstored.CompareAndSwap(unstored, 0)
 				uploader = uploadWatch{}
 			}
-			mayUpload := why != nil && (why.ByAnyReplica || why.Lost || r.feed.uploads(r.number) || uploader.stuck(kept.List, unstoredPauses))
-			splitWaits := kept.SplitWaits && r.applied.Load() >= r.firstHead
-			isAwaited := splitWaits && (r.feed.uploads(r.number) || splitUploader.stuck(kept.List, r.splitPauses()))
+			mayUpload := why != nil && (why.ByAnyReplica || why.Lost || k.host.feed.uploads(k.host.number) || uploader.stuck(kept.List, unstoredPauses))
+			splitWaits := kept.SplitWaits && k.position.applied.Load() >= k.position.firstHead
+			isAwaited := splitWaits && (k.host.feed.uploads(k.host.number) || splitUploader.stuck(kept.List, k.splitPauses()))
 			switch {
 			case mayUpload:
-				r.attempt("checkpoint", func() error { return r.checkpoint(asRepair, 0) })
+				k.life.attempt("checkpoint", func() error { return k.checkpoint(asRepair, 0) })
 			case isAwaited:
-				r.attempt("checkpoint", r.checkpointForSplit)
+				k.life.attempt("checkpoint", k.checkpointForSplit)
 			case why.GetUnstored() == 0 && !kept.SplitWaits:
 				continue
 			}
 		}
-		r.askToRenew()
-		wait.Sleep(r.ctx, jitter(renewPause))
+		k.askToRenew()
+		wait.Sleep(k.life.ctx, jitter(renewPause))
 	}
 }
 
-func (r *replica) checkpointForSplit() error {
-	err := r.checkpoint(forSplit, 0)
-	r.failsSplitCheckpoint.Store(err != nil)
+func (k *keeper) checkpointForSplit() error {
+	err := k.checkpoint(forSplit, 0)
+	k.failsSplitCheckpoint.Store(err != nil)
 	return err
 }
 
 // splitPauses is how long the twin of a half's uploader waits before it steps in. It allows for a slow upload of the whole half.
-func (r *replica) splitPauses() int {
+func (k *keeper) splitPauses() int {
 	const bytesPerPause = 4 << 20
-	return unstoredPauses + int(r.engine.Folder.DiskBytes()/bytesPerPause)
+	return unstoredPauses + int(k.engine.Folder.DiskBytes()/bytesPerPause)
 }
 
 // scrubCheckpoints reads the shard's checkpoints from the store, if this replica is the one that uploads them.
-func (r *replica) scrubCheckpoints() {
+func (k *keeper) scrubCheckpoints() {
 	kept := func() ([]*wire.Checkpoint, error) {
-		if !r.feed.uploads(r.number) {
+		if !k.host.feed.uploads(k.host.number) {
 			return nil, nil
 		}
-		resp, err := r.checkpoints(r.ctx)
+		resp, err := k.host.checkpoints(k.life.ctx)
 		return resp.GetList(), err
 	}
 	report := func(id string) error {
-		return r.askForCheckpoints(r.ctx, &wire.RenewCheckpoints{BadFiles: []string{id}})
+		return k.host.askForCheckpoints(k.life.ctx, &wire.RenewCheckpoints{BadFiles: []string{id}})
 	}
-	scrub.Passes(r.ctx, r.feed.ScrubEvery, func() {
-		r.attempt("scrub", func() error { return checkpoint.Scrub(r.ctx, r.feed.Store, r.cluster, r.feed.ScrubEvery, kept, report) })
+	scrub.Passes(k.life.ctx, k.host.feed.ScrubEvery, func() {
+		k.life.attempt("scrub", func() error {
+			return checkpoint.Scrub(k.life.ctx, k.host.feed.Store, k.host.cluster, k.host.feed.ScrubEvery, kept, report)
+		})
 	})
 }

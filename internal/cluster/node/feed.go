@@ -61,8 +61,8 @@ func (f *feed) run(ctx context.Context) error {
 		f.mu.Unlock()
 		req := &wire.FollowRequest{After: f.table.Epoch()}
 		for _, r := range members {
-			req.After = min(req.After, r.received.Load())
-			req.Shards = append(req.Shards, r.lineage...)
+			req.After = min(req.After, r.position.received.Load())
+			req.Shards = append(req.Shards, r.host.lineage...)
 		}
 		err := f.follow(stream, f.history, req, func(u update) error {
 			if err := extendTable(f.cache, u.Update); err != nil {
@@ -161,9 +161,9 @@ func (f *feed) serve(ctx context.Context, r *replica) error {
 // catchUp feeds a replica from a stream of its own, until it is near the shared one.
 func (f *feed) catchUp(ctx context.Context, r *replica) error {
 	// It stays behind the table, which must have applied whatever a replica does.
-	near := func() bool { return r.received.Load()+nearEnough >= f.table.Epoch() }
+	near := func() bool { return r.position.received.Load()+nearEnough >= f.table.Epoch() }
 	if !near() {
-		err := f.follow(ctx, f.history, &wire.FollowRequest{After: r.received.Load(), Shards: r.lineage}, func(u update) error {
+		err := f.follow(ctx, f.history, &wire.FollowRequest{After: r.position.received.Load(), Shards: r.host.lineage}, func(u update) error {
 			if contradicts(u.Update, f.table) {
 				return errUnfitTable
 			}

@@ -27,7 +27,7 @@ func (n *Node) ListFiles(req *wire.ListFilesRequest, stream grpc.ServerStreaming
 		return stream.Send(full)
 	})
 	if err != nil {
-		ready[0].retire(err)
+		ready[0].life.retire(err)
 		return err
 	}
 	return stream.Send(some)

@@ -43,7 +43,7 @@ func TestAReplicaTakesOnlyItsOwnFilesFromAnAncestorsSlice(t *testing.T) {
 	r.feed.keepSlices([]*wire.StoredSlice{{Object: ref.Object, Shard: 0, Data: data[ref.HeaderLength:]}})
 	push := &wire.Push{Seq: 1, Repo: 1, Bundles: []*wire.BundleRef{ref}, Shards: wire.EncodeBitmap(roaring.BitmapOf(0))}
 	r.receive(update{&wire.Update{Epoch: 1, Accepted: []*wire.Push{push}}, []*roaring.Bitmap{roaring.BitmapOf(0)}})
-	r.tasks.Wait()
+	r.life.tasks.Wait()
 	require.NotZero(t, own)
 	require.EqualValues(t, own, r.engine.Stats().Blobs)
 }
@@ -52,7 +52,7 @@ func TestAReplicaCanReplayWhatWasKeptForAnAncestor(t *testing.T) {
 	for onlyFor, isKept := range map[uint32]bool{0: true, 1: true, 4: true, 2: false, 3: false, 9: false} {
 		r := newQuarter(t)
 		r.receive(update{Update: &wire.Update{Epoch: 1, OnlyFor: []uint32{onlyFor}}})
-		require.Equal(t, isKept, context.Cause(r.ctx) == nil, "kept for %d", onlyFor)
+		require.Equal(t, isKept, context.Cause(r.life.ctx) == nil, "kept for %d", onlyFor)
 	}
 }
 

@@ -31,7 +31,7 @@ func (n *Node) AwaitStaged(ctx context.Context, req *wire.AwaitStagedRequest) (*
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(r.ctx, cancel)()
+	defer context.AfterFunc(r.life.ctx, cancel)()
 	if r.feed.history != req.History || !r.awaitStaged(ctx, req.Epoch) {
 		return nil, rpc.Unavailable("the replica of shard %d hasn't staged all pushes up to epoch %d", req.Shard, req.Epoch)
 	}
@@ -40,7 +40,7 @@ func (n *Node) AwaitStaged(ctx context.Context, req *wire.AwaitStagedRequest) (*
 
 // awaitStaged waits for no push that comes after it has received the epoch, so a stream of them can't keep it waiting.
 func (r *replica) awaitStaged(ctx context.Context, epoch uint64) bool {
-	if r.moved.Until(ctx, func() bool { return r.proved.Load() && r.received.Load() >= epoch }) != nil {
+	if r.position.moved.Until(ctx, func() bool { return r.position.proved.Load() && r.position.received.Load() >= epoch }) != nil {
 		return false
 	}
 	r.mu.Lock()
@@ -53,7 +53,7 @@ func (r *replica) awaitStaged(ctx context.Context, epoch uint64) bool {
 			return false
 		}
 	}
-	return r.ctx.Err() == nil // Its end is that of every staging too.
+	return r.life.ctx.Err() == nil // Its end is that of every staging too.
 }
 
 // awaitHandover returns nil once some replica of a shard has staged each push that was accepted by now, or the log has given that up.

@@ -55,7 +55,7 @@ func (r *replica) holdContent() {
 	switch {
 	case r.hold.release == nil:
 		r.hold.release = r.engine.Retention.HoldContent()
-		r.tasks.Go(r.heal)
+		r.life.tasks.Go(r.heal)
 	case r.hold.needless != nil:
 		r.hold.replace(r.engine.Retention.HoldContent())
 		r.hold.needless = nil
@@ -75,10 +75,10 @@ func (h *contentHold) needlessFiles() []string {
 	return slices.Collect(maps.Keys(h.needless))
 }
 
-func (r *replica) holdsContent() bool {
-	r.hold.mu.Lock()
-	defer r.hold.mu.Unlock()
-	return r.hold.release != nil
+func (h *contentHold) isHeld() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.release != nil
 }
 
 func (h *contentHold) callsSoFar() int {
@@ -102,7 +102,7 @@ func (h *contentHold) end(calls int) bool {
 // heal fetches the shard's kept files for as long as it is healing, and then ends the hold.
 func (r *replica) heal() {
 	// The folder may have staged pushes before it was opened. It shows only now whether they can be read again.
-	if r.moved.Until(r.ctx, func() bool { return r.applied.Load() >= r.firstHead && !r.hasOlderPushPending() }) != nil {
+	if r.position.moved.Until(r.life.ctx, func() bool { return r.position.applied.Load() >= r.position.firstHead && !r.hasOlderPushPending() }) != nil {
 		return
 	}
 	var due healSchedule
@@ -110,21 +110,21 @@ func (r *replica) heal() {
 	fetched := map[string]bool{}
 	for {
 		calls := r.hold.callsSoFar()
-		log, err := r.checkpoints(r.ctx)
+		log, err := r.host.checkpoints(r.life.ctx)
 		switch {
 		case err != nil: // The status and its alerts tell of a catalog that doesn't answer.
 		case !log.Healing:
-			if r.moved.Until(r.ctx, func() bool { return r.applied.Load() >= log.Head }) != nil || r.hold.end(calls) {
+			if r.position.moved.Until(r.life.ctx, func() bool { return r.position.applied.Load() >= log.Head }) != nil || r.hold.end(calls) {
 				return
 			}
 		case log.AnyDamaged && due.isDue(log.LastLoss):
-			r.attempt("repair", func() error { return r.fetchKept(log.KeptFiles, fetched) })
+			r.life.attempt("repair", func() error { return r.fetchKept(log.KeptFiles, fetched) })
 			due.postpone()
 		}
 		if log.GetHealing() && log.DamageIsOld {
-			r.attempt("repair", func() error { return r.narrowIfDue(&narrowing) })
+			r.life.attempt("repair", func() error { return r.narrowIfDue(&narrowing) })
 		}
-		if !wait.Sleep(r.ctx, jitter(min(healEvery, r.feed.CheckpointEvery))) {
+		if !wait.Sleep(r.life.ctx, jitter(min(healEvery, r.feed.CheckpointEvery))) {
 			return
 		}
 	}
@@ -143,7 +143,7 @@ func (r *replica) hasOlderPushPending() bool {
 
 // fetchKept rescues those of some files that the store gives. It passes over the ids in fetched, and adds to them.
 func (r *replica) fetchKept(files []*wire.CheckpointFile, fetched map[string]bool) error {
-	folder := aside.Rescued(r.dir)
+	folder := aside.Rescued(r.host.dir)
 	needless := r.hold.needlessFiles()
 	for _, file := range files {
 		if slices.Contains(needless, file.Name) {
@@ -156,7 +156,7 @@ func (r *replica) fetchKept(files []*wire.CheckpointFile, fetched map[string]boo
 		if err := durable.MkdirAll(folder); err != nil {
 			return err
 		}
-		had, err := checkpoint.Fetch(r.ctx, r.feed.Store, file, folder)
+		had, err := checkpoint.Fetch(r.life.ctx, r.feed.Store, file, folder)
 		if err != nil {
 			return err
 		}

@@ -61,7 +61,7 @@ func newHost(ctx context.Context, f *feed, cluster string, number uint32) *host 
 // provedReplica returns the replica if there is one that may speak for the shard, or else nil.
 func (h *host) provedReplica() *replica {
 	r := h.open.Load()
-	if r == nil || !r.proved.Load() {
+	if r == nil || !r.position.proved.Load() {
 		return nil
 	}
 	return r
@@ -113,9 +113,9 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse, isNew bool) error {
 	}
 	r := newReplica(h, engine, sliceLog, kept.Head)
 	r.lastLoss.Store(kept.LastLoss)
-	r.unstored.Store(kept.Renewal.GetUnstored())
+	r.keeper.unstored.Store(kept.Renewal.GetUnstored())
 	if kept.Renewal != nil || kept.SplitWaits {
-		r.askToRenew()
+		r.keeper.askToRenew()
 	}
 	r.cold.Store(isNew && r.queriesToWarm() > 0)
 	h.open.Store(r)

@@ -39,9 +39,9 @@ func (r *replica) offerMerge(now time.Time) {
 	r.nextIdleLook = now.Add(jitter(min(idleMergeEvery, r.feed.CheckpointEvery)))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.ctx.Err() == nil {
+	if r.life.ctx.Err() == nil {
 		r.freeMergers.Add(-1)
-		r.start(r.merge)
+		r.life.start(r.merge)
 	}
 }
 
@@ -53,9 +53,9 @@ func (r *replica) mergeUrgency() float64 {
 // merge works until nothing is due.
 func (r *replica) merge() {
 	defer r.freeMergers.Add(1)
-	ctx := sched.WithUrgency(r.ctx, r.mergeUrgency)
-	for worked := true; worked && r.feed.merges.Acquire(r.ctx, 1) == nil; r.feed.merges.Release(1) {
-		r.attempt("merge", func() (err error) {
+	ctx := sched.WithUrgency(r.life.ctx, r.mergeUrgency)
+	for worked := true; worked && r.feed.merges.Acquire(r.life.ctx, 1) == nil; r.feed.merges.Release(1) {
+		r.life.attempt("merge", func() (err error) {
 			worked, err = r.engine.Maintain(ctx)
 			worked = worked && err == nil
 			return err

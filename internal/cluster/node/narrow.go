@@ -48,11 +48,11 @@ func (r *replica) narrowIfDue(n *narrower) error {
 		return nil
 	}
 	calls := r.hold.callsSoFar()
-	rescued, err := os.ReadDir(aside.Rescued(r.dir)) // Before the log is asked, which then knows of whatever these were rescued for.
+	rescued, err := os.ReadDir(aside.Rescued(r.host.dir)) // Before the log is asked, which then knows of whatever these were rescued for.
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	log, err := r.feed.askCatalog(r.ctx, &wire.GetCheckpointsRequest{Shard: r.number, WithDamaged: true})
+	log, err := r.feed.askCatalog(r.life.ctx, &wire.GetCheckpointsRequest{Shard: r.number, WithDamaged: true})
 	if err != nil || !log.DamageIsOld {
 		return err
 	}
@@ -60,10 +60,10 @@ func (r *replica) narrowIfDue(n *narrower) error {
 		rescued = nil
 	}
 	grounds := narrowingGrounds{calls, log.LastLoss, string(log.Damaged), fmt.Sprint(rescued)}
-	if grounds == n.grounds || len(r.listObstacles()) > 0 {
+	if grounds == n.grounds || len(r.obstacles.list()) > 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, longestHealPause)
+	ctx, cancel := context.WithTimeout(r.life.ctx, longestHealPause)
 	defer cancel()
 	err = r.narrow(ctx, log, calls, rescued)
 	n.next = time.Now().Add(max(r.feed.CheckpointEvery, pausesPerNarrowing*time.Since(began)))
@@ -80,21 +80,21 @@ func (r *replica) narrow(ctx context.Context, log *wire.GetCheckpointsResponse, 
 		if err != nil {
 			return fmt.Errorf("keeping all deleted content: %w", err)
 		}
-		if r.hashes.Holds(id) {
+		if r.host.hashes.Holds(id) {
 			needed[id] = true
 		}
 	}
-	if err := r.moved.Until(ctx, func() bool { return r.applied.Load() >= log.Head }); err != nil {
+	if err := r.position.moved.Until(ctx, func() bool { return r.position.applied.Load() >= log.Head }); err != nil {
 		return err
 	}
 	var paths []string
 	for _, file := range rescued {
-		paths = append(paths, filepath.Join(aside.Rescued(r.dir), file.Name()))
+		paths = append(paths, filepath.Join(aside.Rescued(r.host.dir), file.Name()))
 	}
 	// An earlier narrowing may not hold what is about to be adopted.
 	defer r.engine.Retention.HoldBlobs(needed)()
 	if len(paths) > 0 {
-		if err := r.engine.Repair.Adopt(ctx, aside.Rescued(r.dir), needed); err != nil {
+		if err := r.engine.Repair.Adopt(ctx, aside.Rescued(r.host.dir), needed); err != nil {
 			return err
 		}
 	}
@@ -104,7 +104,7 @@ func (r *replica) narrow(ctx context.Context, log *wire.GetCheckpointsResponse, 
 	}
 	// What was rescued may be the last copy of a push that is still being read.
 	if len(needless) > 0 {
-		if err := r.moved.Until(ctx, r.settled); err != nil {
+		if err := r.position.moved.Until(ctx, r.settled); err != nil {
 			return err
 		}
 	}

@@ -37,8 +37,8 @@ func (n *Node) Offer(ctx context.Context, req *wire.OfferRequest) (*wire.OfferRe
 	if err != nil {
 		return nil, err
 	}
-	blobs, err := r.engine.Repair.RescueFrom(ctx, r.lenderAt(req.Lender, r.number), blobIDs(req.Blobs), r.donors(), aside.Rescued(r.dir))
-	return &wire.OfferResponse{}, r.noteRescued(blobs, err)
+	blobs, err := r.engine.Repair.RescueFrom(ctx, r.lenderAt(req.Lender, r.number), blobIDs(req.Blobs), r.host.donors(), aside.Rescued(r.host.dir))
+	return &wire.OfferResponse{}, r.host.noteRescued(blobs, err)
 }
 
 // offerSchedule says when the next offers are due.

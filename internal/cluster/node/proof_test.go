@@ -42,7 +42,7 @@ func TestAReplicaAnswersOnlyForTheHistoryThatItHasProved(t *testing.T) {
 
 	n, r = open()
 	r.receive(update{Update: &wire.Update{Epoch: 6, Hash: 60, Parent: folderHash + 1}})
-	require.ErrorIs(t, context.Cause(r.ctx), errForeign)
+	require.ErrorIs(t, context.Cause(r.life.ctx), errForeign)
 	require.False(t, answers(n, history))
 }
 

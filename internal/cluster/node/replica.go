@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,26 +20,23 @@ const maxBacklog = 512
 // replica is the life of one open shard. Updates arrive in order, staging runs
 // ahead of them, and each is applied once the pushes that it publishes are staged.
 type replica struct {
-	*host
+	host *host
+	// feed and number are the host's.
+	feed     *feed
+	number   uint32
 	engine   *shard.Shard
 	sliceLog *sliceLog
-	// ctx ends when the replica is retired, and fail retires it.
-	ctx   context.Context
-	fail  context.CancelCauseFunc
-	tasks sync.WaitGroup
 
-	// firstHead is the log's head as the replica was opened. Its folder may have content of any push that was accepted by then.
-	firstHead uint64
+	life      life
+	position  position
 	hold      contentHold
+	obstacles obstacles
+	keeper    keeper
 
-	received, applied atomic.Uint64
-	// proved is set once the folder's last entry is known to be the log's. Until then the
-	// replica neither answers, reports nor checkpoints.
-	proved atomic.Bool
 	// cold is set while it is being warmed, and neither answers nor reports: see warm.go.
 	cold atomic.Bool
-	// moved fires when a step is received or applied, and backedUp when one is queued behind many others.
-	moved, backedUp wait.Signal
+	// backedUp fires when a step is queued behind many others.
+	backedUp wait.Signal
 	// freeMergers counts the merges that may yet be begun. They and nextIdleLook are taken only by keepMerging.
 	freeMergers  atomic.Int32
 	nextIdleLook time.Time
@@ -48,25 +44,26 @@ type replica struct {
 	behindSince atomic.Pointer[time.Time]
 	// lastLoss is an epoch by which the log had given up every push that the replica went on without.
 	lastLoss atomic.Uint64
-	// unstored is not zero while wire.Renewal's may not be. A push that names the replica's content by its id must then wait.
-	unstored atomic.Uint64
-	// failsSplitCheckpoint is as in its report.
-	failsSplitCheckpoint atomic.Bool
-	// renewals wakes renewCheckpoints, and obstructed clearObstacles.
-	renewals   chan struct{}
-	obstructed wait.Signal
-	// lastUpload and ownCheckpoints belong to the holder of Node.uploading. The latter has the ids of its last two.
-	lastUpload     uploadMark
-	ownCheckpoints [2]string
 
 	mu   sync.Mutex
 	hash uint64 // of the last update received
 	// pending holds the pushes not yet published, and unstaged those not yet staged, as of received.
 	pending, unstaged map[uint64]*staging
 	steps             []step
-	obstacles         map[*obstacle]bool
 	// applying says that a goroutine will take the steps. Most entries bring a replica nothing, and make no step.
 	applying bool
+}
+
+// position is where a replica is in the log.
+type position struct {
+	// firstHead is the log's head as the replica was opened. Its folder may have content of any push that was accepted by then.
+	firstHead         uint64
+	received, applied atomic.Uint64
+	// proved is set once the folder's last entry is known to be the log's. Until then the
+	// replica neither answers, reports nor checkpoints.
+	proved atomic.Bool
+	// moved fires when a step is received or applied.
+	moved wait.Signal
 }
 
 type step struct {
@@ -75,16 +72,20 @@ type step struct {
 }
 
 func newReplica(h *host, engine *shard.Shard, sliceLog *sliceLog, head uint64) *replica {
-	r := &replica{host: h, engine: engine, sliceLog: sliceLog, firstHead: head, pending: map[uint64]*staging{}, unstaged: map[uint64]*staging{}}
-	r.renewals, r.obstacles = make(chan struct{}, 1), map[*obstacle]bool{}
-	r.ctx, r.fail = context.WithCancelCause(h.ctx)
-	r.lastUpload = newUploadMark(time.Now(), 0, h.feed.CheckpointEvery)
+	r := &replica{host: h, feed: h.feed, number: h.number, engine: engine, sliceLog: sliceLog}
+	r.pending, r.unstaged = map[uint64]*staging{}, map[uint64]*staging{}
+	r.life.begin(h)
+	r.position.firstHead = head
+	r.keeper = keeper{
+		host: h, engine: engine, sliceLog: sliceLog, life: &r.life, position: &r.position, hold: &r.hold, obstacles: &r.obstacles,
+		renewals: make(chan struct{}, 1), lastUpload: newUploadMark(time.Now(), 0, h.feed.CheckpointEvery),
+	}
 	at := engine.Position()
 	r.hash = at.Hash
 	tableEpoch, tableHash := h.feed.table.Position()
-	r.proved.Store(at.Epoch == 0 || at.Epoch == tableEpoch && at.Hash == tableHash)
-	r.received.Store(at.Epoch)
-	r.applied.Store(at.Epoch)
+	r.position.proved.Store(at.Epoch == 0 || at.Epoch == tableEpoch && at.Hash == tableHash)
+	r.position.received.Store(at.Epoch)
+	r.position.applied.Store(at.Epoch)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.stage(engine.Pending(), at.Epoch)
@@ -94,21 +95,21 @@ func newReplica(h *host, engine *shard.Shard, sliceLog *sliceLog, head uint64) *
 // run returns why the replica was retired.
 func (r *replica) run() error {
 	r.holdContent()
-	for _, task := range []func(){r.warmUp, r.keep, r.noteCached, r.renewCheckpoints, r.clearObstacles, r.scrubDisk, r.scrubCheckpoints} {
-		r.tasks.Go(task)
+	for _, task := range []func(){r.warmUp, r.keeper.keep, r.keeper.noteCached, r.keeper.renewCheckpoints, r.clearObstacles, r.keeper.scrubDisk, r.keeper.scrubCheckpoints} {
+		r.life.tasks.Go(task)
 	}
 	r.freeMergers.Store(mergers)
-	r.fail(r.feed.serve(r.ctx, r))
+	r.life.fail(r.feed.serve(r.life.ctx, r))
 	r.mu.Lock() // Waits out a receive or an offer to merge, which may start tasks.
 	r.steps = nil
 	r.mu.Unlock()
-	r.tasks.Wait()
-	reason := context.Cause(r.ctx)
+	r.life.tasks.Wait()
+	reason := context.Cause(r.life.ctx)
 	switch {
 	case r.host.ctx.Err() != nil:
-		r.saveOnExit()
+		r.keeper.saveOnExit()
 	case errors.Is(reason, errOvertaken):
-		_ = r.save(r.host.ctx) // So that what it has staged can be rescued. A disk that is full must not keep it from being restored.
+		_ = r.keeper.save(r.host.ctx) // So that what it has staged can be rescued. A disk that is full must not keep it from being restored.
 	}
 	return reason
 }
@@ -117,30 +118,30 @@ func (r *replica) run() error {
 func (r *replica) receive(u update) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if u.Previous() != r.received.Load() || r.ctx.Err() != nil {
+	if u.Previous() != r.position.received.Load() || r.life.ctx.Err() != nil {
 		return
 	}
 	if u.Parent != r.hash {
-		r.fail(fmt.Errorf("%w: entry %d has another parent", errForeign, u.Epoch))
+		r.life.fail(fmt.Errorf("%w: entry %d has another parent", errForeign, u.Epoch))
 		return
 	}
-	r.proved.Store(true)
-	if !r.isServedBy(u.Update) {
-		r.fail(fmt.Errorf("%w: entry %d is kept only for other shards", errTooOld, u.Epoch))
+	r.position.proved.Store(true)
+	if !r.host.isServedBy(u.Update) {
+		r.life.fail(fmt.Errorf("%w: entry %d is kept only for other shards", errTooOld, u.Epoch))
 		return
 	}
 	next := step{Step: shard.Step{
-		Position: shard.Position{Cluster: r.cluster, Shard: r.number, Epoch: u.Epoch, Hash: u.Hash},
+		Position: shard.Position{Cluster: r.host.cluster, Shard: r.number, Epoch: u.Epoch, Hash: u.Hash},
 		Horizon:  u.SnapshotHorizon, Access: u.Access, Cleared: u.Cleared,
 	}}
 	if slices.Contains(u.Renew, r.number) {
 		if u.Unstored {
-			r.unstored.Store(u.Epoch)
+			r.keeper.unstored.Store(u.Epoch)
 		}
-		r.askToRenew()
+		r.keeper.askToRenew()
 	}
 	for i, push := range u.Accepted {
-		if _, touched := r.sliceIn(u.shards[i]); touched {
+		if _, touched := r.host.sliceIn(u.shards[i]); touched {
 			next.Accepted = append(next.Accepted, push)
 		}
 	}
@@ -157,15 +158,15 @@ func (r *replica) receive(u update) {
 			next.needs = append(next.needs, s)
 		}
 	}
-	passed := r.applied.Load() == u.Previous() && r.engine.PassOver(next.Step)
+	passed := r.position.applied.Load() == u.Previous() && r.engine.PassOver(next.Step)
 	r.hash = u.Hash
-	r.received.Store(u.Epoch)
+	r.position.received.Store(u.Epoch)
 	if passed {
-		r.applied.Store(u.Epoch)
+		r.position.applied.Store(u.Epoch)
 	} else {
 		r.queue(next)
 	}
-	r.moved.Fire()
+	r.position.moved.Fire()
 }
 
 // queue has a step applied after those before it. The caller holds mu.
@@ -173,35 +174,26 @@ func (r *replica) queue(next step) {
 	r.steps = append(r.steps, next)
 	if !r.applying {
 		r.applying = true
-		r.start(r.applySteps)
+		r.life.start(r.applySteps)
 	}
-	if r.backlog() >= maxBacklog {
+	if r.position.backlog() >= maxBacklog {
 		r.backedUp.Fire()
 	}
 }
 
-// start is tasks.Go for the short tasks that every push brings. The caller is a task, or holds mu and has seen that the replica isn't retired.
-func (r *replica) start(task func()) {
-	r.tasks.Add(1)
-	r.feed.workers.Go(func() {
-		defer r.tasks.Done()
-		task()
-	})
-}
-
 // backlog returns how many steps wait.
-func (r *replica) backlog() uint64 {
-	applied := r.applied.Load() // First, since it follows received.
-	return r.received.Load() - applied
+func (p *position) backlog() uint64 {
+	applied := p.applied.Load() // First, since it follows received.
+	return p.received.Load() - applied
 }
 
 func (r *replica) awaitRoom(ctx context.Context) error {
-	return r.moved.Until(ctx, func() bool { return r.backlog() < maxBacklog })
+	return r.position.moved.Until(ctx, func() bool { return r.position.backlog() < maxBacklog })
 }
 
 // isChoked reports whether the replica's disk takes nothing, and as much of the log waits as it may hold.
 func (r *replica) isChoked() bool {
-	return r.backlog() >= maxBacklog && r.engine.Staging.IsFull()
+	return r.position.backlog() >= maxBacklog && r.engine.Staging.IsFull()
 }
 
 // applySteps returns when none is left, or the replica is retired.
@@ -228,7 +220,7 @@ func (r *replica) apply(s step) bool {
 	for _, needed := range s.needs {
 		select {
 		case <-needed.done:
-		case <-r.ctx.Done():
+		case <-r.life.ctx.Done():
 			return false
 		}
 	}
@@ -236,8 +228,8 @@ func (r *replica) apply(s step) bool {
 		return false
 	}
 	r.offerPreparations()
-	r.applied.Store(s.Epoch)
-	r.moved.Fire()
+	r.position.applied.Store(s.Epoch)
+	r.position.moved.Fire()
 	r.feed.progress.Fire()
 	return true
 }
@@ -248,10 +240,10 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 	var lacking []*obstacle
 	defer func() {
 		for _, o := range lacking {
-			r.forget(o)
+			r.obstacles.forget(o)
 		}
 	}()
-	return r.retry(r.ctx, "apply", func() error {
+	return r.life.retry(r.life.ctx, "apply", func() error {
 		for _, needed := range s.needs {
 			if needed.push.ToDamaged {
 				r.holdContent()
@@ -270,7 +262,7 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 		if !slices.ContainsFunc(lacking, func(o *obstacle) bool { return o.pushes[0] == push }) {
 			o := &obstacle{pushes: []*staging{push}, noContent: err}
 			lacking = append(lacking, o)
-			r.meet(o)
+			r.obstacles.meet(o)
 		}
 		return fmt.Errorf("push %d names content that the replica lacks", gap.Seq)
 	})
@@ -286,49 +278,24 @@ func (r *replica) skip(s *staging, epoch uint64) {
 	r.engine.Staging.LeaveOutLacking(s.push)
 }
 
-// retry repeats work that fails, say for a full disk or an unreachable store. It
-// reports false if ctx ends first, or if the replica turns out to be damaged.
-func (r *replica) retry(ctx context.Context, what string, work func() error) bool {
-	pauses := wait.Doubling(changePause, 4*retryPause)
-	for attempt := 0; ctx.Err() == nil; attempt++ {
-		err := work()
-		if err == nil {
-			return true
-		}
-		r.retire(err)
-		if ctx.Err() == nil && attempt&(attempt-1) == 0 {
-			slog.Warn("a replica is waiting to retry", "shard", r.number, "work", what, "attempt", attempt+1, "error", err)
-		}
-		wait.Sleep(ctx, pauses.NextBackOff())
-	}
-	return false
-}
-
-// retire retires the replica if err shows that it is damaged.
-func (r *replica) retire(err error) {
-	if errors.Is(err, shard.ErrDamaged) {
-		r.fail(err)
-	}
-}
-
 // settled reports whether it has staged and applied all that it has received.
 func (r *replica) settled() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.unstaged) == 0 && r.applied.Load() == r.received.Load()
+	return len(r.unstaged) == 0 && r.position.applied.Load() == r.position.received.Load()
 }
 
 func (r *replica) report() *wire.ReplicaReport {
 	stats := r.engine.Stats()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	applied := r.applied.Load() // First, so that the preparations that it calls for are known.
+	applied := r.position.applied.Load() // First, so that the preparations that it calls for are known.
 	unprepared := r.engine.Unprepared()
 	pushes, underWayFrom := r.pushStates(unprepared.Pushes)
 	return &wire.ReplicaReport{
-		Shard: r.number, Received: r.received.Load(), Pushes: pushes, UnderWayFrom: underWayFrom, Applied: applied,
-		FailsSplitCheckpoint: r.failsSplitCheckpoint.Load(),
-		Blobs:                stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.unreadable(),
+		Shard: r.number, Received: r.position.received.Load(), Pushes: pushes, UnderWayFrom: underWayFrom, Applied: applied,
+		FailsSplitCheckpoint: r.keeper.failsSplitCheckpoint.Load(),
+		Blobs:                stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.obstacles.unreadable(),
 		OutdatedBytes: stats.OutdatedBytes, AnswersOutdated: stats.OutdatedBytes > 0 && !stats.Unsearchable,
 		Unprepared: unprepared.Refiling,
 	}

@@ -85,7 +85,7 @@ func (f *feed) dropRescued(ctx context.Context, number uint32) error {
 // checkpoints past the last loss, and a replica here, or else one elsewhere, that is waiting for nothing.
 func (f *feed) isWhole(ctx context.Context, number uint32) (bool, error) {
 	if h := (*f.hosted.Load())[number]; h != nil {
-		if r := h.provedReplica(); r == nil || r.holdsContent() || !r.settled() {
+		if r := h.provedReplica(); r == nil || r.hold.isHeld() || !r.settled() {
 			return false, nil
 		}
 	} else if err := f.awaitHandover(ctx, number); err != nil {

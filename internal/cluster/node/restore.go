@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/shard"
@@ -16,7 +18,6 @@ import (
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
-	"golang.org/x/sync/semaphore"
 )
 
 var errMended = errors.New("its checkpoint was mended, and is yet to be restored")

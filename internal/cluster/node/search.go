@@ -74,7 +74,7 @@ func evaluate[Resp any](ctx context.Context, n *Node, view *wire.View, shards []
 		if i < 0 {
 			return nil, err
 		}
-		replicas[i].fail(errors.Join(shard.ErrDamaged, err))
+		replicas[i].life.fail(errors.Join(shard.ErrDamaged, err))
 		replicas = slices.Delete(replicas, i, i+1)
 	}
 	return new(Resp), nil

@@ -42,9 +42,9 @@ func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash 
 
 // reach waits for the replica to apply an epoch. All the waits of a request count from when it was asked, so they don't add up.
 func (r *replica) reach(ctx context.Context, epoch uint64, asked time.Time) bool {
-	if applied := r.applied.Load(); applied < epoch {
+	if applied := r.position.applied.Load(); applied < epoch {
 		// It is still replaying what it missed before it was opened, so its twin is quicker.
-		if applied < r.firstHead {
+		if applied < r.position.firstHead {
 			return false
 		}
 		r.behindSince.CompareAndSwap(nil, new(asked))
@@ -58,14 +58,14 @@ func (r *replica) reach(ctx context.Context, epoch uint64, asked time.Time) bool
 		}
 		ctx, cancel := context.WithDeadline(ctx, stopTime(ctx, left))
 		defer cancel()
-		if r.moved.Until(ctx, func() bool { return r.applied.Load() >= epoch }) != nil {
+		if r.position.moved.Until(ctx, func() bool { return r.position.applied.Load() >= epoch }) != nil {
 			return false
 		}
 	}
 	if r.behindSince.Load() != nil {
 		r.behindSince.Store(nil)
 	}
-	return r.ctx.Err() == nil
+	return r.life.ctx.Err() == nil
 }
 
 // cachedListBytes holds the reader lists of 80 callers who read 100,000 repositories each, or of thousands of usual ones.
@@ -116,8 +116,8 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 	}
 	for _, r := range n.ready(ctx, wire.ShardsOf(req.Wants), req.History, req.Epoch, req.Hash) {
 		found, err := r.engine.Lookup(ctx, fanout.NarrowLookup(req, wants[r.number]), texts)
-		r.retire(err)
-		if forPush := !req.Text && !req.Anywhere; forPush && r.unstored.Load() != 0 {
+		r.life.retire(err)
+		if forPush := !req.Text && !req.Anywhere; forPush && r.keeper.unstored.Load() != 0 {
 			for _, blob := range found {
 				blob.Unstored = true
 			}
@@ -126,7 +126,7 @@ func (n *Node) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.Looku
 			resp.Answered, resp.Found = append(resp.Answered, r.number), append(resp.Found, found...)
 		}
 		if req.Anywhere {
-			resp.Found = append(resp.Found, r.findSetAside(ctx, wants[r.number])...)
+			resp.Found = append(resp.Found, r.host.findSetAside(ctx, wants[r.number])...)
 		}
 	}
 	return resp, nil
@@ -137,7 +137,7 @@ func (n *Node) Digest(ctx context.Context, req *wire.DigestRequest) (*wire.Diges
 	resp := &wire.DigestResponse{}
 	for _, r := range n.ready(ctx, req.Shards, req.History, req.Epoch, req.Hash) {
 		digests, err := r.engine.Digest(req)
-		r.retire(err)
+		r.life.retire(err)
 		if err == nil {
 			resp.Answered, resp.Digests = append(resp.Answered, r.number), append(resp.Digests, digests...)
 		}

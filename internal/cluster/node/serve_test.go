@@ -17,9 +17,9 @@ import (
 
 // advance applies the next entry, which is empty.
 func advance(t *testing.T, r *replica) {
-	epoch := r.applied.Load() + 1
+	epoch := r.position.applied.Load() + 1
 	r.feed.table.Apply(&wire.Update{Epoch: epoch})
-	require.True(t, r.apply(step{Step: shard.Step{Position: shard.Position{Cluster: r.cluster, Shard: r.number, Epoch: epoch}}}))
+	require.True(t, r.apply(step{Step: shard.Step{Position: shard.Position{Cluster: r.host.cluster, Shard: r.number, Epoch: epoch}}}))
 }
 
 // Such a replica may not have heard that a repository became public, and its answer would lack that repository's files.
@@ -65,8 +65,8 @@ func TestAReplicaRefusesAnUpdateThatIsKeptForOtherShards(t *testing.T) {
 	r := replicaOf(t, h, engine, 0)
 	r.receive(update{Update: &wire.Update{Epoch: 1, OnlyFor: []uint32{0, 1}}})
 	r.receive(update{Update: &wire.Update{Epoch: 2, OnlyFor: []uint32{0}}})
-	require.EqualValues(t, 1, r.received.Load())
-	require.ErrorIs(t, context.Cause(r.ctx), errTooOld)
+	require.EqualValues(t, 1, r.position.received.Load())
+	require.ErrorIs(t, context.Cause(r.life.ctx), errTooOld)
 }
 
 // expiring is a replica whose snapshot the horizon passes as soon as a scan has begun.

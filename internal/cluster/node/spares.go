@@ -50,7 +50,7 @@ func blobIDs(raw [][]byte) (ids []blob.ID) {
 // borrow looks for the content that a push still lacks once its slices are staged. That is part of staging,
 // so that the push waits for it and searches don't. It reports false if the push or the replica ends first.
 func (r *replica) borrow(s *staging) bool {
-	tried := r.retry(s.ctx, "borrow", func() error {
+	tried := r.life.retry(s.ctx, "borrow", func() error {
 		err := r.borrowOnce(s)
 		s.failing.Store(err != nil)
 		return err
@@ -62,9 +62,9 @@ func (r *replica) borrow(s *staging) bool {
 // borrowOnce takes what was rescued, or what twins have, only for a refill. Any other push is most likely waiting for an earlier one's content.
 func (r *replica) borrowOnce(s *staging) error {
 	if !s.push.Refill {
-		return r.engine.Repair.BorrowFor(s.ctx, s.push.Seq, aside.Places(r.dir))
+		return r.engine.Repair.BorrowFor(s.ctx, s.push.Seq, aside.Places(r.host.dir))
 	}
-	if err := r.engine.Repair.BorrowFor(s.ctx, s.push.Seq, r.donors()); err != nil || !r.engine.Staging.LacksContent(s.push.Seq) {
+	if err := r.engine.Repair.BorrowFor(s.ctx, s.push.Seq, r.host.donors()); err != nil || !r.engine.Staging.LacksContent(s.push.Seq) {
 		return err
 	}
 	return r.borrowFromTwins(s)

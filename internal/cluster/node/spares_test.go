@@ -62,7 +62,7 @@ func stageByID(t *testing.T, h *host, content string) (*replica, *wire.Push) {
 	r.mu.Lock()
 	r.stage([]*wire.Push{push}, 0)
 	r.mu.Unlock()
-	r.tasks.Wait()
+	r.life.tasks.Wait()
 	require.Contains(t, []wire.PushState{wire.PushState_STAGED, wire.PushState_LACKS_CONTENT}, r.report().Pushes[push.Seq])
 	return r, push
 }

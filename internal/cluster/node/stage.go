@@ -79,10 +79,10 @@ func (r *replica) stage(pushes []*wire.Push, acceptedBy uint64) {
 		return
 	}
 	received := time.Now()
-	aging := sched.WithUrgency(r.ctx, func() float64 { return float64(time.Since(received)-calmAge) / float64(urgentAge-calmAge) })
+	aging := sched.WithUrgency(r.life.ctx, func() float64 { return float64(time.Since(received)-calmAge) / float64(urgentAge-calmAge) })
 	small := map[string][]share{}
 	for _, push := range pushes {
-		s := &staging{push: push, slice: r.sliceOf(push), acceptedBy: acceptedBy, mayBeOnDisk: r.received.Load() <= r.firstHead, done: make(chan struct{})}
+		s := &staging{push: push, slice: r.host.sliceOf(push), acceptedBy: acceptedBy, mayBeOnDisk: r.position.received.Load() <= r.position.firstHead, done: make(chan struct{})}
 		s.ctx, s.cancel = context.WithCancel(aging)
 		s.left.Store(int32(len(push.Bundles)))
 		r.pending[push.Seq], r.unstaged[push.Seq] = s, s
@@ -93,7 +93,7 @@ func (r *replica) stage(pushes []*wire.Push, acceptedBy uint64) {
 		}
 		var next atomic.Int32
 		for range min(largeWorkers, len(push.Bundles)) {
-			r.tasks.Go(func() {
+			r.life.tasks.Go(func() {
 				for i := int(next.Add(1)); i <= len(push.Bundles); i = int(next.Add(1)) {
 					r.stageLarge(share{s, push.Bundles[i-1]})
 				}
@@ -101,7 +101,7 @@ func (r *replica) stage(pushes []*wire.Push, acceptedBy uint64) {
 		}
 	}
 	for _, shares := range small {
-		r.start(func() { r.stageBundle(r.ctx, r.feed.smallLane, 1, firstFetch, shares...) })
+		r.life.start(func() { r.stageBundle(r.life.ctx, r.feed.smallLane, 1, firstFetch, shares...) })
 	}
 }
 
@@ -128,7 +128,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 	for _, s := range shares {
 		unread.pushes = append(unread.pushes, s.staging)
 	}
-	defer r.forget(unread)
+	defer r.obstacles.forget(unread)
 	failures := 0
 	attempt := func() error {
 		if len(unread.unsettled()) == 0 {
@@ -142,7 +142,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 			return errFull
 		}
 		slice, err := r.fetch(ctx, shares[0], failures, timeout)
-		r.noteRead(unread, shares[0].ref.Object, err)
+		r.obstacles.noteRead(unread, shares[0].ref.Object, err)
 		if err != nil {
 			failures++
 			timeout = min(2*timeout, bundle.ReadTime(shares[0].ref))
@@ -150,7 +150,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 		}
 		return r.stageSlice(slice, shares, lane == r.feed.smallLane)
 	}
-	staged := r.retry(ctx, "stage", func() error {
+	staged := r.life.retry(ctx, "stage", func() error {
 		err := attempt()
 		for _, s := range shares {
 			s.failing.Store(err != nil)
@@ -161,7 +161,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 		isLast := staged && s.left.Add(-1) == 0
 		if isLast && r.engine.Staging.LacksContent(s.push.Seq) {
 			// Borrowing may take long, and the other pushes of the bundle don't wait for it.
-			r.tasks.Go(func() { r.endShare(s.staging, r.borrow(s.staging)) })
+			r.life.tasks.Go(func() { r.endShare(s.staging, r.borrow(s.staging)) })
 			continue
 		}
 		r.endShare(s.staging, isLast)
@@ -171,7 +171,7 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 func (r *replica) endShare(s *staging, pushIsStaged bool) {
 	if pushIsStaged {
 		// From here on the push may be searched. A disk that takes no writes doesn't hold it up, as it has the store's copy.
-		r.attempt("save", r.sliceLog.sync)
+		r.life.attempt("save", r.sliceLog.sync)
 		r.engine.Staging.FinishStaging(s.push)
 		r.offerPreparations()
 		r.finish(s)
@@ -183,14 +183,14 @@ func (r *replica) endShare(s *staging, pushIsStaged bool) {
 
 func (r *replica) stageSlice(slice *wire.Slice, shares []share, inSmallLane bool) error {
 	ops := map[uint32][]*wire.Op{}
-	for _, op := range r.ownOps(shares[0].slice, slice.Ops) {
+	for _, op := range r.host.ownOps(shares[0].slice, slice.Ops) {
 		ops[op.Tag] = append(ops[op.Tag], op)
 	}
 	for _, s := range shares {
 		if inSmallLane && r.engine.Staging.NamedBytes(ops[s.ref.Tag]) >= smallPush {
 			// It only looked small. Reading what it names mustn't hold up those that are.
 			s.left.Add(1)
-			r.tasks.Go(func() { r.stageLarge(s) })
+			r.life.tasks.Go(func() { r.stageLarge(s) })
 			continue
 		}
 		if err := r.engine.Staging.Stage(s.ctx, s.push, ops[s.ref.Tag], slice.Blobs); err != nil && !s.abandoned.Load() {
@@ -265,8 +265,8 @@ func (r *replica) fetch(ctx context.Context, part share, attempt int, timeout ti
 }
 
 func (r *replica) logSlice(part share, data []byte) {
-	r.attempt("save", func() error {
-		if free := diskFree(r.dir); free != nil && !r.sliceLog.hasRoom(len(data), *free) {
+	r.life.attempt("save", func() error {
+		if free := diskFree(r.host.dir); free != nil && !r.sliceLog.hasRoom(len(data), *free) {
 			return errShortOfRoom
 		}
 		return r.sliceLog.add(part.key(), data, part.acceptedBy)

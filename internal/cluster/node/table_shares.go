@@ -52,7 +52,7 @@ func (n *Node) weighOwners() tableShares {
 	held := locations.Holdings{}
 	for _, r := range replicas {
 		inReplica, err := r.engine.TableBytesByOwner()
-		r.retire(err)
+		r.life.retire(err)
 		held.Add(inReplica)
 	}
 	shares := sharesOf(held, limit)

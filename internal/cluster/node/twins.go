@@ -25,7 +25,7 @@ func (n *Node) Lend(ctx context.Context, req *wire.LendRequest) (*wire.LendRespo
 	if err != nil {
 		return nil, err
 	}
-	return r.engine.Repair.Lend(ctx, r.donors(), blobIDs(req.Blobs))
+	return r.engine.Repair.Lend(ctx, r.host.donors(), blobIDs(req.Blobs))
 }
 
 func (n *Node) openReplica(number uint32) (*replica, error) {

@@ -5,16 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
-	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -47,100 +44,21 @@ func (r *replica) readOwnStore(ctx context.Context, ref *wire.BundleRef, slice u
 		return nil, errUnreadable
 	case errors.Is(err, release.ErrTooNew):
 		return nil, err
-	case ctx.Err() == nil && r.probeStore(ctx) == nil:
+	case ctx.Err() == nil && r.host.probeStore(ctx) == nil:
 		return nil, fmt.Errorf("%w: %w", errOnlyUnread, err)
 	}
 	return nil, err
 }
 
-// noteRead takes the outcome of an attempt at the slice that an obstacle stands for.
-func (r *replica) noteRead(o *obstacle, bundle string, outcome error) {
-	onlyUnread := errors.Is(outcome, errOnlyUnread)
-	if !onlyUnread && !errors.Is(outcome, errUnreadable) {
-		r.forget(o)
-		return
-	}
-	o.onlyUnread.Store(onlyUnread)
-	if r.meet(o) {
-		scrub.Found(scrub.Bundle, bundle, outcome)
-	}
-}
-
-// obstacle is something that keeps a replica from taking some pushes. The replica gets
-// past it with a checkpoint of another replica, or when the log gives the pushes up.
-type obstacle struct {
-	pushes []*staging
-	// noContent is set if the push was read, and names content that the replica lacks.
-	noContent error
-	// onlyUnread says that the last attempt ended with errOnlyUnread.
-	onlyUnread atomic.Bool
-
-	// Under replica.mu.
-	since time.Time
-	sure  bool
-}
-
-// unsettled returns the pushes that still have to be read.
-func (o *obstacle) unsettled() (pushes []*wire.LostPush) {
-	for _, s := range o.pushes {
-		if !s.abandoned.Load() && s.lostAt.Load() == 0 {
-			pushes = append(pushes, &wire.LostPush{Seq: s.push.Seq, Repo: s.push.Repo, Bundles: bundlesOf(s.push)})
-		}
-	}
-	return pushes
-}
-
-func bundlesOf(push *wire.Push) (names []string) {
-	for _, ref := range push.Bundles {
-		names = append(names, ref.Object)
-	}
-	return names
-}
-
-// meet notes that an obstacle is still there, and reports whether it is new.
-func (r *replica) meet(o *obstacle) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.obstacles[o] {
-		return false
-	}
-	r.obstacles[o], o.since, o.sure = true, time.Now(), false
-	r.obstructed.Fire()
-	return true
-}
-
-// forget is called when an obstacle is gone, or when a failure says nothing about it.
-func (r *replica) forget(o *obstacle) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	delete(r.obstacles, o)
-}
-
-func (r *replica) listObstacles() []*obstacle {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.Collect(maps.Keys(r.obstacles))
-}
-
-// unreadable returns the pushes that the replica is sure that it can't take. The caller holds mu.
-func (r *replica) unreadable() (pushes []*wire.LostPush) {
-	for o := range r.obstacles {
-		if o.sure {
-			pushes = append(pushes, o.unsettled()...)
-		}
-	}
-	return pushes
-}
-
 // clearObstacles looks for a way past the obstacles for as long as there are any.
 func (r *replica) clearObstacles() {
-	for r.obstructed.Until(r.ctx, func() bool { return len(r.listObstacles()) > 0 }) == nil {
-		applied := r.applied.Load()
-		if !wait.Sleep(r.ctx, obstacleCheck) {
+	for r.obstacles.grew.Until(r.life.ctx, func() bool { return len(r.obstacles.list()) > 0 }) == nil {
+		applied := r.position.applied.Load()
+		if !wait.Sleep(r.life.ctx, obstacleCheck) {
 			return
 		}
-		blocked := r.applied.Load() == applied && r.received.Load() > applied
-		r.attempt("repair", func() error { return r.seekWayPast(r.listObstacles(), blocked) })
+		blocked := r.position.applied.Load() == applied && r.position.received.Load() > applied
+		r.life.attempt("repair", func() error { return r.seekWayPast(r.obstacles.list(), blocked) })
 	}
 }
 
@@ -152,7 +70,7 @@ func (r *replica) seekWayPast(obstacles []*obstacle, blocked bool) error {
 	if len(unsettled) == 0 {
 		return nil
 	}
-	kept, err := r.checkpoints(r.ctx, unsettled...)
+	kept, err := r.host.checkpoints(r.life.ctx, unsettled...)
 	if err != nil {
 		return err
 	}
@@ -169,34 +87,18 @@ func (r *replica) seekWayPast(obstacles []*obstacle, blocked bool) error {
 	if len(kept.GivenUp) > 0 {
 		return nil
 	}
-	applied := r.applied.Load()
+	applied := r.position.applied.Load()
 	if own, seeds := newerThan(applied, kept); len(own)+len(seeds) > 0 {
-		r.fail(errOvertaken)
+		r.life.fail(errOvertaken)
 		return nil
 	}
 	through := max(applied, 1)
 	if blocked && (kept.Renewal.GetThrough() < through || !kept.Renewal.GetByAnyReplica()) {
-		if err := r.askForCheckpoints(r.ctx, &wire.RenewCheckpoints{Through: through, ByAnyReplica: true}); err != nil {
+		if err := r.host.askForCheckpoints(r.life.ctx, &wire.RenewCheckpoints{Through: through, ByAnyReplica: true}); err != nil {
 			return err
 		}
 	}
-	down := r.probeStore(r.ctx)
-	r.confirm(obstacles, down == nil, time.Now())
+	down := r.host.probeStore(r.life.ctx)
+	r.obstacles.confirm(obstacles, down == nil, time.Now())
 	return down
-}
-
-// confirm becomes sure of the obstacles that have lasted, if the store works. If it doesn't, their time starts again.
-func (r *replica) confirm(obstacles []*obstacle, storeWorks bool, now time.Time) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, o := range obstacles {
-		if !storeWorks {
-			o.since = now
-		}
-		patience := sureAfter
-		if o.onlyUnread.Load() {
-			patience = unreadSureAfter
-		}
-		o.sure = o.noContent != nil || now.Sub(o.since) >= patience
-	}
 }

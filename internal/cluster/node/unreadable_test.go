@@ -21,11 +21,11 @@ func TestAPushIsReportedUnreadableOnlyAfterFailingLongBesideAStoreThatWorks(t *t
 			h := newTestHost(t)
 			r := replicaOf(t, h, openWith(t, h, "needle\n"), 0)
 			o := &obstacle{pushes: []*staging{{push: &wire.Push{Seq: 2}}}}
-			r.noteRead(o, "bundle", test.failure)
+			r.obstacles.noteRead(o, "bundle", test.failure)
 			now := o.since
 			reportedAfter := func(passed time.Duration, storeWorks bool) bool {
 				now = now.Add(passed)
-				r.confirm(r.listObstacles(), storeWorks, now)
+				r.obstacles.confirm(r.obstacles.list(), storeWorks, now)
 				return len(r.report().Unreadable) > 0
 			}
 
@@ -33,7 +33,7 @@ func TestAPushIsReportedUnreadableOnlyAfterFailingLongBesideAStoreThatWorks(t *t
 			require.False(t, reportedAfter(time.Hour, false))
 			require.False(t, reportedAfter(test.patience-time.Second, true), "an outage starts the time again")
 			require.True(t, reportedAfter(time.Second, true))
-			r.noteRead(o, "bundle", nil)
+			r.obstacles.noteRead(o, "bundle", nil)
 			require.False(t, reportedAfter(time.Second, true))
 		})
 	}

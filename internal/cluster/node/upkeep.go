@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/pacing"
+	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/store/scrub"
 	"github.com/spur-search/spur/internal/wire"
@@ -54,45 +55,56 @@ func init() {
 	}
 }
 
-// attempt runs a job that can wait for its next turn if it fails.
-func (r *replica) attempt(job string, work func() error) {
-	err := work()
-	r.retire(err)
-	if err != nil && r.ctx.Err() == nil {
-		upkeepFailures.WithLabelValues(job).Inc()
-		slog.Warn("replica upkeep failed", "shard", r.number, "job", job, "error", err)
-	}
+// keeper saves a replica, uploads its checkpoints, and scrubs both.
+type keeper struct {
+	host      *host
+	engine    *shard.Shard
+	sliceLog  *sliceLog
+	life      *life
+	position  *position
+	hold      *contentHold
+	obstacles *obstacles
+
+	// unstored is not zero while wire.Renewal's may not be. A push that names the replica's content by its id must then wait.
+	unstored atomic.Uint64
+	// failsSplitCheckpoint is as in the replica's report.
+	failsSplitCheckpoint atomic.Bool
+	// renewals wakes renewCheckpoints.
+	renewals chan struct{}
+	// lastUpload and ownCheckpoints belong to the holder of Node.uploading. The latter has the ids of its last two.
+	lastUpload     uploadMark
+	ownCheckpoints [2]string
 }
 
 // jitter spreads the work of thousands of replicas that started together.
 func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2+1) }
 
 // keep saves the replica, and uploads its checkpoints.
-func (r *replica) keep() {
-	every := r.checkpointEvery()
+func (k *keeper) keep() {
+	every := k.checkpointEvery()
 	nextTurn := time.Now().Add(every/2 + rand.N(every))
 	var watch uploadWatch
 	var delay postponement
 	var last saveMark
-	for applied := r.applied.Load(); wait.Sleep(r.ctx, jitter(min(saveEvery, r.feed.CheckpointEvery/2))); applied = r.applied.Load() {
+	for applied := k.position.applied.Load(); wait.Sleep(k.life.ctx, jitter(min(saveEvery, k.host.feed.CheckpointEvery/2))); applied = k.position.applied.Load() {
 		now := time.Now()
-		if r.applied.Load() == applied {
-			r.attempt("check", r.checkFloor)
+		if k.position.applied.Load() == applied {
+			k.life.attempt("check", k.checkFloor)
 		}
-		r.attempt("save", func() error { return r.saveIfDue(&last, now) })
+		k.life.attempt("save", func() error { return k.saveIfDue(&last, now) })
 		turnHasCome := now.After(nextTurn)
 		if turnHasCome {
-			nextTurn = now.Add(r.checkpointEvery())
+			nextTurn = now.Add(k.checkpointEvery())
 		}
 		if !turnHasCome && !delay.retry {
 			continue
 		}
 		switch {
-		case r.feed.uploads(r.number):
-			r.attemptCheckpoint(inTurn, &delay)
-		case r.uploaderIsStuck(&watch):
+		case k.host.feed.uploads(k.host.number):
+			k.attemptCheckpoint(inTurn, &delay)
+		case k.uploaderIsStuck(&watch):
 			// An uploader that is only waiting for the store has waited longer, and goes first.
-			r.attemptCheckpoint(forTwin, &delay)
+			k.attemptCheckpoint(forTwin, &delay)
 		default:
 			delay = postponement{}
 		}
@@ -127,9 +139,9 @@ func (p *postponement) note(now time.Time, err error) {
 	}
 }
 
-func (r *replica) attemptCheckpoint(why occasion, delay *postponement) {
-	r.attempt("checkpoint", func() error {
-		err := r.checkpoint(why, delay.waited(time.Now()))
+func (k *keeper) attemptCheckpoint(why occasion, delay *postponement) {
+	k.life.attempt("checkpoint", func() error {
+		err := k.checkpoint(why, delay.waited(time.Now()))
 		delay.note(time.Now(), err)
 		if delay.retry {
 			return nil
@@ -140,9 +152,9 @@ func (r *replica) attemptCheckpoint(why occasion, delay *postponement) {
 
 // checkpointEvery is longer for a large shard. Most of its small merges are then
 // merged again before a checkpoint sees them, and are never uploaded.
-func (r *replica) checkpointEvery() time.Duration {
-	turns := min(max(1, r.engine.Folder.DiskBytes()/bytesPerTurn), maxTurns)
-	return time.Duration(turns) * r.feed.CheckpointEvery
+func (k *keeper) checkpointEvery() time.Duration {
+	turns := min(max(1, k.engine.Folder.DiskBytes()/bytesPerTurn), maxTurns)
+	return time.Duration(turns) * k.host.feed.CheckpointEvery
 }
 
 // uploadMark is what a replica remembers of its last checkpoint, or of its start.
@@ -183,12 +195,12 @@ func (w *uploadWatch) stuck(kept []*wire.Checkpoint, patience int) bool {
 
 // uploaderIsStuck reports whether this replica should take a checkpoint in its twin's
 // place. A shard that takes none holds back the log's floor for the whole cluster.
-func (r *replica) uploaderIsStuck(watch *uploadWatch) bool {
-	kept, err := r.checkpoints(r.ctx)
+func (k *keeper) uploaderIsStuck(watch *uploadWatch) bool {
+	kept, err := k.host.checkpoints(k.life.ctx)
 	patience := stuckTurns
-	if r.engine.Folder.DiskBytes() > freeBytes {
+	if k.engine.Folder.DiskBytes() > freeBytes {
 		// The uploader may be waiting for its checkpoint to pay.
-		patience += int(mostWaitedTurns * r.feed.CheckpointEvery / r.checkpointEvery())
+		patience += int(mostWaitedTurns * k.host.feed.CheckpointEvery / k.checkpointEvery())
 	}
 	return err == nil && watch.stuck(kept.List, patience)
 }
@@ -204,60 +216,60 @@ func (m saveMark) isRecent(now time.Time, epoch uint64, turn time.Duration) bool
 	return epoch < m.epoch+idleEntries && now.Add(saveEvery).Before(m.at.Add(turn/2))
 }
 
-func (r *replica) saveIfDue(last *saveMark, now time.Time) error {
-	epoch := r.applied.Load()
-	if last.isRecent(now, epoch, r.feed.CheckpointEvery) && r.engine.Folder.SavedParts() && r.sliceLog.isEmpty() {
+func (k *keeper) saveIfDue(last *saveMark, now time.Time) error {
+	epoch := k.position.applied.Load()
+	if last.isRecent(now, epoch, k.host.feed.CheckpointEvery) && k.engine.Folder.SavedParts() && k.sliceLog.isEmpty() {
 		return nil
 	}
-	r.retire(r.engine.JoinFresh(r.ctx)) // Any other failure only makes more files.
-	if err := r.save(r.ctx); err != nil {
+	k.life.retire(k.engine.JoinFresh(k.life.ctx)) // Any other failure only makes more files.
+	if err := k.save(k.life.ctx); err != nil {
 		return err
 	}
 	*last = saveMark{now, epoch}
 	return nil
 }
 
-func (r *replica) save(ctx context.Context) error {
-	epoch := r.applied.Load()
-	pending := r.engine.Pending() // In this order, any other push of that epoch is over before the save.
-	saved, err := r.engine.Folder.Save(ctx)
+func (k *keeper) save(ctx context.Context) error {
+	epoch := k.position.applied.Load()
+	pending := k.engine.Pending() // In this order, any other push of that epoch is over before the save.
+	saved, err := k.engine.Folder.Save(ctx)
 	if durable.IsFull(err) {
-		return errors.Join(err, r.sliceLog.drop()) // It may have the room that the next save needs, and the store has its slices too.
+		return errors.Join(err, k.sliceLog.drop()) // It may have the room that the next save needs, and the store has its slices too.
 	}
 	if err != nil {
 		return err
 	}
 	saved.Release()
-	return r.sliceLog.trim(epoch, pending)
+	return k.sliceLog.trim(epoch, pending)
 }
 
-func (r *replica) saveOnExit() {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), exitSave)
+func (k *keeper) saveOnExit() {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(k.life.ctx), exitSave)
 	defer cancel()
-	_ = r.save(ctx) // These only spare the next start some replay, and some reads.
-	_ = r.engine.Folder.NoteCached(ctx)
+	_ = k.save(ctx) // These only spare the next start some replay, and some reads.
+	_ = k.engine.Folder.NoteCached(ctx)
 }
 
 // noteCached lets the next process warm its cache even if this one crashes.
-func (r *replica) noteCached() {
-	for wait.Sleep(r.ctx, jitter(noteEvery)) {
-		r.attempt("save", func() error { return r.engine.Folder.NoteCached(r.ctx) })
+func (k *keeper) noteCached() {
+	for wait.Sleep(k.life.ctx, jitter(noteEvery)) {
+		k.life.attempt("save", func() error { return k.engine.Folder.NoteCached(k.life.ctx) })
 	}
 }
 
 // checkFloor retires a replica that is stuck so far back that its slices may be gone.
-func (r *replica) checkFloor() error {
-	kept, err := r.checkpoints(r.ctx)
-	if applied := r.applied.Load(); err == nil && applied < kept.LogFloor {
-		r.fail(fmt.Errorf("%w: it is at epoch %d, and the log starts at %d", errTooOld, applied, kept.LogFloor))
+func (k *keeper) checkFloor() error {
+	kept, err := k.host.checkpoints(k.life.ctx)
+	if applied := k.position.applied.Load(); err == nil && applied < kept.LogFloor {
+		k.life.fail(fmt.Errorf("%w: it is at epoch %d, and the log starts at %d", errTooOld, applied, kept.LogFloor))
 	}
 	return err
 }
 
 // scrubDisk reads the replica's own files, for damage that no search has met.
-func (r *replica) scrubDisk() {
-	scrub.Passes(r.ctx, r.feed.ScrubEvery, func() {
-		pacer := scrub.NewPacer(r.engine.Folder.DiskBytes(), r.feed.ScrubEvery)
-		r.attempt("scrub", func() error { return r.engine.Folder.Scrub(r.ctx, pacer.Did) })
+func (k *keeper) scrubDisk() {
+	scrub.Passes(k.life.ctx, k.host.feed.ScrubEvery, func() {
+		pacer := scrub.NewPacer(k.engine.Folder.DiskBytes(), k.host.feed.ScrubEvery)
+		k.life.attempt("scrub", func() error { return k.engine.Folder.Scrub(k.life.ctx, pacer.Did) })
 	})
 }

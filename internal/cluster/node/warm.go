@@ -124,16 +124,18 @@ func (r *replica) warmUp() {
 
 // awaitNearHead waits for one round at most.
 func (r *replica) awaitNearHead() bool {
-	ctx, cancel := context.WithTimeout(r.ctx, warmingRound)
+	ctx, cancel := context.WithTimeout(r.life.ctx, warmingRound)
 	defer cancel()
-	return r.moved.Until(ctx, func() bool { return r.proved.Load() && r.applied.Load()+nearEnough >= r.feed.table.Epoch() }) == nil
+	return r.position.moved.Until(ctx, func() bool {
+		return r.position.proved.Load() && r.position.applied.Load()+nearEnough >= r.feed.table.Epoch()
+	}) == nil
 }
 
 // runQueries returns how many it had the time for, and how many of those the replica answered.
 func (r *replica) runQueries(queries []string) (ran, answered int) {
-	ctx := context.WithValue(r.ctx, warmingKey{}, r)
+	ctx := context.WithValue(r.life.ctx, warmingKey{}, r)
 	for began := time.Now(); ran < len(queries) && time.Since(began) < warmingRound; ran++ {
-		epoch := r.applied.Load()
+		epoch := r.position.applied.Load()
 		hash, _ := r.feed.table.Hash(epoch) // Without it the search is declined, which is no harm.
 		view := &wire.View{Query: queries[ran], History: r.feed.history, ContentEpoch: epoch, AccessEpoch: epoch, AccessHash: hash, Background: true}
 		search, cancel := context.WithTimeout(ctx, warmingRound)
@@ -160,14 +162,14 @@ type warmSource struct {
 
 // findSources returns none if the map can't be had at once.
 func (r *replica) findSources() *warmSources {
-	ctx, cancel := context.WithTimeout(r.ctx, doubtTimeout)
+	ctx, cancel := context.WithTimeout(r.life.ctx, doubtTimeout)
 	defer cancel()
 	sources := &warmSources{}
 	layout, err := r.feed.Catalog.GetMap(ctx, &wire.GetMapRequest{})
 	if err != nil {
 		return sources
 	}
-	for _, number := range slices.Backward(r.lineage) { // A parent comes first, since a twin may be as cold.
+	for _, number := range slices.Backward(r.host.lineage) { // A parent comes first, since a twin may be as cold.
 		for _, process := range layout.UpWith(number) {
 			if number != r.number || process.Name != r.feed.Self.Name {
 				sources.replicas = append(sources.replicas, warmSource{process.Address, number})
@@ -184,7 +186,7 @@ func (s *warmSources) ask(r *replica, skip, limit int) (queries []string, serves
 	}
 	epoch, hash := r.feed.table.Position()
 	policy := hedge.Policy{Peers: len(s.replicas), Favourite: &s.favourite, Once: true, Delay: warmingRound / 2, Limit: 2 * warmingRound}
-	resp, err := hedge.Call(r.ctx, policy, func(ctx context.Context, i int) (*wire.RecentQueriesResponse, error) {
+	resp, err := hedge.Call(r.life.ctx, policy, func(ctx context.Context, i int) (*wire.RecentQueriesResponse, error) {
 		req := &wire.RecentQueriesRequest{Shard: s.replicas[i].shard, History: r.feed.history, Epoch: epoch, Hash: hash, Skip: uint32(skip), Limit: uint32(limit)}
 		return wire.NewReplicasClient(r.feed.Pool.Conn(s.replicas[i].address)).RecentQueries(ctx, req)
 	})

@@ -31,7 +31,7 @@ func TestOnlyTheNewestOrdinaryQueriesAreKeptForWarming(t *testing.T) {
 
 func TestAColdReplicaAnswersOnlyItsOwnWarming(t *testing.T) {
 	r := newQuarter(t)
-	r.open.Store(r)
+	r.host.open.Store(r)
 	r.feed.hosted.Store(&map[uint32]*host{r.number: r.host})
 	r.receive(update{Update: &wire.Update{Epoch: 1}})
 	answers := func(ctx context.Context) bool { return len(r.feed.ready(ctx, []uint32{r.number}, 0, 1, 0)) == 1 }
