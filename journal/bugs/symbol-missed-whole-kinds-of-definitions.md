@@ -13,7 +13,7 @@
 | A name in an unusual case | A capital told a soft keyword from a variable | Python's `type`, Rust's `union`, Scala's `enum`, `case` and `given`, Swift's `class`, `protocol` and `actor`, Java's local `record`; capitals outside ASCII |
 | An unusual blank | Every byte outside ASCII was a letter | Unicode's spaces, byte order marks and marks of direction, except in PHP, Ruby and shell, where they are letters; form feeds |
 
-Tokens can't prove that a call returns a function. A plain function's call with a function first is taken for a wrapper, and a method's isn't; short lists name the well-known exceptions either way. Such a guess is a variable, which ranks after functions and types.
+Tokens can't prove that a call returns a function. A plain function's call with a function first, or after one literal, is taken for a wrapper, and a method's isn't; short lists name the well-known exceptions either way. Such a guess is a variable, which ranks after functions and types.
 
 **On real code.** We compared 16 repositories with Ctags 5.9, before and after. Its misses showed one more kind, what a JavaScript prototype holds, which took JavaScript's "found" from 89.6% to 93.3%. Go's 463 methods of interfaces are all found now.
 "Agreed" fell by 3 points in C++ and JavaScript and 1 in TypeScript, since Ctags takes the new ones for prototypes or fields. C#'s functions among top-level statements are still missed.

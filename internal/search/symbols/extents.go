@@ -196,7 +196,8 @@ func (w *extentWalk) isPastScriptBody(d *openDefinition) bool {
 func (w *extentWalk) isPastDeclaration(d *openDefinition, isDedented bool) bool {
 	switch w.previous.kind {
 	case ';': // Before ANSI C, parameters were declared between a function's name and its body.
-		return w.grammar != C || d.kind != Function || d.hadBody
+		isBodilessMember := len(w.open) > 1 && w.kind != '{'
+		return w.grammar != C || d.kind != Function || d.hadBody || isBodilessMember
 	case ',': // It may also stand between type arguments, or between base classes.
 		return !d.kind.IsMajor() && (isDedented || w.isAtDefinition())
 	case '}': // It may also end a constructor's member{value}.

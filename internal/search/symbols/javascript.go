@@ -20,7 +20,7 @@ type jsFrame struct {
 	method token
 	// assigned is the name whose value begins with this (. The value is an arrow function if => follows the ).
 	assigned assignment
-	// wrapped is the name whose value is the call that this ( belongs to. It is a definition if the first argument is a function.
+	// wrapped is the name whose value is the call that this ( belongs to. It is a definition if that wraps a function.
 	wrapped token
 	// isKept marks a bracket outside all blocks, one that is returned or assigned, and the brackets within those.
 	// An object in any other is being passed to a call, so its functions are callbacks.
@@ -80,7 +80,7 @@ func (r *jsReader) readToken() {
 		r.upcoming.holds = jsGroup
 		r.push(r.upcoming)
 		if name := r.top().wrapped; name.kind == word {
-			r.readValue(assignment{name: name, ifFunction: Variable, ifArrow: Variable, isKept: true})
+			r.readWrapped(name)
 		}
 	case '{':
 		if !r.followsTypeOperator() {

@@ -25,6 +25,18 @@ func (r *jsReader) readCall(a assignment) {
 	}
 }
 
+// readWrapped reads the start of a call's arguments. A label or a number may come before the function, as in traced("save", () => {}).
+func (r *jsReader) readWrapped(name token) {
+	if c := r.peek(); c == '"' || c == '\'' || r.classes[c] == digit {
+		r.next()
+		if r.peek() != ',' {
+			return
+		}
+		r.next()
+	}
+	r.readValue(assignment{name: name, ifFunction: Variable, ifArrow: Variable, isKept: true})
+}
+
 // beginsArguments reports whether a ( stands at an offset, or type arguments and a (.
 func (r *jsReader) beginsArguments(i int) bool {
 	if r.at(i) != '<' {

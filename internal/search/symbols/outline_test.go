@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestOutline(t *testing.T) {
@@ -63,6 +64,17 @@ func checkOutline(t *testing.T, g Grammar, text []byte, found []Definition) {
 	for i, s := range outline {
 		if s.Definition != found[i] || s.Line < 1 || s.EndLine < s.Line || s.EndLine > lines {
 			t.Fatalf("grammar %d outlined %v in %.300q", g, s, text)
+		}
+	}
+}
+
+func TestAMethodWithNoBodyEndsAtItsSemicolon(t *testing.T) {
+	for _, text := range []string{
+		"class A {\n virtual void f() = 0;\n virtual void g() = 0;\n int h() { return 1; }\n};\n",
+		"@protocol A\n- (void)f;\n- (void)g;\n@end\n",
+	} {
+		for _, method := range Outline(C, []byte(text))[1:3] {
+			require.Equal(t, []any{"A", method.Line}, []any{method.Parent, method.EndLine}, text)
 		}
 	}
 }
