@@ -67,15 +67,15 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		return resp, nil
 	}
 	s := v.catalog.newScope(who, content, v.catalog.Meta.Visible)
-	ranker, opening := s.withOpening()
+	s.repoIDs = req.RepoIds
+	s.resolve(q)
+	ranker, opening := s.ranker()
 	view.Reader, view.Opening, view.Withheld, view.Filed = encodeCaller(ranker), opening, s.withheld, s.filed
 	if s.content != s.access {
 		view.Reader, view.Ranker = encodeCaller(s.reader), view.Reader
 	}
 	view.LinesByLocation, view.RanksByAllNames, view.Format = true, true, v.catalog.Meta.Format
 	s.addFirstPage(view, who, s.firstPageEpoch(req))
-	s.repoIDs = req.RepoIds
-	s.resolve(q)
 	if req.NewQuery && len(req.RepoIds) == 0 && s.namesHaveMoved() {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again, without the snapshot.", "a repository that the query names has been renamed since that snapshot")
 	}
@@ -156,7 +156,7 @@ func (s *scope) addSelection(resp *wire.BeginResponse) {
 		resp.UnnamedBranch, resp.ManyOtherBranches = c.findUnnamed()
 		resp.RefsUs = uint64(c.work.Microseconds())
 	} else {
-		resp.Named, shards = s.named(), s.shards(s.query.Root)
+		resp.Named, shards = s.named(), s.shards()
 	}
 	if shards != nil {
 		resp.Scoped, resp.Shards = true, shards.ToArray()

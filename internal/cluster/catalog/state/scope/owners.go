@@ -4,10 +4,11 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/search/query"
 )
 
-// maxScopedLists bounds the reader lists that are looked through to find an owner's.
-const maxScopedLists = 16_384
+// maxScopedLists bounds the caller's reader lists that are looked through to find an owner's. So many take about 3 ms.
+const maxScopedLists = 1 << 19
 
 // ownerRepos returns the repositories that an owner had at the content epoch, and that the
 // caller may read. If there are over limit, or they would take long to find, ok is false.
@@ -28,30 +29,64 @@ func (s *scope) ownerRepos(owner string, limit int) (repos []uint32, ok bool) {
 		}
 		return repos, true
 	}
-	readable, ok := s.audiences(s.catalog.Repos.OwnerID(owner))
-	for _, word := range readable {
-		prefix := audiences.Key(word)
+	if s.ownersLists == nil {
+		return nil, false
+	}
+	takeAll := func(audience access.Word) bool {
+		prefix := audiences.Key(audience)
 		for k, stamped := range s.catalog.Rows.Between(prefix, prefix.End()) {
 			if len(s.catalog.Rows.Version(k, stamped, s.content)) > 0 && !take(rows.ReadID(k[len(prefix):])) {
-				return nil, false
+				return false
+			}
+		}
+		return true
+	}
+	id := s.catalog.Repos.OwnerID(owner)
+	if !takeAll(access.Public(id, 0)) {
+		return nil, false
+	}
+	for _, list := range s.ownersLists[id] {
+		if !takeAll(access.Private(list)) {
+			return nil, false
+		}
+	}
+	return repos, true
+}
+
+// listsByOwner returns, for each owner that a query names, the owner's reader lists that the caller was in at the content
+// epoch. It returns nil if the caller has too many lists to look through.
+//
+// It goes through the caller's lists once, and touches no other list. So an owner that doesn't exist takes as long as an
+// owner that has nothing for the caller, and more org: terms take no longer.
+func (s *scope) listsByOwner(q *query.Query) map[uint32][]uint32 {
+	if s.then.Lists.GetCardinality() > maxScopedLists {
+		return nil
+	}
+	byOwner := map[uint32][]uint32{}
+	var mayBeNamed [1024]bool // It saves a look into the map for nearly every list.
+	for _, term := range q.Terms {
+		if term.Kind == query.Org {
+			owner := s.catalog.Repos.OwnerID(term.Name)
+			byOwner[owner], mayBeNamed[owner%uint32(len(mayBeNamed))] = nil, true
+		}
+	}
+	if len(byOwner) == 0 {
+		return byOwner
+	}
+	var batch [256]uint32
+	for all := s.then.Lists.ManyIterator(); ; {
+		count := all.NextMany(batch[:])
+		if count == 0 {
+			return byOwner
+		}
+		for _, list := range batch[:count] {
+			owner := s.catalog.Table.Owner(access.Private(list))
+			if !mayBeNamed[owner%uint32(len(mayBeNamed))] {
+				continue
+			}
+			if lists, isNamed := byOwner[owner]; isNamed {
+				byOwner[owner] = append(lists, list)
 			}
 		}
 	}
-	return repos, ok
-}
-
-// audiences returns a Word for each of an owner's audiences that the caller was in at the content epoch.
-func (s *scope) audiences(owner uint32) (words []access.Word, ok bool) {
-	if s.then.Lists.GetCardinality() > maxScopedLists {
-		return nil, false
-	}
-	// An owner that doesn't exist takes as long as an owner that has nothing for the caller.
-	words = append(words, access.Public(owner, 0))
-	s.then.Lists.Iterate(func(list uint32) bool {
-		if s.catalog.Table.Owner(access.Private(list)) == owner {
-			words = append(words, access.Private(list))
-		}
-		return true
-	})
-	return words, true
 }

@@ -290,7 +290,7 @@ func (c *refChoice) shards() *roaring.Bitmap {
 	}
 	shards := roaring.New()
 	if c.hasOtherDefaults() {
-		shards = c.scope.shards(c.scope.query.Root)
+		shards = c.scope.shards()
 	}
 	if shards == nil {
 		return nil

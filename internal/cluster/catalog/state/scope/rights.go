@@ -8,12 +8,44 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// withOpening returns the caller at the snapshot as shards must know them: with the lists of the opening repositories that
-// aren't withheld. It also returns those repositories, for wire.View.Opening.
-func (s *scope) withOpening() (access.Reader, []*wire.OpeningRepo) {
+// ranker returns the caller at the snapshot as shards must know them, and the repositories for wire.View.Opening.
+//
+// A shard builds its masks from all the lists that it is given. So if the query's names confine it to some repositories
+// or owners, shards get only the lists that those can be filed under, and the search costs the same whatever else its
+// caller can read. No answer changes, since a location outside the query's names neither matches nor ranks.
+func (s *scope) ranker() (access.Reader, []*wire.OpeningRepo) {
+	lists := s.then.Lists
+	if wanted := confine(s.query.Root, s.listsOfTerm); wanted != nil {
+		for _, repo := range s.filed {
+			wanted.Add(access.Word(repo.Word).List())
+		}
+		lists = roaring.And(wanted, lists)
+	}
+	openingLists, opening := s.opening()
+	if len(opening) > 0 {
+		lists = roaring.Or(lists, openingLists)
+	}
+	return access.Reader{Admin: s.then.Admin, Lists: lists}, opening
+}
+
+// listsOfTerm returns the reader lists that the locations which satisfy a term can have at the snapshot, or nil for any.
+// A private ref has its parent's list.
+func (s *scope) listsOfTerm(i int) *roaring.Bitmap {
+	switch kind, id := s.query.Terms[i].Kind, s.terms[i].id; {
+	case kind == query.Repo:
+		return roaring.BitmapOf(s.catalog.Table.Word(id, s.content).List())
+	case kind == query.Org && s.ownersLists != nil:
+		return roaring.BitmapOf(s.ownersLists[id]...)
+	}
+	return nil
+}
+
+// opening returns the repositories that are being made public and aren't withheld from the caller, and their lists.
+func (s *scope) opening() (*roaring.Bitmap, []*wire.OpeningRepo) {
 	lists := roaring.New()
 	var opening []*wire.OpeningRepo
 	add := func(repo uint32, word access.Word) {
@@ -28,11 +60,8 @@ func (s *scope) withOpening() (access.Reader, []*wire.OpeningRepo) {
 	for _, repo := range s.filed {
 		add(repo.Id, access.Word(repo.Word))
 	}
-	if lists.IsEmpty() {
-		return s.then, nil
-	}
 	slices.SortFunc(opening, func(a, b *wire.OpeningRepo) int { return cmp.Compare(a.Id, b.Id) })
-	return access.Reader{Admin: s.then.Admin, Lists: roaring.Or(s.then.Lists, lists)}, opening
+	return lists, opening
 }
 
 // embargoed lists, in order, the repositories that are withheld at an epoch from a caller whom their settings admit.

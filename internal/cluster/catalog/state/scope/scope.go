@@ -34,6 +34,8 @@ type scope struct {
 
 	query *query.Query // nil if there is none
 	terms []namedTerm  // by term
+	// ownersLists is the result of listsByOwner.
+	ownersLists map[uint32][]uint32
 	// repoIDs is wire.BeginRequest's.
 	repoIDs map[string]uint32
 	// hasNames says that the query has a repo: or org: term.
@@ -104,6 +106,7 @@ func (s *scope) withholds(repo uint32) bool {
 // resolve looks a query's names up at the content epoch, so that they mean the same on every page.
 func (s *scope) resolve(q *query.Query) {
 	s.query, s.terms = q, make([]namedTerm, len(q.Terms))
+	s.ownersLists = s.listsByOwner(q)
 	// A name that exists takes a little longer to look up, so a query mustn't be able to multiply that.
 	first := map[string]int{}
 	for i, term := range q.Terms {
@@ -222,40 +225,49 @@ func (s *scope) describe(id uint32) *wire.RepoName {
 	return name
 }
 
-// shards returns a superset of the shards on which e can hold, or nil for all. It leaves out what only refChoice selects.
-func (s *scope) shards(e *query.Expr) *roaring.Bitmap {
+// confine returns a superset of the shards, or of the reader lists, on which e can hold. ofTerm gives a new set for each
+// term, or nil if the term can hold anywhere. The result is nil if e can hold anywhere.
+func confine(e *query.Expr, ofTerm func(term int) *roaring.Bitmap) *roaring.Bitmap {
 	switch e.Op {
 	case query.And:
 		var common *roaring.Bitmap
 		for _, kid := range e.Kids {
-			shards := s.shards(kid)
+			set := confine(kid, ofTerm)
 			if common == nil {
-				common = shards
-			} else if shards != nil {
-				common.And(shards)
+				common = set
+			} else if set != nil {
+				common.And(set)
 			}
 		}
 		return common
 	case query.Or:
 		all := roaring.New()
 		for _, kid := range e.Kids {
-			shards := s.shards(kid)
-			if shards == nil {
+			set := confine(kid, ofTerm)
+			if set == nil {
 				return nil
 			}
-			all.Or(shards)
+			all.Or(set)
 		}
 		return all
 	case query.Leaf:
-		term := &s.query.Terms[e.Term]
-		if named := s.terms[e.Term]; term.Kind.NamesRepos() && !named.many {
+		return ofTerm(e.Term)
+	}
+	return nil
+}
+
+// shards returns a superset of the shards on which the query can hold, or nil for all. It leaves out what only refChoice selects.
+func (s *scope) shards() *roaring.Bitmap {
+	return confine(s.query.Root, func(i int) *roaring.Bitmap {
+		term := &s.query.Terms[i]
+		if named := s.terms[i]; term.Kind.NamesRepos() && !named.many {
 			return s.shardsOf(named.repos)
 		}
 		if term.Kind == query.Ref && !term.SelectsDefaults() {
 			return roaring.New()
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
 func (s *scope) shardsOf(ids []uint32) *roaring.Bitmap {
