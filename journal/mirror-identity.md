@@ -54,3 +54,6 @@ A fork that takes a trusted URL after a 404 is now followed, where that trace us
 ## How it was checked
 
 `TestRandomHistoriesLeakNothingAndLoseNothing` now has forks that leave no sign, hosts with and without an API, an API that fails, and trust, beside its lost records and restores. It judges each push by the repository that was really fetched.
+It passes with 5,000 seeds. Five faults were planted in the rules, one at a time: no answer counts as a yes, another id is ignored, a shared repository gets a first id, a public fork hands on its id, and everything is trusted. It caught each, by seed 221 at the latest.
+
+An upgrade from 5d20ddae was run on real processes, with five shared mirrors. The one with a cached id went on, as did a local one with no remote. A fork that came during the upgrade and an earlier doubt stayed stopped, also under `--trust-sources`. The plain server's waited until that flag.

@@ -220,7 +220,7 @@ func (id *Identity) originAfter(repo *api.Repo, pushing bool) api.Origin {
 	}
 	if MayBe(recorded, after) && !recorded.Former {
 		after.Notes = recorded.Notes
-		after.Trusted = recorded.Trusted && (recorded.Place == after.Place || !id.TakeOver)
+		after.Trusted = recorded.Trusted && (recorded.Place == after.Place || (areAlike(recorded.Place, after.Place) && !id.TakeOver))
 	}
 	after.Trusted = after.Trusted || id.Origin.Trusted
 	lacksRunner := recorded.Sync == id.Origin.Sync && recorded.Runner == ""

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -201,15 +202,15 @@ func TestAForkThatIsFetchedBeforeTheOriginalReturnsGetsNoReaders(t *testing.T) {
 	w.forkInPlace(repo)
 	repo.Commit(files{"a": "secret"})
 	putBack := sync.OnceFunc(func() {
-		require.NoError(t, os.RemoveAll(repo.Path))
-		require.NoError(t, os.Rename(w.home.Join("original"), repo.Path))
+		assert.NoError(t, os.RemoveAll(repo.Path))
+		assert.NoError(t, os.Rename(w.home.Join("original"), repo.Path))
 	})
 	w.serveAPI(func(rw http.ResponseWriter, r *http.Request) {
 		putBack()
 		givesID(1)(rw, r)
 	})
+	w.spur.BeforeNextPush(func() { assert.Fail(t, "the fork's commit is pushed") })
 	w.syncsTo("o/r", files{"a": "1"})
-	require.NotContains(t, w.log(), "files=1 bytes=6")
 }
 
 func TestAGrantDuringTheUploadGetsNoUnconfirmedCommit(t *testing.T) {
@@ -433,8 +434,10 @@ func TestANewURLInAListKeepsTheReadersOfTheSameID(t *testing.T) {
 	w.host.Git("clone", "o/r", "o/fork")
 	pushtest.Folder(t, w.host.Join("o/fork"), nil).Commit(files{"a": "secret"})
 	w.rename("o/moved", "o/r").Commit(files{"a": "2"})
+	w.trust("o/r")
 	w.list("o/moved o/r")
 	w.syncsTo("o/r", files{"a": "2"})
+	require.False(t, w.spur.Repo("o/r").Origin.Trusted, "that was for the old URL")
 	w.list("o/fork o/r")
 	require.Error(t, w.once())
 	require.Equal(t, files{"a": "2"}, w.spur.Files("o/r"))

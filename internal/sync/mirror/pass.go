@@ -96,7 +96,7 @@ func (m *Mirror) withdrawDeparted(listed []target) {
 	gone := m.goneBySource()
 	orgs := slices.DeleteFunc(slices.Clone(m.sources), func(s *source) bool { return s.org == nil || s.err != nil })
 	if err == nil && slices.ContainsFunc(orgs, func(s *source) bool { return len(gone[s]) > 0 }) {
-		// A listing can skip a repository when its pages shift, or when it moves to an organisation that was listed earlier.
+		// A listing can skip a repository when it moves to an organisation that was listed earlier.
 		again := m.listSources(orgs)
 		err = m.planWithServer(m.jobs.ctx, append(again, skipped(listed, again)...))
 		gone = m.goneBySource()
