@@ -44,11 +44,11 @@ func (w *world) breakAPI() {
 	w.serveAPI(func(rw http.ResponseWriter, _ *http.Request) { rw.WriteHeader(http.StatusServiceUnavailable) })
 }
 
-// trust is `spur repo set --trust-source`.
-func (w *world) trust(name string) {
-	origin := w.spur.Repo(name).Origin
+// trust is `spur repo set o/r --trust-source`.
+func (w *world) trust() {
+	origin := w.spur.Repo("o/r").Origin
 	origin.Trusted = true
-	w.spur.Patch(name, api.RepoPatch{Origin: &origin})
+	w.spur.Patch("o/r", api.RepoPatch{Origin: &origin})
 }
 
 // nameOnce is `spur sync --once --repo NAME URL`.
@@ -434,7 +434,7 @@ func TestANewURLInAListKeepsTheReadersOfTheSameID(t *testing.T) {
 	w.host.Git("clone", "o/r", "o/fork")
 	pushtest.Folder(t, w.host.Join("o/fork"), nil).Commit(files{"a": "secret"})
 	w.rename("o/moved", "o/r").Commit(files{"a": "2"})
-	w.trust("o/r")
+	w.trust()
 	w.list("o/moved o/r")
 	w.syncsTo("o/r", files{"a": "2"})
 	require.False(t, w.spur.Repo("o/r").Origin.Trusted, "that was for the old URL")
@@ -446,7 +446,7 @@ func TestANewURLInAListKeepsTheReadersOfTheSameID(t *testing.T) {
 func TestTrustLastsUntilTheRepositoryMoves(t *testing.T) {
 	tier.Integration(t)
 	for name, trust := range map[string]func(*world){
-		"repo set": func(w *world) { w.trust("o/r") },
+		"repo set": (*world).trust,
 		"sync": func(w *world) {
 			w.config.TrustSources = true
 			w.pass()
@@ -476,7 +476,7 @@ func TestTrustLastsUntilTheRepositoryMoves(t *testing.T) {
 func TestTrustOverrulesNoOtherID(t *testing.T) {
 	tier.Integration(t)
 	w, repo := sharedWithID(t)
-	w.trust("o/r")
+	w.trust()
 	w.breakAPI()
 	repo.Commit(files{"a": "2"})
 	w.syncsTo("o/r", files{"a": "2"})

@@ -113,7 +113,7 @@ func TestOnlyAnOutageIsUndone(t *testing.T) {
 				repo.Commit(files{"a": "2"})
 			}
 			if c.edits {
-				w.trust("o/r")
+				w.trust()
 				require.NoError(t, w.spur.Client.PatchRepo(t.Context(), "o/r", api.RepoPatch{Readers: &[]string{"user:ann"}}))
 			}
 			w.answerWith(w.backend.ServeHTTP)
