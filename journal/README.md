@@ -24,7 +24,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 |---|---|
 | **Consistency** | |
 | [doubt-never-deletes](doubt-never-deletes.md) | Doubt never deletes |
-| [proving-a-commit](proving-a-commit.md) | Proving that a commit is the project's own |
+| [proving-a-commit](proving-a-commit.md) | Proving that a commit is the project's own. **Superseded by [readers-get-what-origin-lists](readers-get-what-origin-lists.md)** |
 | [snapshot-protocol](snapshot-protocol.md) | How one epoch stands for every repository's commit |
 | [new-readers](new-readers.md) | What someone who is given access may see of the past |
 | [rights-in-time](rights-in-time.md) | When an embargo, a push and a session are judged, and how an export outlasts a leader |
@@ -39,6 +39,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [provisional-begin](provisional-begin.md) | How shards are asked before the witnesses have answered |
 | [etcd-rejoin](etcd-rejoin.md) | How an etcd member returns when its disk can't be trusted |
 | [recovery](recovery.md) | How a cluster outlives etcd, knows that a store is its own, and is backed up. **Partly superseded by [what-proves-a-store](what-proves-a-store.md)** |
+| [a-recovery-decides-once](a-recovery-decides-once.md) | How a recovery gathers every disk, and decides once |
 | [history-has-an-identity](history-has-an-identity.md) | How a process proves its history, why silence proves nothing, and how recoveries are tested at random |
 | [store-has-an-identity](store-has-an-identity.md) | How a process proves that its object store is the cluster's. **Partly superseded by [what-proves-a-store](what-proves-a-store.md)** |
 | [what-proves-a-store](what-proves-a-store.md) | Why a clean stop proves nothing, and why a copy is listed in full |
@@ -59,6 +60,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [ranking](ranking.md) | How the defining file comes first, and what a page pays for that |
 | [what-people-type](what-people-type.md) | Qualified names, words, real lines of logs and the best lines, and why a page of several words got dearer |
 | [definitions](definitions.md) | How definitions are found with nothing to install |
+| [editions](editions.md) | How definitions change while the last release serves |
 | [following-names](following-names.md) | How a click finds its definition with no compiler and no new index |
 | [lists-in-batches](lists-in-batches.md) | How a request intersects posting lists, and how many it uses |
 | [larger-than-memory](larger-than-memory.md) | How a full-size shard reads little from disk: its cache, mapping, capped segments and cut-offs |
@@ -80,7 +82,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [quiet-shards](quiet-shards.md) | Upkeep in short steps, and few collections, in a busy shard process |
 | [indexing-behind-searches](indexing-behind-searches.md) | How bulk indexing yields to searches. **Superseded by [one-measure-of-cost](one-measure-of-cost.md)** |
 | **Queries** | |
-| [sure-needs-proof](sure-needs-proof.md) | What a click must prove to be sure, and how that compares with compilers |
+| [sure-needs-proof](sure-needs-proof.md) | What a click must prove to be sure, and how that compares with compilers. **Partly superseded by [sure-only-in-go](sure-only-in-go.md)** |
+| [sure-only-in-go](sure-only-in-go.md) | Why `sure` is said only in Go |
 | [uses](uses.md) | How `uses:` and outlines come from the lexer alone, and how they compare with real parsers |
 | [query-syntax](query-syntax.md) | How syntax is told from pasted code |
 | [query-advice](query-advice.md) | What a mistaken query is told, and how a literal matches both Unicode forms |
@@ -148,6 +151,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [mirroring-deletions](mirroring-deletions.md) | When a mirror deletes a repository. **Partly superseded by [mirroring-as-a-function](mirroring-as-a-function.md)** |
 | [sources](sources.md) | How a repository stays with its source, its name and its readers. **Partly superseded by [guesses](guesses.md)** |
 | [guesses](guesses.md) | Why a push that only guesses at its repository never reaches readers, and folders need no memory |
+| [readers-get-what-origin-lists](readers-get-what-origin-lists.md) | Why a shared clone's readers get what its origin lists |
+| [mirror-identity](mirror-identity.md) | Which commits a mirror's readers get: on the host's id, or from a trusted source |
 | [breaking-the-rules](breaking-the-rules.md) | What held, and what broke, when the rules for folders, stores and healing were tried by one who hadn't written them. **A record** |
 | [sync-compares](sync-compares.md) | Why each pass compares the server with the sources, and where the admin's choice is kept. **Partly superseded by [mirroring-as-a-function](mirroring-as-a-function.md)** |
 | [mirroring-as-a-function](mirroring-as-a-function.md) | How `spur sync` decides without I/O, and what a model of it found |
