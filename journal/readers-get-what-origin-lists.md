@@ -29,7 +29,7 @@ All but the last two were settled by argument.
 | Several remotes, and none is `origin` | Wait, and say so | The first by name, as before. That was harmless while Spur only compared it. Now it would fetch from it, and `fork` comes before `upstream`. A random history of `TestNoReaderGainsFromAGuess` led to this |
 | A private clone deletes a branch that its origin has at another commit | The indexed branch moves to the origin's, once the clone has fetched that | Keeping the old commit and failing, as the first version did. The random histories showed it as a refusal of ordinary work |
 
-Fetching what the clone lacks had a consequence that was not foreseen. The indexed commit may now exist only at the origin, and a force-push then leaves nothing to compare history with. So `Notes.Held` keeps an earlier commit that the clone does hold.
+Fetching what the clone lacks had a consequence that was not foreseen. The indexed commit may now exist only at the origin, and a force-push then leaves nothing to compare history with. So `Notes.Held` keeps [the oldest ancestor](bugs/a-scrubbed-secret-stayed-readable.md) of the indexed commit.
 
 ## No source holds up another
 

@@ -6,6 +6,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since 5d20ddae
 
 - [A clone's local commits reached its readers](a-clones-local-commits-reached-readers.md)
+- [A secret that was scrubbed from a shared clone stayed readable](a-scrubbed-secret-stayed-readable.md)
+- [The readers of an orphan branch got its origin's private main](an-orphan-branchs-readers-got-main.md)
 - [A bare clone of one branch deleted the other refs](a-bare-clone-of-one-branch-deleted-refs.md)
 - [`spur up` was five minutes behind, and said "up to date"](up-was-minutes-behind-and-said-up-to-date.md)
 - [A link that had moved was another source](a-moved-link-was-another-source.md)

@@ -139,13 +139,15 @@ func (o *Offer) choose(indexedBranch string) git.Ref {
 	return git.Ref{}
 }
 
-// isSameProject guards against another project that has taken the origin's URL. A clone that holds both
-// the old commit and the new has been through the rewrite itself, as when a secret is filtered out of all history.
+// isSameProject guards against another project that has taken the origin's URL. A clone that holds both the old
+// and the new commit of the indexed branch has been through the rewrite itself, as when a secret is filtered out of all history.
+// That says nothing of another branch: readers who were given an orphan branch weren't given the rest of the project.
 func (o *Offer) isSameProject(ctx context.Context, repo *api.Repo) (bool, error) {
 	clone, _ := o.source.folderClone()
 	earlier := earlierCommits(repo)
+	isIndexedBranch := o.Name == api.BranchPrefix+repo.Branch
 	continues := func(commit string) bool {
-		return o.upstream.SharesHistory(ctx, o.Commit, commit) || (clone.Holds(ctx, commit) && clone.Holds(ctx, o.Commit))
+		return o.upstream.SharesHistory(ctx, o.Commit, commit) || (isIndexedBranch && clone.Holds(ctx, commit) && clone.Holds(ctx, o.Commit))
 	}
 	if len(earlier) == 0 || slices.ContainsFunc(earlier, continues) {
 		return true, nil
@@ -155,28 +157,6 @@ func (o *Offer) isSameProject(ctx context.Context, repo *api.Repo) (bool, error)
 	}
 	err := o.source.callOrigin(ctx, fetchWithin, func(ctx context.Context) error { return o.upstream.Unshallow(ctx, o.Ref) })
 	return slices.ContainsFunc(earlier, continues), err
-}
-
-// earlierCommits returns the indexed commit, and the one that stands in for it in a clone that is behind its origin.
-func earlierCommits(repo *api.Repo) []string {
-	commits := []string{LastCommit(repo), repo.Origin.Held}
-	return slices.DeleteFunc(slices.Compact(commits), func(commit string) bool { return commit == "" })
-}
-
-// heldAfter returns Notes.Held for a repository that gets the offer. If the clone lacks the offer's commit, and the
-// origin later replaces that, only a commit that the clone does hold can show that the project is the same.
-func (o *Offer) heldAfter(ctx context.Context, repo *api.Repo) string {
-	clone, _ := o.source.folderClone()
-	if o.Commit == repo.AcknowledgedCommit || clone.Holds(ctx, o.Commit) {
-		return repo.Origin.Held
-	}
-	for _, commit := range earlierCommits(repo) {
-		if clone.Holds(ctx, commit) {
-			return commit
-		}
-	}
-	fork, _ := o.upstream.Run(ctx, "merge-base", o.Commit, o.head) // It fails if they share no history.
-	return fork
 }
 
 // hasMoved asks the origin again. One that no longer answers isn't known to have moved.

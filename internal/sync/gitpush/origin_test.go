@@ -459,3 +459,62 @@ func TestSomeOwnWorkLooksJustLikeAForks(t *testing.T) {
 		require.Equal(t, own, after(pair[1]), name)
 	}
 }
+
+func TestASecretLeavesThoughTheCloneHasLostTheIndexedCommit(t *testing.T) {
+	tier.Integration(t)
+	const scrub = `git reset --hard HEAD~; c clean; git push --force; `
+	const prune = `git reflog expire --expire=now --all; git gc --prune=now`
+	for name, scene := range map[string]struct {
+		before, after string
+		// cloneFlag has a fresh clone take the old one's place.
+		cloneFlag string
+	}{
+		"pruned":                {before: `c key; git push`, after: scrub + prune},
+		"a fresh clone":         {before: `c key; git push`, after: scrub, cloneFlag: "--no-local"},
+		"a fresh shallow clone": {before: `c key; git push`, after: scrub, cloneFlag: "--depth=1"},
+		"a branch that is deleted": {
+			before: `git switch -c t; c key; git push -u origin t`,
+			after:  `git switch main; c clean; git push origin main :t; git branch -D t; ` + prune,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, repo, upstream, _ := sharedClone(t)
+			repo.Git("remote", "set-url", "origin", "file://"+upstream.Path)
+			runScript(repo, scene.before)
+			push(t, s, "o/r", repo.Path)
+			require.Contains(t, s.Files("o/r"), "key")
+			runScript(repo, scene.after)
+			if scene.cloneFlag != "" {
+				require.NoError(t, os.RemoveAll(repo.Path))
+				upstream.Git("clone", scene.cloneFlag, "file://"+upstream.Path, repo.Path)
+			}
+			givesOriginsMain(t, s, repo, upstream)
+			require.NotContains(t, s.Files("o/r"), "key")
+		})
+	}
+}
+
+func TestASecretLeavesARepositoryWithNoRemoteThoughItsCommitIsPruned(t *testing.T) {
+	s, repo := pushtest.NewServer(t), pushtest.Init(t, filepath.Join(t.TempDir(), "o/r"))
+	repo.Commit(files{"a": "1"})
+	pushByPath(t, s, repo)
+	s.Share("o/r")
+	repo.Commit(files{"key": "secret"})
+	pushByPath(t, s, repo)
+	repo.Git("reset", "--hard", "HEAD~")
+	repo.Prune()
+	pushByPath(t, s, repo)
+	require.Equal(t, files{"a": "1"}, s.Files("o/r"))
+}
+
+func TestReadersOfAnOrphanBranchDoNotGetTheRestOfItsOrigin(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	givesOriginsMain(t, s, repo, upstream)
+	runScript(repo, "git switch --orphan public; c clean")
+	push(t, s, "o/r", repo.Path)
+	for _, script := range []string{"true", "git push origin public; git switch main"} {
+		runScript(repo, script)
+		require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+		require.Equal(t, files{"clean": "clean_word\n"}, s.Files("o/r"))
+	}
+}

@@ -320,8 +320,12 @@ func (p *pusher) originAfter(repo *api.Repo, pushing bool) api.Origin {
 	after := p.source.originAfter(repo, pushing)
 	after.Branch, after.Held = cmp.Or(p.branchNote, after.Branch), cmp.Or(p.heldNote, after.Held)
 	after.Remote = joinNotes(p.remoteNote, p.source.linkNoteAfter(repo))
-	if pushing && !IsBlank(repo) && (p.source.TakeOver || p.doubt != "") {
+	switch {
+	case !pushing || IsBlank(repo):
+	case p.doubt != "":
 		after.Held = "" // It may be of another project than the one that comes now.
+	case p.source.TakeOver:
+		after.Held = p.heldNote
 	}
 	return after
 }
@@ -415,10 +419,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if p.keepsNamedCommit(ctx, CommitOf(repo)) {
 		commit, branch = repo.AcknowledgedCommit, git.Branch{Ref: api.BranchPrefix + repo.Branch}
 	}
-	p.defaultBranch, p.heldNote = branch.Ref, ""
-	if offer := p.source.offer; offer != nil {
-		p.heldNote = offer.heldAfter(ctx, cmp.Or(repo, &api.Repo{}))
-	}
+	p.defaultBranch, p.heldNote = branch.Ref, p.ancestorAfter(ctx, repo, commit)
 	if p.source.isWorkTree() {
 		branch = git.Branch{}
 	}
@@ -505,7 +506,7 @@ func (p *pusher) create(ctx context.Context, commit string) (_ Result, err error
 		return Result{}, err
 	}
 	origin := p.source.Origin
-	origin.Branch, origin.Held = p.branchNote, p.heldNote
+	origin.Branch = p.branchNote
 	origin.Remote = joinNotes(p.remoteNote, p.source.linkNoteAfter(&api.Repo{}))
 	repo := &api.Repo{Source: origin.Place, Origin: origin}
 	// A new repository has no earlier commit to hide. Turning it public later would make shards write its locations twice.
@@ -523,6 +524,7 @@ func (p *pusher) create(ctx context.Context, commit string) (_ Result, err error
 	}
 	p.branchName = p.nameOfBranch(ctx, repo, commit)
 	p.doubt = p.whyGuess(ctx, repo, commit) // Someone may be creating it too, with readers.
+	repo.Origin.Held = p.heldNote
 	return p.replace(ctx, repo, p.source.content().changes(ctx, "", commit))
 }
 
