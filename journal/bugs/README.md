@@ -8,6 +8,11 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A clone's local commits reached its readers](a-clones-local-commits-reached-readers.md)
 - [A secret that was scrubbed from a shared clone stayed readable](a-scrubbed-secret-stayed-readable.md)
 - [The readers of an orphan branch got its origin's private main](an-orphan-branchs-readers-got-main.md)
+- [A tag that its origin had deleted stayed readable, and was called up to date](a-deleted-tag-was-called-up-to-date.md)
+- [An origin was asked without the clone's login](an-origin-was-asked-without-its-login.md)
+- [A work tree in which git hung stopped `spur up` from starting](a-hung-work-tree-stopped-discovery.md)
+- [`spur up` kept a commit that its origin had dropped](a-dropped-commit-passed-for-a-named-one.md)
+- [A remote that was added before sharing was taken for a fork's](a-first-remote-was-taken-for-a-fork.md)
 - [A bare clone of one branch deleted the other refs](a-bare-clone-of-one-branch-deleted-refs.md)
 - [`spur up` was five minutes behind, and said "up to date"](up-was-minutes-behind-and-said-up-to-date.md)
 - [A link that had moved was another source](a-moved-link-was-another-source.md)

@@ -12,7 +12,7 @@ import (
 // Upstream asks one of a clone's remotes what it has, and fetches what the clone lacks.
 //
 // It works in a scratch repository that borrows the clone's objects. So the clone stays as it
-// is, and no program that the clone's settings name is run. The user's own settings and logins apply.
+// is, and no program that the clone's settings name is run. The user's own settings and logins apply: see borrowSettings.
 type Upstream struct {
 	// Repo is the scratch repository. It can read all that the clone has, and all that Fetch has brought.
 	Repo
@@ -54,6 +54,9 @@ func (u *Upstream) borrowFrom(ctx context.Context, clone Repo) error {
 	objects, objectsErr := clone.Run(ctx, "rev-parse", "--git-path", "objects")
 	_, err := u.Run(ctx, "init", "--quiet", "--bare", "--template=", "--object-format="+format)
 	if err := errors.Join(formatErr, objectsErr, err); err != nil {
+		return err
+	}
+	if err := u.borrowSettings(ctx, clone); err != nil {
 		return err
 	}
 	if shallow, err := clone.readFile(ctx, "shallow"); err == nil {
@@ -98,7 +101,9 @@ func (l Listing) Refs(wanted func(name string) bool) []Ref { return ParseListing
 
 // Fetch brings those of some listed refs that the clone lacks, and returns the refs that stand for no commit.
 func (u *Upstream) Fetch(ctx context.Context, refs []Ref) (notCommits []Ref, _ error) {
-	objects, err := u.ObjectsOf(ctx, refs)
+	// For a partial clone, git would answer by fetching the commit alone, and later each of its files in a call of its own.
+	withoutPromisor := Repo{Dir: u.Dir}
+	objects, err := withoutPromisor.ObjectsOf(ctx, refs)
 	var lacking []Ref
 	for i, object := range objects {
 		if object.ID == "" {

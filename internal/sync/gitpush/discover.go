@@ -65,14 +65,19 @@ func (f *Found) places() map[string]bool {
 // repository, one plain source for its other files. It goes by the disk alone, so every pusher finds the same.
 // It fails if two plain sources would share files.
 func Discover(ctx context.Context, paths []string) (Found, error) {
-	found, err := discover(ctx, paths, nestedRepos{})
+	return discoverApart(ctx, paths, newNestedRepos(0))
+}
+
+// discoverApart is discover, for paths that haven't been checked for overlap yet.
+func discoverApart(ctx context.Context, paths []string, nested *nestedRepos) (Found, error) {
+	found, err := discover(ctx, paths, nested)
 	if err != nil {
 		return Found{}, err
 	}
 	return found, checkOverlap(found.Sources)
 }
 
-func discover(ctx context.Context, paths []string, nested nestedRepos) (Found, error) {
+func discover(ctx context.Context, paths []string, nested *nestedRepos) (Found, error) {
 	roots, err := openOuterFirst(paths)
 	if err != nil {
 		return Found{}, err
@@ -129,7 +134,7 @@ func checkOverlap(sources []*Source) error {
 }
 
 // addRoot takes all that a path yields.
-func (f *Found) addRoot(ctx context.Context, root *Source, nested nestedRepos) error {
+func (f *Found) addRoot(ctx context.Context, root *Source, nested *nestedRepos) error {
 	f.searched = append(f.searched, root.Path)
 	if root.IsGit() {
 		f.addRepos(root.Path, nested.within(ctx, root.Path))

@@ -31,6 +31,8 @@ const (
 	askOriginEvery = time.Minute
 	// behindAfter is how long a push may run before answers call its repository stale.
 	behindAfter = 20 * time.Second
+	// workTreeWithin is how long a search for repositories waits for git to read one work tree.
+	workTreeWithin = 10 * time.Second
 	// refsPerPush is how long an import of refs may keep its own default branch waiting. The next push goes on with it.
 	refsPerPush = 10 * time.Second
 )
@@ -79,9 +81,9 @@ type follower struct {
 	jobs     int
 	turns    *turns
 
-	// askedAt is when the server was last asked what it has, and nested was last cleared.
+	// askedAt is when the server was last asked what it has, and nested last expired.
 	askedAt time.Time
-	nested  nestedRepos
+	nested  *nestedRepos
 	// discovery is set while a search for repositories is running, and takes its result.
 	discovery chan Found
 	// lookWithin is how long a look waits for a search for repositories, and for each source.
@@ -95,7 +97,7 @@ type follower struct {
 
 func newFollower(config FollowConfig) *follower {
 	return &follower{
-		FollowConfig: config, now: time.Now, known: map[string]*followed{}, nested: nestedRepos{}, lookWithin: 3 * time.Second,
+		FollowConfig: config, now: time.Now, known: map[string]*followed{}, nested: newNestedRepos(workTreeWithin), lookWithin: 3 * time.Second,
 		// A push that ends during a look needn't wait for that to end.
 		outcomes: make(chan func(), 1024), turns: newTurns(),
 	}
@@ -148,7 +150,7 @@ func (f *follower) look(ctx context.Context) (pause time.Duration) {
 }
 
 func (f *follower) start(ctx context.Context) error {
-	found, err := Discover(ctx, f.Paths)
+	found, err := discoverApart(ctx, f.Paths, f.nested)
 	if err != nil {
 		return err
 	}
@@ -180,7 +182,9 @@ func (f *follower) first(ctx context.Context, found Found) {
 				f.record(ctx, source, result, err)
 			}
 		})
-		took, notice := time.Since(began), found.Notice(ctx)
+		limited, cancel := context.WithTimeout(ctx, f.nested.patience)
+		defer cancel()
+		took, notice := time.Since(began), found.Notice(limited)
 		return func() {
 			if ctx.Err() != nil {
 				return
@@ -307,7 +311,8 @@ func (f *follower) compare(ctx context.Context) {
 	if f.now().Sub(f.askedAt) < compareEvery {
 		return
 	}
-	f.askedAt, f.nested = f.now(), nestedRepos{}
+	f.askedAt = f.now()
+	f.nested.expire()
 	byName, onServer := map[string]api.Repo{}, newFolders()
 	var reported []string
 	for repo, err := range f.Client.Repos(ctx) {

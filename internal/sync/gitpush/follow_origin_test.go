@@ -92,8 +92,11 @@ func TestAChangeOfReadersOrOfTrustIsFollowed(t *testing.T) {
 }
 
 func TestAFollowerKeepsACommitThatWasPushedByName(t *testing.T) {
-	f, s, repo, _ := followedClone(t)
+	_, s, repo, _ := followedClone(t)
 	repo.Commit(pushtest.Files{"a": "named"})
+	pushAs(t, s, "o/r", repo.Path)
+	f := runFollower(t, s, repo.Path)
+	require.Equal(t, pushtest.Files{"a": "1"}, s.Files("o/r"), "a restart forgets it")
 	pushAs(t, s, "o/r", repo.Path)
 	for range 2 {
 		f.advance(askOriginEvery)
@@ -174,4 +177,39 @@ func TestARepositoryInWhichGitHangsIsStaleAndHoldsUpNoOther(t *testing.T) {
 	}
 	f.reportStopped(t.Context())
 	require.Equal(t, whyBehind, s.Repo("src/hung").SyncError)
+}
+
+func TestAWorkTreeInWhichGitHangsHidesNoOtherRepository(t *testing.T) {
+	s, src := pushtest.NewServer(t), pushtest.Folder(t, filepath.Join(t.TempDir(), "src"), nil)
+	hung := pushtest.Init(t, src.Join("hung"))
+	hung.Commit(pushtest.Files{"a": "1"})
+	pushtest.Init(t, src.Join("old")).Commit(pushtest.Files{"b": "1"})
+	require.NoError(t, os.Remove(hung.Join(".git/index")))
+	require.NoError(t, unix.Mkfifo(hung.Join(".git/index"), 0o600))
+	f := idleFollower(t, s, src.Path)
+	f.nested.patience = time.Millisecond
+	require.NoError(t, f.start(t.Context()))
+	f.awaitJobs()
+	require.Equal(t, pushtest.Files{"b": "1"}, s.Files("src/old"))
+
+	pushtest.Init(t, src.Join("new")).Commit(pushtest.Files{"c": "1"})
+	f.advance(compareEvery)
+	f.lookAndWait(t)
+	require.Equal(t, pushtest.Files{"c": "1"}, s.Files("src/new"))
+}
+
+func TestACommitWhosePushHasFailedLaterDoesNotPassForANamedOne(t *testing.T) {
+	f, s, repo, upstream := followedClone(t)
+	f.Refs = Selecting(t, "", "*")
+	repo.Commit(pushtest.Files{"key": "secret"})
+	repo.Git("push")
+	s.BeforeNextPush(func() { require.NoError(t, os.Rename(upstream.Join(".git"), upstream.Join("away"))) })
+	f.lookAndWait(t)
+	require.Contains(t, s.Files("o/r"), "key")
+
+	require.NoError(t, os.Rename(upstream.Join("away"), upstream.Join(".git")))
+	upstream.Git("reset", "--hard", "HEAD~")
+	f.advance(askOriginEvery)
+	f.lookAndWait(t)
+	require.NotContains(t, s.Files("o/r"), "key")
 }

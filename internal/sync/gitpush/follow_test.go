@@ -21,7 +21,7 @@ import (
 // idleFollower hasn't made its first pass yet. However busy the machine is, it takes no source for a slow one.
 func idleFollower(t *testing.T, s *pushtest.Server, paths ...string) *follower {
 	f := newFollower(FollowConfig{Client: s.Client, Paths: paths, Progress: io.Discard, Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
-	f.lookWithin = time.Hour
+	f.lookWithin, f.nested.patience = time.Hour, time.Hour
 	t.Cleanup(f.awaitJobs)
 	return f
 }

@@ -201,7 +201,7 @@ func (f *follower) noteMissed(ctx context.Context, reached map[string]bool) {
 		if reached[state.source.Origin.Place] || state.isPushing() {
 			continue
 		}
-		if state.mayBeOthers && state.isAtHead(ctx) {
+		if state.mayBeOthers && state.isAtHead(ctx, f.lookWithin) {
 			state.isLeftOut, state.stoppedAt = false, time.Time{}
 			continue
 		}
@@ -242,7 +242,9 @@ func (f *follower) whyUnreadable(dir string) error {
 	return nil
 }
 
-func (s *followed) isAtHead(ctx context.Context) bool {
+func (s *followed) isAtHead(ctx context.Context, within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
 	commit, err := s.source.tree.head(ctx)
 	return err == nil && Result{Commit: s.pushed}.IsOf(commit)
 }

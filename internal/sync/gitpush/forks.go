@@ -115,10 +115,22 @@ func (p *pusher) remoteNoteAfter(ctx context.Context, repo *api.Repo, commit str
 	if !keepsFiles || isNamed || !p.source.IsGit() {
 		return p.source.remoteNote(ctx)
 	}
-	if p.isMovedHost(ctx) || (namesNoProject(noted) && p.source.WhyOtherClone(ctx, repo) == "") {
+	if p.isMovedHost(ctx) || p.isPrivateOriginal(ctx, repo) || (namesNoProject(noted) && p.source.WhyOtherClone(ctx, repo) == "") {
 		return p.source.remoteNote(ctx)
 	}
 	return noted, nil
+}
+
+// isPrivateOriginal reports the very folder that was pushed with no remote, while only the admin can read its repository.
+// If it has gained a remote since, that is the origin with which it will be shared.
+func (p *pusher) isPrivateOriginal(ctx context.Context, repo *api.Repo) bool {
+	clone, isFolder := p.source.folderClone()
+	noted := ProjectNote(repo.Origin)
+	if !isFolder || IsShared(repo) || noted == "" || noted != noteOfClone(ctx, clone) || !hasRemote(ctx, clone) {
+		return false
+	}
+	mayHaveReaders, err := p.mayHaveReaders(ctx, repo)
+	return err == nil && !mayHaveReaders
 }
 
 // isMovedHost reports a host's repository that the user says is the same project. They all get new folders

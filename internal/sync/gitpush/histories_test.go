@@ -447,7 +447,7 @@ func (h *history) pushAndCheck(mustFollow bool) {
 	result, err := h.push(h.t.Context())
 	h.isInStep = mustFollow
 	if goesByOrigin && !h.isRefusing {
-		// Only a fresh clone that is made after a force-push has no way to show that it is of the same project.
+		// Only a fresh clone that is made after a force-push of all that Spur knows has no way to show that it is of the same project.
 		isUnlinked := api.HasCode(err, api.CodeHasReaders) && !h.holdsEarlierCommit()
 		if !isUnlinked {
 			require.NoError(h.t, err, "a clone of the project is refused")

@@ -8,25 +8,74 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
-// nestedRepos caches the repositories inside each work tree, by its path, since git reads the whole tree to find them.
-type nestedRepos map[string][]string
+// nestedRepos finds the repositories inside work trees, and keeps the answers, since git reads the whole tree for them.
+// It is for one search at a time, but for expire.
+type nestedRepos struct {
+	// patience is how long a search waits for one work tree, or 0 for no limit. After that, git goes on in the
+	// background, and the work tree's last answer stands. So one in which git hangs hides no other repository.
+	patience time.Duration
+	byPath   map[string]*innerSearch
+	// generation counts the calls of expire.
+	generation atomic.Int64
+}
+
+// innerSearch is that of one work tree.
+type innerSearch struct {
+	repos      []string
+	generation int64
+	// answer is set while git is running.
+	answer chan []string
+}
+
+func newNestedRepos(patience time.Duration) *nestedRepos {
+	return &nestedRepos{patience: patience, byPath: map[string]*innerSearch{}}
+}
+
+// expire has the next search read the work trees again.
+func (n *nestedRepos) expire() { n.generation.Add(1) }
 
 // within returns a repository's path, and those of the repositories inside its work tree. It leaves out
 // submodules, and what lies in an ignored or hidden folder, which is mostly a build's dependencies or a cache.
-func (n nestedRepos) within(ctx context.Context, path string) []string {
-	if all, isKnown := n[path]; isKnown {
-		return all
-	}
+func (n *nestedRepos) within(ctx context.Context, path string) []string {
 	all := []string{path}
-	for _, inner := range reposInside(ctx, path) {
+	for _, inner := range n.inside(ctx, path) {
 		all = append(all, n.within(ctx, inner)...)
 	}
-	n[path] = all
 	return all
+}
+
+func (n *nestedRepos) inside(ctx context.Context, path string) []string {
+	search, isKnown := n.byPath[path]
+	if !isKnown {
+		search = &innerSearch{generation: -1}
+		n.byPath[path] = search
+	}
+	if len(search.answer) > 0 {
+		search.repos, search.answer = <-search.answer, nil
+	}
+	generation := n.generation.Load()
+	if search.answer != nil || search.generation == generation {
+		return search.repos
+	}
+	answer := make(chan []string, 1)
+	go func() { answer <- reposInside(ctx, path) }()
+	search.generation = generation
+	var timeout <-chan time.Time
+	if n.patience > 0 {
+		timeout = time.After(n.patience)
+	}
+	select {
+	case search.repos = <-answer:
+	case <-timeout:
+		search.answer = answer
+	}
+	return search.repos
 }
 
 // reposInside returns the outermost repositories to index inside a work tree.

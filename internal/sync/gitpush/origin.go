@@ -165,17 +165,33 @@ func (o *Offer) hasMoved(ctx context.Context) bool {
 	return err == nil && listing.Commits[o.Name] != o.Commit
 }
 
+// comparison says whether a clone's head has commits that are not in the history of its origin's commit.
+type comparison struct {
+	head, listed string
+	isAhead      bool
+}
+
 // lacksLocalWork reports a clone whose HEAD has commits that readers don't get with the offer.
+// The source remembers the answer, or a clone that is behind would fetch the difference again each minute.
 func (o *Offer) lacksLocalWork(ctx context.Context) bool {
-	if o.head == "" || o.upstream.IsAncestor(ctx, o.head, o.Commit) {
+	if last := o.source.lastComparison; last.head == o.head && last.listed == o.Commit {
+		return last.isAhead
+	}
+	if o.head == "" {
 		return false
 	}
-	_, _ = o.fetch(ctx, []git.Ref{o.Ref}) // It wasn't fetched if it is indexed already. Without it, the clone counts as ahead.
-	return !o.upstream.IsAncestor(ctx, o.head, o.Commit)
+	// It wasn't fetched if it is indexed already. Without it, the clone counts as ahead.
+	if _, err := o.fetch(ctx, []git.Ref{o.Ref}); err != nil {
+		return true
+	}
+	isAhead := !o.upstream.IsAncestor(ctx, o.head, o.Commit)
+	o.source.lastComparison = comparison{head: o.head, listed: o.Commit, isAhead: isAhead}
+	return isAhead
 }
 
 // listRefs fills in facts from a new listing. It covers the selected refs that the clone or the server has, and no others of the origin's.
-// An indexed ref that the origin doesn't list stays, unless the clone has lost it too, or has dropped its indexed commit.
+// An indexed ref that the origin doesn't list stays, and is stale, while the clone's ref has the indexed commit in its history.
+// Otherwise both have lost that commit, as when a secret is amended away.
 func (o *Offer) listRefs(ctx context.Context, facts *RefFacts, local []git.Ref) (err error) {
 	o.listing, err = o.source.listOrigin(ctx, o.upstream)
 	if err != nil {
@@ -186,14 +202,16 @@ func (o *Offer) listRefs(ctx context.Context, facts *RefFacts, local []git.Ref) 
 		isWanted[ref.Ref], indexed[ref.Ref] = facts.Selection.Has(ref.Ref), ref
 	}
 	facts.Unlisted = map[string]bool{}
+	clone, _ := o.source.folderClone()
 	for _, ref := range local {
 		isWanted[ref.Name] = true
 		held := indexed[ref.Name].AcknowledgedCommit
-		isBehind := held != "" && held != ref.Commit
-		if o.listing.Commits[ref.Name] != "" || (isBehind && o.hasDropped(ctx, ref, held)) {
+		if o.listing.Commits[ref.Name] != "" {
 			continue
 		}
-		facts.Unlisted[ref.Name] = isBehind
+		if held == "" || held == ref.Commit || clone.IsAncestor(ctx, held, ref.Commit) {
+			facts.Unlisted[ref.Name] = held != ""
+		}
 	}
 	listed := o.listing.Refs(func(name string) bool { return isWanted[name] })
 	isIndexed := func(ref git.Ref) bool {
@@ -202,12 +220,6 @@ func (o *Offer) listRefs(ctx context.Context, facts *RefFacts, local []git.Ref) 
 	notCommits, err := o.fetch(ctx, slices.DeleteFunc(slices.Clone(listed), isIndexed))
 	facts.AtSource = slices.DeleteFunc(listed, func(ref git.Ref) bool { return slices.Contains(notCommits, ref) })
 	return err
-}
-
-// hasDropped reports a ref of the clone's that was rewritten without a commit, as when a secret is amended away.
-func (o *Offer) hasDropped(ctx context.Context, ref git.Ref, commit string) bool {
-	clone, _ := o.source.folderClone()
-	return clone.Holds(ctx, commit) && !clone.IsAncestor(ctx, commit, ref.Commit)
 }
 
 func (o *Offer) fetch(ctx context.Context, refs []git.Ref) (notCommits []git.Ref, err error) {

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -114,6 +115,9 @@ func TestAForksWorkReachesNoReaderHoweverItIsCopied(t *testing.T) {
 		"squashed":                   `git merge --squash fork/main; git commit -m x` + forget,
 		"into origin's tracking ref": `git update-ref refs/remotes/origin/main fork/main; git merge`,
 		"pulled as origin":           asOrigin + `git pull; git remote set-url origin "$u"`,
+		"cloned, and then pointed at origin": `u=$(git remote get-url origin); f=$(git remote get-url fork); rm -rf .git ./*; unset GIT_DIR
+			git clone "$f" .; git remote set-url origin "$u"`,
+		"as the end of a rebase":                     `echo 2 >a; c b; git switch -c theirs fork/main; ! git rebase main; echo "2 secret" >a; git commit -am b; git rebase --continue`,
 		"as a branch of origin that no fetch prunes": `git update-ref refs/remotes/origin/fix fork/main; git switch fix; git fetch origin main`,
 		"written here, and pushed only to the fork":  `c b; git remote set-url --push origin "$(git remote get-url fork)"; git push origin main:private; git fetch --prune`,
 		"edited in every file":                       `git merge --squash fork/main; echo "  secret!" >a; echo mine >fix; git rm -f logo; git commit -am x`,
@@ -278,9 +282,9 @@ func TestReadersGetOnlyTheRefsThatOriginLists(t *testing.T) {
 			require.NoError(t, err)
 			want["refs/heads/mine"] = repo.Git("rev-parse", "mine")
 			want["refs/heads/amended"] = repo.Git("rev-parse", "amended")
-			require.Empty(t, w.pushes(want).Stale)
+			require.Contains(t, w.pushes(want).Stale, "refs/heads/amended")
 			w.commitOn(files{"key": "secret"}, "mine")
-			require.Contains(t, w.pushes(want).Stale, "refs/heads/mine")
+			require.Contains(t, w.pushes(want).LeftOut, gitpush.LeftOutRef{Ref: "refs/heads/mine", Reason: left[0].Reason, IsStale: true})
 
 			repo.Git("branch", "-D", "mine", "pages")
 			repo.Git("branch", "--force", "amended", "main")
@@ -517,4 +521,108 @@ func TestReadersOfAnOrphanBranchDoNotGetTheRestOfItsOrigin(t *testing.T) {
 		require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
 		require.Equal(t, files{"clean": "clean_word\n"}, s.Files("o/r"))
 	}
+}
+
+func TestARefThatOriginHasDeletedIsStaleUntilItGoes(t *testing.T) {
+	s, repo, _, _ := sharedClone(t)
+	w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "", "*")}}
+	runScript(repo, "git switch -c t; c key; git tag v1; git push origin v1; git switch main; git branch -D t")
+	want := commits{"refs/tags/v1": repo.Git("rev-parse", "v1")}
+	require.Empty(t, w.pushes(want).Stale)
+	runScript(repo, "git push origin :v1; git fetch --prune")
+	require.Contains(t, w.pushes(want).Stale, "spur repo delete o/r:refs/tags/v1")
+	repo.Git("tag", "--delete", "v1")
+	require.Empty(t, w.pushes(commits{}).Stale)
+}
+
+func TestAnUnlistedRefGoesOnceItsCommitIsAmendedAwayAndPruned(t *testing.T) {
+	s, repo, _, _ := sharedClone(t)
+	w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "*", "")}}
+	runScript(repo, "git switch -c t; c key; git switch main")
+	_, err := tryPush(t, s, "o/r", repo.Path, w.options)
+	require.NoError(t, err)
+	require.Len(t, s.Refs("o/r"), 1)
+	runScript(repo, "git switch t; git reset --hard main; c clean; git switch main")
+	repo.Prune()
+	w.pushes(commits{})
+}
+
+func TestOriginIsAskedWithTheLoginThatTheCloneUses(t *testing.T) {
+	tier.Integration(t)
+	s, upstream := pushtest.NewServer(t), pushtest.Init(t, t.TempDir())
+	upstream.Commit(files{"a": "1"})
+	backend := pushtest.Backend(t, upstream.Path)
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if user, _, _ := r.BasicAuth(); user != "ci" || r.Header.Get("X-Route") != "" || len(r.Header["Authorization"]) > 1 {
+			w.Header().Set("WWW-Authenticate", "Basic")
+			w.WriteHeader(http.StatusUnauthorized)
+			return
+		}
+		backend.ServeHTTP(w, r)
+	}))
+	defer host.Close()
+	urlWith := func(login string) string { return strings.Replace(host.URL, "//", "//"+login, 1) + "/.git" }
+	repo, home := pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), nil), pushtest.Folder(t, t.TempDir(), nil)
+	repo.Git("clone", urlWith("ci:first@"), ".")
+	t.Setenv("GIT_CONFIG_GLOBAL", home.Join("config"))
+	pushByPath(t, s, repo)
+	s.Share("o/r")
+	follows := func() {
+		t.Helper()
+		upstream.Commit(nil)
+		givesOriginsMain(t, s, repo, upstream)
+	}
+
+	repo.Git("remote", "set-url", "origin", urlWith("ci:second@"))
+	follows()
+	repo.Git("remote", "set-url", "origin", urlWith(""))
+	require.Contains(t, pushByPath(t, s, repo).Stale, "doesn't answer", "git may not ask for a password")
+
+	const header = "AUTHORIZATION: Basic Y2k6eA=="
+	repo.Git("config", "http."+host.URL+"/.extraheader", header)
+	repo.Git("config", "http.extraheader", "X-Route: fork")
+	follows()
+	repo.Git("config", "--remove-section", "http."+host.URL+"/")
+
+	for _, condition := range []string{"gitdir:o/r/", "gitdir:**"} {
+		home.Write(files{"config": fmt.Sprintf("[includeIf %q]\npath = work", condition), "work": "[http]\nextraHeader = " + header})
+		follows()
+	}
+}
+
+func TestACloneThatIsBehindFetchesNothingWhileItsOriginRests(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	var requests atomic.Int64
+	backend := pushtest.Backend(t, upstream.Path)
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		requests.Add(1)
+		backend.ServeHTTP(w, r)
+	}))
+	defer host.Close()
+	repo.Git("remote", "set-url", "origin", host.URL+"/.git")
+	push(t, s, "o/r", repo.Path)
+	source, err := gitpush.Open(repo.Path)
+	require.NoError(t, err)
+	requestsOfAPush := func() int64 {
+		requests.Store(0)
+		result, err := gitpush.Push(t.Context(), s.Client, source, gitpush.Options{})
+		require.NoError(t, err)
+		require.Equal(t, upstream.Git("rev-parse", "main"), result.Commit)
+		require.Empty(t, result.Stale)
+		return requests.Load()
+	}
+	listing := requestsOfAPush()
+	upstream.Commit(files{"a": "2"})
+	require.Greater(t, requestsOfAPush(), listing)
+	require.Equal(t, listing, requestsOfAPush())
+}
+
+func TestARemoteThatWasAddedBeforeSharingIsTheOrigin(t *testing.T) {
+	s, repo := pushed(t)
+	upstream := pushtest.Init(t, t.TempDir(), "--bare")
+	runScript(repo, "git remote add origin "+upstream.Path+"; git push -u origin main")
+	pushByPath(t, s, repo)
+	s.Share("o/r")
+	repo.Commit(files{"a": "2"})
+	waitsForGitPush(t, s, repo, upstream)
 }

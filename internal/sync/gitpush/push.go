@@ -261,18 +261,10 @@ func (p *pusher) waiting(result Result, why error) Result {
 // noteSource tells in a result where its commit came from.
 func (p *pusher) noteSource(ctx context.Context, result *Result) {
 	offer := p.source.offer
-	isListed := offer != nil && result.IsOf(offer.Commit)
-	if offer == nil || isListed {
-		p.source.lastCommit = result.Commit
-	}
-	if isListed {
+	if offer != nil && result.IsOf(offer.Commit) {
 		result.OriginRef = offer.Name
 	}
-	for _, left := range result.LeftOut {
-		if left.IsStale {
-			result.Stale = fmt.Sprintf("its origin doesn't list %s, which keeps an older commit until 'git push', or 'spur push --repo %s'", left.Ref, result.Repo)
-		}
-	}
+	result.Stale = result.WhyUnlisted(result.Repo)
 	if offer != nil && !result.IsOf(offer.head) && offer.lacksLocalWork(ctx) {
 		result.Stale = fmt.Sprintf("its clone has commits that its origin's %s lacks; readers get them after 'git push', or 'spur push --repo %s'",
 			api.ShortRef(offer.Name), result.Repo)
@@ -416,8 +408,11 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if p.keepsNamedCommit(ctx, CommitOf(repo)) {
+	isNamed := p.keepsNamedCommit(ctx, CommitOf(repo))
+	if isNamed {
 		commit, branch = repo.AcknowledgedCommit, git.Branch{Ref: api.BranchPrefix + repo.Branch}
+	} else {
+		p.source.notNamed = []string{CommitOf(repo), commit}
 	}
 	p.defaultBranch, p.heldNote = branch.Ref, p.ancestorAfter(ctx, repo, commit)
 	if p.source.isWorkTree() {
@@ -463,6 +458,9 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	result, err := p.update(ctx, repo, commit)
+	if err == nil && !isNamed {
+		p.source.notNamed = []string{commit}
+	}
 	if result.Changed {
 		for _, ref := range p.dropped {
 			p.refs.DeletedRefs = append(p.refs.DeletedRefs, ref.Ref)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spur-search/spur/api"
@@ -99,7 +100,7 @@ func (p *pusher) askOriginIfShared(ctx context.Context, repo *api.Repo) error {
 // Without this, `spur up` would undo `spur push --repo` at once.
 func (p *pusher) keepsNamedCommit(ctx context.Context, indexed string) bool {
 	offer := p.source.offer
-	if offer == nil || p.source.lastCommit == "" || indexed == p.source.lastCommit || indexed == offer.Commit {
+	if offer == nil || len(p.source.notNamed) == 0 || slices.Contains(p.source.notNamed, indexed) || indexed == offer.Commit {
 		return false
 	}
 	return offer.upstream.IsAncestor(ctx, offer.Commit, indexed) && offer.upstream.IsAncestor(ctx, indexed, offer.head)

@@ -24,7 +24,7 @@ type RefFacts struct {
 	// Each says whether it is stale, since the source's remote has moved it or may have lost it.
 	Unseen map[string]bool
 	// Unlisted are the selected refs of a clone with an offer that its origin doesn't list. They are neither pushed nor deleted.
-	// Each says whether it is stale, since the server has it at another commit than the clone.
+	// Each says whether it is stale, since the server has it.
 	Unlisted map[string]bool
 	// Refused says why the server won't take a ref at a commit.
 	Refused map[git.Ref]string

@@ -113,6 +113,16 @@ func (o RefOutcome) errStale() error {
 	return nil
 }
 
+// WhyUnlisted is the reason why a repository is stale if its readers have a ref that its clone's origin doesn't list. Otherwise it is "".
+func (o RefOutcome) WhyUnlisted(repo string) string {
+	for _, left := range o.LeftOut {
+		if left.IsStale && left.Reason == whyUnlisted {
+			return fmt.Sprintf("its origin doesn't list %s; readers keep that until 'git push', or 'spur repo delete %s'", left.Ref, api.LongName(repo, left.Ref))
+		}
+	}
+	return ""
+}
+
 // IsUnreadable reports a push that failed because git couldn't read the source.
 func IsUnreadable(err error) bool {
 	_, isGits := errors.AsType[*git.Error](err)

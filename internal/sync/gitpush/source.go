@@ -40,8 +40,10 @@ type Source struct {
 	originHost string
 	// turns is set while it is pushed beside other sources.
 	turns *turns
-	// lastCommit is the commit that its last push gave the repository, or "".
-	lastCommit string
+	// notNamed has the commit that its last push sent. If that push failed, it also has the commit that was to be replaced.
+	notNamed []string
+	// lastComparison is that of its last push that had an offer.
+	lastComparison comparison
 	// lastBranch is the whole name of the branch that its last push found it on, or "".
 	lastBranch string
 }

@@ -34,11 +34,7 @@ func (s *step) pushRefs(ctx context.Context, plan gitpush.RefPlan) error {
 	s.hasPushedRefs = true
 	outcome, err := s.applyRefs(ctx, plan)
 	s.target.record.refMemory.Log(s.config.Log, s.name, outcome)
-	for _, left := range outcome.LeftOut {
-		if left.IsStale && s.offer != nil {
-			s.sent.Stale = cmp.Or(s.sent.Stale, "its origin doesn't list "+left.Ref+", which keeps an older commit until 'git push'")
-		}
-	}
+	s.sent.Stale = cmp.Or(s.sent.Stale, outcome.WhyUnlisted(s.name))
 	if err == nil && len(s.outrun) > 0 {
 		return fmt.Errorf("%s: %w", slices.Min(s.outrun), errOutrun)
 	}
