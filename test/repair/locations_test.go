@@ -24,7 +24,7 @@ func TestLongPathsComeBackFromACheckpointOrElseFromTrees(t *testing.T) {
 	c.wipe(c.Members(harness.Shard)...)
 	c.requireAll(w)
 
-	c.flip(c.copies(c.firstShardFiles(".long")...)...)
+	c.flip(c.copies(c.firstShardFiles(".loc")...)...)
 	c.wipe(c.Members(harness.Shard)...)
 	c.requireAll(w)
 }

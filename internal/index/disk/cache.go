@@ -149,11 +149,12 @@ func (c *Cache) get(dst []byte, n uint32, key uint64, offset int) (copied int) {
 	if !isFrame(n) {
 		return 0
 	}
-	f := c.frame(n)
-	prefetch.Range(c.addressOf(n)+uintptr(offset), min(len(dst), firstBytes)) // Taking the lock would hold that read back.
+	in, start := c.slabs[n/slabFrames], int(n%slabFrames)*PageSize
+	f := &in.frames[n%slabFrames]
+	prefetch.Range(in.address.Load()+uintptr(start+offset), min(len(dst), firstBytes)) // Taking the lock would hold that read back.
 	f.mu.Lock()
 	if f.key == key {
-		copied = copy(dst, c.page(n)[offset:])
+		copied = copy(dst, in.memory.Bytes[start+offset:start+PageSize])
 		f.used = f.used || c.puts.Load()-f.born >= c.visit.Load()
 	}
 	f.mu.Unlock()
@@ -167,6 +168,18 @@ func (c *Cache) has(n uint32, key uint64) bool {
 	f := c.frame(n)
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	return f.key == key
+}
+
+// markUsed reports whether frame n still has a page, and if so spares it its next eviction.
+func (c *Cache) markUsed(n uint32, key uint64) bool {
+	if !isFrame(n) {
+		return false
+	}
+	f := c.frame(n)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.used = f.used || f.key == key
 	return f.key == key
 }
 

@@ -8,6 +8,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,7 +25,13 @@ var ErrDamaged = errors.New("damaged file")
 type Disk struct {
 	FS
 	Cache *Cache
+	// TableLimit takes the place of the default in LargestTable, unless it is zero. Tests lower it.
+	TableLimit int64
 }
+
+// LargestTable returns the size up to which tables of locations are kept in memory. A search looks up each candidate in every
+// run, and most runs are far smaller than this. A shard has only a few that come near it, since sizes grow by a factor from one to the next.
+func (d *Disk) LargestTable() int64 { return cmp.Or(d.TableLimit, 4<<20) }
 
 // Local returns the machine's file system, with the one cache that all shards of a process share.
 var Local = sync.OnceValue(func() *Disk { return &Disk{FS: osFS{}, Cache: defaultCache()} })
@@ -70,16 +77,23 @@ func (p Path) Remove() {
 
 // Write makes a file that must not exist yet, and syncs it but not its folder. If it fails, it leaves no file.
 func (p Path) Write(pieces ...[]byte) error {
+	return p.WriteWith(func(w io.Writer) error {
+		for _, piece := range pieces {
+			if _, err := w.Write(piece); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// WriteWith is Write for content that a function gives.
+func (p Path) WriteWith(fill func(io.Writer) error) error {
 	file, err := p.Disk.Create(p.Name)
 	if err != nil {
 		return err
 	}
-	for _, piece := range pieces {
-		if _, err = file.Write(piece); err != nil {
-			break
-		}
-	}
-	if err == nil {
+	if err = fill(file); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

@@ -6,7 +6,7 @@ import (
 	"github.com/spur-search/spur/internal/base/pages"
 )
 
-// minOffHeap keeps large tables, 500 MB for a full shard's locations, off the Go heap,
+// minOffHeap keeps large tables off the Go heap,
 // where they would raise the collector's goal in proportion.
 const minOffHeap = 1 << 20
 

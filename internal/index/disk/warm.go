@@ -105,7 +105,7 @@ func (r warmRead) run() error {
 	}
 	for page := r.first; page < r.end; page++ {
 		if r.wanted.has(page) {
-			f.keep(page, pages[page*PageSize-start:], &f.cache.main)
+			f.keepProven(page, pages[page*PageSize-start:])
 		}
 	}
 	return nil
@@ -117,7 +117,10 @@ func Warm(ctx context.Context, note Path, files []*File) error {
 	cached := readNote(note)
 	var reads []warmRead
 	for _, f := range files {
-		reads = append(reads, f.warmReads(cached[f.sums.Digest()])...)
+		if wanted, isNoted := cached[f.sums.Digest()]; isNoted {
+			f.forgetAllBut(wanted) // Opening a shard reads all its locations, which can fill the cache.
+			reads = append(reads, f.warmReads(wanted)...)
+		}
 	}
 	slices.SortStableFunc(reads, func(a, b warmRead) int { return cmp.Compare(b.yield(), a.yield()) })
 	group, ctx := errgroup.WithContext(ctx)

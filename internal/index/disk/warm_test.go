@@ -87,3 +87,12 @@ func TestANoteThatIsAbsentTornOrOfAnotherSizeDoesNoHarm(t *testing.T) {
 	}
 	require.Zero(t, d.Cache.Size())
 }
+
+func TestWarmingTakesThePlaceOfWhatOpeningRead(t *testing.T) {
+	const cached = 120
+	f, note := noted(t, disktest.New().Disk(1000))
+	f, d := f.restarted(t, cached)
+	f.misses(t, 30, 30+cached)
+	require.NoError(t, disk.Warm(t.Context(), d.Path(note.Name), []*disk.File{f.File}))
+	require.Zero(t, f.misses(t, 10, 20)+f.misses(t, 25, 26)+f.misses(t, 200, warmPages))
+}

@@ -24,22 +24,22 @@ func (s Span) each(epoch uint64, newer Spans, f Filter, visit func(Ref)) bool {
 		}
 		return verdict
 	}
-	e := Ref{s.run, s.first}
-	for failures := 0; e.n < s.end && failures < manyEvents; e.n++ {
-		switch test(e) {
+	n := s.first
+	for failures := 0; n < s.end && failures < manyEvents; n++ {
+		switch e := s.run.event(n); test(e) {
 		case Stop:
 			return false
 		case RejectPath:
-			e.n = e.groupEnd() - 1
+			n = e.groupEnd() - 1
 			failures++
 		case Reject:
 			failures++
 		}
 	}
-	if e.n == s.end || s.tiers == 0 {
+	if n == s.end || s.tiers == 0 {
 		return true
 	}
-	rest := Span{s.run, e.n, s.end, s.tiers}.positions()
+	rest := Span{s.run, n, s.end, s.tiers}.positions()
 	positions := segment.And(rest, f.Narrow(Remainder{s.run, rest.bounds[0], rest.bounds[len(rest.bounds)-1], rest.Estimate(), s}))
 	for position := positions.Seek(0); position != segment.End; position = positions.Seek(position) {
 		switch test(s.run.At(position)) {

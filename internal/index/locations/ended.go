@@ -13,26 +13,18 @@ import (
 // Forever is the end of what is live at the newest epoch.
 const Forever = math.MaxUint64
 
-// span returns the events of the run's nth blob.
-func (r *Run) span(n uint32) Span {
-	return Span{r, r.blobs[n].firstEvent, r.blobs[n+1].firstEvent, r.blobs[n].tiers}
-}
-
 // Span returns a blob's events, if the run has any.
-func (r *Run) Span(id blob.ID) (_ Span, ok bool) {
-	if n, ok := r.seekBlob(&id); ok {
-		return r.span(n), true
-	}
-	return Span{}, false
-}
+func (r *Run) Span(id blob.ID) (_ Span, ok bool) { return r.seekBlob(&id) }
 
 // Spans yields the events of each blob, in order.
 func (r *Run) Spans() iter.Seq2[blob.ID, Span] {
 	return func(yield func(blob.ID, Span) bool) {
-		for n := range uint32(r.Blobs()) {
-			if !yield(r.blobs[n].id, r.span(n)) {
+		var row blobRow
+		for n, next := range r.blobs.All(0, r.blobs.Len()) {
+			if n > 0 && !yield(row.id, Span{r, row.firstEvent, next.firstEvent, row.tiers}) {
 				return
 			}
+			row = next
 		}
 	}
 }
@@ -42,23 +34,37 @@ func (s Span) Tiers() TierSet { return s.tiers }
 
 // successor returns the epoch of the next event of e's location in its own run, or Forever.
 func (e Ref) successor() uint64 {
-	if e.n > 0 {
-		if next := (Ref{e.run, e.n - 1}); next.row().group == e.row().group && next.Repo() == e.Repo() {
-			return next.epoch()
-		}
+	if e.flags&isFollowed == 0 {
+		return Forever
 	}
-	return Forever
+	return e.run.stamped(e.run.events.At(e.n - 1).epoch)
 }
+
+// fewEvents are read at once sooner than they are searched.
+const fewEvents = 16
 
 // eventOf returns the span's oldest event of the location that another run's event has.
 func (s Span) eventOf(other Ref) (oldest Ref, ok bool) {
-	if s.first+1 == s.end { // Most blobs have one location.
-		only := Ref{s.run, s.first}
-		return only, only.Repo() == other.Repo() && only.groupKey().equals(other.groupKey())
+	// Most blobs have few events in a newer run, and those in other repositories. That takes no path to tell.
+	if s.end-s.first <= fewEvents {
+		var space [fewEvents]eventRow
+		for i, row := range slices.Backward(s.run.events.Slice(int(s.first), int(s.end), space[:])) {
+			if row.repo != other.Repo() {
+				continue
+			}
+			if oldest = s.run.event(s.first + uint32(i)); compareGroups(oldest, other) == 0 {
+				return oldest, true
+			}
+		}
+		return Ref{}, false
 	}
-	key := other.groupKey()
-	oldest = Ref{s.run, s.after(key, other.Repo()) - 1}
-	return oldest, oldest.n+1 > s.first && oldest.Repo() == other.Repo() && oldest.groupKey().equals(key)
+	var buffer PathBuffer
+	after := s.after(other.groupKey(&buffer), other.Repo())
+	if after <= s.first || s.run.events.At(after-1).repo != other.Repo() {
+		return Ref{}, false
+	}
+	oldest = s.run.event(after - 1)
+	return oldest, compareGroups(oldest, other) == 0
 }
 
 // end returns the first epoch at which e no longer governs its location, or Forever, given the blob's events in newer runs.
@@ -86,9 +92,12 @@ func (p Period) Ending(doc uint32, known uint64) segment.Ending {
 	return segment.Ending{Since: p.Since, Epoch: max(p.Until, known), Number: doc}
 }
 
-// withPublic adds the times for which the public events in [e, end) govern their locations, given the blob's events in newer runs.
-func (p Period) withPublic(e Ref, end uint32, newer Spans) Period {
-	for ; e.n < end && !p.IsOpen(); e.n++ {
+// withPublic adds the times for which a run's public events in [first, end) govern their locations, given the blob's events in newer runs.
+func (p Period) withPublic(in *Run, first, end uint32, newer Spans) Period {
+	for e := range in.eventsIn(first, end) {
+		if p.IsOpen() {
+			break
+		}
 		if e.Word().IsPublic() {
 			p = Period{min(p.Since, e.epoch()), max(p.Until, e.end(newer))}
 		}
@@ -101,7 +110,7 @@ func (spans Spans) PublicPeriod() Period {
 	period := never
 	for i, s := range slices.Backward(spans) {
 		if s.tiers&^Private != 0 {
-			period = period.withPublic(Ref{s.run, s.first}, s.end, spans[i+1:])
+			period = period.withPublic(s.run, s.first, s.end, spans[i+1:])
 		}
 	}
 	return period
@@ -117,18 +126,21 @@ type Positioner struct {
 func (p *Positioner) of(e Ref) uint32 {
 	tier := e.Tier()
 	from := max(p.last[tier], e.run.summary.tierStart[tier])
-	if e.run.ranked[from] > e.n {
+	if e.run.ranked.At(from) > e.n {
 		from = e.run.summary.tierStart[tier]
 	}
 	p.last[tier] = e.run.seekEvent(from, tier, e.n)
 	return p.last[tier]
 }
 
-// Private yields the reader list and the position of each of a span's private events.
-func (p *Positioner) Private(s Span) iter.Seq2[uint32, uint32] {
-	return func(yield func(list, position uint32) bool) {
-		for e := (Ref{s.run, s.first}); s.tiers&Private != 0 && e.n < s.end; e.n++ {
-			if list := e.Word().List(); list != 0 && !yield(list, p.of(e)) {
+// Private yields each of a span's private events, with its position.
+func (p *Positioner) Private(s Span) iter.Seq2[uint32, Ref] {
+	return func(yield func(uint32, Ref) bool) {
+		if s.tiers&Private == 0 {
+			return
+		}
+		for e := range s.events() {
+			if e.Word().List() != 0 && !yield(p.of(e), e) {
 				return
 			}
 		}
@@ -136,10 +148,13 @@ func (p *Positioner) Private(s Span) iter.Seq2[uint32, uint32] {
 }
 
 // endedWithin yields the positions whose events are followed by others in the same run.
-func (r *Run) endedWithin(pacer *sched.Pacer) iter.Seq[segment.Ending] {
+func endedWithin(r *Run, pacer *sched.Pacer) iter.Seq[segment.Ending] {
 	return func(yield func(segment.Ending) bool) {
 		var positions Positioner
-		for e := (Ref{r, 0}); r.summary.expiring > 0 && int(e.n) < r.Len(); e.n++ {
+		if r.summary.expiring == 0 {
+			return
+		}
+		for e := range r.InOrder().eventsIn(0, uint32(r.Len())) {
 			pacer.Did(perRow)
 			if end := e.successor(); end != Forever && e.Word() != 0 && !yield(segment.Ending{Since: e.epoch(), Epoch: end, Number: positions.of(e)}) {
 				return
@@ -149,12 +164,12 @@ func (r *Run) endedWithin(pacer *sched.Pacer) iter.Seq[segment.Ending] {
 }
 
 // endedBy yields the positions whose events are next followed by one in a newer run, were there no run between. It walks the smaller run.
-func (r *Run) endedBy(newer *Run, pacer *sched.Pacer) iter.Seq[segment.Ending] {
+func endedBy(r, newer *Run, pacer *sched.Pacer) iter.Seq[segment.Ending] {
 	return func(yield func(segment.Ending) bool) {
 		var positions Positioner
 		for old, next := range followers(r, newer, pacer) {
 			for old.successor() != Forever {
-				old.n--
+				old = r.event(old.n - 1)
 			}
 			if old.Word() != 0 && !yield(segment.Ending{Since: old.epoch(), Epoch: next.epoch(), Number: positions.of(old)}) {
 				return
@@ -175,17 +190,22 @@ func followers(older, newer *Run, pacer *sched.Pacer) iter.Seq2[Ref, Ref] {
 }
 
 func eachInBoth(walked, other *Run, pacer *sched.Pacer, visit func(inWalked, inOther Ref) bool) {
+	var buffer PathBuffer
+	walked = walked.InOrder()
 	for id, span := range walked.Spans() {
 		pacer.Did(perEvent)
 		otherSpan, isInBoth := other.Span(id)
-		for e := (Ref{walked, span.first}); isInBoth && e.n < span.end; e.n++ {
+		if !isInBoth {
+			continue
+		}
+		for e := range span.events() {
 			pacer.Did(perEvent)
-			if isOldest := e.n+1 == span.end || (Ref{walked, e.n + 1}).successor() == Forever; !isOldest {
+			if isOldest := e.n+1 == span.end || !walked.events.At(e.n+1).isAtLocationOf(e.row); !isOldest {
 				continue
 			}
 			near := otherSpan
-			if near.first+1 < near.end {
-				near = otherSpan.around(e.groupKey())
+			if near.end-near.first > fewEvents {
+				near = otherSpan.around(e.groupKey(&buffer))
 				otherSpan.first = near.first // Keys come in order.
 			}
 			if inOther, ok := near.eventOf(e); ok && !visit(e, inOther) {

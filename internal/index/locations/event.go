@@ -6,7 +6,7 @@
 // the repository's access.Word, and a change of that Word is a new event, so whatever a
 // run says of rank, owner and readers stays true for the epochs that its events govern.
 //
-// Runs are safe for concurrent use. Their path index and their long paths may be on disk, so read them inside Guard.
+// Runs are safe for concurrent use. A large one is read from disk as it is used, so read them inside Guard.
 // docs/formats/locations.md gives the bytes.
 package locations
 
@@ -54,10 +54,6 @@ type groupKey struct {
 }
 
 func (e *Event) groupKey() groupKey { return groupKey{e.Path, e.Attributes} }
-
-func (k groupKey) equals(other groupKey) bool {
-	return k.attributes == other.attributes && bytes.Equal(k.path, other.path)
-}
 
 func (k groupKey) compare(other groupKey) int {
 	if c := bytes.Compare(k.path, other.path); c != 0 {

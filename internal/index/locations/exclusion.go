@@ -20,22 +20,23 @@ type Exclusion struct {
 func (r *Run) NewExclusion(repos []uint32) *Exclusion {
 	v := &Exclusion{positions: segment.NewSubset(r.Positions())}
 	for _, repo := range repos {
+		own := r.Lists.With(ByRepo, repo)
 		for tier := range Tiers {
 			if !Private.Has(tier) {
-				v.List = append(v.List, r.With(ByRepo, repo).Within(r.InTier(tier))...)
+				v.List = own.Within(r.InTier(tier)).AppendTo(v.List)
 			}
 		}
 	}
 	v.positions.AddAll(v.List)
-	if r.pathIndex == nil {
+	if r.Paths.index == nil {
 		return v
 	}
-	v.lines = r.pathIndex.NewMask()
+	v.lines = r.Paths.index.NewMask()
 	others := v.positions.Complement(r.Positions(), nil)
 	for _, position := range v.List {
-		line := r.lineOf(position)
-		if others.Seek(r.lines[line]) >= r.lines[line+1] {
-			v.lines.Add(r.pathIndex.Extent(line))
+		line := r.Paths.lineOf(position)
+		if r.Paths.hasNone(&others, line) {
+			v.lines.Add(r.Paths.index.Extent(line))
 		}
 	}
 	return v
@@ -56,7 +57,7 @@ func (s Stack) IsPublicElsewhere(id blob.ID, repos []uint32, epoch uint64) (isPu
 		return false, 0
 	}
 	var newer Spans
-	for e := (Ref{span.run, span.first}); e.n < span.end; e.n++ {
+	for e := range span.events() {
 		events++
 		_, isAmongThem := slices.BinarySearch(repos, e.Repo())
 		if isAmongThem || !e.Word().IsPublic() {

@@ -17,9 +17,9 @@ type fewPaths struct {
 }
 
 // newFewPaths returns nil for a run that has no use for one.
-func (r *Run) newFewPaths() *fewPaths {
+func newFewPaths(r *Run) *fewPaths {
 	count := r.Positions()
-	if len(r.lines) > 0 || count == 0 || count > mostSieved {
+	if r.lines.Len() > 0 || count == 0 || count > mostSieved {
 		return nil
 	}
 	few := &fewPaths{none: segment.NewSubset(count)}

@@ -1,8 +1,12 @@
 package locations
 
 import (
+	"context"
+	"encoding/binary"
+
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/table"
 )
 
 // A run's files are a base name with these endings.
@@ -10,15 +14,28 @@ const (
 	Ext      = ".loc"
 	pathsExt = ".paths"
 	longExt  = ".long"
+	// spillExt is that of a file which exists only while the run is built.
+	spillExt = ".loc.spill"
 )
 
-// Open reads the run whose files have this base name. Its tables are checked once, and stay in memory.
+// Files holds the bytes of a run's tables. A small run has them in memory, and a large one reads them through the cache.
+type Files struct {
+	run *Run
+	// Either data or paged is set.
+	data      []byte
+	memory    *disk.Memory // holds data
+	paged     *disk.File
+	checksums *disk.Checksums
+	long      *longPaths // nil for any run that this release writes
+}
+
+// Open reads the run whose files have this base name. It checks the whole of its tables.
 func Open(base disk.Path) (*Run, error) {
 	r, err := OpenTables(base)
-	if err != nil || len(r.lines) == 0 {
+	if err != nil || r.lines.Len() == 0 {
 		return r, err
 	}
-	if r.pathIndex, err = segment.Open(base.WithExt(pathsExt)); err != nil {
+	if r.Paths.index, err = segment.Open(base.WithExt(pathsExt)); err != nil {
 		r.Release()
 		return nil, err
 	}
@@ -28,114 +45,160 @@ func Open(base disk.Path) (*Run, error) {
 // OpenTables is Open for a run that has lost its path index. The result is only fit to
 // be merged, which makes a new index.
 func OpenTables(base disk.Path) (*Run, error) {
-	r, err := readTables(base.WithExt(Ext))
-	if err != nil || len(r.longSums) == 0 {
-		return r, err
-	}
-	if r.long, err = openLongPaths(base.WithExt(longExt), r.longSums); err != nil {
-		r.Release()
-		return nil, err
-	}
-	return r, nil
-}
-
-func readTables(path disk.Path) (*Run, error) {
-	memory, err := path.ReadAllUnchecked()
+	files, err := openFiles(base.WithExt(Ext))
 	if err != nil {
 		return nil, err
 	}
-	if checkSum(memory.Bytes) != nil {
-		memory.Free()
-		return nil, path.Damaged("bad checksum")
-	}
-	r, err := fromBytes(memory.Bytes)
-	if err != nil {
-		memory.Free()
-		return nil, err
-	}
-	r.memory = memory
-	return r, nil
+	return newRun(files, base)
 }
 
-// fromBytes takes the bytes of a good file.
-func fromBytes(data []byte) (*Run, error) {
-	r, err := parse(data)
+func openFiles(path disk.Path) (Files, error) {
+	raw, err := path.OpenRaw()
 	if err != nil {
-		return nil, err
+		return Files{}, err
 	}
-	r.checksums = disk.ChecksumsOf(data, checksumLen)
-	return r, nil
-}
-
-func fromPieces(pieces [][]byte) (*Run, error) {
-	size := 0
-	for _, piece := range pieces {
-		size += len(piece)
+	if raw.Size > path.Disk.LargestTable() {
+		paged, err := raw.CheckedByOwnSum()
+		if err != nil {
+			return Files{}, err
+		}
+		return Files{paged: paged, checksums: paged.Checksums()}, nil
 	}
-	memory := disk.Allocate(size)
-	data := memory.Bytes[:0]
-	for _, piece := range pieces {
-		data = append(data, piece...)
+	defer raw.Close()
+	memory := disk.Allocate(int(raw.Size))
+	err = raw.ReadUnchecked(memory.Bytes, 0)
+	if err == nil && !endsWithOwnSum(memory.Bytes) {
+		err = path.Damaged("bad checksum")
 	}
-	r, err := fromBytes(data)
 	if err != nil {
 		memory.Free()
-		return nil, err
+		return Files{}, err
 	}
-	r.memory = memory
-	return r, nil
+	return filesIn(memory), nil
 }
 
-// store makes a run of the builder's tables, in a new file or in memory. It leaves no file if it fails.
-func (b *builder) store(path disk.Path) (*Run, error) {
-	pieces := b.pieces()
-	if path == disk.InMemory {
-		return fromPieces(pieces)
-	}
-	if err := path.Write(pieces...); err != nil {
-		return nil, err
-	}
-	b.free() // Reading the file back, and not copying the tables, keeps one copy in memory at a time.
-	r, err := readTables(path)
-	if err == nil && !r.checksums.EndsWith(pieces[len(pieces)-1]) {
-		r.Release()
-		err = path.Damaged("it is not the file that was just written")
-	}
+// filesIn takes the bytes of a good file.
+func filesIn(memory *disk.Memory) Files {
+	return Files{data: memory.Bytes, memory: memory, checksums: disk.ChecksumsOf(memory.Bytes, disk.SumLen)}
+}
+
+// newRun takes over some files, and closes them if it fails.
+func newRun(files Files, base disk.Path) (*Run, error) {
+	r := &Run{Files: files}
+	r.Files.run = r
+	err := segment.Guard(func() (err error) {
+		if err := r.parse(); err != nil || r.longSums.Len() == 0 {
+			return err
+		}
+		r.Files.long, err = openLongPaths(base.WithExt(longExt), whole(&r.longSums))
+		return err
+	})
 	if err != nil {
-		path.Remove()
+		r.Files.close()
 		return nil, err
 	}
 	return r, nil
 }
 
-// WriteFiles stores a run that was built in memory. The caller syncs the folder.
-func (r *Run) WriteFiles(base disk.Path) error {
-	if r.hasOwnIndex() {
-		if err := r.pathIndex.WriteFile(base.WithExt(pathsExt)); err != nil {
+func tableIn[T any](f *Files, at, size int64) table.Table[T] {
+	if f.paged != nil {
+		return table.InFile[T](f.paged, at, int(size)/table.Size[T]())
+	}
+	return table.Of(table.Rows[T](f.data[at : at+size]))
+}
+
+func endsWithOwnSum(data []byte) bool {
+	end := len(data) - disk.SumLen
+	return end >= 0 && disk.Checksum(data[:end]) == binary.LittleEndian.Uint32(data[end:])
+}
+
+// checkMemory finds a bit that has flipped in tables that are in memory. Others are checked whenever they are read from disk.
+func (f *Files) checkMemory() error {
+	if f.paged == nil && !endsWithOwnSum(f.data) {
+		return damaged("bad checksum")
+	}
+	return nil
+}
+
+func (f *Files) tableBytes() int64 { return f.checksums.Size() }
+
+// InMemory reports whether the run's tables are.
+func (f *Files) InMemory() bool { return f.paged == nil }
+
+// Write stores a run that was built in memory. The caller syncs the folder.
+func (f *Files) Write(base disk.Path) error {
+	if index := f.run.Paths.ownIndex(); index != nil {
+		if err := index.WriteFile(base.WithExt(pathsExt)); err != nil {
 			return err
 		}
 	}
-	return base.WithExt(Ext).Write(r.data)
+	return base.WithExt(Ext).Write(f.data)
 }
 
-// Files describes the run's files, or those that WriteFiles would make, given their base name.
-func (r *Run) Files(base disk.Path) []disk.Stored {
-	files := []disk.Stored{{Path: base.WithExt(Ext), Checksums: r.checksums}}
-	if r.hasOwnIndex() {
-		files = append(files, disk.Stored{Path: base.WithExt(pathsExt), Checksums: r.pathIndex.Checksums()})
+// Stored describes the run's files, or those that Write would make, given their base name.
+func (f *Files) Stored(base disk.Path) []disk.Stored {
+	files := []disk.Stored{{Path: base.WithExt(Ext), Checksums: f.checksums}}
+	if index := f.run.Paths.ownIndex(); index != nil {
+		files = append(files, disk.Stored{Path: base.WithExt(pathsExt), Checksums: index.Checksums()})
 	}
-	if r.long != nil {
-		files = append(files, disk.Stored{Path: base.WithExt(longExt), Checksums: r.long.checksums})
+	if f.long != nil {
+		files = append(files, disk.Stored{Path: base.WithExt(longExt), Checksums: f.long.file.Checksums()})
 	}
 	return files
 }
 
-// PathsFile returns the file that the index of paths is read from, or nil if there is none.
-func (r *Run) PathsFile() *disk.File {
-	if !r.hasOwnIndex() {
+// Cached returns the files that are read through the cache. Either may be nil.
+func (f *Files) Cached() (tables, paths *disk.File) {
+	if index := f.run.Paths.ownIndex(); index != nil {
+		paths = index.File()
+	}
+	return f.paged, paths
+}
+
+// pager is the part of a table that deals with the cache.
+type pager interface {
+	BytesAtHand() (atHand, size int64)
+	Warm(ctx context.Context, share float64) error
+}
+
+// inheritWarmth caches as large a share of each table as some other runs have at hand of theirs. Blobs' ids
+// are hashes, so searches want all parts of a table alike. Without this, each would wait for the disk many times after a merge.
+func (f *Files) inheritWarmth(ctx context.Context, others Stack) error {
+	if f.InMemory() {
 		return nil
 	}
-	return r.pathIndex.File()
+	for i, own := range f.run.sections() {
+		var atHand, size int64
+		for _, other := range others {
+			itsAtHand, itsSize := other.sections()[i].BytesAtHand()
+			atHand, size = atHand+itsAtHand, size+itsSize
+		}
+		share := 1.0
+		if size > 0 {
+			share = float64(atHand) / float64(size)
+		}
+		if err := own.Warm(ctx, share); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *Files) close() {
+	if f.paged != nil {
+		f.paged.Close()
+	}
+	f.long.close()
+	f.memory.Free()
+}
+
+// Size is the bytes of the run's files.
+func (r *Run) Size() int64 {
+	size := r.Files.tableBytes() + r.Files.long.size()
+	if index := r.Paths.ownIndex(); index != nil {
+		size += index.Size()
+	}
+	return size
 }
 
 // Retain adds a reference. A new run has one.
@@ -146,9 +209,8 @@ func (r *Run) Release() {
 	if r.refs.Add(-1) != 0 {
 		return
 	}
-	if r.pathIndex != nil {
-		r.pathIndex.Release()
+	if r.Paths.index != nil {
+		r.Paths.index.Release()
 	}
-	r.long.close()
-	r.memory.Free()
+	r.Files.close()
 }

@@ -1,29 +1,28 @@
 package locations
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"runtime/debug"
 	"strings"
-	"unsafe"
 
 	"github.com/spur-search/spur/internal/base/release"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/table"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/frame"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
-	magic = "SPURLOC\x05" // the last byte is the version
-	// align suits every row, so that tables are read in place.
-	align       = 8
-	checksumLen = 4
+	magic = "SPURLOC\x06" // the last byte is the version
+	// align suits every row, so that tables in memory are read in place.
+	align = 8
+	// requiredSections are in every file of version 2 or later. A file may end before any of the rest, which are then empty.
+	requiredSections = 12
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: locations: %s", segment.ErrDamaged, fmt.Sprintf(format, args...))
@@ -44,13 +43,13 @@ func Guard(f func() error) (err error) {
 	return segment.Guard(f)
 }
 
-// Diagnose adds segment.ErrDamaged to an error of Guard's if these runs are its cause. They
+// Diagnose adds segment.ErrDamaged to an error of Guard's if these runs are its cause. Those in memory
 // were checked as they were read, but memory can go bad too, and that shows as an index out of range.
 // So does a bug, for which no replica should be thrown away.
 func (s Stack) Diagnose(err error) error {
 	if errors.Is(err, errFault) {
 		for _, r := range s {
-			if damage := checkSum(r.data); damage != nil {
+			if damage := r.Files.checkMemory(); damage != nil {
 				return errors.Join(damage, err)
 			}
 		}
@@ -58,34 +57,36 @@ func (s Stack) Diagnose(err error) error {
 	return err
 }
 
-// section is a table as bytes.
+// tables are a run's sections. Those marked * end with a sentinel.
+type tables struct {
+	summaries  table.Table[summary] // exactly one
+	blobs      table.Table[blobRow] // *
+	fanout     table.Table[uint32]  // * the first blob whose id has these leading bits
+	groups     table.Table[groupRow]
+	events     table.Table[eventRow]
+	paths      table.Table[byte]
+	ranked     table.Table[uint32] // the event at each position
+	lines      table.Table[uint32] // * the first position of each line of the index of paths
+	keys       table.Table[keyRow] // *
+	postings   table.Table[uint32]
+	names      table.Table[byte]                // of languages, each followed by a newline
+	attributes table.Table[linguist.Attributes] // each value that a group has; the first is zero
+	longSums   table.Table[byte]                // only in versions 4 and 5: see longPaths
+	sieve      table.Table[uint64]              // the segment.SieveBlocks of the private postings by reader list
+}
+
+// section is one of the tables, whatever its rows.
 type section interface {
-	bytes() []byte
-	set(data []byte) bool
+	// set reports whether the size is that of some rows.
+	set(from *Files, at, size int64) bool
+	pager
 }
 
-type rows[T any] struct{ table *[]T }
+type rows[T any] struct{ *table.Table[T] }
 
-func sizeOf[T any]() int {
-	var row T
-	return int(unsafe.Sizeof(row))
-}
-
-// asRows views aligned bytes as rows, which hold no pointers.
-func asRows[T any](data []byte) []T {
-	if len(data) < sizeOf[T]() {
-		return nil
-	}
-	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), len(data)/sizeOf[T]())
-}
-
-func (r rows[T]) bytes() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(*r.table))), len(*r.table)*sizeOf[T]())
-}
-
-func (r rows[T]) set(data []byte) bool {
-	*r.table = asRows[T](data)
-	return len(data)%sizeOf[T]() == 0
+func (r rows[T]) set(from *Files, at, size int64) bool {
+	*r.Table = tableIn[T](from, at, size)
+	return size%int64(table.Size[T]()) == 0
 }
 
 // sections lists the tables in the file's order.
@@ -94,87 +95,67 @@ func (t *tables) sections() []section {
 		rows[summary]{&t.summaries}, rows[blobRow]{&t.blobs}, rows[uint32]{&t.fanout}, rows[groupRow]{&t.groups},
 		rows[eventRow]{&t.events}, rows[byte]{&t.paths}, rows[uint32]{&t.ranked}, rows[uint32]{&t.lines},
 		rows[keyRow]{&t.keys}, rows[uint32]{&t.postings}, rows[byte]{&t.names}, rows[linguist.Attributes]{&t.attributes},
+		rows[byte]{&t.longSums}, rows[uint64]{&t.sieve},
 	}
 }
 
-// storedSections are those that the file has. Few have the checksums of long paths.
-func (t *tables) storedSections() []section {
-	if len(t.longSums) == 0 {
-		return t.sections()
-	}
-	return append(t.sections(), rows[byte]{&t.longSums})
-}
+// whole returns all of a table that is small.
+func whole[T any](t *table.Table[T]) []T { return t.Slice(0, t.Len(), nil) }
 
-// pieces returns the file's bytes, without copying the tables.
-func (t *tables) pieces() [][]byte {
-	var padding [align]byte
-	sections := t.storedSections()
-	pieces := append(make([][]byte, 0, 3*len(sections)+2), []byte(magic))
-	for _, s := range sections {
-		data := s.bytes()
-		pieces = append(pieces, binary.LittleEndian.AppendUint64(nil, uint64(len(data))), data, padding[:-len(data)&(align-1)])
-	}
-	var sum uint32
-	for _, piece := range pieces {
-		sum = crc32.Update(sum, castagnoli, piece)
-	}
-	return append(pieces, binary.LittleEndian.AppendUint32(nil, sum))
-}
+func padded(size int64) int64 { return (size + align - 1) &^ (align - 1) }
 
-func checkSum(data []byte) error {
-	end := len(data) - checksumLen
-	if end < 0 || crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
-		return damaged("bad checksum")
+// parse finds the tables in the run's Files, whose checksum is good. It must be called inside Guard.
+func (r *Run) parse() error {
+	if binary.NativeEndian.Uint16([]byte{1, 0}) != 1 {
+		return errors.New("location files need a little-endian processor")
 	}
+	body := tableIn[byte](&r.Files, 0, max(0, r.Files.tableBytes()-disk.SumLen))
+	sections, required, err := r.sectionsFor(body.Slice(0, min(len(magic), body.Len()), nil))
+	if err != nil {
+		return err
+	}
+	at, end := int64(len(magic)), int64(body.Len())
+	for i, s := range sections {
+		if i >= required && at == end {
+			break
+		}
+		if end-at < 8 {
+			return damaged("section %d is missing", i)
+		}
+		size := int64(binary.LittleEndian.Uint64(body.Slice(int(at), int(at+8), nil)))
+		at += 8
+		if size < 0 || size > end-at || padded(size) > end-at || !s.set(&r.Files, at, size) {
+			return damaged("section %d has a bad length", i)
+		}
+		at += padded(size)
+	}
+	if at != end || r.summaries.Len() != 1 || r.blobs.Len() == 0 || r.fanout.Len() < 2 || r.groups.Len() == 0 || r.keys.Len() == 0 {
+		return damaged("the sections don't fit together")
+	}
+	r.summary, r.attributeValues = r.summaries.At(0), whole(&r.attributes)
+	r.languages = strings.Split(string(whole(&r.names)), "\n")
+	r.holdsRefs = r.Len() > 0 && wire.IsRef(r.events.At(0).repo)
+	r.Lists.init(r)
+	r.Paths.init(r)
+	r.price = addUpPrice(r)
+	r.refs.Store(1)
 	return nil
 }
 
-// parse reads a run in place, from aligned bytes whose checksum is good.
-func parse(data []byte) (*Run, error) {
-	if binary.NativeEndian.Uint16([]byte{1, 0}) != 1 {
-		return nil, errors.New("location files need a little-endian processor")
-	}
-	r := &Run{data: data}
-	sections := r.sections()
-	switch {
-	case bytes.HasPrefix(data, []byte(magicV1)):
+// sectionsFor returns those of the version that a file's first bytes name, and how many of them it must have.
+func (r *Run) sectionsFor(head []byte) (sections []section, required int, err error) {
+	switch string(head) {
+	case magicV1:
 		sections = r.readAsV1()
-	case bytes.HasPrefix(data, []byte(magicV2)):
-		r.earlierVersion = 2
-	case bytes.HasPrefix(data, []byte(magicV3)):
-		r.earlierVersion = 3
-	case bytes.HasPrefix(data, []byte(magicV4)):
-		r.earlierVersion = 4
-	case !bytes.HasPrefix(data, []byte(magic)):
-		if _, err := frame.CutMagic(data, magic); errors.Is(err, release.ErrTooNew) {
-			return nil, err
+		return sections, len(sections), nil
+	case magicV2, magicV3, magicV4:
+		r.earlierVersion = int(head[len(head)-1])
+	case magicV5, magic:
+	default:
+		if _, err := frame.CutMagic(head, magic); errors.Is(err, release.ErrTooNew) {
+			return nil, 0, err
 		}
-		return nil, damaged("not a location file")
+		return nil, 0, damaged("not a location file")
 	}
-	rest := data[len(magic):]
-	for i, s := range append(sections, rows[byte]{&r.longSums}) {
-		if i == len(sections) && len(rest) == checksumLen {
-			break
-		}
-		if len(rest) < 8 {
-			return nil, damaged("section %d is missing", i)
-		}
-		size := binary.LittleEndian.Uint64(rest)
-		padded := (size + align - 1) &^ (align - 1)
-		rest = rest[8:]
-		if max(size, padded) > uint64(len(rest)) || !s.set(rest[:size]) {
-			return nil, damaged("section %d has a bad length", i)
-		}
-		rest = rest[padded:]
-	}
-	if len(rest) != checksumLen || len(r.summaries) != 1 || len(r.blobs) == 0 || len(r.fanout) < 2 || len(r.groups) == 0 || len(r.keys) == 0 {
-		return nil, damaged("the sections don't fit together")
-	}
-	r.summary = r.summaries[0]
-	r.languages = strings.Split(string(r.names), "\n")
-	r.findKinds()
-	r.price = r.addUpPrice()
-	r.fewPaths = r.newFewPaths()
-	r.refs.Store(1)
-	return r, nil
+	return r.sections(), requiredSections, nil
 }

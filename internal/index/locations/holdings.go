@@ -26,19 +26,19 @@ func (s Stack) Holdings() Holdings {
 	for i, r := range s {
 		// A merge of the older runs keeps what is live at their end, so a run's holdings never change.
 		if r.holdings.Load() == nil {
-			r.holdings.Store(new(r.addUpHoldings(s[:i])))
+			r.holdings.Store(new(addUpHoldings(r, s[:i])))
 		}
 		all.Add(*r.holdings.Load())
 	}
 	return all
 }
 
-func (r *Run) addUpHoldings(older Stack) Holdings {
-	prices := make([]uint32, len(r.events))
-	r.priceEvents(func(event, price int) { prices[event] += uint32(price) })
+func addUpHoldings(r *Run, older Stack) Holdings {
+	prices := make([]uint32, r.Len())
+	priceEvents(r, func(event, price int) { prices[event] += uint32(price) })
 	holdings := Holdings{}
 	for n, price := range prices {
-		e := Ref{r, uint32(n)}
+		e := r.event(uint32(n))
 		before := e.predecessor(older)
 		owner := e.Owner()
 		if e.Word() == 0 {
@@ -57,8 +57,8 @@ func (r *Run) addUpHoldings(older Stack) Holdings {
 
 // predecessor returns the location's event before e, or a zero row.
 func (e Ref) predecessor(older Stack) eventRow {
-	if rest := e.run.events[e.n+1:]; len(rest) > 0 && rest[0].isAtLocationOf(*e.row()) {
-		return rest[0]
+	if int(e.n)+1 < e.run.Len() && e.run.events.At(e.n+1).isAtLocationOf(e.row) {
+		return e.run.events.At(e.n + 1)
 	}
 	for _, r := range slices.Backward(older) {
 		span, hasBlob := r.Span(e.Blob())
@@ -70,10 +70,10 @@ func (e Ref) predecessor(older Stack) eventRow {
 			continue
 		}
 		n := oldest.n
-		for n > 0 && r.events[n-1].isAtLocationOf(r.events[n]) {
+		for n > 0 && r.events.At(n-1).isAtLocationOf(oldest.row) {
 			n--
 		}
-		return r.events[n]
+		return r.events.At(n)
 	}
 	return eventRow{}
 }

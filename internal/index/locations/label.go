@@ -52,9 +52,6 @@ func ExtensionLabel(path []byte) (label Label, ok bool) {
 	return hashLabel(planner.Fold(space[:0], path[dot:])), true
 }
 
-// WithExtension returns the positions whose path has a label.
-func (r *Run) WithExtension(label Label) List { return r.With(byExtension, uint32(label)) }
-
 // LabelPeriod is the Period of a blob's public locations that have a label.
 type LabelPeriod struct {
 	Label Label
@@ -71,13 +68,19 @@ func (spans Spans) PublicLabels(changed Span, ofBlob Period, buffer []LabelPerio
 	all := spans.labelsTouchedBy(changed, buffer[:0])
 	undecided := len(all)
 	for i, s := range slices.Backward(spans) {
-		for group := (Ref{s.run, s.first}); s.tiers&^Private != 0 && group.n < s.end && undecided > 0; group.n = group.groupEnd() {
+		if s.tiers&^Private == 0 {
+			continue
+		}
+		for group := range s.groups() {
+			if undecided == 0 {
+				return all
+			}
 			for _, label := range group.Labels() {
 				at, isTouched := slices.BinarySearchFunc(all, label, compareLabel)
 				if !isTouched || all[at].IsOpen() {
 					continue
 				}
-				all[at].Period = all[at].withPublic(group, group.groupEnd(), spans[i+1:])
+				all[at].Period = all[at].withPublic(s.run, group.n, group.groupEnd(), spans[i+1:])
 				if all[at].IsOpen() {
 					undecided--
 				}
@@ -90,8 +93,8 @@ func (spans Spans) PublicLabels(changed Span, ofBlob Period, buffer []LabelPerio
 // onlyGroup returns an event with the blob's class, if all of its events have one path and the same attributes, as most blobs' do.
 func (spans Spans) onlyGroup() (classed Ref, ok bool) {
 	for i, s := range spans {
-		first := Ref{s.run, s.first}
-		if first.groupEnd() != s.end || i > 0 && !first.groupKey().equals(Ref{spans[0].run, spans[0].first}.groupKey()) {
+		first := s.run.event(s.first)
+		if first.groupEnd() != s.end || i > 0 && compareGroups(first, spans[0].run.event(spans[0].first)) != 0 {
 			return Ref{}, false
 		}
 		if first.group().flags&classified != 0 {
@@ -105,10 +108,11 @@ func compareLabel(p LabelPeriod, label Label) int { return cmp.Compare(p.Label, 
 
 // labelsTouchedBy adds those of a span's groups to a sorted list. A group of tombstones has its language in an older run.
 func (spans Spans) labelsTouchedBy(s Span, all []LabelPeriod) []LabelPeriod {
-	for group := (Ref{s.run, s.first}); group.n < s.end; group.n = group.groupEnd() {
+	var buffer PathBuffer
+	for group := range s.groups() {
 		classed := group
 		if group.group().flags&classified == 0 {
-			classed, _ = spans.classed(group.groupKey())
+			classed, _ = spans.classed(group.groupKey(&buffer))
 		}
 		if classed.run == nil {
 			continue
@@ -124,27 +128,29 @@ func (spans Spans) labelsTouchedBy(s Span, all []LabelPeriod) []LabelPeriod {
 
 // Labels returns the location's.
 func (e Ref) Labels() Labels {
-	extension, ok := ExtensionLabel(e.Path())
+	var buffer PathBuffer
+	group, path := e.run.groupAndPath(e.row.group, buffer[:])
+	extension, ok := ExtensionLabel(path)
 	if !ok {
 		extension = NoExtension
 	}
-	return Labels{LanguageLabel(e.Language()), extension}
+	return Labels{LanguageLabel(e.run.languages[group.language]), extension}
 }
 
 // labelSet has a bit for each label.
 type labelSet [NoExtension/64 + 1]uint64
 
 // HasLabel reports whether a position with a property has one of some labels. The first call for a property reads all its positions.
-func (r *Run) HasLabel(property Kind, labels []Label) bool {
-	set := r.labelsByKind[property].Load()
+func (x *Lists) HasLabel(property Kind, labels []Label) bool {
+	set := x.labelsByKind[property].Load()
 	if set == nil {
 		set = new(labelSet)
-		for _, position := range r.With(property, 0) {
-			for _, label := range r.At(position).Labels() {
+		for position := range x.With(property, 0).All() {
+			for _, label := range x.run.At(position).Labels() {
 				set[label/64] |= 1 << (label % 64)
 			}
 		}
-		r.labelsByKind[property].Store(set)
+		x.labelsByKind[property].Store(set)
 	}
 	return slices.ContainsFunc(labels, func(label Label) bool { return set[label/64]>>(label%64)&1 != 0 })
 }

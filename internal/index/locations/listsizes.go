@@ -17,9 +17,9 @@ const longList = 1024
 // caller, and follow each death. A request uses one only if it is at least longList itself, so
 // whether it does owes nothing to the stored size either.
 type listSizes struct {
-	// These give a list's index in counts: by its key, and by the address of its first position. They never change.
+	// These give a list's index in counts: by its key, and by where it begins among the postings. They never change.
 	byKey  map[listKey]int
-	byHead map[*uint32]int
+	byHead map[uint32]int
 	counts []int
 }
 
@@ -28,18 +28,18 @@ type listKey uint64
 
 func keyOf(kind Kind, id uint32) listKey { return listKey(kind)<<32 | listKey(id) }
 
-func (r *Run) newListSizes(public *Mask, pacer *sched.Pacer) (sizes listSizes) {
+func newListSizes(r *Run, public *Mask, pacer *sched.Pacer) (sizes listSizes) {
 	if r.Positions() < longList {
 		return sizes
 	}
-	sizes.byKey, sizes.byHead = map[listKey]int{}, map[*uint32]int{}
-	for row := r.seekKeyRow(byLanguage, 0); row < len(r.keys)-1; row++ {
-		key, list := r.keys[row], r.postings[r.keys[row].start:r.keys[row+1].start]
-		if len(list) < longList {
+	sizes.byKey, sizes.byHead = map[listKey]int{}, map[uint32]int{}
+	for row := r.Lists.firstRows[byLanguage]; row < r.Lists.firstRows[kinds]; row++ {
+		key, list := r.Lists.ofRow(row)
+		if list.Len() < longList {
 			continue
 		}
 		count := 0
-		for some := range slices.Chunk(list, longList) {
+		for some := range list.Chunks(longList) {
 			pacer.Did(longList * time.Nanosecond)
 			for _, position := range some {
 				if public.Has(position) {
@@ -47,7 +47,7 @@ func (r *Run) newListSizes(public *Mask, pacer *sched.Pacer) (sizes listSizes) {
 				}
 			}
 		}
-		sizes.byKey[keyOf(Kind(key.kind), key.id)], sizes.byHead[&list[0]] = len(sizes.counts), len(sizes.counts)
+		sizes.byKey[keyOf(Kind(key.kind), key.id)], sizes.byHead[list.start()] = len(sizes.counts), len(sizes.counts)
 		sizes.counts = append(sizes.counts, count)
 	}
 	return sizes
@@ -64,19 +64,25 @@ func (sizes listSizes) remove(e Ref) {
 	if len(sizes.counts) == 0 {
 		return
 	}
-	for set := e.properties() | 1<<byLanguage | 1<<byExtension; set != 0; set &= set - 1 {
-		kind := Kind(bits.TrailingZeros32(uint32(set)))
-		if id, has := e.key(kind); has {
-			if i, isLong := sizes.byKey[keyOf(kind, id)]; isLong {
-				sizes.counts[i]--
-			}
+	uncount := func(kind Kind, id uint32) {
+		if i, isLong := sizes.byKey[keyOf(kind, id)]; isLong {
+			sizes.counts[i]--
 		}
+	}
+	var buffer PathBuffer
+	group, path := e.run.groupAndPath(e.row.group, buffer[:])
+	uncount(byLanguage, uint32(group.language))
+	if extension, ok := ExtensionLabel(path); ok {
+		uncount(byExtension, uint32(extension))
+	}
+	for set := propertiesOf(group.flags, e.Word()); set != 0; set &= set - 1 {
+		uncount(Kind(bits.TrailingZeros32(uint32(set))), 0)
 	}
 }
 
 // of returns the count of a list that isn't empty, if that is at least longList.
-func (sizes listSizes) of(list List) (count int, ok bool) {
-	if i, isKept := sizes.byHead[&list[0]]; isKept {
+func (sizes listSizes) of(list Postings) (count int, ok bool) {
+	if i, isKept := sizes.byHead[list.start()]; isKept && list.stored != nil {
 		count = sizes.counts[i]
 	}
 	return count, count >= longList

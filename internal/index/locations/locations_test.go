@@ -16,12 +16,22 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/table"
 )
 
 func mustBuild(t testing.TB, events ...Event) *Run {
 	r, err := Build(t.Context(), disk.InMemory, events)
 	require.NoError(t, err)
 	return r
+}
+
+// parse reads a run in place, and doesn't compare its checksum.
+func parse(data []byte) (r *Run, err error) {
+	err = Guard(func() (err error) {
+		r, err = newRun(filesIn(&disk.Memory{Bytes: data}), disk.Local().Path("absent"))
+		return err
+	})
+	return r, err
 }
 
 func event(path string, repo uint32, word access.Word, epoch uint64) Event {
@@ -77,7 +87,7 @@ func (f *oneList) Skip() Verdict {
 }
 
 func (f *oneList) Narrow(c Remainder) segment.Iterator {
-	return new(c.With(ByReaders, f.list).Within(c.First, c.End))
+	return new(c.Lists.With(ByReaders, f.list).Within(c.First, c.End))
 }
 
 func TestManyLocationsAreNotAllTested(t *testing.T) {
@@ -141,7 +151,7 @@ func TestNoWalkShowsItsFilterADeadLocation(t *testing.T) {
 
 func TestMergeRefusesADamagedRun(t *testing.T) {
 	r := mustBuild(t, event("a.go", 1, 7, 1))
-	r.paths[0]++
+	whole(&r.paths)[0]++
 	_, err := Merge(t.Context(), disk.InMemory, Stack{r}, 0, true)
 	require.ErrorIs(t, err, segment.ErrDamaged)
 }
@@ -153,13 +163,13 @@ func TestFaultIsDamageOnlyIfAChecksumAgrees(t *testing.T) {
 	}
 	require.ErrorIs(t, read(99), errFault)
 	require.NotErrorIs(t, read(99), segment.ErrDamaged)
-	r.ranked[0] = 99
+	whole(&r.ranked)[0] = 99
 	require.ErrorIs(t, read(0), segment.ErrDamaged)
 }
 
 func TestASearchForABlobEndsThoughItsBoundsAreDamaged(t *testing.T) {
 	r := mustBuild(t, event("a.go", 1, 7, 1))
-	r.fanout = []uint32{1, math.MaxUint32} // Their sum wraps to the place of the only blob.
+	r.fanout = table.Of([]uint32{1, math.MaxUint32}) // Their sum wraps to the place of the only blob.
 	later := blob.ID{0xff}
 	err := Guard(func() error { r.Span(later); return nil })
 	require.ErrorIs(t, err, errFault)
@@ -179,7 +189,7 @@ func TestEveryWalkEndsWhicheverBitIsFlippedInMemory(t *testing.T) {
 		}
 		events = append(events, event(fmt.Sprint("path", repo/2), repo+1, word, 1))
 	}
-	good := mustBuild(t, events...).data
+	good := mustBuild(t, events...).Files.data
 	walks := map[string]func(*Run, Spans){
 		"Languages": func(_ *Run, spans Spans) { _ = slices.Collect(spans.Languages()) },
 		"Labels": func(_ *Run, spans Spans) {
@@ -190,7 +200,7 @@ func TestEveryWalkEndsWhicheverBitIsFlippedInMemory(t *testing.T) {
 		"Best":   func(_ *Run, spans Spans) { spans.Best(5, pathRejecter{}, 3, nil) },
 		"Each":   func(_ *Run, spans Spans) { spans.Each(5, pathRejecter{}, func(Ref) {}) },
 		"Page":   func(_ *Run, spans Spans) { spans.Page(5, pathRejecter{}, Event{}, 3, nil) },
-		"Narrow": func(r *Run, _ Spans) { r.Narrow(nil, List{0, 1, 2, 3, 4, 5}) },
+		"Narrow": func(r *Run, _ Spans) { r.Narrow(nil, r.Lists.With(ByReaders, 0)) },
 	}
 	faults := map[string]int{}
 	for bit := range len(good) * 8 {
@@ -211,7 +221,7 @@ func TestEveryWalkEndsWhicheverBitIsFlippedInMemory(t *testing.T) {
 }
 
 func TestRowsHaveTheDocumentedSizes(t *testing.T) {
-	sizes := []int{sizeOf[summary](), sizeOf[blobRow](), sizeOf[groupRow](), sizeOf[eventRow](), sizeOf[keyRow]()}
+	sizes := []int{table.Size[summary](), table.Size[blobRow](), table.Size[groupRow](), table.Size[eventRow](), table.Size[keyRow]()}
 	require.Equal(t, []int{232, 32, 20, 24, 12}, sizes)
 }
 
@@ -226,6 +236,9 @@ func FuzzRun(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		err := Guard(func() error {
+			if len(data) < disk.SumLen {
+				return nil
+			}
 			r, err := parse(slices.Clone(data))
 			if err != nil {
 				return err
@@ -236,7 +249,7 @@ func FuzzRun(f *testing.F) {
 				spans.Best(5, &oneList{list: 1}, 3, nil)
 				spans.Page(5, Everything{}, event("a", 1, 0, 0), 3, nil)
 			}
-			for e := range (Stack{r}).LiveIn(5, func(r *Run) []uint32 { return r.Range(ByRepo, 0, 9) }) {
+			for e := range (Stack{r}).LiveIn(5, func(r *Run) Postings { return r.Lists.Range(ByRepo, 0, 9) }) {
 				r.SeekKey(segment.Key{Tier: e.Tier(), ID: e.Blob()})
 			}
 			return nil
@@ -250,6 +263,7 @@ func FuzzRun(f *testing.F) {
 func TestALaterVersionIsNotDamage(t *testing.T) {
 	later := []byte(magic)
 	later[len(magic)-1]++
+	later = append(later, make([]byte, disk.SumLen)...)
 	_, err := parse(later)
 	require.ErrorIs(t, err, release.ErrTooNew)
 	require.NotErrorIs(t, err, segment.ErrDamaged)

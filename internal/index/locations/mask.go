@@ -1,8 +1,6 @@
 package locations
 
 import (
-	"slices"
-
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
@@ -24,7 +22,7 @@ type Mask struct {
 }
 
 // newPublicMask has all public positions.
-func (r *Run) newPublicMask() Mask {
+func newPublicMask(r *Run) Mask {
 	v := Mask{positions: segment.NewSubset(r.Positions())}
 	var public []segment.DocRange
 	for tier := uint8(0); tier < Tiers; tier++ {
@@ -37,26 +35,26 @@ func (r *Run) newPublicMask() Mask {
 			public = append(public, segment.DocRange{First: from, End: to})
 		}
 	}
-	if r.pathIndex != nil {
-		v.lines, v.own = r.newMaskOfLines(public), r.newOwnPaths()
+	if r.Paths.index != nil {
+		v.lines, v.own = newMaskOfLines(r, public), newOwnPaths(r)
 	}
 	return v
 }
 
 // newMaskOfLines has the lines of some ranges of positions, which it overwrites.
-func (r *Run) newMaskOfLines(ranges []segment.DocRange) segment.Mask {
+func newMaskOfLines(r *Run, ranges []segment.DocRange) segment.Mask {
 	for i, positions := range ranges {
-		ranges[i] = segment.DocRange{First: r.lineOf(positions.First), End: r.lineOf(positions.End-1) + 1}
+		ranges[i] = segment.DocRange{First: r.Paths.lineOf(positions.First), End: r.Paths.lineOf(positions.End-1) + 1}
 	}
-	mask := r.pathIndex.NewMask(ranges...)
+	mask := r.Paths.index.NewMask(ranges...)
 	for _, lines := range ranges {
-		if !r.borrowsIndex {
+		if !r.Paths.isBorrowed {
 			mask.AddLineRange(lines)
 			continue
 		}
 		for line := lines.First; line < lines.End; line++ {
-			if r.lines[line] < r.lines[line+1] {
-				mask.Add(r.pathIndex.Extent(line))
+			if first, end := r.Paths.positionsOf(line); first < end {
+				mask.Add(r.Paths.index.Extent(line))
 			}
 		}
 	}
@@ -70,8 +68,8 @@ func (v *Mask) fork(sc *segment.Scratch) Mask {
 // addPublic puts a public position back.
 func (v *Mask) addPublic(r *Run, position uint32) {
 	v.positions.Add(position)
-	if r.pathIndex != nil {
-		v.lines.Add(r.pathIndex.Extent(r.lineOf(position)))
+	if r.Paths.index != nil {
+		v.lines.Add(r.Paths.index.Extent(r.Paths.lineOf(position)))
 	}
 }
 
@@ -81,16 +79,16 @@ func (v *Mask) Remove(r *Run, position uint32) {
 		return
 	}
 	v.positions.Remove(position)
-	if v.private > 0 && !r.At(position).Word().IsPublic() {
+	if v.private > 0 && Private.Has(r.tierOf(position)) {
 		v.private--
-		v.own.remove(r.postingOf(position))
+		v.own.remove(postingOf(r, position))
 		return
 	}
-	if r.pathIndex == nil {
+	if r.Paths.index == nil {
 		return
 	}
-	if line := r.lineOf(position); v.positions.Seek(r.lines[line]) >= r.lines[line+1] {
-		v.lines.Remove(r.pathIndex.Extent(line))
+	if line := r.Paths.lineOf(position); r.Paths.hasNone(&v.positions, line) {
+		v.lines.Remove(r.Paths.index.Extent(line))
 	}
 }
 
@@ -109,7 +107,7 @@ func (v *Mask) Estimate() int { return v.positions.Estimate() }
 // Seen returns the positions in a mask.
 func (r *Run) Seen(v *Mask) segment.Iterator {
 	if v == nil {
-		return r.All()
+		return segment.Below(r.Positions())
 	}
 	return v
 }
@@ -129,16 +127,16 @@ func (r *Run) SeesPrivate(v *Mask) bool {
 
 // SeenList is the visible part of a list. A pointer to one is a segment.Iterator, which leaves copies of it as they were.
 type SeenList struct {
-	list List
+	list Postings
 	// mask is nil if the list has nothing else.
 	mask  *Mask
 	count int
 }
 
 // Narrow returns what is in a mask of one of the run's lists. If that is much, its size is estimated, from nothing that is hidden.
-func (r *Run) Narrow(v *Mask, list List) SeenList {
+func (r *Run) Narrow(v *Mask, list Postings) SeenList {
 	const sampledInTier = 64
-	if v != nil && len(list) > 0 {
+	if v != nil && list.Len() > 0 {
 		// Taking all of the caller's own positions to be in the list at most doubles its size.
 		if count, ok := v.sizes.of(list); ok && count >= v.private {
 			return SeenList{list, v, min(count+v.private, v.Estimate())}
@@ -147,7 +145,7 @@ func (r *Run) Narrow(v *Mask, list List) SeenList {
 	var found List
 	rest, count, isExact := SeenList{list: list, mask: v}, 0, true
 	for position := rest.Seek(0); position != segment.End; {
-		first, end := r.tierAround(position)
+		first, end := r.InTier(r.tierOf(position))
 		before := len(found)
 		for ; position < end && len(found) < before+sampledInTier; position = rest.Seek(position + 1) {
 			found = append(found, position)
@@ -160,7 +158,7 @@ func (r *Run) Narrow(v *Mask, list List) SeenList {
 		position, isExact = rest.Seek(end), false
 	}
 	if isExact {
-		return SeenList{list: found, count: count}
+		return SeenList{list: PostingsOf(found), count: count}
 	}
 	return SeenList{list, v, min(count, v.Estimate())}
 }
@@ -173,7 +171,7 @@ func (l *SeenList) Copy(r *Run, spend func(ns int) bool) *segment.Subset {
 		return nil
 	}
 	seen := segment.NewSubset(r.Positions())
-	for some := range slices.Chunk(l.list, positionsAtOnce) {
+	for some := range l.list.Chunks(positionsAtOnce) {
 		spend(costOfPosition * len(some)) // Even if that says to stop, the request may resume, and must find the copy whole.
 		for _, position := range some {
 			if l.mask.Has(position) {

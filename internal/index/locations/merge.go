@@ -5,43 +5,63 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/table"
 )
 
 // Merge makes one run of consecutive ones, without the events that no epoch from horizon
 // on can see. If no older run lies under them, tombstones up to horizon go too.
-// The result is stored as for Build.
+// The result is stored as for Build. On disk, it takes memory that hardly grows with the runs.
 func Merge(ctx context.Context, base disk.Path, runs Stack, horizon uint64, oldest bool) (*Run, error) {
-	var room capacity
-	whole := make(Spans, len(runs))
+	all := make(Spans, len(runs))
 	for i, r := range runs {
-		if err := checkSum(r.data); err != nil { // Or a bit that flipped in memory would get a good checksum.
+		if err := r.Files.checkMemory(); err != nil { // Or a bit that flipped in memory would get a good checksum.
 			return nil, err
 		}
-		room = capacity{room.blobs + r.Blobs(), room.groups + len(r.groups), room.events + r.Len(), room.pathBytes + len(r.paths)}
-		whole[i] = Span{run: r, end: uint32(r.Len())}
+		all[i] = Span{run: r.inOrder(table.PastCache), end: uint32(r.Len())}
 	}
-	return build(ctx, base, room, func(b *builder) error {
-		var last Event
-		for n, m := 0, newMerger(whole); len(m) > 0; n++ {
-			b.pacer.Did(perRow)
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			e := &m[0].event
-			hidden := n > 0 && (last.Epoch == e.Epoch || last.Epoch <= horizon) && compareLocations(&last, e) == 0
-			if !hidden {
-				last = *e
-				if !oldest || e.Word != 0 || e.Epoch > horizon {
-					b.add(e)
-				}
-			}
-			m.skipTo(m[0].at.n + 1)
+	merged, err := build(ctx, base, func(b *builder) error {
+		if err := b.addMerged(all, horizon, oldest); err != nil {
+			return err
 		}
 		if !oldest {
 			b.inheritWithdrawals(runs...)
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	if err := merged.Files.inheritWarmth(ctx, runs); err != nil {
+		for _, file := range merged.Files.Stored(base) {
+			file.Path.Remove()
+		}
+		merged.Release()
+		return nil, err
+	}
+	return merged, nil
+}
+
+func (b *builder) addMerged(all Spans, horizon uint64, oldest bool) error {
+	var last Event
+	for n, m := 0, newMerger(all); len(m) > 0; n++ {
+		b.pacer.Did(perRow)
+		e := &m[0].event
+		isHidden := n > 0 && (last.Epoch == e.Epoch || last.Epoch <= horizon) && compareLocations(&last, e) == 0
+		if !isHidden {
+			last = *e
+		}
+		var err error
+		if isHidden || oldest && e.Word == 0 && e.Epoch <= horizon {
+			err = b.ctx.Err()
+		} else {
+			err = b.add(e)
+		}
+		if err != nil {
+			return err
+		}
+		m.skipTo(m[0].at.n + 1)
+	}
+	return nil
 }
 
 // inheritWithdrawals keeps a sweep due. What an event of some runs Withdraws may lie in an older run still, and the event itself doesn't say so.
@@ -73,8 +93,8 @@ func compareCursors(a, b *cursor) int {
 func newMerger(spans Spans) merger {
 	var m merger
 	for i, s := range spans {
-		at := (Ref{s.run, s.first})
 		if s.first < s.end {
+			at := s.run.event(s.first)
 			m = append(m, &cursor{at, at.Event(), s.end, i})
 		}
 	}
@@ -91,7 +111,7 @@ func (m *merger) skipTo(n uint32) {
 		*m = all[1:]
 		return
 	}
-	c.at.n = n
+	c.at = c.at.run.event(n)
 	c.event = c.at.Event()
 	for i := 1; i < len(all) && compareCursors(all[i], c) < 0; i++ {
 		all[i-1], all[i] = all[i], c

@@ -16,8 +16,8 @@ func (s Stack) StillAround(epoch uint64) Period {
 			still.Since = max(still.Since, last)
 			continue
 		}
-		for n := range uint32(r.Len()) {
-			if at := (Ref{r, n}).epoch(); at <= epoch {
+		for e := range r.eventsIn(0, uint32(r.Len())) {
+			if at := e.epoch(); at <= epoch {
 				still.Since = max(still.Since, at)
 			} else {
 				still.Until = min(still.Until, at)
@@ -45,40 +45,41 @@ func (l *Lives) LiveAt(r *Run, epoch uint64, sc *segment.Scratch) segment.Subset
 }
 
 // ByReaders yields each reader list in order, with its positions. That of the public is 0.
-func (r *Run) ByReaders() iter.Seq2[uint32, List] {
-	return func(yield func(uint32, List) bool) {
-		for row := r.firstKeyRows[ByReaders]; row < r.firstKeyRows[ByReaders+1]; row++ {
-			if !yield(r.keys[row].id, r.postings[r.keys[row].start:r.keys[row+1].start]) {
+func (x *Lists) ByReaders() iter.Seq2[uint32, Postings] {
+	return func(yield func(uint32, Postings) bool) {
+		for row := x.firstRows[ByReaders]; row < x.firstRows[ByReaders+1]; row++ {
+			key, positions := x.ofRow(row)
+			if !yield(key.id, positions) {
 				return
 			}
 		}
 	}
 }
 
-// PathSignatures returns those of the run's paths. It is not ok if the run is too large to have them.
-func (r *Run) PathSignatures(sc *segment.Scratch) (_ segment.Signatures, ok bool) {
+// Signatures returns those of the run's paths. It is not ok if the run is too large to have them.
+func (p *Paths) Signatures(sc *segment.Scratch) (_ segment.Signatures, ok bool) {
 	switch {
-	case r.fewPaths != nil:
-		return r.fewPaths.sieve.Signatures(sc)
-	case r.hasOwnIndex():
-		return r.pathIndex.Signatures()
+	case p.few != nil:
+		return p.few.sieve.Signatures(sc)
+	case p.ownIndex() != nil:
+		return p.index.Signatures()
 	}
-	return segment.Signatures{}, r.Positions() == 0
+	return segment.Signatures{}, p.run.Positions() == 0
 }
 
-// MarkPaths takes a bitmap of the PathSignatures, and sets the bits of those of some positions that are live.
-func (r *Run) MarkPaths(positions List, live *segment.Subset, bitmap []uint64) {
-	eachHasItsOwn := r.fewPaths != nil || len(r.lines) == len(r.ranked)+1
+// Mark takes a bitmap of the Signatures, and sets the bits of those of some positions that are live.
+func (p *Paths) Mark(positions Postings, live *segment.Subset, bitmap []uint64) {
+	eachHasItsOwn := p.few != nil || p.lines.Len() == int(p.run.Positions())+1
 	// The positions before end share the path that was marked last.
 	var end uint32
-	for _, position := range positions {
+	for position := range positions.All() {
 		if position < end || !live.Has(position) {
 			continue
 		}
 		line := position
 		if !eachHasItsOwn {
-			line = r.lineOf(position)
-			end = r.lines[line+1]
+			line = p.lineOf(position)
+			_, end = p.positionsOf(line)
 		}
 		bitmap[line/64] |= 1 << (line % 64)
 	}

@@ -32,10 +32,10 @@ type oversizedFiles struct {
 }
 
 // OversizedBunches returns what the caller must not change. The first call reads all oversized positions.
-func (r *Run) OversizedBunches() []Bunch { return r.divideOversized().bunches }
+func (x *Lists) OversizedBunches() []Bunch { return x.divideOversized().bunches }
 
-func (r *Run) divideOversized() oversizedFiles {
-	if known := r.oversized.Load(); known != nil {
+func (x *Lists) divideOversized() oversizedFiles {
+	if known := x.oversized.Load(); known != nil {
 		return *known
 	}
 	type properties struct {
@@ -45,8 +45,8 @@ func (r *Run) divideOversized() oversizedFiles {
 		language    string
 	}
 	alike := map[properties]List{}
-	for _, position := range r.With(IsOversized, 0) {
-		at := r.At(position)
+	for position := range x.With(IsOversized, 0).All() {
+		at := x.run.At(position)
 		key := properties{at.Repo(), at.Owner(), at.Word(), at.Flags(), at.Language()}
 		alike[key] = append(alike[key], position)
 	}
@@ -61,6 +61,6 @@ func (r *Run) divideOversized() oversizedFiles {
 		}
 	}
 	slices.Sort(files.rest)
-	r.oversized.Store(&files)
+	x.oversized.Store(&files)
 	return files
 }

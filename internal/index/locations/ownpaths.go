@@ -3,6 +3,7 @@ package locations
 import (
 	"github.com/spur-search/spur/internal/index/paths"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/table"
 )
 
 // ownPaths finds a caller's private positions by their paths. The zero ownPaths has none, and ignores changes.
@@ -25,26 +26,33 @@ const worthKeeping = 128
 // privatePaths is the part that all callers share.
 type privatePaths struct {
 	sieve *segment.Sieve
-	// positions has that of each line. They are the run's postings from firstPosting on.
-	positions    []uint32
+	// The position of each line is among the run's postings, from firstPosting on.
+	postings     *table.Table[uint32]
 	firstPosting uint32
 	noPositions  segment.Subset
 }
 
-func (r *Run) newOwnPaths() ownPaths {
-	first, end := r.keys[r.seekKeyRow(ByReaders, 1)].start, r.keys[r.seekKeyRow(ByReaders+1, 0)].start
-	if first == end {
+func newOwnPaths(r *Run) ownPaths {
+	private := r.Lists.private()
+	lines := uint32(private.Len())
+	if lines == 0 {
 		return ownPaths{}
 	}
-	all := &privatePaths{positions: r.postings[first:end], firstPosting: first, noPositions: segment.NewSubset(r.Positions())}
-	all.sieve = paths.NewSieve(end-first, func(line uint32) []byte { return r.At(all.positions[line]).Path() })
-	return ownPaths{privatePaths: all, lines: segment.NewSubset(end - first)}
+	all := &privatePaths{postings: &r.postings, firstPosting: private.start(), noPositions: segment.NewSubset(r.Positions())}
+	if r.sieve.Len() > 0 {
+		all.sieve = segment.NewStoredSieve(&r.sieve)
+	} else {
+		all.sieve = paths.NewSieve(lines, func(line uint32) []byte { return r.At(all.positionOf(line)).Path() })
+	}
+	return ownPaths{privatePaths: all, lines: segment.NewSubset(lines)}
 }
 
+func (p *privatePaths) positionOf(line uint32) uint32 { return p.postings.At(p.firstPosting + line) }
+
 // postingOf returns where a private position is among the postings by reader list.
-func (r *Run) postingOf(position uint32) uint32 {
-	rows := r.keys[r.seekKeyRow(ByReaders, r.At(position).Word().List()):]
-	return rows[0].start + uint32(gallop(r.postings[rows[0].start:rows[1].start], position))
+func postingOf(r *Run, position uint32) uint32 {
+	list := r.Lists.With(ByReaders, r.At(position).Word().List())
+	return table.Seek(&r.postings, list.start(), list.end, position)
 }
 
 func (o *ownPaths) fork(sc *segment.Scratch) ownPaths {
@@ -76,7 +84,7 @@ func (o *ownPaths) withPath(q *segment.Query, sc *segment.Scratch) segment.Itera
 	positions := o.noPositions.Fork(sc)
 	o.sieve.Sift(q, &o.lines, sc, func(lines []uint32) {
 		for i, line := range lines {
-			lines[i] = o.positions[line]
+			lines[i] = o.positionOf(line)
 		}
 		positions.AddAll(lines)
 	})

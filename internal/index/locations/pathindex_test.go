@@ -36,7 +36,7 @@ func TestPathsAreFoundAtJustTheVisiblePositions(t *testing.T) {
 		for _, epoch := range []uint64{1, 2} {
 			var scratch segment.Scratch
 			mask := lives.MaskAt(r, epoch, List{1}, &scratch, func(int) bool { return true })
-			found := r.WithPath(&mask, query, &scratch)
+			found := r.Paths.Find(&mask, query, &scratch)
 			for position := range r.Positions() {
 				at := r.At(position)
 				isSeen := at.Word().List() != 2 && at.LiveUnder(Stack{newer}, epoch)
@@ -51,10 +51,10 @@ func TestPathsAreFoundAtJustTheVisiblePositions(t *testing.T) {
 
 func TestARunWithoutAnIndexOfPathsStillRulesThemOut(t *testing.T) {
 	r := mustBuild(t, event("docs/manual.md", 1, access.Public(1, 0), 1), event("src/parser.go", 1, access.Public(1, 0), 1))
-	require.Nil(t, r.PathIndex())
+	require.Nil(t, r.Paths.Index())
 	for literal, want := range map[string]int{"parser": 1, "absent": 0} {
 		query := segment.CompileForPaths(&planner.Plan{Op: planner.Literal, Literal: literal}, nil)
-		require.Equal(t, want, r.WithPath(nil, query, new(segment.Scratch)).Estimate(), literal)
+		require.Equal(t, want, r.Paths.Find(nil, query, new(segment.Scratch)).Estimate(), literal)
 	}
 }
 
@@ -72,7 +72,7 @@ func TestALongListsSizeCountsOnlyWhatIsVisible(t *testing.T) {
 		r, pacer := mustBuild(t, born...), sched.NewPacer(t.Context())
 		mask := r.NewLives(0, pacer).Under(r, mustBuild(t, died...), 0, pacer).MaskAt(r, 2, nil, nil, func(int) bool { return true })
 		label, _ := ExtensionLabel([]byte(".go"))
-		return new(r.Narrow(&mask, r.WithExtension(label))).Estimate()
+		return new(r.Narrow(&mask, r.Lists.Named(ListOfExtension(label)))).Estimate()
 	}
 	for _, live := range []int{0, 10, longList, 3 * longList} {
 		require.Equal(t, live, sizeBeside(live, 1))

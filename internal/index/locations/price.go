@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+
+	"github.com/spur-search/spur/internal/index/table"
 )
 
 // SizeClass says roughly how much text a blob has: at most 2 KiB, doubled so many times.
@@ -35,29 +37,33 @@ const (
 func (r *Run) Price() uint64 { return r.price }
 
 // addUpPrice takes tables that may be damaged.
-func (r *Run) addUpPrice() uint64 {
+func addUpPrice(r *Run) uint64 {
 	// The other kinds have few rows, and those would tell of languages and extensions.
-	sum := int(r.firstKeyRows[byLanguage]) * sizeOf[keyRow]()
-	r.priceEvents(func(_, price int) { sum += price })
+	sum := int(r.Lists.firstRows[byLanguage]) * table.Size[keyRow]()
+	priceEvents(r, func(_, price int) { sum += price })
 	return uint64(sum)
 }
 
 // priceEvents may name an event several times.
-func (r *Run) priceEvents(pay func(event, price int)) {
+func priceEvents(r *Run, pay func(event, price int)) {
 	ofGroup, ofBlob := sharedRows{pay: pay}, sharedRows{pay: pay}
-	for n, e := range r.events {
-		if int(e.group) >= len(r.groups)-1 {
+	var newer eventRow
+	r = r.InOrder()
+	for at := range r.eventsIn(0, uint32(r.Len())) {
+		n, e, before := int(at.n), at.row, newer
+		newer = e
+		if int(e.group) >= r.groups.Len()-1 {
 			continue
 		}
-		group := &r.groups[e.group]
-		groupPrice, blobPrice := groupBytes+r.pathPrice(e.group), e.contentPrice(group.size())
+		group := at.group()
+		groupPrice, blobPrice := groupBytes+pathPrice(group, r.groups.At(e.group+1)), e.contentPrice(group.size())
 		if !e.word.IsPublic() {
 			pay(n, e.price()+groupPrice+blobPrice)
 			continue
 		}
 		public := Period{e.epoch, Forever}
-		if n > 0 && r.events[n-1].isAtLocationOf(e) {
-			public.Until = r.events[n-1].epoch
+		if n > 0 && before.isAtLocationOf(e) {
+			public.Until = before.epoch
 		}
 		pay(n, e.price())
 		ofGroup.add(e.group, sharers{public, n, groupPrice})
@@ -65,10 +71,6 @@ func (r *Run) priceEvents(pay func(event, price int)) {
 	}
 	ofGroup.settle()
 	ofBlob.settle()
-}
-
-func (e eventRow) isAtLocationOf(other eventRow) bool {
-	return e.group == other.group && e.repo == other.repo
 }
 
 // sharers are events of which one or another was public all through a period. The first to be so pays for the rows of all.
@@ -141,9 +143,9 @@ func (e eventRow) contentPrice(size SizeClass) int {
 }
 
 // pathPrice is the same for a long path, whether or not the run has a file of those.
-func (r *Run) pathPrice(group uint32) int {
-	if r.groups[group].isLong() {
-		return longestInMemory
+func pathPrice(group, next groupRow) int {
+	if group.isLong() {
+		return longestUsualPath
 	}
-	return int(min(r.groups[group+1].pathStart()-r.groups[group].pathStart(), longestInMemory))
+	return min(next.pathStart()-group.pathStart(), longestUsualPath)
 }

@@ -2,7 +2,6 @@ package locations
 
 import (
 	"context"
-	"slices"
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
@@ -40,7 +39,7 @@ func (f Filing) OfStaged(e Event) Event {
 // It takes a few nanoseconds for each of the others, and a run of its own costs every search a little.
 func (r *Run) IsWorthRefiling(positions int) bool {
 	const least, leastShare = 2048, 256
-	return positions >= least && positions*leastShare >= len(r.ranked)
+	return positions >= least && positions*leastShare >= r.ranked.Len()
 }
 
 // Refile makes a run that gives a Filing to some live positions, which must be increasing and have one Word.
@@ -48,11 +47,11 @@ func (r *Run) IsWorthRefiling(positions int) bool {
 //
 // The log waits for it, so it spares the two slow parts of Build. The events are in order already. And the new run
 // borrows the old one's index of paths, in which its own are in the same order, with others' between them.
-// That loan is only in memory. The run's files have no index, and it NeedsIndex until a merge has given it one.
+// That loan is only in memory. The run's files have no index, and its Paths need one until a merge has given it one.
 func (r *Run) Refile(ctx context.Context, base disk.Path, positions []uint32, to Filing) (*Run, error) {
 	events := segment.NewSubset(uint32(r.Len()))
 	for _, position := range positions {
-		events.Add(r.ranked[position])
+		events.Add(r.ranked.At(position))
 	}
 	wasPublic := r.At(positions[0]).Word().IsPublic()
 	// Among private lines, the time to read a list would tell strangers of paths that they can't see.
@@ -62,7 +61,7 @@ func (r *Run) Refile(ctx context.Context, base disk.Path, positions []uint32, to
 		return nil, err
 	}
 	if mayBorrow {
-		refiled.borrowIndex(r, linesOfSome(r.lines, positions))
+		refiled.Paths.borrow(&r.Paths, positions)
 	}
 	refiled.onlyReranks = wasPublic && to.Word.IsPublic()
 	return refiled, nil
@@ -76,54 +75,31 @@ func (r *Run) RefileAll(ctx context.Context, base disk.Path, to Filing) (*Run, e
 	if err != nil {
 		return nil, err
 	}
-	refiled.borrowIndex(r, slices.Clone(r.lines))
+	refiled.Paths.borrow(&r.Paths, nil)
 	return refiled, nil
 }
 
 func (r *Run) refile(ctx context.Context, base disk.Path, events *segment.Subset, willBorrow bool, filed func(Ref) Event) (*Run, error) {
-	count := events.Estimate()
-	room := capacity{count, count, count, 0}
-	for n := events.Seek(0); n != segment.End; n = events.Seek(n + 1) {
-		room.pathBytes += len(r.storedPath(r.events[n].group))
-	}
-	return build(ctx, base, room, func(b *builder) error {
-		b.omitsIndex = willBorrow && r.pathIndex != nil
+	return build(ctx, base, func(b *builder) error {
+		b.omitsIndex = willBorrow && r.Paths.index != nil
 		for n := events.Seek(0); n != segment.End; n = events.Seek(n + 1) {
-			e := filed(Ref{r, n})
-			b.add(&e)
+			e := filed(r.event(n))
+			if err := b.add(&e); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
 }
 
-// linesOfSome returns a table of lines in which only some positions count. Most lines may then have none.
-func linesOfSome(lines, positions []uint32) []uint32 {
-	own, before := make([]uint32, len(lines)), 0
-	for line, first := range lines {
-		for before < len(positions) && positions[before] < first {
-			before++
-		}
-		own[line] = uint32(before)
-	}
-	return own
-}
-
-func (r *Run) borrowIndex(from *Run, lines []uint32) {
-	if from.pathIndex != nil && r.NeedsIndex() {
-		from.pathIndex.Retain()
-		r.pathIndex, r.lines, r.borrowsIndex = from.pathIndex, lines, true
-	}
-}
-
-// BorrowsIndex reports whether the run's index has paths that aren't its own. A caller then needs a Mask of it, even to see all.
-func (r *Run) BorrowsIndex() bool { return r.borrowsIndex }
-
-// NeedsIndex reports whether the run has many paths and no index of its own, and so should soon be merged.
-func (r *Run) NeedsIndex() bool { return r.borrowsIndex || len(r.lines) == 0 && r.hasManyPaths() }
-
 // OnlyReranks reports whether each event is known to follow a public one, and to be public too.
 // Such a run changes nothing of who may see what content.
 func (r *Run) OnlyReranks() bool { return r.onlyReranks }
 
-// HasLongPaths reports whether some of its paths are only on disk.
-func (r *Run) HasLongPaths() bool { return r.long != nil }
+// HasLongPaths reports whether some path is longer than Windows allows, which few real ones are.
+// A few thousand such locations can take tens of megabytes.
+func (r *Run) HasLongPaths() bool {
+	return r.summary.longestPath > longestUsualPath || r.Files.long != nil
+}
+
+const longestUsualPath = 256

@@ -3,6 +3,7 @@ package locations
 import (
 	"slices"
 
+	"github.com/spur-search/spur/internal/index/table"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -10,11 +11,11 @@ import (
 // No location is in runs of both kinds. So the two kinds together, each oldest first, are a Stack too.
 
 // HoldsRefs reports whether the run's events are those of branches and tags.
-func (r *Run) HoldsRefs() bool { return len(r.events) > 0 && wire.IsRef(r.events[0].repo) }
+func (r *Run) HoldsRefs() bool { return r.holdsRefs }
 
-// ofItsKind returns those of some ids that the run could have: the refs', or the default branches'.
-func (r *Run) ofItsKind(ids List) List {
-	firstRef := gallop(ids, wire.RefBit)
+// idsFor returns those of some ids that the run could have: the refs', or the default branches'.
+func idsFor(r *Run, ids List) List {
+	firstRef := table.Gallop(ids, wire.RefBit)
 	if r.HoldsRefs() {
 		return ids[firstRef:]
 	}

@@ -31,7 +31,7 @@ func (s *Sample) events(run *Run, first, end uint32) iter.Seq[Ref] {
 			picked := first + uint32(s.gap)
 			first = picked + 1
 			s.drawGap()
-			if !yield(Ref{run, picked}) {
+			if !yield(run.event(picked)) {
 				return
 			}
 		}

@@ -25,7 +25,7 @@ func (r *Run) Select(v *Mask, ids List, sc *segment.Scratch) *Selection {
 	const costOfBlob = 30
 	empty := segment.NewSubset(r.Positions())
 	all := &Selection{positions: empty.Fork(sc)}
-	ids = r.ofItsKind(ids)
+	ids = idsFor(r, ids)
 	if seen := r.Seen(v); seen.Estimate() < len(ids) {
 		all.addByPosition(r, seen, ids, sc)
 	} else {
@@ -52,7 +52,7 @@ func (s *Selection) addByID(r *Run, v *Mask, ids List, sc *segment.Scratch) {
 		if !sc.Spend(costOfMatching) {
 			return
 		}
-		for some := range slices.Chunk(r.With(ByRepo, id), positionsAtOnce) {
+		for some := range r.Lists.With(ByRepo, id).Chunks(positionsAtOnce) {
 			seen := space[:0]
 			for _, position := range some {
 				if v.Has(position) {

@@ -19,6 +19,27 @@ type Span struct {
 	tiers      TierSet
 }
 
+// events yields each of the span's.
+func (s Span) events() iter.Seq[Ref] { return s.run.eventsIn(s.first, s.end) }
+
+// groups yields the first event of each of the span's groups.
+func (s Span) groups() iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
+		for n := s.first; n < s.end; {
+			e := s.run.event(n)
+			if !yield(e) {
+				return
+			}
+			n = e.groupEnd()
+		}
+	}
+}
+
+// groupRange returns the span's first group and its last.
+func (s Span) groupRange() (first, last uint32) {
+	return s.run.events.At(s.first).group, s.run.events.At(s.end - 1).group
+}
+
 // Spans is all the events of one blob, oldest run first.
 type Spans []Span
 
@@ -35,11 +56,11 @@ func (s Stack) Find(id blob.ID, buffer Spans) Spans {
 
 // LiveIn yields the locations that are live at an epoch among those that positions
 // picks from each run.
-func (s Stack) LiveIn(epoch uint64, positions func(*Run) []uint32) iter.Seq[Ref] {
+func (s Stack) LiveIn(epoch uint64, positions func(*Run) Postings) iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
 		var newer Spans
 		for i, r := range s {
-			for _, position := range positions(r) {
+			for position := range positions(r).All() {
 				e := r.At(position)
 				newer = s[i+1:].Find(e.Blob(), newer)
 				if e.governs(epoch, newer) && !yield(e) {
@@ -71,17 +92,17 @@ func (e Ref) isOver(epoch uint64, newer Spans) bool {
 // after returns the first event beyond a location.
 func (s Span) after(key groupKey, repo uint32) uint32 {
 	group, found := s.seekGroup(key)
-	first := s.run.groups[group].firstEvent
+	first := s.run.groups.At(group).firstEvent
 	if !found {
 		return first
 	}
-	events := s.run.events[first:s.run.groups[group+1].firstEvent]
-	return first + uint32(sort.Search(len(events), func(i int) bool { return events[i].repo > repo }))
+	events := int(s.run.groups.At(group+1).firstEvent) - int(first)
+	return first + uint32(sort.Search(events, func(i int) bool { return s.run.events.At(first+uint32(i)).repo > repo }))
 }
 
 // seekGroup returns the first group at or after a key.
 func (s Span) seekGroup(key groupKey) (group uint32, found bool) {
-	first, last := s.run.events[s.first].group, s.run.events[s.end-1].group
+	first, last := s.groupRange()
 	i, found := sort.Find(int(last-first+1), func(i int) int { return s.run.compareWith(key, first+uint32(i)) })
 	return first + uint32(i), found
 }
@@ -89,13 +110,13 @@ func (s Span) seekGroup(key groupKey) (group uint32, found bool) {
 // around returns some groups of the span, before which all are less than a key, and after which all are greater.
 // It reads few paths if the key is near the span's start.
 func (s Span) around(key groupKey) Span {
-	first, last := s.run.events[s.first].group, s.run.events[s.end-1].group
+	first, last := s.groupRange()
 	step := uint32(1)
 	for first+step < last && s.run.compareWith(key, first+step) > 0 {
 		first += step
 		step *= 2
 	}
-	s.first, s.end = s.run.groups[first].firstEvent, s.run.groups[min(first+step, last)+1].firstEvent
+	s.first, s.end = s.run.groups.At(first).firstEvent, s.run.groups.At(min(first+step, last)+1).firstEvent
 	return s
 }
 
@@ -105,14 +126,14 @@ func (spans Spans) Class(path []byte, attributes linguist.Attributes) (Class, bo
 	if !ok {
 		return Class{}, false
 	}
-	return e.class(), true
+	return e.run.classOf(e.group()), true
 }
 
 // classed returns an event of a group that has a key, and more than tombstones.
 func (spans Spans) classed(key groupKey) (Ref, bool) {
 	for _, s := range spans {
-		if group, found := s.seekGroup(key); found && s.run.groups[group].flags&classified != 0 {
-			return Ref{s.run, s.run.groups[group].firstEvent}, true
+		if group, found := s.seekGroup(key); found && s.run.groups.At(group).flags&classified != 0 {
+			return s.run.event(s.run.groups.At(group).firstEvent), true
 		}
 	}
 	return Ref{}, false
@@ -128,14 +149,18 @@ func (spans Spans) Tiers() (tiers TierSet) {
 
 // OnePath reports whether all of the blob's events lie in one group, and so have one path and class.
 func (spans Spans) OnePath() bool {
-	return len(spans) == 1 && spans[0].run.events[spans[0].first].group == spans[0].run.events[spans[0].end-1].group
+	if len(spans) != 1 {
+		return false
+	}
+	first, last := spans[0].groupRange()
+	return first == last
 }
 
 // Languages yields the language of each of the blob's groups.
 func (spans Spans) Languages() iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, s := range spans {
-			for e := (Ref{s.run, s.first}); e.n < s.end; e.n = e.groupEnd() {
+			for e := range s.groups() {
 				if !yield(e.Language()) {
 					return
 				}

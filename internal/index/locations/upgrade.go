@@ -5,6 +5,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/table"
 	"github.com/spur-search/spur/internal/search/linguist"
 )
 
@@ -12,20 +13,24 @@ import (
 // their names alone. It and version 3 showed the statistical classifier the markup within strings and comments.
 const magicV1, magicV2, magicV3, magicV4 = "SPURLOC\x01", "SPURLOC\x02", "SPURLOC\x03", "SPURLOC\x04"
 
-// Outdated reports whether an earlier release wrote the run. Such a run is only fit for Reclassify.
+// Version 5 has no sieve, and keeps long paths in a file of their own. It is searched as it is.
+const magicV5 = "SPURLOC\x05"
+
+// Outdated reports whether the run is of version 4 or earlier. Such a run is only fit for Reclassify.
 func (r *Run) Outdated() bool { return r.earlierVersion != 0 }
 
 // Reclassify makes a run with the same events, and the classes that classify gives them. It calls
 // that in the run's order, for each event but the tombstones. The result is stored as for Build.
 func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Event)) (*Run, error) {
-	room := capacity{r.Blobs(), len(r.groups), r.Len(), len(r.paths)}
-	return build(ctx, base, room, func(b *builder) error {
+	return build(ctx, base, func(b *builder) error {
 		for e := range r.Events() {
 			isTombstone := e.Word == 0
 			if !isTombstone {
 				classify(&e)
 			}
-			b.add(&e)
+			if err := b.add(&e); err != nil {
+				return err
+			}
 		}
 		b.inheritWithdrawals(r)
 		return nil
@@ -45,7 +50,7 @@ func (r *Run) MayClassifyOtherwise(e *Event) bool {
 func (r *Run) readAsV1() []section {
 	const summarySection, blobsSection, groupsSection, sectionsV1 = 0, 1, 3, 11
 	r.earlierVersion = 1
-	r.attributes = []linguist.Attributes{0}
+	r.attributes = table.Of([]linguist.Attributes{0})
 	sections := r.sections()[:sectionsV1]
 	sections[summarySection] = converted[summaryV1, summary]{rows[summary]{&r.summaries}, summaryV1.convert}
 	sections[blobsSection] = converted[blobRowV1, blobRow]{rows[blobRow]{&r.blobs}, blobRowV1.convert}
@@ -59,13 +64,14 @@ type converted[Old, New any] struct {
 	convert func(Old) New
 }
 
-func (c converted[Old, New]) set(data []byte) bool {
-	old := asRows[Old](data)
-	*c.table = make([]New, len(old))
-	for i, row := range old {
-		(*c.table)[i] = c.convert(row)
+func (c converted[Old, New]) set(from *Files, at, size int64) bool {
+	old := tableIn[Old](from, at, size)
+	all := make([]New, old.Len())
+	for i, row := range old.All(0, old.Len()) {
+		all[i] = c.convert(row)
 	}
-	return len(data)%sizeOf[Old]() == 0
+	*c.Table = table.Of(all)
+	return size%int64(table.Size[Old]()) == 0
 }
 
 type summaryV1 struct {

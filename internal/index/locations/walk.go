@@ -56,8 +56,8 @@ func (c Remainder) ListsAmong(lists *roaring.Bitmap) *roaring.Bitmap {
 	own, ok := c.listsByBlob.Load(c.span.first)
 	if !ok {
 		all := make([]uint32, 0, c.span.end-c.span.first)
-		for _, e := range c.events[c.span.first:c.span.end] {
-			all = append(all, e.word.List())
+		for e := range c.span.events() {
+			all = append(all, e.Word().List())
 		}
 		slices.Sort(all)
 		own, _ = c.listsByBlob.LoadOrStore(c.span.first, roaring.BitmapOf(all...))
@@ -78,7 +78,7 @@ func (Everything) Skip() Verdict { return Reject }
 func (Everything) Tier(e Ref) uint8 { return e.Tier() }
 
 // Narrow implements Filter.
-func (Everything) Narrow(c Remainder) segment.Iterator { return c.All() }
+func (Everything) Narrow(c Remainder) segment.Iterator { return c.Seen(nil) }
 
 // judge gives a filter's verdict on an event, given the blob's events in newer runs.
 func judge(f Filter, e Ref, epoch uint64, newer Spans) Verdict {
@@ -143,7 +143,7 @@ func (r *ranking) compare(own, other Ref, otherTier uint8) int {
 	if c := cmp.Compare(r.filter.Tier(own), otherTier); c != 0 || r.byTier {
 		return c
 	}
-	return cmp.Or(own.groupKey().compare(other.groupKey()), cmp.Compare(own.Repo(), other.Repo()))
+	return cmp.Or(compareGroups(own, other), cmp.Compare(own.Repo(), other.Repo()))
 }
 
 // admits reports whether a location may enter. It goes by the tier that it is filed under, so if it can't, nor can any at a later position.
@@ -160,8 +160,9 @@ func (r *ranking) add(e Ref) {
 }
 
 func (s Span) walkAll(epoch uint64, newer Spans, f Filter, best *ranking) {
-	for e := (Ref{s.run, s.first}); e.n < s.end; e.n++ {
-		if e.Word() == 0 || !best.admits(e) || !e.governs(epoch, newer) {
+	next := s.first
+	for e := range s.events() {
+		if e.n < next || e.Word() == 0 || !best.admits(e) || !e.governs(epoch, newer) {
 			continue
 		}
 		switch f.Test(e) {
@@ -171,7 +172,7 @@ func (s Span) walkAll(epoch uint64, newer Spans, f Filter, best *ranking) {
 				return
 			}
 		case RejectPath:
-			e.n = e.groupEnd() - 1
+			next = e.groupEnd()
 		case Stop:
 			return
 		}
@@ -271,7 +272,7 @@ func (k *skipper) from(n uint32, s Span, f Filter) uint32 {
 		positions := segment.And(own, f.Narrow(Remainder{s.run, own.bounds[0], own.bounds[len(own.bounds)-1], own.Estimate(), s}))
 		position := positions.Seek(0)
 		for ; position != segment.End && len(k.events) < few; position = positions.Seek(position + 1) {
-			k.events = append(k.events, s.run.ranked[position])
+			k.events = append(k.events, s.run.ranked.At(position))
 		}
 		slices.Sort(k.events)
 		k.narrowed = position == segment.End

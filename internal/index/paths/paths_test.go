@@ -3,6 +3,7 @@ package paths
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,19 +14,26 @@ import (
 
 func numberedPath(n int) []byte { return fmt.Appendf(nil, "src/module%d/File%x.go", n/40, n*7919) }
 
+// numberedPaths returns so many, and their bytes.
+func numberedPaths(count int) (all [][]byte, size int64) {
+	for n := range count {
+		all = append(all, numberedPath(n))
+		size += int64(len(all[n]))
+	}
+	return all, size
+}
+
 func TestAnIndexThatIsWrittenInPiecesIsTheSameFile(t *testing.T) {
-	build := func(pieceBytes int) (file []byte, mostFiles int) {
+	all, size := numberedPaths(5000)
+	build := func(pieceBytes int64) (file []byte, mostFiles int) {
 		dir := t.TempDir()
-		b := builder{file: disk.Local().Path(dir).Join("index"), count: 5000, pieceBytes: pieceBytes}
-		b.path = func(n int) []byte {
-			if n == b.count-1 {
-				files, err := os.ReadDir(dir)
-				require.NoError(t, err)
-				mostFiles = len(files)
-			}
-			return numberedPath(n)
-		}
-		built, err := b.build(t.Context())
+		b := builder{file: disk.Local().Path(dir).Join("index"), pieceBytes: pieceBytes}
+		built, err := b.build(t.Context(), size, func(yield func([]byte) bool) {
+			slices.Values(all)(yield)
+			files, err := os.ReadDir(dir)
+			require.NoError(t, err)
+			mostFiles = len(files)
+		})
 		require.NoError(t, err)
 		built.Release()
 
@@ -44,7 +52,8 @@ func TestAnIndexThatIsWrittenInPiecesIsTheSameFile(t *testing.T) {
 
 func TestEachPathIsFoundByItself(t *testing.T) {
 	for _, count := range []int{fewPaths, fewPaths + 1} {
-		index, err := Build(t.Context(), disk.InMemory, count, numberedPath)
+		all, size := numberedPaths(count)
+		index, err := Build(t.Context(), disk.InMemory, count, size, slices.Values(all))
 		require.NoError(t, err)
 		require.Equal(t, count > fewPaths, index.Indexed())
 		for _, n := range []int{1, 500, count - 1} {

@@ -17,7 +17,7 @@ func (s *shardView) bunchedInScope() (count uint32) {
 	for i, run := range s.parts.Stack {
 		sorter := bunchSorter{shard: s, query: s.query, in: run}
 		var inScope []locations.List
-		for _, bunch := range run.OversizedBunches() {
+		for _, bunch := range run.Lists.OversizedBunches() {
 			if !s.meter.Spend(meter.CostOfTest) {
 				return count
 			}

@@ -175,7 +175,7 @@ func (f *file) conditionsOn(remainder locations.Remainder) []segment.Iterator {
 		return kids
 	}
 	if lists := remainder.ListsAmong(who.Lists); lists == nil || lists.GetCardinality()*testsPerLookup <= uint64(size) {
-		public := remainder.With(locations.ByReaders, 0).Within(remainder.First, remainder.End)
+		public := remainder.Lists.With(locations.ByReaders, 0).Within(remainder.First, remainder.End)
 		kids = append(kids, segment.Or(&public, f.listed(remainder.Run, remainder.First, remainder.End, lists)))
 	}
 	return kids
@@ -189,7 +189,7 @@ func (f *file) listed(in *locations.Run, first, end uint32, lists *roaring.Bitma
 	var all locations.List
 	if lists != nil {
 		lists.Iterate(func(id uint32) bool {
-			all = append(all, in.With(locations.ByReaders, id).Within(first, end)...)
+			all = in.Lists.With(locations.ByReaders, id).Within(first, end).AppendTo(all)
 			f.meter.Spend(testsPerLookup * meter.CostOfTest)
 			return true // A scan trusts its streams even after its time has run out.
 		})

@@ -43,7 +43,7 @@ func (r *request) preloadHeaders() {
 			in.PreloadHeader()
 		}
 		for _, run := range s.parts.Stack {
-			if index := run.PathIndex(); index != nil {
+			if index := run.Paths.Index(); index != nil {
 				prefetch.Value(index)
 			}
 		}
@@ -51,7 +51,7 @@ func (r *request) preloadHeaders() {
 	for _, s := range r.shards {
 		s.parts.Masks.PreloadPages()
 		for _, run := range s.parts.Stack {
-			if index := run.PathIndex(); index != nil {
+			if index := run.Paths.Index(); index != nil {
 				index.PreloadHeader()
 			}
 		}
@@ -108,7 +108,7 @@ func (s *shardView) expect(term int) {
 		s.request.buffers.scratch.Expect(in.Segment, s.query.patterns[term].inContent)
 	}
 	for i, run := range s.parts.Stack {
-		if index := run.PathIndex(); index != nil && s.query.Terms[term].Kind == query.Text {
+		if index := run.Paths.Index(); index != nil && s.query.Terms[term].Kind == query.Text {
 			s.request.buffers.scratch.Expect(index, s.query.patterns[term].inPaths)
 			s.parts.Masks.PreloadPaths(i)
 		}

@@ -85,7 +85,7 @@ func (s *shardView) positionsOfRef(in *locations.Run) segment.Iterator {
 func (s *shardView) distinctPositions(term int, in *locations.Run) segment.Iterator {
 	positions := s.positions(term, in)
 	if selection, ok := positions.(*locations.Selection); ok {
-		return s.request.buffers.viewer.IteratorOf(selection.Distinct)
+		return s.request.buffers.viewer.IteratorOf(locations.PostingsOf(selection.Distinct))
 	}
 	return positions
 }

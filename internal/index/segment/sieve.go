@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -9,9 +10,9 @@ import (
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
-// Sieve is an index of short lines that lives in memory. It has their Signatures, and may admit too many lines, never too few.
+// Sieve is an index of short lines. It has their Signatures, and may admit too many lines, never too few. It is safe for concurrent use.
 //
-// A word of 64 lines is signed by the first request that needs one of them, for all others. It is safe for concurrent use.
+// Unless it is stored, it lives in memory, and a word of 64 lines is signed by the first request that needs one of them, for all others.
 type Sieve struct {
 	lines uint32
 	// readLine replaces a doc's text and definitions.
@@ -19,6 +20,8 @@ type Sieve struct {
 	pages    []sievePage
 	// width is the words in a row of a page.
 	width uint32
+	// stored takes the place of all that, unless it is nil.
+	stored *Signatures
 }
 
 // sievePageWords make a row of a page one line of the processor's cache.
@@ -36,12 +39,60 @@ func NewSieve(lines uint32, readLine func(line uint32, into *Doc)) *Sieve {
 	return &Sieve{lines: lines, readLine: readLine, pages: make([]sievePage, lines/64/sievePageWords+1), width: min(lines/64+1, sievePageWords)}
 }
 
+// StoredWords is a table of SieveBlocks, with one for each 64 lines, read a word at a time.
+type StoredWords interface {
+	At(n uint32) uint64
+	// Preload asks the processor for a word.
+	Preload(n uint32)
+}
+
+// NewStoredSieve returns a sieve that signs nothing.
+func NewStoredSieve(words StoredWords) *Sieve {
+	return &Sieve{stored: &Signatures{words: words, kind: ofSieve}}
+}
+
+// SieveBlock has the signatures of 64 lines: in each row, a bit for each line.
+type SieveBlock [grams.SieveRows]uint64
+
+// SieveLine is the signature of one line: a bit for each row.
+type SieveLine [grams.SieveRows / 32]uint32
+
+// Set adds the block's nth line.
+func (b *SieveBlock) Set(n uint32, line *SieveLine) {
+	for i, rows := range line {
+		for ; rows != 0; rows &= rows - 1 {
+			b[32*i+bits.TrailingZeros32(rows)] |= 1 << n
+		}
+	}
+}
+
+// SieveSigner works out signatures for a stored sieve.
+type SieveSigner struct{ space signingSpace }
+
+// Sign returns that of a doc with one line.
+func (s *SieveSigner) Sign(line *Doc) (signature SieveLine) {
+	for _, row := range s.space.rowsOf(line) {
+		signature[row/32] |= 1 << (row % 32)
+	}
+	return signature
+}
+
 // signingSpace is scratch space for sign.
 type signingSpace struct {
 	line         Doc
 	last, folded []byte
 	slots        []uint32
 	rows         []uint16
+}
+
+// rowsOf returns the rows that a line sets. They last until the next call.
+func (space *signingSpace) rowsOf(line *Doc) []uint16 {
+	if !bytes.Equal(line.Text, space.last) {
+		space.last, space.folded = append(space.last[:0], line.Text...), planner.Fold(space.folded[:0], line.Text)
+		space.slots = grams.AppendTrigrams(appendDefinitionSlots(space.slots[:0], line.Text, line.Definitions, 0), space.folded)
+		space.rows = grams.AppendSieveRows(space.rows[:0], space.slots)
+	}
+	return space.rows
 }
 
 // sign fills a word of the rows, unless another request has.
@@ -59,12 +110,7 @@ func (s *Sieve) sign(word uint32, sc *Scratch) {
 	space.last = space.last[:0]
 	for line := word * 64; line < min(word*64+64, s.lines); line++ {
 		s.readLine(line, &space.line)
-		if text := space.line.Text; !bytes.Equal(text, space.last) {
-			space.last, space.folded = append(space.last[:0], text...), planner.Fold(space.folded[:0], text)
-			space.slots = grams.AppendTrigrams(appendDefinitionSlots(space.slots[:0], text, space.line.Definitions, 0), space.folded)
-			space.rows = grams.AppendSieveRows(space.rows[:0], space.slots)
-		}
-		for _, row := range space.rows {
+		for _, row := range space.rowsOf(&space.line) {
 			page.rows[page.start(row)+8*column+line%64/8] |= 1 << (line % 8)
 		}
 		sc.work += costOfLine
@@ -72,9 +118,9 @@ func (s *Sieve) sign(word uint32, sc *Scratch) {
 	page.signed.Or(1 << column)
 }
 
-// Signatures signs all lines, and returns their signatures. It is not ok if they take more than a page.
+// Signatures signs all lines, and returns their signatures. It is not ok if they are stored, or take more than a page.
 func (s *Sieve) Signatures(sc *Scratch) (_ Signatures, ok bool) {
-	if s.lines > 64*sievePageWords {
+	if s.stored != nil || s.lines > 64*sievePageWords {
 		return Signatures{}, false
 	}
 	for word := range (s.lines + 63) / 64 {
@@ -88,6 +134,9 @@ func (s *Sieve) Sift(q *Query, among *Subset, sc *Scratch, found func(lines []ui
 	f := sifting{sieve: s, scratch: sc, among: among, mesh: q.root.keptMesh(ofSieve)}
 	lines := sc.takeBlocks()
 	for line := among.Seek(0); line != End; line = among.Seek(line&^63 + 64) {
+		if s.stored != nil && line >= f.preloadedTo {
+			f.preload(line)
+		}
 		lines = appendBits(lines[:0], line&^63, f.sift(line/64))
 		sc.work += costOfDecode * len(lines)
 		found(lines)
@@ -101,6 +150,20 @@ type sifting struct {
 	scratch *Scratch
 	among   *Subset
 	mesh    *mesh
+	// preloadedTo is the first line that preload hasn't asked for.
+	preloadedTo uint32
+}
+
+// preload asks for the leading rows of the next few words of a stored sieve. A caller's words are scattered, so each misses the processor's cache.
+func (f *sifting) preload(line uint32) {
+	const wordsAtOnce, mostRows = 8, 4
+	for words := 0; words < wordsAtOnce && line != End; words++ {
+		for _, row := range f.mesh.leading[:min(len(f.mesh.leading), mostRows)] {
+			f.sieve.stored.words.Preload(line/64*grams.SieveRows + uint32(row))
+		}
+		line = f.among.Seek(line&^63 + 64)
+	}
+	f.preloadedTo = line
 }
 
 // sift returns which of a word's lines pass. It yields now and then. Once the request is to stop, all of an unsigned word do.
@@ -108,6 +171,9 @@ func (f *sifting) sift(word uint32) uint64 {
 	const spendEvery = 10_000
 	if f.scratch.work >= spendEvery {
 		f.scratch.spend()
+	}
+	if stored := f.sieve.stored; stored != nil {
+		return stored.keep(f.mesh, word, f.among.word(word), f.scratch)
 	}
 	page, column, lines := &f.sieve.pages[word/sievePageWords], word%sievePageWords, f.among.word(word)
 	if page.signed.Load()>>column&1 == 0 {

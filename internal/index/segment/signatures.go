@@ -15,6 +15,8 @@ type Signatures struct {
 	// width is the bytes of a row. A row's number is masked by lastRow.
 	width, lastRow uint32
 	kind           signatureKind
+	// words takes the place of rows in a stored sieve.
+	words StoredWords
 }
 
 // signatureKind says how slots are hashed to rows.
@@ -85,7 +87,11 @@ func (s *Signatures) keep(m *mesh, word uint32, bits uint64, sc *Scratch) uint64
 	switch m.op {
 	case planner.Literal:
 		for i := 0; i < len(m.rows) && bits != 0; i++ {
-			bits &= le.Uint64(s.rows[s.start(m.rows[i])+8*word:])
+			if s.words != nil {
+				bits &= s.words.At(word*grams.SieveRows + uint32(m.rows[i]))
+			} else {
+				bits &= le.Uint64(s.rows[s.start(m.rows[i])+8*word:])
+			}
 			sc.work += costOfRow
 		}
 		return bits

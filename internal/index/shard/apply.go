@@ -82,7 +82,7 @@ func (s *Shard) PassOver(step Step) bool {
 
 // isConcernedBy reports whether a change's repository has locations here, or may have a staged push that it ends, or a preparation. The caller holds write.
 func (s *Shard) isConcernedBy(a *wire.AccessChange) bool {
-	hasLocations := func(r run) bool { return len(r.With(locations.ByRepo, a.Repo)) > 0 }
+	hasLocations := func(r run) bool { return r.Lists.With(locations.ByRepo, a.Repo).Len() > 0 }
 	return a.IsDeferred() || len(s.preparer.list) > 0 || a.Word == 0 && len(s.Staging.staged) > 0 || slices.ContainsFunc(s.state.current.runs, hasLocations)
 }
 

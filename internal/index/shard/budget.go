@@ -34,10 +34,12 @@ func contentMergeMemory(inputs []content) (bytes int64) {
 	return bytes
 }
 
-// runMergeMemory allows for the new run's tables, and as much again to index them.
-func runMergeMemory(inputs []run) (bytes int64) {
+// runMergeMemory allows for the builder, which spills what a large run would add, and for the new run's masks.
+func runMergeMemory(inputs []run) int64 {
+	const mostForBuilder, perPosition = 256 << 20, 48
+	var size, positions int64
 	for _, r := range inputs {
-		bytes += 2 * r.Size()
+		size, positions = size+r.Size(), positions+int64(r.Positions())
 	}
-	return bytes
+	return min(2*size, mostForBuilder+perPosition*positions)
 }

@@ -26,9 +26,16 @@ import (
 // fewPages is a cache that is too small for anything, so that searches keep reading.
 const fewPages = 2
 
+// pagesForAll is a cache that holds all of a test's files.
+const pagesForAll = 1000
+
 // openOn opens the shard that a file system holds. The caller closes it.
 func (w *world) openOn(fs *disktest.FS) (*Shard, error) {
-	s, err := OpenAt(fs.Disk(fewPages).Path("/shard"), w.table)
+	on := fs.Disk(fewPages)
+	if w.disk.TableLimit != 0 { // With few pages, locations would be read thousands of times.
+		on = fs.Paging(pagesForAll)
+	}
+	s, err := OpenAt(on.Path("/shard"), w.table)
 	if err == nil {
 		s.clock.now = func() time.Time { return time.Unix(0, w.clock.Load()) }
 		s.policy.changed = s.clock.now()
@@ -201,7 +208,19 @@ func readSaved(saved *Saved, name string) error {
 func TestEachReadThatFailsOrLiesIsNoticedAndLeavesNoTrace(t *testing.T) {
 	tier.Integration(t)
 	t.Parallel()
-	h, start := oneShardHistory(t, 0), disktest.New()
+	harmEachRead(t, oneShardHistory(t, 0))
+}
+
+func TestEachReadOfPagedLocationsThatFailsOrLiesIsNoticed(t *testing.T) {
+	tier.Integration(t)
+	t.Parallel()
+	h := oneShardHistory(t, 0)
+	h.disk = smallCache()
+	harmEachRead(t, h)
+}
+
+func harmEachRead(t *testing.T, h *history) {
+	start := disktest.New()
 	s, err := h.openOn(start)
 	require.NoError(t, err)
 	h.shards[0] = s

@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/linguist"
@@ -77,8 +78,12 @@ type history struct {
 }
 
 func newHistory(t testing.TB, seed uint64) *history {
+	on := disk.Local()
+	if seed%2 == 1 {
+		on = smallCache()
+	}
 	h := &history{
-		world: newWorld(t, []int{1, 2, 5}[seed%3]), Rand: rand.New(rand.NewPCG(seed, 0)), publicOneIn: []int{2, 2, 2, 30}[seed%4],
+		world: newWorldOn(t, on, []int{1, 2, 5}[seed%3]), Rand: rand.New(rand.NewPCG(seed, 0)), publicOneIn: []int{2, 2, 2, 30}[seed%4],
 		pool: []string{"", "alpha crowd\n", "a\x00binary alpha"}, unstaged: map[*testPush][]*wire.Op{}, reuseEpochs: map[*testPush]uint64{},
 	}
 	h.attributes, h.unusual = h.someAttributes, seed >= unusualSeed

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -39,20 +40,14 @@ func fileOf(t *testing.T, dir, pattern string) string {
 	return names[0]
 }
 
-// A run's tables are all of it that stays in memory.
-func TestLongPathsStayOutOfARunsTables(t *testing.T) {
+func TestLongPathsLastThroughChangesOfAccessAndMerges(t *testing.T) {
 	t.Parallel()
 	w := withLongPaths(t)
 	w.setWord(1, access.Private(1))
 	w.push(1, map[string]string{longPath(7): deleted})
 	w.expire()
 	w.settle(w.shards[0])
-	dir := w.checkpoint(w.shards[0])
-	tables, err := os.Stat(fileOf(t, dir, "*.loc"))
-	require.NoError(t, err)
-	require.Less(t, tables.Size(), int64(longPathCount*longPathLen/10))
-
-	w.shards[0] = w.open(dir)
+	w.shards[0] = w.open(w.checkpoint(w.shards[0]))
 	require.Len(t, w.find("alpha", member(1)), longPathCount-1)
 	require.Equal(t, []string{"1:" + longPath(8)}, w.find("path:/f000[78]/", member(1)))
 }
@@ -182,27 +177,18 @@ func TestABadLongPathIsDamage(t *testing.T) {
 			w := withLongPaths(t)
 			dir := w.checkpoint(w.shards[0])
 			// Opening reads every path, so the cache must be too small to keep them.
-			uncached := &disk.Disk{FS: disk.Local().FS, Cache: disk.NewCache(disk.PageSize)}
+			uncached := &disk.Disk{FS: disk.Local().FS, Cache: disk.NewCache(disk.PageSize), TableLimit: 1}
 			s, err := OpenAt(uncached.Path(dir), w.table)
 			require.NoError(t, err)
 			defer s.Close()
 			w.shards[0] = s
-			file := fileOf(t, dir, "*.long")
-			require.NoError(t, os.WriteFile(file, make([]byte, longPathCount*longPathLen), 0o600))
+			file := fileOf(t, dir, "*.loc")
+			stored, err := os.ReadFile(file)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(file, bytes.ReplaceAll(stored, []byte("dddd"), []byte("dddc")), 0o600))
 			require.ErrorIs(t, use(w), ErrDamaged)
 		})
 	}
-}
-
-func TestARunThatHasLostItsLongPathsIsLost(t *testing.T) {
-	t.Parallel()
-	w := withLongPaths(t)
-	dir := w.checkpoint(w.shards[0])
-	require.NoError(t, os.Truncate(fileOf(t, dir, "*.long"), longPathLen))
-	_, err := Open(dir, w.table)
-	require.ErrorIs(t, err, ErrDamaged)
-	_, loss := w.salvageWithout(dir, ".long", nil)
-	require.True(t, loss.Locations)
 }
 
 func TestARunThatHasLostOnlyItsPathIndexKeepsItsLongPaths(t *testing.T) {

@@ -61,7 +61,7 @@ func (s *Shard) Lookup(ctx context.Context, req *wire.LookupRequest, texts *scan
 func (s *Shard) Digest(req *wire.DigestRequest) (digests []*wire.RepoDigest, err error) {
 	err = s.state.read(req.Epoch, func(snap snapshot) error {
 		byRepo := map[uint32]*wire.RepoDigest{}
-		inRange := func(r *locations.Run) []uint32 { return r.Range(locations.ByRepo, req.First, req.Last) }
+		inRange := func(r *locations.Run) locations.Postings { return r.Lists.Range(locations.ByRepo, req.First, req.Last) }
 		for at := range snap.stack.LiveIn(req.Epoch, inRange) {
 			if _, _, stored := snap.Find(at.Blob()); !stored {
 				continue

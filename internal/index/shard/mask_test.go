@@ -206,7 +206,9 @@ func TestPathsAreSievedInShortStepsThatAreKept(t *testing.T) {
 		if testing.Short() {
 			t.Skip("it takes so many paths to outlast two brief requests")
 		}
-		w, files := newWorld(t, 1), map[string]string{}
+		// Such a run has no stored sieve only if it is in memory, as after a change of access, or is of version 5.
+		inMemory := &disk.Disk{FS: disk.Local().FS, Cache: disk.Local().Cache, TableLimit: 1 << 30}
+		w, files := newWorldOn(t, inMemory, 1), map[string]string{}
 		for i := range 250_000 {
 			files[fmt.Sprint("f", i)] = "alpha\n"
 		}

@@ -79,7 +79,7 @@ func (p place) content(seg *segment.Segment) content {
 	return content{Segment: seg, part: p.part(seg, []disk.Stored{file})}
 }
 
-func (p place) run(r *locations.Run) run { return run{r, p.part(r, r.Files(p.base))} }
+func (p place) run(r *locations.Run) run { return run{r, p.part(r, r.Files.Stored(p.base))} }
 
 func (m *partMaker) buildRun(ctx context.Context, events []locations.Event) (run, error) {
 	const bytesPerEvent, usualPath = 200, 60 // The first has such a path, and the indexes.

@@ -312,7 +312,7 @@ func (pol *policy) freeRuns(all []run) ([]run, []weight) {
 	weights := make([]weight, len(free))
 	for i, r := range free {
 		weights[i] = pol.weigh(r.part)
-		weights[i].isRun, weights[i].needsIndex = true, r.NeedsIndex()
+		weights[i].isRun, weights[i].needsIndex = true, r.Paths.NeedsIndex()
 	}
 	return free, weights
 }

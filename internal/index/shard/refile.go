@@ -99,7 +99,7 @@ func (c *change) refileRepos(stack locations.Stack, repos []uint32, to locations
 	for i, r := range stack {
 		var due []uint32
 		for _, repo := range repos {
-			due = append(due, r.With(locations.ByRepo, repo)...)
+			due = r.Lists.With(locations.ByRepo, repo).AppendTo(due)
 		}
 		slices.SortFunc(due, sched.Paced(pacer, cmp.Compare[uint32]))
 		due = slices.DeleteFunc(due, func(position uint32) bool {
@@ -117,7 +117,7 @@ func (c *change) refileRepos(stack locations.Stack, repos []uint32, to locations
 func (c *change) refile(r *locations.Run, positions []uint32, to locations.Filing) error {
 	hasAnotherWord := func(position uint32) bool { return r.At(position).Word() != r.At(positions[0]).Word() }
 	if r.IsWorthRefiling(len(positions)) && len(c.added) < maxRefiled && !slices.ContainsFunc(positions, hasAnotherWord) {
-		return c.addRefiled(r, func(base disk.Path) (*locations.Run, error) {
+		return c.addRefiled(r, len(positions), func(base disk.Path) (*locations.Run, error) {
 			return r.Refile(c.ctx, base, positions, to)
 		})
 	}
@@ -131,16 +131,16 @@ func (c *change) refile(r *locations.Run, positions []uint32, to locations.Filin
 
 // refileStaged publishes a push's run, whose repository has had a change of access since it was staged.
 func (c *change) refileStaged(r run, to locations.Filing) error {
-	return c.addRefiled(r.Run, func(base disk.Path) (*locations.Run, error) { return r.RefileAll(c.ctx, base, to) })
+	return c.addRefiled(r.Run, r.Len(), func(base disk.Path) (*locations.Run, error) { return r.RefileAll(c.ctx, base, to) })
 }
 
-// addRefiled adds a run that is made from another. Its tables would be in memory in any case, so it
-// needs a file only for long paths. The step then waits for no disk.
-func (c *change) addRefiled(from *locations.Run, build func(base disk.Path) (*locations.Run, error)) error {
+// addRefiled adds a run of so many events that is made from another. Unless that would take
+// tens of megabytes, it is built in memory, so that the step waits for no write.
+func (c *change) addRefiled(from *locations.Run, events int, build func(base disk.Path) (*locations.Run, error)) error {
 	if err := c.seal(); err != nil {
 		return err
 	}
-	at := c.shard.maker.newPlace(from.HasLongPaths())
+	at := c.shard.maker.newPlace(events > eventsPerRun || from.HasLongPaths())
 	built, err := build(at.target(""))
 	if err != nil {
 		return err

@@ -38,7 +38,7 @@ func (w *world) checkPathsAndText(epoch uint64) {
 }
 
 func (s *Shard) borrowsAnIndex() bool {
-	return slices.ContainsFunc(s.state.current.runs, func(r run) bool { return r.BorrowsIndex() })
+	return slices.ContainsFunc(s.state.current.runs, func(r run) bool { return r.Paths.IsBorrowed() })
 }
 
 func TestAnswersAreRightAtEachStageOfRefilingAHugeRepository(t *testing.T) {
@@ -73,7 +73,7 @@ func TestAnswersAreRightAtEachStageOfRefilingAHugeRepository(t *testing.T) {
 			w.shards[0] = w.open(w.checkpoint(w.shards[0]))
 			w.checkPathsAndText(w.epoch())
 			require.NoError(t, maintainNow(t.Context(), w.shards[0]))
-			require.False(t, slices.ContainsFunc(w.shards[0].state.current.runs, func(r run) bool { return r.NeedsIndex() }), "with no time passing")
+			require.False(t, slices.ContainsFunc(w.shards[0].state.current.runs, func(r run) bool { return r.Paths.NeedsIndex() }), "with no time passing")
 			w.checkPathsAndText(w.epoch())
 		})
 	}

@@ -29,7 +29,7 @@ func (e *NoContentError) Unwrap() error { return e.Err }
 // Files passes each the operations that would add a repository's files on this shard at an epoch.
 func (s *Shard) Files(epoch uint64, repo uint32, each func(*wire.Op) error) error {
 	return s.state.read(epoch, func(snap snapshot) error {
-		for at := range snap.stack.LiveIn(epoch, func(r *locations.Run) []uint32 { return r.With(locations.ByRepo, repo) }) {
+		for at := range snap.stack.LiveIn(epoch, func(r *locations.Run) locations.Postings { return r.Lists.With(locations.ByRepo, repo) }) {
 			id := at.Blob()
 			op := &wire.Op{Blob: id[:], Path: slices.Clone(at.Path()), Oversized: at.Flags()&locations.Oversized != 0, Attributes: uint64(at.Attributes())}
 			if err := each(op); err != nil {
@@ -150,7 +150,9 @@ func (s *Shard) reposWithoutContent() []uint32 {
 	return slices.Sorted(maps.Keys(repos))
 }
 
-func everyLocation(r *locations.Run) []uint32 { return r.Range(locations.ByRepo, 0, math.MaxUint32) }
+func everyLocation(r *locations.Run) locations.Postings {
+	return r.Lists.Range(locations.ByRepo, 0, math.MaxUint32)
+}
 
 // lacksContent reports whether no segment has a blob, or none has the definitions that some grammars find in it.
 func (v *version) lacksContent(id blob.ID, grammars segment.Grammars) bool {

@@ -112,7 +112,7 @@ func (d *Folder) store(ctx context.Context, snap snapshot, m *manifestFile) erro
 		}
 	}
 	for _, r := range snap.runs {
-		if err := r.writeOnce(func() error { return r.WriteFiles(d.dir.Join(r.name)) }); err != nil {
+		if err := r.writeOnce(func() error { return r.Files.Write(d.dir.Join(r.name)) }); err != nil {
 			return err
 		}
 	}

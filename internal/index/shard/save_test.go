@@ -15,7 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-var writeFixture = flag.Bool("write-fixture", false, "store a new testdata/v7, which must not exist")
+var writeFixture = flag.Bool("write-fixture", false, "store the fixture of the test that is run, which must not exist")
 
 func listDir(t testing.TB, dir string) (names []string) {
 	entries, err := os.ReadDir(dir)

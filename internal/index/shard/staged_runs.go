@@ -127,7 +127,7 @@ func (s *Stager) finishStaging(push *wire.Push, leastEvents int) {
 	if push.Replaces {
 		wanted.filings = map[uint32]locations.Filing{p.repo: {Epoch: segment.Undated}}
 		for _, r := range s.state.current.runs {
-			events += len(r.With(locations.ByRepo, p.repo))
+			events += r.Lists.With(locations.ByRepo, p.repo).Len()
 		}
 	}
 	if events < leastEvents {

@@ -22,7 +22,8 @@ func (v *version) cachedFiles() (files []*disk.File) {
 		files = append(files, c.File())
 	}
 	for _, r := range v.runs {
-		files = append(files, r.PathsFile())
+		tables, paths := r.Files.Cached()
+		files = append(files, tables, paths)
 	}
 	return slices.DeleteFunc(files, func(f *disk.File) bool { return f == nil })
 }

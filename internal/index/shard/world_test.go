@@ -21,6 +21,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
@@ -46,6 +47,7 @@ func member(lists ...uint32) scan.Run {
 
 // world plays the log, the gateways and a node, for some shards and for the model.
 type world struct {
+	disk *disk.Disk
 	model
 	t      testing.TB
 	table  *access.Table
@@ -68,8 +70,16 @@ type testPush struct {
 	sent map[blob.ID]bool
 }
 
-func newWorld(t testing.TB, shards int) *world {
-	w := &world{t: t, table: access.NewTable(), trees: map[uint32]map[string]*wire.Op{}, raw: map[blob.ID][]byte{}}
+func newWorld(t testing.TB, shards int) *world { return newWorldOn(t, disk.Local(), shards) }
+
+// smallCache returns the machine's disk with a small cache, through which every stored run is read. Large builds spill.
+func smallCache() *disk.Disk {
+	const pages = 32
+	return &disk.Disk{FS: disk.Local().FS, Cache: disk.NewCache(pages * disk.PageSize), TableLimit: 1}
+}
+
+func newWorldOn(t testing.TB, on *disk.Disk, shards int) *world {
+	w := &world{t: t, disk: on, table: access.NewTable(), trees: map[uint32]map[string]*wire.Op{}, raw: map[blob.ID][]byte{}}
 	w.model = model{contents: map[blob.ID]text.Text{}, words: map[uint32][]wordSince{}, filings: map[uint32][]wordSince{}}
 	w.attributes = func() linguist.Attributes { return 0 }
 	for range shards {
@@ -79,7 +89,7 @@ func newWorld(t testing.TB, shards int) *world {
 }
 
 func (w *world) open(dir string) *Shard {
-	s, err := Open(dir, w.table)
+	s, err := OpenAt(w.disk.Path(dir), w.table)
 	require.NoError(w.t, err)
 	s.clock.now = func() time.Time { return time.Unix(0, w.clock.Load()) }
 	s.policy.changed = s.clock.now()

@@ -60,7 +60,7 @@ func (v *View) excludeFromRuns() (excluded []excludedRun) {
 	for i, run := range v.parts.Stack {
 		positions := 0
 		for _, repo := range repos {
-			positions += len(run.With(locations.ByRepo, repo))
+			positions += run.Lists.With(locations.ByRepo, repo).Len()
 		}
 		if positions == 0 {
 			continue

@@ -1,7 +1,6 @@
 package visibility
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/table"
 	"github.com/spur-search/spur/internal/index/tiering"
 )
 
@@ -43,7 +43,7 @@ type contentMasks struct {
 
 // privateDocs are a segment's docs of the blobs at a run's private positions, which may be dead.
 type privateDocs struct {
-	// Those of lists[i] are docs[starts[i]:starts[i+1]], in order of position.
+	// Those of lists[i] are docs[starts[i]:starts[i+1]].
 	lists  locations.List
 	starts []uint32
 	docs   []segment.Placed
@@ -62,27 +62,36 @@ func (p *privateDocs) rangesOf(lists locations.List) iter.Seq2[uint32, uint32] {
 	}
 }
 
-// listedDoc is a doc with its position's reader list and labels.
+// listedDoc is a doc with its position's labels.
 type listedDoc struct {
-	list   uint32
 	labels locations.Labels
 	segment.Placed
 }
 
-func newPrivateDocs(all []listedDoc, pacer *sched.Pacer) privateDocs {
-	if len(all) == 0 {
+// privateDocsBuilder takes the docs in any order.
+type privateDocsBuilder struct {
+	pacer  *sched.Pacer
+	byList table.Sorter[listedDoc]
+	count  int
+}
+
+func (b *privateDocsBuilder) add(list uint32, doc listedDoc) {
+	b.byList.Add(table.InMemory, b.pacer, list, doc)
+	b.count++
+}
+
+func (b *privateDocsBuilder) finish() privateDocs {
+	if b.count == 0 {
 		return privateDocs{}
 	}
-	order := func(doc listedDoc) uint64 { return uint64(doc.list)<<32 | uint64(doc.Position) }
-	slices.SortFunc(all, sched.Paced(pacer, func(a, b listedDoc) int { return cmp.Compare(order(a), order(b)) }))
-	p := privateDocs{docs: make([]segment.Placed, len(all)), labels: make([]locations.Labels, len(all))}
-	for i, doc := range all {
-		if i == 0 || doc.list != all[i-1].list {
-			p.lists, p.starts = append(p.lists, doc.list), append(p.starts, uint32(i))
+	p := privateDocs{docs: make([]segment.Placed, 0, b.count), labels: make([]locations.Labels, 0, b.count)}
+	for list, doc := range b.byList.Sorted(table.InMemory, b.pacer) {
+		if len(p.lists) == 0 || list != p.lists[len(p.lists)-1] {
+			p.lists, p.starts = append(p.lists, list), append(p.starts, uint32(len(p.docs)))
 		}
-		p.docs[i], p.labels[i] = doc.Placed, doc.labels
+		p.docs, p.labels = append(p.docs, doc.Placed), append(p.labels, doc.labels)
 	}
-	p.starts = append(p.starts, uint32(len(all)))
+	p.starts = append(p.starts, uint32(b.count))
 	return p
 }
 
@@ -199,24 +208,24 @@ func (d *derivation) masksOf(in *tiering.Content) contentMasks {
 			continue
 		}
 		var positions locations.Positioner
-		var private []listedDoc
-		d.eachInBoth(in.Segment, run, func(doc uint32, span locations.Span) {
+		private := privateDocsBuilder{pacer: d.pacer}
+		d.eachInBoth(in.Segment, i, func(doc uint32, span locations.Span, stack locations.Stack) {
 			forRefs.add(doc, span.Tiers())
 			if run.OnlyReranks() {
 				return
 			}
 			next.isPlaced = next.isPlaced || span.Tiers() != 0
-			for list, position := range positions.Private(span) {
-				private = append(private, listedDoc{list, run.At(position).Labels(), segment.Placed{Position: position, Extent: in.Extent(doc)}})
+			for position, at := range positions.Private(span) {
+				private.add(at.Word().List(), listedDoc{at.Labels(), segment.Placed{Position: position, Extent: in.Extent(doc)}})
 			}
 			if next.public.Has(doc) || span.Tiers()&^locations.Private != 0 {
-				d.spans = d.stack.Find(in.Key(doc).ID, d.spans)
+				d.spans = stack.Find(in.Key(doc).ID, d.spans)
 				period := d.spans.PublicPeriod()
 				endings = next.updatePublic(doc, period, from.lastEpoch, endings)
 				labels.update(doc, span, d.spans, period)
 			}
 		})
-		next.private[i] = newPrivateDocs(private, d.pacer)
+		next.private[i] = private.finish()
 	}
 	next.endings = known.endings.With(endings, d.horizon)
 	next.labelled = labels.finish(d.horizon)
@@ -235,23 +244,29 @@ func (in *contentMasks) updatePublic(doc uint32, period locations.Period, known 
 	return endings
 }
 
-// eachInBoth visits a segment's docs whose blobs have events in a run, with those. It walks whichever is quicker.
-func (d *derivation) eachInBoth(seg *segment.Segment, run *locations.Run, visit func(doc uint32, span locations.Span)) {
+// eachInBoth visits a segment's docs whose blobs have events in one of the runs, with those. It walks whichever is quicker.
+// It also gives the stack in which to find the blob's other events.
+func (d *derivation) eachInBoth(seg *segment.Segment, index int, visit func(doc uint32, span locations.Span, stack locations.Stack)) {
+	run, stack := d.stack[index], d.stack
 	// Going by blob reads all tables in order, and going by doc misses the processor's cache in each.
 	const perBlob, lookupsPerProbe = 200 * time.Nanosecond, 4
 	if int(seg.Len()) < run.Blobs()/lookupsPerProbe {
 		for doc := range seg.Len() {
 			d.pacer.Did(perBlob)
 			if span, ok := run.Span(seg.Key(doc).ID); ok {
-				visit(doc, span)
+				visit(doc, span, stack)
 			}
 		}
 		return
 	}
-	for id, span := range run.Spans() {
+	if !run.Files.InMemory() {
+		stack = slices.Clone(stack)
+		stack[index] = run.InOrder()
+	}
+	for id, span := range stack[index].Spans() {
 		d.pacer.Did(perBlob)
 		for doc := range seg.Copies(id) {
-			visit(doc, span)
+			visit(doc, span, stack)
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (v *View) newOutline() *Outline {
 	}
 	v.request.shared = append(v.request.shared[:0], 0)
 	for i, run := range v.parts.Stack {
-		if run.Len() > mostOutlined || !o.addPart(run.PathSignatures(v.request.scratch)) {
+		if run.Len() > mostOutlined || !o.addPart(run.Paths.Signatures(v.request.scratch)) {
 			return NotTiny
 		}
 		v.request.shared = append(v.request.shared, v.parts.Masks.lives[i].Lists()...)
@@ -165,9 +165,9 @@ func (v *View) outlinePrivateBlocks(o *Outline, run int, live *segment.Subset) {
 // outlinePaths marks the paths at the live positions of one of the runs.
 func (v *View) outlinePaths(o *Outline, index int, live *segment.Subset) {
 	run, readers := v.parts.Stack[index], 0
-	for list, positions := range run.ByReaders() {
+	for list, positions := range run.Lists.ByReaders() {
 		readers = o.seekReaders(readers, list)
-		run.MarkPaths(positions, live, o.parts[o.firstRun+index].in(o.mask(readers)))
+		run.Paths.Mark(positions, live, o.parts[o.firstRun+index].in(o.mask(readers)))
 	}
 }
 
@@ -176,13 +176,13 @@ func (o *Outline) addObstacles(run *locations.Run, live *segment.Subset) {
 	readersAt := func(position uint32) *outlinedReaders {
 		return &o.readers[o.seekReaders(0, run.At(position).Word().List())]
 	}
-	for _, position := range run.With(locations.IsOversized, 0) {
+	for position := range run.Lists.With(locations.IsOversized, 0).All() {
 		if live.Has(position) {
 			readersAt(position).hasOversized = true
 		}
 	}
 	for _, list := range ObstacleLists {
-		for _, position := range run.With(list.Kind, 0) {
+		for position := range run.Lists.With(list.Kind, 0).All() {
 			if live.Has(position) {
 				readersAt(position).obstacles |= list.Obstacle
 			}

@@ -50,6 +50,7 @@ type Request struct {
 	// What these give out lasts until Reset.
 	numbers          arena.Arena[uint32]
 	listArena        arena.Arena[locations.List]
+	postingsArena    arena.Arena[locations.Postings]
 	seenListArena    arena.Arena[locations.SeenList]
 	runMaskArena     arena.Arena[locations.Mask]
 	contentMaskArena arena.Arena[segment.Mask]
@@ -73,6 +74,7 @@ func (r *Request) Reset() {
 	r.numbers.Reset()
 	r.listArena.Reset()
 	r.seenListArena.Reset()
+	r.postingsArena.Reset()
 	r.runMaskArena.Reset()
 	r.contentMaskArena.Reset()
 	r.runMaskLists.Reset()

@@ -47,12 +47,12 @@ func (l *seenList) admits(term int) bool {
 func (v *View) SeenOf(term int, in *locations.Run, name locations.ListName) segment.Iterator {
 	mask := v.MaskOf(in)
 	if mask == nil {
-		return v.request.IteratorOf(in.Named(name))
+		return v.request.IteratorOf(in.Lists.Named(name))
 	}
 	key := listInRun{in, name}
 	seen, ok := v.request.seenLists[key]
 	if !ok {
-		seen.SeenList = in.Narrow(mask, in.Named(name))
+		seen.SeenList = in.Narrow(mask, in.Lists.Named(name))
 	}
 	if seen.copied == nil && !seen.admits(term) {
 		seen.copied = seen.Copy(in, v.request.scratch.Spend)
@@ -73,11 +73,11 @@ func (v *View) SeenOf(term int, in *locations.Run, name locations.ListName) segm
 }
 
 // IteratorOf returns an iterator over all of a list, which lasts until Reset.
-func (r *Request) IteratorOf(list locations.List) segment.Iterator {
-	if len(list) == 0 {
+func (r *Request) IteratorOf(list locations.Postings) segment.Iterator {
+	if list.Len() == 0 {
 		return segment.Empty
 	}
-	own := r.listArena.New()
+	own := r.postingsArena.New()
 	*own = list
 	return own
 }

@@ -79,7 +79,7 @@ func (v *View) makeMasks() {
 		}
 	}
 	for i, run := range v.parts.Stack {
-		if v.runMasks[i].Estimate() == int(run.Positions()) && !run.BorrowsIndex() {
+		if v.runMasks[i].Estimate() == int(run.Positions()) && !run.Paths.IsBorrowed() {
 			v.runMasks[i] = nil
 		}
 	}
@@ -130,7 +130,7 @@ func (v *View) withhold() {
 			continue
 		}
 		for i, run := range v.parts.Stack {
-			for _, position := range run.With(locations.ByRepo, repo) {
+			for position := range run.Lists.With(locations.ByRepo, repo).All() {
 				if !v.request.meter.Spend(meter.CostOfTest) {
 					return
 				}
@@ -161,7 +161,7 @@ func (v *View) Seen(in *locations.Run) segment.Iterator { return in.Seen(v.MaskO
 
 // SeenWithPath returns a superset of the visible positions whose path satisfies a plan.
 func (v *View) SeenWithPath(in *locations.Run, q *segment.Query) segment.Iterator {
-	return in.WithPath(v.MaskOf(in), q, v.request.scratch)
+	return in.Paths.Find(v.MaskOf(in), q, v.request.scratch)
 }
 
 // filedWord returns the Word under which the shard has a repository's files.

@@ -33,6 +33,8 @@ type Engine struct {
 	lists map[string]*roaring.Bitmap
 	// members counts the users among whom the private files are dealt.
 	members uint32
+	// format is that of the cluster which the replica can answer for. The last release's files answer only by its rules.
+	format uint32
 }
 
 // OpenEngine opens the folder of a replica that Host.Load has filled, through hard links beside it. Close removes those.
@@ -65,7 +67,13 @@ func (e *Engine) open(folder string) error {
 	if err != nil {
 		return err
 	}
-	e.shards = []*shard.Shard{opened}
+	e.shards, e.format = []*shard.Shard{opened}, release.Format
+	if opened.Stats().OutdatedBytes > 0 {
+		e.format = release.OldestFormat
+	}
+	if opened.Stats().Unsearchable {
+		return fmt.Errorf("%s must be indexed again before it can be searched", folder)
+	}
 	return nil
 }
 
@@ -78,7 +86,7 @@ func (e *Engine) DealLists() error {
 	defer snapshot.Release()
 	files := map[uint32]int{}
 	for _, run := range snapshot.Stack {
-		for _, position := range run.Range(locations.ByReaders, 1, access.MaxID) {
+		for position := range run.Lists.Range(locations.ByReaders, 1, access.MaxID).All() {
 			files[run.At(position).Word().List()]++
 		}
 	}
@@ -141,7 +149,7 @@ func (e *Engine) Stats() shard.Stats { return e.shards[0].Stats() }
 
 func (e *Engine) request(q Query) (*wire.SearchRequest, scan.Run) {
 	epoch := e.shards[0].Position().Epoch
-	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch, Format: release.Format}
+	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch, Format: e.format}
 	return firstRound(view, 1), scan.Run{Reader: access.Reader{Lists: e.lists[q.User]}, MemoryPerShard: replicaCache}
 }
 

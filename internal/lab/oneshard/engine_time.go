@@ -25,6 +25,8 @@ type Timing struct {
 	process     time.Duration
 	disk        disk.Meter
 	allocations uint64
+	// locationReads are besides those of disk.
+	locationReads uint64
 }
 
 func cpuTime(clock int32) time.Duration {
@@ -40,7 +42,7 @@ func (e *Engine) Time(ctx context.Context, list []Query, references []Reference)
 	t := &Timing{answers: make([]Answer, len(list))}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	processBefore := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+	processBefore, readsBefore := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID), disk.RowReads()
 	for i, q := range list {
 		req, run := e.request(q)
 		run.Disk = new(disk.Meter)
@@ -58,6 +60,7 @@ func (e *Engine) Time(ctx context.Context, list []Query, references []Reference)
 		t.disk.Hits += run.Disk.Hits
 	}
 	t.process = cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - processBefore
+	t.locationReads = disk.RowReads() - readsBefore
 	runtime.ReadMemStats(&after)
 	t.allocations = after.Mallocs - before.Mallocs
 	return t, nil
@@ -72,8 +75,8 @@ func (t *Timing) Print(w io.Writer) {
 		thread += answer.Wait
 	}
 	n := float64(len(t.answers))
-	fmt.Fprintf(w, "for each query: %.3f ms of CPU, %.3f with the collector's; %.1f reads, %.0f from the cache; %.0f allocations\n",
-		1e3*thread.Seconds()/n, 1e3*t.process.Seconds()/n, float64(t.disk.Reads)/n, float64(t.disk.Hits)/n, float64(t.allocations)/n)
+	fmt.Fprintf(w, "for each query: %.3f ms of CPU, %.3f with the collector's; %.1f reads and %.1f of locations, %.0f from the cache; %.0f allocations\n",
+		1e3*thread.Seconds()/n, 1e3*t.process.Seconds()/n, float64(t.disk.Reads)/n, float64(t.locationReads)/n, float64(t.disk.Hits)/n, float64(t.allocations)/n)
 }
 
 // Slowest returns the indexes of up to so many queries, the slowest first.

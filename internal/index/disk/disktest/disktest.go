@@ -32,6 +32,13 @@ func (f *FS) Disk(cachePages int64) *disk.Disk {
 	return &disk.Disk{FS: f, Cache: disk.NewCache(cachePages * disk.PageSize)}
 }
 
+// Paging is Disk, but all stored tables are read through the cache, and nearly all that are built spill.
+func (f *FS) Paging(cachePages int64) *disk.Disk {
+	d := f.Disk(cachePages)
+	d.TableLimit = 1
+	return d
+}
+
 // Crash returns what a power cut could leave now: all that was synced, and about keptPercent of
 // the names and blocks that weren't. f goes on unchanged.
 //

@@ -9,12 +9,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"io/fs"
 	"log"
 	"os"
+	"slices"
 
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/paths"
@@ -66,7 +68,7 @@ func addProject(ctx context.Context, dir fs.FS, inText, inPaths *tally) error {
 		return err
 	}
 	defer w.Abort()
-	var names []string
+	var names [][]byte
 	err = fs.WalkDir(dir, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
@@ -75,7 +77,7 @@ func addProject(ctx context.Context, dir fs.FS, inText, inPaths *tally) error {
 		if err != nil {
 			return err
 		}
-		names = append(names, path)
+		names = append(names, []byte(path))
 		doc := segment.Doc{Text: text.Decode(raw[:min(len(raw), perFile)]).Bytes}
 		binary.BigEndian.PutUint32(doc.ID[:], uint32(len(names)))
 		doc.Define(segment.GrammarsOf(symbols.GrammarOf(linguist.NewFile(doc.Text).Classify(path).Language)))
@@ -88,7 +90,7 @@ func addProject(ctx context.Context, dir fs.FS, inText, inPaths *tally) error {
 	if err != nil {
 		return err
 	}
-	lines, err := paths.Build(ctx, disk.InMemory, len(names), func(n int) []byte { return []byte(names[n]) })
+	lines, err := paths.Build(ctx, disk.InMemory, len(names), int64(len(bytes.Join(names, nil))), slices.Values(names))
 	if err != nil {
 		return err
 	}
