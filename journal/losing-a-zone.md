@@ -37,6 +37,8 @@ It has three costs:
 With the last, a lost zone takes its processes and their feeders together, so no survivor moves and no gateway gets more to feed (`TestTheLossOfAZoneMovesNoOtherZonesProcess`). Ticks also stay within a zone.
 Zones count only while every listed gateway names one. That keeps gateways of this release and of 5d20ddae agreed during an upgrade, with no change of the log.
 
+The first version gave twins one feeder wherever they shared a zone, or only one of their zones had gateways enough. With one zone's name on every machine, that was 1,992 of 2,000 shards. An independent tester found it by reading. Such processes now take their feeder by shard, and pass over their twins'.
+
 ## When a process moves
 
 A process kept a list of the feeders that had failed in the last 5 s, and tried the others in turn. Pings had been added twice to pass over silent ones, but any quick error counted as an answer, and so did a gateway that had no leader.

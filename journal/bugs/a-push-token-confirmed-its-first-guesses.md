@@ -25,4 +25,4 @@ Reading the code for other comparisons found three more ways to test a guess, wh
 **Tests.** `TestAPushTokenConfirmsNotEvenItsFirstGuess`, `TestAPushOfItsOwnGivesATokenNoGuessAtTheOtherFiles`, `TestOneTokensPushNeverPassesForAnothersThatOvertookIt`.
 
 **Cost.** Eight bytes in each of a repository's two digests, if a token pushed it. A retry after a token's rotation gets 409, and then reads the acknowledged commit.
-5d20ddae refuses unknown fields in a header, so the client sends the push again without its key to such a gateway.
+5d20ddae refuses unknown fields in a header, so the client sends the push again without its key to such a gateway. If a program repeats a keyed push in the middle of an upgrade, meets such a gateway, and the resend then meets a new one, it gets 409.

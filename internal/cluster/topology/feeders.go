@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // A gateway reads each bundle's slices once for a whole range of shards, so it should feed processes that hold neighbouring shards.
 // It should also be in their zone. The loss of a zone then takes no surviving process's feeder, and gives no gateway another process.
 
-// mostZoneLoad is how many times their even share of the processes a zone's gateways may feed. A zone with fewer gateways than that takes uses all.
+// mostZoneLoad is how many times their even share of the processes a zone's gateways may feed. The processes of a zone with too few use all gateways.
 const mostZoneLoad = 1.5
 
 // Gateways lists a cluster's gateways. It never changes.
@@ -60,17 +62,46 @@ func (t *Topology) rankByZone() {
 }
 
 // feedersOf orders the gateways for a process that holds shards: its own feeder first, and then those to try if that fails.
+// Twins have different feeders, so that a paused gateway holds back only one of them.
 func (t *Topology) feedersOf(process string, replicaIndex int, gateways *Gateways) []string {
-	zone := t.nodes[process].Zone
-	home := slices.IndexFunc(gateways.byZone, func(addresses []string) bool { return gateways.zoneOf[addresses[0]] == zone })
-	if home >= 0 {
-		zoneLoad := float64(t.zoneSizes[zone]) / float64(len(gateways.byZone[home]))
-		evenLoad := float64(len(t.held)) / float64(len(gateways.Addresses))
-		if zoneLoad <= mostZoneLoad*evenLoad {
-			return feedersByZone(t.rankInZone[process], t.zoneSizes[zone], home, gateways)
+	if order := t.feedersInOwnZone(process, gateways); order != nil {
+		return order
+	}
+	order := t.feedersByShard(t.middleShard(process), replicaIndex, gateways.Addresses)
+	for _, twin := range t.twinsOf(process) {
+		if twins := t.feedersInOwnZone(twin.Name, gateways); twins != nil {
+			at := slices.Index(order, twins[0])
+			order = append(slices.Delete(order, at, at+1), twins[0])
 		}
 	}
-	return t.feedersByShard(t.middleShard(process), replicaIndex, gateways.Addresses)
+	return order
+}
+
+// twinsOf returns the other processes that hold any of a process's shards.
+func (t *Topology) twinsOf(process string) (twins []*wire.Node) {
+	for _, shard := range t.held[process] {
+		for _, node := range t.replicas.At(shard) {
+			if node.Name != process && !slices.Contains(twins, node) {
+				twins = append(twins, node)
+			}
+		}
+	}
+	return twins
+}
+
+// feedersInOwnZone returns nil if a process's zone has too few gateways, or has a twin of the process too.
+func (t *Topology) feedersInOwnZone(process string, gateways *Gateways) []string {
+	zone := t.nodes[process].Zone
+	home := slices.IndexFunc(gateways.byZone, func(addresses []string) bool { return gateways.zoneOf[addresses[0]] == zone })
+	if home < 0 || slices.ContainsFunc(t.twinsOf(process), func(twin *wire.Node) bool { return twin.Zone == zone }) {
+		return nil
+	}
+	zoneLoad := float64(t.zoneSizes[zone]) / float64(len(gateways.byZone[home]))
+	evenLoad := float64(len(t.held)) / float64(len(gateways.Addresses))
+	if zoneLoad > mostZoneLoad*evenLoad {
+		return nil
+	}
+	return feedersByZone(t.rankInZone[process], t.zoneSizes[zone], home, gateways)
 }
 
 // feedersByZone orders the gateways for the process with a rank among so many in the zone home.
@@ -93,7 +124,7 @@ func feedersByZone(rank, processes, home int, gateways *Gateways) []string {
 }
 
 // feedersByShard orders the gateways for one replica of a shard, whatever their zones. The shards are cut into a range for each gateway.
-// Twins begin half of the list apart, so that a paused gateway holds back only one of them.
+// Twins begin half of the list apart.
 //
 // The order should soon leave a lost zone. A zone's addresses
 // are usually one run of the list, or else take turns with the other zones'. Taking the list's two halves in turn leaves either kind.

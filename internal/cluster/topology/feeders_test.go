@@ -92,3 +92,19 @@ func TestZonesCountOnlyOnceEveryGatewayNamesOne(t *testing.T) {
 		require.Equal(t, shape.Briefing(node.Name, zoneless(mixed.Addresses)).Feeders, shape.Briefing(node.Name, mixed).Feeders)
 	}
 }
+
+func TestTwinsHaveDifferentFeedersWhateverTheZones(t *testing.T) {
+	inOneZone := dealt()
+	for _, node := range inOneZone.Nodes {
+		node.Zone = "0"
+	}
+	for _, m := range []*wire.Map{inThreeZones(), inOneZone} {
+		shape := New(m)
+		for _, counts := range [][]int{{2}, {8}, {1, 1, 0}, {3, 3, 0}, {3, 3, 1}, {5, 5, 5}} {
+			gateways := NewGateways(gatewayZones(counts...))
+			for _, p := range m.Placements {
+				require.NotEqual(t, shape.Briefing(p.Nodes[0], gateways).Feeders[0], shape.Briefing(p.Nodes[1], gateways).Feeders[0], counts)
+			}
+		}
+	}
+}
