@@ -353,10 +353,12 @@ func (q *modelQuery) obstaclesByShare(run scan.Run) (found query.Obstacles) {
 	for below := uint32(1 << 31); len(sample) > 300; below /= 2 {
 		sample = slices.DeleteFunc(sample, func(p *modelPlace) bool { return binary.BigEndian.Uint32(p.id[:]) >= below })
 	}
+	// Tests and copies count only if the query asks for its files by their paths.
+	byPath := q.Requires(func(term int) bool { return q.choosesFiles(term) && q.Terms[term].Kind == query.Path })
 	for _, p := range sample {
 		role := roleOf(p.class)
 		files++
-		binaries += oneIf(q.contents[p.id].Binary && linguist.SuggestsText(p.path, p.class.Language) && role <= locations.Document)
+		binaries += oneIf(q.contents[p.id].Binary && linguist.SuggestsText(p.path, p.class.Language) && (role <= locations.Document || byPath))
 		sources += oneIf(role == locations.Source)
 		undefined += oneIf(role == locations.Source && grammarsOf(p.class.Language) == 0)
 	}
