@@ -13,6 +13,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A work tree in which git hung stopped `spur up` from starting](a-hung-work-tree-stopped-discovery.md)
 - [`spur up` kept a commit that its origin had dropped](a-dropped-commit-passed-for-a-named-one.md)
 - [A remote that was added before sharing was taken for a fork's](a-first-remote-was-taken-for-a-fork.md)
+- [A rollback published a fork that both releases refuse](a-rollback-forgot-a-mirrors-id.md)
 - [A bare clone of one branch deleted the other refs](a-bare-clone-of-one-branch-deleted-refs.md)
 - [`spur up` was five minutes behind, and said "up to date"](up-was-minutes-behind-and-said-up-to-date.md)
 - [A link that had moved was another source](a-moved-link-was-another-source.md)

@@ -495,15 +495,20 @@ func TestAnEarlierReleasesDoubtLastsUntilTheRepositoryIsNamed(t *testing.T) {
 	w.requireRefusedUntilNamed(repo)
 }
 
+func (w *world) onlyRecord() (path, text string) {
+	paths, err := filepath.Glob(w.home.Join("data/*/*.json"))
+	require.NoError(w.t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(w.t, err)
+	return paths[0], string(content)
+}
+
 // asBeforeIDs leaves the id of o/r only in its record, as 5d20ddae did.
 func (w *world) asBeforeIDs() {
 	origin := w.spur.Repo("o/r").Origin
-	paths, err := filepath.Glob(w.home.Join("data/*/*.json"))
-	require.NoError(w.t, err)
-	text, err := os.ReadFile(paths[0])
-	require.NoError(w.t, err)
+	path, text := w.onlyRecord()
 	cached := fmt.Sprintf(`{"id": "%s@-62135596800", "signs": {"pulls": 3}, "absent_at": "c0", `, origin.HostID)
-	require.NoError(w.t, os.WriteFile(paths[0], append([]byte(cached), text[1:]...), 0o600))
+	require.NoError(w.t, os.WriteFile(path, []byte(cached+text[1:]), 0o600))
 	origin.HostID = ""
 	w.spur.Patch("o/r", api.RepoPatch{Origin: &origin})
 }
@@ -517,6 +522,28 @@ func TestAnUpgradeStoresTheCachedID(t *testing.T) {
 		w.loseCache()
 		repo.Commit(files{"a": "2"})
 		w.syncsTo("o/r", files{"a": "2"})
+	})
+	t.Run("the record keeps it for a rollback, until another is named", func(t *testing.T) {
+		w, repo := sharedWithID(t)
+		w.asBeforeIDs()
+		repo.Commit(files{"a": "2"})
+		w.syncsTo("o/r", files{"a": "2"})
+		_, text := w.onlyRecord()
+		require.Contains(t, text, `"id":"1@`)
+		w.forkInPlace(repo)
+		w.requireRefusedUntilNamed(repo)
+		_, text = w.onlyRecord()
+		require.NotContains(t, text, `"id":"1@`)
+	})
+	t.Run("a private repository still takes another id", func(t *testing.T) {
+		w, repo := sharedWithID(t)
+		w.asBeforeIDs()
+		w.pass()
+		w.spur.Patch("o/r", api.RepoPatch{Readers: &[]string{}})
+		w.forkInPlace(repo)
+		repo.Commit(files{"a": "2"})
+		w.syncsTo("o/r", files{"a": "2"})
+		require.Equal(t, "2", w.spur.Repo("o/r").Origin.HostID)
 	})
 	t.Run("a fork that came meanwhile is refused", func(t *testing.T) {
 		w, repo := sharedWithID(t)

@@ -229,14 +229,16 @@ func storeTrust(f *facts) action {
 }
 
 // storeCachedIdentity moves to the cluster what earlier releases kept only in the record that had pushed its commit.
+// The record keeps its copy while that guards readers, since a release to which the admin goes back knows no other.
 func storeCachedIdentity(f *facts) action {
 	cached := f.known.cachedIdentity
 	if cached == (cachedIdentity{}) {
 		return nil
 	}
+	id, created, hasID := strings.Cut(cached.ID, "@")
 	if f.hasOwnRepo() && f.known.hasOwnOrigin() && f.known.Commit == gitpush.LastCommit(f.repo) {
 		origin := f.repo.Origin
-		if id, created, hasID := strings.Cut(cached.ID, "@"); hasID && origin.HostID == "" {
+		if hasID && origin.HostID == "" {
 			seconds, _ := strconv.ParseInt(created, 10, 64) // It is 0 if it isn't known.
 			origin.HostID, origin.Created = id, max(seconds, 0)
 		}
@@ -245,6 +247,8 @@ func storeCachedIdentity(f *facts) action {
 			return next
 		}
 	}
-	f.known.cachedIdentity = cachedIdentity{}
+	if !f.hasOwnRepo() || f.mayBecomeAnother() || (hasID && id != f.repo.Origin.HostID) {
+		f.known.cachedIdentity = cachedIdentity{}
+	}
 	return nil
 }
