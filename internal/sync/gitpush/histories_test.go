@@ -406,14 +406,14 @@ func (h *history) push(ctx context.Context) (gitpush.Result, error) {
 			require.Contains(h.t, []string{refsBefore[ref], listed[ref]}, commit, "readers have %s at a commit that the project doesn't list", ref)
 		}
 	}
-	for ref, commit := range refsBefore {
+	for ref := range refsBefore {
 		if refsAfter[ref] != "" || ref == api.BranchPrefix+after.Branch {
 			continue
 		}
-		// Where others can read, a ref that only the clone has is withdrawn once it no longer has the indexed commit.
-		if local := h.refs()[ref]; local != "" {
+		// Where others can read, a clone's source is its origin.
+		if h.refs()[ref] != "" {
 			require.NotEmpty(h.t, before.Readers, "the source still has %s", ref)
-			require.NotContains(h.t, h.Git("rev-list", local), commit, "the source still has %s", ref)
+			require.NotEmpty(h.t, h.Git("remote"), "the source still has %s", ref)
 		}
 		if h.hasUpstreamAsOrigin() && before.Origin.Remote == h.ProjectNote {
 			require.False(h.t, h.isAway, "%s has gone while its origin couldn't be asked", ref)
@@ -514,6 +514,7 @@ func (h *history) checkListed(result gitpush.Result, isUpstream bool) {
 		case !h.options.Refs.Has(ref), ref == api.BranchPrefix+repo.Branch:
 		case listed[ref] == "":
 			require.True(h.t, isLeftOut, "%s isn't reported", ref)
+			require.NotContains(h.t, indexed, ref, "readers keep a ref that the project doesn't list")
 		case !isLeftOut || !h.isRefusing:
 			require.Equal(h.t, listed[ref], indexed[ref], ref)
 		}

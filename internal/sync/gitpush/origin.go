@@ -190,27 +190,23 @@ func (o *Offer) lacksLocalWork(ctx context.Context) bool {
 }
 
 // listRefs fills in facts from a new listing. It covers the selected refs that the clone or the server has, and no others of the origin's.
-// An indexed ref that the origin doesn't list stays, and is stale, while the clone's ref has the indexed commit in its history.
-// Otherwise both have lost that commit, as when a secret is amended away.
+// The origin is the source, so an indexed ref that it doesn't list is lost, whatever the clone has.
 func (o *Offer) listRefs(ctx context.Context, facts *RefFacts, local []git.Ref) (err error) {
 	o.listing, err = o.source.listOrigin(ctx, o.upstream)
 	if err != nil {
 		return err
 	}
+	if len(o.listing.Commits) == 0 && o.Commit != "" {
+		return errNoBranch
+	}
 	isWanted, indexed := map[string]bool{}, map[string]api.Ref{}
 	for _, ref := range facts.OnServer {
 		isWanted[ref.Ref], indexed[ref.Ref] = facts.Selection.Has(ref.Ref), ref
 	}
-	facts.Unlisted = map[string]bool{}
-	clone, _ := o.source.folderClone()
 	for _, ref := range local {
 		isWanted[ref.Name] = true
-		held := indexed[ref.Name].AcknowledgedCommit
-		if o.listing.Commits[ref.Name] != "" {
-			continue
-		}
-		if held == "" || held == ref.Commit || clone.IsAncestor(ctx, held, ref.Commit) {
-			facts.Unlisted[ref.Name] = held != ""
+		if o.listing.Commits[ref.Name] == "" {
+			facts.Unlisted = append(facts.Unlisted, ref.Name)
 		}
 	}
 	listed := o.listing.Refs(func(name string) bool { return isWanted[name] })

@@ -275,21 +275,14 @@ func TestReadersGetOnlyTheRefsThatOriginLists(t *testing.T) {
 			require.Len(t, left, 1)
 			require.Equal(t, "refs/tags/v1", left[0].Ref)
 
-			t.Log("A ref that was pushed by name stays while the clone has it, with that commit.")
+			t.Log("A ref that was pushed by name stays until the next push without the name.")
 			repo.Git("branch", "mine")
-			w.commitOn(files{"oops": "password"}, "-c", "amended")
-			_, err := tryPush(t, s, "o/r", repo.Path, gitpush.Options{Refs: gitpush.Selecting(t, "{mine,amended}", "")})
+			_, err := tryPush(t, s, "o/r", repo.Path, gitpush.Options{Refs: gitpush.Selecting(t, "mine", "")})
 			require.NoError(t, err)
-			want["refs/heads/mine"] = repo.Git("rev-parse", "mine")
-			want["refs/heads/amended"] = repo.Git("rev-parse", "amended")
-			require.Contains(t, w.pushes(want).Stale, "refs/heads/amended")
-			w.commitOn(files{"key": "secret"}, "mine")
-			require.Contains(t, w.pushes(want).LeftOut, gitpush.LeftOutRef{Ref: "refs/heads/mine", Reason: left[0].Reason, IsStale: true})
+			require.Contains(t, s.Refs("o/r"), "refs/heads/mine")
+			require.Equal(t, []string{"refs/heads/mine"}, w.pushes(want).DeletedRefs)
 
-			repo.Git("branch", "-D", "mine", "pages")
-			repo.Git("branch", "--force", "amended", "main")
-			delete(want, "refs/heads/mine")
-			delete(want, "refs/heads/amended")
+			repo.Git("branch", "-D", "pages")
 			w.pushes(want)
 		})
 	}
@@ -523,28 +516,24 @@ func TestReadersOfAnOrphanBranchDoNotGetTheRestOfItsOrigin(t *testing.T) {
 	}
 }
 
-func TestARefThatOriginHasDeletedIsStaleUntilItGoes(t *testing.T) {
-	s, repo, _, _ := sharedClone(t)
-	w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "", "*")}}
-	runScript(repo, "git switch -c t; c key; git tag v1; git push origin v1; git switch main; git branch -D t")
-	want := commits{"refs/tags/v1": repo.Git("rev-parse", "v1")}
-	require.Empty(t, w.pushes(want).Stale)
-	runScript(repo, "git push origin :v1; git fetch --prune")
-	require.Contains(t, w.pushes(want).Stale, "spur repo delete o/r:refs/tags/v1")
-	repo.Git("tag", "--delete", "v1")
-	require.Empty(t, w.pushes(commits{}).Stale)
-}
+func TestARefThatOriginHasDeletedLeavesTheIndex(t *testing.T) {
+	for _, pushOnly := range []bool{false, true} {
+		t.Run(fmt.Sprint("a token that can only push: ", pushOnly), func(t *testing.T) {
+			s, repo, upstream, _ := sharedClone(t)
+			s.PushOnly = pushOnly
+			s.Patch("o/r", api.RepoPatch{Public: new(true)})
+			w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "*", "*")}}
+			runScript(repo, "git switch -c t; c key; git tag v1; git push origin t v1; git switch main")
+			want := commits{"refs/heads/t": repo.Git("rev-parse", "t"), "refs/tags/v1": repo.Git("rev-parse", "v1")}
+			w.pushes(want)
+			runScript(repo, "git push origin :t :v1; git fetch --prune")
 
-func TestAnUnlistedRefGoesOnceItsCommitIsAmendedAwayAndPruned(t *testing.T) {
-	s, repo, _, _ := sharedClone(t)
-	w := &withRefs{Dir: repo, t: t, server: s, options: gitpush.Options{Refs: gitpush.Selecting(t, "*", "")}}
-	runScript(repo, "git switch -c t; c key; git switch main")
-	_, err := tryPush(t, s, "o/r", repo.Path, w.options)
-	require.NoError(t, err)
-	require.Len(t, s.Refs("o/r"), 1)
-	runScript(repo, "git switch t; git reset --hard main; c clean; git switch main")
-	repo.Prune()
-	w.pushes(commits{})
+			require.NoError(t, os.Rename(upstream.Join(".git"), upstream.Join("away")))
+			require.NotEmpty(t, w.pushes(want).Stale, "only an origin that answers has lost a ref")
+			require.NoError(t, os.Rename(upstream.Join("away"), upstream.Join(".git")))
+			require.Len(t, w.pushes(commits{}).LeftOut, 2)
+		})
+	}
 }
 
 func TestOriginIsAskedWithTheLoginThatTheCloneUses(t *testing.T) {

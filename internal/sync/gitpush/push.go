@@ -264,7 +264,6 @@ func (p *pusher) noteSource(ctx context.Context, result *Result) {
 	if offer != nil && result.IsOf(offer.Commit) {
 		result.OriginRef = offer.Name
 	}
-	result.Stale = result.WhyUnlisted(result.Repo)
 	if offer != nil && !result.IsOf(offer.head) && offer.lacksLocalWork(ctx) {
 		result.Stale = fmt.Sprintf("its clone has commits that its origin's %s lacks; readers get them after 'git push', or 'spur push --repo %s'",
 			api.ShortRef(offer.Name), result.Repo)

@@ -2,7 +2,6 @@ package gitpush
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -23,9 +22,8 @@ type RefFacts struct {
 	// Unseen are those of the server's refs that the source lacks, but can't be shown to have lost.
 	// Each says whether it is stale, since the source's remote has moved it or may have lost it.
 	Unseen map[string]bool
-	// Unlisted are the selected refs of a clone with an offer that its origin doesn't list. They are neither pushed nor deleted.
-	// Each says whether it is stale, since the server has it.
-	Unlisted map[string]bool
+	// Unlisted are the selected refs of a clone with an offer that its origin doesn't list. They are only reported.
+	Unlisted []string
 	// Refused says why the server won't take a ref at a commit.
 	Refused map[git.Ref]string
 }
@@ -55,7 +53,7 @@ type LeftOutRef struct {
 
 const (
 	whyUnseen   = "this clone may never have had them, so they stay as they are"
-	whyUnlisted = "others can read it, and its origin doesn't list them; use 'git push', or --repo, or 'spur repo delete' for one that is indexed"
+	whyUnlisted = "others can read it, and its origin doesn't list them; readers get them after 'git push'"
 	whyOutdated = "this clone lacks them, and its remote has moved them or can't be asked; fetch them, or remove them with 'spur repo delete'"
 )
 
@@ -102,9 +100,8 @@ func (f RefFacts) Plan() RefPlan {
 		}
 	}
 	for _, ref := range f.OnServer {
-		_, isUnlisted := f.Unlisted[ref.Ref]
 		switch {
-		case isKept[ref.Ref], isUnlisted, !f.Selection.Has(ref.Ref):
+		case isKept[ref.Ref], !f.Selection.Has(ref.Ref):
 		case f.speaksOf(ref.Ref):
 			plan.Delete = append(plan.Delete, ref.Ref)
 		case f.Unseen[ref.Ref]:
@@ -113,8 +110,8 @@ func (f RefFacts) Plan() RefPlan {
 			plan.LeftOut = append(plan.LeftOut, LeftOutRef{Ref: ref.Ref, Reason: whyUnseen})
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(f.Unlisted)) {
-		plan.LeftOut = append(plan.LeftOut, LeftOutRef{Ref: strings.ToValidUTF8(name, "\uFFFD"), Reason: whyUnlisted, IsStale: f.Unlisted[name]})
+	for _, name := range slices.Sorted(slices.Values(f.Unlisted)) {
+		plan.LeftOut = append(plan.LeftOut, LeftOutRef{Ref: strings.ToValidUTF8(name, "\uFFFD"), Reason: whyUnlisted})
 	}
 	return plan
 }
@@ -122,8 +119,7 @@ func (f RefFacts) Plan() RefPlan {
 // speaksOf reports a selected ref that the source has, or is proved to have lost.
 func (f RefFacts) speaksOf(name string) bool {
 	_, isUnseen := f.Unseen[name]
-	_, isUnlisted := f.Unlisted[name]
-	return f.Selection.Has(name) && !isUnseen && !isUnlisted
+	return f.Selection.Has(name) && !isUnseen
 }
 
 // lacking returns the server's selected refs that the source doesn't have.
@@ -152,7 +148,7 @@ func (p RefPlan) IsEmpty() bool { return len(p.Delete) == 0 && len(p.Push) == 0 
 // unmatched returns the flags that select nothing at the source, which is mostly a slip.
 func (f RefFacts) unmatched() (flags []string) {
 	for _, p := range f.Selection.patterns {
-		isUnlisted := slices.ContainsFunc(slices.Collect(maps.Keys(f.Unlisted)), p.matches)
+		isUnlisted := slices.ContainsFunc(f.Unlisted, p.matches)
 		if !p.matches(f.Default) && !isUnlisted && !slices.ContainsFunc(f.AtSource, func(ref git.Ref) bool { return p.matches(ref.Name) }) {
 			flags = append(flags, fmt.Sprintf("%s %q", p.flag, p.written))
 		}

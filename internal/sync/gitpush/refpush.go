@@ -103,24 +103,14 @@ func (r RefPush) Apply(ctx context.Context, plan RefPlan) (outcome RefOutcome, _
 	return outcome, cmp.Or(failure, outcome.errStale())
 }
 
-// errStale names the first ref that stays at an older commit than its source's, or is nil. One that only waits for 'git push' is no failure.
+// errStale names the first ref that stays at an older commit than its source's, or is nil.
 func (o RefOutcome) errStale() error {
 	for _, left := range o.LeftOut {
-		if left.IsStale && left.Reason != whyUnlisted {
+		if left.IsStale {
 			return fmt.Errorf("%s keeps an older commit (%s)", left.Ref, left.Reason)
 		}
 	}
 	return nil
-}
-
-// WhyUnlisted is the reason why a repository is stale if its readers have a ref that its clone's origin doesn't list. Otherwise it is "".
-func (o RefOutcome) WhyUnlisted(repo string) string {
-	for _, left := range o.LeftOut {
-		if left.IsStale && left.Reason == whyUnlisted {
-			return fmt.Sprintf("its origin doesn't list %s; readers keep that until 'git push', or 'spur repo delete %s'", left.Ref, api.LongName(repo, left.Ref))
-		}
-	}
-	return ""
 }
 
 // IsUnreadable reports a push that failed because git couldn't read the source.

@@ -81,7 +81,8 @@ type fetched struct {
 	// ownRefs are a folder's own. Its refs may differ by what its remote has.
 	ownRefs []git.Ref
 	// unseen and unlisted are those of gitpush.RefFacts.
-	unseen, unlisted map[string]bool
+	unseen   map[string]bool
+	unlisted []string
 	// isOffer says that all this is from the origin of a clone in a folder, which may lack those commits. See gitpush.Offer.
 	isOffer bool
 	// redirect is the URL to which the host has sent git, as it does after a rename.

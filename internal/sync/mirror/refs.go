@@ -34,7 +34,6 @@ func (s *step) pushRefs(ctx context.Context, plan gitpush.RefPlan) error {
 	s.hasPushedRefs = true
 	outcome, err := s.applyRefs(ctx, plan)
 	s.target.record.refMemory.Log(s.config.Log, s.name, outcome)
-	s.sent.Stale = cmp.Or(s.sent.Stale, outcome.WhyUnlisted(s.name))
 	if err == nil && len(s.outrun) > 0 {
 		return fmt.Errorf("%s: %w", slices.Min(s.outrun), errOutrun)
 	}
