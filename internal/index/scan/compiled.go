@@ -37,6 +37,8 @@ type compiled struct {
 	// dialects holds, for each language term, all the languages that it finds.
 	dialects  [][]string
 	obstacles query.Obstacles
+	// lateTiers is lateTiersOf the whole query.
+	lateTiers *query.Expr
 	// labels is labelsFor the whole query.
 	labels [][]locations.Label
 
@@ -137,7 +139,7 @@ func compile(view *wire.View) (*compiled, error) {
 	c.wantsDefinitions = c.readsCode() || len(c.ranking.Widest) > 0
 	c.forLines = lines.Query{Terms: q.Terms, LineTerms: c.lineTerms, Ranking: c.ranking, Patterns: c}
 	c.forLines.Prepare()
-	c.labels = c.labelsFor(q.Root)
+	c.labels, c.lateTiers = c.labelsFor(q.Root), c.lateTiersOf(q.Root)
 	compiledQueries.Add(key, c)
 	return c, nil
 }

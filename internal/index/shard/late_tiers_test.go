@@ -1,0 +1,74 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// newForkedWorld has thousands of files with the word "common", in repositories that rank well. Its forks have copies of some, and files of their own.
+func newForkedWorld(t *testing.T, originals int) *world {
+	w := newWorld(t, 1)
+	files, forked := map[string]string{}, map[string]string{}
+	for i := range originals {
+		files[fmt.Sprint("f", i, ".go")] = fmt.Sprintln("common original", i)
+	}
+	for i := range 2000 {
+		path := fmt.Sprint("f", i, []string{".go", "_test.go"}[i%2])
+		forked[path] = fmt.Sprintln([]string{"common fork", "uncommon", "func common() {} //", "nothing"}[i/2%4], i)
+	}
+	for i := range 100 {
+		forked[fmt.Sprint("copy", i, ".go")] = fmt.Sprintln("common original", i)
+	}
+	w.setWord(1, access.Public(1, 500))
+	w.setWord(2, access.Public(1, 0).With(true, false))
+	w.setWord(3, access.Private(3).With(true, false))
+	w.push(1, files)
+	w.push(2, forked)
+	w.push(3, filesWith("common", 30, "private"))
+	w.settle(w.shards[0])
+	return w
+}
+
+func TestAPageOfForksTakesNoWorkForEachBetterFile(t *testing.T) {
+	t.Parallel()
+	few, many := newForkedWorld(t, 3000), newForkedWorld(t, 12_000)
+	for _, source := range []string{"content:common is:fork", "content:common is:test"} {
+		work := func(w *world) uint64 {
+			resp := w.search(&wire.SearchRequest{View: w.now(source), Limit: 600}, member())
+			require.NotEmpty(t, resp.Hits)
+			return resp.Work.IndexNs
+		}
+		assert.Less(t, work(many), work(few)*3/2, source)
+	}
+}
+
+func TestPagesOfForksAndTestsAgreeWithTheModel(t *testing.T) {
+	t.Parallel()
+	w := newForkedWorld(t, 2000)
+	for _, source := range []string{"common is:fork", "common is:test", "original is:fork", "original is:test", "common is:fork NOT is:test", "/c.mmon/ is:fork lang:go"} {
+		for _, run := range []scan.Run{member(), member(3)} {
+			req := all(w.now(source))
+			req.Limit = 300
+			w.check(req, run)
+		}
+	}
+}
+
+func TestHiddenForksDoNotChooseThePass(t *testing.T) {
+	t.Parallel()
+	work := func(hiddenWord string) float64 {
+		w := newForkedWorld(t, 2000)
+		w.setWord(4, access.Private(4).With(true, false))
+		w.push(4, filesWith(hiddenWord, 6000, "hidden"))
+		w.settle(w.shards[0])
+		return float64(w.search(&wire.SearchRequest{View: w.now("content:original is:fork"), Limit: 50}, member(3)).Work.IndexNs)
+	}
+	require.InEpsilon(t, work("unguessed"), work("original"), 0.02)
+}
