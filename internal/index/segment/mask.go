@@ -223,7 +223,7 @@ func (fd *finder) nextSeen(doc uint32) uint32 {
 	if fd.mask == nil {
 		return doc
 	}
-	return fd.mask.docSubset().Seek(doc)
+	return fd.mask.NextDoc(doc)
 }
 
 func (fd *finder) seenBlocks() int {

@@ -2,7 +2,6 @@ package visibility
 
 import (
 	"math"
-	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -32,7 +31,7 @@ func (v *View) MayGlance() bool {
 	if r.view.Refs != nil || r.caller.Ranker.Admin {
 		return false
 	}
-	return !slices.ContainsFunc(r.view.Withheld, v.hasListOf) && len(r.excludedRepos()) == 0
+	return !v.hidesRepos()
 }
 
 // NewGlance returns a glance that has turned to no shard yet.

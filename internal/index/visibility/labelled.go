@@ -112,7 +112,21 @@ func (v *View) LabelledDocs(index int, labels [][]locations.Label) segment.Withi
 	in := &v.parts.Masks.contents[index]
 	within := make(segment.Within, len(labels))
 	for i, choices := range labels {
-		others := v.ownDocsLabelled(in, choices)
+		var others []uint32
+		for run := range in.private {
+			lists := in.private[run].lists
+			if v.ownLists != nil {
+				lists = v.ownLists[run]
+			}
+			others = v.appendOwnLabelled(others, in, run, lists, choices)
+		}
+		for n := range v.kept {
+			if part := &v.kept[n]; part.docs[index] == nil {
+				others = v.appendOwnLabelled(others, in, part.run, *part.entry.lists, choices)
+			} else {
+				within[i] = append(within[i], v.keptLabelled(part, in, choices))
+			}
+		}
 		for _, label := range choices {
 			for part := in; part != nil; part = part.joined {
 				public := part.labelled.of(label)
@@ -131,25 +145,19 @@ func (v *View) LabelledDocs(index int, labels [][]locations.Label) segment.Withi
 	return within
 }
 
-// ownDocsLabelled returns a segment's docs that have one of some labels at a private position in the caller's mask.
+// appendOwnLabelled appends a segment's docs that have one of some labels at a visible position of some lists in a run.
 // It finds them all even if the request must stop, since a scan trusts its streams after that.
-func (v *View) ownDocsLabelled(in *contentMasks, labels []locations.Label) (docs []uint32) {
+func (v *View) appendOwnLabelled(docs []uint32, in *contentMasks, run int, lists locations.List, labels []locations.Label) []uint32 {
 	const costOfDoc = 2
-	for run := range in.private {
-		private, mask := &in.private[run], v.runMasks[run]
-		lists := private.lists
-		if v.ownLists != nil {
-			lists = v.ownLists[run]
-		}
-		for first, end := range private.rangesOf(lists) {
-			for i := first; i < end; i++ {
-				own := private.labels[i]
-				if (slices.Contains(labels, own[0]) || slices.Contains(labels, own[1])) && mask.Has(private.docs[i].Position) {
-					docs = append(docs, private.docs[i].Extent.Doc())
-				}
+	private, mask := &in.private[run], v.runMasks[run]
+	for first, end := range private.rangesOf(lists) {
+		for i := first; i < end; i++ {
+			own := private.labels[i]
+			if (slices.Contains(labels, own[0]) || slices.Contains(labels, own[1])) && mask.Has(private.docs[i].Position) {
+				docs = append(docs, private.docs[i].Extent.Doc())
 			}
-			v.request.meter.Spend(int(end-first) * len(labels) * costOfDoc)
 		}
+		v.request.meter.Spend(int(end-first) * len(labels) * costOfDoc)
 	}
 	return docs
 }

@@ -28,8 +28,9 @@ type View struct {
 	// A mask is nil if the caller sees all of its run or content.
 	runMasks     []*locations.Mask
 	contentMasks []*segment.Mask
-	// ownLists has, by run, the reader lists there that are the caller's. It is nil for the admin, who has them all.
+	// ownLists has, by run, the reader lists there that are the caller's, less those in kept. It is nil for the admin, who has them all.
 	ownLists []locations.List
+	kept     []keptPart
 	// withRefs says that JoinRefs has been called.
 	withRefs bool
 	// hasExclusions says that the masks lack some of what is filed as public.
@@ -62,19 +63,23 @@ func (v *View) makeMasks() {
 	v.ownLists = v.request.listArena.Make(len(v.parts.Stack))
 	for i, run := range v.parts.Stack {
 		lives := v.parts.Masks.lives[i]
-		v.ownLists[i] = v.request.ownListsAmong(lives)
-		if len(v.ownLists[i]) == 0 && len(v.request.view.Withheld) == 0 && !lives.ChangedAfter(epoch) {
+		lists := v.request.ownListsAmong(lives)
+		if len(lists) == 0 && len(v.request.view.Withheld) == 0 && !lives.ChangedAfter(epoch) {
 			v.runMasks[i] = lives.Public()
 			continue
 		}
-		v.runMasks[i] = v.request.runMaskArena.New()
-		*v.runMasks[i] = lives.MaskAt(run, epoch, v.ownLists[i], v.request.scratch, v.request.scratch.Spend)
+		groups, rest := v.splitKept(i, lists)
+		v.runMasks[i], v.ownLists[i] = v.request.runMaskArena.New(), rest
+		*v.runMasks[i] = lives.MaskAt(run, epoch, rest, v.request.scratch, v.request.scratch.Spend)
+		for _, group := range groups {
+			v.addKept(i, group)
+		}
 	}
 	v.withhold()
 	excluded := v.excludeFromRuns()
 	v.hasExclusions = len(excluded) > 0
 	for i, in := range v.parts.Contents {
-		if mask := v.contentMaskOf(&v.parts.Masks.contents[i], excluded); mask.Len() < int(in.Len()) {
+		if mask := v.contentMaskOf(i, excluded); mask.Len() < int(in.Len()) {
 			v.contentMasks[i] = mask
 		}
 	}
@@ -86,8 +91,8 @@ func (v *View) makeMasks() {
 }
 
 // contentMaskOf returns the docs that have a location in the masks of the runs. It also has those that gained a public one later, and have it still.
-func (v *View) contentMaskOf(in *contentMasks, excluded []excludedRun) *segment.Mask {
-	const costOfDoc, docsAtOnce = 5, 4096
+func (v *View) contentMaskOf(index int, excluded []excludedRun) *segment.Mask {
+	in := &v.parts.Masks.contents[index]
 	mask := &in.public
 	ownMask := func() *segment.Mask {
 		if mask == &in.public {
@@ -106,20 +111,41 @@ func (v *View) contentMaskOf(in *contentMasks, excluded []excludedRun) *segment.
 		v.excludeFromContent(ownMask(), in.segment, run)
 	}
 	for run, lists := range v.ownLists {
-		if len(lists) == 0 {
+		if len(lists) > 0 {
+			v.addOwnDocs(ownMask, in, run, lists)
+		}
+	}
+	for i := range v.kept {
+		part := &v.kept[i]
+		if in.segment.Len() < manyDocs {
+			v.addOwnDocs(ownMask, in, part.run, *part.entry.lists)
 			continue
 		}
-		private := &in.private[run]
-		for first, end := range private.rangesOf(lists) {
-			for docs := range slices.Chunk(private.docs[first:end], docsAtOnce) {
-				if !v.request.meter.Spend(len(docs) * costOfDoc) {
-					return mask
-				}
-				v.runMasks[run].AddDocs(ownMask(), docs)
-			}
+		part.docs[index] = v.keptDocs(part, in)
+		if part.docs[index].Len() > 0 {
+			ownMask().AddMask(part.docs[index])
 		}
 	}
 	return mask
+}
+
+// addOwnDocs adds a segment's docs that have a visible position of some lists in a run. It asks for their mask only if there may be any.
+func (v *View) addOwnDocs(mask func() *segment.Mask, in *contentMasks, run int, lists locations.List) {
+	const costOfDoc, docsAtOnce = 5, 4096
+	private := &in.private[run]
+	for first, end := range private.rangesOf(lists) {
+		for docs := range slices.Chunk(private.docs[first:end], docsAtOnce) {
+			if !v.request.meter.Spend(len(docs) * costOfDoc) {
+				return
+			}
+			v.runMasks[run].AddDocs(mask(), docs)
+		}
+	}
+}
+
+// hidesRepos reports whether the view withholds a repository that the caller's masks would have by how it is filed.
+func (v *View) hidesRepos() bool {
+	return slices.ContainsFunc(v.request.view.Withheld, v.hasListOf) || len(v.request.excludedRepos()) > 0
 }
 
 // withhold takes the view's withheld repositories out of the masks of the runs of the shard, before the caller's own docs are found.
@@ -142,7 +168,7 @@ func (v *View) withhold() {
 	}
 }
 
-// hasListOf reports whether a repository's reader list is one of the caller'v.
+// hasListOf reports whether a repository's reader list is one of the caller's.
 func (v *View) hasListOf(repo uint32) bool {
 	own := v.request.caller.Ranker.Lists
 	return own != nil && own.Contains(v.filedWord(repo).List())
@@ -197,8 +223,9 @@ func (v *View) IsMostlyPublic(index int) bool {
 // AppendOwnDocs appends the docs in a range of one of the Contents that have a visible private location. They may repeat.
 func (v *View) AppendOwnDocs(extents []segment.Extent, index int, within segment.DocRange) []segment.Extent {
 	const costOfDoc = 2
-	for run, lists := range v.ownLists {
-		private := &v.parts.Masks.contents[index].private[run]
+	in := &v.parts.Masks.contents[index]
+	appendOfLists := func(run int, lists locations.List) {
+		private := &in.private[run]
 		for first, end := range private.rangesOf(lists) {
 			for _, placed := range private.docs[first:end] {
 				doc := placed.Extent.Doc()
@@ -208,6 +235,20 @@ func (v *View) AppendOwnDocs(extents []segment.Extent, index int, within segment
 			}
 			v.request.meter.Spend(int(end-first) * costOfDoc)
 		}
+	}
+	for run, lists := range v.ownLists {
+		appendOfLists(run, lists)
+	}
+	for _, part := range v.kept {
+		docs, before := part.docs[index], len(extents)
+		if docs == nil {
+			appendOfLists(part.run, *part.entry.lists)
+			continue
+		}
+		for doc := docs.NextDoc(within.First); doc < within.End; doc = docs.NextDoc(doc + 1) {
+			extents = append(extents, in.segment.Extent(doc))
+		}
+		v.request.meter.Spend((len(extents) - before) * meter.CostOfTest)
 	}
 	return extents
 }

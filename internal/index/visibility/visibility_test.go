@@ -52,20 +52,20 @@ func (f file) isLiveAt(epoch uint64) bool { return f.born <= epoch && epoch < f.
 // newParts returns a shard with one segment, and a run for each epoch. It derives the masks run by run, as a shard does.
 func newParts(t *testing.T, files []file) Parts {
 	byEpoch, docs := map[uint64][]locations.Event{}, map[blob.ID]segment.Doc{}
-	lastEpoch := uint64(0)
+	lastOfFiles := uint64(0)
 	for _, f := range files {
 		event := locations.Event{Blob: f.id(), Path: []byte(f.path), Repo: f.repo, Word: wordOf(f.repo), Epoch: f.born}
 		byEpoch[f.born] = append(byEpoch[f.born], event)
-		lastEpoch = max(lastEpoch, f.born)
+		lastOfFiles = max(lastOfFiles, f.born)
 		if f.died != never {
 			event.Word, event.Epoch = 0, f.died
 			byEpoch[f.died] = append(byEpoch[f.died], event)
-			lastEpoch = max(lastEpoch, f.died)
+			lastOfFiles = max(lastOfFiles, f.died)
 		}
 		docs[f.id()] = segment.Doc{Info: segment.Info{Key: segment.Key{ID: f.id()}, RawSize: uint32(len(f.text))}, Text: []byte(f.text)}
 	}
 	parts := Parts{Table: access.NewTable(), Outlines: new(Outlines), Masks: new(Masks)}
-	for epoch := range lastEpoch + 1 {
+	for epoch := range lastOfFiles + 1 {
 		if len(byEpoch[epoch]) > 0 {
 			run, err := locations.Build(t.Context(), disk.InMemory, byEpoch[epoch])
 			require.NoError(t, err)

@@ -1,0 +1,155 @@
+package visibility
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"weak"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/search/planner"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// The repositories from firstSmall on have one file each. Repositories 3 and 4 have thousands.
+const firstSmall, smallRepos, lastEpoch = 100, 6000, 5
+
+// manyPrivateFiles are all born at epoch 1, and a fifth of them die later. Many texts are in several repositories.
+func manyPrivateFiles() (files []file) {
+	random := rand.New(rand.NewPCG(2, 2))
+	add := func(repo uint32) {
+		extension := []string{"go", "py"}[random.IntN(2)]
+		f := file{repo: repo, path: fmt.Sprintf("dir%d/f%d.%s", random.IntN(9), len(files), extension), born: 1, died: never}
+		f.text = fmt.Sprintln("text", random.IntN(2*manyDocs))
+		if random.IntN(5) == 0 {
+			f.died = 2 + random.Uint64N(lastEpoch-1)
+		}
+		files = append(files, f)
+	}
+	for i := range uint32(smallRepos) {
+		add(firstSmall + i)
+		add(1)
+		add(3 + i%2)
+	}
+	return files
+}
+
+func smallLists(first, step uint32) (lists []uint32) {
+	for list := firstSmall + first; list < firstSmall+smallRepos; list += step {
+		lists = append(lists, list)
+	}
+	return lists
+}
+
+func TestKeptMasksAreRightWhicheverEpochAndCallerCameBefore(t *testing.T) {
+	files := manyPrivateFiles()
+	parts := newParts(t, files)
+	seg := parts.Contents[0].Segment
+	goFiles, _ := locations.ExtensionLabel([]byte("a.go"))
+	inDir, err := query.Parse("dir7/")
+	require.NoError(t, err)
+	pathPlan := segment.CompileForPaths(planner.For(inDir.Terms[0].Pattern), nil)
+	docs := make([]uint32, len(files))
+	for i, f := range files {
+		docs[i], _ = seg.Find(f.id())
+	}
+	callers := []Caller{readerOf(3), readerOf(3, firstSmall), readerOf(smallLists(0, 2)...), readerOf(append(smallLists(1, 2), 4)...)}
+	for _, epoch := range []uint64{3, 3, lastEpoch, 1, 2} {
+		for _, caller := range callers {
+			v := look(t, parts, at(epoch), caller)
+			require.NotEmpty(t, v.kept)
+			var wantPaths []string
+			wantDocs, wantOwn, wantGo := roaring.New(), roaring.New(), roaring.New()
+			for i, f := range files {
+				if !f.isLiveAt(epoch) || !caller.Ranker.CanRead(wordOf(f.repo)) {
+					continue
+				}
+				wantPaths = append(wantPaths, f.path)
+				wantDocs.Add(docs[i])
+				if f.repo > lastPublicRepo {
+					wantOwn.Add(docs[i])
+				}
+				if strings.HasSuffix(f.path, ".go") {
+					wantGo.Add(docs[i])
+				}
+			}
+			visible := visibleLocations(v)
+			require.Len(t, visible, len(wantPaths))
+			byPath := pathsOf(parts.Stack[0], v.SeenWithPath(parts.Stack[0], pathPlan))
+			for _, path := range wantPaths {
+				_, isVisible := visible[path]
+				require.True(t, isVisible && (byPath[path] || !strings.HasPrefix(path, "dir7/")), path)
+				delete(byPath, path)
+			}
+			require.Empty(t, byPath, "hidden paths were found")
+
+			labelled := v.LabelledDocs(0, [][]locations.Label{{goFiles}})[0]
+			gotDocs, gotOwn, gotGo := roaring.New(), roaring.New(), roaring.New()
+			for doc := range seg.Len() {
+				if v.ContentMask(0).Has(doc) {
+					gotDocs.Add(doc)
+				}
+				if slices.ContainsFunc(labelled, func(set segment.DocSet) bool { return seg.Holds(set, doc) }) {
+					gotGo.Add(doc)
+				}
+			}
+			for _, extent := range v.AppendOwnDocs(nil, 0, segment.DocRange{End: seg.Len()}) {
+				gotOwn.Add(extent.Doc())
+			}
+			require.True(t, wantDocs.Equals(gotDocs), "docs at %d", epoch)
+			require.True(t, wantOwn.Equals(gotOwn), "own docs at %d", epoch)
+			require.True(t, wantGo.Equals(gotGo), "labelled docs at %d", epoch)
+		}
+	}
+}
+
+func pathsOf(run *locations.Run, positions segment.Iterator) map[string]bool {
+	paths := map[string]bool{}
+	for position := positions.Seek(0); position != segment.End; position = positions.Seek(position + 1) {
+		paths[string(run.At(position).Path())] = true
+	}
+	return paths
+}
+
+func TestOnlyTheFirstLookTakesWorkForEachPrivateFile(t *testing.T) {
+	parts := newParts(t, manyPrivateFiles())
+	work := func(caller Caller) uint64 { return look(t, parts, at(lastEpoch), caller).request.meter.Work().IndexNs }
+	ofManyLists := work(readerOf(smallLists(0, 1)...))
+	require.Less(t, work(readerOf(smallLists(0, 1)...)), ofManyLists/20)
+	ofTeam := work(readerOf(3, firstSmall))
+	require.Less(t, work(readerOf(3, firstSmall+1)), ofTeam/20, "colleagues share the part of a large list")
+}
+
+func TestNothingKeptShowsARepositoryThatIsWithheld(t *testing.T) {
+	parts := newParts(t, manyPrivateFiles())
+	parts.Table.Apply(&wire.Update{Epoch: lastEpoch, Access: []*wire.AccessChange{{Repo: 3, Word: uint32(wordOf(3))}}})
+	require.NotEmpty(t, look(t, parts, at(lastEpoch), readerOf(3, 4)).kept)
+	view := at(lastEpoch)
+	view.Withheld = []uint32{3}
+	for path, location := range visibleLocations(look(t, parts, view, readerOf(3, 4))) {
+		require.NotEqualValues(t, 3, location.Repo(), path)
+	}
+}
+
+func TestListsWithTheSameHashShareNothing(t *testing.T) {
+	parts := newParts(t, manyPrivateFiles())
+	other := look(t, parts, at(lastEpoch), readerOf(4)).kept[0]
+	forged := other.key
+	forged.hash = hashOf(locations.List{3})
+	keptOwn.Add(forged, other.entry, 0)
+	forged.segment = weak.Make(parts.Contents[0].Segment)
+	keptOwn.Add(forged, &ownEntry{lists: other.entry.lists, own: other.entry.own, docs: *other.docs[0]}, 0)
+
+	v := look(t, parts, at(lastEpoch), readerOf(3))
+	for path, location := range visibleLocations(v) {
+		require.NotEqualValues(t, 4, location.Repo(), path)
+	}
+	require.NotEqual(t, other.docs[0].Len(), v.kept[0].docs[0].Len())
+}
