@@ -133,13 +133,10 @@ func (r *recovering) run(ctx context.Context) error {
 // thisMachine is the host of a folder that has no other: that of `spur up`, or one that an operator has given for the purpose.
 const thisMachine = "localhost"
 
-// settleMachines lets the flags go before what `spur machine` has left in --data.
+// settleMachines adds the flags to what `spur machine` has left in --data. They drop no host, since they may
+// give only one of the lists, or already be those for the next start. Only --lost gives a host's disk up.
 func (r *recovering) settleMachines() error {
-	given := newRoll(r.host, r.catalogHosts, r.etcdHosts, r.nextEtcdHosts)
-	r.machines.Host = cmp.Or(given.Host, r.machines.Host)
-	if len(given.Hosts) > 0 {
-		r.machines.Hosts = given.Hosts
-	}
+	r.machines = newRoll(cmp.Or(r.host, r.machines.Host), slices.Concat(r.machines.Hosts, r.catalogHosts), r.etcdHosts, r.nextEtcdHosts)
 	r.ofMachine = r.ofMachine || r.machines.Host != ""
 	needsNames := r.ofMachine || r.gather || len(r.machines.Hosts) > 0
 	// A restore takes nothing from any disk.
