@@ -178,7 +178,7 @@ func (j judge) push(w *write) {
 	// A push token can repeat only its own push, and a recovery replaces the token.
 	repeatsAnothers := w.PushOnly && c.sent < w.Start && j.recovered(window{c.sent, w.Start})
 	switch {
-	case w.is(http.StatusConflict) && repeatsAnothers:
+	case w.is(http.StatusConflict) && (repeatsAnothers || w.Guessed):
 	case w.is(http.StatusConflict) && c.repo.named(w.Name, w.window) == certain && !c.contested(w.window):
 		j.broke(RuleDurable, "%s is refused, though no other push can have replaced its base %q", c.id, c.base.id)
 	case w.Ack == nil:

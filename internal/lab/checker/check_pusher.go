@@ -16,6 +16,9 @@ func (j judge) pushOnly(w *write) {
 	case w.Ack == nil:
 	case !own:
 		j.broke(RuleToken, "a push token wrote to another owner's repository")
+	// A full push repairs a damaged repository, whatever its files.
+	case w.Guessed && (!w.Push.Full || !j.MayLoseData):
+		j.broke(RuleToken, "a push token confirmed its guess at the files of %s", c.id)
 	// A repeat of a push that has landed changes nothing, whatever it names.
 	case c.sent == w.Start:
 		sent := map[string]bool{contract.BlobID(""): true}

@@ -55,3 +55,16 @@ func TestOnlyARecoveryLetsAPushTokensRepeatBeRefused(t *testing.T) {
 		s.requireBroken(t, broken...)
 	}
 }
+
+func TestAPushTokensGuessMustBeRefused(t *testing.T) {
+	for isRefused, broken := range map[bool][]Rule{true: nil, false: {RuleToken}} {
+		s := newStory()
+		guess := *s.pushOnly("ns-a/r", file("f", "sent"))
+		guess.call, guess.Guessed = s.call(), true
+		s.events = append(s.events, event{Write: &guess})
+		if isRefused {
+			guess.refused(http.StatusConflict, "base_mismatch")
+		}
+		s.requireBroken(t, broken...)
+	}
+}

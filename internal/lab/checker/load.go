@@ -49,6 +49,8 @@ const (
 	retryAfter = 100 * time.Millisecond
 	// meanPatience is how long a client waits before it abandons a write: about as long as one takes.
 	meanPatience = 2 * time.Millisecond
+	// keysFormat is the first format in which no gateway refuses a push's key.
+	keysFormat = 7
 	// Few users and teams, so that most changes of access matter to the next search.
 	userCount, teamCount = 4, 3
 )
@@ -62,6 +64,8 @@ type Load struct {
 	users    []string
 	tokens   atomic.Pointer[map[string]string]
 	shared   []string // contents that many repositories hold
+	// takesKeys says that every gateway knows a push's key.
+	takesKeys bool
 
 	running context.Context
 	stop    context.CancelFunc
@@ -95,7 +99,12 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	if err := l.signIn(ctx); err != nil {
 		return nil, err
 	}
-	var err error
+	first := &contract.Client{URL: config.Gateways[0], Token: config.AdminToken}
+	status, err := first.Status(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("reading the status at %s: %w", first.URL, err)
+	}
+	l.takesKeys = status.Format >= keysFormat
 	l.recorder, err = newRecorder(config.Record, &l.header)
 	if err != nil {
 		return nil, err

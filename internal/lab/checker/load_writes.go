@@ -189,6 +189,9 @@ func (w *repoWriter) retire() bool {
 func (w *repoWriter) push() {
 	request := w.newPush(w.OneIn(8))
 	request.PushOnly = w.tokenOf(pusher) != "" && w.OneIn(6)
+	if w.takesKeys && !w.OneIn(4) {
+		request.Push.Key = fmt.Sprint(w.Uint64())
+	}
 	w.deliver(request)
 	if request.PushOnly {
 		w.readWith(w.tokenOf(pusher), w.anyGateway(), oracle.Pick(w.Generator,
@@ -217,10 +220,24 @@ func (w *repoWriter) deliver(request write) {
 	if w.OneIn(10) {
 		w.attempt(request)
 	}
+	if w.takesKeys && w.OneIn(10) {
+		w.guess(request)
+	}
 	w.moveTo(request.Push.Commit)
 	if request.Wait {
 		w.lookAt(w.name)
 	}
+}
+
+// guess has the push token send the right files of an acknowledged push, under a key that the push didn't have.
+func (w *repoWriter) guess(request write) {
+	if request.PushOnly && request.Push.Key == "" || w.tokenOf(pusher) == "" {
+		return // The token may repeat its own push if that had no key.
+	}
+	push := *request.Push
+	push.Key = "guessed"
+	request.Push, request.Files, request.PushOnly, request.Guessed, request.Wait = &push, withContents(request.Files), true, true, false
+	w.attempt(request)
 }
 
 func (w *repoWriter) attempt(request write) *write {

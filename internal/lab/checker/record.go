@@ -144,6 +144,8 @@ type write struct {
 	Baseless bool `json:"baseless,omitempty"`
 	// PushOnly says that a push was sent with the pusher's token, and not the admin's.
 	PushOnly bool `json:"push_only,omitempty"`
+	// Guessed says that the push was acknowledged before, and that the admin had sent it or it had another key.
+	Guessed bool `json:"guessed,omitempty"`
 
 	Ack     *contract.Ack     `json:"ack,omitempty"`
 	Receipt *contract.Receipt `json:"receipt,omitempty"`

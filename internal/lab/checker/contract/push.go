@@ -17,6 +17,8 @@ type Push struct {
 	Commit string  `json:"commit"`
 	Base   *string `json:"base,omitempty"`
 	Full   bool    `json:"full"`
+	// Key lets a token that can only push repeat this push, and no other holder of that token.
+	Key string `json:"key,omitempty"`
 	// Settings are for a push that creates its repository.
 	Settings *Settings `json:"settings,omitempty"`
 	Files    []File    `json:"-"`

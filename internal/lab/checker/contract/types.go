@@ -96,6 +96,7 @@ type TreeEntry struct {
 
 // Status is the cluster's state.
 type Status struct {
+	Format int `json:"format"`
 	Shards struct {
 		Total      int `json:"total"`
 		Serving    int `json:"serving"`
