@@ -88,13 +88,14 @@ func TestAHostThatWasPausedThroughARecoveryAnswersNothing(t *testing.T) {
 
 func TestAHostThatMissedARecoveryAnswersNothingWithoutItsStore(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "a host that missed a recovery answers from the old state while it can't reach the store", "a token that the recovery had ended has searched")
+	knownbug.Expect(t, "a host that missed a recovery answers from the old state while it can't reach the store", "the old state has answered")
 	s := recoverDuringPause(t, harness.Etcd, harness.Catalog)
 	require.NoError(t, os.Rename(s.store, s.store+".unmounted"))
 	each(s.paused, (*harness.Member).Resume)
 	harness.Eventually(t, "the catalog to end", func(ctx context.Context) error {
 		_, err := s.reader.Search(ctx, contract.Search{Query: "needle"})
-		require.Error(t, err, "a token that the recovery had ended has searched")
+		require.Error(t, err, "the old state has answered a token that the recovery had ended")
+		require.Error(t, s.admin.PutRepo(ctx, "o/b", contract.Settings{}), "the old state has answered a write")
 		if s.Members(harness.Catalog)[0].Running() {
 			return errors.New("it still runs")
 		}
