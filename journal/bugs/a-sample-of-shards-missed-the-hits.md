@@ -16,3 +16,5 @@ Two tests had to get looser, since they allowed the other shards no work. That o
 
 **Cost.** With over 64 shards, a refusal takes two fifths of the caller's share of the timeout in the model, and took 53% on real shards, which overrun small budgets. It used to take about a 25th.
 In the cluster above, over three alternating runs, a hopeless regex was refused after 0.53 to 0.76 s, against 0.07 to 0.11.
+
+**Later.** [A survey](../cheap-refusals.md) replaced this round, and takes 9%.

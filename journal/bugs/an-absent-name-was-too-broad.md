@@ -43,6 +43,9 @@ A list of whole words can't end it either, since a literal also matches within l
 It left the worst names as they were, and those are the ones that get refused, so we undid it. The last row is `TestFilesWithOnlyPartsOfANameAreNoCandidatesForIt`, which is marked.
 The other marked test has stand-ins for shards, whose candidates never end. It shows the refusal, but no better index could make it pass.
 
+**Later: a literal is never refused.** Its caller has no longer literal to add, so the hint was useless. The page now ends with `budget`, for the same work.
+`TestAnAbsentLiteralWithManyFalseCandidatesIsCutShortAndNotRefused` replaces the marked test with stand-ins. The false candidates remain.
+
 **Test.** `TestCommonWordsThatStandApartAreNoCandidateForTheirName`.
 
 **Cost.** A fifth more disk, and slower indexing. The figures in docs/performance are from before this.

@@ -53,7 +53,7 @@ func TestCallersOnOneCluster(t *testing.T) {
 	})
 }
 
-func TestAWideClustersRefusalTakesLessWorkThanANarrowOnes(t *testing.T) {
+func TestARefusalComesFromASampleOfShards(t *testing.T) {
 	const shards = 2000
 	c := up(t, 2, "--shards", fmt.Sprint(shards))
 	pushBulk(t, c.Admin)
@@ -71,8 +71,8 @@ func TestAWideClustersRefusalTakesLessWorkThanANarrowOnes(t *testing.T) {
 	t.Logf("refused in %v ms, with %+v", slow[0].TookMS, slow[0].Work)
 	require.Equal(t, "user:greedy", slow[0].Caller)
 	require.Positive(t, slow[0].Work.ShardsAsked)
-	// The caller's share is one core. Without the sample, a refusal would take three quarters of the limit.
-	require.Less(t, slow[0].Work.ChargedMS, 0.75*patient)
+	require.Less(t, slow[0].Work.ShardsAsked, shards/6)
+	require.Less(t, slow[0].Work.ChargedMS, 0.1*patient, "the caller's share is one core")
 	require.Positive(t, slow[0].Work.SlowestMS)
 
 	answer := get[api.SearchResponse](t, c.Admin, "search", url.Values{"q": {"opening"}, "timeout_ms": {fmt.Sprint(patient)}})

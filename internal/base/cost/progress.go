@@ -116,6 +116,11 @@ func (p Progress) Decide(limit time.Duration) (budget time.Duration, tooBroad bo
 	return max(min(end-p.Spent, longest), p.Spent/8, Allowance), false
 }
 
+// UntilVerdict returns the work that is left before Decide would call a hopeless page too costly.
+func (p Progress) UntilVerdict(limit time.Duration) time.Duration {
+	return p.toReach(nearlyAll, limit) - p.Spent
+}
+
 // room returns the work that a page may still take. One that has nearly finished may go a little over.
 func (p Progress) room(limit time.Duration) time.Duration { return max(limit-p.Spent, limit/2) }
 

@@ -229,7 +229,7 @@ func (d *deceptive) Search(_ context.Context, req *wire.SearchRequest, _ fanout.
 	return &fanout.Found{Answered: req.Shards, Scans: []*wire.SearchResponse{scan}, Work: work}, fanout.Verdict{}
 }
 
-func TestAnEstimateFromLittleWorkGivesAllShardsNoMoreThanAThirdOfTheLimit(t *testing.T) {
+func TestAnEstimateFromLittleWorkGivesTheOtherShardsUnderATenthOfTheLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// The first estimate is 8.4 s of the 10 that the caller may have, and the truth 48.
 		shards, queue := &deceptive{world: newWorld(2000, 0), allowed: map[uint32]time.Duration{}}, admit.New()
@@ -238,12 +238,13 @@ func TestAnEstimateFromLittleWorkGivesAllShardsNoMoreThanAThirdOfTheLimit(t *tes
 		_, err := New(Config{Catalog: shards, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, &blobList{})
 		require.True(t, api.HasCode(err, api.CodeTooBroad), "not refused: %v", err)
 		require.Len(t, shards.sample, sampleShards)
-		const partOfAThird = 10*time.Second/3/2000 + time.Microsecond
+		var others time.Duration
 		for shard, allowed := range shards.allowed {
 			if !slices.Contains(shards.sample, shard) {
-				require.LessOrEqual(t, allowed, partOfAThird, "shard %d", shard)
+				others += allowed
 			}
 		}
+		require.Less(t, others, 10*time.Second/10)
 	})
 }
 
@@ -446,7 +447,7 @@ func (h haystack) Search(ctx context.Context, req *wire.SearchRequest, patience 
 	return found, verdict
 }
 
-func TestALiteralWithManyFalseCandidatesGivesTheHitsThatItHas(t *testing.T) {
+func TestAQueryWithManyFalseCandidatesGivesTheHitsThatItHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		search := func(source string, hits int) (*api.SearchResponse, *blobList, error) {
 			shards, queue, out := haystack{newWorld(2000, hits)}, admit.New(), new(blobList)
@@ -455,14 +456,14 @@ func TestALiteralWithManyFalseCandidatesGivesTheHitsThatItHas(t *testing.T) {
 			resp, err := New(Config{Catalog: shards, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, out)
 			return resp, out, err
 		}
-		for _, source := range []string{"additionalId case:yes", `"must be string"`, "toStringBuilder reflection lang:Java"} {
+		for _, source := range []string{"additionalId case:yes", `"must be string"`, "toStringBuilder reflection lang:Java", "/additional.*id/"} {
 			resp, out, err := search(source, 3)
 			require.NoError(t, err, source)
 			require.Len(t, out.results, 3, source)
 			require.Equal(t, []string{api.ReasonBudget}, resp.PartialReasons, source)
 			require.Contains(t, resp.Hint, "stopped before it had read every candidate", source)
 		}
-		_, _, err := search("/additional.*id/", 3)
-		require.True(t, api.HasCode(err, api.CodeTooBroad), "a regex wasn't refused: %v", err)
+		_, _, err := search("/additional.*id/", 0)
+		require.True(t, api.HasCode(err, api.CodeTooBroad), "a regex with no hit wasn't refused: %v", err)
 	})
 }

@@ -34,7 +34,8 @@ type judgement struct {
 	// stoppedScans counts the scans that a budget ended in the last round. Each goes on with a budget of its own.
 	stoppedScans int
 	probed       finding
-	// probeWork is the charged work of its probes, which bring the page no nearer.
+	surveyed     bool
+	// probeWork is the charged work of its probes and its survey, which take most shards no further.
 	probeWork time.Duration
 }
 
@@ -55,10 +56,7 @@ func (p *page) progress(found *fanout.Found) cost.Progress {
 			now.Halfway = mark
 		}
 	}
-	// A scan that the clock stops has no time to estimate the rest, and a late one's estimate doesn't arrive.
-	lacksEstimate := func(scan *wire.SearchResponse) bool { return scan.OutOfBudget && scan.Work.GetRemainingUs() == 0 }
-	stoppedByClock := p.gaps.outOfBudget || slices.ContainsFunc(found.Scans, lacksEstimate)
-	if earlier := p.last.Remaining - (now.Spent - p.last.Spent); earlier > now.Remaining && stoppedByClock {
+	if earlier := p.last.Remaining - (now.Spent - p.last.Spent); earlier > now.Remaining && p.wasStoppedByClock(found) {
 		now.Remaining, now.Doubtful = earlier, min(earlier, p.last.Doubtful)
 	}
 	p.marks, p.last = append(p.marks, cost.Mark{Spent: now.Spent, Hits: now.Hits}), now
@@ -74,24 +72,48 @@ func (p *page) progress(found *fanout.Found) cost.Progress {
 	return now
 }
 
+// wasStoppedByClock reports whether a round ran out of time. A scan that the clock stops
+// has no time to estimate the rest, and a late one's estimate doesn't arrive.
+func (p *page) wasStoppedByClock(found *fanout.Found) bool {
+	lacksEstimate := func(scan *wire.SearchResponse) bool { return scan.OutOfBudget && scan.Work.GetRemainingUs() == 0 }
+	return p.gaps.outOfBudget || slices.ContainsFunc(found.Scans, lacksEstimate)
+}
+
 // affordable returns the most work that the page may take. A timeout under the
 // default doesn't lower it: whoever asks for one wants what there is by then.
 func (p *page) affordable() time.Duration {
 	return cost.Limit(p.Queue.Cores(), len(p.scans), max(p.timeout, defaultTimeout))
 }
 
-// admitNextRound is for a search that is past its allowance. It refuses one that is too
-// broad, and for any other reserves the work of a round on so many shards.
-func (p *page) admitNextRound(progress cost.Progress, shards int) error {
+// admitNextRound is for a search of all shards that is past its allowance. It reserves the work of
+// a round on so many of them. If the page is too costly, it refuses the query or cuts the page short.
+func (p *page) admitNextRound(progress cost.Progress, shards int) (cutShort bool, err error) {
+	if p.needsSurvey(progress) {
+		return false, p.survey()
+	}
 	limit := p.affordable()
 	p.pastAllowance = true
-	budget, tooBroad := progress.Decide(limit)
-	if tooBroad {
-		return p.errTooBroad(progress)
+	budget, tooCostly := progress.Decide(limit)
+	switch {
+	case tooCostly && p.mayBeRefused():
+		return false, p.errTooBroad(progress)
+	case tooCostly:
+		return true, nil
 	}
 	p.probeEarly(progress, limit)
-	// Each round may repeat the work that isn't charged, so there must be few.
-	budget = max(budget, p.uncharged)
+	// Each round may repeat the work that isn't charged, so there must be few. But that work
+	// must not take the search past the point of its refusal, where a hit would change the verdict.
+	return false, p.admitRound(max(budget, min(p.uncharged, progress.UntilVerdict(limit))), shards)
+}
+
+// admitAllShards admits a round for a page that a part of the shards has shown to be costly, but couldn't refuse.
+func (p *page) admitAllShards() error {
+	return p.admitRound(cost.SurelyAnswered(p.affordable()), len(p.unfinished()))
+}
+
+// admitRound divides the budget of the next round among so many shards, and reserves it in the queue.
+func (p *page) admitRound(budget time.Duration, shards int) error {
+	p.pastAllowance = true
 	p.shardBudget = max(0, budget/time.Duration(max(1, shards)))
 	if p.late() {
 		return nil
@@ -101,16 +123,17 @@ func (p *page) admitNextRound(progress cost.Progress, shards int) error {
 	return p.reserve(need)
 }
 
-// hasFoundLiteral reports whether a page that can't be filled should be cut short, and not refused.
+// mayBeRefused reports whether a page that is too costly gets too_broad. Any other is cut short, and gives what it has found.
 //
-// A rare name that is made of common words, such as additionalId, can have thousands of false candidates in each shard. But the
-// lists of definitions and words lead straight to the files that have it as a name, so those are found first, and are what was wanted.
-func (p *page) hasFoundLiteral() bool { return len(p.hits) > 0 && looksUpLiteral(p.query) }
+// A name that is made of common words, such as additionalId, can have thousands of false candidates in each shard, and its caller
+// has no longer literal to add. The lists of definitions and words lead straight to the files that have it as a name, so those are found first.
+func (p *page) mayBeRefused() bool { return len(p.hits) == 0 && !isPlainText(p.query) }
 
 // refuseIfHopeless takes the error of the search for hits. If that ran out of time or room, and trying again would be in vain, it says so.
 func (p *page) refuseIfHopeless(err error) error {
 	outOfTime := err == nil && p.gaps.outOfBudget
-	if !outOfTime && !errors.Is(err, admit.ErrOverloaded) || p.hasFoundLiteral() {
+	judgedAllShards := p.last.Asked == p.last.Shards
+	if !outOfTime && !errors.Is(err, admit.ErrOverloaded) || !p.mayBeRefused() || !judgedAllShards {
 		return err
 	}
 	limit := p.affordable()

@@ -77,18 +77,3 @@ func askWide(t *testing.T, shards fanout.Shards, catalog Catalog) (*blobList, er
 	_, err := New(Config{Catalog: catalog, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, out)
 	return out, err
 }
-
-func TestAWideRefusalReadsEachShardToAThirdOfTheLimitAndTakesLittleMore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const limit = 62500 * time.Millisecond
-		shards := newFruitless(2000, 20*time.Second)
-		_, err := askWide(t, shards, shards)
-		require.True(t, api.HasCode(err, api.CodeTooBroad), "%v", err)
-		var spent time.Duration
-		for shard, left := range shards.left {
-			require.GreaterOrEqual(t, shards.each-left, limit/3/2000, "shard %d", shard)
-			spent += shards.each - left
-		}
-		require.Less(t, spent, limit*2/5)
-	})
-}

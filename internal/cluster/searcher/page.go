@@ -160,10 +160,8 @@ func needOfPage(req *api.SearchRequest) admit.Need {
 // gather finds the page's hits, or refuses its query.
 func (p *page) gather() error {
 	if len(p.shards) > fewShards && !LooksSelective(p.query) {
-		err := p.trySample()
-		isRefuted := api.HasCode(err, api.CodeTooBroad) && p.othersRefuteSample()
-		if err != nil && !isRefuted {
-			return p.refuseIfHopeless(err)
+		if err := p.trySample(); err != nil {
+			return err
 		}
 	}
 	err := p.refuseIfHopeless(p.findHits())

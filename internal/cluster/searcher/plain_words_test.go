@@ -3,22 +3,26 @@ package searcher
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
-func TestAPlainNameWithManyFalseCandidatesGetsAWholeAnswer(t *testing.T) {
-	knownbug.Expect(t, "a rare or absent name of common words is refused as too broad, or cut short", "the index rules out too few files")
-	synctest.Test(t, func(t *testing.T) {
-		shards, queue := haystack{newWorld(2000, 0)}, admit.New()
-		queue.Report(admit.Load{Cores: 4000})
-		request := &api.SearchRequest{Query: "additionalId", Limit: 50, TimeoutMS: 1000}
-		resp, err := New(Config{Catalog: shards, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, new(blobList))
-		require.NoError(t, err)
-		require.False(t, resp.Partial)
-	})
+func TestAnAbsentLiteralWithManyFalseCandidatesIsCutShortAndNotRefused(t *testing.T) {
+	for _, shards := range []uint32{4, 2000} {
+		for _, source := range []string{"additionalId", `"must be string" case:yes`, "builder reflection lang:Java", "qz"} {
+			synctest.Test(t, func(t *testing.T) {
+				world, queue := newFruitless(shards, time.Minute), admit.New()
+				queue.Report(admit.Load{Cores: 2 * float64(shards)})
+				request := &api.SearchRequest{Query: source, Limit: 50, TimeoutMS: 1000}
+				resp, err := New(Config{Catalog: world, Shards: world, Queue: queue}).Search(t.Context(), nil, request, new(blobList))
+				require.NoError(t, err, "%s on %d shards", source, shards)
+				require.Equal(t, []string{api.ReasonBudget}, resp.PartialReasons, "%s on %d shards", source, shards)
+				require.Contains(t, resp.Hint, "stopped before it had read every candidate")
+			})
+		}
+	}
 }

@@ -33,7 +33,7 @@ func (p *page) hitsAreRare() bool {
 // probeEarly makes the probe while there is time for it, if the cores have proved too slow for a page that seems hopeless to be judged without one.
 func (p *page) probeEarly(progress cost.Progress, limit time.Duration) {
 	elapsed := time.Since(p.began)
-	if p.probed != notProbed || elapsed < speedKnownAfter || p.timeToWork() < probeTime || !progress.SeemsHopeless(limit) {
+	if p.probed != notProbed || !p.mayBeRefused() || elapsed < speedKnownAfter || p.timeToWork() < probeTime || !progress.SeemsHopeless(limit) {
 		return
 	}
 	reachable := float64(progress.Spent) * float64(elapsed+p.timeToWork()) / float64(elapsed)
@@ -69,7 +69,7 @@ func (p *page) probe(within time.Duration) finding {
 	switch {
 	case slices.ContainsFunc(found.Scans, func(scan *wire.SearchResponse) bool { return len(scan.Hits) > 0 }):
 		return foundSome
-	case cost.Charged(found.Work) >= work*19/20:
+	case didNearlyAll(found, work):
 		return foundNone
 	default:
 		return notProbed

@@ -6,7 +6,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
@@ -37,14 +36,15 @@ func (p *page) findHits() error {
 		if !slices.ContainsFunc(todo, isStopped) {
 			continue
 		}
-		err = p.admitNextRound(p.progress(found), len(todo))
-		if api.HasCode(err, api.CodeTooBroad) && p.hasFoundLiteral() {
-			p.gaps.outOfBudget = true
-			return nil
-		}
+		cutShort, err := p.admitNextRound(p.progress(found), len(todo))
 		if err != nil {
 			return err
 		}
+		if cutShort {
+			p.gaps.outOfBudget = true
+			return nil
+		}
+		todo = p.unfinished() // A survey may have finished some.
 	}
 	return nil
 }

@@ -2,9 +2,7 @@ package searcher
 
 import (
 	"slices"
-	"time"
 
-	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 )
 
@@ -17,28 +15,36 @@ const (
 	mostExtrapolation = 256
 )
 
-// sample returns shards that are spread over the cluster, from a starting point that varies between searches.
-func (j *job) sample() []uint32 {
+// sample returns the shards on which a wide search begins.
+func (j *job) sample() []uint32 { return j.spread(j.shards, sampleShards) }
+
+// spread picks up to count of the shards at even distances, from a starting point that varies between searches.
+func (j *job) spread(shards []uint32, count int) []uint32 {
 	view := j.begin.View
 	seed := view.User + view.ContentEpoch*7919 + uint64(len(view.Query))*104729 // Any primes would do.
-	first := int(seed % uint64(len(j.shards)))
-	shards := make([]uint32, min(sampleShards, len(j.shards)))
-	for i := range shards {
-		shards[i] = j.shards[(first+i*len(j.shards)/len(shards))%len(j.shards)]
+	first := int(seed % uint64(len(shards)))
+	picked := make([]uint32, min(count, len(shards)))
+	for i := range picked {
+		picked[i] = shards[(first+i*len(shards)/len(picked))%len(shards)]
 	}
-	return shards
+	return picked
 }
 
-// trySample begins the search on a few shards. Placement by hash makes them a fair sample,
-// so they tell whether the page is affordable, and by which key it is full.
-func (p *page) trySample() error {
+// unfinishedAmong returns the scans of those shards that may have more hits.
+func (p *page) unfinishedAmong(shards []uint32) []*shardScan {
 	var todo []*shardScan
-	for _, shard := range p.sample() {
-		s := p.scanOf(shard)
-		if !s.done {
+	for _, shard := range shards {
+		if s := p.scanOf(shard); !s.done {
 			todo = append(todo, s)
 		}
 	}
+	return todo
+}
+
+// trySample begins the search on a few shards. Placement by hash makes them a fair sample,
+// so they tell what the page will cost, and by which key it is full. They are too few to show that it has no hits.
+func (p *page) trySample() error {
+	todo := p.unfinishedAmong(p.sample())
 	quota := int(fanout.Quota(uint32(p.limit+1), sampleShards, len(p.shards)))
 	for len(todo) > 0 && !p.late() {
 		req := p.nextRequest(todo)
@@ -57,27 +63,20 @@ func (p *page) trySample() error {
 			return nil
 		}
 		progress := p.progress(found)
+		if p.needsSurvey(progress) {
+			return p.survey()
+		}
+		budget, tooCostly := progress.Decide(p.affordable())
+		if tooCostly {
+			return p.admitAllShards()
+		}
 		surelyAffordable := progress.Likely() <= min(p.affordable(), mostExtrapolation*progress.Spent)
 		if len(todo) == 0 || surelyAffordable {
-			return p.admitNextRound(progress, len(p.unfinished()))
+			return p.admitRound(budget, len(p.unfinished()))
 		}
-		if err := p.admitNextRound(progress, len(todo)); err != nil {
+		if err := p.admitRound(budget, len(todo)); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// othersRefuteSample is for a page that the sample would refuse. A sample is fair to a query's cost, but may miss all of a page's few hits.
-// So the other shards go as far as a page that is sure to be answered needs. It reports whether they found what was wanted.
-// If there is no time or room to ask them, the sample stands.
-func (p *page) othersRefuteSample() bool {
-	others := slices.DeleteFunc(p.unfinished(), func(s *shardScan) bool { return s.asked })
-	work := cost.SurelyAnswered(p.affordable())
-	if len(others) == 0 || p.late() || p.reserve(p.needFor(work)) != nil {
-		return false
-	}
-	p.shardBudget = work / time.Duration(len(p.scans))
-	_, err := p.round(inHits, p.nextRequest(others))
-	return err == nil && (len(p.hits) > p.limit || p.hasFoundLiteral())
 }

@@ -17,6 +17,11 @@ const (
 // looksUpLiteral reports whether a query's content terms are a few literals, one of which every hit must hold.
 func looksUpLiteral(q *query.Query) bool { return requiresFew(q, isLiteral) }
 
+// isPlainText is like looksUpLiteral, but also accepts literals that are too short for the index.
+func isPlainText(q *query.Query) bool {
+	return requiresFew(q, func(p *query.Pattern) bool { return p.Regexp.Op == syntax.OpLiteral })
+}
+
 // LooksSelective is like looksUpLiteral, but also accepts a regex whose matches must hold a long string. Such a query is nearly
 // always cheap, so it skips the sample's round. It has the same allowance and limit as any other.
 func LooksSelective(q *query.Query) bool {
