@@ -5,14 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -42,7 +39,7 @@ func (pacedCatalog) Submit(context.Context, *wire.Command) (*wire.Result, error)
 //
 //	.ci/with-garage go test ./internal/cluster/ingest -run - -bench Gateways -benchtime 1x
 func BenchmarkGateways(b *testing.B) {
-	const perSecond, seconds = 500, 20
+	const seconds = 20
 	endpoints := os.Getenv("SPUR_TEST_S3_ENDPOINTS")
 	if endpoints == "" {
 		b.Skip("run under .ci/with-garage")
@@ -57,23 +54,12 @@ func BenchmarkGateways(b *testing.B) {
 			store := &countedStore{Store: s3}
 			f := &fleet{cluster: newCluster(b)}
 			f.start(count, pacedCatalog{f.cluster}, store)
-			waits, began := make([]time.Duration, perSecond*seconds), time.Now()
-			var pushes sync.WaitGroup
-			for i := range waits {
-				due := began.Add(time.Duration(i) * time.Second / perSecond)
-				time.Sleep(time.Until(due))
-				pushes.Go(func() {
-					content := strings.Repeat(objstore.NewName("bench", "file", 1), 100)
-					_, err := f.gateways[rand.N(count)].Push(b.Context(), Sender{}, body(repoNumber(i), inline("own", content)), "", false)
-					assert.NoError(b, err)
-					waits[i] = time.Since(due)
-				})
-			}
-			pushes.Wait()
-			slices.Sort(waits)
+			pushAtPeak(b, seconds, func(repo int) error {
+				content := strings.Repeat(objstore.NewName("bench", "file", 1), 100)
+				_, err := f.gateways[rand.N(count)].Push(b.Context(), Sender{}, body(repoNumber(repo), inline("own", content)), "", false)
+				return err
+			})
 			b.ReportMetric(float64(store.puts.Load())/seconds, "objects/s")
-			b.ReportMetric(float64(waits[len(waits)/2].Milliseconds()), "p50-ms")
-			b.ReportMetric(float64(waits[len(waits)*99/100].Milliseconds()), "p99-ms")
 		})
 	}
 }

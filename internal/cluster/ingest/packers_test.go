@@ -47,10 +47,16 @@ func newFleet(t *testing.T, count int) *fleet {
 }
 
 func (f *fleet) start(count int, catalog Catalog, store objstore.Store) {
+	f.startEach(count, catalog, func() objstore.Store { return store })
+}
+
+// startEach gives each gateway a client of its own for the store.
+func (f *fleet) startEach(count int, catalog Catalog, openStore func() objstore.Store) {
 	var addresses []string
 	dial := func(address string) wire.PackerClient { return f.gateways[slices.Index(addresses, address)] }
 	for i := range count {
 		addresses = append(addresses, fmt.Sprintf("gateway%02d", i))
+		store := openStore()
 		config := Config{Catalog: catalog, Blobs: f.cluster, Store: store, Trees: tree.NewStore(store, 1<<24), Recent: bundle.NewRecent(1 << 20)}
 		config.Holder, config.PackerAt = addresses[i], dial
 		f.gateways = append(f.gateways, &fleetGateway{Ingester: New(config)})
