@@ -54,10 +54,10 @@ func (h *host) setHealth(now health) {
 	}
 }
 
-func (h *host) isQuick() bool {
+func (h *host) lastHealth() health {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.health == quick
+	return h.health
 }
 
 func (h *host) answeredSince(t time.Time) bool {
@@ -94,9 +94,7 @@ func (h *host) takeTrial() bool {
 func inOrder(hosts []*host) []*host {
 	healths := make(map[*host]health, len(hosts))
 	for _, h := range hosts {
-		h.mu.Lock()
-		healths[h] = h.health
-		h.mu.Unlock()
+		healths[h] = h.lastHealth()
 	}
 	ordered := slices.Clone(hosts)
 	rand.Shuffle(len(ordered), func(i, j int) { ordered[i], ordered[j] = ordered[j], ordered[i] })

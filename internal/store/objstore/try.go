@@ -36,7 +36,7 @@ const (
 	giveUpAfter  = 10 * time.Second
 	// upkeepPatience delays the hedge of a write that nobody waits for, since it would double a slow store's work.
 	upkeepPatience = 4
-	// maxParallel is one attempt and its hedge.
+	// maxParallel is one attempt and its hedge. A call goes beyond it only to get past silent hosts.
 	maxParallel = 2
 	// savedHedges covers the calls that are in flight when a host falls silent.
 	savedHedges = 20
@@ -125,7 +125,8 @@ type round[T any] struct {
 	// refusals counts the hosts that have answered with an error of their own.
 	refusals atomic.Int32
 	began    time.Time
-	ordered  []*host
+	first    *host
+	lineup   lineup
 	wasLate  bool
 }
 
@@ -135,16 +136,19 @@ func (r *round[T]) run(ctx context.Context) (T, error) {
 			return *new(T), err
 		}
 	}
-	r.began, r.ordered = time.Now(), inOrder(r.list)
-	failures := make([]error, len(r.ordered))
+	ordered := inOrder(r.list)
+	r.began, r.first, r.lineup.unasked = time.Now(), ordered[0], ordered
+	failures := make([]error, len(r.list))
 	policy := hedge.Policy{
-		Peers: len(r.ordered), Favourite: new(atomic.Int32), Once: true, Delay: r.hedgeDelay, MayHedge: r.mayHedge,
+		Peers: len(r.list), Favourite: new(atomic.Int32), Once: true, Delay: r.hedgeDelay, MayHedge: r.mayHedge,
 		Limit: time.Hour, // Each attempt has a limit of its own.
 		Final: isFinal,
 	}
 	value, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (T, error) {
 		r.pauseIfOverloaded(ctx)
-		value, err := r.ask(ctx, r.ordered[i])
+		host := r.lineup.take()
+		defer r.lineup.release(host)
+		value, err := r.ask(ctx, host)
 		if isServerError(err) {
 			r.refusals.Add(1)
 		}
@@ -176,16 +180,18 @@ func (r *round[T]) pauseIfOverloaded(ctx context.Context) {
 	wait.Sleep(ctx, pause/2+rand.N(pause))
 }
 
-// mayHedge needs no budget if the first host has answered nobody while the second has, and in time. The
+// mayHedge needs no budget if the first host has answered nobody while the next has, and in time. The
 // store as a whole is then not overloaded, and the first attempt probably costs it nothing.
 func (r *round[T]) mayHedge() bool {
-	if r.running.Load() >= maxParallel || r.punctual.Load() > 0 {
+	if r.punctual.Load() > 0 || r.running.Load() >= maxParallel && !r.lineup.isStuck() {
 		return false
 	}
 	// Later on, answers that are all slow would trickle in and look the same.
 	justLate := !r.wasLate
 	r.wasLate = true
-	onlyFirstIsSilent := justLate && !r.ordered[0].answeredSince(r.began) && r.ordered[1].answeredSince(r.began) && r.ordered[1].isQuick()
+	next := r.lineup.peek()
+	nextIsWell := next != nil && next.answeredSince(r.began) && next.lastHealth() == quick
+	onlyFirstIsSilent := justLate && !r.first.answeredSince(r.began) && nextIsWell
 	return onlyFirstIsSilent || r.budget.Spend(savedHedges) || r.free.Allow()
 }
 

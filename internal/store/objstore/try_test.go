@@ -16,7 +16,7 @@ import (
 func TestOnlyAHostThatAnswersInTimeTakesHedgesPastTheBudget(t *testing.T) {
 	for answered, takesHedge := range map[health]bool{quick: true, slow: false} {
 		first, second := &host{}, &host{}
-		r := &round[int]{hosts: &hosts{free: rate.NewLimiter(0, 0)}, ordered: []*host{first, second}, began: time.Now().Add(-time.Second)}
+		r := &round[int]{hosts: &hosts{free: rate.NewLimiter(0, 0)}, first: first, lineup: lineup{unasked: []*host{second}}, began: time.Now().Add(-time.Second)}
 		for range savedHedges {
 			require.True(t, r.budget.Spend(savedHedges))
 		}
