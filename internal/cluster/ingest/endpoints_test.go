@@ -114,6 +114,7 @@ func (c *s3Cluster) startCatalog() {
 	ended := make(chan error, 1)
 	go func() { ended <- replica.Run(c.t.Context()) }()
 	c.t.Cleanup(func() {
+		c.intercept.Store(nil) // A leader that stops stores the end of its log.
 		<-ended
 		server.Stop()
 		pool.Close()

@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -28,6 +29,8 @@ const (
 	shareBytes = 2 << 20
 	// shareAge keeps a slow push out of groups, whose objects would take its old epoch.
 	shareAge = 10 * time.Second
+	// provesEndpointsFormat is the first format in which every leader refuses an object that went through a wrong endpoint.
+	provesEndpointsFormat = 7
 )
 
 // part is a bundle, a run or both, on their way from one push to the store.
@@ -232,6 +235,9 @@ func (in *Ingester) store(ctx context.Context, parts []*part, isLarge bool) erro
 		if len(part.runBytes) > 0 {
 			runs = append(runs, part)
 		}
+	}
+	if parts[0].before.Format >= provesEndpointsFormat {
+		ctx = objstore.ProvedLater(ctx)
 	}
 	writes, writing := errgroup.WithContext(ctx)
 	for _, alike := range bundles {

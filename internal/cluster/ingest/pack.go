@@ -31,7 +31,7 @@ func (o *output) share(last *part) error {
 
 func (p *part) encode() *wire.PushPart {
 	sent := &wire.PushPart{
-		Before: &wire.GetRepoResponse{Cluster: p.before.Cluster, Head: p.before.Head, StoreMarker: p.before.StoreMarker},
+		Before: &wire.GetRepoResponse{Cluster: p.before.Cluster, Head: p.before.Head, StoreMarker: p.before.StoreMarker, Format: p.before.Format},
 		Run:    p.runBytes,
 	}
 	if p.bundle != nil {

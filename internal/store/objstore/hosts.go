@@ -35,8 +35,8 @@ type host struct {
 	health    health
 	nextTrial time.Time
 	answered  time.Time
-	// fellSilent is when its health last became silent, and cameBack when it last ceased to be.
-	fellSilent, cameBack time.Time
+	// fellSilent is when its health last became silent.
+	fellSilent time.Time
 }
 
 func (h *host) setHealth(now health) {
@@ -44,9 +44,6 @@ func (h *host) setHealth(now health) {
 	defer h.mu.Unlock()
 	if now == silent && h.health != silent {
 		h.fellSilent = time.Now()
-	}
-	if now != silent && h.health == silent {
-		h.cameBack = time.Now()
 	}
 	h.health, h.nextTrial = now, time.Now().Add(trialEvery)
 	if now != silent {
@@ -73,12 +70,6 @@ func (h *host) silentFor(least time.Duration) bool {
 	return h.health == silent && time.Since(h.fellSilent) >= least
 }
 
-func (h *host) wasSilentWithin(span time.Duration) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.health == silent || time.Since(h.cameBack) < span
-}
-
 // takeTrial reports whether the host's trial is due, to one caller.
 func (h *host) takeTrial() bool {
 	h.mu.Lock()
@@ -90,12 +81,18 @@ func (h *host) takeTrial() bool {
 	return due
 }
 
-// inOrder returns the hosts by health, and at random among equals. One whose trial is due comes first.
-func inOrder(hosts []*host) []*host {
+// healthsOf gives a sort keys that don't change under it.
+func healthsOf(hosts []*host) map[*host]health {
 	healths := make(map[*host]health, len(hosts))
 	for _, h := range hosts {
 		healths[h] = h.lastHealth()
 	}
+	return healths
+}
+
+// inOrder returns the hosts by health, and at random among equals. One whose trial is due comes first.
+func inOrder(hosts []*host) []*host {
+	healths := healthsOf(hosts)
 	ordered := slices.Clone(hosts)
 	rand.Shuffle(len(ordered), func(i, j int) { ordered[i], ordered[j] = ordered[j], ordered[i] })
 	if i := slices.IndexFunc(ordered, (*host).takeTrial); i >= 0 {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/base/trickle"
 	"github.com/spur-search/spur/internal/store/frame"
@@ -34,6 +35,11 @@ type s3Store struct {
 	// prefix is empty, or ends with a slash.
 	prefix string
 	hosts  *hosts
+	// endpoints holds the store as each host alone serves it, if there are several.
+	endpoints map[*host]Endpoint
+	// disagree says that the last check of a write found an endpoint without it. samples spaces the checks that no write waits for.
+	disagree atomic.Bool
+	samples  rate.Sometimes
 	// listEverywhere is as in S3Config.
 	listEverywhere bool
 	// deletes counts this process's calls of Delete.
@@ -114,12 +120,12 @@ func newUpload(ctx context.Context, data []byte) (*upload, error) {
 	}, err
 }
 
-// write is one attempt to store an object where every endpoint finds it.
+// write is one attempt to store an object.
 func (s *s3Store) write(a *attempt, name string, u *upload) error {
 	if err := s.send(a, name, u); err != nil {
 		return err
 	}
-	return s.checkOthersHave(a, name)
+	return s.checkWrite(a, name)
 }
 
 // send makes one PUT. The server checks the signed SHA-256, and a bucket with Object Lock demands the MD5.
@@ -198,11 +204,7 @@ func (s *s3Store) Get(ctx context.Context, name string, offset, length int64) ([
 
 func (s *s3Store) get(a *attempt, name string, offset, length int64) ([]byte, error) {
 	if length == 0 {
-		err := s.checkEmptyRange(a, name, offset, length)
-		if err == nil && isForUploads(a.ctx) && s.hosts.isInDoubt(a.host) {
-			err = s.checkOthersHave(a, name)
-		}
-		return nil, err
+		return nil, s.checkEmptyRange(a, name, offset, length)
 	}
 	var options minio.GetObjectOptions
 	if length > 0 {

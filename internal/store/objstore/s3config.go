@@ -16,7 +16,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/net/http/httpproxy"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -57,7 +56,8 @@ func OpenS3(config S3Config) (Store, error) {
 		return nil, errors.New("an S3 store needs at least one endpoint")
 	}
 	keys := credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken)
-	s := &s3Store{bucket: config.Bucket, listEverywhere: config.ListEverywhere, hosts: &hosts{free: rate.NewLimiter(freeHedges, 1)}}
+	s := &s3Store{bucket: config.Bucket, listEverywhere: config.ListEverywhere, hosts: newHosts(nil, nil)}
+	s.samples.Interval = sampleEvery
 	if config.Role {
 		s.hosts.role = newRole(newTransport())
 		keys = credentials.New(s.hosts.role)
@@ -82,6 +82,12 @@ func OpenS3(config S3Config) (Store, error) {
 			return nil, fmt.Errorf("S3 endpoint %q: %w", endpoint, err)
 		}
 		s.hosts.list = append(s.hosts.list, &host{Core: client})
+	}
+	if len(config.Endpoints) > 1 {
+		s.endpoints = map[*host]Endpoint{}
+		for _, one := range s.hosts.list {
+			s.endpoints[one] = s.endpointOf(one)
+		}
 	}
 	return s, nil
 }

@@ -11,41 +11,46 @@ import (
 // An endpoint may serve another bucket of the same name, as an old host or a stale DNS name does. Reads wouldn't show
 // that, since they go on to whichever host has the object. So each write is looked for through the other endpoints.
 // Nothing here can tell which side is right, so while they disagree, every write fails.
+// A push's objects are the exception, since the catalogs' leader proves those at less cost: see ProvedLater.
 
 // othersWait is how long a write waits until most endpoints have its object. One that has been silent for as long counts as down.
 const othersWait = 5 * time.Second
 
 var errOtherBucket = errors.New("the endpoints don't all serve the same bucket; correct --s3-endpoints")
 
-// doubtFor outlasts the upload of a push, and its wait for the catalog.
-const doubtFor = 15 * time.Minute
+// sampleEvery spaces the checks of writes that need none. They keep more writes from going astray, and show which hosts are silent.
+const sampleEvery = time.Second
 
-type forUploadsKey struct{}
+type provedLaterKey struct{}
 
-// ForUploads is for the Gets of no bytes that check another process's new objects. Those may have been stored while only a
-// wrong endpoint answered. So if that may be the one that has such an object, the Get fails if another denies it.
-func ForUploads(ctx context.Context) context.Context {
-	return context.WithValue(ctx, forUploadsKey{}, true)
+// ProvedLater is for the Puts whose objects count only once an Inquiry has found them in the right bucket.
+// Such a Put doesn't wait for the other endpoints, unless they are known to disagree.
+func ProvedLater(ctx context.Context) context.Context {
+	return context.WithValue(ctx, provedLaterKey{}, true)
 }
 
-func isForUploads(ctx context.Context) bool { return ctx.Value(forUploadsKey{}) != nil }
-
-// isInDoubt reports whether an endpoint is in a dispute, or may lately have been the only one to answer.
-func (h *hosts) isInDoubt(one *host) bool {
-	return one.disputed.Load() || !slices.ContainsFunc(h.othersThan(one), func(other *host) bool { return !other.wasSilentWithin(doubtFor) })
-}
-
-// checkOthersHave fails if another endpoint denies an object that an attempt has just stored or found. A write needs
-// no other to be up, unless its host was in a dispute that no answer has settled since.
-func (s *s3Store) checkOthersHave(a *attempt, name string) error {
-	all := s.hosts.othersThan(a.host)
-	enough := (len(all) + 1) / 2 // With the writer, that is over half. Fewer might all serve one wrong bucket.
-	others := worthAsking(all, enough, a.host)
+// checkWrite follows an attempt's PUT.
+func (s *s3Store) checkWrite(a *attempt, name string) error {
+	others := s.hosts.othersThan(a.host)
 	if len(others) == 0 {
 		return nil
 	}
+	isProvedLater := a.ctx.Value(provedLaterKey{}) != nil
+	if isProvedLater && !s.disagree.Load() && !a.disputed.Load() {
+		s.samples.Do(func() {
+			// A denial is noted for later writes. This object must stay, since the endpoint that denies it may be the wrong one.
+			go func() { _ = s.checkOthersHave(context.WithoutCancel(a.ctx), a.host, others, name) }()
+		})
+		return nil
+	}
 	a.extend(othersWait)
-	ctx, cancel := context.WithTimeout(a.ctx, othersWait)
+	return s.checkOthersHave(a.ctx, a.host, s.hosts.witnessesOf(a.host), name)
+}
+
+// checkOthersHave fails if one of others denies an object that was just stored through writer. A write needs
+// no other to be up, unless its host was in a dispute that no answer has settled since.
+func (s *s3Store) checkOthersHave(ctx context.Context, writer *host, others []*host, name string) error {
+	asking, cancel := context.WithTimeout(ctx, othersWait)
 	defer cancel()
 	type answer struct {
 		from *host
@@ -57,7 +62,7 @@ func (s *s3Store) checkOthersHave(a *attempt, name string) error {
 	}}
 	for _, other := range others {
 		go func() {
-			_, err := look.ask(ctx, other)
+			_, err := look.ask(asking, other)
 			answers <- answer{other, err}
 		}()
 	}
@@ -65,29 +70,39 @@ func (s *s3Store) checkOthersHave(a *attempt, name string) error {
 	for range others {
 		answer := <-answers
 		if errors.Is(answer.err, ErrNotFound) {
-			a.disputed.Store(true)
+			s.disagree.Store(true)
+			writer.disputed.Store(true)
 			answer.from.disputed.Store(true)
-			return fmt.Errorf("%s lacks what %s has just stored: %w", answer.from.EndpointURL().Host, a.EndpointURL().Host, errOtherBucket)
+			return fmt.Errorf("%s lacks what %s has just stored: %w", answer.from.EndpointURL().Host, writer.EndpointURL().Host, errOtherBucket)
 		}
 		if answer.err != nil {
 			continue
 		}
 		confirmed++
-		if confirmed == enough {
+		if confirmed == s.hosts.enough(writer) {
 			defer time.AfterFunc(usualHedgeDelay, cancel).Stop() // One paused host must not hold up the write for long.
 		}
 	}
 	if confirmed > 0 {
-		a.disputed.Store(false)
+		s.disagree.Store(false)
+		writer.disputed.Store(false)
 	}
-	if a.disputed.Load() {
+	if writer.disputed.Load() {
 		return errors.New("no other endpoint answers, and the last that did served another bucket; correct --s3-endpoints")
 	}
-	return a.ctx.Err()
+	return ctx.Err()
 }
 
 func (h *hosts) othersThan(writer *host) []*host {
 	return slices.DeleteFunc(slices.Clone(h.list), func(other *host) bool { return *other.EndpointURL() == *writer.EndpointURL() })
+}
+
+// enough returns how many other endpoints make over half with the writer. Fewer might all serve one wrong bucket.
+func (h *hosts) enough(writer *host) int { return (len(h.othersThan(writer)) + 1) / 2 }
+
+// witnessesOf returns the hosts whose answers a write waits for.
+func (h *hosts) witnessesOf(writer *host) []*host {
+	return worthAsking(h.othersThan(writer), h.enough(writer), writer)
 }
 
 // worthAsking leaves out the endpoints that are down, and those that have just fallen silent if enough others haven't.

@@ -1,6 +1,7 @@
 package objstore_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -121,34 +122,29 @@ func TestWrongEndpointsDoNotVouchForEachOtherWhileTheRightOnesAreSlow(t *testing
 	s.requireNoWriteGoesAstray(t, 2)
 }
 
-func TestAnUploadCountsOnlyIfTheEndpointThatAloneAnsweredWasRight(t *testing.T) {
+func TestWritesThatAreProvedLaterFailOnceASampleHasShownAnotherBucket(t *testing.T) {
 	t.Parallel()
-	for _, isWrong := range []bool{false, true} {
-		s := newFakeS3(t, 3)
-		if isWrong {
-			misdirect(t, s.hosts[0])
-		}
-		for _, host := range s.hosts[1:] {
-			host.fault.Store(new(readFaults["failing"]))
-		}
-		name := put(t, s.store, "c", []byte("content"))
-		findUpload := func() error {
-			_, err := s.store.Get(objstore.ForUploads(t.Context()), name, 0, 0)
-			return err
-		}
-		require.NoError(t, findUpload(), "it may be the last host that is up")
-
-		for _, host := range s.hosts[1:] {
-			host.fault.Store(nil)
-		}
-		_, err := s.store.Get(t.Context(), "absent", 0, -1) // Every host answers this.
-		require.ErrorIs(t, err, objstore.ErrNotFound)
-		if isWrong {
-			require.ErrorContains(t, findUpload(), "don't all serve the same bucket")
-		} else {
-			require.NoError(t, findUpload())
-		}
+	s := newFakeS3(t, 3)
+	misdirect(t, s.hosts[0])
+	write := func() error {
+		_, err := s.store.Put(objstore.ProvedLater(t.Context()), "c", "test", 1, []byte("content"))
+		return err
 	}
+	require.NoError(t, write(), "it doesn't wait for its sample")
+	require.Eventually(t, func() bool { return write() != nil }, time.Minute, time.Millisecond)
+	inquiry := objstore.Inquiry{
+		Ask:     func(context.Context, objstore.Endpoint) error { return nil },
+		IsFinal: func(error) bool { return false },
+	}
+	inquire := func() error {
+		_, err := inquiry.Run(t.Context(), s.store)
+		return err
+	}
+	require.Eventually(t, func() bool { return write() != nil && inquire() != nil }, time.Minute, time.Millisecond)
+
+	s.hosts[0].fault.Store(nil)
+	require.NoError(t, write())
+	require.NoError(t, inquire())
 }
 
 func TestAListingOfEveryEndpointNamesEachObjectOnceThoughOneIsDown(t *testing.T) {

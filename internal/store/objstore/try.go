@@ -75,8 +75,14 @@ type hosts struct {
 	list   []*host
 	budget hedge.Budget
 	free   *rate.Limiter
+	// median, if set, lets a request be hedged before it is late. It suits only hosts whose requests are all alike.
+	median *runningMedian
 	// role is nil if the keys are fixed.
 	role *role
+}
+
+func newHosts(list []*host, role *role) *hosts {
+	return &hosts{list: list, role: role, free: rate.NewLimiter(freeHedges, 1)}
 }
 
 // attempt is one try at a request, on one host.
@@ -144,6 +150,9 @@ func (r *round[T]) run(ctx context.Context) (T, error) {
 		Limit: time.Hour, // Each attempt has a limit of its own.
 		Final: isFinal,
 	}
+	if r.median != nil {
+		policy.Delay = min(policy.Delay, r.median.hedgeDelay())
+	}
 	value, err := hedge.Call(ctx, policy, func(ctx context.Context, i int) (T, error) {
 		r.pauseIfOverloaded(ctx)
 		host := r.lineup.take()
@@ -183,7 +192,10 @@ func (r *round[T]) pauseIfOverloaded(ctx context.Context) {
 // mayHedge needs no budget if the first host has answered nobody while the next has, and in time. The
 // store as a whole is then not overloaded, and the first attempt probably costs it nothing.
 func (r *round[T]) mayHedge() bool {
-	if r.punctual.Load() > 0 || r.running.Load() >= maxParallel && !r.lineup.isStuck() {
+	if r.punctual.Load() > 0 {
+		return r.median != nil && r.budget.Spend(savedHedges)
+	}
+	if r.running.Load() >= maxParallel && !r.lineup.isStuck() {
 		return false
 	}
 	// Later on, answers that are all slow would trickle in and look the same.
@@ -222,6 +234,9 @@ func (r *round[T]) ask(ctx context.Context, h *host) (T, error) {
 	switch {
 	case err == nil || isFinal(err):
 		h.setHealth(shown)
+		if r.median != nil {
+			r.median.note(time.Since(began))
+		}
 		return value, err
 	case isAbsent(err):
 		h.setHealth(shown)

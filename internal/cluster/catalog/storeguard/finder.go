@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/api"
@@ -15,7 +14,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/rpc"
-	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -25,9 +23,6 @@ const (
 	FindsAtOnce = 32
 	// StoreSilence is how long the leader waits for any one answer of its store. It outlasts an attempt on S3, and the relief of a leader that is cut off.
 	StoreSilence = 14 * time.Second
-	// swapCheckPace holds the checks of the marker to 100 a second, however many pushes there are. A lone push makes its two at once.
-	swapCheckPace  = 10 * time.Millisecond
-	swapCheckBurst = 2
 )
 
 var errSlowStore = api.Errorf(wire.CodeSlowStore, "Try again later.", "the object store is too slow: the catalogs' leader has waited %v for it", StoreSilence)
@@ -41,14 +36,14 @@ func errReadingCopy(code string) error {
 // the cluster's. A marker can't show that an upload reached the cluster's store, since a fresh copy has the marker too.
 // It is safe for concurrent use.
 type Finder struct {
-	guard      *Guard
-	checks     checks
-	swapChecks *rate.Limiter
+	guard          *Guard
+	checks         checks
+	identityChecks *rate.Limiter
 }
 
 // NewFinder returns the Finder of a Guard's store.
 func NewFinder(guard *Guard) *Finder {
-	return &Finder{guard: guard, checks: checks{byID: map[string]*check{}}, swapChecks: rate.NewLimiter(rate.Every(swapCheckPace), swapCheckBurst)}
+	return &Finder{guard: guard, checks: checks{byID: map[string]*check{}}, identityChecks: rate.NewLimiter(rate.Every(identityCheckPace), identityCheckBurst)}
 }
 
 // CheckOwn fails unless the store has the objects that the leader itself has uploaded for a command.
@@ -144,56 +139,4 @@ func (f *Finder) awaitOwnStore(ctx context.Context) error {
 		return follower.ErrNotLeader
 	}
 	return nil
-}
-
-// findInOwnStore allows for another store taking the place of the leader's, or giving it back, at any moment. So it asks in two rounds, each
-// for the marker and some objects side by side, and for any further objects in between. Wherever the swap falls, one whole round has gone to the same store.
-func (f *Finder) findInOwnStore(ctx context.Context, objects []string) error {
-	some, further := objects[:min(len(objects), FindsAtOnce)], objects[min(len(objects), FindsAtOnce):]
-	swapped, lookup := f.findWithMarker(ctx, "first", some)
-	if swapped != nil {
-		return swapped
-	}
-	if lookup == nil {
-		lookup = f.findAll(ctx, "further", further)
-	}
-	if lookup != nil && !errors.Is(lookup, objstore.ErrNotFound) {
-		return lookup
-	}
-	swapped, again := f.findWithMarker(ctx, "second", some)
-	// A leader on the wrong store blames no uploader. The command waits for the next leader.
-	return cmp.Or(swapped, lookup, again)
-}
-
-func (f *Finder) findWithMarker(ctx context.Context, round string, objects []string) (swapped, lookup error) {
-	checked := make(chan error, 1)
-	go func() { checked <- f.awaitSwapCheck(ctx) }()
-	lookup = f.findAll(ctx, round, objects)
-	return <-checked, lookup
-}
-
-// awaitSwapCheck returns the result of a checkNotSwapped that began after the call. All who wait for the same turn share it.
-func (f *Finder) awaitSwapCheck(ctx context.Context) error {
-	const question = "not swapped"
-	return f.guard.askStore(ctx, question, func() error {
-		if err := f.swapChecks.Wait(f.guard.Follower.Context()); err != nil {
-			return err
-		}
-		f.guard.questions.Forget(question) // Whoever asks from now on needs a later one.
-		return f.guard.checkNotSwapped(f.guard.Follower.Context(), cmp.Or(f.guard.OwnMarker(), f.guard.Follower.Meta().StoreMarker))
-	})
-}
-
-// findAll makes one request for the pushes that share an object, and are in the same round.
-func (f *Finder) findAll(ctx context.Context, round string, objects []string) error {
-	finds, ctx := errgroup.WithContext(ctx)
-	finds.SetLimit(FindsAtOnce)
-	for _, object := range objects {
-		finds.Go(func() error {
-			return f.guard.askStore(ctx, round+" "+object, func() error {
-				return archive.Find(objstore.ForUploads(f.guard.Follower.Context()), f.guard.Store, object)
-			})
-		})
-	}
-	return finds.Wait()
 }

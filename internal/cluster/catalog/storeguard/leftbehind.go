@@ -38,7 +38,7 @@ func (g *Guard) CheckFitToLead(ctx context.Context) error {
 
 // CheckCurrent returns nil if the store is the original, and has the object of the archive that the log last named, and the last pushes since.
 func (g *Guard) CheckCurrent(ctx context.Context, meta *wire.Meta) error {
-	if err := g.checkOriginal(ctx, meta.StoreMarker); err != nil || meta.Archived == "" {
+	if err := g.checkOriginal(ctx, g.Store, meta.StoreMarker); err != nil || meta.Archived == "" {
 		return err
 	}
 	if err := archive.Find(ctx, g.Store, meta.Archived); err != nil {
@@ -98,13 +98,13 @@ func (g *Guard) isOriginal(ctx context.Context, meta *wire.Meta) (bool, error) {
 	if meta.StoreMarker == nil {
 		return false, nil
 	}
-	verdict := g.checkOriginal(ctx, meta.StoreMarker)
+	verdict := g.checkOriginal(ctx, g.Store, meta.StoreMarker)
 	if verdict != nil && !errors.Is(verdict, archive.ErrCopy) {
 		// A marker is lost only if the store fails to give it before and after it has shown that it works.
 		if err := objstore.Probe(ctx, g.Store, meta.Cluster.Id); err != nil {
 			return false, err
 		}
-		verdict = g.checkOriginal(ctx, meta.StoreMarker)
+		verdict = g.checkOriginal(ctx, g.Store, meta.StoreMarker)
 	}
 	if verdict == nil || errors.Is(verdict, archive.ErrCopy) {
 		return verdict == nil, nil

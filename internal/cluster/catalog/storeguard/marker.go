@@ -9,6 +9,7 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -35,13 +36,21 @@ func (g *Guard) ProveStore(ctx context.Context) error {
 	return g.checkNotSwapped(ctx, g.OwnMarker())
 }
 
-// checkNotSwapped is for a marker that was stored in this leader's store. If a copy or a snapshot
-// may have taken the place of that, the replica starts again, which ends its term.
+// checkNotSwapped is for a marker that was stored in this leader's store.
 func (g *Guard) checkNotSwapped(ctx context.Context, marker *wire.StoreMarker) error {
+	return g.failIfSwapped(g.checkIdentity(ctx, g.Store, marker))
+}
+
+// checkIdentity returns nil if the store, or one endpoint of it, has a marker with its stamps, and the newest objects that the leader has seen.
+func (g *Guard) checkIdentity(ctx context.Context, store objstore.Store, marker *wire.StoreMarker) error {
 	hasNewest := make(chan error, 1)
-	go func() { hasNewest <- g.seen.check(ctx, g.Store) }()
-	err := g.checkOriginal(ctx, marker)
-	err = cmp.Or(err, <-hasNewest)
+	go func() { hasNewest <- g.seen.check(ctx, store) }()
+	err := g.checkOriginal(ctx, store, marker)
+	return cmp.Or(err, <-hasNewest)
+}
+
+// failIfSwapped returns err. If that says that a copy or a snapshot may have taken the store's place, the replica starts again, which ends its term.
+func (g *Guard) failIfSwapped(err error) error {
 	if errors.Is(err, archive.ErrCopy) || errors.Is(err, errLacksNewest) {
 		g.Follower.Fail(err)
 	}
@@ -49,16 +58,16 @@ func (g *Guard) checkNotSwapped(ctx context.Context, marker *wire.StoreMarker) e
 }
 
 // checkOriginal is archive.CheckOriginal, but it goes by the marker alone in a store that keeps no times.
-func (g *Guard) checkOriginal(ctx context.Context, marker *wire.StoreMarker) error {
+func (g *Guard) checkOriginal(ctx context.Context, store objstore.Store, marker *wire.StoreMarker) error {
 	keepsTimes := g.keepsTimes.Load()
 	if keepsTimes != nil && !*keepsTimes {
-		return archive.CheckMarker(ctx, g.Store, marker)
+		return archive.CheckMarker(ctx, store, marker)
 	}
-	verdict := archive.CheckOriginal(ctx, g.Store, marker)
+	verdict := archive.CheckOriginal(ctx, store, marker)
 	if keepsTimes != nil || !errors.Is(verdict, archive.ErrCopy) {
 		return verdict
 	}
-	keeps, err := archive.KeepsTimes(ctx, g.Store, marker)
+	keeps, err := archive.KeepsTimes(ctx, store, marker)
 	if err != nil {
 		return err
 	}
@@ -136,7 +145,7 @@ func (g *Guard) IsOnUnconfirmedCopy(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, StoreSilence)
 	defer cancel()
 	marker := g.Follower.Meta().StoreMarker
-	return marker.GetOnUnconfirmedCopy() || errors.Is(g.checkOriginal(ctx, marker), archive.ErrCopy)
+	return marker.GetOnUnconfirmedCopy() || errors.Is(g.checkOriginal(ctx, g.Store, marker), archive.ErrCopy)
 }
 
 // TendMarker replaces a marker that has lost a copy, or that still says that the store is an unconfirmed copy. It returns
