@@ -6,11 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -41,13 +39,17 @@ func (c countAtSubmit) Submit(ctx context.Context, cmd *wire.Command) (*wire.Res
 func TestAGatewayWaitsForOtherEndpointsOnlyBesideALeaderThatDoesNotProveThem(t *testing.T) {
 	t.Parallel()
 	c := newS3Cluster(t, 15, 1)
-	headsAwaited := func(format uint32, holdHeadsFor time.Duration) int64 {
+	headsAwaited := func(format uint32, holdsHeads bool) int64 {
 		var ended, atSubmit atomic.Int64
 		c.gateways = nil
 		c.start(1, countAtSubmit{c.catalog, format, &ended, &atSubmit}, c.open(byGateway))
 		c.intercept.Store(new(func(r s3Request) http.Handler {
 			if r.by == byGateway && r.Method == http.MethodHead {
-				wait.Sleep(r.Context(), holdHeadsFor)
+				if holdsHeads {
+					<-r.Context().Done()
+					ended.Add(1)
+					return neverAnswer
+				}
 				ended.Add(1)
 			}
 			return nil
@@ -55,8 +57,8 @@ func TestAGatewayWaitsForOtherEndpointsOnlyBesideALeaderThatDoesNotProveThem(t *
 		require.NoError(t, c.pushNew(0, int(format)))
 		return atSubmit.Load()
 	}
-	require.Zero(t, headsAwaited(provesEndpointsFormat, time.Hour))
-	require.GreaterOrEqual(t, headsAwaited(provesEndpointsFormat-1, 0), int64(2*7), "over half of the endpoints have the bundle and the tree")
+	require.Zero(t, headsAwaited(provesEndpointsFormat, true))
+	require.GreaterOrEqual(t, headsAwaited(provesEndpointsFormat-1, false), int64(2*7), "over half of the endpoints have the bundle and the tree")
 }
 
 // A busy machine makes hedges, so this counts the least that any push has cost.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/catalog"
@@ -115,7 +116,7 @@ func (c *s3Cluster) startCatalog() {
 	go func() { ended <- replica.Run(c.t.Context()) }()
 	c.t.Cleanup(func() {
 		c.intercept.Store(nil) // A leader that stops stores the end of its log.
-		<-ended
+		assert.NoError(c.t, <-ended)
 		server.Stop()
 		pool.Close()
 	})
