@@ -20,15 +20,19 @@ type Own struct {
 }
 
 const (
-	// ManyOwn positions are worth an Own. Fewer are added to the masks in about a millisecond on a full shard.
-	ManyOwn = 2048
 	// positionsPerNanosecond are compared or joined, since they are a word of a bitmap.
 	positionsPerNanosecond = 64
 	// costOfChange is that of finding a position's line in the sieve.
 	costOfChange = 200
 )
 
-// SplitBySize divides some of the Lists into those that have ManyOwn positions each, live or not, and the rest.
+// manyOwn returns how many of a run's positions are worth an Own. Its bitmaps take a page for nearly each of fewer, which would fill a cache for little gain.
+func manyOwn(r *Run) uint32 {
+	const least, most, oneIn = 256, 4096, 512
+	return min(max(least, r.Positions()/oneIn), most)
+}
+
+// SplitBySize divides some of the Lists into those that are worth an Own each, and the rest.
 func (l *Lives) SplitBySize(lists List) (large, small List) {
 	for i := range lists.IndexesIn(l.largeLists) {
 		large = append(large, l.largeLists[i])
@@ -39,16 +43,20 @@ func (l *Lives) SplitBySize(lists List) (large, small List) {
 	return large, slices.DeleteFunc(slices.Clone(lists), large.Has)
 }
 
-// HasManyOwn reports whether some of the Lists have ManyOwn positions together, live or not.
-func (l *Lives) HasManyOwn(lists List) bool {
-	if len(lists) >= ManyOwn {
+// HasManyOwn reports whether some of the Lists are worth an Own together. Their dead positions count too.
+func (l *Lives) HasManyOwn(r *Run, lists List) bool {
+	many := manyOwn(r)
+	switch {
+	case r.Positions() < many:
+		return false
+	case len(lists) >= int(many):
 		return true
 	}
 	var positions uint32
 	for i := range lists.IndexesIn(l.lists) {
 		positions += l.starts[i+1] - l.starts[i]
 	}
-	return positions >= ManyOwn
+	return positions >= many
 }
 
 // NewOwn returns that of some of the Lists, as if none of their positions had ended. It is nil if spend says to stop.

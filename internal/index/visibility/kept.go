@@ -20,7 +20,7 @@ import (
 
 const (
 	// The docs of a segment with fewer than manyDocs aren't kept. Such segments come and go with each push.
-	manyDocs = 4096
+	manyDocs = 256
 	// keptOwnBytes holds about fifty sets of lists that are spread over a full shard.
 	keptOwnBytes = 64 << 20
 	// costOfChangedDoc is that of finding out whether a blob still has a visible position.
@@ -61,7 +61,7 @@ type keptPart struct {
 // splitKept divides the caller's lists in one of the Stack into the groups that are worth keeping, and the rest.
 func (v *View) splitKept(index int, lists locations.List) (groups []locations.List, rest locations.List) {
 	run, lives := v.parts.Stack[index], v.parts.Masks.lives[index]
-	if run.Positions() < locations.ManyOwn || !lives.HasManyOwn(lists) {
+	if !lives.HasManyOwn(run, lists) {
 		return nil, lists
 	}
 	// What is kept must depend on nothing but the lists and what is live.
@@ -72,7 +72,7 @@ func (v *View) splitKept(index int, lists locations.List) (groups []locations.Li
 	if len(large) > 0 {
 		groups = append(groups, large)
 	}
-	if lives.HasManyOwn(small) {
+	if lives.HasManyOwn(run, small) {
 		return append(groups, small), nil
 	}
 	return groups, small

@@ -27,7 +27,7 @@ func manyPrivateFiles() (files []file) {
 	add := func(repo uint32) {
 		extension := []string{"go", "py"}[random.IntN(2)]
 		f := file{repo: repo, path: fmt.Sprintf("dir%d/f%d.%s", random.IntN(9), len(files), extension), born: 1, died: never}
-		f.text = fmt.Sprintln("text", random.IntN(2*manyDocs))
+		f.text = fmt.Sprintln("text", random.IntN(8000))
 		if random.IntN(5) == 0 {
 			f.died = 2 + random.Uint64N(lastEpoch-1)
 		}
