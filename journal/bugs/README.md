@@ -6,6 +6,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since 5d20ddae
 
 - [A flag dropped a host from a recovery](a-flag-dropped-a-host-from-a-recovery.md)
+- [A large push crowded its segments' tables of ids](large-pushes-crowded-the-table-of-ids.md)
 - [A clone's local commits reached its readers](a-clones-local-commits-reached-readers.md)
 - [A secret that was scrubbed from a shared clone stayed readable](a-scrubbed-secret-stayed-readable.md)
 - [The readers of an orphan branch got its origin's private main](an-orphan-branchs-readers-got-main.md)

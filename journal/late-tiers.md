@@ -1,0 +1,37 @@
+# `is:fork` and `is:test` start at their own tiers
+
+## The problem
+
+A segment files a blob by its best location, and a scan walks it from the best tier on. Forks, tests, and vendored and generated files rank late.
+So a search for a common word with `is:fork` met nearly every doc of the shard, and ruled each out by its locations, before it had one hit.
+On 990,000 tiny repositories that took 0.8 to 1 s. The cover could have gone by location, but it compared whole sizes, and 200,000 locations seemed dearer than 600,000 docs.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Skip the partitions that the qualifier rules out | Wrong: a fork's copy of a popular file lies in the original's partition |
+| Keep a set of the docs that have a fork, as for languages | It would rule out docs quickly. But each copy would still be met at its original's tier, and queued. Not built |
+| Walk the qualifier's locations whenever the word is common | A word that no fork has then tried every location: 352 ms against 228 |
+| The same, only if the locations are at most four times the candidates | That kept the 352 ms, and missed a word in one file of 13, at 60 ms |
+| **The same, if a sample of the locations has candidates** | Chosen |
+
+A run is in order of tier and id, so a pass over its locations stops when the page is full. It meets a hit about once in docs ÷ candidates tries.
+Each class's pass compares that with its own candidates. Before it changes over, it tries as many locations as should have twelve candidates, and needs three.
+All those sizes are of what the caller can read, and charges don't depend on the pass.
+
+## What it gains
+
+`BenchmarkMillionRepositories`, in ms of CPU for a page of 50. Each figure is the range of three runs, with both builds at once on a busy machine. Before is 1d442550, and after is 44f9caaf.
+
+| The word is in | `is:fork` before | After | `is:test` before | After |
+|---|---|---|---|---|
+| Every file | 791 to 1,004 | 0.52 to 0.90 | 801 to 992 | 0.45 to 0.73 |
+| One file of 13 | 66 to 98 | 2.5 to 3.9 | 83 to 85 | 2.8 to 3.4 |
+| One of 97 | 11 to 13 | 10 to 12 | 10 to 12 | 9.6 to 11 |
+| One of 10, and in no fork | 210 to 252 | 193 to 236 | 129 to 155 | 1.3 to 1.5 |
+
+## What remains
+
+A word in about one file of a hundred is dear by either pass. So is a common word that the qualifier's files lack, since an empty answer must rule out every candidate.
+A set of the docs that have a fork or a test would help both. A qualifier inside an `OR` gains nothing.
