@@ -89,6 +89,7 @@ func machinesCommand() *cobra.Command {
 	flags.IntVar(&site.Gateways, "gateways", site.Gateways, "how many gateways")
 	flags.IntVar(&site.PerMachine, "per-machine", site.PerMachine, "the shard processes of a machine, which has a core for every two, and at least one")
 	flags.DurationVar(&site.PacketCost, "packet-cost", site.PacketCost, "how long each packet holds up a gateway")
+	flags.Float64Var(&site.Slowness, "slowness", site.Slowness, "what the time of all work on the shard machines is multiplied by")
 	flags.StringSliceVar(&site.Scenes, "scenes", site.Scenes, "what to play, in this order")
 	flags.Float64SliceVar(&site.Ramp, "ramp", site.Ramp, "the searches a second in each step of the ramp")
 	traffic := load.Peak

@@ -30,14 +30,16 @@ type Site struct {
 	PerMachine int
 	// PacketCost is how long each packet holds up a gateway.
 	PacketCost time.Duration
-	Scenes     []string
+	// Slowness multiplies the time of all work on the shard machines.
+	Slowness float64
+	Scenes   []string
 	// Ramp has the searches a second in each step of that scene.
 	Ramp []float64
 }
 
 // TestSite is fitted to a run on 165 virtual machines. It is for three fifths of that run's processes and pushes, since all of them would fill
 // 32 real cores. Each gateway and each shard process has as many calls and packets as it had there. See journal/simulated-machines.md.
-var TestSite = Site{Gateways: 9, PerMachine: 8, PacketCost: 24 * time.Microsecond, Scenes: []string{"peak", "ramp", "zone"}, Ramp: []float64{700, 1240}}
+var TestSite = Site{Gateways: 9, PerMachine: 8, PacketCost: 24 * time.Microsecond, Slowness: 1, Scenes: []string{"peak", "ramp", "zone"}, Ramp: []float64{700, 1240}}
 
 var scenes = map[string]func(*site, context.Context, *load.Player) error{
 	"peak": (*site).playPeak,
@@ -54,6 +56,8 @@ func (s Site) validate(t *Trial) error {
 	switch {
 	case s.Gateways < zones || s.Gateways%zones != 0 || s.Gateways > mostGateways:
 		return fmt.Errorf("there must be the same number of gateways in each of %d zones, and at most %d", zones, mostGateways)
+	case !(s.Slowness > 0):
+		return errors.New("the slowness must be above zero")
 	case s.PerMachine < 1 || t.Processes < 1 || t.Processes > mostProcesses || t.Processes%(zones*s.PerMachine) != 0:
 		return fmt.Errorf("the processes must fill the same number of machines in each of %d zones, and be at most %d", zones, mostProcesses)
 	}
@@ -118,6 +122,7 @@ func (s *site) startZones() {
 		if host.Hardware == nil {
 			*host = standin.Host{SecretFile: c.path("secret"), Gateways: c.addresses(roleGateway), Hardware: map[string]standin.Hardware{}}
 		}
+		hardware.Slowness *= s.Slowness
 		host.Hardware[machine] = hardware
 		for j := range s.PerMachine {
 			number := i*s.PerMachine + j
