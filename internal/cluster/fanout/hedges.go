@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/hedge"
-	"github.com/spur-search/spur/internal/wire"
 )
 
 // half and bulk count a request's first calls. The bulk leaves out as many as the budget of hedges can bear.
@@ -54,7 +53,7 @@ func (s *scatterer[Resp]) hedgeLate() {
 		}
 		overdue := s.lateAfter > 0 && took >= s.lateAfterFor(c)
 		stuck := took >= s.stuckFrom && c.peerServesNobody()
-		hedges := s.patience.seemsGone(h) || overdue && (stuck || s.spendHedge(c))
+		hedges := s.patience.seemsGone(h) || overdue && (stuck || c.spendHedge())
 		if hedges {
 			c.hedged = true
 			late = append(late, c.groups...)
@@ -95,24 +94,10 @@ func (s *scatterer[Resp]) lateAfterFor(c *call) time.Duration {
 
 // spendHedge charges a hedge to the twin, and reports whether its budget allowed that. With no twin, a hedge is only a ping, and is free.
 // A twin that is behind or down would hardly answer, and gets none.
-func (s *scatterer[Resp]) spendHedge(c *call) bool {
+func (c *call) spendHedge() bool {
 	twin := c.twin()
 	if twin == nil {
 		return true
 	}
-	saved := savedHedges
-	if s.hedgesFreely() {
-		saved = savedBatchedHedges
-	}
-	return twin.stateFor(c.shards, twin.read(), clock()) < behind && twin.hedges.Spend(saved)
-}
-
-// hedgesFreely reports whether the request may use the larger budget of hedges. A wide request waits for the slowest of hundreds of
-// calls, so one hedge that is refused sets its time. The twin of a machine that stands still for a fifth of the time needs more than one in ten.
-func (s *scatterer[Resp]) hedgesFreely() bool { return s.brief && s.batcher != nil }
-
-// saysIdle reports whether an answer says that its process has cores to spare.
-func saysIdle(resp response) bool {
-	scans, isSearch := resp.(*wire.Scans)
-	return isSearch && scans.Load != nil && microseconds(scans.Load.HighPriorityWaitUs) < idleWait
+	return twin.stateFor(c.shards, twin.read(), clock()) < behind && twin.hedges.Spend(savedHedges)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -88,35 +87,5 @@ func TestAPairThatIsGivenUpGetsNoCallsUntilItAnswersAPing(t *testing.T) {
 		require.Equal(t, []int{len(c.shards) - 2, 0, widePairs - 1}, []int{len(round.answered), len(round.late), int(c.calls() - before)})
 		time.Sleep(stall)
 		require.Len(t, c.search(t, searcher, &wire.View{}).answered, len(c.shards))
-	})
-}
-
-func TestOnlyATwinWithCoresToSpareTakesMoreThanOneHedgeInTen(t *testing.T) {
-	// lateOf returns how many searches wait out a process that stalls for one in five.
-	lateOf := func(t *testing.T, searches int, twinsWait time.Duration) (late int) {
-		const stall = 2 * nodeHedge
-		c := newWideCluster()
-		stalling, twin := &c.processes[60], &c.processes[61]
-		twin.saysWait.Store(int64(twinsWait))
-		for i := range searches {
-			stalling.works.Store(0)
-			if i%10 < 4 {
-				stalling.works.Store(int64(stall))
-			}
-			// With no latency known, it keeps its half of the calls.
-			c.gateways[0].Route(60).Peers[0].update(func(h *health) { h.latency = 0 })
-			time.Sleep(2 * longestGap)
-			began := time.Now()
-			c.search(t, c.gateways[0].Spread, &wire.View{})
-			if time.Since(began) >= stall {
-				late++
-			}
-		}
-		return late
-	}
-	bubble(t, func(t *testing.T) {
-		const searches = 500
-		require.Zero(t, lateOf(t, searches, 0))
-		require.InDelta(t, searches/5-searches/hedge.CallsPerHedge-savedBatchedHedges, lateOf(t, searches, idleWait), 3)
 	})
 }

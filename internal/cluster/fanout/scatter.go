@@ -20,11 +20,7 @@ const (
 	// A request of up to fewCalls calls has no useful median, so it hedges after a fixed delay.
 	fewCalls = 3
 	// savedHedges is the capacity of each peer's budget of hedges. It covers the calls in flight when its twin stalls.
-	// A batch has several calls for each peer, and a stall lasts for several batches. So a brief, wide request may use savedBatchedHedges.
-	savedHedges, savedBatchedHedges = 10, 30
-	// A peer whose requests wait less than idleWait for its cores has room for more hedges. With each answer to such a request
-	// it earns idleBonus more, which triples its budget if it takes turns with one twin.
-	idleWait, idleBonus = time.Millisecond, 4
+	savedHedges = 10
 	// A peer that has answered no request for pingAfter is pinged. If it ignores the ping
 	// for silentHedge, its calls are hedged whatever the budget.
 	pingAfter, silentHedge = 100 * time.Millisecond, 200 * time.Millisecond
@@ -411,9 +407,6 @@ func (s *scatterer[Resp]) take(c *call, resp Resp) {
 	s.parts = append(s.parts, part[Resp]{resp: resp, fresh: fresh, peer: c.peer, took: c.took})
 	if s.brief {
 		c.peer.time(c.took)
-	}
-	if s.hedgesFreely() && saysIdle(resp) {
-		c.peer.hedges.Earn(idleBonus)
 	}
 	s.learnLateness(c.took)
 }
