@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -16,14 +15,8 @@ const slowerBy, leastKept = 1.25, 1.0 / 8
 // Route lists the peers that can answer for a shard, by replica index.
 type Route struct {
 	Peers []*Peer
-	// It is the one with this index, of so many in its map.
-	index, of int
-	// batch is the last that went to it. The batcher's lock guards it.
-	batch uint64
-}
-
-func (r *Route) seemsGone(p Patience) bool {
-	return !slices.ContainsFunc(r.Peers, func(peer *Peer) bool { return !p.seemsGone(peer.read()) })
+	// of counts the routes of its map.
+	of int
 }
 
 // candidate is a replica, with all that decides its place in the order.
@@ -78,8 +71,11 @@ func yields(own, twins time.Duration, rotation uint64) bool {
 	}
 	ratio := slowerBy * float64(twins) / float64(own)
 	kept := max(leastKept, ratio*ratio*ratio) // The share of its requests that the peer keeps.
+	return draw(rotation) >= kept
+}
 
+// draw maps a rotation to a fraction below 1.
+func draw(rotation uint64) float64 {
 	const goldenRatio = 0x9e3779b97f4a7c15 // Multiplying by it spreads neighbouring numbers evenly.
-	draw := float64(rotation*goldenRatio) / math.MaxUint64
-	return draw >= kept
+	return float64(rotation*goldenRatio>>32) / (1 << 32)
 }
