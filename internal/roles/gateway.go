@@ -132,13 +132,16 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	go store.Report(backend)
 	cfg.Store, cfg.Trees = store, tree.NewStore(store, treeCacheBytes)
 	shards := fanout.NewRouter(p.Pool)
-	cfg.Queue.Watch(probe.Wait)
+	rangesOf := func(peer string) wire.RangesClient { return wire.NewRangesClient(p.Pool.Mux(peer)) }
+	owners := fanout.NewOwners(&shards.Spread, p.Addr, &probe, rangesOf)
+	cfg.Queue.Watch(owners.Delay)
+	wire.RegisterRangesServer(p.Server, fanout.NewRangeServer(owners))
 	recent := bundle.NewRecent(recentBundleBytes)
 	wire.RegisterBundlesServer(p.Server, recent)
 	treesOf := func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }
 	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, treesOf))
 	cfg.Catalog, cfg.Survey = catalogs, shards.Survey
-	searches := searcher.New(searcher.Config{Catalog: catalogs, Shards: shards, Queue: cfg.Queue, Signer: p.Trust.Signer})
+	searches := searcher.New(searcher.Config{Catalog: catalogs, Shards: owners, Queue: cfg.Queue, Signer: p.Trust.Signer})
 	cfg.Searcher = searches
 	idler, err := sched.NewIdler()
 	if err != nil {
@@ -148,10 +151,12 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	cfg.Ingester = ingest.New(ingest.Config{
 		Catalog: catalogs, Blobs: cfg.Searcher, FindAnywhere: searches.FindAnywhere, Store: store, Trees: cfg.Trees, Recent: recent, Holder: p.Addr,
 		PackerAt:  func(peer string) wire.PackerClient { return wire.NewPackerClient(p.Pool.Conn(peer)) },
+		IsSlow:    owners.Bypasses,
 		AwaitIdle: idler.Await, AwaitSearches: cfg.Queue.AwaitPushTurn,
 	})
 	wire.RegisterPackerServer(p.Server, cfg.Ingester.Packer())
 	listGateways := func(addresses []string) {
+		owners.List(addresses)
 		cfg.Queue.CountGateways(len(addresses))
 		cfg.Ingester.ListGateways(addresses)
 	}

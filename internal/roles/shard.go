@@ -62,7 +62,6 @@ func shardCommand() *cobra.Command {
 			}
 			n := node.New(config)
 			n.Register(p.Server)
-			p.Server.Relay(p.Pool.Caller)
 			if math.Round(config.Cores) <= 1 {
 				p.Server.AnswerInTurn()
 			}

@@ -11,79 +11,74 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// packetsTo returns a packet for each of so many new peers.
-func packetsTo(peers int) (packets [][]*call) {
-	for range peers {
-		packets = append(packets, []*call{{peer: &Peer{}}})
-	}
-	return packets
-}
-
-func TestRequestsLeaveAtOnceWhileThereArePacketsToSpareAndThenTogether(t *testing.T) {
+func TestALoneRequestLeavesAtOnceAndThoseSoonAfterItTogether(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		const links = 50
-		gap, packets := links*packetEvery, packetsTo(links)
-		var b batcher
+		const routes = 60
+		gap := routes * gapPerRoute
+		var d batcher
+		groups := make([]*group, routes)
+		for i := range groups {
+			groups[i] = &group{route: &Route{}}
+		}
 		next := func(after time.Duration) []any {
 			time.Sleep(after)
-			wait, number := b.join()
-			b.charge(number, packets)
-			return []any{wait, int(number)}
+			wait, rotation := d.next(groups)
+			return []any{wait, int(rotation)}
 		}
-		const alone = savedPackets/links + 1
-		for i := range alone {
-			require.Equal(t, []any{time.Duration(0), i + 1}, next(0))
-		}
-		require.Equal(t, []any{gap * 3 / 4, alone + 1}, next(gap/4))
-		require.Equal(t, []any{gap / 2, alone + 1}, next(gap/4), "it shares the time and the twins")
-		require.Equal(t, []any{gap * 3 / 4, alone + 2}, next(gap*3/4))
-		require.Equal(t, []any{time.Duration(0), alone + 3}, next(2*gap))
+		require.Equal(t, []any{time.Duration(0), 1}, next(0))
+		require.Equal(t, []any{gap * 2 / 3, 2}, next(gap/3))
+		require.Equal(t, []any{gap / 3, 2}, next(gap/3), "it shares the time and the twins")
+		require.Equal(t, []any{gap * 2 / 3, 3}, next(gap*2/3))
+		require.Equal(t, []any{time.Duration(0), 4}, next(2*gap))
 	})
 }
 
-func TestNoRequestWaitsLongerThanTheLongestGap(t *testing.T) {
-	bubble(t, func(t *testing.T) {
-		var b batcher
-		packets := packetsTo(500)
-		for range time.Second / time.Millisecond {
-			wait, number := b.join()
-			b.charge(number, packets)
-			require.LessOrEqual(t, wait, longestGap)
-			time.Sleep(time.Millisecond)
+func TestOnlyAVeryLongRangeGetsALongerGapAndOnlyWhileTheCoresAreFull(t *testing.T) {
+	var d batcher
+	settledGap := func(routes int, coreWait time.Duration) (gap time.Duration) {
+		d.routes, d.coreWait = routes, func() time.Duration { return coreWait }
+		for range mostStretch / easeStep {
+			gap = d.nextGap()
 		}
-		require.InDelta(t, int(time.Second/longestGap), b.count, 3)
-	})
+		return gap
+	}
+	require.Equal(t, 60*gapPerRoute, settledGap(60, time.Second))
+	require.Equal(t, longestGap+mostStretch, settledGap(500, time.Second))
+	require.Equal(t, longestGap, settledGap(500, busyFrom))
 }
 
-func TestRepeatsGoEarlyOnlyWithinTheirBudget(t *testing.T) {
+func TestHedgesGoEarlyOnlyWithinTheirBudget(t *testing.T) {
 	bubble(t, func(t *testing.T) {
-		var b batcher
-		b.last = clock() + time.Hour
+		var d batcher
+		require.Zero(t, d.forRepeats(1), "no batch is pending")
+		const far = time.Hour
+		d.last = clock() + far
 		early := 0
-		for range time.Second / repeatStep {
+		for range time.Second / hedgeStep {
 			for range 10 {
-				if wait := b.forRepeats(1); wait <= repeatStep {
+				if wait := d.forRepeats(1); wait <= hedgeStep {
 					early++
 				} else {
-					require.Equal(t, b.last-clock(), wait)
+					require.Equal(t, d.last-clock(), wait)
 				}
 			}
-			time.Sleep(repeatStep)
+			time.Sleep(hedgeStep)
 		}
-		require.InDelta(t, int(savedEarlyRepeats+time.Second/earlyRepeatEvery), early, 2)
-
-		b.last = 0
-		require.Zero(t, (clock()+b.forRepeats(savedEarlyRepeats))%longestGap, "with no batch pending, they still leave together")
+		require.InDelta(t, int(savedEarlyHedges+time.Second/earlyHedgeEvery), early, 2)
 	})
 }
 
 func TestACancelledSearchDelaysNoOther(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		c := newWideCluster()
+		searcher := &c.gateways[0]
+		for i := range c.gateways {
+			c.gateways[i].in.slowBy(2 * time.Millisecond)
+		}
 		ctx, cancel := context.WithCancel(t.Context())
-		cancel()
-		c.gateway.Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: c.shards}, 0)
-		require.Zero(t, c.gateway.batcher.count)
+		time.AfterFunc(time.Millisecond/2, cancel)
+		searcher.Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: c.shards}, 0)
+		require.Equal(t, []int{1, leastRange}, []int{int(searcher.batcher.count), searcher.batcher.routes})
 	})
 }
 
@@ -99,7 +94,7 @@ func TestSearchesThatAreNotWideWaitForABatchOnlyInACrowd(t *testing.T) {
 			searches.Wait()
 			return p.batcher.count - before
 		}
-		require.EqualValues(t, 10, batchesFor(crowd+10), "each past the crowd is a batch, while there are packets to spare")
+		require.EqualValues(t, 2, batchesFor(crowd+10), "the first past the crowd leaves at once, and the rest together")
 		time.Sleep(longestGap)
 		require.Zero(t, batchesFor(crowd))
 	})

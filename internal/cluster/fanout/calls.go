@@ -32,19 +32,14 @@ func newOf[T any]() *T { return new(T) }
 // call is one request to one peer.
 type call struct {
 	mux.Call
-	peer *Peer
-	// relay is nil for a direct call.
-	relay  *Peer
+	peer   *Peer
 	groups []*group
 	shards []uint32
 	view   *wire.View
 	began  time.Duration
-	// hedged says that its shards have been asked of another, and ended that the request has taken its answer or its error.
-	hedged, ended bool
-	// packet has the calls that it left with, and itself.
-	packet []*call
-	// health is the peer's, as of when the call began.
-	health health
+	hedged bool
+	// hadServed is the peer's count of answers when the call began.
+	hadServed int64
 
 	encoded []byte
 	err     error
@@ -57,7 +52,7 @@ func (c *call) needed() bool {
 }
 
 // peerServesNobody reports whether the peer has answered none of this gateway's requests since the call began.
-func (c *call) peerServesNobody() bool { return c.peer.read().served == c.health.served }
+func (c *call) peerServesNobody() bool { return c.peer.read().served == c.hadServed }
 
 // inbox takes a request's calls as they end, from the goroutines that read their links.
 type inbox struct {
@@ -106,22 +101,17 @@ func (in *inbox) await(enough int) []*call {
 // start sends a call with one of the request's views.
 func (s *scatterer[Resp]) start(c *call, view *wire.View) {
 	c.view, c.Method, c.Request = view, s.method, s.request(view, c.shards)
-	c.Brief = s.brief && s.work == 0
 	c.Deadline, _ = s.ctx.Deadline()
 	c.Done = func(encoded []byte, err error) {
 		c.encoded, c.err = encoded, err
 		c.took = max(0, clock()-c.began) // It may have left early, with a call that didn't wait.
-		switch {
-		case err != nil:
-		case c.relay != nil:
-			c.peer.update(func(h *health) { h.serveByRelay(clock()) })
-			c.relay.update(func(h *health) { h.hear(clock()) })
-		default:
-			c.peer.update(func(h *health) { h.serve(clock()) })
+		if err == nil {
+			c.peer.serve()
+			s.lastAnswer.Store(int64(clock()))
 		}
 		s.inbox.put(c)
 	}
-	c.link().caller.Start(&c.Call)
+	c.peer.caller.Start(&c.Call)
 }
 
 // receive handles a call that has ended. If its peer lacks a long set, it is sent again with the whole view.

@@ -13,16 +13,27 @@ import (
 
 // Count implements Shards.
 func (s *Spread) Count(ctx context.Context, req *wire.CountRequest, patience Patience) (*wire.CountResponse, Verdict) {
+	return s.count(ctx, s.countPlan(req, patience), req, req.Shards)
+}
+
+func (s *Spread) countPlan(req *wire.CountRequest, patience Patience) plan {
 	p := s.plan(req.View, patience)
-	p.work, p.waitsToDeadline = milliseconds(req.BudgetMs), true // A count that lacks a shard is of little use.
-	parts, verdict := scatter(ctx, s, p, req.Shards, question[*wire.CountResponse]{
+	p.work, p.waits = milliseconds(req.BudgetMs), toDeadline // A count that lacks a shard is of little use.
+	return p
+}
+
+func narrowCount(req *wire.CountRequest, view *wire.View, shards []uint32) *wire.CountRequest {
+	return &wire.CountRequest{
+		View: view, Shards: shards, By: req.By, Rate: req.Rate,
+		BudgetUs: req.BudgetUs, BudgetMs: req.BudgetMs, GroupsPerShard: req.GroupsPerShard,
+	}
+}
+
+// count asks some of a request's shards.
+func (s *Spread) count(ctx context.Context, p plan, req *wire.CountRequest, shards []uint32) (*wire.CountResponse, Verdict) {
+	parts, verdict := scatter(ctx, s, p, shards, question[*wire.CountResponse]{
 		method: wire.Shards_Count_FullMethodName, views: newViews(req.View), newAnswer: newOf[wire.CountResponse],
-		request: func(view *wire.View, shards []uint32) mux.Message {
-			return &wire.CountRequest{
-				View: view, Shards: shards, By: req.By, Rate: req.Rate,
-				BudgetUs: req.BudgetUs, BudgetMs: req.BudgetMs, GroupsPerShard: req.GroupsPerShard,
-			}
-		},
+		request: func(view *wire.View, shards []uint32) mux.Message { return narrowCount(req, view, shards) },
 	})
 	// Two replicas may both have answered for a shard, which must count once.
 	counts := make([]*wire.CountResponse, len(parts))

@@ -1,5 +1,5 @@
 // Package fanout sends one request to the processes that hold many shards, and gathers their
-// answers. A Spread chooses the replicas, and hedges late calls. In a wide cluster, its calls share packets: see batcher and cell.
+// answers. A Spread asks each process itself. Owners lets several gateways share that work, in a wide cluster.
 //
 // It never fails for want of a shard. An answer lists the shards that
 // were heard from, and a Verdict says which of the rest were only late. The others are missing.
@@ -9,6 +9,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -38,6 +39,8 @@ type Spread struct {
 	mapped, mapOverdue chan struct{}
 	batcher            batcher
 	line               longestLine
+	// lastAnswer is the reading of clock at which a process last answered a call.
+	lastAnswer atomic.Int64
 }
 
 // awaitMap is hasMap, after a wait for the first map.
@@ -107,15 +110,13 @@ func (s *Spread) plan(view *wire.View, patience Patience) plan {
 	if view.Background {
 		return plan{rotation: rotation, hedge: slowHedge, patience: patience}
 	}
-	return plan{rotation: rotation, hedge: s.Hedge, brief: !view.LowPriority, mayBatch: true, mayRelay: true, patience: patience}
+	return plan{rotation: rotation, hedge: s.Hedge, brief: !view.LowPriority, mayBatch: true, patience: patience}
 }
 
 // Fetch implements Shards. A file may come twice.
 func (s *Spread) Fetch(ctx context.Context, req *wire.FetchRequest, patience Patience) (*wire.FetchResponse, Verdict) {
 	wants := byShard(req.Wants)
-	p := s.plan(req.View, patience)
-	p.mayRelay = false // The answers are large, and few are for one cell.
-	parts, verdict := scatter(ctx, s, p, wire.ShardsOf(req.Wants), question[*wire.FetchResponse]{
+	parts, verdict := scatter(ctx, s, s.plan(req.View, patience), wire.ShardsOf(req.Wants), question[*wire.FetchResponse]{
 		method: wire.Shards_Fetch_FullMethodName, views: newViews(req.View), newAnswer: newOf[wire.FetchResponse],
 		request: func(view *wire.View, shards []uint32) mux.Message {
 			part := &wire.FetchRequest{View: view, Wants: wants.of(shards), Detail: req.Detail}

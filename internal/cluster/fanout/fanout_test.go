@@ -290,8 +290,3 @@ func TestShardThatTwinsBothDigestCountsOnce(t *testing.T) {
 	merged := mergeDigests([]part[*wire.DigestResponse]{{resp: resp, fresh: []uint32{1}}, {resp: resp, fresh: []uint32{2}}})
 	require.Equal(t, resp.Digests, merged.Digests)
 }
-
-func TestTheSharesOfAnAnswerDoNotGrowWithTheWidth(t *testing.T) {
-	const bytes, processes = 512 << 10, 500
-	require.LessOrEqual(t, processes*shareOf(bytes, 4, 4*processes), uint32(3*bytes))
-}

@@ -48,12 +48,9 @@ const (
 type health struct {
 	state state
 	// These are readings of clock: when it last said anything, and until when its last failure counts.
-	// heardDirectly leaves out what came through relays.
-	heard, heardDirectly, suspectUntil time.Duration
-	pinging                            bool
-	silence                            time.Duration
-	// lateSince is when a call to it was first found late, if it has said nothing since. Otherwise it is zero.
-	lateSince time.Duration
+	heard, suspectUntil time.Duration
+	pinging             bool
+	silence             time.Duration
 	// served counts its answers, other than to pings.
 	served int64
 	// latency is how long its brief calls have lately taken, or zero before the first.
@@ -69,12 +66,7 @@ func (h *health) stateAt(now time.Duration) state {
 
 // hear takes any sign of life.
 func (h *health) hear(now time.Duration) {
-	h.heardDirectly = now
-	h.revive(now)
-}
-
-func (h *health) revive(now time.Duration) {
-	h.heard, h.silence, h.lateSince = now, 0, 0
+	h.heard, h.silence = now, 0
 	if h.state == silent {
 		h.state = suspect
 		h.state = h.stateAt(now)
@@ -85,20 +77,6 @@ func (h *health) revive(now time.Duration) {
 func (h *health) serve(now time.Duration) {
 	h.served++
 	h.hear(now)
-}
-
-// serveByRelay takes an answer that came through a relay. It says nothing of this gateway's own link to the peer.
-func (h *health) serveByRelay(now time.Duration) {
-	h.served++
-	h.revive(now)
-}
-
-// beLate takes a call that is late. It returns how long the peer has been late without a word.
-func (h *health) beLate(now time.Duration) time.Duration {
-	if h.lateSince == 0 {
-		h.lateSince = now
-	}
-	return now - h.lateSince
 }
 
 func (h *health) fail(now time.Duration) {

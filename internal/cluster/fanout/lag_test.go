@@ -45,14 +45,14 @@ func TestAReplicaThatIsBehindGetsNoHedgeButStandsInForADeadTwin(t *testing.T) {
 func TestAProcessThatReturnsIsAskedOnlyOnceItHasCaughtUp(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		c := newWideCluster()
-		gateway, returned := c.gateway, &c.processes[0]
+		gateway, returned := &c.gateways[0], &c.processes[0]
 		for _, isDown := range []bool{true, false} {
 			c.layout.Nodes[0].Down = isDown
-			gateway.Adopt(c.layout)
+			gateway.router.Adopt(c.layout)
 		}
 		searchFor := func(length time.Duration) (calls int64) {
 			for range length / longestGap {
-				require.Equal(t, c.shards, c.search(t, gateway, &wire.View{}).answered)
+				require.Equal(t, c.shards, c.search(t, gateway.Spread, &wire.View{}).answered)
 				time.Sleep(longestGap)
 			}
 			return returned.searches.Load()

@@ -19,11 +19,14 @@ var (
 	queuedSeconds                 = callSeconds.WithLabelValues("queued")
 
 	waitSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    "spur_fanout_wait_seconds",
-		Help:    "What a round of a wide search waited for: its batch, and then its slowest call.",
+		Name: "spur_fanout_wait_seconds",
+		Help: "What one range's part of a wide search waited for: its batch, then its slowest call, and the way to its owner and back. " +
+			"The whole part and the whole round are as the search's gateway saw them.",
 		Buckets: waitBuckets,
 	}, []string{"for"})
-	batchSeconds, callsSeconds = waitSeconds.WithLabelValues("batch"), waitSeconds.WithLabelValues("calls")
+	batchSeconds, callsSeconds = waitSeconds.WithLabelValues("departure"), waitSeconds.WithLabelValues("calls")
+	hopSeconds, partSeconds    = waitSeconds.WithLabelValues("hop"), waitSeconds.WithLabelValues("part")
+	roundSeconds               = waitSeconds.WithLabelValues("round")
 
 	callsMade = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "spur_fanout_calls_total", Help: "Calls to shard processes: the first for their shards, or hedges of calls that were late.",
@@ -34,7 +37,12 @@ var (
 		Name: "spur_fanout_failures_total", Help: "Calls to a shard process that failed or got no answer in time. The log names the peer and the cause.",
 	})
 
-	relayedCalls = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "spur_fanout_relayed_calls_total", Help: "Calls of wide searches that went through another shard process, and so shared a packet.",
+	partsDone = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "spur_fanout_parts_total", Help: "Parts of wide searches in other gateways' ranges: sent to those, raced from here because they were late, or bypassed.",
+	}, []string{"way"})
+	sentParts, racedParts, bypassedParts = partsDone.WithLabelValues("sent"), partsDone.WithLabelValues("raced"), partsDone.WithLabelValues("bypassed")
+
+	bypassedOwners = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "spur_fanout_bypassed_gateways", Help: "Other gateways that have failed or been slow, so that this one has the rest ask their ranges of shards.",
 	})
 )

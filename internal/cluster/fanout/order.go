@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,8 +16,14 @@ const slowerBy, leastKept = 1.25, 1.0 / 8
 // Route lists the peers that can answer for a shard, by replica index.
 type Route struct {
 	Peers []*Peer
-	// of counts the routes of its map.
-	of int
+	// It is the one with this index, of so many in its map.
+	index, of int
+	// batch is the last that went to it. The batcher's lock guards it.
+	batch uint64
+}
+
+func (r *Route) seemsGone(p Patience) bool {
+	return !slices.ContainsFunc(r.Peers, func(peer *Peer) bool { return !p.seemsGone(peer.read()) })
 }
 
 // candidate is a replica, with all that decides its place in the order.
@@ -71,11 +78,8 @@ func yields(own, twins time.Duration, rotation uint64) bool {
 	}
 	ratio := slowerBy * float64(twins) / float64(own)
 	kept := max(leastKept, ratio*ratio*ratio) // The share of its requests that the peer keeps.
-	return draw(rotation) >= kept
-}
 
-// draw maps a rotation to a fraction below 1.
-func draw(rotation uint64) float64 {
 	const goldenRatio = 0x9e3779b97f4a7c15 // Multiplying by it spreads neighbouring numbers evenly.
-	return float64(rotation*goldenRatio>>32) / (1 << 32)
+	draw := float64(rotation*goldenRatio) / math.MaxUint64
+	return draw >= kept
 }

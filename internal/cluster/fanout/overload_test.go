@@ -9,6 +9,42 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+func (c *wideCluster) calls() (calls int64) {
+	for i := range c.gateways {
+		calls += c.gateways[i].calls.Load()
+	}
+	return calls
+}
+
+func TestAnOwnerThatWaitsForOneSlowPairKeepsItsRange(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		for i := range c.processes[60:62] {
+			c.processes[60+i].works.Store(int64(roundTime * 2 / 3))
+		}
+		searcher := c.gateways[0].Owners
+		for searcher.races.Spend(2 * savedRaces) {
+			continue
+		}
+		require.Len(t, c.search(t, searcher, &wire.View{}).answered, len(c.shards))
+		require.False(t, searcher.Bypasses("1"))
+		require.EqualValues(t, leastRange, c.gateways[0].calls.Load())
+	})
+}
+
+func TestAnOwnerThatLeavesOutOnePairNoLongerCountsAsFailed(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		searcher := c.gateways[0].Owners
+		owner := searcher.gateways[1]
+		searcher.judge(owner, (*reputation).fail)
+		c.strikePair(60, kill)
+		c.search(t, searcher, &wire.View{})
+		time.Sleep(2 * trialTimeout)
+		searcher.judge(owner, func(s *reputation) { require.Equal(t, bypassedAsSlow, s.use) })
+	})
+}
+
 func TestAPairThatSaysItIsBusyIsLateAndNotMissing(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		c := newWideCluster()
@@ -17,7 +53,7 @@ func TestAPairThatSaysItIsBusyIsLateAndNotMissing(t *testing.T) {
 				process.slowBy(line)
 				process.saysWait.Store(int64(line))
 			}
-			return c.search(t, c.gateway, &wire.View{})
+			return c.search(t, c.gateways[0].Owners, &wire.View{})
 		}
 		require.Len(t, searchWithALineOf(roundTime/3).answered, len(c.shards))
 		round := searchWithALineOf(2 * roundTime)
@@ -40,15 +76,15 @@ func TestAPairThatIsGivenUpGetsNoCallsUntilItAnswersAPing(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		const stall = 3 * time.Second
 		c := newWideCluster()
-		searcher := c.gateway
+		searcher := c.gateways[0].Owners
 		c.strikePair(60, func(w *way) { w.slowBy(stall) })
 		c.search(t, searcher, &wire.View{})
 		c.strikePair(60, func(w *way) { w.slowBy(time.Millisecond) })
 		time.Sleep(minGiveUpAfter)
 
-		before := c.calls.Load()
+		before := c.calls()
 		round := c.search(t, searcher, &wire.View{})
-		require.Equal(t, []int{len(c.shards) - 2, 0, widePairs - 1}, []int{len(round.answered), len(round.late), int(c.calls.Load() - before)})
+		require.Equal(t, []int{len(c.shards) - 2, 0, widePairs - 1}, []int{len(round.answered), len(round.late), int(c.calls() - before)})
 		time.Sleep(stall)
 		require.Len(t, c.search(t, searcher, &wire.View{}).answered, len(c.shards))
 	})

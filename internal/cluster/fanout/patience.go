@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -29,10 +31,10 @@ func (p Patience) isIgnored(by health, atLeast time.Duration) bool {
 // seemsGone reports whether a request had better not count on a peer.
 func (p Patience) seemsGone(h health) bool { return h.state == down || p.isIgnored(h, silentHedge) }
 
-// longestLine is the longest wait for its cores that any process of a wide round has lately reported.
+// longestLine is the longest wait for its cores that any process of a wide round has lately reported, here or through an owner.
 //
 // A process with full cores answers each gateway in bursts, and a ping waits in its line as any call does. Taken for gone, it would
-// be hedged without a budget, and at last called missing. A gateway that has few searches may not have heard from that very process lately.
+// be hedged without a budget, asked again by each search's gateway, and at last called missing. Most gateways hear of it only through its owner, so they can't tell which one it is.
 type longestLine struct {
 	mu   sync.Mutex
 	wait time.Duration
@@ -40,8 +42,8 @@ type longestLine struct {
 	asOf time.Duration
 }
 
-func (l *longestLine) note(loads Loads) {
-	if len(loads.HighPriorityWaitsUs) < crowdingRoutes {
+func (l *longestLine) note(loads *wire.Loads) {
+	if len(loads.GetHighPriorityWaitsUs()) < crowdingRoutes {
 		return
 	}
 	l.mu.Lock()

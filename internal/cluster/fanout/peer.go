@@ -36,11 +36,6 @@ type Peer struct {
 	hedges     hedge.Budget
 	lag        lag
 	failureLog rate.Sometimes
-	// cell is nil until it has held a shard of a map. relaysFrom is a reading of clock.
-	cell       atomic.Pointer[cell]
-	relaysFrom atomic.Int64
-	// batch is the last that went to it. The batcher's lock guards it.
-	batch uint64
 }
 
 // NewPeer returns a Peer of which nothing is known yet.
@@ -91,6 +86,7 @@ func (m *monitor) update(event func(*health)) {
 	event(&m.health)
 }
 
+func (m *monitor) serve()                  { m.update(func(h *health) { h.serve(clock()) }) }
 func (m *monitor) fail()                   { m.update(func(h *health) { h.fail(clock()) }) }
 func (m *monitor) list(isDown bool)        { m.update(func(h *health) { h.list(isDown, clock()) }) }
 func (m *monitor) time(took time.Duration) { m.update(func(h *health) { h.time(took) }) }

@@ -35,7 +35,7 @@ func keyOf(node *wire.Node) peerKey { return peerKey{node.Name, node.Address} }
 
 // NewRouter returns a Router that calls through pool.
 func NewRouter(pool *rpc.Pool) *Router {
-	return newRouter(pool.Caller)
+	return newRouter(func(address string) mux.Caller { return pool.Caller(address) })
 }
 
 func newRouter(dial func(address string) mux.Caller) *Router {
@@ -65,7 +65,6 @@ func (r *Router) Adopt(m *wire.Map) {
 	}
 	Introduce(slices.Collect(maps.Values(peers)))
 	replicas := topology.Replicas(m)
-	cells := cellsOf(m.Nodes, replicas.All())
 	routes := sharding.NewTable[*Route](replicas.Span())
 	var distinct []*Route
 	for shard, nodes := range replicas.All() {
@@ -79,7 +78,7 @@ func (r *Router) Adopt(m *wire.Map) {
 		case slices.Equal(nodes, replicas.At(shard-1)):
 			routes.Set(shard, routes.At(shard-1))
 		default:
-			route := &Route{}
+			route := &Route{index: len(distinct)}
 			distinct = append(distinct, route)
 			for _, node := range nodes {
 				route.Peers = append(route.Peers, peers[keyOf(node)])
@@ -92,9 +91,6 @@ func (r *Router) Adopt(m *wire.Map) {
 	}
 	for _, node := range m.Nodes {
 		peers[keyOf(node)].list(node.Down)
-		if in := cells[node.Name]; in != nil {
-			peers[keyOf(node)].cell.Store(in)
-		}
 	}
 	r.peers = peers
 	if isFirst := r.routes.Swap(&routes) == nil; isFirst {

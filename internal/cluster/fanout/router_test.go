@@ -49,7 +49,6 @@ func newCluster(t *testing.T, count int) (gateway *Router, processes []*process,
 		require.NoError(t, err)
 		p := &process{server: trust.NewServer()}
 		wire.RegisterShardsServer(p.server, p)
-		p.server.Relay(pool.Caller)
 		serving.Go(func() { _ = p.server.Serve(listener) })
 		t.Cleanup(p.server.Stop)
 		processes = append(processes, p)
@@ -84,10 +83,19 @@ func TestLongReaderListsReachEachProcessOnce(t *testing.T) {
 
 func TestALongSetOfDamagedRepositoriesIsSentOnlyIfAskedFor(t *testing.T) {
 	whole := &wire.View{Damaged: &wire.RepoSet{Repos: make([]byte, 200_000), Hash: []byte("hash")}}
-	views := newViews(whole)
-	require.Equal(t, whole.Damaged.Hash, views.short.Damaged.Hash)
-	require.Empty(t, views.short.Damaged.Repos)
-	require.Same(t, whole, views.whole)
+	sent := 0
+	for range 10 {
+		_, err := withView(newViews(whole), func(view *wire.View) (*wire.View, error) {
+			require.Equal(t, whole.Damaged.Hash, view.Damaged.Hash)
+			sent += len(view.Damaged.Repos)
+			if sent == 0 {
+				return nil, ErrUnknownLists
+			}
+			return view, nil
+		})
+		require.NoError(t, err)
+	}
+	require.Equal(t, len(whole.Damaged.Repos), sent)
 }
 
 func TestNoShardIsMissingWithHalfTheProcessesDead(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
@@ -23,8 +24,6 @@ const (
 	// A peer that has answered no request for pingAfter is pinged. If it ignores the ping
 	// for silentHedge, its calls are hedged whatever the budget.
 	pingAfter, silentHedge = 100 * time.Millisecond, 200 * time.Millisecond
-	// In a wide request, it is pinged sooner once its calls have been late for longStall.
-	longStall = 2 * longestGap
 	// A call that takes stuckAfter longer than its work, at a peer that answers no other request meanwhile, is hedged
 	// whatever the budget. An overloaded peer does answer others, so this adds nothing to an overload.
 	stuckAfter = time.Second
@@ -54,11 +53,10 @@ type plan struct {
 	brief bool
 	// work is how long a process may work on the request, if it has such a budget.
 	work time.Duration
-	// If the request is wide, mayBatch has it go with a batch, and mayRelay through relays.
-	mayBatch, mayRelay bool
-	// waitsToDeadline says that a peer which has fallen silent isn't given up sooner.
-	waitsToDeadline bool
-	patience        Patience
+	// mayBatch says that the request goes with a batch if it is wide, and isPart that its shards are a part of a wide one.
+	mayBatch, isPart bool
+	waits            waits
+	patience         Patience
 }
 
 // lateFactor returns how many times as long as the median a call or a part may take.
@@ -85,10 +83,6 @@ type group struct {
 	untried []*Peer
 	// room holds untried, for the usual number of replicas.
 	room [3]*Peer
-	// relayed has its calls that went through relays. Their peers are also among the untried, to be called directly.
-	relayed []*call
-	// avoidsRelays says that one of those may have been lost.
-	avoidsRelays bool
 	// unlinked has a peer for each time that it wasn't connected. It is tried again after all
 	// others, since it may have just restarted, or this gateway may have just woken.
 	unlinked []*Peer
@@ -102,6 +96,8 @@ type scatterer[Resp answer] struct {
 	question[Resp]
 	ctx   context.Context
 	inbox inbox
+	// lastAnswer is the Spread's.
+	lastAnswer *atomic.Int64
 	// batcher is nil unless the request is wide.
 	batcher *batcher
 	// review wakes the inbox at reviewAt, when it is time to look for late calls.
@@ -137,17 +133,16 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	groups := groupByRoute(spread, shards)
 	var wait time.Duration
 	var batches *batcher
-	isWide := p.mayBatch && len(groups) >= wideRoutes
-	p.mayRelay = p.mayRelay && isWide
+	isWide := p.isPart || p.mayBatch && len(groups) >= wideRoutes
 	isInCrowd := false
 	if p.brief && p.mayBatch && len(groups) >= crowdingRoutes {
 		isInCrowd = spread.batcher.underWay.Add(1) > crowd
 		defer spread.batcher.underWay.Add(-1)
 	}
-	// A request that has ended sends nothing, so it begins no batch.
+	// A request that has ended sends nothing, so its routes must not lengthen the gap.
 	if (isWide || isInCrowd) && ctx.Err() == nil {
 		batches = &spread.batcher
-		wait, p.rotation = batches.join()
+		wait, p.rotation = batches.next(groups)
 	}
 	now := clock()
 	var candidates []candidate
@@ -160,6 +155,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 		question:    q,
 		ctx:         ctx,
 		inbox:       inbox{woken: make(chan struct{}, 1), calls: make([]*call, 0, len(groups))},
+		lastAnswer:  &spread.lastAnswer,
 		batcher:     batches,
 		inFlight:    make(map[*call]struct{}, len(groups)),
 		fresh:       make([]uint32, 0, len(shards)),
@@ -170,8 +166,16 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	s.reviewAt = clock() + wait + p.hedge
 	s.review = time.AfterFunc(wait+p.hedge, s.inbox.wake)
 	defer s.review.Stop()
+	// The calls have the request's deadline, by which processes know when to stop, even if the wait for them ends sooner.
+	waiting := ctx
 	if deadline, ok := ctx.Deadline(); ok {
-		s.giveUpAfter = min(max(minGiveUpAfter, time.Until(deadline)/4), maxGiveUpAfter)
+		left := time.Until(deadline)
+		s.giveUpAfter = min(max(minGiveUpAfter, left/4), maxGiveUpAfter)
+		if p.waits == briefly {
+			var cancel context.CancelFunc
+			waiting, cancel = context.WithTimeout(ctx, left-ownersWayBack)
+			defer cancel()
+		}
 	}
 	if ctx.Err() == nil {
 		s.launch(s.worthAsking(groups), wait)
@@ -181,7 +185,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	if s.firstCalls <= fewCalls {
 		s.lateAfter = s.hedge
 	}
-	s.gather(ctx)
+	s.gather(waiting)
 	s.abandon()
 	if batches != nil {
 		batchSeconds.Observe(wait.Seconds())
@@ -246,10 +250,11 @@ func groupByRoute(spread *Spread, shards []uint32) []*group {
 	return groups
 }
 
-// launch asks each group's next peer, with one call for all groups that share it. First calls leave after a wait.
+// launch asks each group's next peer, with one call for all groups that share it. The calls leave after a wait.
 func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 	s.askedAgain = s.firstCalls > 0
 	calls, byPeer := make([]call, 0, len(groups)), make(map[*Peer]*call, len(groups))
+	began, sendAt := clock()+wait, time.Now().Add(wait)
 	for i, g := range groups {
 		if len(g.shards) == 0 || len(g.untried) == 0 {
 			continue
@@ -259,7 +264,7 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		c := byPeer[peer]
 		if c == nil {
 			// It shares both lists, which are cut to their lengths so that nothing is appended in place.
-			calls = append(calls, call{peer: peer, groups: groups[i : i+1 : i+1], shards: slices.Clip(g.shards), health: peer.read()})
+			calls = append(calls, call{peer: peer, groups: groups[i : i+1 : i+1], shards: slices.Clip(g.shards), began: began, hadServed: peer.read().served})
 			c = &calls[len(calls)-1]
 			byPeer[peer] = c
 		} else {
@@ -267,35 +272,13 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		}
 		c.Insist = c.Insist || slices.Contains(g.unlinked, peer)
 	}
-	packets := shareRelays(calls, s.rotation, s.mayRelay)
-	switch {
-	case s.batcher == nil || len(packets) == 0:
-	case s.askedAgain:
-		wait = s.batcher.forRepeats(len(packets))
-	default:
-		s.batcher.charge(s.rotation, packets)
-	}
-	s.send(packets, wait)
-}
-
-// send starts calls that are to leave after a wait.
-func (s *scatterer[Resp]) send(packets [][]*call, wait time.Duration) {
-	began, sendAt := clock()+wait, time.Now().Add(wait)
-	for _, together := range packets {
-		for i, c := range together {
-			c.began, c.packet = began, together
-			switch {
-			case i < len(together)-1:
-				c.SendAt = sendAt.Add(longestGap) // The last call takes it along.
-			case len(together) > 1 || wait > 0 && !c.Insist:
-				c.SendAt = sendAt
-			}
-			s.inFlight[c] = struct{}{}
-			s.start(c, s.views.short)
+	for i := range calls {
+		c := &calls[i]
+		if wait > 0 && !c.Insist {
+			c.SendAt = sendAt
 		}
-		if len(together) > 1 {
-			relayedCalls.Add(float64(len(together) - 1))
-		}
+		s.inFlight[c] = struct{}{}
+		s.start(c, s.views.short)
 	}
 }
 
@@ -314,7 +297,7 @@ var errSilent = errors.New("no answer in time")
 // abandon cancels the calls that are still in flight. They count against their peers, unless the request's caller has gone.
 func (s *scatterer[Resp]) abandon() {
 	for c := range s.inFlight {
-		c.link().caller.Abandon(&c.Call)
+		c.peer.caller.Abandon(&c.Call)
 	}
 	if errors.Is(s.ctx.Err(), context.Canceled) {
 		return
@@ -324,7 +307,7 @@ func (s *scatterer[Resp]) abandon() {
 			c.peer.logFailure(errSilent)
 		}
 		seemsStuck := clock()-c.began >= pingAfter && c.peerServesNobody()
-		if seemsStuck && c.relay == nil && (c.hedged || c.needed()) {
+		if seemsStuck && (c.hedged || c.needed()) {
 			c.peer.fail()
 		}
 		if c.hedged && s.brief {
@@ -351,47 +334,43 @@ func (s *scatterer[Resp]) finish(c *call, resp Resp) {
 		return // It is abandoned, with the others in flight.
 	}
 	delete(s.inFlight, c)
-	c.ended = true
 	if c.err == nil {
 		s.take(c, resp)
 	} else {
-		c.blame()
+		c.peer.fail()
+		c.peer.logFailure(c.err)
 	}
 	var again []*group
 	for _, g := range c.groups {
 		g.shards = s.unanswered(g.shards)
 		// The next peer is asked even with a call in flight: if a hedge was in vain, the first call is still late.
 		if len(g.shards) > 0 {
-			g.noteLack(c)
-			g.preferLikely(s.patience, clock())
+			g.noteLack(c.peer, c.err, c.took)
 			again = append(again, g)
 		}
 	}
 	if len(again) > 0 && s.ctx.Err() == nil {
-		s.launch(again, 0)
+		s.askAgain(again)
 	}
 }
 
-// blame takes a call that has failed. If it was relayed, the fault may be the relay's, but its peer is then called directly for a while.
-func (c *call) blame() {
-	if !c.relayIsTooOld() {
-		c.peer.fail()
-		c.peer.logFailure(c.err)
+// askAgain launches hedges or retries. Those of a wide request share packets, so that a fault can't multiply them.
+func (s *scatterer[Resp]) askAgain(groups []*group) {
+	var wait time.Duration
+	if s.batcher != nil {
+		wait = s.batcher.forRepeats(len(groups))
 	}
+	s.launch(groups, wait)
 }
 
-// noteLack records that a call has ended, with an error or none, and left some of the shards unanswered.
-func (g *group) noteLack(c *call) {
-	peer, err, took := c.peer, c.err, c.took
+// noteLack records that a call to a peer has ended, with an error or none, and left some of the shards unanswered.
+func (g *group) noteLack(peer *Peer, err error, took time.Duration) {
 	if err == nil {
 		peer.lag.add(g.shards)
-		g.untried = slices.DeleteFunc(g.untried, func(other *Peer) bool { return other == peer })
 	}
 	switch code := status.Code(err); {
 	case code == codes.DeadlineExceeded:
 		// The request's own time ran out, which says nothing of the peer.
-	case err != nil && c.relay != nil:
-		// The peer is still to be called directly.
 	case code == codes.Unavailable && (took >= slowFailure || g.tries(peer) < mostTries):
 		g.unlinked = append(g.unlinked, peer)
 		g.untried = append(g.untried, peer)

@@ -15,15 +15,9 @@ type Found struct {
 	// Scans each say how far some of those shards were searched. Twins may both have scanned a shard.
 	Scans []*wire.SearchResponse
 	Work  *wire.Work
-	Loads Loads
+	Loads *wire.Loads
 	// Slowest is the call that took longest.
 	Slowest Wait
-}
-
-// Loads is the wire.Load of several processes: the sum of their cores, and the waits of each.
-type Loads struct {
-	Cores                                   float64
-	HighPriorityWaitsUs, LowPriorityWaitsUs []uint64
 }
 
 // Wait is the time that a call to a process took, and how much of that was inside its handler.
@@ -38,15 +32,30 @@ func (f *Found) GetAnswered() []uint32 { return f.Answered }
 // GetWork returns the work of all the scans.
 func (f *Found) GetWork() *wire.Work { return f.Work }
 
+// add takes in what some other shards have answered, but for its Work, which is that of its scans.
+func (f *Found) add(other *Found) {
+	f.Answered = append(f.Answered, other.Answered...)
+	f.Scans = append(f.Scans, other.Scans...)
+	f.Loads.Cores += other.Loads.GetCores()
+	f.Loads.HighPriorityWaitsUs = append(f.Loads.HighPriorityWaitsUs, other.Loads.GetHighPriorityWaitsUs()...)
+	f.Loads.LowPriorityWaitsUs = append(f.Loads.LowPriorityWaitsUs, other.Loads.GetLowPriorityWaitsUs()...)
+	for _, scan := range other.Scans {
+		f.Work.Add(scan.Work)
+	}
+	if other.Slowest.Took >= f.Slowest.Took {
+		f.Slowest = other.Slowest
+	}
+}
+
 // newFound has room for the answers of so many shards and processes.
 func newFound(shards, processes int) *Found {
 	return &Found{
 		Answered: make([]uint32, 0, shards), Work: &wire.Work{},
-		Loads: Loads{HighPriorityWaitsUs: make([]uint64, 0, processes), LowPriorityWaitsUs: make([]uint64, 0, processes)},
+		Loads: &wire.Loads{HighPriorityWaitsUs: make([]uint64, 0, processes), LowPriorityWaitsUs: make([]uint64, 0, processes)},
 	}
 }
 
-// addProcess takes in the answer of one process.
+// addProcess is add for the answer of one process.
 func (f *Found) addProcess(p part[*wire.Scans]) {
 	load := p.resp.Load
 	f.Answered = append(f.Answered, p.fresh...)
@@ -67,23 +76,44 @@ func (f *Found) addProcess(p part[*wire.Scans]) {
 }
 
 // Processes counts those that answered.
-func (f *Found) Processes() int { return len(f.Loads.HighPriorityWaitsUs) }
+func (f *Found) Processes() int { return len(f.Loads.GetHighPriorityWaitsUs()) }
+
+func mergeFound(parts []*Found) *Found {
+	shards, processes := 0, 0
+	for _, part := range parts {
+		shards, processes = shards+len(part.Answered), processes+part.Processes()
+	}
+	merged := newFound(shards, processes)
+	for _, part := range parts {
+		merged.add(part)
+	}
+	return merged
+}
 
 // Search implements Shards.
 func (s *Spread) Search(ctx context.Context, req *wire.SearchRequest, patience Patience) (*Found, Verdict) {
+	return s.search(ctx, s.searchPlan(req, patience), req, req.Shards, len(req.Shards))
+}
+
+func (s *Spread) searchPlan(req *wire.SearchRequest, patience Patience) plan {
 	p := s.plan(req.View, patience)
 	p.brief = p.brief && req.FurtherUs == 0
 	p.work = milliseconds(req.BudgetMs)
+	return p
+}
+
+// search asks some shards, of so many in all that the request's limits are for.
+func (s *Spread) search(ctx context.Context, p plan, req *wire.SearchRequest, shards []uint32, all int) (*Found, Verdict) {
 	narrowed := &wire.SearchRequest{}
-	parts, verdict := scatter(ctx, s, p, req.Shards, question[*wire.Scans]{
+	parts, verdict := scatter(ctx, s, p, shards, question[*wire.Scans]{
 		method: wire.Shards_Search_FullMethodName, views: newViews(req.View), newAnswer: newOf[wire.Scans],
 		request: func(view *wire.View, shards []uint32) mux.Message {
-			narrowInto(narrowed, req, shards)
+			narrowInto(narrowed, req, shards, all)
 			narrowed.View = view
 			return narrowed
 		},
 	})
-	found := newFound(len(req.Shards), len(parts))
+	found := newFound(len(shards), len(parts))
 	found.Scans = make([]*wire.SearchResponse, 0, len(parts))
 	for _, part := range parts {
 		found.addProcess(part)
@@ -102,13 +132,17 @@ func Quota(limit uint32, part, all int) uint32 {
 
 // Narrow returns a request's part for some of its shards.
 func Narrow(req *wire.SearchRequest, shards []uint32) *wire.SearchRequest {
+	return narrow(req, shards, len(req.Shards))
+}
+
+// narrow is Narrow for a request whose limits are for so many shards in all.
+func narrow(req *wire.SearchRequest, shards []uint32, all int) *wire.SearchRequest {
 	part := &wire.SearchRequest{}
-	narrowInto(part, req, shards)
+	narrowInto(part, req, shards, all)
 	return part
 }
 
-func narrowInto(part, req *wire.SearchRequest, shards []uint32) {
-	all := len(req.Shards)
+func narrowInto(part, req *wire.SearchRequest, shards []uint32, all int) {
 	*part = wire.SearchRequest{
 		View: req.View, Shards: shards, Limit: Quota(req.Limit, len(shards), all),
 		After: req.After, Until: req.Until, Unranked: req.Unranked, Rate: req.Rate, Census: req.Census,

@@ -14,6 +14,6 @@ func TestTwinsThatStallForHalfOfASearchAreNotMissing(t *testing.T) {
 		defer time.Sleep(2 * pingTimeout)
 		c := newWideCluster()
 		c.strikePair(0, func(w *way) { w.slowBy(600 * time.Millisecond) })
-		require.Len(t, c.search(t, c.gateway, &wire.View{}).answered, len(c.shards))
+		require.Len(t, c.search(t, c.gateways[0].Spread, &wire.View{}).answered, len(c.shards))
 	})
 }

@@ -13,22 +13,33 @@ const (
 	leastSilence = 500 * time.Millisecond
 )
 
+// waits says how long a request waits for a peer that has fallen silent.
+type waits int
+
+const (
+	// untilSure is long enough to call its shards missing.
+	untilSure waits = iota
+	toDeadline
+	// briefly is for another gateway's request.
+	briefly
+)
+
 // Verdict tells apart the shards that a request got no answer for. One is missing only on this gateway's own
 // evidence: each of its replicas has declined it, or has ignored a ping for long enough. Any other is late.
 type Verdict struct {
 	Late []uint32
 }
 
-// givesUp reports whether a call has been hedged, has had its time, and is to or through a peer that ignores this gateway's ping.
+// givesUp reports whether a call has been hedged, has had its time, and is to a peer that ignores this gateway's ping.
 // The catalog's word only shortens that wait: it may be the catalog that is cut off.
 func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
-	if s.waitsToDeadline || !c.hedged || now-c.began < s.hedge {
+	if s.waits == toDeadline || !c.hedged || now-c.began < s.hedge {
 		return false
 	}
 	h := c.peer.read()
 	switch {
-	case c.relay != nil && s.patience.isIgnored(c.relay.read(), s.giveUpAfter):
-		return true
+	case s.waits == briefly:
+		return s.patience.seemsGone(h)
 	case h.state == down:
 		return s.patience.isIgnored(h, minGiveUpAfter)
 	default:
@@ -39,7 +50,7 @@ func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
 // worthAsking leaves out the groups of a wide cluster that would be given up at once. Their calls would only wait
 // behind the pings that their peers ignore. A peer that had stalled would wake to thousands of them, and keep new ones waiting.
 func (s *scatterer[Resp]) worthAsking(groups []*group) []*group {
-	if s.waitsToDeadline || !slices.ContainsFunc(groups, s.isGivenUp) {
+	if s.waits != untilSure || !slices.ContainsFunc(groups, s.isGivenUp) {
 		return groups
 	}
 	var asked []*group

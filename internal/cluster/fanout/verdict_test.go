@@ -185,14 +185,14 @@ func TestSilentTwinsAreMissingOnlyAfterAFullWait(t *testing.T) {
 		"a long timeout":  {bothPause, 2 * widePairs, 10 * time.Second},
 		"after another's stall": {func(c *wideCluster) {
 			c.processes[0].slowBy(silentHedge)
-			c.gateway.Route(0).Peers[0].ping()
+			c.gateways[0].Route(0).Peers[0].ping()
 			time.Sleep(time.Second)
 			c.processes[0].slowBy(0)
 			bothPause(c)
 		}, 2 * widePairs, roundTime},
 		"one after the other": {func(c *wideCluster) {
 			pause(&c.processes[60].way)
-			c.gateway.Route(60).Peers[0].ping()
+			c.gateways[0].Route(60).Peers[0].ping()
 			time.Sleep(time.Second)
 			pause(&c.processes[61].way)
 		}, 2 * widePairs, roundTime},
@@ -205,7 +205,7 @@ func TestSilentTwinsAreMissingOnlyAfterAFullWait(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
 				defer cancel()
 				began := time.Now()
-				found, verdict := c.gateway.Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: c.shards[:test.shards]}, 0)
+				found, verdict := c.gateways[0].Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: c.shards[:test.shards]}, 0)
 				require.Len(t, found.Answered, test.shards-2)
 				require.Empty(t, verdict.Late)
 				require.GreaterOrEqual(t, time.Since(began), roundTime)

@@ -44,7 +44,7 @@ func (p *page) progress(found *fanout.Found) cost.Progress {
 	now := cost.Progress{
 		Spent: cost.Charged(&p.work) - p.probeWork, Remaining: microseconds(found.Work.GetRemainingUs()), Doubtful: microseconds(found.Work.GetDoubtfulUs()),
 		Shards: len(p.scans), Wanted: p.limit + 1,
-		Hits: min(len(p.hits), p.limit+1),
+		Hits: min(len(p.hits), p.limit+1), // Owners of ranges leave out some of those beyond.
 	}
 	for _, s := range p.scans {
 		if s.asked || s.done { // A shard that is missing will take no work.

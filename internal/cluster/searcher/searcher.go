@@ -185,7 +185,7 @@ func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found,
 // report tells the gateway's queue what the shards said of their cores.
 func (j *job) report(found *fanout.Found) {
 	loads := found.Loads
-	if loads.Cores == 0 || len(found.Answered) == 0 {
+	if loads.GetCores() == 0 || len(found.Answered) == 0 {
 		return
 	}
 	cluster := j.begin.Cluster

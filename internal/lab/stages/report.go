@@ -69,7 +69,7 @@ func writeWaits(table io.Writer, processes []process) {
 	for _, stage := range []string{"all", "queue", "begin", "sample", "hits", "lines", "names"} {
 		row("a page: "+stage, "spur_search_stage_seconds", stage)
 	}
-	for _, wait := range []string{"batch", "calls"} {
+	for _, wait := range []string{"round", "part", "hop", "departure", "calls"} {
 		row("a wide search: "+wait, "spur_fanout_wait_seconds", wait)
 	}
 	for _, where := range []string{"inside", "outside"} {

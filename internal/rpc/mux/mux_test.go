@@ -409,23 +409,6 @@ func TestAHeldCallsCancellationWaitsForTheNextPacket(t *testing.T) {
 	})
 }
 
-func TestABriefCallsCancellationWaitsForABeat(t *testing.T) {
-	withPeer(t, func(t *testing.T, p *peer) {
-		cancelled := make(chan time.Time, 1)
-		p.work = func(ctx context.Context) error {
-			<-ctx.Done()
-			cancelled <- time.Now()
-			return nil
-		}
-		ctx, leave := context.WithCancel(t.Context())
-		time.AfterFunc(time.Millisecond, leave)
-		brief := func(call *Call) { call.SendAt, call.Brief = time.Now(), true }
-		require.Equal(t, codes.Canceled, status.Code(p.ping(context.WithValue(ctx, changeKey{}, brief))))
-		left := time.Now()
-		require.InDelta(t, beat, (<-cancelled).Sub(left), float64(time.Millisecond))
-	})
-}
-
 func TestAnIdleLinkCarriesNothingAndStaysOpen(t *testing.T) {
 	withPeer(t, func(t *testing.T, p *peer) {
 		requireQuiet := func() {

@@ -1,0 +1,45 @@
+package fanout
+
+// roster is what one gateway makes of all, at one time. It never changes.
+type roster struct {
+	// gateways is in order of address, with nil for this one.
+	gateways []*owner
+	// inUse says for each that it isn't bypassed.
+	inUse []bool
+	// bypassed has the addresses of the other gateways that are.
+	bypassed []string
+}
+
+// ownerOf returns who asks a route, which is nil for this gateway, and any owner that is bypassed for it.
+// This gateway keeps a route that seems lost, which would only come back from its owner.
+func (r *roster) ownerOf(route *Route, patience Patience) (to, bypassed *owner) {
+	if route == nil || route.seemsGone(patience) {
+		return nil, nil
+	}
+	ranges := max(1, min(len(r.gateways), route.of/leastRange))
+	home := route.index * ranges / route.of
+	if r.inUse[home] {
+		return r.gateways[home], nil
+	}
+	return r.heirOf(route, home, ranges), r.gateways[home]
+}
+
+// heirOf returns who asks a route whose owner is bypassed. The first so many gateways have ranges, and home is that owner's index.
+// A gateway without a range takes the whole of it. Otherwise its routes are dealt out to the other owners.
+//
+// The gateways mostly agree on whom they bypass, so such a route still gets one packet for all of their searches. If each asked it directly,
+// it would get one from each. A route has its own order of heirs, so those who disagree about one owner still agree about the routes of another.
+func (r *roster) heirOf(route *Route, home, ranges int) *owner {
+	if spares := len(r.gateways) - ranges; spares > 0 {
+		if spare := ranges + home%spares; r.inUse[spare] {
+			return r.gateways[spare]
+		}
+	}
+	others := ranges - 1
+	for turn := range others {
+		if heir := (home + 1 + (route.index+turn)%others) % ranges; r.inUse[heir] {
+			return r.gateways[heir]
+		}
+	}
+	return nil
+}
