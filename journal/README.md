@@ -47,6 +47,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [read-not-run-store](read-not-run-store.md) | What became of the faults in the log and the store that a review had only read. **A record** |
 | [read-not-run-shards](read-not-run-shards.md) | The same for shards. **A record** |
 | [catalog-at-full-size](catalog-at-full-size.md) | What the catalog needed for 40 M repositories |
+| [catalog-packages](catalog-packages.md) | How the catalog is cut into packages that own their tables |
+| [lists-in-scope](lists-in-scope.md) | Why shards get only the reader lists in a query's scope |
 | [catalog-with-age](catalog-with-age.md) | How teams, late pages, ids and horizons stay bounded |
 | [old-formats](old-formats.md) | How the log of every release still folds, with no version branch in today's rules |
 | [rolling-upgrades](rolling-upgrades.md) | How two releases run side by side, and how data that is too new is told from damage |
@@ -61,6 +63,9 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [what-people-type](what-people-type.md) | Qualified names, words, real lines of logs and the best lines, and why a page of several words got dearer |
 | [definitions](definitions.md) | How definitions are found with nothing to install |
 | [editions](editions.md) | How definitions change while the last release serves |
+| [index-boundaries](index-boundaries.md) | How the scan, the shard, the segment and the replica are cut into parts |
+| [kept-masks](kept-masks.md) | Why masks are kept for readers of many private files |
+| [late-tiers](late-tiers.md) | How `is:fork` and `is:test` start at their own tiers |
 | [following-names](following-names.md) | How a click finds its definition with no compiler and no new index |
 | [lists-in-batches](lists-in-batches.md) | How a request intersects posting lists, and how many it uses |
 | [larger-than-memory](larger-than-memory.md) | How a full-size shard reads little from disk: its cache, mapping, capped segments and cut-offs |
@@ -73,6 +78,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [small-shards](small-shards.md) | What a search costs in a small shard |
 | [one-measure-of-cost](one-measure-of-cost.md) | How work is counted, shared among callers and refused |
 | [fair-refusals](fair-refusals.md) | What a search must have done before it is refused |
+| [cheap-refusals](cheap-refusals.md) | Why one hit forbids a refusal, so that an eighth of the shards can decide it |
 | [priority-for-brief-requests](priority-for-brief-requests.md) | How floods, long searches and indexing give way to ordinary searches. **Partly superseded by [pressure](pressure.md)** |
 | [pressure](pressure.md) | How a crowd of flooders is told from light users, and what yielding and very long lines cost |
 | [heavy-pages](heavy-pages.md) | How weak regexes were held back before that, and where it fell short. **Superseded by [one-measure-of-cost](one-measure-of-cost.md)** |
