@@ -47,6 +47,14 @@ func lostZone(r s3Request, elapsed time.Duration) time.Duration {
 	return slowHeads(r, elapsed)
 }
 
+// lostZoneSlowRest is lostZone, and then the other endpoints wait for Garage's timeout in every request.
+func lostZoneSlowRest(r s3Request, elapsed time.Duration) time.Duration {
+	if elapsed <= 2*time.Second {
+		return lostZone(r, elapsed)
+	}
+	return lostZone(r, elapsed) + 500*time.Millisecond
+}
+
 // BenchmarkEndpoints sends 500 small pushes a second, for 10 s, through real gateways and a real catalog to a simulated store.
 //
 //	go test ./internal/cluster/ingest -run - -bench Endpoints -benchtime 1x
@@ -55,6 +63,7 @@ func BenchmarkEndpoints(b *testing.B) {
 	b.Run("slow-heads", func(b *testing.B) { benchmarkEndpoints(b, slowHeads) })
 	b.Run("stalls", func(b *testing.B) { benchmarkEndpoints(b, stallingEndpoints) })
 	b.Run("lost-zone", func(b *testing.B) { benchmarkEndpoints(b, lostZone) })
+	b.Run("lost-zone-slow-rest", func(b *testing.B) { benchmarkEndpoints(b, lostZoneSlowRest) })
 }
 
 func benchmarkEndpoints(b *testing.B, condition storeCondition) {

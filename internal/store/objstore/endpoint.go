@@ -92,7 +92,7 @@ func inLane(hosts []*host, lane Lane) []*host {
 	healths := healthsOf(hosts)
 	byHealth := func(a, b *host) int { return cmp.Compare(healths[a], healths[b]) }
 	ordered := slices.SortedStableFunc(slices.Values(hosts), byHealth)
-	if lane == FirstLane || healths[ordered[1]] == silent {
+	if lane == FirstLane || healths[ordered[1]] >= silent {
 		return ordered
 	}
 	best, rest := ordered[0], ordered[1:]

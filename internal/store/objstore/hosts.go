@@ -14,6 +14,9 @@ import (
 // trialEvery is how often a host that isn't quick gets one request, to show that it is well again.
 const trialEvery = 2 * time.Second
 
+// downAfter outlasts sampleEvery, so a host that isn't down has had a chance to show it.
+const downAfter = 1500 * time.Millisecond
+
 // health is how a host last answered, best first.
 type health int
 
@@ -23,6 +26,8 @@ const (
 	slow
 	// silent hosts failed, or have answered nothing in all the time that an attempt was allowed.
 	silent
+	// down hosts have been silent for downAfter. In a slow store, the others are silent for a part of each request.
+	down
 )
 
 // host is one endpoint, with its own pool of connections.
@@ -31,7 +36,8 @@ type host struct {
 	// disputed says that it and another have disagreed about a new object, and none has confirmed a write of its own since.
 	disputed atomic.Bool
 
-	mu        sync.Mutex
+	mu sync.Mutex
+	// health is never down, which lastHealth works out.
 	health    health
 	nextTrial time.Time
 	answered  time.Time
@@ -54,6 +60,9 @@ func (h *host) setHealth(now health) {
 func (h *host) lastHealth() health {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.health == silent && time.Since(h.fellSilent) >= downAfter {
+		return down
+	}
 	return h.health
 }
 

@@ -43,13 +43,19 @@ func (l *lineup) peek() *host {
 	return l.healthiest()
 }
 
-// isStuck reports whether the call waits only for silent hosts, though a quick one is left.
+// isStuck reports whether the call waits only for silent hosts though a quick one is left, or only for hosts that are down though another is left.
 func (l *lineup) isStuck() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	next := l.healthiest()
-	mayAnswer := slices.ContainsFunc(l.awaited, func(h *host) bool { return h.lastHealth() != silent })
-	return !mayAnswer && next != nil && next.lastHealth() == quick
+	if next == nil {
+		return false
+	}
+	bestAwaited := down
+	for _, h := range l.awaited {
+		bestAwaited = min(bestAwaited, h.lastHealth())
+	}
+	return bestAwaited >= silent && next.lastHealth() == quick || bestAwaited == down && next.lastHealth() != down
 }
 
 // The caller of healthiest holds mu.

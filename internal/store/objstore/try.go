@@ -40,6 +40,8 @@ const (
 	maxParallel = 2
 	// savedHedges covers the calls that are in flight when a host falls silent.
 	savedHedges = 20
+	// reservedHedges are for the calls that are stuck on silent hosts, so that those which are only late can't starve them.
+	reservedHedges = 20
 	// freeHedges a second let a process that makes few calls get past a silent host too.
 	freeHedges = 1
 	// rounds is how many times each host is asked, unless the store says to slow down.
@@ -195,7 +197,8 @@ func (r *round[T]) mayHedge() bool {
 	if r.punctual.Load() > 0 {
 		return r.median != nil && r.budget.Spend(savedHedges)
 	}
-	if r.running.Load() >= maxParallel && !r.lineup.isStuck() {
+	isStuck := r.lineup.isStuck()
+	if r.running.Load() >= maxParallel && !isStuck {
 		return false
 	}
 	// Later on, answers that are all slow would trickle in and look the same.
@@ -204,7 +207,11 @@ func (r *round[T]) mayHedge() bool {
 	next := r.lineup.peek()
 	nextIsWell := next != nil && next.answeredSince(r.began) && next.lastHealth() == quick
 	onlyFirstIsSilent := justLate && !r.first.answeredSince(r.began) && nextIsWell
-	return onlyFirstIsSilent || r.budget.Spend(savedHedges) || r.free.Allow()
+	saved := savedHedges
+	if isStuck {
+		saved += reservedHedges
+	}
+	return onlyFirstIsSilent || r.budget.Spend(saved) || r.free.Allow()
 }
 
 // ask makes one attempt, and records how the host answered.
