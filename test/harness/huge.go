@@ -17,7 +17,7 @@ func AllHugeBinary(t testing.TB) string {
 }
 
 var allHugeChanges = []sourceChange{
-	{"internal/cluster/catalog/state/refiling.go", `const HugeFiles = (\d+)`, func(string) string { return "0" }},
+	{"internal/cluster/catalog/state/refiling/refiling.go", `const HugeFiles = (\d+)`, func(string) string { return "0" }},
 	{"internal/index/shard/prepare.go", `\t("slices")`, func(old string) string { return old + "\n\"time\"" }},
 	{"internal/index/shard/prepare.go", `(defer letGo\(staged\))`, func(old string) string {
 		return old + "\nif snap.Epoch%8 == 0 { time.Sleep(300 * time.Millisecond) }"

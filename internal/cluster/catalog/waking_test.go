@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -70,13 +71,16 @@ func TestALeaderThatMissedARecoveryAcknowledgesNoPushHoweverSlowlyItsStoreLists(
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, 1, func(t *testing.T, c *cluster) {
-				c.report()
+				stopReporting := c.report() // It reads c.log.
 				c.pushBundle("o/a")
 				m, old := c.members[0], c.log
 				keepAway(m, true)
 				time.Sleep(2 * follower.LongSilence)
+				stopReporting()
+				synctest.Wait()
 				c.recoverBeside()
 				c.log = old
+				c.report()
 
 				c.archiveListingTime.Store(int64(time.Hour))
 				keepAway(m, false)
