@@ -143,6 +143,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [healing-deletes-nothing](healing-deletes-nothing.md) | What a shard keeps while a repository is damaged, and who says when that ends |
 | [one-budget-for-pushes](one-budget-for-pushes.md) | How a gateway and the shards keep a flood of pushes from hurting searches |
 | [holding-pushes-back](holding-pushes-back.md) | Why pushes waited that there was room for, and when they now give way to shards and to searches |
+| [a-push-waits-for-one-write](a-push-waits-for-one-write.md) | Why the leader proves the endpoint of a push, and its gateway waits only for the PUT |
 | [packers](packers.md) | Why a few gateways store all small pushes, and what an import costs each role |
 | [urgent-upkeep](urgent-upkeep.md) | How much of a busy core merges and a force-push get, and why its segments are kept apart |
 | [leader-overlaps-entries](leader-overlaps-entries.md) | How the leader takes more pushes, and what an idle replica costs |
