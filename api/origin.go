@@ -33,7 +33,7 @@ type Notes struct {
 	Private int64 `json:"host_closed_ms,omitzero"`
 	// Epoch is the cluster's when a sync last vouched for Closed and Private. A restore leaves it far behind.
 	Epoch int64 `json:"closed_epoch,omitzero"`
-	// Held is the commit that it had when it was last emptied. While a shared repository has a commit from a folder, Held is an early ancestor of that.
+	// Held is the commit that it had when it was last emptied. While it has a commit from a folder, Held is an early ancestor of that.
 	Held string `json:"held,omitempty"`
 	// Branch is the hash of the name of the branch that is indexed, for a remote or a bare repository.
 	Branch string `json:"branch,omitempty"`

@@ -110,8 +110,15 @@ func (p *pusher) remoteNoteAfter(ctx context.Context, repo *api.Repo, commit str
 	if p.source.Branch != nil && repo.Origin.Place == p.source.Origin.Place {
 		return noted, nil // A mirror's clone knows nothing of the folder, from which a hook may push too.
 	}
-	keepsFiles := commit == repo.AcknowledgedCommit || (commit == "" && IsBlank(repo))
 	isNamed := p.source.TakeOver || repo.Origin.Place == p.source.Replaces
+	switch offer := p.source.offer; {
+	case isNamed:
+	case offer != nil && offer.isLate && !p.isPrivateOriginal(ctx, repo):
+		return p.source.lateNote(ctx, offer.note), nil
+	case p.source.isTrusted(repo) && p.source.hasNoteOf(ctx, repo):
+		return noted, nil
+	}
+	keepsFiles := commit == repo.AcknowledgedCommit || (commit == "" && IsBlank(repo))
 	if !keepsFiles || isNamed || !p.source.IsGit() {
 		return p.source.remoteNote(ctx)
 	}
@@ -150,7 +157,7 @@ func (s *Source) WhyOtherClone(ctx context.Context, repo *api.Repo) string {
 	switch {
 	case err != nil:
 		return "has remotes that can't be read"
-	case noted != "" && noted == note:
+	case noted != "" && noted == note, s.hasLateRemote(ctx, repo, note):
 		return ""
 	case !namesNoProject(noted), noted != "" && hasRemote(ctx, clone):
 		return "is a copy, or has another remote than it had, so it may be a fork"
@@ -167,7 +174,7 @@ func (s *Source) WhyOtherClone(ctx context.Context, repo *api.Repo) string {
 // hasNoteOf reports a source with the very origin, or the very folder, that the server has recorded.
 func (s *Source) hasNoteOf(ctx context.Context, repo *api.Repo) bool {
 	note, err := s.remoteNote(ctx)
-	return err == nil && note != "" && note == ProjectNote(repo.Origin)
+	return err == nil && note != "" && (note == ProjectNote(repo.Origin) || s.hasLateRemote(ctx, repo, note))
 }
 
 // isHosted reports a bare repository with no remote, as a host keeps them.

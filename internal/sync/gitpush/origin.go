@@ -30,7 +30,7 @@ var (
 
 // IsWaiting reports an error that says only that a clone's origin has given no commit for now.
 func IsWaiting(err error) bool {
-	return errors.Is(err, errOriginAway) || errors.Is(err, errNoBranch) || errors.Is(err, errWhichRemote)
+	return errors.Is(err, errOriginAway) || errors.Is(err, errNoBranch) || errors.Is(err, errWhichRemote) || errors.Is(err, errDisagrees)
 }
 
 // Offer is what the readers of a clone get: the commits that its origin lists now.
@@ -50,6 +50,9 @@ type Offer struct {
 	note string
 	// doubt says why the origin may now have another project, or is "".
 	doubt string
+	// isLate says that the origin is a late remote: see hasLateRemote. disputed is then an indexed ref on which it differs from the clone, or "".
+	isLate   bool
+	disputed string
 
 	source   *Source
 	upstream *git.Upstream
@@ -100,12 +103,14 @@ func (o *Offer) settle(ctx context.Context, repo *api.Repo) (err error) {
 	if err != nil {
 		return err
 	}
-	o.Ref = o.choose(repo.Branch)
+	o.Ref, o.isLate = o.choose(repo.Branch), o.source.hasLateRemote(ctx, repo, o.note)
 	switch {
 	case o.Commit == "" && o.head == "" && len(o.listing.Commits) == 0:
 		return nil // The project is empty.
 	case o.Commit == "":
 		return errNoBranch
+	case o.isLate && o.Commit != o.head:
+		return errDisagrees
 	case o.Commit == repo.AcknowledgedCommit && !repo.Damaged:
 		return nil
 	}
@@ -146,17 +151,18 @@ func (o *Offer) isSameProject(ctx context.Context, repo *api.Repo) (bool, error)
 	clone, _ := o.source.folderClone()
 	earlier := earlierCommits(repo)
 	isIndexedBranch := o.Name == api.BranchPrefix+repo.Branch
-	continues := func(commit string) bool {
-		return o.upstream.SharesHistory(ctx, o.Commit, commit) || (isIndexedBranch && clone.Holds(ctx, commit) && clone.Holds(ctx, o.Commit))
+	holds := func(commit string) bool { return clone.Holds(ctx, commit) }
+	if len(earlier) == 0 || sharesHistory(ctx, o.upstream.Repo, o.Commit, repo) {
+		return true, nil
 	}
-	if len(earlier) == 0 || slices.ContainsFunc(earlier, continues) {
+	if isIndexedBranch && !o.isLate && holds(o.Commit) && slices.ContainsFunc(earlier, holds) {
 		return true, nil
 	}
 	if !clone.IsShallow(ctx) {
 		return false, nil
 	}
 	err := o.source.callOrigin(ctx, fetchWithin, func(ctx context.Context) error { return o.upstream.Unshallow(ctx, o.Ref) })
-	return slices.ContainsFunc(earlier, continues), err
+	return sharesHistory(ctx, o.upstream.Repo, o.Commit, repo), err
 }
 
 // hasMoved asks the origin again. One that no longer answers isn't known to have moved.
@@ -215,6 +221,9 @@ func (o *Offer) listRefs(ctx context.Context, facts *RefFacts, local []git.Ref) 
 	}
 	notCommits, err := o.fetch(ctx, slices.DeleteFunc(slices.Clone(listed), isIndexed))
 	facts.AtSource = slices.DeleteFunc(listed, func(ref git.Ref) bool { return slices.Contains(notCommits, ref) })
+	if o.isLate {
+		o.keepAgreedRefs(ctx, facts, local)
+	}
 	return err
 }
 

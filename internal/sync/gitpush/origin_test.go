@@ -615,3 +615,38 @@ func TestARemoteThatWasAddedBeforeSharingIsTheOrigin(t *testing.T) {
 	repo.Commit(files{"a": "2"})
 	waitsForGitPush(t, s, repo, upstream)
 }
+
+func TestASecretLeavesThoughItIsScrubbedBeforeTheFirstSharedPush(t *testing.T) {
+	for name, scene := range map[string]struct{ before, after string }{
+		"no remote": {"c key", "git reset --hard HEAD~"},
+		"a clone":   {"git init --bare ../up; git remote add origin ../up; c key; git push origin main", "git reset --hard HEAD~; git push --force origin main"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, repo := pushed(t)
+			runScript(repo, "unset GIT_DIR; "+scene.before)
+			pushByPath(t, s, repo)
+			s.Share("o/r")
+			runScript(repo, scene.after)
+			repo.Prune()
+			require.Equal(t, []string{"o/r"}, pushUnnamed(t, s, repo.Path))
+			require.NotContains(t, s.Files("o/r"), "key")
+		})
+	}
+}
+
+func TestAnAncestorOfAnEarlierProjectGivesReadersNothing(t *testing.T) {
+	for _, isOutdated := range []bool{false, true} {
+		t.Run(fmt.Sprint("the note has outlasted its commit: ", isOutdated), func(t *testing.T) {
+			s, repo := pushed(t)
+			earlier := s.Repo("o/r").Origin
+			runScript(repo, "git switch --orphan public; c clean")
+			pushByPath(t, s, repo)
+			s.Share("o/r")
+			if isOutdated {
+				s.Patch("o/r", api.RepoPatch{Origin: &earlier})
+			}
+			repo.Git("switch", "main")
+			require.Equal(t, refused, pushUnnamed(t, s, repo.Path))
+		})
+	}
+}

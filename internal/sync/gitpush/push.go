@@ -264,6 +264,9 @@ func (p *pusher) noteSource(ctx context.Context, result *Result) {
 	if offer != nil && result.IsOf(offer.Commit) {
 		result.OriginRef = offer.Name
 	}
+	if offer != nil && offer.disputed != "" {
+		result.Stale = fmt.Sprintf("%v on %s", errDisagrees, offer.disputed)
+	}
 	if offer != nil && !result.IsOf(offer.head) && offer.lacksLocalWork(ctx) {
 		result.Stale = fmt.Sprintf("its clone has commits that its origin's %s lacks; readers get them after 'git push', or 'spur push --repo %s'",
 			api.ShortRef(offer.Name), result.Repo)
@@ -311,12 +314,8 @@ func (p *pusher) originAfter(repo *api.Repo, pushing bool) api.Origin {
 	after := p.source.originAfter(repo, pushing)
 	after.Branch, after.Held = cmp.Or(p.branchNote, after.Branch), cmp.Or(p.heldNote, after.Held)
 	after.Remote = joinNotes(p.remoteNote, p.source.linkNoteAfter(repo))
-	switch {
-	case !pushing || IsBlank(repo):
-	case p.doubt != "":
-		after.Held = "" // It may be of another project than the one that comes now.
-	case p.source.TakeOver:
-		after.Held = p.heldNote
+	if pushing && !IsBlank(repo) && (p.source.TakeOver || p.doubt != "") {
+		after.Held = p.heldNote // The old one may be of another project than the one that comes now.
 	}
 	return after
 }
@@ -413,7 +412,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	} else {
 		p.source.notNamed = []string{CommitOf(repo), commit}
 	}
-	p.defaultBranch, p.heldNote = branch.Ref, p.ancestorAfter(ctx, repo, commit)
+	p.defaultBranch, p.heldNote = branch.Ref, ""
 	if p.source.isWorkTree() {
 		branch = git.Branch{}
 	}
@@ -444,6 +443,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	p.doubt = p.whyGuess(ctx, repo, commit)
+	p.heldNote = p.ancestorAfter(ctx, repo, commit)
 	switch {
 	case commit == "" && IsBlank(repo):
 		return p.leave(ctx, repo)
@@ -521,6 +521,7 @@ func (p *pusher) create(ctx context.Context, commit string) (_ Result, err error
 	}
 	p.branchName = p.nameOfBranch(ctx, repo, commit)
 	p.doubt = p.whyGuess(ctx, repo, commit) // Someone may be creating it too, with readers.
+	p.heldNote = p.ancestorAfter(ctx, repo, commit)
 	repo.Origin.Held = p.heldNote
 	return p.replace(ctx, repo, p.source.content().changes(ctx, "", commit))
 }

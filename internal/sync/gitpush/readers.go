@@ -56,7 +56,7 @@ func (p *pusher) whyGuess(ctx context.Context, repo *api.Repo, commit string) st
 		return cmp.Or(source.WhyOtherClone(ctx, repo), whyUnlistedCommit)
 	case p.before != nil && isUnused(repo) && source.hasNoteOf(ctx, repo):
 		return "" // It was shared before its first commit.
-	case !continues(ctx, clone.repo, commit, repo):
+	case !sharesHistory(ctx, clone.repo, commit, repo):
 		return "has a HEAD that shares no history with its indexed commit"
 	case p.isMovedHost(ctx):
 		return ""

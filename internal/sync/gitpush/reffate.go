@@ -23,6 +23,9 @@ const (
 
 // decideRefs sets dropped and keepsRefs, for a repository that is to get a commit, which is "" for none.
 func (p *pusher) decideRefs(ctx context.Context, repo *api.Repo, commit string) error {
+	if !IsShared(repo) && p.source.offer == nil {
+		repo = withoutAncestor(repo) // Every fork has the ancestor, and a private repository takes a fork's commits too.
+	}
 	if !p.options.DropRefs && p.isOrdinary(ctx, repo, commit) {
 		return nil
 	}
@@ -55,7 +58,7 @@ func (p *pusher) isOrdinary(ctx context.Context, repo *api.Repo, commit string) 
 	if !isGit {
 		return LastCommit(repo) == ""
 	}
-	return commit == repo.AcknowledgedCommit || (commit != "" && continues(ctx, local.repo, commit, repo))
+	return commit == repo.AcknowledgedCommit || (commit != "" && sharesHistory(ctx, local.repo, commit, repo))
 }
 
 // displaces reports a source that gets the repository only because the user has said so.

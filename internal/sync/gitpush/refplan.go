@@ -104,6 +104,7 @@ func (f RefFacts) Plan() RefPlan {
 		case isKept[ref.Ref], !f.Selection.Has(ref.Ref):
 		case f.speaksOf(ref.Ref):
 			plan.Delete = append(plan.Delete, ref.Ref)
+		case slices.Contains(f.Unlisted, ref.Ref):
 		case f.Unseen[ref.Ref]:
 			plan.LeftOut = append(plan.LeftOut, LeftOutRef{Ref: ref.Ref, Reason: whyOutdated, IsStale: true})
 		default:

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
@@ -82,16 +81,13 @@ func HoldsAt(path string) HoldsPushed {
 			return isOfFolder(pushed) && (pushed.Source == "" || pushed.Origin.Place == LocalPlace(path) || resembles(ctx, c, path, pushed))
 		}
 		if !IsShared(pushed) {
-			return slices.ContainsFunc(earlierCommits(pushed), func(commit string) bool { return repo.Holds(ctx, commit) })
+			// Every fork has the ancestor, so that counts only in the clone that the server has noted.
+			clone := Source{tree: gitTree{repo}}
+			return repo.Holds(ctx, LastCommit(pushed)) || (repo.Holds(ctx, pushed.Origin.Held) && clone.hasNoteOf(ctx, pushed))
 		}
 		head, err := repo.Head(ctx)
-		return err == nil && continues(ctx, repo, head, pushed)
+		return err == nil && sharesHistory(ctx, repo, head, pushed)
 	}
-}
-
-// continues reports a clone's commit that is of the project which a repository holds, as far as history shows.
-func continues(ctx context.Context, clone git.Repo, commit string, repo *api.Repo) bool {
-	return slices.ContainsFunc(earlierCommits(repo), func(earlier string) bool { return clone.Continues(ctx, commit, earlier) })
 }
 
 // resembles reports a plain folder that is the very one that was pushed under another machine's name, or that has over half of its files unchanged.
