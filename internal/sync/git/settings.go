@@ -30,18 +30,23 @@ func (r Repo) settings(ctx context.Context) (all []setting, _ error) {
 }
 
 var (
-	includeKey = regexp.MustCompile(`^include(if\..*)?\.path$`)
-	headerKey  = regexp.MustCompile(`^http(\..*)?\.extraheader$`)
+	includeKey  = regexp.MustCompile(`^include(if\..*)?\.path$`)
+	headerKey   = regexp.MustCompile(`^http(\..*)?\.extraheader$`)
+	redirectKey = regexp.MustCompile(`^http(\..*)?\.followredirects$`)
 )
 
-// isBorrowed reports the user's own settings, and a login that CI has left in a clone as a header. No other
+// isBorrowed reports the user's own settings, and a login that CI has left in a clone as a header, with the settings that keep a login from a server. No other
 // setting of the clone's is safe to take: it may name a program, or lead the origin's URL to another server.
 func (s setting) isBorrowed() bool {
 	switch s.scope {
 	case "system", "global":
 		return !includeKey.MatchString(s.key)
 	case "local", "worktree":
-		return headerKey.MatchString(s.key) && strings.HasPrefix(strings.ToLower(s.value), "authorization:")
+		if redirectKey.MatchString(s.key) {
+			return slices.Contains([]string{"false", "no", "off", "0"}, strings.ToLower(s.value))
+		}
+		// An empty header takes back the earlier ones.
+		return headerKey.MatchString(s.key) && (s.value == "" || strings.HasPrefix(strings.ToLower(s.value), "authorization:"))
 	}
 	return false
 }

@@ -19,6 +19,10 @@ type Upstream struct {
 	url string
 }
 
+// urlAlias stands for the remote's URL in the scratch repository. Git rewrites a URL once, so this keeps the user's insteadOf
+// settings from leading to another repository: they have been applied to the URL already.
+const urlAlias = "spur-upstream:"
+
 // Listing is what a remote lists.
 type Listing struct {
 	// Commits has the commit of each branch and tag, by its whole name.
@@ -53,7 +57,8 @@ func (u *Upstream) borrowFrom(ctx context.Context, clone Repo) error {
 	format, formatErr := clone.Run(ctx, "rev-parse", "--show-object-format")
 	objects, objectsErr := clone.Run(ctx, "rev-parse", "--git-path", "objects")
 	_, err := u.Run(ctx, "init", "--quiet", "--bare", "--template=", "--object-format="+format)
-	if err := errors.Join(formatErr, objectsErr, err); err != nil {
+	_, aliasErr := u.Run(ctx, "config", "url."+u.url+".insteadOf", urlAlias)
+	if err := errors.Join(formatErr, objectsErr, err, aliasErr); err != nil {
 		return err
 	}
 	if err := u.borrowSettings(ctx, clone); err != nil {
@@ -66,16 +71,16 @@ func (u *Upstream) borrowFrom(ctx context.Context, clone Repo) error {
 	}
 	if promisors, _ := clone.Run(ctx, "config", "--get-regexp", `^remote\..*\.promisor$`); promisors != "" {
 		// A partial clone has commits without their files, so git must fetch those as they are read.
-		u.Config = append(u.Config, "remote.origin.url="+u.url, "remote.origin.promisor=true")
+		u.Config = append(u.Config, "remote.origin.url="+urlAlias, "remote.origin.promisor=true")
 	}
 	return os.WriteFile(filepath.Join(u.Dir, "objects/info/alternates"), []byte(objects+"\n"), 0o600)
 }
 
 // List asks the remote for its branches and tags.
 func (u *Upstream) List(ctx context.Context) (Listing, error) {
-	text, err := u.Run(ctx, "ls-remote", "--symref", "--", u.url)
+	text, err := u.Run(ctx, "ls-remote", "--symref", "--", urlAlias)
 	if err == nil && text == "" && strings.HasPrefix(u.url, "http") {
-		err = u.ConfirmEmpty(ctx, u.url)
+		err = u.ConfirmEmpty(ctx, urlAlias)
 	}
 	if err != nil {
 		return Listing{}, err
@@ -137,7 +142,7 @@ func (u *Upstream) fetch(ctx context.Context, refs []Ref, flags ...string) error
 	for _, ref := range refs {
 		names.WriteString(ref.Name + "\n")
 	}
-	args := slices.Concat([]string{"fetch", "--quiet", "--no-tags", "--stdin"}, flags, []string{"--", u.url})
+	args := slices.Concat([]string{"fetch", "--quiet", "--no-tags", "--stdin"}, flags, []string{"--", urlAlias})
 	_, err := u.RunWithInput(ctx, names.String(), args...)
 	return err
 }
