@@ -333,6 +333,16 @@ paths:
       security: [{admin: []}]
       responses: *syncWritten
 
+  /api/v1/waits/{name}:
+    parameters: [{name: name, in: path, required: true, description: "The repository's owner/name.", schema: {type: string}}]
+    put:
+      operationId: setWait
+      summary: Call a repository stale until its next push, unless a sync reports on it
+      security: [{admin: []}, {push: []}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Wait"}}}
+      responses: *syncWritten
+
   /api/v1/permissions:
     get:
       operationId: getPermissions
@@ -1178,6 +1188,11 @@ components:
       properties:
         copied: {type: boolean}
         lease: {$ref: "#/components/schemas/Lease"}
+    Wait:
+      type: object
+      required: [for]
+      properties:
+        for: {type: string, enum: [origin, git_push, remote_name, agreement, ""], description: What the pusher waits for. An empty text ends the wait.}
     SyncName:
       type: object
       required: [name]

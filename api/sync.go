@@ -38,7 +38,24 @@ type SyncFailure struct {
 	Error       string    `json:"error,omitempty"`
 }
 
-// SyncName is the answer of PUT and DELETE /api/v1/syncs/{name}.
+// Wait is the body of PUT /api/v1/waits/{owner/name}. It makes a repository stale until its next push, unless a sync reports on it.
+type Wait struct {
+	// For is "" to end the wait.
+	For Awaited `json:"for"`
+}
+
+// Awaited is what a pusher waits for before it can bring a repository up to date.
+type Awaited string
+
+// A shared clone may wait for its origin to answer, to get the clone's commits, to be named origin, or to be in step with the clone.
+const (
+	AwaitsOrigin    Awaited = "origin"
+	AwaitsGitPush   Awaited = "git_push"
+	AwaitsName      Awaited = "remote_name"
+	AwaitsAgreement Awaited = "agreement"
+)
+
+// SyncName is the answer of PUT and DELETE /api/v1/syncs/{name}, and of PUT /api/v1/waits/{owner/name}.
 type SyncName struct {
 	Name string `json:"name"`
 }
@@ -65,7 +82,7 @@ type SyncList struct {
 	Cursor string `json:"cursor"`
 }
 
-// Stale counts the repositories that may be behind their source: mirrors that are overdue for a check, and what `spur up` has stopped following.
+// Stale counts the repositories that may be behind their source: mirrors that are overdue for a check, what `spur up` has stopped following, and those with a Wait.
 // Its seconds count from the last successful check.
 type Stale Lag
 

@@ -19,6 +19,11 @@ func (c *Client) RetireSync(ctx context.Context, name string) error {
 	return do[api.SyncName](ctx, c, request{method: http.MethodDelete, path: "syncs/" + name, once: true}, nil)
 }
 
+// SetWait makes a repository stale until its next push. If awaited is "", it ends that.
+func (c *Client) SetWait(ctx context.Context, repo string, awaited api.Awaited) error {
+	return do[api.SyncName](ctx, c, request{method: http.MethodPut, path: "waits/" + repo}, api.Wait{For: awaited})
+}
+
 // Syncs yields every sync that has reported. It ends after an error.
 func (c *Client) Syncs(ctx context.Context) iter.Seq2[api.Sync, error] {
 	return pages(ctx, c, "syncs", url.Values{}, func(page *api.SyncList) ([]api.Sync, string) { return page.Syncs, page.Cursor })

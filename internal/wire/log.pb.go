@@ -958,6 +958,7 @@ type Command struct {
 	//	*Command_SetShape
 	//	*Command_SetSpeeds
 	//	*Command_ReplaceKept
+	//	*Command_SetWait
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If set: the command is overtaken if what it writes was written after this
 	// epoch, which was the newest while its caller was still waiting for it.
@@ -1241,6 +1242,15 @@ func (x *Command) GetReplaceKept() *ReplaceKept {
 	return nil
 }
 
+func (x *Command) GetSetWait() *SetWait {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetWait); ok {
+			return x.SetWait
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
@@ -1404,6 +1414,10 @@ type Command_ReplaceKept struct {
 	ReplaceKept *ReplaceKept `protobuf:"bytes,640,opt,name=replace_kept,json=replaceKept,proto3,oneof"`
 }
 
+type Command_SetWait struct {
+	SetWait *SetWait `protobuf:"bytes,156,opt,name=set_wait,json=setWait,proto3,oneof"`
+}
+
 func (*Command_SetRepo) isCommand_Kind() {}
 
 func (*Command_DeleteRepo) isCommand_Kind() {}
@@ -1451,6 +1465,8 @@ func (*Command_SetShape) isCommand_Kind() {}
 func (*Command_SetSpeeds) isCommand_Kind() {}
 
 func (*Command_ReplaceKept) isCommand_Kind() {}
+
+func (*Command_SetWait) isCommand_Kind() {}
 
 // ProcessRoom is what a leader knew of the room for a shard process's tables.
 type ProcessRoom struct {
@@ -7035,7 +7051,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Growth\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x19\n" +
 	"\basked_ms\x18\x02 \x01(\x03R\aaskedMs\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"\x84\r\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"\xb1\r\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -7070,7 +7086,8 @@ const file_log_proto_rawDesc = "" +
 	"\tset_shape\x18\r \x01(\v2\x0e.spur.SetShapeH\x00R\bsetShape\x121\n" +
 	"\n" +
 	"set_speeds\x18\xd2\x01 \x01(\v2\x0f.spur.SetSpeedsH\x00R\tsetSpeeds\x127\n" +
-	"\freplace_kept\x18\x80\x05 \x01(\v2\x11.spur.ReplaceKeptH\x00R\vreplaceKept\x12'\n" +
+	"\freplace_kept\x18\x80\x05 \x01(\v2\x11.spur.ReplaceKeptH\x00R\vreplaceKept\x12+\n" +
+	"\bset_wait\x18\x9c\x01 \x01(\v2\r.spur.SetWaitH\x00R\asetWait\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
 	"\bby_token\x18< \x01(\fR\abyToken\x12\x18\n" +
@@ -7686,7 +7703,8 @@ var file_log_proto_goTypes = []any{
 	(*BeginPass)(nil),        // 73: spur.BeginPass
 	(*FinishPass)(nil),       // 74: spur.FinishPass
 	(*ResetPermissions)(nil), // 75: spur.ResetPermissions
-	(*Permissions)(nil),      // 76: spur.Permissions
+	(*SetWait)(nil),          // 76: spur.SetWait
+	(*Permissions)(nil),      // 77: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
@@ -7727,51 +7745,52 @@ var file_log_proto_depIdxs = []int32{
 	46, // 35: spur.Command.set_shape:type_name -> spur.SetShape
 	47, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
 	39, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
-	13, // 38: spur.Command.precondition:type_name -> spur.Precondition
-	12, // 39: spur.Command.growth:type_name -> spur.TableGrowth
-	11, // 40: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
-	11, // 41: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
-	16, // 42: spur.Result.refusal:type_name -> spur.Refusal
-	15, // 43: spur.Result.awaited:type_name -> spur.AwaitedPush
-	19, // 44: spur.SetRepo.readers:type_name -> spur.Readers
-	18, // 45: spur.SetRepo.origin:type_name -> spur.Origin
-	18, // 46: spur.FormerName.origin:type_name -> spur.Origin
-	25, // 47: spur.Roster.draft:type_name -> spur.RosterDraft
-	30, // 48: spur.Accept.commit:type_name -> spur.Commit
-	32, // 49: spur.Accept.bundles:type_name -> spur.BundleRef
-	18, // 50: spur.Accept.origin:type_name -> spur.Origin
-	17, // 51: spur.Accept.settings:type_name -> spur.SetRepo
-	12, // 52: spur.Accept.growth:type_name -> spur.TableGrowth
-	31, // 53: spur.Commit.tree:type_name -> spur.Run
-	31, // 54: spur.MoveTree.tree:type_name -> spur.Run
-	35, // 55: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	34, // 56: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	35, // 57: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	34, // 58: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	32, // 59: spur.ReplaceKept.rest:type_name -> spur.BundleRef
-	70, // 60: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	51, // 61: spur.Placement.stand_ins:type_name -> spur.StandIn
-	30, // 62: spur.Repo.acknowledged:type_name -> spur.Commit
-	30, // 63: spur.Repo.indexed:type_name -> spur.Commit
-	18, // 64: spur.Repo.origin:type_name -> spur.Origin
-	32, // 65: spur.Push.bundles:type_name -> spur.BundleRef
-	58, // 66: spur.PushRow.push:type_name -> spur.Push
-	30, // 67: spur.PushRow.commit:type_name -> spur.Commit
-	12, // 68: spur.PushRow.growth:type_name -> spur.TableGrowth
-	6,  // 69: spur.Meta.cluster:type_name -> spur.Cluster
-	76, // 70: spur.Meta.permissions:type_name -> spur.Permissions
-	3,  // 71: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 72: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	64, // 73: spur.Update.lists:type_name -> spur.ListOwner
-	63, // 74: spur.Update.access:type_name -> spur.AccessChange
-	58, // 75: spur.Update.accepted:type_name -> spur.Push
-	66, // 76: spur.Slice.ops:type_name -> spur.Op
-	67, // 77: spur.Slice.blobs:type_name -> spur.Blob
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	76, // 38: spur.Command.set_wait:type_name -> spur.SetWait
+	13, // 39: spur.Command.precondition:type_name -> spur.Precondition
+	12, // 40: spur.Command.growth:type_name -> spur.TableGrowth
+	11, // 41: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
+	11, // 42: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
+	16, // 43: spur.Result.refusal:type_name -> spur.Refusal
+	15, // 44: spur.Result.awaited:type_name -> spur.AwaitedPush
+	19, // 45: spur.SetRepo.readers:type_name -> spur.Readers
+	18, // 46: spur.SetRepo.origin:type_name -> spur.Origin
+	18, // 47: spur.FormerName.origin:type_name -> spur.Origin
+	25, // 48: spur.Roster.draft:type_name -> spur.RosterDraft
+	30, // 49: spur.Accept.commit:type_name -> spur.Commit
+	32, // 50: spur.Accept.bundles:type_name -> spur.BundleRef
+	18, // 51: spur.Accept.origin:type_name -> spur.Origin
+	17, // 52: spur.Accept.settings:type_name -> spur.SetRepo
+	12, // 53: spur.Accept.growth:type_name -> spur.TableGrowth
+	31, // 54: spur.Commit.tree:type_name -> spur.Run
+	31, // 55: spur.MoveTree.tree:type_name -> spur.Run
+	35, // 56: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	34, // 57: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	35, // 58: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	34, // 59: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	32, // 60: spur.ReplaceKept.rest:type_name -> spur.BundleRef
+	70, // 61: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	51, // 62: spur.Placement.stand_ins:type_name -> spur.StandIn
+	30, // 63: spur.Repo.acknowledged:type_name -> spur.Commit
+	30, // 64: spur.Repo.indexed:type_name -> spur.Commit
+	18, // 65: spur.Repo.origin:type_name -> spur.Origin
+	32, // 66: spur.Push.bundles:type_name -> spur.BundleRef
+	58, // 67: spur.PushRow.push:type_name -> spur.Push
+	30, // 68: spur.PushRow.commit:type_name -> spur.Commit
+	12, // 69: spur.PushRow.growth:type_name -> spur.TableGrowth
+	6,  // 70: spur.Meta.cluster:type_name -> spur.Cluster
+	77, // 71: spur.Meta.permissions:type_name -> spur.Permissions
+	3,  // 72: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 73: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	64, // 74: spur.Update.lists:type_name -> spur.ListOwner
+	63, // 75: spur.Update.access:type_name -> spur.AccessChange
+	58, // 76: spur.Update.accepted:type_name -> spur.Push
+	66, // 77: spur.Slice.ops:type_name -> spur.Op
+	67, // 78: spur.Slice.blobs:type_name -> spur.Blob
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7807,6 +7826,7 @@ func file_log_proto_init() {
 		(*Command_SetShape)(nil),
 		(*Command_SetSpeeds)(nil),
 		(*Command_ReplaceKept)(nil),
+		(*Command_SetWait)(nil),
 	}
 	file_log_proto_msgTypes[17].OneofWrappers = []any{}
 	file_log_proto_msgTypes[37].OneofWrappers = []any{}

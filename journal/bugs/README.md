@@ -16,6 +16,10 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A work tree in which git hung stopped `spur up` from starting](a-hung-work-tree-stopped-discovery.md)
 - [`spur up` kept a commit that its origin had dropped](a-dropped-commit-passed-for-a-named-one.md)
 - [A remote that was added before sharing was taken for a fork's](a-first-remote-was-taken-for-a-fork.md)
+- [A secret stayed if it was scrubbed before the first shared push](a-secret-stayed-after-an-early-scrub.md)
+- [A push that waited for its origin told only its own user](a-waiting-push-told-only-its-user.md)
+- [A shared repository that gained its first remote was refused](a-late-remote-was-refused.md)
+- [A clone's origin was asked otherwise than git would ask it](origin-was-asked-otherwise-than-git-would.md)
 - [A rollback published a fork that both releases refuse](a-rollback-forgot-a-mirrors-id.md)
 - [A bare clone of one branch deleted the other refs](a-bare-clone-of-one-branch-deleted-refs.md)
 - [`spur up` was five minutes behind, and said "up to date"](up-was-minutes-behind-and-said-up-to-date.md)

@@ -191,6 +191,7 @@ var routes = []route{
 	{"GET /api/v1/syncs", adminReader, listing, (*Server).listSyncs},
 	{"PUT /api/v1/syncs/{name...}", adminToken, brief, (*Server).putSync},
 	{"DELETE /api/v1/syncs/{name...}", adminToken, brief, (*Server).retireSync},
+	{"PUT /api/v1/waits/{name...}", pushers, brief, (*Server).putWait},
 	{"GET /api/v1/permissions", adminReader, brief, (*Server).getPermissions},
 	{"DELETE /api/v1/permissions", adminToken, brief, (*Server).resetPermissions},
 	{"POST /api/v1/permissions/begin", adminToken, brief, (*Server).beginPass},

@@ -65,6 +65,31 @@ func (s *Server) retireSync(c *call) error {
 	return s.submit(c, &wire.Command{Kind: &wire.Command_RetireSync{RetireSync: &wire.RetireSync{Name: name}}}, api.SyncName{Name: name})
 }
 
+// waitReasons are Spur's own words, since the admin is shown commands to run, and a token that can only push may set a wait.
+var waitReasons = map[api.Awaited]string{
+	"":                  "",
+	api.AwaitsOrigin:    "its clone's origin didn't answer; run 'spur push' again, or with --repo to give readers HEAD",
+	api.AwaitsGitPush:   "its clone has commits that its origin lacks; run 'git push', and 'spur push' again",
+	api.AwaitsName:      "its clone has several remotes and no origin; run 'git remote rename NAME origin', and 'spur push' again",
+	api.AwaitsAgreement: "its clone differs from the first remote that it has gained; run 'git push' or 'git pull', and 'spur push' again",
+}
+
+func (s *Server) putWait(c *call) error {
+	name := c.r.PathValue("name")
+	var wait api.Wait
+	if err := c.decode(&wait); err != nil {
+		return err
+	}
+	if err := cmp.Or(checkPlainName(name, "Give the repository, whose wait holds for all its refs."), c.pushOwners().Check(name)); err != nil {
+		return err
+	}
+	reason, isKnown := waitReasons[wait.For]
+	if !isKnown {
+		return api.Errorf(api.CodeInvalidRequest, `Give "origin", "git_push", "remote_name" or "agreement", or "" to end the wait.`, "a push can't wait for %.80q", wait.For)
+	}
+	return s.submit(c, &wire.Command{Kind: &wire.Command_SetWait{SetWait: &wire.SetWait{Name: name, Reason: reason}}}, api.SyncName{Name: name})
+}
+
 func (s *Server) listSyncs(c *call) error {
 	p := c.params()
 	if p.err != nil {

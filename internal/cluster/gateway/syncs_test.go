@@ -66,3 +66,32 @@ func TestAStaleMirrorStaysSoUnderANameThatItsSyncHasNotLearned(t *testing.T) {
 	c.ok(root, "PUT syncs/ours", fmt.Sprintf(`{"last_checked": %q, "failing": [{"repo": "acme/api", "error": "401"}]}`, time.Now().Format(time.RFC3339)))
 	require.Empty(t, as[api.Repo](c, c.ok(root, "GET repos/acme/renamed", "")).SyncError)
 }
+
+func TestATokenThatCanOnlyPushSetsAWaitAndNothingOfASyncs(t *testing.T) {
+	c := start(t)
+	for _, name := range []string{"acme/api", "acme/mirror", "other/web"} {
+		c.ok(root, "PUT repos/"+name, `{"public": true}`)
+	}
+	c.ok(root, "PUT syncs/ours", fmt.Sprintf(`{"last_checked": %q, "add": ["acme/mirror"]}`, time.Now().Format(time.RFC3339)))
+	hook := as[api.Token](c, c.ok(root, "POST tokens", `{"user": "hook", "push": ["acme"]}`)).Token
+	repo := func(name string) api.Repo { return as[api.Repo](c, c.ok(root, "GET repos/"+name, "")) }
+	const waits = `{"for": "origin"}`
+	before, mirror := repo("acme/api"), repo("acme/mirror")
+
+	c.ok(hook, "PUT waits/acme/api", waits)
+	waiting := repo("acme/api")
+	require.Equal(t, []any{waitReasons[api.AwaitsOrigin], "", before.Version}, []any{waiting.SyncError, waiting.Sync, waiting.Version})
+	c.ok(hook, "PUT waits/acme/api", `{"for": ""}`)
+	require.Equal(t, before, repo("acme/api"))
+	require.Len(t, as[api.SyncList](c, c.ok(root, "GET syncs", "")).Syncs, 1)
+
+	for _, body := range []string{waits, `{"for": ""}`} {
+		c.ok(hook, "PUT waits/acme/mirror", body)
+		require.Equal(t, mirror, repo("acme/mirror"))
+	}
+	c.refused(api.CodeForbidden, hook, "PUT waits/other/web", waits)
+	c.refused(api.CodeForbidden, c.token("ann"), "PUT waits/acme/api", waits)
+	c.refused(api.CodeNotFound, hook, "PUT waits/acme/absent", waits)
+	c.refused(api.CodeInvalidRequest, hook, "PUT waits/acme/api", `{"for": "you to run my script"}`)
+	c.refused(api.CodeInvalidRequest, root, "PUT syncs/spur%20push", "{}")
+}

@@ -47,13 +47,10 @@ func (p *pusher) ancestorAfter(ctx context.Context, repo *api.Repo, commit strin
 		return ""
 	}
 	history, noted := p.source.content().(gitTree).repo, repo.Origin.Held
-	if IsBlank(repo) {
-		noted = ""
-	}
-	if noted != "" && (commit == repo.AcknowledgedCommit || history.IsAncestor(ctx, repo.AcknowledgedCommit, commit)) {
+	if !IsBlank(repo) && noted != "" && (commit == repo.AcknowledgedCommit || history.IsAncestor(ctx, repo.AcknowledgedCommit, commit)) {
 		return noted
 	}
-	if history.IsShallow(ctx) {
+	if !IsBlank(repo) && history.IsShallow(ctx) {
 		hasReaders := IsShared(repo) || p.hasMetReaders || p.options.publishes() || p.options.CreatePublic
 		switch {
 		case noted != "" && p.doubt == "" && !p.source.TakeOver:

@@ -167,7 +167,7 @@ func (f *follower) start(ctx context.Context) error {
 func (f *follower) first(ctx context.Context, found Found) {
 	began := time.Now()
 	found.Sources = f.handOver(found.Sources)
-	options := Options{Refs: f.Refs, Wait: true, turns: f.turns}
+	options := Options{Refs: f.Refs, isFollowed: true, Wait: true, turns: f.turns}
 	f.startJob(func() func() {
 		indexed, wanted := 0, 0
 		found.PushAll(ctx, f.Client, options, f.Progress, func(source *Source, result Result, err error) {
@@ -206,7 +206,7 @@ func (f *follower) push(ctx context.Context, sources []*Source) {
 	changed := Found{Sources: f.handOver(sources)}
 	now := f.now
 	began := now()
-	options := Options{Refs: f.Refs, turns: f.turns, yields: func() bool { return now().Sub(began) >= refsPerPush }}
+	options := Options{Refs: f.Refs, isFollowed: true, turns: f.turns, yields: func() bool { return now().Sub(began) >= refsPerPush }}
 	f.startJob(func() func() {
 		changed.PushAll(ctx, f.Client, options, io.Discard, func(source *Source, result Result, err error) {
 			f.outcomes <- func() {

@@ -414,6 +414,14 @@ func (h *history) push(ctx context.Context) (gitpush.Result, error) {
 		if h.refs()[ref] != "" {
 			require.NotEmpty(h.t, before.Readers, "the source still has %s", ref)
 			require.NotEmpty(h.t, h.Git("remote"), "the source still has %s", ref)
+			require.True(h.t, h.options.Refs.Has(ref), "no glob selects %s", ref)
+			require.True(h.t, source.WhyOtherClone(h.t.Context(), &before) == "", "another project's clone has deleted %s", ref)
+			remotes := strings.Fields(h.Git("remote"))
+			if slices.Contains(remotes, "origin") {
+				remotes = []string{"origin"}
+			}
+			require.Len(h.t, remotes, 1, "%s has gone though no remote is its origin", ref)
+			require.Empty(h.t, h.Git("ls-remote", remotes[0], ref), "its origin still has %s", ref)
 		}
 		if h.hasUpstreamAsOrigin() && before.Origin.Remote == h.ProjectNote {
 			require.False(h.t, h.isAway, "%s has gone while its origin couldn't be asked", ref)
@@ -494,6 +502,7 @@ func (h *history) holdsEarlierCommit() bool {
 func (h *history) checkListed(result gitpush.Result, isUpstream bool) {
 	repo := h.repo()
 	require.Equal(h.t, result.Commit, repo.AcknowledgedCommit)
+	require.Equal(h.t, result.Stale != "", repo.SyncError != "", "the server and the user are told different things")
 	if !isUpstream {
 		return
 	}

@@ -29,8 +29,20 @@ var (
 )
 
 // IsWaiting reports an error that says only that a clone's origin has given no commit for now.
-func IsWaiting(err error) bool {
-	return errors.Is(err, errOriginAway) || errors.Is(err, errNoBranch) || errors.Is(err, errWhichRemote) || errors.Is(err, errDisagrees)
+func IsWaiting(err error) bool { return awaitedBy(err) != "" }
+
+func awaitedBy(err error) api.Awaited {
+	switch {
+	case errors.Is(err, errOriginAway):
+		return api.AwaitsOrigin
+	case errors.Is(err, errNoBranch):
+		return api.AwaitsGitPush
+	case errors.Is(err, errWhichRemote):
+		return api.AwaitsName
+	case errors.Is(err, errDisagrees):
+		return api.AwaitsAgreement
+	}
+	return ""
 }
 
 // Offer is what the readers of a clone get: the commits that its origin lists now.

@@ -650,3 +650,64 @@ func TestAnAncestorOfAnEarlierProjectGivesReadersNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAnswersAreStaleAfterAPushThatWaitsForItsOrigin(t *testing.T) {
+	s, repo, upstream, _ := sharedClone(t)
+	require.NoError(t, os.Rename(upstream.Join(".git"), upstream.Join("away")))
+	require.NotEmpty(t, pushByPath(t, s, repo).Stale)
+	require.EqualValues(t, api.AwaitsOrigin, s.Repo("o/r").SyncError)
+	require.NoError(t, os.Rename(upstream.Join("away"), upstream.Join(".git")))
+	require.False(t, givesOriginsMain(t, s, repo, upstream).Changed)
+	require.False(t, s.Repo("o/r").Stale)
+
+	repo.Commit(files{"a": "2"})
+	givesOriginsMain(t, s, repo, upstream)
+	require.EqualValues(t, api.AwaitsGitPush, s.Repo("o/r").SyncError)
+	push(t, s, "o/r", repo.Path)
+	require.False(t, s.Repo("o/r").Stale)
+}
+
+func TestOriginsURLIsRewrittenOnlyOnce(t *testing.T) {
+	s, upstream, home := pushtest.NewServer(t), pushtest.Init(t, t.TempDir()), pushtest.Folder(t, t.TempDir(), nil)
+	upstream.Commit(files{"a": "1"})
+	repo, fork := pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), nil), pushtest.Folder(t, t.TempDir(), nil)
+	repo.Git("clone", upstream.Path, ".")
+	fork.Git("clone", upstream.Path, ".")
+	fork.Commit(files{"a": "secret"})
+	repo.Git("remote", "set-url", "origin", "short:r")
+	home.Write(files{"config": fmt.Sprintf("[url %[1]q]\ninsteadOf = short:r\n[url %[2]q]\ninsteadOf = %[1]s", upstream.Path, fork.Path)})
+	t.Setenv("GIT_CONFIG_GLOBAL", home.Join("config"))
+	pushByPath(t, s, repo)
+	s.Share("o/r")
+	givesOriginsMain(t, s, repo, upstream)
+}
+
+func TestNoLoginGoesWhereTheCloneWouldNotSendIt(t *testing.T) {
+	s, upstream, home := pushtest.NewServer(t), pushtest.Init(t, t.TempDir()), pushtest.Folder(t, t.TempDir(), nil)
+	upstream.Commit(files{"a": "1"})
+	var logins atomic.Int64
+	backend := pushtest.Backend(t, upstream.Path)
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		logins.Add(int64(len(r.Header["Authorization"])))
+		backend.ServeHTTP(w, r)
+	}))
+	defer other.Close()
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.Redirect(w, r, other.URL+r.URL.RequestURI(), http.StatusFound)
+	}))
+	defer host.Close()
+	repo := pushtest.Folder(t, filepath.Join(t.TempDir(), "o/r"), nil)
+	repo.Git("clone", host.URL+"/.git", ".")
+	pushByPath(t, s, repo)
+	s.Share("o/r")
+	home.Write(files{"config": "[http]\nextraHeader = Authorization: Bearer mine"})
+	t.Setenv("GIT_CONFIG_GLOBAL", home.Join("config"))
+
+	repo.Git("config", "http.extraHeader", "")
+	givesOriginsMain(t, s, repo, upstream)
+	require.Zero(t, logins.Load(), "the clone has taken the header back")
+	repo.Git("config", "http.extraHeader", "Authorization: Bearer ci")
+	repo.Git("config", "http.followRedirects", "false")
+	require.NotEmpty(t, pushByPath(t, s, repo).Stale)
+	require.Zero(t, logins.Load(), "the clone follows no redirect")
+}

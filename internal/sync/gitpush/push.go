@@ -111,6 +111,8 @@ type Options struct {
 
 	// places is shared by sources that are pushed together.
 	places places
+	// isFollowed says that the caller reports stale repositories itself, for as long as they are.
+	isFollowed bool
 	// turns, if set, is shared by PushAll with the pushes that are running already.
 	turns *turns
 	// yields, if set, reports that the remaining refs should be left to a later push.
@@ -158,6 +160,8 @@ type Result struct {
 
 	// cue is Source.cueToAsk from before the origin was asked, or "" if it wasn't. It is set after an error too.
 	cue string
+	// awaited is Stale as the server is told it.
+	awaited api.Awaited
 	// needsAnswer says that the origin gave no commit.
 	needsAnswer bool
 	// audience is the repository's, as the push found it.
@@ -198,7 +202,21 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 		return err
 	})
 	result.Withheld, result.cue, result.audience = withheld, p.cue, audienceOf(p.before)
+	if err == nil {
+		p.reportWait(ctx, result)
+	}
 	return result, err
+}
+
+// reportWait has answers call the repository stale if the push had to wait, and ends an earlier wait if it didn't.
+// That can fail, as before an upgrade is finished. The push stands all the same, and the next one tries again.
+func (p *pusher) reportWait(ctx context.Context, result Result) {
+	begins := result.awaited != "" && !p.options.isFollowed
+	// The server ends a wait by itself when a commit lands.
+	ends := result.awaited == "" && !result.Changed && p.before != nil && p.before.Stale && p.before.Sync == ""
+	if begins || ends {
+		_ = p.client.SetWait(ctx, result.Repo, result.awaited)
+	}
 }
 
 // isNeedless reports the rest of a folder that has at most hidden files, and no repository to empty.
@@ -253,7 +271,7 @@ func (p *pusher) waiting(result Result, why error) Result {
 	if result.Repo == "" {
 		result = p.unchanged(p.before)
 	}
-	result.needsAnswer = true
+	result.needsAnswer, result.awaited = true, awaitedBy(why)
 	result.Stale = fmt.Sprintf("%v; until then, 'spur push --repo %s' gives its readers HEAD", why, result.Repo)
 	return result
 }
@@ -265,9 +283,11 @@ func (p *pusher) noteSource(ctx context.Context, result *Result) {
 		result.OriginRef = offer.Name
 	}
 	if offer != nil && offer.disputed != "" {
+		result.awaited = api.AwaitsAgreement
 		result.Stale = fmt.Sprintf("%v on %s", errDisagrees, offer.disputed)
 	}
 	if offer != nil && !result.IsOf(offer.head) && offer.lacksLocalWork(ctx) {
+		result.awaited = api.AwaitsGitPush
 		result.Stale = fmt.Sprintf("its clone has commits that its origin's %s lacks; readers get them after 'git push', or 'spur push --repo %s'",
 			api.ShortRef(offer.Name), result.Repo)
 	}

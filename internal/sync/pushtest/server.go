@@ -82,6 +82,7 @@ func NewServer(t testing.TB) *Server {
 	mux.Handle("GET /api/v1/refs", s.handle(s.listRefs))
 	mux.Handle("GET /api/v1/former-names", s.handle(s.formerNames))
 	mux.Handle("PUT /api/v1/syncs/{name}", s.handle(s.reportSync))
+	mux.Handle("PUT /api/v1/waits/{name...}", s.handle(s.setWait))
 	mux.Handle("GET /api/v1/syncs", s.handle(s.listSyncs))
 	cluster := rand.Text()
 	mux.Handle("POST /api/v1/search", s.handle(func(*http.Request, *json.Decoder) (any, *api.Error) {
@@ -413,6 +414,7 @@ func (s *Server) push(_ *http.Request, body *json.Decoder) (any, *api.Error) {
 	if refusal := s.commit(&next, header, body); refusal != nil {
 		return nil, refusal
 	}
+	next.setWait("")
 	s.repos[header.Repo] = &next
 	return api.PushResponse{Repo: header.Repo, Commit: header.Commit, Searchable: true}, nil
 }

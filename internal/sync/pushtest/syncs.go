@@ -44,6 +44,22 @@ func (s *Server) reportSync(r *http.Request, body *json.Decoder) (any, *api.Erro
 	return api.SyncName{Name: sync}, nil
 }
 
+func (s *Server) setWait(r *http.Request, body *json.Decoder) (any, *api.Error) {
+	name := r.PathValue("name")
+	var wait api.Wait
+	if body.Decode(&wait) != nil || s.repos[name] == nil {
+		return nil, errInvalid
+	}
+	s.repos[name].setWait(wait.For)
+	return api.SyncName{Name: name}, nil
+}
+
+func (r *repo) setWait(awaited api.Awaited) {
+	if r.Sync == "" {
+		r.Stale, r.SyncError = awaited != "", string(awaited)
+	}
+}
+
 func (s *Server) listSyncs(*http.Request, *json.Decoder) (any, *api.Error) {
 	return api.SyncList{Syncs: slices.Collect(maps.Values(s.syncs))}, nil
 }

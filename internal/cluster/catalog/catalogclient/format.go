@@ -7,17 +7,23 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// trustFormat is the first format in which every catalog knows Origin.Trusted.
+// trustFormat is the first format in which every catalog knows Origin.Trusted and SetWait.
 const trustFormat = 7
 
 // checkIsUnderstood refuses a command that a catalog of the last release would fold differently.
 func (c *Client) checkIsUnderstood(ctx context.Context, cmd *wire.Command) error {
-	if !cmd.GetAccept().GetOrigin().GetTrusted() && !cmd.GetSetRepo().GetOrigin().GetTrusted() {
+	var what string
+	switch {
+	case cmd.GetAccept().GetOrigin().GetTrusted(), cmd.GetSetRepo().GetOrigin().GetTrusted():
+		what = "a source is trusted"
+	case cmd.GetSetWait() != nil:
+		what = "a push waits"
+	default:
 		return nil
 	}
 	status, err := c.Status(ctx, &wire.Empty{})
 	if err != nil || status.Format >= trustFormat {
 		return err
 	}
-	return api.Errorf(api.CodeInvalidRequest, "Run 'spur upgrade finish'.", "until its upgrade is finished, this cluster can't record that a source is trusted")
+	return api.Errorf(api.CodeInvalidRequest, "Run 'spur upgrade finish'.", "until its upgrade is finished, this cluster can't record that %s", what)
 }

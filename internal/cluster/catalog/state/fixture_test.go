@@ -23,6 +23,8 @@ func useNewestFormat(h *history) {
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_FinishUpgrade{FinishUpgrade: &wire.FinishUpgrade{Format: Format}}})
 	h.write(&wire.Batch{}, setPublic("seven/trusted"), changeRepo(&wire.SetRepo{Name: "seven/trusted", Source: new("place"), Origin: &wire.Origin{Trusted: true}}))
 	h.index(&wire.Commit{Id: "c1"}, "seven/trusted")
+	h.write(&wire.Batch{}, setPublic("seven/waiting"), setWait("seven/waiting", "away"), setWait("seven/trusted", "away"))
+	h.index(&wire.Commit{Id: "c2"}, "seven/trusted")
 }
 
 // Two releases fold one log during an upgrade, and only the fixtures show that a later one still folds it as this one does.

@@ -26,6 +26,8 @@ func (t *txn) overtaken(cmd *wire.Command) bool {
 		return renamedOnto || t.repos.WrittenAfter(c.Name, since, countPushes) || countPushes && t.repos.RefPushedAfter(c.Name, since)
 	case *wire.Command_DeleteRepo:
 		return t.repos.WrittenAfter(kind.DeleteRepo.Name, since, true) || t.repos.RefPushedAfter(kind.DeleteRepo.Name, since)
+	case *wire.Command_SetWait:
+		return t.repos.WrittenAfter(kind.SetWait.Name, since, true)
 	case *wire.Command_SetTeam:
 		return fold.EpochOf(t.identity.TeamRow(kind.SetTeam.Name).GetVersion()) > since
 	case *wire.Command_ChangeTeam:

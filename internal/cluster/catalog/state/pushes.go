@@ -248,6 +248,9 @@ func (t *txn) acceptAndConfirm(cmd *wire.Command, result *wire.Result) *api.Erro
 	if err := t.accept(push, cmd.UnchangedSince, result); err != nil {
 		return err
 	}
+	if push.Parent == 0 {
+		t.syncs.EndWait(push.Name)
+	}
 	if namesSource && len(cmd.ByToken) == 0 && t.meta.HasFormat(6) {
 		repo := t.repos.Named(push.Name)
 		repo.SourceConfirmed = true

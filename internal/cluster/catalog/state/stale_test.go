@@ -48,6 +48,49 @@ func TestADeadSyncsRepositoriesBecomeStaleUntilItIsRetired(t *testing.T) {
 	require.Equal(t, []string{"o/a 12", "o/b 12"}, staleAfter(11), "it has come back")
 }
 
+func setWait(name, reason string) *wire.Command {
+	return &wire.Command{Kind: &wire.Command_SetWait{SetWait: &wire.SetWait{Name: name, Reason: reason}}}
+}
+
+func TestAWaitLastsUntilAPushOrASyncEndsIt(t *testing.T) {
+	dir := t.TempDir()
+	h := openAt(t, dir)
+	h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}})
+	h.write(&wire.Batch{}, setReaders("o/a", "user:u"), setReaders("o/b", "user:u"), setReaders("o/c", "user:u"), setReaders("o/hidden"))
+	h.write(&wire.Batch{}, setWait("o/a", "away"), setWait("o/b", "away"), setWait("o/c", "away"), setWait("o/hidden", "away"))
+	stale := func() (names []string) {
+		resp, err := h.search(&wire.Credentials{User: "u"}, "needle", dawn.Add(time.Minute))
+		require.NoError(t, err)
+		for _, behind := range resp.Stale.GetBehind() {
+			names = append(names, behind.Repo)
+		}
+		require.Len(t, names, int(resp.Stale.GetRepos()))
+		return names
+	}
+	require.NoError(t, h.Close())
+	h = openAt(t, dir)
+	require.ElementsMatch(t, []string{"o/a", "o/b", "o/c"}, stale(), "after a restart")
+	h.push("o/a", "c1", 0)
+	h.write(&wire.Batch{}, reportSync(&wire.Sync{Name: "s", CheckedMs: dawn.UnixMilli()}, "o/b"))
+	require.Equal(t, []string{"o/c"}, stale())
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_RetireSync{RetireSync: &wire.RetireSync{Name: "spur push"}}})
+	h.write(&wire.Batch{}, setWait("o/a", "away"))
+	require.Equal(t, []string{"o/a"}, stale())
+}
+
+func TestMoreWaitsCountThanAReportLists(t *testing.T) {
+	h := newHistory(t)
+	var commands []*wire.Command
+	for i := range 600 {
+		commands = append(commands, setReaders(fmt.Sprint("o/r", i), "user:u"), setWait(fmt.Sprint("o/r", i), "away"))
+	}
+	h.write(&wire.Batch{}, commands...)
+	h.write(&wire.Batch{}, setWait("o/r0", ""), setWait("o/r599", ""))
+	resp, err := h.search(&wire.Credentials{User: "u"}, "needle", dawn.Add(time.Minute))
+	require.NoError(t, err)
+	require.EqualValues(t, 598, resp.Stale.Repos)
+}
+
 // deadSync has so many repositories in 100 owners. A third are private, each with a reader list of its own, and u reads 1,000 at most.
 func deadSync(t testing.TB, repos int) *history {
 	h := newHistory(t)

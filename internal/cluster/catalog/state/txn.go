@@ -213,6 +213,8 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		return t.syncs.Report(kind.ReportSync)
 	case *wire.Command_RetireSync:
 		return t.syncs.Retire(kind.RetireSync)
+	case *wire.Command_SetWait:
+		return t.syncs.SetWait(kind.SetWait)
 	case *wire.Command_BeginPass:
 		return t.identity.BeginPass(kind.BeginPass, result)
 	case *wire.Command_FinishPass:

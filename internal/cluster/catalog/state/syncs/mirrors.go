@@ -207,6 +207,9 @@ func (all *Index) Describe(repos []*wire.Repo, at time.Time) map[uint32]*wire.Mi
 		if m := all.members[repo.Id].of; m != nil && m.report != nil {
 			checked, failure := m.lastCheck(repo.Id)
 			found[repo.Id] = &wire.Mirrored{Sync: m.name, CheckedMs: checked, Stale: IsStale(m.report, checked, at), Error: failure}
+			if m.name == waitsName {
+				found[repo.Id].Sync = ""
+			}
 		}
 	}
 	return found

@@ -52,7 +52,7 @@ func (all *Index) CountStale(scope Scope, at time.Time) int {
 	count := all.newStaleCount(scope, at)
 	var exceptions map[*mirror][]uint32
 	for _, m := range all.reporting {
-		if !m.hasStale(at) {
+		if m.all.size == 0 || !m.hasStale(at) {
 			continue
 		}
 		if exceptions == nil {
@@ -80,6 +80,9 @@ func (all *Index) Statuses(scope Scope, at time.Time) (statuses []*wire.SyncStat
 	defer all.mu.RUnlock()
 	exceptions := all.bySync(scope.Exceptions())
 	for _, m := range all.reporting {
+		if m.name == waitsName && m.all.size == 0 {
+			continue
+		}
 		count := all.newStaleCount(scope, at)
 		count.addMirror(m, exceptions[m])
 		statuses = append(statuses, &wire.SyncStatus{

@@ -18,6 +18,9 @@ func syncOfKey(repo uint32) rows.Key { return rows.In(rows.TableSyncOf).ID(repo)
 // Report stores a sync's report, and changes which repositories the sync has.
 func (t *Txn) Report(c *wire.ReportSync) *api.Error {
 	report, earlier := proto.CloneOf(c.Sync), &wire.Sync{}
+	if report.Name == waitsName && t.meta.HasFormat(7) {
+		return api.Errorf(api.CodeInvalidRequest, "Give the sync another name.", "the name %q is Spur's own", waitsName)
+	}
 	if !t.rows.Get(syncKey(report.Name), earlier) && t.countSyncs() >= limits.Syncs {
 		return api.Errorf(api.CodeTooLarge, "Retire those that have ended with 'spur mirror retire', or put single URLs in one list.",
 			"there may be at most %d syncs", limits.Syncs)
@@ -31,22 +34,36 @@ func (t *Txn) Report(c *wire.ReportSync) *api.Error {
 	slices.SortStableFunc(report.Failing, func(a, b *wire.SyncFailure) int {
 		return cmp.Compare(uncheckedSince(report, a.CheckedMs), uncheckedSince(report, b.CheckedMs))
 	})
-	t.rows.Put(syncKey(report.Name), report)
-	t.edits = append(t.edits, mirrorEdit{sync: report.Name, report: report})
+	t.putReport(report)
 
 	for _, name := range c.Remove {
-		repo := t.repos.ID(name)
-		if sync, _ := t.rows.Bytes(syncOfKey(repo)); string(sync) == report.Name {
+		if repo := t.repos.ID(name); t.syncOf(repo) == report.Name {
 			t.Leave(repo)
 		}
 	}
 	for _, name := range c.Add {
 		if repo := t.repos.ID(name); repo != 0 {
-			t.rows.Set(syncOfKey(repo), []byte(report.Name))
-			t.edits = append(t.edits, mirrorEdit{sync: report.Name, repo: repo})
+			t.EndWait(name)
+			t.join(repo, report.Name)
 		}
 	}
 	return nil
+}
+
+func (t *Txn) putReport(report *wire.Sync) {
+	t.rows.Put(syncKey(report.Name), report)
+	t.edits = append(t.edits, mirrorEdit{sync: report.Name, report: report})
+}
+
+// syncOf returns the name of a repository's sync, or "".
+func (t *Txn) syncOf(repo uint32) string {
+	sync, _ := t.rows.Bytes(syncOfKey(repo))
+	return string(sync)
+}
+
+func (t *Txn) join(repo uint32, sync string) {
+	t.rows.Set(syncOfKey(repo), []byte(sync))
+	t.edits = append(t.edits, mirrorEdit{sync: sync, repo: repo})
 }
 
 // failingRepo returns the id of the repository that a sync means, or 0. It may not have heard of a rename yet.
@@ -56,7 +73,7 @@ func (t *Txn) failingRepo(sync string, failure *wire.SyncFailure) uint32 {
 		return repo
 	}
 	for former := range t.repos.FormerHolders(failure.Name) {
-		if holder, _ := t.rows.Bytes(syncOfKey(former.Repo)); string(holder) == sync {
+		if t.syncOf(former.Repo) == sync {
 			return former.Repo
 		}
 	}
@@ -75,6 +92,9 @@ func (t *Txn) Retire(c *wire.RetireSync) *api.Error {
 	if _, exists := t.rows.Bytes(syncKey(c.Name)); !exists {
 		return api.Errorf(api.CodeNotFound, "'spur mirror list' has their names.", "there is no sync %s", c.Name)
 	}
+	if c.Name == waitsName && t.meta.HasFormat(7) {
+		t.endListedWaits()
+	}
 	t.rows.Delete(syncKey(c.Name))
 	t.edits = append(t.edits, mirrorEdit{sync: c.Name})
 	return nil
@@ -82,8 +102,16 @@ func (t *Txn) Retire(c *wire.RetireSync) *api.Error {
 
 // Leave takes a repository from its sync, if it has one.
 func (t *Txn) Leave(repo uint32) {
-	if _, exists := t.rows.Bytes(syncOfKey(repo)); exists {
-		t.rows.Delete(syncOfKey(repo))
-		t.edits = append(t.edits, mirrorEdit{repo: repo})
+	sync := t.syncOf(repo)
+	if sync == waitsName && t.meta.HasFormat(7) {
+		t.forgetWait(repo)
 	}
+	if sync != "" {
+		t.unassign(repo)
+	}
+}
+
+func (t *Txn) unassign(repo uint32) {
+	t.rows.Delete(syncOfKey(repo))
+	t.edits = append(t.edits, mirrorEdit{repo: repo})
 }
