@@ -4,7 +4,7 @@
 
 **Cause.** The server had noted the folder, and the clone now gave its remote's note. Nothing shows whether the remote came before the sharing, in which case readers should get what it lists, or after, in which case they should get `HEAD`.
 
-**Fix.** Readers get a commit once both are at it, and until then the repository is stale. The server notes the folder and the remote together, so that neither can be exchanged. Two simpler ways leak: to adopt the remote gives readers a private project that it may hold, and the merge base of the two can be an old commit with a secret that was since removed.
+**Fix.** Readers get a commit once both are at it, and until then the repository is stale. The server notes the folder and the remote together, so that neither can be exchanged. The remote must be named `origin`: without that, the random histories of folders had a fork added as a remote, checked out and published. Two simpler ways leak: to adopt the remote gives readers a private project that it may hold, and the merge base of the two can be an old commit with a secret that was since removed.
 
 **Test.** `TestASharedRepositoryThatGainsItsFirstRemoteIsFollowed`, `TestALateRemoteMayNotChange`, `TestRefsMoveOnlyWhereACloneAndItsLateRemoteAgree`.
 

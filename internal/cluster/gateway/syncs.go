@@ -70,7 +70,7 @@ var waitReasons = map[api.Awaited]string{
 	"":                  "",
 	api.AwaitsOrigin:    "its clone's origin didn't answer; run 'spur push' again, or with --repo to give readers HEAD",
 	api.AwaitsGitPush:   "its clone has commits that its origin lacks; run 'git push', and 'spur push' again",
-	api.AwaitsName:      "its clone has several remotes and no origin; run 'git remote rename NAME origin', and 'spur push' again",
+	api.AwaitsName:      "its clone has no remote named origin; run 'git remote rename NAME origin', and 'spur push' again",
 	api.AwaitsAgreement: "its clone differs from the first remote that it has gained; run 'git push' or 'git pull', and 'spur push' again",
 }
 

@@ -86,3 +86,10 @@ func TestAHookIsFollowedThoughItsRepositoryGainsARemote(t *testing.T) {
 	require.NoError(t, pushByHook(t, s, repo.Path))
 	require.Contains(t, s.Files("o/r"), "b")
 }
+
+func TestAFirstRemoteOfAnotherNameMayBeAFork(t *testing.T) {
+	s, repo, _ := sharedWithLateRemote(t)
+	repo.Git("remote", "rename", "origin", "fork")
+	require.Contains(t, pushByPath(t, s, repo).Stale, "git remote rename")
+	require.NotContains(t, s.Files("o/r"), "b")
+}

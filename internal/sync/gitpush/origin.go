@@ -24,7 +24,7 @@ const (
 // They leave out git's own words, which may hold part of a URL's password.
 var (
 	errOriginAway  = errors.New("its origin doesn't answer, or refuses your global git settings and logins")
-	errWhichRemote = errors.New("its clone has several remotes and no origin, so it waits for 'git remote rename NAME origin'")
+	errWhichRemote = errors.New("its clone has no remote named origin, so it waits for 'git remote rename NAME origin'")
 	errNoBranch    = errors.New("its origin lists no branch for it yet, so it waits for 'git push'")
 )
 
@@ -111,11 +111,15 @@ func (o *Offer) Close() {
 }
 
 func (o *Offer) settle(ctx context.Context, repo *api.Repo) (err error) {
+	o.isLate = o.source.hasLateRemote(ctx, repo, o.note)
+	if clone, _ := o.source.folderClone(); o.isLate && len(clone.RemoteSetting(ctx, "origin", "url")) == 0 {
+		return errWhichRemote // A project's first remote may be a contributor's private fork.
+	}
 	o.listing, err = o.source.listOrigin(ctx, o.upstream)
 	if err != nil {
 		return err
 	}
-	o.Ref, o.isLate = o.choose(repo.Branch), o.source.hasLateRemote(ctx, repo, o.note)
+	o.Ref = o.choose(repo.Branch)
 	switch {
 	case o.Commit == "" && o.head == "" && len(o.listing.Commits) == 0:
 		return nil // The project is empty.
