@@ -289,7 +289,10 @@ func (h *folderHistory) pushUnnamed(dir pushtest.Dir) {
 		switch origin := h.origins[old.Name]; {
 		case origin != "":
 			require.Contains(h.t, h.home.Git("ls-remote", origin), now.AcknowledgedCommit, "%s has a commit that its origin doesn't list", old.Name)
-		case lastCommits[old.Name] == "":
+		case gitpush.IsBlank(&old) && !git.IsID(lastCommits[old.Name]):
+			// It has had no commit of git's, though it may have been a plain folder's before it was emptied.
+			require.Empty(h.t, old.Origin.Held)
+			now.Origin.Held = "" // The first commit notes its root.
 			require.Equal(h.t, old.Origin, now.Origin, "%s has its first commit from another folder than was shared", old.Name)
 		default:
 			require.True(h.t, h.hasCloneWith(lastCommits[old.Name], now.AcknowledgedCommit), "%s has changed without a proof", old.Name)
