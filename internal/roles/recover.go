@@ -136,11 +136,12 @@ const thisMachine = "localhost"
 // settleMachines adds the flags to what `spur machine` has left in --data. They drop no host, since they may
 // give only one of the lists, or already be those for the next start. Only --lost gives a host's disk up.
 func (r *recovering) settleMachines() error {
-	r.machines = newRoll(cmp.Or(r.host, r.machines.Host), slices.Concat(r.machines.Hosts, r.catalogHosts), r.etcdHosts, r.nextEtcdHosts)
+	withCatalogs := slices.Concat(r.machines.Hosts, r.catalogHosts)
+	r.machines = newRoll(cmp.Or(r.host, r.machines.Host), withCatalogs, r.etcdHosts, r.nextEtcdHosts)
 	r.ofMachine = r.ofMachine || r.machines.Host != ""
 	needsNames := r.ofMachine || r.gather || len(r.machines.Hosts) > 0
 	// A restore takes nothing from any disk.
-	if needsNames && r.from.location == "" && (r.machines.Host == "" || len(r.machines.Hosts) == 0) {
+	if needsNames && r.from.location == "" && (r.machines.Host == "" || len(withCatalogs) == 0) {
 		return errors.New("a recovery on machines needs this one's name, and those of all that have etcd or a catalog; " +
 			"give --host, --catalog-hosts and any --etcd-hosts as for spur machine, or put the settings of spur.env in the environment")
 	}

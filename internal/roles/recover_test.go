@@ -18,3 +18,9 @@ func TestARecoveryWaitsForEveryHostOfTheLastRunWhateverItsFlagsSay(t *testing.T)
 		require.Equal(t, lastRun, r.machines, name)
 	}
 }
+
+// Release 5d20ddae noted no hosts.
+func TestARecoveryTakesNoListOfEtcdsHostsForThatOfTheCatalogs(t *testing.T) {
+	r := recovering{clusterStore: clusterStore{ofMachine: true}, host: "a", etcdHosts: etcdHosts{{host: "a"}}}
+	require.ErrorContains(t, r.settleMachines(), "give --host, --catalog-hosts")
+}

@@ -8,7 +8,8 @@ Settings that had already been changed for the next start did the same.
 **Cause.** Any list of hosts in the flags or the environment replaced all the hosts that `spur machine` had noted in `--data`.
 
 **Fix.** The flags add to the noted hosts. `spur machine` writes that note at every start, so it names the hosts of the last run.
+A folder of 5d20ddae has no such note, and needs `--catalog-hosts`.
 
-**Test.** `TestARecoveryWaitsForEveryHostOfTheLastRunWhateverItsFlagsSay`.
+**Tests.** `TestARecoveryWaitsForEveryHostOfTheLastRunWhateverItsFlagsSay`, `TestARecoveryTakesNoListOfEtcdsHostsForThatOfTheCatalogs`.
 
 **Cost.** A host that is gone needs `--lost`, even if the settings no longer name it.
