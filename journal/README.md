@@ -109,6 +109,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [the-large-corpus](the-large-corpus.md) | Record: the import, the peak and five times its searches on real machines, with a large corpus |
 | [waits-of-a-wide-search](waits-of-a-wide-search.md) | Where a wide search's time goes, and what earlier hedges and races gained |
 | [stuttering-gateways](stuttering-gateways.md) | What caused the slow spells on real machines, and how such an owner loses its range |
+| [simulated-machines](simulated-machines.md) | How one machine shows the tail, the overload and the lost zone of the full width |
+| [relays-or-owners](relays-or-owners.md) | Two kinds of relay against owners, why owners stay for now, and what a better relay must do |
 | [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
 | [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung |
 | [full-shards](full-shards.md) | How a few full shard machines collapsed a wide cluster, and what refuses the excess now |

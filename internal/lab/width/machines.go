@@ -39,7 +39,7 @@ type Site struct {
 
 // TestSite is fitted to a run on 165 virtual machines. It is for three fifths of that run's processes and pushes, since all of them would fill
 // 32 real cores. Each gateway and each shard process has as many calls and packets as it had there. See journal/simulated-machines.md.
-var TestSite = Site{Gateways: 9, PerMachine: 8, PacketCost: 24 * time.Microsecond, Slowness: 1, Scenes: []string{"peak", "ramp", "zone"}, Ramp: []float64{700, 1240}}
+var TestSite = Site{Gateways: 9, PerMachine: 8, PacketCost: 24 * time.Microsecond, Slowness: 1.25, Scenes: []string{"peak", "ramp", "zone"}, Ramp: []float64{700, 1240}}
 
 var scenes = map[string]func(*site, context.Context, *load.Player) error{
 	"peak": (*site).playPeak,
