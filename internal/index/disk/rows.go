@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/spur-search/spur/internal/base/sched"
 )
 
 // rowReads counts the misses of ReadAlong. Its callers are too deep in iterators to have a request's Meter.
@@ -64,11 +66,11 @@ func (f *File) CachedBytes(span Span) (bytes int64) {
 	return bytes
 }
 
-// WarmSpan reads a span of the body into the cache, as pages that have proved their use. It reads at a Scanner's pace.
+// WarmSpan reads a span of the body into the cache, as pages that have proved their use. It reads at a Scanner's pace, and gives way to searches.
 func (f *File) WarmSpan(ctx context.Context, span Span) error {
 	scanner := f.Scan()
 	for page := span.From / PageSize; page < PagesIn(span.To); page++ {
-		if err := ctx.Err(); err != nil {
+		if err := sched.Pause(ctx); err != nil {
 			return err
 		}
 		checked, err := scanner.Bytes(page*PageSize, min(PageSize, f.sums.body-page*PageSize))

@@ -3,6 +3,9 @@ package disk
 import (
 	"encoding/binary"
 	"errors"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/sched"
 )
 
 // SumLen is the bytes of a checksum that ends a file.
@@ -10,15 +13,16 @@ const SumLen = 4
 
 // CheckedByOwnSum is Checked for a file that ends with the Checksum of all that comes before. It reads the
 // file once, and takes its pages' checksums from the very bytes that it compares with that. It closes r if it fails.
-func (r *Raw) CheckedByOwnSum() (*File, error) {
-	sums, err := r.readSums()
+func (r *Raw) CheckedByOwnSum(pacer *sched.Pacer) (*File, error) {
+	sums, err := r.readSums(pacer)
 	if err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r.Checked(sums), nil
 }
 
-func (r *Raw) readSums() (*Checksums, error) {
+func (r *Raw) readSums(pacer *sched.Pacer) (*Checksums, error) {
+	const timeOfRead = 100 * time.Microsecond
 	body := r.Size - SumLen
 	if body < 0 {
 		return nil, r.Damaged("it is too short for a checksum")
@@ -30,6 +34,7 @@ func (r *Raw) readSums() (*Checksums, error) {
 		if at%scanAhead == 0 {
 			_ = r.file.Prefetch(at, 2*scanAhead) // Only advice.
 		}
+		pacer.Did(timeOfRead)
 		pages := buffer[:min(maxRead, body-at)]
 		if err := r.ReadUnchecked(pages, at); err != nil {
 			return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/table"
@@ -45,20 +46,24 @@ func Open(base disk.Path) (*Run, error) {
 // OpenTables is Open for a run that has lost its path index. The result is only fit to
 // be merged, which makes a new index.
 func OpenTables(base disk.Path) (*Run, error) {
-	files, err := openFiles(base.WithExt(Ext))
+	return openTables(base, sched.NewPacer(context.Background()))
+}
+
+func openTables(base disk.Path, pacer *sched.Pacer) (*Run, error) {
+	files, err := openFiles(base.WithExt(Ext), pacer)
 	if err != nil {
 		return nil, err
 	}
-	return newRun(files, base)
+	return newRun(files, base, pacer)
 }
 
-func openFiles(path disk.Path) (Files, error) {
+func openFiles(path disk.Path, pacer *sched.Pacer) (Files, error) {
 	raw, err := path.OpenRaw()
 	if err != nil {
 		return Files{}, err
 	}
 	if raw.Size > path.Disk.LargestTable() {
-		paged, err := raw.CheckedByOwnSum()
+		paged, err := raw.CheckedByOwnSum(pacer)
 		if err != nil {
 			return Files{}, err
 		}
@@ -83,14 +88,17 @@ func filesIn(memory *disk.Memory) Files {
 }
 
 // newRun takes over some files, and closes them if it fails.
-func newRun(files Files, base disk.Path) (*Run, error) {
+func newRun(files Files, base disk.Path, pacer *sched.Pacer) (*Run, error) {
 	r := &Run{Files: files}
 	r.Files.run = r
 	err := segment.Guard(func() (err error) {
-		if err := r.parse(); err != nil || r.longSums.Len() == 0 {
+		if err := r.parse(); err != nil {
 			return err
 		}
-		r.Files.long, err = openLongPaths(base.WithExt(longExt), whole(&r.longSums))
+		r.price = addUpPrice(r, pacer)
+		if r.longSums.Len() > 0 {
+			r.Files.long, err = openLongPaths(base.WithExt(longExt), whole(&r.longSums))
+		}
 		return err
 	})
 	if err != nil {

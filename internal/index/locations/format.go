@@ -137,7 +137,6 @@ func (r *Run) parse() error {
 	r.holdsRefs = r.Len() > 0 && wire.IsRef(r.events.At(0).repo)
 	r.Lists.init(r)
 	r.Paths.init(r)
-	r.price = addUpPrice(r)
 	r.refs.Store(1)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/table"
 )
 
@@ -37,10 +38,13 @@ const (
 func (r *Run) Price() uint64 { return r.price }
 
 // addUpPrice takes tables that may be damaged.
-func addUpPrice(r *Run) uint64 {
+func addUpPrice(r *Run, pacer *sched.Pacer) uint64 {
 	// The other kinds have few rows, and those would tell of languages and extensions.
 	sum := int(r.Lists.firstRows[byLanguage]) * table.Size[keyRow]()
-	priceEvents(r, func(_, price int) { sum += price })
+	priceEvents(r, func(_, price int) {
+		pacer.Did(perRow)
+		sum += price
+	})
 	return uint64(sum)
 }
 

@@ -19,7 +19,7 @@ func (b *builder) store(base disk.Path) (*Run, error) {
 		b.writeTo(&measured)
 		memory := disk.Allocate(int(measured.size))
 		b.writeTo(&output{data: memory.Bytes[:0], pacer: b.pacer, spill: b.spill})
-		return newRun(filesIn(memory), base)
+		return newRun(filesIn(memory), base, b.pacer)
 	}
 	const bufferBytes = 256 << 10
 	path, out := base.WithExt(Ext), output{pacer: b.pacer, spill: b.spill}
@@ -33,7 +33,7 @@ func (b *builder) store(base disk.Path) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, err := OpenTables(base)
+	r, err := openTables(base, b.pacer)
 	if err == nil && !r.Files.checksums.EndsWith(out.number[:disk.SumLen]) {
 		r.Release()
 		err = path.Damaged("it is not the file that was just written")
