@@ -57,6 +57,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [index-layout](index-layout.md) | Which grams are indexed, and what a posting points to |
 | [block-compression](block-compression.md) | How 2 KB blocks of text are compressed |
 | [locations](locations.md) | How a shard knows where a blob is, and who may read it there |
+| [locations-on-disk](locations-on-disk.md) | How locations are read through the cache and merged in little memory, and what is still in memory |
 | [ranked-scan](ranked-scan.md) | How a page stops early and keeps one order |
 | [stages-of-a-scan](stages-of-a-scan.md) | How a scan is divided, how it finds a caller's own files, and why audits stay |
 | [ranking](ranking.md) | How the defining file comes first, and what a page pays for that |
@@ -69,6 +70,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [following-names](following-names.md) | How a click finds its definition with no compiler and no new index |
 | [lists-in-batches](lists-in-batches.md) | How a request intersects posting lists, and how many it uses |
 | [larger-than-memory](larger-than-memory.md) | How a full-size shard reads little from disk: its cache, mapping, capped segments and cut-offs |
+| [four-shards](four-shards.md) | What asking a machine's four shards together already gains, for people and for agents |
 | [checked-reads](checked-reads.md) | How a shard checks every byte that it uses, and what that costs |
 | [upkeep](upkeep.md) | How uploads, collection and checkpoints follow pushes, and what a simulated year found |
 | [steady-state](steady-state.md) | Short entries in the catalog, a log floor that moves, and fewer objects through many gateways |

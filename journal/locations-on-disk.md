@@ -1,0 +1,97 @@
+# Locations on disk
+
+## The problem
+
+A run of locations had to fit in memory, and a merge took as much again. So pushes were refused at 40% of a process's memory, which is under 5 million private files
+in 4 GB, where a full shard averages 6 million files. No benchmark had that many locations in millions of repositories, so we first wrote [`spur-lab shard deep`](../docs/performance/shard.md#locations-at-full-depth).
+With 12 million private files and only 1 GB of text, 5d20ddae held 2.2 GB besides its cache, and 4.1 GB during a merge.
+
+## What a search touches
+
+Sizes are for those 12 million, in 2 million blobs and 4 million repositories. Those in memory are estimates.
+
+| Table | MB | Read for | Now |
+|---|---|---|---|
+| Fanout, blobs | 64 | Each candidate: one row or two of each, in every run | Paged |
+| Events | 282 | Each candidate: its events, which lie together | Paged |
+| Groups, paths | 381 | Each candidate's class, and its path if the query tests that | Paged |
+| Ranked, lines | 69 | Candidates that come from a path or a qualifier | Paged |
+| Keys, postings | 333 | Each of the caller's reader lists, and each qualifier | Paged |
+| Sieve | 564 | Each of the caller's reader lists, in nearly every search | Paged, and now stored |
+| Private docs (`visibility/masks.go`) | 240 | Each of the caller's private files, in every search | In memory |
+| Reader lists, and where each begins | 20 | Each of the caller's reader lists | In memory |
+| Bitmaps of live positions, page checksums | 10 | Everything | In memory |
+| Segments' docs, blocks and ids | About 100 | Every candidate | In memory; it grows with blobs |
+
+**The roofline.** A replica's share of a disk is 2,500 reads a second, or 16 for each of its 150 searches, and text and lists take 4. A cold candidate costs up to five reads, and
+a cold caller three for each reader list, of which a member here has 50. So paging can't make locations cold: all that searches use must still be cached nearly always.
+Ids are hashes, so blobs, events and groups are used evenly. What paging gains is the tables that searches don't use (most keys and postings, the paths of unmatched files, the sieve of
+callers who aren't searching), no second copy in a merge, and a process that slows down where it used to run out of memory.
+
+The measured cliff is steep: with 1,000 MiB of cache a search of these made 8.7 reads of locations, and with 400 MiB 62. So in 3.5 GB they would leave text and lists about 1.5 GB, where 2.2 gives 4 reads.
+The sieve is the part to shrink first.
+
+A cached row costs a lock and two more misses of the processor's cache than a row in memory does: the page's entry, and its frame.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Map the file | Ruled out: a byte of an access word would be used unchecked |
+| Pages on the Go heap, behind atomic pointers | No lock and no copy. But it is a second cache, with a fixed share of memory, its own warming, and a quarter more for the collector. Not built |
+| Read cached pages without a lock, and check a version afterwards | Locks were 6 to 9% of a search's profile. It needs a barrier that Go has no word for on arm64, and slabs that are never unmapped. Not built, and the first thing to try next |
+| A general store, such as Pebble | A search needs positions, which are array indexes, and a check of the bytes that it uses. Not built |
+| **Copy rows out of the one checked cache** | Chosen. A run of up to 4 MiB stays in memory, since every candidate is looked up in every run |
+| Page checksums in a trailer, so that opening reads nothing | Opening derives masks from nearly all of the file anyway, and repair relies on a damaged run failing to open. So the file keeps its one checksum, and version 5 is paged as it is |
+| Sign private paths on demand, as before | Signing 64 lines reads 256 scattered rows, and the result stayed on the heap for good: 600 MB after 1,500 searches. So large runs store the sieve |
+| Build in rank order from the finished tables | That is a pass over all of them for each tier. The builder deals positions into their tiers as they come instead, and spills |
+
+## One format for what is still to come
+
+A file may end before any of its later sections, so a new column needs no new version of the file, and no rewriting.
+
+| To come | In the format |
+|---|---|
+| Dates | A section after the sieve, with 4 bytes for each event, and none if all are unknown. In the event's row, they would make every search read a sixth more. The epoch at which a patch arrived can be another |
+| Spreading the empty file and popular blobs | Nothing. That changes where events go, and a blob's events in one run were never assumed to be all. One blob's events are streamed too |
+| Settings that rewrite no row | Nothing in the file. A large repository's own runs would get their word from the manifest, as a staged run gets its epoch. Positions would then go by role, and `Ref` is where the word would be replaced |
+
+## What each change gained
+
+On 6 million locations, 30% private, with all cached. The machine was busy, so differences under 5% mean little.
+
+| | Ms a search | Opening, s |
+|---|---|---|
+| 5d20ddae | 1.93 to 1.96 | 6.6 |
+| Each row read when it is wanted, with the event's row kept in `Ref` | 2.18 to 2.23 | 13.7 |
+| `Ref` also has its group's class, and knows whether a newer event follows; rows are read eight at once | 2.09 to 2.18 | 13.1 |
+| A newer run's events are compared by repository before path; reader lists are found by interpolation; masks are derived through a window, and sorted by radix | 2.05 to 2.15 | 8.7 |
+
+Asking the processor ahead for the sieve's words and for reader lists' postings gained nothing that we could measure there. [The manual](../docs/performance/shard.md#locations-at-full-depth) has the final figures, from a quiet machine.
+
+**A search with all cached is 5 to 10% slower than on 5d20ddae where locations dominate,** and the goal was no slower. On 1.66 GB of real code we saw no difference: 0.33 to 0.38 ms against 0.31 to 0.39, in three runs each.
+The reader of 17,000 private files in 1,400 lists takes twice as long, since each row of the sieve takes the lock again. A merge of private files takes 1.4 to 1.6 times the CPU, mostly to sign their paths.
+Against that, no search signs any: the first 1,500 searches of 6 million private files used to spend 5 s on it.
+
+## Wrong guesses
+
+- We took the tables to be the problem. The sieve and the private docs were 900 MB of the 2,200, and on the heap.
+- Opening a shard now fills the cache with locations, and warming stopped at a full cache. So a restart would have lost the pages that searches use. Warming now first drops what its note doesn't list.
+- A run's size limit at first followed the cache's. The test that fails each read in turn has a cache of two pages, and no longer ended in minutes. The limit is a constant, which tests can lower.
+- A merged run starts cold, which a run in memory never did. A merge now caches as much of each table as its inputs had.
+- The benchmark's loader spent 30% of its time in a segment's table of ids, which clustered when a large push was divided by id. That was a fault of the product, and is fixed.
+
+## What remains
+
+`--table-mib` still refuses pushes, at the old prices. They are now far too high for locations, but memory still grows with the corpus in three places.
+
+1. **Segments' tables:** 38 bytes a blob and 8 a block, and 130 more a blob while segments are merged. Many distinct tiny files can still exhaust a process. A price must charge each private copy for those rows, or it would confirm a guess.
+   So lower prices alone would admit only about 6.5 million private files of 10 KB in 3.5 GB. We left them, since they are to go. Page these tables with package `table`, and stream or bound that merge.
+2. **Private docs:** 20 bytes a private file, and 48 more while masks are derived. They pair a segment with a run, so neither's file can hold them. Spill them to a file that goes with the masks, or keep only the doc's number.
+3. **Smaller:** 4 bytes a path while an index of paths is joined; the reader lists of a crowded blob; oversized files; 4 bytes an event to divide prices among owners.
+
+Then the limit, its predictions and postponed refilings can be deleted. Also open:
+
+- Reads of locations are in no request's `disk.Meter`, so an export isn't slowed for them, and none is asked for ahead.
+- A merge's spill takes about twice the run's size on disk, which any reserve for merges must allow.
+- Nothing has run with 10 GB of text and 12 million files together, or under a real limit on memory.
