@@ -441,3 +441,52 @@ The oracle caught 535 of 570 planted errors. It is weakest on an `access_lost` t
 Three leads weren't followed. In an upgrade, one export's `refs` lacked refs that it had searched. Under five faults at once, nine answers counted too many shards as missing. And a tiny owner's pushes got 413 while others filled the room for files.
 
 Not checked: V10, V12, V42, V43, V56, V61, V64, V66–V68, V71, V76–V78, V82, V86–V97, V99, V101–V107, V109, V110, V112–V114, V116, V117, V120, V121, V133–V135, V140, V141, V143–V145, V147–V157, V161, V164, V165, V167, V168, V170, V172, V176–V184, V186, V187, V189–V192 and V194.
+
+## The first check after 5d20ddae
+
+A model that wrote none of the changes read them for their assumptions, tried those on the real programs, and ran the same recorder with new seeds.
+The recorder gained keys for pushes, gateways with zones, cuts between only two zones, a rolling upgrade from 5d20ddae and back, and S3 endpoints that serve an empty bucket, a copy or nothing.
+Its 16 runs had 457 faults, 241,726 reads and 57,768 writes, on four shared cores. None had a lost write, a leak, a mixed commit or a gap that went uncounted.
+
+| Commit | Seeds | What was tried | Faults | Reads |
+|---|---|---|---|---|
+| 5ed25a77 | 810301 to 810304 | Single faults of zones and of gateways, an upgrade, and three recoveries | 106 | 69,462 |
+| 7ae09828 | 810311, 810312 | Partitions, and 101 spoilt objects | 82 | 37,241 |
+| fb9d9e6d | 810321, 810331, 810341 | Wrong endpoints, 120 shards, and splits with pending pushes | 93 | 44,344 |
+| a584dcce | 920401 to 920406 | An upgrade, partitions with wrong endpoints, zones, two recoveries, and 125 spoilt objects | 176 | 90,679 |
+
+| Promise | What broke it |
+|---|---|
+| V11 | The known issue that a huge repository ranks by its old settings for a while |
+| V20, V163 | A cut between only two zones, which is still open: see below. The oracle excuses these gaps, so they were counted apart |
+| A recovery waits for every host | [A flag dropped a host](bugs/a-flag-dropped-a-host-from-a-recovery.md). Reading found it, and it is mended |
+| Twins have different feeders | With one zone, the twins of 1,992 of 2,000 shards shared a feeder. Reading found it, and 21ba48b4 mended it. Ten pauses of a gateway had cost no search a shard |
+
+**A cut between two zones.** With nine gateways, and one replica on each process, answers lacked a shard in 3 of 10 cuts at a584dcce. With seed 920406 that was 117 answers in 2 of 8 cuts, where 5d20ddae had 131 in 2 of 8.
+Two gaps began about 2 s into the cut, and lasted up to 1.1 s. In both, the leader was in a zone that was cut. A process there moves only after 2 s, and the visible epoch waits 1.9 s for it.
+The third lasted for the whole cut of 5 s, with the leader in the third zone. An earlier cut had just moved the one reachable replica to a feeder across the link, and it logged no move back. That wasn't traced.
+
+These set cases aren't in the totals.
+
+| Case | Result |
+|---|---|
+| The manual's recovery on three machines and a real Garage: three deciders at once, killed runs, stale uploads, `--lost`, and that host's return before and after the start | No write was lost. Only two of six kills came before the run's end, both early |
+| A seed of 5d20ddae, and that release's recovery after new uploads, on a folder | No write was lost |
+| A push token's guesses in eight kinds of header at three kinds of push, and by a stalled upload | Right and wrong guesses got the same answer |
+| About 780 searches and counts of 1,850 real files, by three callers, on 5d20ddae and on this release before the finish, forwards and back; and over 40 cursors across all of that and the finish | All were equal, at 5ed25a77 and at a584dcce |
+| One history of 31,000 mostly private files, with changes of access, renames, refs, a split, old snapshots, and requests that were cut short meanwhile | All 980 answers equalled 5d20ddae's, at 7ae09828 and at fb9d9e6d. This aimed at kept masks and narrowed reader lists |
+| The same with 116,000 files, whose locations are read from disk: once while one replica's runs were spoilt 65 times, and once from 5d20ddae's data | All 700 answers were equal each time, at 7ae09828, and no process panicked |
+| Nine processes and nine gateways: two cuts, four losses of a zone, and an election | No answer lacked a shard. On 5d20ddae three did, and in a mixed cluster ten |
+| All gateways hang, and others start | 38 answers lacked shards, until 4.7 s. On 5d20ddae 110 did, until 8.2 s |
+
+**Left as it is.** In an upgrade, a retry can get 409: a gateway of 5d20ddae refuses its key, and the client's next try reaches a new gateway without it. That was only read.
+A catalog that started while one of three endpoints served an empty bucket refused to start, and started at its next try.
+
+**Mistakes of the check itself.** The oracle took a 404 for the root of a repository, at a snapshot from before its first commit, for a fault. The API promises just that, so the oracle was changed, and two records were judged again.
+It also blamed a cluster of one zone for having both replicas there. The first comparison of histories asked for too long a timeout, as two earlier checks had.
+
+**Changed tests.** Those of the recovery, the feeders, the push key, the definitions and the model's hints are as strict as before, and so is the checker's excuse for a 409 across a recovery.
+The marked test of a host that missed a recovery had lost its write, and has it again. Two are weaker by design: an affordable page is now refused up to once in 100 tries in its test, where each shard had to read a third of the limit,
+and no test bounds the size of a run's tables with long paths. The refactors' tests were only compared by their counts of assertions.
+
+Not checked: `--keep` on real machines, a guess at a damaged repository on real processes, the load that the ring saves, waits of a push, `internal/sync`, a real limit on memory, a slow disk, a jump of the clock, and all that the last check left out.
