@@ -52,6 +52,21 @@ At first the survey's work counted towards the three quarters after which a page
 
 The real test once also demanded that under 40 shards be asked. That can't come back, since it is the very fault that was found. It now allows a sixth of the shards, and a tenth of the work.
 
+## The scenario
+
+`spur-lab scenario weak` ran on 128 shards and two cores, as [the manual](../docs/performance/scale-failures.md#weak-regexes) says, six times each on 00e5db997 and its parent, alternately.
+Its hopeless regex had stopped being one: the index's shapes answer it in 20 ms. The last three pairs of runs have a regex that is refused.
+
+| | Before | After |
+|---|---|---|
+| That refusal, ms | 569, 607, 617 | 147, 129, 127 |
+| Others' p99 beside 5% weak regexes | 1.6, 2.8, 2.7, 1.5, 1.4, 2.3x | 1.1, 1.8, 2.1, 2.6, 1.7, 2.0x |
+| Others' p99 beside a flood | 2.3, 2.7, 2.1, 1.8, 2.1, 2.0x | 1.6, 2.2, 2.2, 2.2, 2.6, 2.1x |
+| Capacity, searches a second | 601, 518, 505, 470, 472, 437 | 641, 510, 514, 524, 519, 474 |
+| Good answers in overload, of that capacity | 99, 103, 97, 99, 114, 111% | 81, 96, 96, 91, 91, 108% |
+
+Others' waits didn't change beyond the noise, since no query of that traffic was refused as too broad. The last row is lower in every pair, partly because the capacity was measured higher. We didn't find a cause in the change.
+
 ## Work on private files
 
 A round's budget grows to the last round's uncharged work, so that such work is repeated in few rounds. That could carry a search past three quarters of the limit, to hits that it would otherwise not have reached. So private files could turn a refusal into an answer.

@@ -15,8 +15,8 @@ const (
 	// weakButCommon has a weak plan, yet most of its candidates match.
 	weakButCommon = `/\w+Error\(/`
 	commonWord    = "return"
-	// tooBroad has no literal to look up, and next to no matches.
-	tooBroad = `/\b[a-f]{9}\d{9}[g-z]{9}\b/`
+	// tooBroad has no literal or shape that the index can look up, more states than a DFA can keep, and next to no matches.
+	tooBroad = `/[a-m].{18}[n-z]\s[a-z]\s[a-z]\s[a-z]\d\s[a-z]\d[a-z]\s/`
 
 	// saturatingClients keep a cluster busy, though each also spends time checking answers.
 	saturatingClients = 128
