@@ -63,6 +63,7 @@ Its hopeless regex had stopped being one: the index's shapes answer it in 20 ms.
 | Others' p99 beside 5% weak regexes | 1.6, 2.8, 2.7, 1.5, 1.4, 2.3x | 1.1, 1.8, 2.1, 2.6, 1.7, 2.0x |
 | Others' p99 beside a flood | 2.3, 2.7, 2.1, 1.8, 2.1, 2.0x | 1.6, 2.2, 2.2, 2.2, 2.6, 2.1x |
 | Capacity, searches a second | 601, 518, 505, 470, 472, 437 | 641, 510, 514, 524, 519, 474 |
+| Good answers a second in overload | 594, 533, 490, 466, 537, 484 | 519, 488, 495, 479, 470, 511 |
 | Good answers in overload, of that capacity | 99, 103, 97, 99, 114, 111% | 81, 96, 96, 91, 91, 108% |
 
 Others' waits didn't change beyond the noise, since no query of that traffic was refused as too broad. The last row is lower in every pair, partly because the capacity was measured higher. We didn't find a cause in the change.

@@ -77,7 +77,7 @@ The wide round is moving to relays: processes that pass calls on as bytes, and n
 | Small clusters | Need a second path | Have no sample, and gain from "nothing" alone |
 | A stale key | Decides whether there is a third round, in which a shard may go missing | Stays inside one call, which is made anyway |
 
-**Each shard should rule itself out.** The other form's extra gain is 3 to 6 points of the CPU, and it can't keep a stale key from causing a round without always making that round.
+**Each shard should rule itself out.** The other form's extra gain is 4 to 6 points of the CPU, and it can't keep a stale key from causing a round without always making that round.
 The price is a sample round for literals. It calls 36 processes and not 500, but its wait must be measured at width. If it is too dear, literals can go without a cut-off, and still gain from "nothing".
 
 ## Stale keys
