@@ -201,6 +201,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [checker](checker.md) | How the promises are checked from outside |
 | [promise-checks](promise-checks.md) | What independent checks found of each promise, and at which commits. **A record** |
 | [main-job-since-d26cf91](main-job-since-d26cf91.md) | What the peak on a small cluster gained, and where pushes lost. **A record** |
+| [main-job-since-5d20ddae](main-job-since-5d20ddae.md) | A record: the main job and the stand-ins beside 5d20ddae |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 688d9fc cost a search and a push. **A record** |
 | [cost-of-the-fixes-since-fed33ff0](cost-of-the-fixes-since-fed33ff0.md) | What the fixes after fed33ff0 cost. **A record** |
 | [flaky-tests](flaky-tests.md) | Why tests failed now and then, and how that was found. **A record** |

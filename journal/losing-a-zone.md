@@ -19,10 +19,11 @@ With two replicas in three zones, the survivors do half as much again on average
 
 The ring (`leader/ring.go`) needs nothing of the fan-out, which already sends one call to a process for all of its routes.
 
-It has three costs:
+It has these costs:
 
 - The loss of one machine now gives each of two machines half as much again, where rows gave five machines a fifth each. A cluster must have that room for a zone's loss anyway, and fewer pairs of machines share a shard.
 - With one process to a machine, there are twice as many routes. While a zone is lost, every search calls every survivor, so its calls double though its shards grow only by half.
+- In [the model of the fan-out](relays-or-owners.md), with one process to a machine, calls at the peak rose from 189,000 to 248,000 a second. Probably a process keeps one of its routes and yields the other. On [simulated machines](relays-or-owners.md) the peak's p99 was also a tenth worse than 5d20ddae's, and the ring is a suspect. Its own gain and cost haven't been timed apart from the other changes.
 - Only a first placement of equal machines is a ring. We worked through a greedy chain for unequal machines on paper: its overlaps drift, and it doesn't close. Those clusters keep the rows, and so do clusters that were placed earlier. Repairs and new machines don't restore the balance between zones either. That needs moves which the planner doesn't yet make.
 
 ## Who feeds whom
@@ -52,5 +53,7 @@ Now a ping says whether the gateway has reached the leader, and heard the log, w
 
 The first column follows from its waits of 0.83 s each. With real processes, we cut the link between the leader's zone and one other for 30 s, with 18 gateways and 18 shard processes, three times for each release in turn, on a busy machine.
 Neither release gave a partial answer in 1,460 searches, so this didn't reproduce the missing shards that the tester of 5d20ddae saw. Processes gave up a feeder 21, 18 and 22 times before, and 6, 6 and 5 times now, which is the cut zone's six.
+
+An independent tester later saw answers lack a shard in 3 of 10 such cuts, [much as on 5d20ddae](promise-checks.md). A gateway drops its processes only after 2 s without the leader, and the visible epoch waits 1.9 s for them. So this change didn't end that known issue.
 
 **A wrong turn.** The first draft had a process ask the leader for new gateways twice a second for as long as none was fit. While etcd has no majority that is every process, so each question now waits for three more searches that find nobody.
