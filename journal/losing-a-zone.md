@@ -23,7 +23,7 @@ It has these costs:
 
 - The loss of one machine now gives each of two machines half as much again, where rows gave five machines a fifth each. A cluster must have that room for a zone's loss anyway, and fewer pairs of machines share a shard.
 - With one process to a machine, there are twice as many routes. While a zone is lost, every search calls every survivor, so its calls double though its shards grow only by half.
-- In [the model of the fan-out](relays-or-owners.md), with one process to a machine, calls at the peak rose from 189,000 to 248,000 a second. Probably a process keeps one of its routes and yields the other. On [simulated machines](relays-or-owners.md) the peak's p99 was also a tenth worse than 5d20ddae's, and the ring is a suspect. Its own gain and cost haven't been timed apart from the other changes.
+- In a model of the fan-out, with one process to a machine, calls at the peak rose from 189,000 to 248,000 a second. Probably a process keeps one of its routes and yields the other. On [simulated machines](simulated-machines.md) the peak's p99 was also a tenth worse than 5d20ddae's, and the ring is a suspect. Its own gain and cost haven't been timed apart from the other changes.
 - Only a first placement of equal machines is a ring. We worked through a greedy chain for unequal machines on paper: its overlaps drift, and it doesn't close. Those clusters keep the rows, and so do clusters that were placed earlier. Repairs and new machines don't restore the balance between zones either. That needs moves which the planner doesn't yet make.
 
 ## Who feeds whom

@@ -52,7 +52,8 @@ func (s Span) eventOf(other Ref) (oldest Ref, ok bool) {
 			if row.repo != other.Repo() {
 				continue
 			}
-			if oldest = s.run.event(s.first + uint32(i)); compareGroups(oldest, other) == 0 {
+			oldest = s.run.event(s.first + uint32(i))
+			if compareGroups(oldest, other) == 0 {
 				return oldest, true
 			}
 		}

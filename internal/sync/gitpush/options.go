@@ -1,0 +1,94 @@
+package gitpush
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/spur-search/spur/api"
+)
+
+// Options adjusts a push.
+type Options struct {
+	// Public, if set, changes that one setting of the repository.
+	Public *bool
+	// CreatePublic makes the repository public if this push creates it.
+	CreatePublic bool
+	// Base, if set, is the only commit that may be replaced, or "" for none. It is for a caller that
+	// has checked the source against that commit. If the server has another, the push fails with ErrMoved.
+	// Such a caller has also located the source, and calls Push through Patiently.
+	Base *string
+	// Vouches, if set, reports whether the caller knows that a commit belongs in the repository, as a mirror does by its host's word.
+	// A mirror's clone of a URL has no other proof.
+	Vouches func(commit string) bool
+	// ContinuesAny reports whether the remote behind a mirror's clone continues one of these commits. The clone is too shallow to tell.
+	ContinuesAny func(commits []string) (bool, error)
+	// RefFate is the user's word on the refs that the repository has. Without it, see kinship.
+	api.RefFate
+	// Refs are pushed after the default branch. A caller that gives Base pushes them itself, with RefPush.
+	Refs Selection
+	// Wait returns only once the commit and the refs are searchable.
+	Wait bool
+	// Progress, if set, is told the share of files sent so far, from 0 to 1.
+	Progress func(share float64)
+
+	// places is shared by sources that are pushed together.
+	places places
+	// isFollowed says that the caller reports stale repositories itself, for as long as they are.
+	isFollowed bool
+	// turns, if set, is shared by PushAll with the pushes that are running already.
+	turns *turns
+	// yields, if set, reports that the remaining refs should be left to a later push.
+	yields func() bool
+}
+
+func (o Options) publishes() bool { return o.Public != nil && *o.Public }
+
+func (o Options) closes() bool { return o.Public != nil && !*o.Public }
+
+// ErrNoRest says that a folder of repositories has no other files worth a repository, and has none yet.
+var ErrNoRest = errors.New("it has no other files")
+
+// ErrMoved says that the server no longer has Options.Base.
+var ErrMoved = errors.New("another push came first")
+
+// errSourceMoved says that the repository's source changed during an upload, maybe only in its notes.
+var errSourceMoved = errors.New("its source changed meanwhile")
+
+// Result describes a push that the server has acknowledged.
+type Result struct {
+	Repo   string `json:"repo"`
+	Commit string `json:"commit"`
+	// Origin is the repository's, now. It is zero if the repository is left without a source.
+	Origin api.Origin `json:"-"`
+	// Changed is false if the server had the commit already.
+	Changed bool `json:"changed"`
+	Full    bool `json:"full"`
+	// Files counts the paths sent, Uploaded those sent with their content, and Bytes that content.
+	Files    int   `json:"files"`
+	Uploaded int   `json:"uploaded"`
+	Bytes    int64 `json:"bytes"`
+	// Oversized counts the files that can be found by their path only.
+	Oversized  int  `json:"oversized"`
+	Searchable bool `json:"searchable"`
+	// Pending says that it was made public, but shows its new readers nothing until the commit is searchable.
+	Pending bool `json:"pending,omitzero"`
+	// Withheld says why Options.Public didn't apply, or is "".
+	Withheld string `json:"-"`
+	// OriginRef is the ref of the clone's origin that Commit came from, since others can read the repository. Otherwise it is "".
+	OriginRef string `json:"origin_ref,omitempty"`
+	// Stale says why the repository is behind its clone, and what ends that. It is "" if it isn't behind.
+	Stale string `json:"stale,omitempty"`
+	RefOutcome
+
+	// cue is Source.cueToAsk from before the origin was asked, or "" if it wasn't. It is set after an error too.
+	cue string
+	// awaited is Stale as the server is told it.
+	awaited api.Awaited
+	// needsAnswer says that the origin gave no commit.
+	needsAnswer bool
+	// audience is the repository's, as the push found it.
+	audience audience
+}
+
+// IsOf reports whether the server has this HEAD, which is "" if there is no branch.
+func (r Result) IsOf(head string) bool { return cmp.Or(head, noCommit) == cmp.Or(r.Commit, noCommit) }
