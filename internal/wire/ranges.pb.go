@@ -242,8 +242,10 @@ type Loads struct {
 	Cores               float64                `protobuf:"fixed64,1,opt,name=cores,proto3" json:"cores,omitempty"`
 	HighPriorityWaitsUs []uint64               `protobuf:"varint,2,rep,packed,name=high_priority_waits_us,json=highPriorityWaitsUs,proto3" json:"high_priority_waits_us,omitempty"`
 	LowPriorityWaitsUs  []uint64               `protobuf:"varint,3,rep,packed,name=low_priority_waits_us,json=lowPriorityWaitsUs,proto3" json:"low_priority_waits_us,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// How long each call spent on the network and in queues, with none of its own work. Whoever receives these adds the way from their sender.
+	DelaysUs      []uint64 `protobuf:"varint,630,rep,packed,name=delays_us,json=delaysUs,proto3" json:"delays_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Loads) Reset() {
@@ -297,6 +299,13 @@ func (x *Loads) GetLowPriorityWaitsUs() []uint64 {
 	return nil
 }
 
+func (x *Loads) GetDelaysUs() []uint64 {
+	if x != nil {
+		return x.DelaysUs
+	}
+	return nil
+}
+
 var File_ranges_proto protoreflect.FileDescriptor
 
 const file_ranges_proto_rawDesc = "" +
@@ -321,11 +330,12 @@ const file_ranges_proto_rawDesc = "" +
 	"\x0fgateway_wait_us\x18\a \x01(\x04R\rgatewayWaitUs\x12\x1d\n" +
 	"\n" +
 	"handler_us\x18\b \x01(\x04R\thandlerUs\x12\x1a\n" +
-	"\bbypassed\x18\x14 \x03(\tR\bbypassed\"\x85\x01\n" +
+	"\bbypassed\x18\x14 \x03(\tR\bbypassed\"\xa3\x01\n" +
 	"\x05Loads\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x01R\x05cores\x123\n" +
 	"\x16high_priority_waits_us\x18\x02 \x03(\x04R\x13highPriorityWaitsUs\x121\n" +
-	"\x15low_priority_waits_us\x18\x03 \x03(\x04R\x12lowPriorityWaitsUs2\xc3\x01\n" +
+	"\x15low_priority_waits_us\x18\x03 \x03(\x04R\x12lowPriorityWaitsUs\x12\x1c\n" +
+	"\tdelays_us\x18\xf6\x04 \x03(\x04R\bdelaysUs2\xc3\x01\n" +
 	"\x06Ranges\x12+\n" +
 	"\x06Search\x12\x10.spur.SearchPart\x1a\x0f.spur.PartScans\x120\n" +
 	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x123\n" +

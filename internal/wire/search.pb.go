@@ -1228,7 +1228,9 @@ type Load struct {
 	HighPriorityWaitUs uint64 `protobuf:"varint,80,opt,name=high_priority_wait_us,json=highPriorityWaitUs,proto3" json:"high_priority_wait_us,omitempty"`
 	LowPriorityWaitUs  uint64 `protobuf:"varint,81,opt,name=low_priority_wait_us,json=lowPriorityWaitUs,proto3" json:"low_priority_wait_us,omitempty"`
 	// How long it had the request.
-	HandlerUs     uint64 `protobuf:"varint,5,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
+	HandlerUs uint64 `protobuf:"varint,5,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
+	// How long a usual search's reads would now take on its disk. It doesn't depend on what this request read.
+	DiskWaitUs    uint64 `protobuf:"varint,630,opt,name=disk_wait_us,json=diskWaitUs,proto3" json:"disk_wait_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1287,6 +1289,13 @@ func (x *Load) GetLowPriorityWaitUs() uint64 {
 func (x *Load) GetHandlerUs() uint64 {
 	if x != nil {
 		return x.HandlerUs
+	}
+	return 0
+}
+
+func (x *Load) GetDiskWaitUs() uint64 {
+	if x != nil {
+		return x.DiskWaitUs
 	}
 	return 0
 }
@@ -3218,13 +3227,15 @@ const file_search_proto_rawDesc = "" +
 	"lost_repos\x18\xa6\x04 \x03(\rR\tlostRepos\x12\x19\n" +
 	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12#\n" +
 	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
-	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\x9f\x01\n" +
+	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\xc2\x01\n" +
 	"\x04Load\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\x01R\x05cores\x121\n" +
 	"\x15high_priority_wait_us\x18P \x01(\x04R\x12highPriorityWaitUs\x12/\n" +
 	"\x14low_priority_wait_us\x18Q \x01(\x04R\x11lowPriorityWaitUs\x12\x1d\n" +
 	"\n" +
-	"handler_us\x18\x05 \x01(\x04R\thandlerUs\"\x80\x01\n" +
+	"handler_us\x18\x05 \x01(\x04R\thandlerUs\x12!\n" +
+	"\fdisk_wait_us\x18\xf6\x04 \x01(\x04R\n" +
+	"diskWaitUs\"\x80\x01\n" +
 	"\x06Detail\x12\x1b\n" +
 	"\tmax_lines\x18\x01 \x01(\rR\bmaxLines\x12#\n" +
 	"\rmax_locations\x18\x02 \x01(\rR\fmaxLocations\x12\x18\n" +

@@ -1175,6 +1175,13 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskWaitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskWaitUs))
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.LowPriorityWaitUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowPriorityWaitUs))
 		i--
@@ -3421,6 +3428,9 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.LowPriorityWaitUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LowPriorityWaitUs))
+	}
+	if m.DiskWaitUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskWaitUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7248,6 +7258,25 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LowPriorityWaitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 630:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskWaitUs", wireType)
+			}
+			m.DiskWaitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskWaitUs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -271,7 +271,9 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 			return to.client.Search(ctx, &wire.SearchPart{Request: part, AllShards: uint32(len(req.Shards))})
 		})
 		if err == nil {
-			hopSeconds.Observe((clock() - began - microseconds(scans.HandlerUs)).Seconds())
+			hop := clock() - began - microseconds(scans.HandlerUs)
+			hopSeconds.Observe(hop.Seconds())
+			addHop(scans.Loads, hop)
 			to.waited.Store(int64(microseconds(scans.GatewayWaitUs)))
 			to.waitedAt.Store(int64(clock()))
 			o.line.note(scans.Loads)

@@ -39,6 +39,7 @@ func (f *Found) add(other *Found) {
 	f.Loads.Cores += other.Loads.GetCores()
 	f.Loads.HighPriorityWaitsUs = append(f.Loads.HighPriorityWaitsUs, other.Loads.GetHighPriorityWaitsUs()...)
 	f.Loads.LowPriorityWaitsUs = append(f.Loads.LowPriorityWaitsUs, other.Loads.GetLowPriorityWaitsUs()...)
+	f.Loads.DelaysUs = append(f.Loads.DelaysUs, other.Loads.GetDelaysUs()...)
 	for _, scan := range other.Scans {
 		f.Work.Add(scan.Work)
 	}
@@ -51,7 +52,9 @@ func (f *Found) add(other *Found) {
 func newFound(shards, processes int) *Found {
 	return &Found{
 		Answered: make([]uint32, 0, shards), Work: &wire.Work{},
-		Loads: &wire.Loads{HighPriorityWaitsUs: make([]uint64, 0, processes), LowPriorityWaitsUs: make([]uint64, 0, processes)},
+		Loads: &wire.Loads{
+			HighPriorityWaitsUs: make([]uint64, 0, processes), LowPriorityWaitsUs: make([]uint64, 0, processes), DelaysUs: make([]uint64, 0, processes),
+		},
 	}
 }
 
@@ -67,11 +70,21 @@ func (f *Found) addProcess(p part[*wire.Scans]) {
 	f.Loads.HighPriorityWaitsUs = append(f.Loads.HighPriorityWaitsUs, load.GetHighPriorityWaitUs())
 	f.Loads.LowPriorityWaitsUs = append(f.Loads.LowPriorityWaitsUs, load.GetLowPriorityWaitUs())
 	inside := microseconds(load.GetHandlerUs())
+	// The wait for a core that a process reports is mostly before its handler begins, so the two overlap.
+	delay := max(p.took-inside, microseconds(load.GetHighPriorityWaitUs())) + microseconds(load.GetDiskWaitUs())
+	f.Loads.DelaysUs = append(f.Loads.DelaysUs, uint64(delay.Microseconds()))
 	insideSeconds.Observe(inside.Seconds())
 	outsideSeconds.Observe((p.took - inside).Seconds())
 	queuedSeconds.Observe(microseconds(load.GetHighPriorityWaitUs()).Seconds())
 	if p.took >= f.Slowest.Took {
 		f.Slowest = Wait{Process: p.peer.name, Took: p.took, Inside: inside}
+	}
+}
+
+// addHop adds to each call's delay the time that a relayed answer spent outside the relay's handler.
+func addHop(loads *wire.Loads, hop time.Duration) {
+	for i := range loads.GetDelaysUs() {
+		loads.DelaysUs[i] += uint64(max(0, hop.Microseconds()))
 	}
 }
 

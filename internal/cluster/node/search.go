@@ -132,7 +132,7 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans
 	}
 	asked := float64(len(resp.Answered)) / float64(max(1, n.servingReplicas()))
 	resp.Load = &wire.Load{
-		Cores: n.Cores * asked, HandlerUs: uint64(time.Since(began).Microseconds()),
+		Cores: n.Cores * asked, HandlerUs: uint64(time.Since(began).Microseconds()), DiskWaitUs: uint64(disk.Wait().Microseconds()),
 		HighPriorityWaitUs: uint64(n.probe.Wait().Microseconds()), LowPriorityWaitUs: uint64(sched.Process.LowPriorityWait().Microseconds()),
 	}
 	return resp, nil

@@ -22,6 +22,8 @@ const (
 	largeFile = 64 << 20
 	// Exports then keep to backgroundRate waits for the disk a second for each thread, which is about an eighth of that share.
 	backgroundRate = 100
+	// A search makes about usualReads in a process with a few full shards, one after another. Their time is averaged over as many.
+	usualReads = 8
 )
 
 // turns is shared by all files of the process.
@@ -38,20 +40,34 @@ type diskTurns struct {
 	scanning, background *rate.Limiter
 	// lastSlow is when a search last waited for the disk, in Unix nanoseconds.
 	lastSlow atomic.Int64
+	// wait is the time of the last usualReads or so that did, with their waits for a turn. Of two updates at once, one may be lost.
+	wait atomic.Int64
 }
 
 // search runs a search's read of so many pages, and reports whether it seems to have waited for a disk.
 func (t *diskTurns) search(pages int64, background bool, read func() error) (slow bool, err error) {
+	asked := time.Now()
 	t.reading <- struct{}{}
 	defer func() { <-t.reading }()
 	began := time.Now()
 	err = read()
 	slow = time.Since(began) > slowRead+time.Duration(pages)*slowRead/10
 	if slow && !background {
-		t.lastSlow.Store(time.Now().UnixNano())
+		now := time.Now()
+		earlier := t.usualWait(now)
+		t.wait.Store(int64(earlier - earlier/usualReads + now.Sub(asked)))
+		t.lastSlow.Store(now.UnixNano())
 	}
 	return slow, err
 }
+
+// usualWait takes off the time since the last slow read, so that a stall is soon forgotten. A disk with a queue ends reads all the time.
+func (t *diskTurns) usualWait(now time.Time) time.Duration {
+	return max(0, time.Duration(t.wait.Load())-now.Sub(time.Unix(0, t.lastSlow.Load())).Abs())
+}
+
+// Wait returns how long a usual search would now wait behind other reads.
+func Wait() time.Duration { return turns.usualWait(time.Now()) }
 
 func (t *diskTurns) busy(now time.Time) bool {
 	return now.Sub(time.Unix(0, t.lastSlow.Load())).Abs() <= busyFor

@@ -2,7 +2,9 @@ package disk
 
 import (
 	"runtime"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +41,24 @@ func TestBackgroundReadsMakeWayOnlyWhileSearchesWait(t *testing.T) {
 	require.Zero(t, afterTenSeconds())
 	turns.lastSlow.Store(now.UnixNano())
 	require.InDelta(t, 10, afterTenSeconds().Seconds(), 1)
+}
+
+func TestTheWaitForADiskFollowsItsQueue(t *testing.T) {
+	const read = time.Millisecond
+	for readers, wait := range map[int]time.Duration{1: read, 50: usualReads * 49 * read} {
+		synctest.Test(t, func(t *testing.T) {
+			turns := diskTurns{reading: make(chan struct{}, 1)}
+			var searches sync.WaitGroup
+			for range readers {
+				searches.Go(func() {
+					for range 10 {
+						_, _ = turns.search(1, false, func() error { time.Sleep(read); return nil })
+					}
+				})
+			}
+			searches.Wait()
+			require.InEpsilon(t, wait, turns.usualWait(time.Now()), 0.1)
+			require.Zero(t, turns.usualWait(time.Now().Add(time.Second)))
+		})
+	}
 }
