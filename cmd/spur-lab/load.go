@@ -64,7 +64,9 @@ func loadCommand() *cobra.Command {
 	flags.IntVar(&traffic.Flood, "flood", 0, "add one user who sends costly searches, exports and downloads without pause, on this many connections")
 	startAt := flags.Int64("start-at", 0, "wait until this Unix time, so that parts start together")
 	out := flags.String("out", "", "a `folder` for samples-PART.csv (every request) and series-PART.csv (every second)")
+	tokens := flags.String("tokens", "", "a `file` that keeps the users' tokens for later runs on the same cluster, which then start at once")
 	return onHost(cmd, func(cmd *cobra.Command, host *load.Host, _ string) error {
+		host.TokenFile = *tokens
 		if *out != "" {
 			if err := os.MkdirAll(*out, 0o755); err != nil {
 				return err

@@ -33,6 +33,7 @@ func rootCommand() *cobra.Command {
 		reportCommand(),
 		plotCommand(),
 		stagesCommand(),
+		floorCommand(),
 		scenarioCommand(),
 		widthCommand(),
 		widthChildCommand(),

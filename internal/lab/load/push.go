@@ -28,6 +28,8 @@ type Host struct {
 	// uploaded counts the content bytes sent, retries included.
 	uploaded atomic.Int64
 	ids      blobIDs
+	// TokenFile, unless it is empty, keeps the users' tokens from one run to the next.
+	TokenFile string
 }
 
 // Push is a commit of generated files.

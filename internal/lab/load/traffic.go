@@ -12,7 +12,6 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/wait"
-	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/queries"
 )
 
@@ -24,8 +23,6 @@ const (
 	writeTimeout  = 2 * time.Minute
 	// maxWrongKept is enough examples to debug from.
 	maxWrongKept = 20
-	// setupConcurrency is how many tokens are asked for at once. A large cluster takes 0.1 s over each write.
-	setupConcurrency = 2048
 )
 
 // Traffic is what to play. Rates are a second, over all parts together.
@@ -110,7 +107,7 @@ func (r Run) Err() error {
 func NewPlayer(ctx context.Context, host *Host, part Part, seed uint64, progress io.Writer) (*Player, error) {
 	p := &Player{
 		Host: host, part: part, progress: progress, random: rand.New(rand.NewPCG(seed, uint64(part.index))),
-		tokens: make([]string, host.Corpus.Users()), busy: map[string]bool{}, revisions: map[int]int{},
+		busy: map[string]bool{}, revisions: map[int]int{},
 	}
 	// What is popular is the same for every part and every run.
 	random, source := rand.New(rand.NewPCG(host.Corpus.Seed, 0)), queries.FromCorpus(host.Corpus)
@@ -120,10 +117,8 @@ func NewPlayer(ctx context.Context, host *Host, part Part, seed uint64, progress
 		return nil, err
 	}
 	p.popular = p.sampler.Sample(random, source, popularQueries)
-	return p, Each(ctx, setupConcurrency, Range(len(p.tokens)), func(ctx context.Context, user int) (err error) {
-		p.tokens[user], err = host.Token(ctx, corpus.UserName(user))
-		return err
-	})
+	p.tokens, err = host.signIn(ctx)
+	return p, err
 }
 
 // Sampler returns the source of the player's queries.

@@ -1,0 +1,11 @@
+# Where the time goes at the full width
+
+## The first visit's question
+
+One machine can't say what a packet, a stall or a zone costs on real ones, and the simulated machines were fitted to a single run that kept no profiles. So, on the wide cluster:
+
+1. What does a bare fan-out of empty calls take there? That is the floor under any design.
+2. At the peak, are the gateways' machines computing, moving packets or stalled? What takes the leader's 1.6 cores, and what bounds the import?
+3. Do [relays on shard processes](relays-or-owners.md) beat owners there, at the peak, past it and without a zone? The simulation and the model disagree.
+
+Packets, stalls and twins all depend on the number of machines, so no smaller cluster answers that.
