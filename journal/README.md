@@ -114,6 +114,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [stuttering-gateways](stuttering-gateways.md) | What caused the slow spells on real machines, and how such an owner loses its range |
 | [simulated-machines](simulated-machines.md) | How one machine shows the tail, the overload and the lost zone of the full width |
 | [relays-or-owners](relays-or-owners.md) | Two kinds of relay against owners, why owners stay for now, and what a better relay must do |
+| [where-the-time-goes](where-the-time-goes.md) | The full width on real machines: the limit, each phase, what machines did, and why the last were last |
 | [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
 | [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung |
 | [full-shards](full-shards.md) | How a few full shard machines collapsed a wide cluster, and what refuses the excess now |
