@@ -3289,7 +3289,9 @@ type Commit struct {
 	// For a ref: how many files it has.
 	Files uint64 `protobuf:"varint,8,opt,name=files,proto3" json:"files,omitempty"`
 	// Each of its files has fewer bytes. It is zero if that isn't known. Only gateways read it.
-	SizeBound     uint32 `protobuf:"varint,560,opt,name=size_bound,json=sizeBound,proto3" json:"size_bound,omitempty"`
+	SizeBound uint32 `protobuf:"varint,560,opt,name=size_bound,json=sizeBound,proto3" json:"size_bound,omitempty"`
+	// From format 7: pushers have vouched for the date of every file. Only gateways read it.
+	Dated         bool `protobuf:"varint,670,opt,name=dated,proto3" json:"dated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3385,6 +3387,13 @@ func (x *Commit) GetSizeBound() uint32 {
 		return x.SizeBound
 	}
 	return 0
+}
+
+func (x *Commit) GetDated() bool {
+	if x != nil {
+		return x.Dated
+	}
+	return false
 }
 
 // Run is a byte range that holds one sorted run of a tree. Its bytes don't
@@ -6721,7 +6730,9 @@ type Op struct {
 	// A file over the size limit. Its blob is blob.Oversized, with empty content.
 	Oversized bool `protobuf:"varint,5,opt,name=oversized,proto3" json:"oversized,omitempty"`
 	// A linguist.Attributes. A remove must repeat those of the add that it ends.
-	Attributes    uint64 `protobuf:"varint,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Attributes uint64 `protobuf:"varint,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// From format 7: an add's date.Date. An add of a location that is live only gives it this date.
+	Date          uint32 `protobuf:"fixed32,15,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6794,6 +6805,13 @@ func (x *Op) GetOversized() bool {
 func (x *Op) GetAttributes() uint64 {
 	if x != nil {
 		return x.Attributes
+	}
+	return 0
+}
+
+func (x *Op) GetDate() uint32 {
+	if x != nil {
+		return x.Date
 	}
 	return 0
 }
@@ -7268,7 +7286,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06parent\x182 \x01(\rR\x06parent\x12\x1f\n" +
 	"\vref_version\x183 \x01(\x04R\n" +
 	"refVersion\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xf2\x01\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\x89\x02\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -7281,7 +7299,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06branch\x18\a \x01(\tR\x06branch\x12\x14\n" +
 	"\x05files\x18\b \x01(\x04R\x05files\x12\x1e\n" +
 	"\n" +
-	"size_bound\x18\xb0\x04 \x01(\rR\tsizeBound\"\xd7\x01\n" +
+	"size_bound\x18\xb0\x04 \x01(\rR\tsizeBound\x12\x15\n" +
+	"\x05dated\x18\x9e\x05 \x01(\bR\x05dated\"\xd7\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
@@ -7594,7 +7613,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05Slice\x12\x1a\n" +
 	"\x03ops\x18\x01 \x03(\v2\b.spur.OpR\x03ops\x12 \n" +
 	"\x05blobs\x18\x02 \x03(\v2\n" +
-	".spur.BlobR\x05blobs\"\x94\x01\n" +
+	".spur.BlobR\x05blobs\"\xa8\x01\n" +
 	"\x02Op\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\rR\x03tag\x12\x12\n" +
 	"\x04blob\x18\x02 \x01(\fR\x04blob\x12\x12\n" +
@@ -7603,7 +7622,8 @@ const file_log_proto_rawDesc = "" +
 	"\toversized\x18\x05 \x01(\bR\toversized\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x06 \x01(\x04R\n" +
-	"attributes\"0\n" +
+	"attributes\x12\x12\n" +
+	"\x04date\x18\x0f \x01(\aR\x04date\"0\n" +
 	"\x04Blob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\"'\n" +

@@ -3239,6 +3239,18 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Dated {
+		i--
+		if m.Dated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.SizeBound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBound))
 		i--
@@ -6313,6 +6325,12 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Date != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Date))
+		i--
+		dAtA[i] = 0x7d
+	}
 	if m.Attributes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attributes))
 		i--
@@ -7886,6 +7904,9 @@ func (m *Commit) SizeVT() (n int) {
 	if m.SizeBound != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SizeBound))
 	}
+	if m.Dated {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9108,6 +9129,9 @@ func (m *Op) SizeVT() (n int) {
 	}
 	if m.Attributes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attributes))
+	}
+	if m.Date != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17314,6 +17338,26 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 670:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Dated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24936,6 +24980,16 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Date", wireType)
+			}
+			m.Date = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Date = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1811,7 +1811,9 @@ type Location struct {
 	Path     []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	Language string                 `protobuf:"bytes,3,opt,name=language,proto3" json:"language,omitempty"`
 	// A linguist.Attributes.
-	Attributes    uint64 `protobuf:"varint,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Attributes uint64 `protobuf:"varint,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// A date.Date.
+	Date          uint32 `protobuf:"fixed32,15,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1870,6 +1872,13 @@ func (x *Location) GetLanguage() string {
 func (x *Location) GetAttributes() uint64 {
 	if x != nil {
 		return x.Attributes
+	}
+	return 0
+}
+
+func (x *Location) GetDate() uint32 {
+	if x != nil {
+		return x.Date
 	}
 	return 0
 }
@@ -3287,14 +3296,15 @@ const file_search_proto_rawDesc = "" +
 	".spur.WantR\x04rest\x12,\n" +
 	"\vlater_parts\x18\xa6\x04 \x03(\v2\n" +
 	".spur.FileR\n" +
-	"laterParts\"n\n" +
+	"laterParts\"\x82\x01\n" +
 	"\bLocation\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1a\n" +
 	"\blanguage\x18\x03 \x01(\tR\blanguage\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x04 \x01(\x04R\n" +
-	"attributes\"\x9b\x02\n" +
+	"attributes\x12\x12\n" +
+	"\x04date\x18\x0f \x01(\aR\x04date\"\x9b\x02\n" +
 	"\fCountRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +

@@ -1747,6 +1747,12 @@ func (m *Location) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Date != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Date))
+		i--
+		dAtA[i] = 0x7d
+	}
 	if m.Attributes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Attributes))
 		i--
@@ -3647,6 +3653,9 @@ func (m *Location) SizeVT() (n int) {
 	}
 	if m.Attributes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Attributes))
+	}
+	if m.Date != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8731,6 +8740,16 @@ func (m *Location) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Date", wireType)
+			}
+			m.Date = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Date = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

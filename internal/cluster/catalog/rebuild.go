@@ -15,6 +15,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/janitor"
@@ -216,6 +217,7 @@ func (j *rebuild) listFiles(ctx context.Context, layout *wire.Map, shards *roari
 			defer mu.Unlock()
 			for _, op := range ops {
 				entry := tree.Entry{Path: op.Path, Blob: blob.ID(op.Blob), Oversized: op.Oversized, Attributes: linguist.Attributes(op.Attributes)}
+				entry.Date = date.Date(op.Date)
 				err = errors.Join(err, files.Add(entry))
 			}
 			return err

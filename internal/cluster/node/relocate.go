@@ -153,7 +153,7 @@ func (r *relocation) addFiles(ctx context.Context, repo *wire.Repo, epoch uint64
 			continue
 		}
 		r.mu.Lock()
-		err := r.files.Add(ctx, locations.Event{Blob: file.Blob, Path: file.Path, Attributes: file.Attributes, Repo: repo.Id}, epoch)
+		err := r.files.Add(ctx, locations.Event{Blob: file.Blob, Path: file.Path, Attributes: file.Attributes, Date: file.Date, Repo: repo.Id}, epoch)
 		r.mu.Unlock()
 		if err != nil {
 			return nil, err

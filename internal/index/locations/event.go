@@ -15,6 +15,7 @@ import (
 	"cmp"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/search/linguist"
 )
@@ -32,6 +33,8 @@ type Event struct {
 	Word  access.Word
 	Owner uint32
 	Epoch uint64
+	// Date is no part of the location: a new one is a new event. A tombstone has none.
+	Date date.Date
 	// Withdraws says that an earlier run has the location with other readers, so that a sweep is due. Only Build reads it.
 	Withdraws bool
 }

@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"strings"
 
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -73,6 +74,7 @@ type tables struct {
 	attributes table.Table[linguist.Attributes] // each value that a group has; the first is zero
 	longSums   table.Table[byte]                // only in versions 4 and 5: see longPaths
 	sieve      table.Table[uint64]              // the segment.SieveBlocks of the private postings by reader list
+	dates      table.Table[date.Date]           // of each event; empty if none has one
 }
 
 // section is one of the tables, whatever its rows.
@@ -95,7 +97,7 @@ func (t *tables) sections() []section {
 		rows[summary]{&t.summaries}, rows[blobRow]{&t.blobs}, rows[uint32]{&t.fanout}, rows[groupRow]{&t.groups},
 		rows[eventRow]{&t.events}, rows[byte]{&t.paths}, rows[uint32]{&t.ranked}, rows[uint32]{&t.lines},
 		rows[keyRow]{&t.keys}, rows[uint32]{&t.postings}, rows[byte]{&t.names}, rows[linguist.Attributes]{&t.attributes},
-		rows[byte]{&t.longSums}, rows[uint64]{&t.sieve},
+		rows[byte]{&t.longSums}, rows[uint64]{&t.sieve}, rows[date.Date]{&t.dates},
 	}
 }
 
@@ -129,7 +131,7 @@ func (r *Run) parse() error {
 		}
 		at += padded(size)
 	}
-	if at != end || r.summaries.Len() != 1 || r.blobs.Len() == 0 || r.fanout.Len() < 2 || r.groups.Len() == 0 || r.keys.Len() == 0 {
+	if at != end || r.HasDates() && r.dates.Len() != r.Len() || r.summaries.Len() != 1 || r.blobs.Len() == 0 || r.fanout.Len() < 2 || r.groups.Len() == 0 || r.keys.Len() == 0 {
 		return damaged("the sections don't fit together")
 	}
 	r.summary, r.attributeValues = r.summaries.At(0), whole(&r.attributes)

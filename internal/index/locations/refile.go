@@ -3,6 +3,7 @@ package locations
 import (
 	"context"
 
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -23,6 +24,9 @@ func (f Filing) Of(at Ref) Event {
 	e := at.Event()
 	e.Withdraws = !f.Word.IsPublic() && f.Word.List() != e.Word.List()
 	e.Word, e.Owner, e.Epoch = f.Word, f.Owner, f.Epoch
+	if f.Word == 0 {
+		e.Date = date.Unknown
+	}
 	return e
 }
 

@@ -161,7 +161,7 @@ func (c *compiled) copyLocations(found []locations.Ref) []*wire.Location {
 		}
 		pointers[i] = &values[i]
 		values[i].Repo, values[i].Path, values[i].Language = at.Repo(), path, c.languageAt(at)
-		values[i].Attributes = uint64(at.Attributes())
+		values[i].Attributes, values[i].Date = uint64(at.Attributes()), uint32(at.Date())
 	}
 	return pointers
 }

@@ -24,7 +24,7 @@ type Relocator struct {
 // Relocate begins to put locations back.
 func (s *Shard) Relocate() *Relocator { return &Relocator{shard: s, lacking: map[uint32]bool{}} }
 
-// Add takes the blob, path, attributes and repository of a file that was live at an epoch, which the access table must have.
+// Add takes the blob, path, attributes, date and repository of a file that was live at an epoch, which the access table must have.
 func (r *Relocator) Add(ctx context.Context, file locations.Event, epoch uint64) error {
 	file.Path, file.Epoch = slices.Clone(file.Path), r.shard.state.progress.Epoch
 	file.Word, file.Owner = wordFor(r.shard.state.table, file.Repo, epoch)

@@ -32,6 +32,7 @@ func (s *Shard) Files(epoch uint64, repo uint32, each func(*wire.Op) error) erro
 		for at := range snap.stack.LiveIn(epoch, func(r *locations.Run) locations.Postings { return r.Lists.With(locations.ByRepo, repo) }) {
 			id := at.Blob()
 			op := &wire.Op{Blob: id[:], Path: slices.Clone(at.Path()), Oversized: at.Flags()&locations.Oversized != 0, Attributes: uint64(at.Attributes())}
+			op.Date = uint32(at.Date())
 			if err := each(op); err != nil {
 				return err
 			}

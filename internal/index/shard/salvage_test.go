@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/wire"
@@ -86,7 +87,7 @@ func TestLocationsFromLaterTreesAgreeWithTheModelOnceTheLogIsReplayed(t *testing
 		files, epoch := salvaged.Relocate(), h.epoch()
 		for repo := range h.words {
 			require.NoError(t, h.shards[0].Files(epoch, repo, func(op *wire.Op) error {
-				return files.Add(t.Context(), locations.Event{Blob: blob.ID(op.Blob), Path: op.Path, Attributes: linguist.Attributes(op.Attributes), Repo: repo}, epoch)
+				return files.Add(t.Context(), locations.Event{Blob: blob.ID(op.Blob), Path: op.Path, Attributes: linguist.Attributes(op.Attributes), Date: date.Date(op.Date), Repo: repo}, epoch)
 			}))
 		}
 		_, err := files.Finish(t.Context(), epoch)

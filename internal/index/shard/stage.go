@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
@@ -331,7 +332,7 @@ func (s *Stager) indexBatch(ctx context.Context, p *stagedPush, b *batch) (uncla
 func (p *stagedPush) event(op *wire.Op) locations.Event {
 	e := locations.Event{Blob: blob.ID(op.Blob), Path: slices.Clone(op.Path), Attributes: linguist.Attributes(op.Attributes), Repo: p.repo}
 	if !op.Remove {
-		e.Word, e.Owner = p.word, p.owner
+		e.Word, e.Owner, e.Date = p.word, p.owner, date.Date(op.Date)
 	}
 	return e
 }

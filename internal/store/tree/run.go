@@ -9,13 +9,17 @@ import (
 	"sort"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/frame"
 )
 
 // magic opens a run's index. Its last byte is the format's version.
-// Version 1 differs only in that no entry has attributes.
-const magic = "SPURRUN\x02"
+// Version 2 differs only in that no entry has a date, and version 1 has no attributes either.
+const magic = "SPURRUN\x03"
+
+// undatedMagic is for a run in which no entry has a date, as in any cluster of format 6.
+const undatedMagic = "SPURRUN\x02"
 
 const (
 	// A point lookup decodes one block, so blocks are small: about 12 KB. At
@@ -31,6 +35,7 @@ const (
 	flagOversized = 1 << iota
 	flagDeleted
 	flagAttributes
+	flagDate
 )
 
 // Encoded is a run that hasn't been stored yet.
@@ -64,9 +69,10 @@ type encoder struct {
 	ids, paths       []byte
 	previous         []byte
 	count, pathBytes int
+	magic            string
 }
 
-func newEncoder() *encoder { return &encoder{run: Encoded{salt: frame.NewSalt()}} }
+func newEncoder() *encoder { return &encoder{run: Encoded{salt: frame.NewSalt()}, magic: undatedMagic} }
 
 func (e *encoder) add(entry Entry) {
 	e.paths = appendPath(e.paths, e.previous, entry.Path)
@@ -74,6 +80,9 @@ func (e *encoder) add(entry Entry) {
 	e.paths = append(e.paths, flags)
 	if flags&flagAttributes != 0 {
 		e.paths = binary.AppendUvarint(e.paths, uint64(entry.Attributes))
+	}
+	if flags&flagDate != 0 {
+		e.paths, e.magic = binary.LittleEndian.AppendUint32(e.paths, uint32(entry.Date)), magic
 	}
 	if !entry.Deleted {
 		e.ids = append(e.ids, entry.Blob[:]...)
@@ -96,6 +105,9 @@ func flagsOf(entry Entry) (flags byte) {
 	}
 	if entry.Attributes != 0 {
 		flags |= flagAttributes
+	}
+	if entry.Date != date.Unknown {
+		flags |= flagDate
 	}
 	return flags
 }
@@ -122,7 +134,7 @@ func (e *encoder) finish() *Encoded {
 	}
 	run := e.run
 	start := len(run.data)
-	run.data = run.salt.Seal(frame.Compress(append(run.data, magic...), index), start)
+	run.data = run.salt.Seal(frame.Compress(append(run.data, e.magic...), index), start)
 	run.indexLength = len(run.data) - start
 	return &run
 }
@@ -191,10 +203,15 @@ func decodeBlock(data []byte, salt frame.Salt) ([]Entry, error) {
 	for i := range entries {
 		entry := &entries[i]
 		arena, entry.Path = readPath(&paths, arena, previous)
-		flags := paths.Uvarint(flagOversized | flagAttributes)
+		flags := paths.Uvarint(flagOversized | flagAttributes | flagDate)
 		entry.Oversized, entry.Deleted = flags&flagOversized != 0, flags&flagDeleted != 0
 		if flags&flagAttributes != 0 {
 			entry.Attributes = linguist.Attributes(paths.Uvarint(math.MaxInt))
+		}
+		if flags&flagDate != 0 {
+			var stored [4]byte
+			copy(stored[:], paths.Bytes(len(stored)))
+			entry.Date = date.Date(binary.LittleEndian.Uint32(stored[:]))
 		}
 		if !entry.Deleted {
 			copy(entry.Blob[:], ids.Bytes(len(blob.ID{})))

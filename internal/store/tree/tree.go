@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
@@ -28,10 +29,11 @@ type Entry struct {
 	Blob       blob.ID
 	Oversized  bool
 	Deleted    bool
+	Date       date.Date
 	Attributes linguist.Attributes
 }
 
-// SameFile reports whether two files have the same content and attributes.
+// SameFile reports whether two files have the same content and attributes, and so are one location whatever their dates.
 func (e Entry) SameFile(other Entry) bool {
 	return e.Blob == other.Blob && e.Attributes == other.Attributes
 }

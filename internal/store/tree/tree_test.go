@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -385,5 +386,37 @@ func BenchmarkChangeOneFile(b *testing.B) {
 			b.ReportMetric(float64(r.objects.bytes.Load())/float64(b.N), "store-B/op")
 			b.ReportMetric(float64(r.objects.gets.Load())/float64(b.N), "gets/op")
 		})
+	}
+}
+
+// datedSample is what testdata/v3.run holds.
+func datedSample() []tree.Entry {
+	files := sample()
+	files[0].Date, files[1].Date, files[1].Attributes, files[40].Date = 1, 1740830400, 2, math.MaxUint32
+	return files
+}
+
+func TestOpensTheStoredVersion3(t *testing.T) {
+	data, err := os.ReadFile("testdata/v3.run")
+	require.NoError(t, err)
+	r := newRepo(t)
+	r.objects.Plant("stored", data)
+	r.runs = []*wire.Run{{Object: "stored", Length: uint64(len(data)), IndexLength: 48, Salt: 1980646569}}
+	files, err := r.scan()
+	require.NoError(t, err)
+	require.Equal(t, datedSample(), files)
+}
+
+func TestOnlyARunWithADateIsOfVersion3(t *testing.T) {
+	for magic, files := range map[string][]tree.Entry{"SPURRUN\x02": sample(), "SPURRUN\x03": datedSample()} {
+		r := newRepo(t)
+		r.apply(slices.Values(files))
+		data, err := r.objects.Get(t.Context(), r.runs[0].Object, 0, -1)
+		require.NoError(t, err)
+		require.Contains(t, string(data), magic)
+		r.restart()
+		stored, err := r.scan()
+		require.NoError(t, err)
+		require.Equal(t, files, stored)
 	}
 }
