@@ -41,26 +41,35 @@ const (
 func (f *Feeder) watchReach(ctx context.Context, process *wire.Node) *atomic.Bool {
 	reached := new(atomic.Bool)
 	first, endFirst := context.WithTimeout(ctx, firstReach)
-	go func() {
-		var lastVote time.Time
-		for {
-			fromHere := f.reaches(ctx, process.GetAddress(), reachTimeout)
-			if !fromHere || !reached.Load() || time.Since(lastVote) >= voteEvery {
-				verdict := f.voteOn(ctx, process, fromHere)
-				isNews := reached.Swap(verdict) || lastVote.IsZero()
-				if !verdict && isNews && ctx.Err() == nil {
-					slog.Warn("a shard process reports, but gateways can't call it", "process", process.GetName(), "address", process.GetAddress())
-				}
-				lastVote = time.Now()
-			}
-			endFirst()
-			if !wait.Sleep(ctx, reachEvery) {
-				return
-			}
-		}
-	}()
+	go f.keepVoting(ctx, process, func(verdict bool) {
+		reached.Store(verdict)
+		endFirst()
+	})
 	<-first.Done()
 	return reached
+}
+
+// keepVoting gives each verdict on a process to decided, until ctx ends.
+func (f *Feeder) keepVoting(ctx context.Context, process *wire.Node, decided func(reached bool)) {
+	var reached bool
+	var lastVote time.Time
+	for {
+		fromHere := f.reaches(ctx, process.GetAddress(), reachTimeout)
+		if !fromHere || !reached || time.Since(lastVote) >= voteEvery {
+			verdict := f.voteOn(ctx, process, fromHere)
+			if ctx.Err() != nil {
+				return // The voters were cut short, and their silence would pass for consent.
+			}
+			if !verdict && (reached || lastVote.IsZero()) {
+				slog.Warn("a shard process reports, but gateways can't call it", "process", process.GetName(), "address", process.GetAddress())
+			}
+			reached, lastVote = verdict, time.Now()
+			decided(verdict)
+		}
+		if !wait.Sleep(ctx, reachEvery) {
+			return
+		}
+	}
 }
 
 func (f *Feeder) reaches(ctx context.Context, process string, within time.Duration) bool {
