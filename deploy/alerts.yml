@@ -188,13 +188,6 @@ groups:
         annotations:
           summary: "The etcd member at {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its quota."
           description: At half of it pushes stop. The catalog's log says why its checkpoints fail; see docs/operations.md.
-      - alert: SpurShardTablesFillUp
-        expr: spur_shard_table_bytes / (spur_shard_table_limit_bytes > 0) > 0.75
-        for: 5m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of the memory that it has for its files' rows."
-          description: At all of it, pushes that add files are refused. Add machines or memory, or delete repositories; see docs/limits.md.
       - alert: SpurSearchesFail
         expr: sum(rate(spur_requests_total{route=~".*/search", outcome="unavailable"}[5m])) > 0.001 * sum(rate(spur_requests_total{route=~".*/search"}[5m]))
         for: 5m

@@ -124,8 +124,6 @@ tests:
       - {series: spur_verify_mismatches, values: 1x60}
       - {series: spur_search_unreadable_locations_total, values: 0x55 1x4}
       - {series: spur_shard_replicas_discarded_total, values: 0x55 1x4}
-      - {series: spur_shard_table_bytes, values: 80x60}
-      - {series: spur_shard_table_limit_bytes, values: 100x60}
       - {series: 'spur_requests_total{route="GET /api/v1/search", outcome="ok"}', values: 0+600x60}
       - {series: 'spur_requests_total{route="GET /api/v1/search", outcome="unavailable"}', values: 0+6x60}
       - {series: 'spur_requests_total{route="POST /api/v1/push", outcome="unavailable"}', values: 0+6x60}
@@ -142,7 +140,6 @@ tests:
           - {labels: '{alertname="SpurIndexDiffersFromStoredTree"}', value: 1}
           - {labels: '{alertname="SpurShardReturnedUnreadableFile"}', value: 1}
           - {labels: '{alertname="SpurReplicaDiscarded"}', value: 1}
-          - {labels: '{alertname="SpurShardTablesFillUp"}', value: 1}
           - {labels: '{alertname="SpurSearchesFail"}', value: 1}
           - {labels: '{alertname="SpurPushesFail"}', value: 1}
           - {labels: '{alertname="SpurAnswersLackShards"}', value: 1}

@@ -24,7 +24,7 @@ var (
 	passedToCatalogs = []string{"snapshot-age", "object-age", "checkpoint-every", "scrub-every", "rebuild-after",
 		"etcd-plain", "etcd-ca-file", "etcd-cert-file", "etcd-key-file",
 		"next-etcd-plain", "next-etcd-ca-file", "next-etcd-cert-file", "next-etcd-key-file"}
-	passedToShards   = []string{"checkpoint-every", "scrub-every", "cache-mib", "table-mib"}
+	passedToShards   = []string{"checkpoint-every", "scrub-every", "cache-mib"}
 	passedToGateways = []string{"tls-cert-file", "tls-key-file", "jwks-url", "jwt-issuer", "jwt-audience", "jwt-user-claim", "stop-notice", "trusted-proxies", "public-url",
 		"sign-in", "sign-in-url", "client-id", "client-secret-file", "require-sign-in", "audit-log", "oauth-redirect", "oauth-client"}
 )
@@ -90,13 +90,10 @@ func (f *family) addCatalog(name string, at endpoint, s shape) {
 		at, args, f.store.args(), f.pass(passedToCatalogs))
 }
 
-// addShard takes the number of shard processes that share this computer's cores and memory.
+// addShard takes the number of shard processes that share this computer's cores.
 func (f *family) addShard(name, machine string, at endpoint, siblings int) {
 	args := []string{"--name", name, "--machine", machine, "--catalogs", f.catalogs.String()}
 	args = append(args, "--cores", fmt.Sprint(float64(runtime.GOMAXPROCS(0))/float64(siblings)))
-	if !f.flags.Changed("table-mib") {
-		args = append(args, "--table-mib", fmt.Sprint(defaultTableMiB(siblings)))
-	}
 	args = append(args, "--zone", f.nextZone("shard"), "--weight", fmt.Sprint(f.weight/float64(siblings)))
 	f.add(supervisor.Child{Role: "shard", Name: name, Dir: filepath.Join(f.dir, name)},
 		at, args, f.store.args(), f.pass(passedToShards))

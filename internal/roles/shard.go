@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/spur-search/spur/internal/base/headroom"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/node"
@@ -27,7 +26,7 @@ const mostCores = 1024
 
 func shardCommand() *cobra.Command {
 	var catalogs addresses
-	var cacheMiB, tableMiB uint32
+	var cacheMiB uint32
 	var place placeFlags
 	config := node.Config{Self: &wire.Node{}}
 	cmd := role{
@@ -55,11 +54,6 @@ func shardCommand() *cobra.Command {
 			config.Self.Address, config.Dir, config.Pool, config.Store = p.Addr, p.Data, p.Pool, p.Store
 			config.Catalog = catalogclient.New(p.Pool, catalogs)
 			disk.LimitCache(int64(cacheMiB) << 20)
-			config.TableLimit = uint64(cmp.Or(tableMiB, defaultTableMiB(1))) << 20
-			if tableMiB == 0 {
-				memory, _ := headroom.ReadMemory()
-				config.MachineTableLimit = uint64(memory.Machine * tablePercent / 100)
-			}
 			n := node.New(config)
 			n.Register(p.Server)
 			if math.Round(config.Cores) <= 1 {
@@ -77,7 +71,7 @@ func shardCommand() *cobra.Command {
 	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "least time between the checkpoints of a shard; one that is large, or was merged since its last, waits up to 6 times as long")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", defaultScrubEvery, scrubEveryHelp)
 	addCacheFlag(flags, &cacheMiB)
-	addTableFlag(flags, &tableMiB)
+	addTableFlag(flags)
 	place.add(flags)
 	markRequired(cmd, "name", "machine")
 	return cmd
@@ -87,17 +81,10 @@ func addCacheFlag(flags *pflag.FlagSet, mib *uint32) {
 	flags.Uint32Var(mib, "cache-mib", 0, "the most memory, in `MiB`, that each shard process's cache takes (default: what is spare)")
 }
 
-func addTableFlag(flags *pflag.FlagSet, mib *uint32) {
-	flags.Uint32Var(mib, "table-mib", 0, "the memory, in `MiB`, that each shard process's tables of files may take before pushes are refused (default: 40% of its share)")
-}
-
-// tablePercent of the memory is for tables. A merge needs as much again, and the rest is for searches and indexing.
-const tablePercent = 40
-
-// defaultTableMiB is for each of so many processes that share the memory. It is zero on a system that doesn't say what it has.
-func defaultTableMiB(siblings int) uint32 {
-	memory, _ := headroom.ReadMemory()
-	return uint32(memory.Limit * tablePercent / 100 / int64(siblings) >> 20)
+// addTableFlag keeps earlier releases' command lines working.
+func addTableFlag(flags *pflag.FlagSet) {
+	flags.Uint32("table-mib", 0, "")
+	_ = flags.MarkDeprecated("table-mib", "and is ignored, since memory no longer limits pushes") // The flag exists.
 }
 
 // mostWeight leaves room for any unit, such as MiB of memory, within what a float32 counts exactly.

@@ -3993,20 +3993,6 @@ type NodeReport struct {
 	Version string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
 	// The free space on its disk, unless that couldn't be read.
 	FreeBytes *uint64 `protobuf:"varint,71,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
-	// About how many more bytes its tables may take, unless that has no limit.
-	TableRoom *uint64 `protobuf:"varint,230,opt,name=table_room,json=tableRoom,proto3,oneof" json:"table_room,omitempty"`
-	// The most that they may take. Releases before format 6 don't say.
-	TableLimit uint64 `protobuf:"varint,660,opt,name=table_limit,json=tableLimit,proto3" json:"table_limit,omitempty"`
-	// By an owner's id, the part of table_room that it must leave to others. Owners that hold little aren't listed.
-	TableRoomForOthers map[uint32]uint64 `protobuf:"bytes,560,rep,name=table_room_for_others,json=tableRoomForOthers,proto3" json:"table_room_for_others,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The part of table_room that no refiling may take, since passing rows have it.
-	TableRoomPassing uint64 `protobuf:"varint,565,opt,name=table_room_passing,json=tableRoomPassing,proto3" json:"table_room_passing,omitempty"`
-	// It has yet to open some of its replicas that serve, so table_room may be too large.
-	LacksTables bool `protobuf:"varint,566,opt,name=lacks_tables,json=lacksTables,proto3" json:"lacks_tables,omitempty"`
-	// It has yet to tell its passing rows from the rest, so table_room may be too small.
-	TablesUnweighed bool `protobuf:"varint,567,opt,name=tables_unweighed,json=tablesUnweighed,proto3" json:"tables_unweighed,omitempty"`
-	// The most that the tables of one of its replicas take.
-	LargestTable uint64 `protobuf:"varint,540,opt,name=largest_table,json=largestTable,proto3" json:"largest_table,omitempty"`
 	// The work that it has charged to searches lately, and the time that this took.
 	ChargedUs uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
 	BusyUs    uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
@@ -4098,55 +4084,6 @@ func (x *NodeReport) GetVersion() string {
 func (x *NodeReport) GetFreeBytes() uint64 {
 	if x != nil && x.FreeBytes != nil {
 		return *x.FreeBytes
-	}
-	return 0
-}
-
-func (x *NodeReport) GetTableRoom() uint64 {
-	if x != nil && x.TableRoom != nil {
-		return *x.TableRoom
-	}
-	return 0
-}
-
-func (x *NodeReport) GetTableLimit() uint64 {
-	if x != nil {
-		return x.TableLimit
-	}
-	return 0
-}
-
-func (x *NodeReport) GetTableRoomForOthers() map[uint32]uint64 {
-	if x != nil {
-		return x.TableRoomForOthers
-	}
-	return nil
-}
-
-func (x *NodeReport) GetTableRoomPassing() uint64 {
-	if x != nil {
-		return x.TableRoomPassing
-	}
-	return 0
-}
-
-func (x *NodeReport) GetLacksTables() bool {
-	if x != nil {
-		return x.LacksTables
-	}
-	return false
-}
-
-func (x *NodeReport) GetTablesUnweighed() bool {
-	if x != nil {
-		return x.TablesUnweighed
-	}
-	return false
-}
-
-func (x *NodeReport) GetLargestTable() uint64 {
-	if x != nil {
-		return x.LargestTable
 	}
 	return 0
 }
@@ -5598,7 +5535,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05zones\x18\x03 \x03(\tR\x05zones\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
 	"standingIn\x12\x1b\n" +
-	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\x93\x06\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xab\x03\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -5610,25 +5547,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\"\n" +
 	"\n" +
-	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12#\n" +
-	"\n" +
-	"table_room\x18\xe6\x01 \x01(\x04H\x01R\ttableRoom\x88\x01\x01\x12 \n" +
-	"\vtable_limit\x18\x94\x05 \x01(\x04R\n" +
-	"tableLimit\x12\\\n" +
-	"\x15table_room_for_others\x18\xb0\x04 \x03(\v2(.spur.NodeReport.TableRoomForOthersEntryR\x12tableRoomForOthers\x12-\n" +
-	"\x12table_room_passing\x18\xb5\x04 \x01(\x04R\x10tableRoomPassing\x12\"\n" +
-	"\flacks_tables\x18\xb6\x04 \x01(\bR\vlacksTables\x12*\n" +
-	"\x10tables_unweighed\x18\xb7\x04 \x01(\bR\x0ftablesUnweighed\x12$\n" +
-	"\rlargest_table\x18\x9c\x04 \x01(\x04R\flargestTable\x12\x1d\n" +
+	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
 	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
-	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x1aE\n" +
-	"\x17TableRoomForOthersEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\r\n" +
-	"\v_free_bytesB\r\n" +
-	"\v_table_room\"\xe8\x04\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06formatB\r\n" +
+	"\v_free_bytesJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\x9c\x04\x10\x9d\x04J\x06\b\xb0\x04\x10\xb1\x04J\x06\b\xb5\x04\x10\xb6\x04J\x06\b\xb6\x04\x10\xb7\x04J\x06\b\xb7\x04\x10\xb8\x04J\x06\b\x94\x05\x10\x95\x05\"\xe8\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
@@ -5821,7 +5745,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -5894,42 +5818,41 @@ var file_cluster_proto_goTypes = []any{
 	nil,                             // 68: spur.ListReposResponse.MirroredEntry
 	nil,                             // 69: spur.ListReadableResponse.LagSecondsEntry
 	nil,                             // 70: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 71: spur.NodeReport.TableRoomForOthersEntry
-	nil,                             // 72: spur.ReplicaReport.PushesEntry
-	nil,                             // 73: spur.SlicesResponse.SlicesEntry
-	nil,                             // 74: spur.ClusterStatus.GatewaysEntry
-	nil,                             // 75: spur.ClusterStatus.ServedOnlyInEntry
-	(*Cluster)(nil),                 // 76: spur.Cluster
-	(*View)(nil),                    // 77: spur.View
-	(*Repo)(nil),                    // 78: spur.Repo
-	(*BundleRef)(nil),               // 79: spur.BundleRef
-	(*RefTotals)(nil),               // 80: spur.RefTotals
-	(*StoreMarker)(nil),             // 81: spur.StoreMarker
-	(*Sync)(nil),                    // 82: spur.Sync
-	(*Permissions)(nil),             // 83: spur.Permissions
-	(*SetTeam)(nil),                 // 84: spur.SetTeam
-	(*FormerName)(nil),              // 85: spur.FormerName
-	(*AddToken)(nil),                // 86: spur.AddToken
-	(*Node)(nil),                    // 87: spur.Node
-	(*Placement)(nil),               // 88: spur.Placement
-	(*LostPush)(nil),                // 89: spur.LostPush
-	(*Checkpoint)(nil),              // 90: spur.Checkpoint
-	(*Renewal)(nil),                 // 91: spur.Renewal
-	(*CheckpointFile)(nil),          // 92: spur.CheckpointFile
-	(*Update)(nil),                  // 93: spur.Update
-	(*Release)(nil),                 // 94: spur.Release
-	(*Command)(nil),                 // 95: spur.Command
-	(*Run)(nil),                     // 96: spur.Run
-	(*Result)(nil),                  // 97: spur.Result
-	(*Commit)(nil),                  // 98: spur.Commit
+	nil,                             // 71: spur.ReplicaReport.PushesEntry
+	nil,                             // 72: spur.SlicesResponse.SlicesEntry
+	nil,                             // 73: spur.ClusterStatus.GatewaysEntry
+	nil,                             // 74: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 75: spur.Cluster
+	(*View)(nil),                    // 76: spur.View
+	(*Repo)(nil),                    // 77: spur.Repo
+	(*BundleRef)(nil),               // 78: spur.BundleRef
+	(*RefTotals)(nil),               // 79: spur.RefTotals
+	(*StoreMarker)(nil),             // 80: spur.StoreMarker
+	(*Sync)(nil),                    // 81: spur.Sync
+	(*Permissions)(nil),             // 82: spur.Permissions
+	(*SetTeam)(nil),                 // 83: spur.SetTeam
+	(*FormerName)(nil),              // 84: spur.FormerName
+	(*AddToken)(nil),                // 85: spur.AddToken
+	(*Node)(nil),                    // 86: spur.Node
+	(*Placement)(nil),               // 87: spur.Placement
+	(*LostPush)(nil),                // 88: spur.LostPush
+	(*Checkpoint)(nil),              // 89: spur.Checkpoint
+	(*Renewal)(nil),                 // 90: spur.Renewal
+	(*CheckpointFile)(nil),          // 91: spur.CheckpointFile
+	(*Update)(nil),                  // 92: spur.Update
+	(*Release)(nil),                 // 93: spur.Release
+	(*Command)(nil),                 // 94: spur.Command
+	(*Run)(nil),                     // 95: spur.Run
+	(*Result)(nil),                  // 96: spur.Result
+	(*Commit)(nil),                  // 97: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	7,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	4,   // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
 	66,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
 	9,   // 3: spur.BeginRequest.confirm:type_name -> spur.Provisional
-	76,  // 4: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	77,  // 5: spur.BeginResponse.view:type_name -> spur.View
+	75,  // 4: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	76,  // 5: spur.BeginResponse.view:type_name -> spur.View
 	11,  // 6: spur.BeginResponse.lag:type_name -> spur.Lag
 	11,  // 7: spur.BeginResponse.stale:type_name -> spur.Lag
 	13,  // 8: spur.BeginResponse.named:type_name -> spur.RepoName
@@ -5937,142 +5860,141 @@ var file_cluster_proto_depIdxs = []int32{
 	12,  // 10: spur.Lag.behind:type_name -> spur.Behind
 	13,  // 11: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	4,   // 12: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	76,  // 13: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	78,  // 14: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	75,  // 13: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	77,  // 14: spur.GetRepoResponse.repo:type_name -> spur.Repo
 	22,  // 15: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	79,  // 16: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	78,  // 17: spur.GetRepoResponse.parent:type_name -> spur.Repo
-	80,  // 18: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
+	78,  // 16: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	77,  // 17: spur.GetRepoResponse.parent:type_name -> spur.Repo
+	79,  // 18: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
 	19,  // 19: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
-	81,  // 20: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	78,  // 21: spur.ListReposResponse.repos:type_name -> spur.Repo
+	80,  // 20: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	77,  // 21: spur.ListReposResponse.repos:type_name -> spur.Repo
 	67,  // 22: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
 	68,  // 23: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
 	4,   // 24: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	78,  // 25: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	77,  // 25: spur.ListReadableResponse.repos:type_name -> spur.Repo
 	69,  // 26: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
 	70,  // 27: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	82,  // 28: spur.SyncStatus.sync:type_name -> spur.Sync
+	81,  // 28: spur.SyncStatus.sync:type_name -> spur.Sync
 	11,  // 29: spur.MirrorStatus.stale:type_name -> spur.Lag
 	23,  // 30: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
 	25,  // 31: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	83,  // 32: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	82,  // 32: spur.LeaseStatus.permissions:type_name -> spur.Permissions
 	23,  // 33: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	84,  // 34: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	85,  // 35: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	86,  // 36: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	83,  // 34: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	84,  // 35: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	85,  // 36: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
 	37,  // 37: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	76,  // 38: spur.Map.cluster:type_name -> spur.Cluster
-	87,  // 39: spur.Map.nodes:type_name -> spur.Node
-	88,  // 40: spur.Map.placements:type_name -> spur.Placement
-	89,  // 41: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	90,  // 42: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	91,  // 43: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	81,  // 44: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	92,  // 45: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	90,  // 46: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	91,  // 47: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	75,  // 38: spur.Map.cluster:type_name -> spur.Cluster
+	86,  // 39: spur.Map.nodes:type_name -> spur.Node
+	87,  // 40: spur.Map.placements:type_name -> spur.Placement
+	88,  // 41: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	89,  // 42: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	90,  // 43: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	80,  // 44: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	91,  // 45: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	89,  // 46: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	90,  // 47: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
 	49,  // 48: spur.AccessPage.history:type_name -> spur.PastWord
-	93,  // 49: spur.Updates.list:type_name -> spur.Update
+	92,  // 49: spur.Updates.list:type_name -> spur.Update
 	54,  // 50: spur.Reports.list:type_name -> spur.NodeReport
-	94,  // 51: spur.Reports.release:type_name -> spur.Release
-	87,  // 52: spur.NodeReport.node:type_name -> spur.Node
+	93,  // 51: spur.Reports.release:type_name -> spur.Release
+	86,  // 52: spur.NodeReport.node:type_name -> spur.Node
 	55,  // 53: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	71,  // 54: spur.NodeReport.table_room_for_others:type_name -> spur.NodeReport.TableRoomForOthersEntry
-	72,  // 55: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	89,  // 56: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	76,  // 57: spur.Assignment.cluster:type_name -> spur.Cluster
-	79,  // 58: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	73,  // 59: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	76,  // 60: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	11,  // 61: spur.ClusterStatus.lag:type_name -> spur.Lag
-	24,  // 62: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	65,  // 63: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 64: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	74,  // 65: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	75,  // 66: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	64,  // 67: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	94,  // 68: spur.CatalogHealth.release:type_name -> spur.Release
-	64,  // 69: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	94,  // 70: spur.EtcdMember.release:type_name -> spur.Release
-	87,  // 71: spur.NodeStatus.node:type_name -> spur.Node
-	22,  // 72: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	22,  // 73: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 74: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	94,  // 75: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	8,   // 76: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	14,  // 77: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	16,  // 78: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	18,  // 79: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	20,  // 80: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	28,  // 81: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	32,  // 82: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	30,  // 83: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	26,  // 84: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	34,  // 85: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	5,   // 86: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	36,  // 87: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	40,  // 88: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	44,  // 89: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	47,  // 90: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	50,  // 91: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	3,   // 92: spur.Catalog.Health:input_type -> spur.Empty
-	95,  // 93: spur.Catalog.Submit:input_type -> spur.Command
-	36,  // 94: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	39,  // 95: spur.Catalog.Pin:input_type -> spur.PinRequest
-	52,  // 96: spur.Catalog.Report:input_type -> spur.Reports
-	3,   // 97: spur.Catalog.Status:input_type -> spur.Empty
-	60,  // 98: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	42,  // 99: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	43,  // 100: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	46,  // 101: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	3,   // 102: spur.Catalog.MoveLog:input_type -> spur.Empty
-	95,  // 103: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	3,   // 104: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	42,  // 105: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	39,  // 106: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	36,  // 107: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	57,  // 108: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	96,  // 109: spur.Trees.ReadRun:input_type -> spur.Run
-	10,  // 110: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	15,  // 111: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	17,  // 112: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	19,  // 113: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	21,  // 114: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	29,  // 115: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	33,  // 116: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	31,  // 117: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	27,  // 118: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	35,  // 119: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	6,   // 120: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	3,   // 121: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	41,  // 122: spur.Catalog.GetMap:output_type -> spur.Map
-	45,  // 123: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	48,  // 124: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	51,  // 125: spur.Catalog.Follow:output_type -> spur.Updates
-	62,  // 126: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	97,  // 127: spur.Catalog.Submit:output_type -> spur.Result
-	38,  // 128: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	3,   // 129: spur.Catalog.Pin:output_type -> spur.Empty
-	53,  // 130: spur.Catalog.Report:output_type -> spur.Feeders
-	59,  // 131: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	61,  // 132: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	98,  // 133: spur.Catalog.RepairTree:output_type -> spur.Commit
-	43,  // 134: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	3,   // 135: spur.Catalog.FindObject:output_type -> spur.Empty
-	63,  // 136: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	97,  // 137: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	59,  // 138: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	98,  // 139: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	3,   // 140: spur.Catalog.RelayPin:output_type -> spur.Empty
-	38,  // 141: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	58,  // 142: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	2,   // 143: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	110, // [110:144] is the sub-list for method output_type
-	76,  // [76:110] is the sub-list for method input_type
-	76,  // [76:76] is the sub-list for extension type_name
-	76,  // [76:76] is the sub-list for extension extendee
-	0,   // [0:76] is the sub-list for field type_name
+	71,  // 54: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	88,  // 55: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	75,  // 56: spur.Assignment.cluster:type_name -> spur.Cluster
+	78,  // 57: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	72,  // 58: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	75,  // 59: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	11,  // 60: spur.ClusterStatus.lag:type_name -> spur.Lag
+	24,  // 61: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	65,  // 62: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 63: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	73,  // 64: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	74,  // 65: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	64,  // 66: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	93,  // 67: spur.CatalogHealth.release:type_name -> spur.Release
+	64,  // 68: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	93,  // 69: spur.EtcdMember.release:type_name -> spur.Release
+	86,  // 70: spur.NodeStatus.node:type_name -> spur.Node
+	22,  // 71: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	22,  // 72: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 73: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	93,  // 74: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	8,   // 75: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	14,  // 76: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	16,  // 77: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	18,  // 78: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	20,  // 79: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	28,  // 80: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	32,  // 81: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	30,  // 82: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	26,  // 83: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	34,  // 84: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	5,   // 85: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	36,  // 86: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	40,  // 87: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	44,  // 88: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	47,  // 89: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	50,  // 90: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	3,   // 91: spur.Catalog.Health:input_type -> spur.Empty
+	94,  // 92: spur.Catalog.Submit:input_type -> spur.Command
+	36,  // 93: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	39,  // 94: spur.Catalog.Pin:input_type -> spur.PinRequest
+	52,  // 95: spur.Catalog.Report:input_type -> spur.Reports
+	3,   // 96: spur.Catalog.Status:input_type -> spur.Empty
+	60,  // 97: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	42,  // 98: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	43,  // 99: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	46,  // 100: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	3,   // 101: spur.Catalog.MoveLog:input_type -> spur.Empty
+	94,  // 102: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	3,   // 103: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	42,  // 104: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	39,  // 105: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	36,  // 106: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	57,  // 107: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	95,  // 108: spur.Trees.ReadRun:input_type -> spur.Run
+	10,  // 109: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	15,  // 110: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	17,  // 111: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	19,  // 112: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	21,  // 113: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	29,  // 114: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	33,  // 115: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	31,  // 116: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	27,  // 117: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	35,  // 118: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	6,   // 119: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	3,   // 120: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	41,  // 121: spur.Catalog.GetMap:output_type -> spur.Map
+	45,  // 122: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	48,  // 123: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	51,  // 124: spur.Catalog.Follow:output_type -> spur.Updates
+	62,  // 125: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	96,  // 126: spur.Catalog.Submit:output_type -> spur.Result
+	38,  // 127: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	3,   // 128: spur.Catalog.Pin:output_type -> spur.Empty
+	53,  // 129: spur.Catalog.Report:output_type -> spur.Feeders
+	59,  // 130: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	61,  // 131: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	97,  // 132: spur.Catalog.RepairTree:output_type -> spur.Commit
+	43,  // 133: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	3,   // 134: spur.Catalog.FindObject:output_type -> spur.Empty
+	63,  // 135: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	96,  // 136: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	59,  // 137: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	97,  // 138: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	3,   // 139: spur.Catalog.RelayPin:output_type -> spur.Empty
+	38,  // 140: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	58,  // 141: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	2,   // 142: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	109, // [109:143] is the sub-list for method output_type
+	75,  // [75:109] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -6092,7 +6014,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   74,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -3824,68 +3824,6 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.TableLimit != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableLimit))
-		i--
-		dAtA[i] = 0x29
-		i--
-		dAtA[i] = 0xa0
-	}
-	if m.TablesUnweighed {
-		i--
-		if m.TablesUnweighed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x23
-		i--
-		dAtA[i] = 0xb8
-	}
-	if m.LacksTables {
-		i--
-		if m.LacksTables {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x23
-		i--
-		dAtA[i] = 0xb0
-	}
-	if m.TableRoomPassing != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableRoomPassing))
-		i--
-		dAtA[i] = 0x23
-		i--
-		dAtA[i] = 0xa8
-	}
-	if len(m.TableRoomForOthers) > 0 {
-		for k := range m.TableRoomForOthers {
-			v := m.TableRoomForOthers[k]
-			baseI := i
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(v))
-			i--
-			dAtA[i] = 0x10
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(k))
-			i--
-			dAtA[i] = 0x8
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(baseI-i))
-			i--
-			dAtA[i] = 0x23
-			i--
-			dAtA[i] = 0x82
-		}
-	}
-	if m.LargestTable != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestTable))
-		i--
-		dAtA[i] = 0x21
-		i--
-		dAtA[i] = 0xe0
-	}
 	if m.Unreached {
 		i--
 		if m.Unreached {
@@ -3919,13 +3857,6 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x82
-	}
-	if m.TableRoom != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TableRoom))
-		i--
-		dAtA[i] = 0xe
-		i--
-		dAtA[i] = 0xb0
 	}
 	if m.Format != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format))
@@ -6537,9 +6468,6 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.Format != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Format))
 	}
-	if m.TableRoom != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.TableRoom))
-	}
 	if len(m.Unbuilt) > 0 {
 		l = 0
 		for _, e := range m.Unbuilt {
@@ -6549,29 +6477,6 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.Unreached {
 		n += 3
-	}
-	if m.LargestTable != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LargestTable))
-	}
-	if len(m.TableRoomForOthers) > 0 {
-		for k, v := range m.TableRoomForOthers {
-			_ = k
-			_ = v
-			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
-			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
-		}
-	}
-	if m.TableRoomPassing != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.TableRoomPassing))
-	}
-	if m.LacksTables {
-		n += 3
-	}
-	if m.TablesUnweighed {
-		n += 3
-	}
-	if m.TableLimit != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.TableLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16508,26 +16413,6 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 230:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TableRoom", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TableRoom = &v
 		case 240:
 			if wireType == 0 {
 				var v uint32
@@ -16624,202 +16509,6 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unreached = bool(v != 0)
-		case 540:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LargestTable", wireType)
-			}
-			m.LargestTable = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LargestTable |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 560:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TableRoomForOthers", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.TableRoomForOthers == nil {
-				m.TableRoomForOthers = make(map[uint32]uint64)
-			}
-			var mapkey uint32
-			var mapvalue uint64
-			for iNdEx < postIndex {
-				entryPreIndex := iNdEx
-				var wire uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					wire |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				fieldNum := int32(wire >> 3)
-				if fieldNum == 1 {
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						mapkey |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-				} else if fieldNum == 2 {
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						mapvalue |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-				} else {
-					iNdEx = entryPreIndex
-					skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-					if err != nil {
-						return err
-					}
-					if (skippy < 0) || (iNdEx+skippy) < 0 {
-						return protohelpers.ErrInvalidLength
-					}
-					if (iNdEx + skippy) > postIndex {
-						return io.ErrUnexpectedEOF
-					}
-					iNdEx += skippy
-				}
-			}
-			m.TableRoomForOthers[mapkey] = mapvalue
-			iNdEx = postIndex
-		case 565:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TableRoomPassing", wireType)
-			}
-			m.TableRoomPassing = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TableRoomPassing |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 566:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksTables", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksTables = bool(v != 0)
-		case 567:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TablesUnweighed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.TablesUnweighed = bool(v != 0)
-		case 660:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TableLimit", wireType)
-			}
-			m.TableLimit = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TableLimit |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -499,7 +499,7 @@ type Briefing struct {
 	TableSource string `protobuf:"bytes,4,opt,name=table_source,json=tableSource,proto3" json:"table_source,omitempty"`
 	// How many shard processes there are, which sets the tick.
 	Processes uint32 `protobuf:"varint,5,opt,name=processes,proto3" json:"processes,omitempty"`
-	// How many of them are up on this one's machine.
+	// How many of them are up on this one's machine. Only shard processes of format 6 read it.
 	OnMachine uint32 `protobuf:"varint,560,opt,name=on_machine,json=onMachine,proto3" json:"on_machine,omitempty"`
 	// The catalogs that run, sorted.
 	Catalogs      []string `protobuf:"bytes,640,rep,name=catalogs,proto3" json:"catalogs,omitempty"`

@@ -46,7 +46,7 @@ type Batch struct {
 	Nodes           []*Node      `protobuf:"bytes,10,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Placements      []*Placement `protobuf:"bytes,11,rep,name=placements,proto3" json:"placements,omitempty"`
 	ForgetNodes     []string     `protobuf:"bytes,12,rep,name=forget_nodes,json=forgetNodes,proto3" json:"forget_nodes,omitempty"`
-	// From format 6. Each replaces its process's row, or deletes that if it has no shards.
+	// Only in format 6. Each replaces its process's row, or deletes that if it has no shards.
 	Rooms []*ProcessRoom `protobuf:"bytes,660,rep,name=rooms,proto3" json:"rooms,omitempty"`
 	// The archive may end with a recovery's seed, from which an empty etcd starts. No
 	// command is taken until later objects are stored, and an entry clears this.
@@ -976,7 +976,7 @@ type Command struct {
 	Store *uint64 `protobuf:"fixed64,120,opt,name=store,proto3,oneof" json:"store,omitempty"`
 	// If set: the number of the Pass that it belongs to. It is refused unless that is the newest.
 	Pass uint64 `protobuf:"varint,155,opt,name=pass,proto3" json:"pass,omitempty"`
-	// For an Accept that may be refused for want of memory. The leader takes it out, so it is never in the log.
+	// For an Accept that a leader of format 6 may refuse for want of memory. The leader takes it out, so it is never in the log.
 	Growth        *TableGrowth `protobuf:"bytes,230,opt,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1468,16 +1468,15 @@ func (*Command_ReplaceKept) isCommand_Kind() {}
 
 func (*Command_SetWait) isCommand_Kind() {}
 
-// ProcessRoom is what a leader knew of the room for a shard process's tables.
+// ProcessRoom is what a leader of format 6 knew of the room for a shard process's tables.
 type ProcessRoom struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Shards []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	// As NodeReport's table_limit, table_room, table_room_passing and table_room_for_others.
-	Limit     uint64       `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
-	Bytes     uint64       `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Passing   uint64       `protobuf:"varint,4,opt,name=passing,proto3" json:"passing,omitempty"`
-	ForOthers []*OwnerRoom `protobuf:"bytes,5,rep,name=for_others,json=forOthers,proto3" json:"for_others,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Shards    []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Limit     uint64                 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
+	Bytes     uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Passing   uint64                 `protobuf:"varint,4,opt,name=passing,proto3" json:"passing,omitempty"`
+	ForOthers []*OwnerRoom           `protobuf:"bytes,5,rep,name=for_others,json=forOthers,proto3" json:"for_others,omitempty"`
 	// The part of bytes that is sure to be left once it has applied all pushes that were admitted.
 	Left uint64 `protobuf:"varint,6,opt,name=left,proto3" json:"left,omitempty"`
 	// What the owners of the pushes that it has missed must leave to others.
@@ -1633,7 +1632,7 @@ func (x *OwnerRoom) GetBytes() uint64 {
 	return 0
 }
 
-// TableGrowth bounds the bytes that a push adds to shards' tables: on all together, and on any one.
+// TableGrowth is about the bytes of the rows that a push adds to shards: on all together, and on any one.
 type TableGrowth struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Total         uint64                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
@@ -2007,7 +2006,7 @@ type SetRepo struct {
 	// From format 6: what becomes of the refs. If there are any, a change to another source needs one of these.
 	KeepRefs bool `protobuf:"varint,240,opt,name=keep_refs,json=keepRefs,proto3" json:"keep_refs,omitempty"`
 	DropRefs bool `protobuf:"varint,241,opt,name=drop_refs,json=dropRefs,proto3" json:"drop_refs,omitempty"`
-	// From format 6. The leader sets it if shards lack the room to refile the repository again now: how long that should wait.
+	// A leader of format 6 sets it if shards lack the room to refile the repository again now: how long that should wait.
 	PostponeRefilingUs uint64 `protobuf:"varint,565,opt,name=postpone_refiling_us,json=postponeRefilingUs,proto3" json:"postpone_refiling_us,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -3288,7 +3287,7 @@ type Commit struct {
 	Branch string `protobuf:"bytes,7,opt,name=branch,proto3" json:"branch,omitempty"`
 	// For a ref: how many files it has.
 	Files uint64 `protobuf:"varint,8,opt,name=files,proto3" json:"files,omitempty"`
-	// Each of its files has fewer bytes. It is zero if that isn't known. Only gateways read it.
+	// Each of its files has fewer bytes. It is zero if that isn't known. Only gateways of format 6 use it.
 	SizeBound uint32 `protobuf:"varint,560,opt,name=size_bound,json=sizeBound,proto3" json:"size_bound,omitempty"`
 	// From format 7: pushers have vouched for the date of every file. Only gateways read it.
 	Dated         bool `protobuf:"varint,670,opt,name=dated,proto3" json:"dated,omitempty"`

@@ -37,44 +37,6 @@ func TestAnOldRepositoryAsksFewShards(t *testing.T) {
 	require.LessOrEqual(t, asked, 6, "twice the shards of two files and a replaced one")
 }
 
-func TestAPushThatWouldFillAShardsMemoryIsRefusedAndChangesNothing(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, harness.Up(t, "--shards", "2", "--nodes", "1", "--replicas", "1", "--table-mib", "1"))
-	tiny := func(folder string, count int) (list []contract.File) {
-		for i := range count {
-			list = append(list, contract.File{Path: fmt.Sprint(folder, "/", i), Content: fmt.Sprintln(folder, i)})
-		}
-		return list
-	}
-	first := w.change("r", tiny("kept", 2500)...)
-	_, err := w.admin.Push(t.Context(), w.next("r", tiny("refused", 5000)...))
-	w.refused(err, "too_large")
-	// These would fit alone. Their refusal is final once the shards have reported the first push.
-	harness.Eventually(t, "a final refusal", func(ctx context.Context) error {
-		_, err := w.admin.Push(ctx, w.next("r", tiny("refused", 2500)...))
-		require.Error(t, err)
-		if refusal, ok := errors.AsType[*contract.Refusal](err); ok && refusal.Code == "too_large" {
-			require.NotEmpty(t, refusal.RetryAfter, "the room may return")
-			return nil
-		}
-		return err
-	})
-	require.Equal(t, first, w.repo("r", "").Acknowledged)
-	require.Empty(t, w.search("refused repo:@/r").Results)
-
-	var removals []contract.File
-	for _, file := range tiny("kept", 2500) {
-		removals = append(removals, contract.File{Path: file.Path, Delete: true})
-	}
-	w.change("r", removals...)
-	require.Empty(t, w.search("kept repo:@/r").Results)
-	few := w.next("r", tiny("few", 10)...)
-	harness.Eventually(t, "a push that fits", func(ctx context.Context) error {
-		_, err := w.admin.Push(ctx, few)
-		return err
-	})
-}
-
 func TestAHugeRepositorysChangesArePreparedAndHoldOnceAnswered(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Up(t, "--shards", "1", "--nodes", "2", "--replicas", "2")

@@ -490,18 +490,17 @@ func TestSpurUpFinishesItsOwnUpgrade(t *testing.T) {
 	require.Len(t, page.Results, 20)
 }
 
-func TestTheLastReleasesGatewayTellsOfALackOfRoom(t *testing.T) {
+func TestTodaysGatewayTellsOfTheLastReleasesLackOfRoom(t *testing.T) {
 	t.Parallel()
 	shape := minimal(1, 1)
 	shape.Binary = harness.LastBinary(t)
 	shape.Flags[harness.Shard] = []string{"--table-mib", "1"}
-	today := harness.Binary(t)
 	fleet := harness.NewFleet(t, shape)
-	leader := fleet.Leader(harness.Catalog)
-	leader.Stop()
-	leader.Binary = today
-	leader.Start()
+	gateway := fleet.Members(harness.Gateway)[0]
+	gateway.Stop()
+	gateway.Binary = harness.Binary(t)
+	gateway.Start()
 	fleet.AwaitHealthy()
-	_, err := fleet.Members(harness.Gateway)[0].Admin.Push(t.Context(), spread("o/r", "word", 30_000))
+	_, err := gateway.Admin.Push(t.Context(), spread("o/r", "word", 30_000))
 	require.Equal(t, http.StatusRequestEntityTooLarge, contract.StatusOf(err), err)
 }

@@ -152,9 +152,8 @@ type replica struct {
 	confirmation *confirmation
 	appender     *appender
 
-	queue  queue
-	room   room
-	tables tableRoom
+	queue queue
+	room  room
 	// rightOfWay orders the writes that reach the leader.
 	rightOfWay rightOfWay
 	// lastDecision is how long the leader's last decision took. Only lead uses it.
@@ -299,7 +298,6 @@ func (r *replica) apply(entry log.Entry) error {
 		r.leading = leads
 		r.termStart.Store(meta.Epoch)
 		r.leader.TakeOffice(now)
-		r.recallTables(now)
 		r.leaderHealth.beginTerm(now)
 		r.guard.ForgetTerm()
 	}

@@ -166,7 +166,6 @@ func (r *replica) write() (nodes int, wrote written) {
 		if !closed {
 			batch.Commands = r.queue.take(limit, v.MembersMoved, !overlaps)
 		}
-		batch.Rooms = r.tables.unlogged(now)
 		var err error
 		anchor, err = anchorAfter(v, batch.Commands)
 		return err

@@ -273,7 +273,8 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if err := r.finder.CheckUploaded(ctx, cmd); err != nil {
 		return nil, err
 	}
-	return r.rightOfWay.submit(ctx, cmd, r.submitWithinTables)
+	cmd.Growth = nil // Gateways add it for a leader of format 6.
+	return r.rightOfWay.submit(ctx, cmd, r.queue.submit)
 }
 
 // earlierResult lets a follower answer the hedge of a command that has landed. The leader
@@ -318,10 +319,8 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 				report = &wire.NodeReport{Node: report.Node, Version: report.Version, Format: report.Format, Unreached: report.Unreached}
 			}
 			l.Report(now, report)
-			r.tables.note(now, report, meta.Visible)
 		}
 	})
-	r.reviewTables(time.Now())
 	if len(feeders.Addresses) == 0 && r.stale() {
 		return nil, follower.ErrNotLeader // The gateways may be calling another that stands in.
 	}

@@ -58,8 +58,6 @@ type cluster struct {
 	floodRate    float32
 	pendingBytes uint64
 	marker       *wire.StoreMarker
-	// room, unless it is zero, is the most growth that a push may have.
-	room uint64
 	// format, unless it is zero, is the cluster's.
 	format uint32
 }
@@ -164,9 +162,6 @@ func (c *cluster) Submit(ctx context.Context, command *wire.Command) (*wire.Resu
 	}
 	if repo.last.GetNumber() != accept.PushNumber {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Push again.", "overtaken")
-	}
-	if c.room != 0 && command.Growth.GetTotal() > c.room {
-		return nil, api.Errorf(wire.CodeNoRoom, "Push fewer files.", "no room")
 	}
 	if accept.Repeat {
 		return &wire.Result{Repo: repo.id, PushNumber: accept.PushNumber}, nil

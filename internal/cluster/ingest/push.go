@@ -54,7 +54,7 @@ type push struct {
 	changes    tree.Changes
 	references *references
 	paths      *pathWeight
-	growth     *tableGrowth
+	weight     *pushWeight
 	out        *output
 	// occupied holds the shards of the stored files that were read, and of the push's.
 	occupied roaring.Bitmap
@@ -82,8 +82,8 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
 		references: in.newReferences(sender, before.Point()),
 		paths:      newPathWeight(before.Cluster.Slicing()),
+		weight:     newPushWeight(before.Cluster.Slicing()),
 	}
-	p.growth, p.references.oldSizeBound = p.references.growth, last.GetSizeBound()
 	p.references.lossesShow = before.Damaged && before.Repo.GetIndexed().GetNumber() == last.GetNumber()
 	if err := limits.CheckOrigin(header.Source, header.Origin); err != nil {
 		return nil, err
@@ -163,7 +163,7 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 		commit.RefillOf = cmp.Or(p.last.RefillOf, p.last.Number)
 	}
 	accept.Commit, accept.Replaces, accept.ReuseEpoch = commit, p.replaces, p.references.reuseEpoch
-	accept.Occupied, accept.Growth = p.fewerShards(), &p.growth.bound
+	accept.Occupied, accept.Growth = p.fewerShards(), &p.weight.sums
 	if err := p.out.finish(accept); err != nil {
 		return nil, err
 	}
@@ -172,9 +172,6 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 	landed, err := p.submit(ctx, accept)
 	if p.out.packer != "" && api.HasCode(err, api.CodeUnavailable) {
 		p.in.packers.avoid(p.out.packer, err) // Its store may be a copy of the cluster's.
-	}
-	if api.HasCode(err, wire.CodeNoRoom) {
-		return nil, p.references.askForUnsized(err)
 	}
 	return landed, err
 }
@@ -185,9 +182,9 @@ func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.AwaitPush
 	ctx, cancel := context.WithTimeout(ctx, limits.PushLandTime)
 	defer cancel()
 	cmd := &wire.Command{Kind: &wire.Command_Accept{Accept: accept}}
-	// Deleting is the way out of full shards, and healing brings back only what they had.
-	if p.adds > 0 && !accept.Repeat && !accept.Replaces && !p.sender.refills {
-		cmd.Growth = &p.growth.bound
+	// A leader of format 6 refuses what its shards lack the memory for, unless that only deletes or heals.
+	if p.before.Format <= 6 && p.adds > 0 && !accept.Repeat && !accept.Replaces && !p.sender.refills {
+		cmd.Growth = &p.weight.sums
 	}
 	cmd.UnchangedSince, cmd.ByToken, cmd.Pass = p.before.Head, p.sender.TokenHash, p.sender.Pass
 	cmd.History, cmd.MadeAt, cmd.MadeAtHash = p.before.Cluster.History(), p.before.Head, p.before.HeadHash
@@ -256,7 +253,6 @@ func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 		return nil, err
 	}
 	commit.Files = p.refFiles()
-	commit.SizeBound = p.references.sizeBoundAfter(p.last)
 	var overlengthBefore uint64
 	if !p.header.Full {
 		overlengthBefore = p.last.GetOverlength()
@@ -381,7 +377,7 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 		p.sameBlobs += count(f.sameBlob)
 		if !f.unchanged {
 			p.adds++
-			p.growth.add(f)
+			p.weight.add(f)
 			if p.storing() {
 				if err := p.out.add(f); err != nil {
 					return err
@@ -425,7 +421,7 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 			return nil
 		}
 		p.removes++
-		p.growth.remove(old)
+		p.weight.remove(old)
 		if !p.storing() {
 			return nil
 		}

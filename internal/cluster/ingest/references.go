@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -19,13 +18,7 @@ const lookupBatch = 16 << 10
 // storedPoll spaces a push's questions about content that the store may lack. A checkpoint takes a second or more.
 const storedPoll = 500 * time.Millisecond
 
-// These stand for a blob's size until that is known.
-const (
-	notAsked int32 = -1 - iota
-	asked
-)
-
-// references checks that each blob that a push only names has content somewhere, and charges for each copy's text.
+// references checks that each blob that a push only names has content somewhere.
 type references struct {
 	blobs Blobs
 	at    wire.Point
@@ -36,15 +29,8 @@ type references struct {
 	// lossesShow says that the repository is damaged and has no push pending. So a blob of its tree that a shard lacks is lost, and is asked for.
 	lossesShow bool
 
-	growth *tableGrowth
-
-	// oldSizeBound is the last commit's, and largest the greatest size that the push has met.
-	oldSizeBound uint32
-	largest      int32
-	// known holds the sizes of the blobs that the push has met.
-	known map[blob.ID]int32
-	// unsized counts the new copies of those whose size isn't known yet.
-	unsized map[blob.ID]copies
+	// known holds the blobs that the push has met.
+	known   map[blob.ID]bool
 	queue   []named
 	missing []string
 	// unstored holds those that are searchable, and that the store may lack just after a loss.
@@ -60,13 +46,7 @@ type named struct {
 	// old location is live until the new one is born, and the blob is there though no shard can say so yet.
 	// It is still looked up, so that the push waits if the store may lack it.
 	atPath bool
-	// onlyForSize says that the blob is at a path that this push leaves alone. That location outlives the
-	// push's publication, since only a later push can remove it, so the blob can't be collected in between.
-	onlyForSize bool
 }
-
-// copies counts the files that a push adds with one blob.
-type copies struct{ all, atNewPaths int }
 
 func (in *Ingester) newReferences(sender Sender, at wire.Point) *references {
 	var blobs Blobs = in.lookups
@@ -74,8 +54,7 @@ func (in *Ingester) newReferences(sender Sender, at wire.Point) *references {
 		blobs = anyReplica(in.cfg.FindAnywhere)
 	}
 	return &references{
-		blobs: blobs, mayLookUp: sender.Owners == nil, mayWait: true, at: at,
-		growth: newTableGrowth(at.Cluster.Slicing()), known: map[blob.ID]int32{}, unsized: map[blob.ID]copies{},
+		blobs: blobs, mayLookUp: sender.Owners == nil, mayWait: true, at: at, known: map[blob.ID]bool{},
 	}
 }
 
@@ -86,45 +65,21 @@ func (r *references) note(ctx context.Context, f file, repeat bool) {
 	switch {
 	case f.Oversized: // Its id stands for no content, so no other path may name it.
 	case !f.reference:
-		r.learnSize(f.Blob, int32(len(f.content)))
+		r.known[f.Blob] = true
 	case r.mayLookUp && (f.unchanged || repeat):
-		if _, isKnown := r.known[f.Blob]; !isKnown {
-			r.known[f.Blob] = notAsked
-		}
+		// The location that this push leaves alone outlives its publication, since only a later push can remove it.
+		r.known[f.Blob] = true
 	default:
-		r.chargeCopy(f)
 		r.need(ctx, named{id: f.Blob, atPath: f.sameBlob && r.mayLookUp})
-	}
-}
-
-// chargeCopy pays for the text of a file that names its blob, now or once the size is known.
-func (r *references) chargeCopy(f file) {
-	size, isKnown := r.known[f.Blob]
-	switch {
-	case f.unchanged:
-	case isKnown && size >= 0:
-		r.growth.addText(f.Blob, size, 1)
-	default:
-		waiting := r.unsized[f.Blob]
-		r.unsized[f.Blob] = copies{waiting.all + 1, waiting.atNewPaths + count(!f.sameBlob)}
-	}
-}
-
-func (r *references) learnSize(id blob.ID, size int32) {
-	r.known[id], r.largest = size, max(r.largest, size)
-	if waiting, isAwaited := r.unsized[id]; isAwaited {
-		r.growth.addText(id, size, waiting.all)
-		delete(r.unsized, id)
 	}
 }
 
 // need notes a blob that must be known by now, at its path or searchable.
 func (r *references) need(ctx context.Context, n named) {
-	size, isKnown := r.known[n.id]
-	if isKnown && size != notAsked {
+	if r.known[n.id] {
 		return
 	}
-	r.known[n.id], n.onlyForSize = asked, isKnown
+	r.known[n.id] = true
 	r.queue = append(r.queue, n)
 	if len(r.queue) == lookupBatch {
 		r.lookUp(ctx)
@@ -147,12 +102,6 @@ func (r *references) lookUp(ctx context.Context) {
 	}
 	for _, n := range r.queue {
 		blob, ok := found[n.id]
-		if ok {
-			r.learnSize(n.id, int32(blob.GetSize()))
-		}
-		if n.onlyForSize {
-			continue
-		}
 		r.reuseEpoch = r.at.Epoch
 		isLost := r.lossesShow && allAnswered
 		switch {
@@ -165,39 +114,9 @@ func (r *references) lookUp(ctx context.Context) {
 	r.queue = nil
 }
 
-// chargeUnsized pays for the blobs of the last commit whose size no shard could say.
-func (r *references) chargeUnsized() {
-	for id, waiting := range r.unsized {
-		r.growth.addText(id, int32(cmp.Or(r.oldSizeBound, blob.MaxSize)), waiting.atNewPaths)
-	}
-}
-
-// askForUnsized takes a refusal for lack of room. If that may rest on a guess at sizes, it asks for the content, which tells them.
-func (r *references) askForUnsized(noRoom error) error {
-	var guessed []string
-	for id, waiting := range r.unsized {
-		if waiting.atNewPaths > 0 && len(guessed) < api.MaxBlobList {
-			guessed = append(guessed, id.String())
-		}
-	}
-	if len(guessed) == 0 {
-		return noRoom
-	}
-	return errMissingBlobs(guessed)
-}
-
-// sizeBoundAfter returns the SizeBound of the push's commit, given the last one, which may be nil.
-func (r *references) sizeBoundAfter(last *wire.Commit) uint32 {
-	if last != nil && last.SizeBound == 0 {
-		return 0
-	}
-	return max(last.GetSizeBound(), uint32(r.largest)+1)
-}
-
 // finish looks up the rest, and waits for the shards to store what the push names. A push that is to be refused anyway doesn't wait.
 func (r *references) finish(ctx context.Context) error {
 	r.lookUp(ctx)
-	r.chargeUnsized()
 	for began := time.Now(); len(r.unstored) > 0 && len(r.missing) == 0; {
 		if time.Since(began) >= limits.PushQueueTime || !wait.Sleep(ctx, storedPoll) {
 			return api.Errorf(api.CodeRateLimited, "Nothing has changed. Send the push again shortly, or with the content that blobs/missing lists.",

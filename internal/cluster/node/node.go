@@ -62,10 +62,6 @@ type Config struct {
 	ScrubEvery time.Duration
 	// Cores is its share of its machine's cores. Zero stands for all that Go uses.
 	Cores float64
-	// TableLimit is the memory that its replicas' tables may take before pushes are refused. Zero sets no limit.
-	TableLimit uint64
-	// MachineTableLimit is the same for all of its machine's shard processes, which get equal parts. It counts only beside a TableLimit.
-	MachineTableLimit uint64
 }
 
 // Node is a shard process.
@@ -97,8 +93,6 @@ type Node struct {
 	assignment atomic.Pointer[wire.Assignment]
 	assigned   wait.Signal
 	briefing   atomic.Pointer[wire.Briefing]
-	// shares is up to a second old.
-	shares atomic.Pointer[tableShares]
 	// progress fires when a replica has something new to report.
 	progress wait.Signal
 	probe    sched.Probe
@@ -123,7 +117,6 @@ func New(config Config) *Node {
 	n.prover = storeproof.New(config.Store)
 	n.delivered = lru.New[wire.SliceKey, []byte](deliveredBytes)
 	n.hosted.Store(&map[uint32]*host{})
-	n.shares.Store(&tableShares{})
 	return n
 }
 
@@ -147,7 +140,6 @@ func (n *Node) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { n.report(ctx) })
-	background.Go(func() { n.keepOwnersWeighed(ctx) })
 	background.Go(func() { n.feeders.keepReturning(ctx) })
 	background.Go(func() { n.feeders.discover(ctx, n.emptyReport(), n.Catalog.Report) })
 	for ok := true; ok; ok = wait.Sleep(ctx, retryPause) {

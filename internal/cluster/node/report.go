@@ -86,7 +86,6 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 				report.Unbuilt = append(report.Unbuilt, h.number)
 			}
 		}
-		n.reportTables(report)
 		reportsSent.Inc()
 		if send(report) != nil {
 			return

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -103,13 +102,6 @@ func (t *Table) Word(repo uint32, epoch uint64) Word {
 		}
 	}
 	return w
-}
-
-// HasEarlierWord reports whether a repository existed with another Word at some kept epoch.
-func (t *Table) HasEarlierWord(repo uint32) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	return slices.ContainsFunc(t.byRepo[repo], func(c change) bool { return c.before != 0 })
 }
 
 // BestPopularity returns the highest popularity that a repository has at any kept epoch.

@@ -69,7 +69,6 @@ func (k groupKey) compare(other groupKey) int {
 type Class struct {
 	Language string
 	Flags    Flags
-	Size     SizeClass
 }
 
 // Flags hold a Class's properties, and its Role in the top bits.

@@ -54,7 +54,7 @@ func openTables(base disk.Path, pacer *sched.Pacer) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newRun(files, base, pacer)
+	return newRun(files, base)
 }
 
 func openFiles(path disk.Path, pacer *sched.Pacer) (Files, error) {
@@ -88,14 +88,13 @@ func filesIn(memory *disk.Memory) Files {
 }
 
 // newRun takes over some files, and closes them if it fails.
-func newRun(files Files, base disk.Path, pacer *sched.Pacer) (*Run, error) {
+func newRun(files Files, base disk.Path) (*Run, error) {
 	r := &Run{Files: files}
 	r.Files.run = r
 	err := segment.Guard(func() (err error) {
 		if err := r.parse(); err != nil {
 			return err
 		}
-		r.price = addUpPrice(r, pacer)
 		if r.longSums.Len() > 0 {
 			r.Files.long, err = openLongPaths(base.WithExt(longExt), whole(&r.longSums))
 		}

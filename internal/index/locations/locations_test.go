@@ -1,7 +1,6 @@
 package locations
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/release"
-	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -30,7 +28,7 @@ func mustBuild(t testing.TB, events ...Event) *Run {
 // parse reads a run in place, and doesn't compare its checksum.
 func parse(data []byte) (r *Run, err error) {
 	err = Guard(func() (err error) {
-		r, err = newRun(filesIn(&disk.Memory{Bytes: data}), disk.Local().Path("absent"), sched.NewPacer(context.Background()))
+		r, err = newRun(filesIn(&disk.Memory{Bytes: data}), disk.Local().Path("absent"))
 		return err
 	})
 	return r, err

@@ -26,7 +26,7 @@ func (e eventRow) isAtLocationOf(other eventRow) bool {
 type groupRow struct {
 	pathLow    uint32 // the path's offset, with pathHigh
 	pathHigh   uint8
-	lengths    uint8 // see isLong and size
+	lengths    uint8 // see isLong; the other bits are ignored
 	language   uint16
 	firstEvent uint32
 	blob       uint32
@@ -39,9 +39,7 @@ func (g groupRow) pathStart() int { return int(g.pathHigh)<<32 | int(g.pathLow) 
 // isLong reports whether the table of paths has only the path's place in the file of long paths.
 func (g groupRow) isLong() bool { return g.lengths&longBit != 0 }
 
-func (g groupRow) size() SizeClass { return SizeClass(g.lengths >> sizeShift) }
-
-const longBit, sizeShift = 1, 1
+const longBit = 1
 
 // groupAndPath returns a group's row and its path. That is the run's own bytes, or a copy, which is in buffer if that has room.
 func (r *Run) groupAndPath(group uint32, buffer []byte) (groupRow, []byte) {
@@ -155,7 +153,7 @@ func (e Ref) Flags() Flags { return e.flags &^ isFollowed }
 func (e Ref) Language() string { return e.run.languages[e.language] }
 
 func (r *Run) classOf(group groupRow) Class {
-	return Class{r.languages[group.language], group.flags &^ classified, group.size()}
+	return Class{r.languages[group.language], group.flags &^ classified}
 }
 
 // Tier returns the location's tier.

@@ -19,7 +19,7 @@ func (b *builder) store(base disk.Path) (*Run, error) {
 		b.writeTo(&measured)
 		memory := disk.Allocate(int(measured.size))
 		b.writeTo(&output{data: memory.Bytes[:0], pacer: b.pacer, spill: b.spill})
-		return newRun(filesIn(memory), base, b.pacer)
+		return newRun(filesIn(memory), base)
 	}
 	const bufferBytes = 256 << 10
 	path, out := base.WithExt(Ext), output{pacer: b.pacer, spill: b.spill}

@@ -155,16 +155,8 @@ func (c *classifier) classifyByText(e *locations.Event) bool {
 	if strings.HasSuffix(strings.ToLower(path), ".ipynb") {
 		flags |= locations.Notebook
 	}
-	e.Class = locations.Class{Language: class.Language, Flags: flags, Size: sizeClassOf(c.doc.Info)}
+	e.Class = locations.Class{Language: class.Language, Flags: flags}
 	return true
-}
-
-// sizeClassOf goes by what a segment keeps in memory, so that an upgrade needn't read the text.
-func sizeClassOf(doc segment.Info) locations.SizeClass {
-	if doc.Flags&segment.Binary != 0 {
-		return 0
-	}
-	return locations.SizeClassOf(doc.RawSize)
 }
 
 func flagsOf(class linguist.Class) locations.Flags {

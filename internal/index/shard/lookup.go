@@ -81,18 +81,3 @@ func (s *Shard) Digest(req *wire.DigestRequest) (digests []*wire.RepoDigest, err
 	})
 	return digests, err
 }
-
-// TableBytesByOwner divides Stats.TableBytes among the owners of the locations.
-func (s *Shard) TableBytesByOwner() (locations.Holdings, error) {
-	snap, err := s.state.snapshot()
-	if err != nil {
-		return nil, err
-	}
-	defer snap.Release()
-	var held locations.Holdings
-	err = locations.Guard(func() error {
-		held = snap.stack.Holdings()
-		return nil
-	})
-	return held, snap.stack.Diagnose(err)
-}

@@ -42,8 +42,6 @@ type Position struct {
 type Stats struct {
 	Blobs, ContentBytes, IndexBytes uint64
 	Segments, Runs                  int
-	// TableBytes stands for the memory that grows with its files, and that no cache can give back: see locations.Run.Price. It leaves out staged pushes.
-	TableBytes uint64
 	// OutdatedBytes is the content that has yet to be indexed again since an upgrade. Unsearchable says
 	// that some is older than the release before, so the replica answers no search.
 	OutdatedBytes uint64

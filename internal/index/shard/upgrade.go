@@ -45,7 +45,6 @@ func (s *Shard) reclassify(ctx context.Context, old run) error {
 			return // A blob with no content keeps its class, and is damage to the search that meets it.
 		}
 		info := s.state.current.contents[index].Info(doc)
-		e.Class.Size = sizeClassOf(info)
 		if !old.MayClassifyOtherwise(e) && !mayLackFlag(info) {
 			return
 		}

@@ -129,9 +129,6 @@ func newVersion(contents []content, runs []run) *version {
 			v.stats.OutdatedBytes += uint64(c.RawBytes())
 		}
 	}
-	for _, r := range runs {
-		v.stats.TableBytes += r.Price()
-	}
 	v.stats.Segments, v.stats.Runs = len(contents), len(runs)
 	return v
 }

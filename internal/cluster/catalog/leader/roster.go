@@ -48,9 +48,6 @@ type node struct {
 	hindrance
 	// freeBytes is the free space on its disk, or nil if that isn't known.
 	freeBytes *uint64
-	// tableRoom and largestTable are as in its report.
-	tableRoom    *uint64
-	largestTable uint64
 	// chargedUs and busyUs are as in its report.
 	chargedUs, busyUs uint64
 	// usage is worked out anew for each round of placement.
@@ -96,7 +93,6 @@ func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n := l.roster.node(report.Node.Name)
 	n.reported, n.heard, n.version, n.format = report.Node, now, report.Version, report.Format
 	n.excused, n.freeBytes = 0, report.FreeBytes
-	n.tableRoom, n.largestTable = report.TableRoom, report.LargestTable
 	n.chargedUs, n.busyUs = report.ChargedUs, report.BusyUs
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
 	n.noteHindrance(now, report, l.config.RebuildAfter)

@@ -96,9 +96,6 @@ func (s *splitter) begin(shard uint32) bool {
 		s.makeRoom(shard)
 		return s.refuse(wire.SplitObstacle_AWAITS_ROOM)
 	}
-	if slices.ContainsFunc(set.nodes, s.lacksTableRoom) {
-		return false // That ends by itself, with the splits that are open.
-	}
 	for _, n := range set.nodes {
 		n.disk.incoming += 2
 		s.open[n]++
@@ -141,12 +138,6 @@ func (s *splitter) shed(from *node, splitting uint32) {
 			return
 		}
 	}
-}
-
-// lacksTableRoom reports whether one more split would take a process's tables past their limit. Pushes don't pay for a split's second copy,
-// so it is paid for here. One split may always go on: it takes the memory that is set apart for merging its shard.
-func (s *splitter) lacksTableRoom(n *node) bool {
-	return s.open[n] > 0 && n.tableRoom != nil && *n.tableRoom < (s.open[n]+1)*n.largestTable
 }
 
 // switchOver waits until all replicas of both halves serve, so that answers can lose as much after it as before.

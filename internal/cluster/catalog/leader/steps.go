@@ -7,7 +7,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 )
 
-// A push's weight is the bytes that it may add to the tables of one shard.
+// A push's weight is about the bytes of the rows that it gives the shard that gets the most.
 const (
 	// stepWeight is some 30,000 files, which a shard publishes in about a tenth of a second.
 	stepWeight = 8 << 20

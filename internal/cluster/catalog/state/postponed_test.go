@@ -11,7 +11,6 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/wire"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 const postponement = 5 * time.Minute
@@ -98,11 +97,6 @@ func postponesAll(t *testing.T, repos int) {
 
 func TestHundredsOfSmallRepositoriesArePostponed(t *testing.T) { postponesAll(t, 200) }
 
-func TestOverAThousandSmallRepositoriesArePostponed(t *testing.T) {
-	knownbug.Expect(t, "every search goes through the postponed refilings, so only about a thousand small ones can be", "not all were postponed")
-	postponesAll(t, 1100)
-}
-
 func TestPushesGoOnWhileGoingPublicIsPostponed(t *testing.T) {
 	h := withFiles(t, 10)
 	pending := h.push("o/r", "c2", 0)
@@ -151,14 +145,4 @@ func TestAPushAwaitsAPostponedRefilingOnlyForNewReaders(t *testing.T) {
 		h.refile()
 		require.True(t, isSearchable(), name)
 	}
-}
-
-func TestAReaderWhoseTeamIsReplacedDoesNotWaitForAPostponedRefiling(t *testing.T) {
-	knownbug.Expect(t, "a reader who leaves the team that a repository is filed under waits as a new one does", "once the old team is empty")
-	h := withFiles(t, 10)
-	h.write(&wire.Batch{}, setTeam("old", "bob"), setTeam("new", "bob"), setReaders("o/r", "team:old"))
-	h.write(&wire.Batch{}, withoutRoom(setReaders("o/r", "team:new")))
-	require.Equal(t, "c1", h.sees(0, "bob"))
-	h.write(&wire.Batch{}, setTeam("old"))
-	require.Equal(t, "c1", h.sees(0, "bob"), "once the old team is empty")
 }

@@ -4,17 +4,13 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/readerlists"
-	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Each refiling gives every file another row in a shard's memory, and the old rows stay until the snapshot horizon passes. A change
-// can't be refused for that, since it may be a removal. So where room is short, the leader has a repository's second change postponed.
+// A leader of format 6 had a refiling postponed when shards lacked the memory for its rows. No later leader does, but its entries must fold as they did.
 //
 // Such a change is deferred like a huge repository's, and holds at once in the same way. But shards prepare nothing until the earlier
 // rows have expired. All changes until then share one refiling, and only new readers and the repository's rank wait for it.
@@ -24,38 +20,6 @@ const postponeFormat = 6
 
 // LastResumption leaves a refiling the time to be prepared before longestUnbroken ends it.
 const LastResumption = longestUnbroken - limits.RefilingTime
-
-// Refiled describes the work that a change of settings would give shards.
-type Refiled struct {
-	Repo, Owner uint32
-	// Files is about how many get new rows, with those of refs.
-	Files uint64
-	// ChangedLately says that the repository has had another Word since the snapshot horizon.
-	ChangedLately bool
-}
-
-// RefiledBy returns the zero Refiled if a change leaves its repository's Word alone.
-func (v *View) RefiledBy(c *wire.SetRepo) Refiled {
-	repo := v.repos.Named(c.Name)
-	if repo == nil || !changesWord(repo, c) {
-		return Refiled{}
-	}
-	return Refiled{repo.Id, v.repos.IDOfOwnerOf(repo.Name), filesToRefile(append(v.repos.RefsOf(repo.Id), repo)), v.table.HasEarlierWord(repo.Id)}
-}
-
-func changesWord(repo *wire.Repo, c *wire.SetRepo) bool {
-	next := proto.CloneOf(repo)
-	repos.AssignSettings(next, c)
-	switch {
-	case c.NewName != nil && repos.OwnerOf(*c.NewName) != repos.OwnerOf(repo.Name):
-		return true
-	case next.Public != repo.Public, next.Fork != repo.Fork, next.Archived != repo.Archived:
-		return true
-	case repo.Public:
-		return access.Public(0, next.Stars) != access.Public(0, repo.Stars)
-	}
-	return !slices.Equal(next.Readers, repo.Readers)
-}
 
 // isWorthPostponing keeps refilings few, since every search goes through them.
 // Past freePostponements, each further one must be of a larger repository than the last.
