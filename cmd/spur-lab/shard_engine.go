@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -18,7 +19,7 @@ import (
 type engineFlags struct {
 	source
 	terms, typed, answers, profile string
-	mix                            string
+	mix, cutOffs                   string
 	seed                           uint64
 	count, warmUp, rounds, slowest int
 	cacheMiB                       int64
@@ -26,13 +27,14 @@ type engineFlags struct {
 }
 
 func shardEngineCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "engine FOLDER", Short: "Time the engine alone on a stopped replica's folder, and compare its answers with another build's", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "engine FOLDER...", Short: "Time the engine alone on stopped replicas' folders, and compare its answers with another build's", Args: cobra.MinimumNArgs(1)}
 	var f engineFlags
 	f.addFlag(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.terms, "terms", "", termsUsage)
 	flags.StringVar(&f.typed, "from", "", "a `file` with a query on each line, in place of drawn ones")
 	flags.StringVar(&f.mix, "mix", "ordinary", mixUsage)
+	flags.StringVar(&f.cutOffs, "cut-offs", "worst", "the `end` of their range: none, unselective (worst, but none for literals), worst or best")
 	flags.BoolVar(&f.merge, "merge", false, "at the end, merge all runs of locations, and report the time and memory that this takes")
 	flags.IntVar(&f.count, "queries", 3000, "how many to draw")
 	flags.Uint64Var(&f.seed, "seed", 1, "for the queries")
@@ -48,6 +50,9 @@ func shardEngineCommand() *cobra.Command {
 		if f.count < 1 || f.rounds < 1 || f.warmUp < 0 || f.slowest < 0 || f.cacheMiB < 0 {
 			return errors.New("--queries and --rounds must be at least 1, and --warm-up, --slowest and --cache-mib can't be negative")
 		}
+		if oneshard.CutOffRules[f.cutOffs] == nil {
+			return errors.New("--cut-offs must be none, unselective, worst or best")
+		}
 		timed, others, err := f.queries(cmd)
 		if err != nil {
 			return err
@@ -57,14 +62,15 @@ func shardEngineCommand() *cobra.Command {
 		headroom.Keep()
 		out, memory := cmd.OutOrStdout(), oneshard.WatchMemory(cmd.Context())
 		defer memory.Stop()
-		engine, err := oneshard.OpenEngine(args[0])
+		engine, err := oneshard.OpenEngine(args...)
 		if err != nil {
 			return err
 		}
 		memory.Report(out, "opening")
 		defer func() { err = errors.Join(err, engine.Close()) }()
-		stats := engine.Stats()
-		fmt.Fprintf(out, "%d MB of content in %d segments, %d runs, %d MB stored\n", stats.ContentBytes/1e6, stats.Segments, stats.Runs, stats.IndexBytes/1e6)
+		for _, stats := range engine.Stats() {
+			fmt.Fprintf(out, "%d MB of content in %d segments, %d runs, %d MB stored\n", stats.ContentBytes/1e6, stats.Segments, stats.Runs, stats.IndexBytes/1e6)
+		}
 		if err := engine.DealLists(); err != nil {
 			return err
 		}
@@ -126,13 +132,17 @@ func (f *engineFlags) measure(cmd *cobra.Command, engine *oneshard.Engine, timed
 	if !slices.EqualFunc(wanted, timed, oneshard.Reference.IsFor) {
 		return fmt.Errorf("%s has the answers to other queries", f.answers)
 	}
+	cutOffs := make([][]byte, len(timed))
+	for i, q := range timed {
+		cutOffs[i] = oneshard.CutOffRules[f.cutOffs](q, wanted[i].CutOff)
+	}
 	if len(others) > 0 {
-		_, err = engine.Time(ctx, others, nil)
+		err = f.fillCache(ctx, engine, others)
 	} else {
-		_, err = engine.Time(ctx, timed, wanted)
+		_, err = engine.Time(ctx, timed, cutOffs)
 	}
 	if err == nil {
-		err = f.timeRounds(cmd, engine, timed, wanted)
+		err = f.timeRounds(cmd, engine, timed, cutOffs)
 	}
 	switch {
 	case err != nil:
@@ -155,15 +165,25 @@ func (f *engineFlags) measure(cmd *cobra.Command, engine *oneshard.Engine, timed
 	return reportWrong(cmd, wrong, len(timed))
 }
 
-func (f *engineFlags) timeRounds(cmd *cobra.Command, engine *oneshard.Engine, timed []oneshard.Query, references []oneshard.Reference) error {
+// fillCache asks queries with the cut-offs that need no answer of theirs, since finding that would fill it otherwise.
+func (f *engineFlags) fillCache(ctx context.Context, engine *oneshard.Engine, others []oneshard.Query) error {
+	cutOffs := make([][]byte, len(others))
+	for i, q := range others {
+		cutOffs[i] = oneshard.CutOffRules[f.cutOffs](q, nil)
+	}
+	_, err := engine.Time(ctx, others, cutOffs)
+	return err
+}
+
+func (f *engineFlags) timeRounds(cmd *cobra.Command, engine *oneshard.Engine, timed []oneshard.Query, cutOffs [][]byte) error {
 	if f.slowest > 0 {
-		all, err := engine.Time(cmd.Context(), timed, references)
+		all, err := engine.Time(cmd.Context(), timed, cutOffs)
 		if err != nil {
 			return err
 		}
 		slowest := all.Slowest(f.slowest)
 		all.List(cmd.OutOrStdout(), slowest)
-		timed, references = pickFrom(timed, slowest), pickFrom(references, slowest)
+		timed, cutOffs = pickFrom(timed, slowest), pickFrom(cutOffs, slowest)
 	}
 	if f.profile != "" {
 		file, err := os.Create(f.profile)
@@ -177,7 +197,7 @@ func (f *engineFlags) timeRounds(cmd *cobra.Command, engine *oneshard.Engine, ti
 		defer pprof.StopCPUProfile()
 	}
 	for range f.rounds {
-		timing, err := engine.Time(cmd.Context(), timed, references)
+		timing, err := engine.Time(cmd.Context(), timed, cutOffs)
 		if err != nil {
 			return err
 		}

@@ -24,10 +24,10 @@ import (
 // replicaCache is about what a replica of 3.5 GB caches. It decides what a scan is charged for reading.
 const replicaCache = 1850 << 20
 
-// Engine searches a replica's folder within this process, with no network and no queue.
+// Engine searches the folders of some replicas in one scan, within this process, with no network and no queue.
 type Engine struct {
 	shards []*shard.Shard
-	// links is a copy of the folder, since opening one may change it.
+	// links has a copy of each folder, since opening one may change it.
 	links string
 	// lists has each user's reader lists.
 	lists map[string]*roaring.Bitmap
@@ -37,37 +37,44 @@ type Engine struct {
 	format uint32
 }
 
-// OpenEngine opens the folder of a replica that Host.Load has filled, through hard links beside it. Close removes those.
-func OpenEngine(folder string) (_ *Engine, err error) {
-	if _, err := shard.Inspect(folder); err != nil {
-		return nil, fmt.Errorf("%s is no replica's folder: %w", folder, err)
+// OpenEngine opens the folders of replicas that Host.Load has filled, through hard links beside the first. Close removes those.
+func OpenEngine(folders ...string) (_ *Engine, err error) {
+	for _, folder := range folders {
+		if _, err := shard.Inspect(folder); err != nil {
+			return nil, fmt.Errorf("%s is no replica's folder: %w", folder, err)
+		}
 	}
-	e := &Engine{lists: map[string]*roaring.Bitmap{}}
-	e.links, err = os.MkdirTemp(filepath.Dir(filepath.Clean(folder)), "engine-")
+	e := &Engine{lists: map[string]*roaring.Bitmap{}, format: release.Format}
+	e.links, err = os.MkdirTemp(filepath.Dir(filepath.Clean(folders[0])), "engine-")
 	if err != nil {
 		return nil, err
 	}
-	if err := e.open(folder); err != nil {
-		return nil, errors.Join(err, e.Close())
+	for i, folder := range folders {
+		if err := e.open(folder, filepath.Join(e.links, strconv.Itoa(i))); err != nil {
+			return nil, errors.Join(err, e.Close())
+		}
 	}
 	return e, nil
 }
 
-func (e *Engine) open(folder string) error {
+func (e *Engine) open(folder, links string) error {
 	files, err := os.ReadDir(folder)
 	if err != nil {
 		return err
 	}
+	if err := os.Mkdir(links, 0o700); err != nil {
+		return err
+	}
 	for _, file := range files {
-		if err := os.Link(filepath.Join(folder, file.Name()), filepath.Join(e.links, file.Name())); err != nil {
+		if err := os.Link(filepath.Join(folder, file.Name()), filepath.Join(links, file.Name())); err != nil {
 			return err
 		}
 	}
-	opened, err := shard.Open(e.links, access.NewTable())
+	opened, err := shard.Open(links, access.NewTable())
 	if err != nil {
 		return err
 	}
-	e.shards, e.format = []*shard.Shard{opened}, release.Format
+	e.shards = append(e.shards, opened)
 	if opened.Stats().OutdatedBytes > 0 {
 		e.format = release.OldestFormat
 	}
@@ -79,15 +86,10 @@ func (e *Engine) open(folder string) error {
 
 // DealLists gives users the shares of the small private repositories that a Host does. Only a catalog knows which those were.
 func (e *Engine) DealLists() error {
-	snapshot, err := e.shards[0].Snapshot(new(wire.View))
-	if err != nil {
-		return err
-	}
-	defer snapshot.Release()
 	files := map[uint32]int{}
-	for _, run := range snapshot.Stack {
-		for position := range run.Lists.Range(locations.ByReaders, 1, access.MaxID).All() {
-			files[run.At(position).Word().List()]++
+	for _, opened := range e.shards {
+		if err := countByList(opened, files); err != nil {
+			return err
 		}
 	}
 	grant := func(user string, list uint32) {
@@ -111,6 +113,21 @@ func (e *Engine) DealLists() error {
 	return nil
 }
 
+// countByList adds a replica's private locations to the count of each reader list.
+func countByList(replica *shard.Shard, files map[uint32]int) error {
+	snapshot, err := replica.Snapshot(new(wire.View))
+	if err != nil {
+		return err
+	}
+	defer snapshot.Release()
+	for _, run := range snapshot.Stack {
+		for position := range run.Lists.Range(locations.ByReaders, 1, access.MaxID).All() {
+			files[run.At(position).Word().List()]++
+		}
+	}
+	return nil
+}
+
 // Spread gives members' queries to all the replica's members, of whom one with millions of private files has far more than Draw knows.
 func (e *Engine) Spread(list []Query) {
 	for i := range list {
@@ -120,15 +137,15 @@ func (e *Engine) Spread(list []Query) {
 	}
 }
 
-// Close frees the replica.
+// Close frees the replicas.
 func (e *Engine) Close() (err error) {
 	for _, opened := range e.shards {
-		err = opened.Close()
+		err = errors.Join(err, opened.Close())
 	}
 	return errors.Join(err, os.RemoveAll(e.links))
 }
 
-// MergeRuns merges all runs of locations into one, as a sweep does, and throws the result away.
+// MergeRuns merges all of the first replica's runs of locations into one, as a sweep does, and throws the result away.
 func (e *Engine) MergeRuns(ctx context.Context) error {
 	snapshot, err := e.shards[0].Snapshot(new(wire.View))
 	if err != nil {
@@ -144,13 +161,21 @@ func (e *Engine) MergeRuns(ctx context.Context) error {
 	})
 }
 
-// Stats describes the replica.
-func (e *Engine) Stats() shard.Stats { return e.shards[0].Stats() }
+// Stats describes each replica.
+func (e *Engine) Stats() (each []shard.Stats) {
+	for _, opened := range e.shards {
+		each = append(each, opened.Stats())
+	}
+	return each
+}
 
 func (e *Engine) request(q Query) (*wire.SearchRequest, scan.Run) {
 	epoch := e.shards[0].Position().Epoch
+	for _, opened := range e.shards {
+		epoch = min(epoch, opened.Position().Epoch)
+	}
 	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch, Format: e.format}
-	return firstRound(view, 1), scan.Run{Reader: access.Reader{Lists: e.lists[q.User]}, MemoryPerShard: replicaCache}
+	return firstRound(view, len(e.shards)), scan.Run{Reader: access.Reader{Lists: e.lists[q.User]}, MemoryPerShard: replicaCache}
 }
 
 // Reference is what a query finds when no budget stops it. Every build must give the same, for the same folder.
@@ -159,6 +184,7 @@ type Reference struct {
 	Query string
 	// Digest covers the first hits in their order, with their locations and lines, and for some queries an exact count.
 	Digest uint64
+	// CutOff is what a sample would give if its shards were like these. It needs a hit.
 	CutOff []byte
 }
 
@@ -194,8 +220,8 @@ func (e *Engine) References(ctx context.Context, list []Query) ([]Reference, err
 			}
 		}
 		all[i] = Reference{Query: strconv.Quote(q.key()), Digest: digest.Sum64()}
-		if len(q.Terms) > 0 && q.isSampled() {
-			all[i].CutOff = cutOff(found.Hits[:min(quota, len(found.Hits))], 1)
+		if len(q.Terms) > 0 {
+			all[i].CutOff = cutOff(found.Hits[:min(quota, len(found.Hits))], len(e.shards))
 		}
 	}
 	return all, nil

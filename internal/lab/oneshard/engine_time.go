@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
 )
@@ -25,6 +26,9 @@ type Timing struct {
 	process     time.Duration
 	disk        disk.Meter
 	allocations uint64
+	// charged and hits are the same for every build, whatever its plans.
+	charged time.Duration
+	hits    int
 	// locationReads are besides those of disk.
 	locationReads uint64
 }
@@ -35,8 +39,8 @@ func cpuTime(clock int32) time.Duration {
 	return time.Duration(used.Nano())
 }
 
-// Time runs the first round of each query, one after another. If there are references, it sends their cut-offs.
-func (e *Engine) Time(ctx context.Context, list []Query, references []Reference) (*Timing, error) {
+// Time runs the first round of each query, one after another. Unless cutOffs is nil, it has one for each.
+func (e *Engine) Time(ctx context.Context, list []Query, cutOffs [][]byte) (*Timing, error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	t := &Timing{answers: make([]Answer, len(list))}
@@ -46,8 +50,8 @@ func (e *Engine) Time(ctx context.Context, list []Query, references []Reference)
 	for i, q := range list {
 		req, run := e.request(q)
 		run.Disk = new(disk.Meter)
-		if references != nil {
-			req.Until = references[i].CutOff
+		if cutOffs != nil {
+			req.Until = cutOffs[i]
 		}
 		began := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		found, err := scan.Search(ctx, e.shards, req, run)
@@ -55,6 +59,8 @@ func (e *Engine) Time(ctx context.Context, list []Query, references []Reference)
 			return nil, fmt.Errorf("searching for %q: %w", q, err)
 		}
 		t.answers[i] = Answer{Query: q, Wait: cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - began, VerifiedBytes: found.Work.VerifiedBytes}
+		t.charged += cost.Charged(found.Work)
+		t.hits += len(found.Hits)
 		t.reading = append(t.reading, *run.Disk)
 		t.disk.Reads += run.Disk.Reads
 		t.disk.Hits += run.Disk.Hits
@@ -77,6 +83,7 @@ func (t *Timing) Print(w io.Writer) {
 	n := float64(len(t.answers))
 	fmt.Fprintf(w, "for each query: %.3f ms of CPU, %.3f with the collector's; %.1f reads and %.1f of locations, %.0f from the cache; %.0f allocations\n",
 		1e3*thread.Seconds()/n, 1e3*t.process.Seconds()/n, float64(t.disk.Reads)/n, float64(t.locationReads)/n, float64(t.disk.Hits)/n, float64(t.allocations)/n)
+	fmt.Fprintf(w, "in all: %d hits, and %v charged\n", t.hits, t.charged)
 }
 
 // Slowest returns the indexes of up to so many queries, the slowest first.
