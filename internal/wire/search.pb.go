@@ -1090,8 +1090,8 @@ type Work struct {
 	LostRepos []uint32 `protobuf:"varint,550,rep,packed,name=lost_repos,json=lostRepos,proto3" json:"lost_repos,omitempty"`
 	// The work in the index, which lists everyone's files. It must never show to a caller, or decide a refusal.
 	IndexNs uint64 `protobuf:"varint,11,opt,name=index_ns,json=indexNs,proto3" json:"index_ns,omitempty"`
-	// The size of the shards asked. It scales the budget, and shows in no answer.
-	ContentBytes uint64 `protobuf:"varint,4,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
+	// Roughly the public text of the shards searched. It tells a gateway whether a sample would pay, and shows in no answer.
+	PublicBytes uint64 `protobuf:"varint,4,opt,name=public_bytes,json=publicBytes,proto3" json:"public_bytes,omitempty"`
 	// The time spent, without waits for a core.
 	BusyUs        uint64 `protobuf:"varint,5,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1205,9 +1205,9 @@ func (x *Work) GetIndexNs() uint64 {
 	return 0
 }
 
-func (x *Work) GetContentBytes() uint64 {
+func (x *Work) GetPublicBytes() uint64 {
 	if x != nil {
-		return x.ContentBytes
+		return x.PublicBytes
 	}
 	return 0
 }
@@ -3214,7 +3214,7 @@ const file_search_proto_rawDesc = "" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1e\n" +
 	"\x04file\x18\x02 \x01(\v2\n" +
-	".spur.FileR\x04file\"\xa4\x03\n" +
+	".spur.FileR\x04file\"\xa2\x03\n" +
 	"\x04Work\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x01 \x01(\x04R\n" +
@@ -3234,8 +3234,8 @@ const file_search_proto_rawDesc = "" +
 	"doubtfulUs\x12\x1e\n" +
 	"\n" +
 	"lost_repos\x18\xa6\x04 \x03(\rR\tlostRepos\x12\x19\n" +
-	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12#\n" +
-	"\rcontent_bytes\x18\x04 \x01(\x04R\fcontentBytes\x12\x17\n" +
+	"\bindex_ns\x18\v \x01(\x04R\aindexNs\x12!\n" +
+	"\fpublic_bytes\x18\x04 \x01(\x04R\vpublicBytes\x12\x17\n" +
 	"\abusy_us\x18\x05 \x01(\x04R\x06busyUs\"\xc2\x01\n" +
 	"\x04Load\x12\x14\n" +
 	"\x05cores\x18\x02 \x01(\x01R\x05cores\x121\n" +

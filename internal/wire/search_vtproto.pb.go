@@ -1122,8 +1122,8 @@ func (m *Work) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.ContentBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContentBytes))
+	if m.PublicBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PublicBytes))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -3379,8 +3379,8 @@ func (m *Work) SizeVT() (n int) {
 	if m.RemainingUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingUs))
 	}
-	if m.ContentBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContentBytes))
+	if m.PublicBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PublicBytes))
 	}
 	if m.BusyUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyUs))
@@ -6907,9 +6907,9 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ContentBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PublicBytes", wireType)
 			}
-			m.ContentBytes = 0
+			m.PublicBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6919,7 +6919,7 @@ func (m *Work) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ContentBytes |= uint64(b&0x7F) << shift
+				m.PublicBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

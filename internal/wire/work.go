@@ -17,7 +17,7 @@ func (w *Work) Add(other *Work) {
 	w.RemainingUs += other.GetRemainingUs()
 	w.DoubtfulUs += other.GetDoubtfulUs()
 	w.IndexNs += other.GetIndexNs()
-	w.ContentBytes += other.GetContentBytes()
+	w.PublicBytes += other.GetPublicBytes()
 	w.BusyUs += other.GetBusyUs()
 	w.NoteLost(other.GetLostRepos()...)
 }

@@ -92,7 +92,7 @@ func TestLimitsGrowWithTheCluster(t *testing.T) {
 }
 
 func TestWorkInTheIndexIsNotCharged(t *testing.T) {
-	work := &wire.Work{IndexNs: 1e9, ContentBytes: 1e9, BusyUs: 1e6}
+	work := &wire.Work{IndexNs: 1e9, PublicBytes: 1e9, BusyUs: 1e6}
 	require.Zero(t, Charged(work))
 	require.Equal(t, time.Second, Total(work))
 }

@@ -159,7 +159,7 @@ func needOfPage(req *api.SearchRequest) admit.Need {
 
 // gather finds the page's hits, or refuses its query.
 func (p *page) gather() error {
-	if len(p.shards) > fewShards && !LooksSelective(p.query) {
+	if p.beginsOnSample() {
 		if err := p.trySample(); err != nil {
 			return err
 		}

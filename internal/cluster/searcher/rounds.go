@@ -82,6 +82,7 @@ func (p *page) round(in stage, req *wire.SearchRequest) (*fanout.Found, error) {
 	if err != nil && !someLate {
 		return nil, err
 	}
+	p.noteShardSize(found)
 	p.take(req, found.Scans)
 	p.loseShards(missing)
 	if someLate {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/search/query"
 )
 
 const (
@@ -13,7 +14,34 @@ const (
 	// The sample goes on while its estimate is over mostExtrapolation times its work so far. One that
 	// rests on the beginning of a file or two can be several times too low.
 	mostExtrapolation = 256
+	// With manyShards, a sample's cut-off leaves under half of them a hit to find, and with 2,000 a sixth.
+	manyShards = 256
+	// In shards with less public text than largeShard, a round costs more time than a cut-off saves.
+	largeShard = 512 << 20
 )
+
+// beginsOnSample reports whether the search takes a round on a few shards first. A query that may be costly needs
+// that round's estimate. A selective one needs only the cut-off, which pays where it spares many shards a real search.
+func (p *page) beginsOnSample() bool {
+	if !LooksSelective(p.query) {
+		return len(p.shards) > fewShards
+	}
+	hasTimeForTwoRounds := p.timeout >= defaultTimeout
+	return len(p.shards) >= manyShards && p.hasLargeShards.Load() && hasTimeForTwoRounds && !isConfined(p.query)
+}
+
+// isConfined reports whether a query names its repositories. However many shards those are on, each has little of them.
+func isConfined(q *query.Query) bool {
+	return q.Requires(func(term int) bool { return q.Terms[term].Kind.NamesRepos() })
+}
+
+// noteShardSize learns from a round on many shards whether the cluster's are large. It goes by public text,
+// so that nobody's private code has a part in the rounds of other callers.
+func (s *Searcher) noteShardSize(found *fanout.Found) {
+	if answered := uint64(len(found.Answered)); answered >= manyShards {
+		s.hasLargeShards.Store(found.Work.GetPublicBytes()/answered >= largeShard)
+	}
+}
 
 // sample returns the shards on which a wide search begins.
 func (j *job) sample() []uint32 { return j.spread(j.shards, sampleShards) }

@@ -64,6 +64,8 @@ type Searcher struct {
 	slow slowQueries
 	// exportsEnd is set by EndExports.
 	exportsEnd atomic.Bool
+	// hasLargeShards is what noteShardSize last found.
+	hasLargeShards atomic.Bool
 	// slowLog limits the log's lines about slow searches, since under overload all are slow.
 	slowLog *rate.Limiter
 	// ahead limits the calls of BeginAhead.

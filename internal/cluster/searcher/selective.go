@@ -23,7 +23,7 @@ func isPlainText(q *query.Query) bool {
 }
 
 // LooksSelective is like looksUpLiteral, but also accepts a regex whose matches must hold a long string. Such a query is nearly
-// always cheap, so it skips the sample's round. It has the same allowance and limit as any other.
+// always cheap, so it needs no sample to tell its cost. It has the same allowance and limit as any other.
 func LooksSelective(q *query.Query) bool {
 	return requiresFew(q, func(p *query.Pattern) bool {
 		return isLiteral(p) || len(p.String()) <= shortQuery && longestRequired(planner.For(p)) >= longLiteral

@@ -1,11 +1,10 @@
 package scan
 
 import (
-	"slices"
-
 	"github.com/spur-search/spur/internal/base/prefetch"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
 )
@@ -60,8 +59,7 @@ func (r *request) preloadHeaders() {
 
 // preloadTerms asks for the lists that choosing some shards' covers reads first. A scope often spares it them.
 func (r *request) preloadTerms(shards []*shardView) {
-	hasScope := r.query.Root.Op == query.And && slices.ContainsFunc(r.query.Root.Kids, r.query.isScope)
-	if r.meter.Err() != nil || hasScope || len(r.query.lineTerms) > mostPreloadedTerms {
+	if r.meter.Err() != nil || r.query.hasScope() || len(r.query.lineTerms) > mostPreloadedTerms {
 		return
 	}
 	left := mostPreloaded
@@ -94,12 +92,35 @@ func (s *shardView) preloadNames(class rank.Class, sources []source) {
 	}
 	for _, src := range sources {
 		if content, ok := src.(*contentSource); ok {
-			for _, term := range s.query.termsOf[class] {
-				s.request.buffers.scratch.Expect(content.Segment, s.query.namePlans().content[term][class])
-			}
+			s.expectNames(content.Segment, class)
 		}
 	}
 	s.request.preload(true)
+}
+
+// preloadClasses asks for the lists of some classes of definitions in all of some shards' contents.
+func (r *request) preloadClasses(shards []*shardView, classes []rank.Class) {
+	left := mostPreloaded
+	for _, class := range classes {
+		terms := r.query.termsOf[class]
+		if class.Basis() == rank.ByPath || len(terms) > mostPreloadedTerms {
+			continue
+		}
+		for _, s := range shards {
+			left -= len(terms) * len(s.parts.Contents)
+			for i := 0; i < len(s.parts.Contents) && left >= 0; i++ {
+				s.expectNames(s.parts.Contents[i].Segment, class)
+			}
+		}
+	}
+	r.preload(len(r.query.labels) == 0)
+}
+
+// expectNames notes that a segment is about to be asked for a class's candidates.
+func (s *shardView) expectNames(in *segment.Segment, class rank.Class) {
+	for _, term := range s.query.termsOf[class] {
+		s.request.buffers.scratch.Expect(in, s.query.namePlans().content[term][class])
+	}
 }
 
 // expect notes that the shard is about to be asked for a term's candidates.

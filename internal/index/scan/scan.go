@@ -56,15 +56,21 @@ func (j *job) newScan(w window, hits int) scan {
 func (s *scan) each(shards []*shardView, visit func(entry) (stop bool)) key {
 	s.space = streamSpaces.Get().(*streamSpace)
 	defer s.space.release()
+	shards = s.withinBounds(shards)
 	s.request.preloadTerms(shards)
 	for _, shard := range shards {
-		if s.from.before(s.to) && s.meter.Spend(meter.CostOfSeek) {
+		if s.meter.Spend(meter.CostOfSeek) {
 			shard.guard(func() { s.addShard(shard) })
 		}
 	}
 	if s.meter.Err() != nil {
 		return s.from
 	}
+	return s.run(visit)
+}
+
+// run is each for what is in the queue.
+func (s *scan) run(visit func(entry) (stop bool)) key {
 	s.visited = beyond
 	for len(s.queue) > 0 {
 		e, stop := s.queue[0], false

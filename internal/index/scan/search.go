@@ -76,8 +76,8 @@ func (s *search) serve() error {
 	if s.scan.unranked {
 		s.job.ranker.classes = s.scan.passes
 	}
-	for _, shard := range s.request.held {
-		s.meter.Work().ContentBytes += shard.contentBytes
+	for _, shard := range s.request.shards {
+		s.meter.Work().PublicBytes += uint64(shard.visible.PublicText())
 	}
 	stoppedAt := s.scan.each(s.request.shards, s.visit)
 	s.meter.LiftSpendLimit()
@@ -90,7 +90,8 @@ func (s *search) serve() error {
 	s.meter.LiftDeadline() // The count must be whole.
 	if s.req.CountOversized && len(s.request.query.contentTerms) > 0 {
 		s.resp.Oversized = s.request.countOversized()
-		if len(s.req.After) == 0 && len(s.resp.Hits) == 0 {
+		// Obstacles explain an empty answer, and a cut-off is the key of a hit.
+		if len(s.req.After) == 0 && len(s.req.Until) == 0 && len(s.resp.Hits) == 0 {
 			s.resp.Obstacles = uint32(s.request.findObstacles(s.takesWholeCensus()))
 		}
 	}

@@ -25,8 +25,6 @@ type Replica interface {
 type Snapshot struct {
 	Shard uint32
 	visibility.Parts
-	// ContentBytes is the size of the blobs that it stores.
-	ContentBytes uint64
 	Holder
 }
 

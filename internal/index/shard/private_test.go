@@ -107,7 +107,7 @@ func (h *history) probingQuery() string {
 }
 
 // visible drops the parts of a request's work that no caller can learn of.
-func visible(work *wire.Work) { work.IndexNs, work.ContentBytes = 0, 0 }
+func visible(work *wire.Work) { work.IndexNs, work.PublicBytes = 0, 0 }
 
 func (h *history) compareSearch(alone *world, source string, run scan.Run) {
 	req := &wire.SearchRequest{

@@ -129,7 +129,7 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 		snap.Release()
 		return scan.Snapshot{}, ErrEpoch
 	}
-	given := scan.Snapshot{Shard: snap.Shard, ContentBytes: snap.stats.ContentBytes}
+	given := scan.Snapshot{Shard: snap.Shard}
 	given.Stack, given.Table = snap.defaultStack, snap.table
 	if view.GetRefs() == nil {
 		given.Contents, given.Masks, given.Holder = snap.placed, snap.placedMasks, searched{snap}

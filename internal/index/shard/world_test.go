@@ -318,8 +318,10 @@ func (w *world) check(req *wire.SearchRequest, run scan.Run) {
 			count += n
 		}
 		require.Equal(t, q.oversized(run), count, "oversized files of %v", req)
-		if len(req.After) == 0 && len(resp.Hits) == 0 {
+		if len(req.After) == 0 && len(req.Until) == 0 && len(resp.Hits) == 0 {
 			require.Equal(t, q.obstacles(run), query.Obstacles(resp.Obstacles), "obstacles of %v", req)
+		} else {
+			require.Zero(t, resp.Obstacles, "obstacles of %v", req)
 		}
 		for i, hit := range resp.Hits {
 			require.Less(t, got, len(want), "an extra hit %x for %v", hit.Key, req)

@@ -209,6 +209,15 @@ func (v *View) VisibleText() (bytes int64) {
 	return bytes
 }
 
+// PublicText returns roughly the bytes of the shard's text that is public now.
+func (v *View) PublicText() (bytes int64) {
+	for i := range v.parts.Masks.contents {
+		in := &v.parts.Masks.contents[i]
+		bytes += in.segment.VisibleText(&in.public)
+	}
+	return bytes
+}
+
 // CountLive counts the positions of some lists in one of the Stack that are live at the content epoch, whoever can read them.
 func (v *View) CountLive(index int, lists []locations.List) uint32 {
 	return v.parts.Masks.lives[index].CountAt(v.parts.Stack[index], v.request.view.ContentEpoch, lists, v.request.scratch)

@@ -151,7 +151,7 @@ func scan(req *wire.SearchRequest, byShard map[uint32][]key) *wire.SearchRespons
 	}
 	const blockBytes, shardBytes = 2 << 10, 22 << 20
 	resp.Work = &wire.Work{
-		Candidates: uint64(len(keys)), VerifiedBytes: uint64(len(keys)) * blockBytes, ContentBytes: uint64(len(req.Shards)) * shardBytes,
+		Candidates: uint64(len(keys)), VerifiedBytes: uint64(len(keys)) * blockBytes, PublicBytes: uint64(len(req.Shards)) * shardBytes,
 		IndexNs: uint64(medianWork / 2), BusyUs: uint64(medianWork.Microseconds()),
 	}
 	return resp
