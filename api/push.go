@@ -2,6 +2,7 @@ package api
 
 import (
 	"strings"
+	"time"
 	"unicode/utf8"
 )
 
@@ -20,6 +21,10 @@ type PushHeader struct {
 	Full bool `json:"full"`
 	// Files counts the lines that follow, so that a cut-off body is refused.
 	Files int `json:"files"`
+	// Date is that of each line which has none.
+	Date time.Time `json:"date,omitzero"`
+	// Dates is the sender's word that no date is left out. Without it, Repo.NeedsDates is set.
+	Dates DateCoverage `json:"dates,omitempty"`
 	// Key is a random string, which is the same each time that this push is sent. A token that can only push
 	// can repeat no push but its own, and must then give that push's key, if it had one.
 	Key string `json:"key,omitempty"`
@@ -41,6 +46,16 @@ type PushHeader struct {
 	Settings *FirstSettings `json:"settings,omitzero"`
 }
 
+// DateCoverage says which files' dates a push gives.
+type DateCoverage string
+
+// The coverages.
+const (
+	AllDates DateCoverage = "all"
+	// ChangedDates are those that differ from the base's.
+	ChangedDates DateCoverage = "changed"
+)
+
 // FirstSettings are the RepoSettings that a push can carry. The header has the source itself.
 type FirstSettings struct {
 	Public   bool     `json:"public,omitzero"`
@@ -51,7 +66,8 @@ type FirstSettings struct {
 	WebURL   *WebURL  `json:"web_url,omitzero"`
 }
 
-// PushLine is one file of a push. It has Path or PathBase64, may have Attributes, and has exactly one of the other fields.
+// PushLine is one file of a push. It has Path or PathBase64, may have Attributes and a Date, and has exactly one of the other fields.
+// In a push that isn't full it may instead have only a Date, which it gives to the file at that path, if there is one.
 type PushLine struct {
 	Path       string `json:"path,omitempty"`
 	PathBase64 []byte `json:"path_base64,omitempty"`
@@ -67,6 +83,8 @@ type PushLine struct {
 
 	// Attributes are part of the file: a line without them takes away those that the path had.
 	Attributes Attributes `json:"attributes,omitzero"`
+	// Date is when the content last changed. Without one, unchanged content keeps its date. One before 1970, or over a day from now, is unknown.
+	Date time.Time `json:"date,omitzero"`
 }
 
 // Attributes override Linguist's rules for one path in one repository, as .gitattributes does on GitHub.

@@ -85,7 +85,7 @@ type RefList struct {
 	Refs []Ref `json:"refs"`
 }
 
-// Ref is an indexed branch or tag. Its commits, lag and damage are as in Repo.
+// Ref is an indexed branch or tag. Its commits, lag, damage and need of dates are as in Repo.
 type Ref struct {
 	// Name is the long name, and Ref its last part, such as "refs/tags/v1".
 	Name               string  `json:"name"`
@@ -94,4 +94,5 @@ type Ref struct {
 	IndexedCommit      string  `json:"indexed_commit"`
 	LagSeconds         float64 `json:"lag_seconds"`
 	Damaged            bool    `json:"damaged,omitzero"`
+	NeedsDates         bool    `json:"needs_dates,omitzero"`
 }

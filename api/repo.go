@@ -70,6 +70,8 @@ type Repo struct {
 	Branch string `json:"branch,omitempty"`
 	// Damaged says that it has lost data. It is left out of all answers until a full push, which may be of the same commit.
 	Damaged bool `json:"damaged,omitzero"`
+	// NeedsDates says that the cluster would store dates, and that no push has vouched for all of them. It is shown to those who may push.
+	NeedsDates bool `json:"needs_dates,omitzero"`
 	// LastChecked is when a sync last found it in step with its source. Stale says that this is longer ago than the sync allows.
 	LastChecked time.Time `json:"last_checked,omitzero"`
 	Stale       bool      `json:"stale,omitzero"`

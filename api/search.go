@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"time"
 )
 
 // The defaults and limits of a SearchRequest.
@@ -145,6 +146,8 @@ type Location struct {
 	Path   string `json:"path"`
 	// PathBase64 holds the exact bytes of a path that isn't UTF-8.
 	PathBase64 []byte `json:"path_base64,omitempty"`
+	// Date is when the file's content last changed, in UTC. It is zero if that is unknown.
+	Date time.Time `json:"date,omitzero"`
 }
 
 // Line is a matching line.
@@ -253,14 +256,15 @@ type ExportRequest struct {
 
 // ExportFile is a line of an export: one location, with all its matching lines.
 type ExportFile struct {
-	Repo       string `json:"repo"`
-	Ref        string `json:"ref,omitempty"`
-	Commit     string `json:"commit"`
-	Path       string `json:"path"`
-	PathBase64 []byte `json:"path_base64,omitempty"`
-	Blob       string `json:"blob"`
-	Lines      []Line `json:"lines"`
-	Lossy      bool   `json:"lossy,omitzero"`
+	Repo       string    `json:"repo"`
+	Ref        string    `json:"ref,omitempty"`
+	Commit     string    `json:"commit"`
+	Path       string    `json:"path"`
+	PathBase64 []byte    `json:"path_base64,omitempty"`
+	Date       time.Time `json:"date,omitzero"`
+	Blob       string    `json:"blob"`
+	Lines      []Line    `json:"lines"`
+	Lossy      bool      `json:"lossy,omitzero"`
 	// MoreLines says that Lines stops early, because the file's shard went missing or the export failed.
 	MoreLines bool   `json:"more_lines,omitzero"`
 	WebURL    WebURL `json:"web_url,omitempty"`

@@ -1725,7 +1725,9 @@ type ListReposResponse struct {
 	// By id, for those that a sync reports on.
 	Mirrored map[uint32]*Mirrored `protobuf:"bytes,150,rep,name=mirrored,proto3" json:"mirrored,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The page is full, so more may follow.
-	More          bool `protobuf:"varint,22,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,22,opt,name=more,proto3" json:"more,omitempty"`
+	// The cluster's.
+	Format        uint32 `protobuf:"varint,670,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1800,6 +1802,13 @@ func (x *ListReposResponse) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *ListReposResponse) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type ListReadableRequest struct {
@@ -5344,7 +5353,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
-	"\fwithout_refs\x18\x04 \x01(\bR\vwithoutRefs\"\x93\x03\n" +
+	"\fwithout_refs\x18\x04 \x01(\bR\vwithoutRefs\"\xac\x03\n" +
 	"\x11ListReposResponse\x12 \n" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x14\n" +
@@ -5353,7 +5362,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\vlag_seconds\x18\x15 \x03(\v2'.spur.ListReposResponse.LagSecondsEntryR\n" +
 	"lagSeconds\x12B\n" +
 	"\bmirrored\x18\x96\x01 \x03(\v2%.spur.ListReposResponse.MirroredEntryR\bmirrored\x12\x12\n" +
-	"\x04more\x18\x16 \x01(\bR\x04more\x1a=\n" +
+	"\x04more\x18\x16 \x01(\bR\x04more\x12\x17\n" +
+	"\x06format\x18\x9e\x05 \x01(\rR\x06format\x1a=\n" +
 	"\x0fLagSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aK\n" +

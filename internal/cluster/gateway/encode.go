@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -73,7 +74,7 @@ func (e *encoder) endPage(page *api.SearchResponse) error {
 }
 
 func (e *encoder) beginFile(f *api.ExportFile) {
-	e.b = appendLocation(e.b, &api.Location{Repo: f.Repo, Ref: f.Ref, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64})
+	e.b = appendLocation(e.b, &api.Location{Repo: f.Repo, Ref: f.Ref, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64, Date: f.Date})
 	e.b = appendString(append(e.b[:len(e.b)-1], `,"blob":`...), &f.Blob)
 	e.b = append(e.b, `,"lines":[`...)
 	e.items = 0
@@ -97,6 +98,9 @@ func appendLocation(b []byte, l *api.Location) []byte {
 	b = appendString(append(b, `,"path":`...), &l.Path)
 	if len(l.PathBase64) > 0 {
 		b = append(base64.StdEncoding.AppendEncode(append(b, `,"path_base64":"`...), l.PathBase64), '"')
+	}
+	if !l.Date.IsZero() {
+		b = append(l.Date.AppendFormat(append(b, `,"date":"`...), time.RFC3339), '"')
 	}
 	return append(b, '}')
 }

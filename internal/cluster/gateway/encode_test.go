@@ -8,17 +8,23 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/date"
 )
 
 // fill sets every field by reflection, so that one added to package api can't go unwritten unnoticed.
 func fill(v reflect.Value, random *rand.Rand) {
 	switch v.Kind() {
 	case reflect.Struct:
+		if v.Type() == reflect.TypeFor[time.Time]() {
+			v.Set(reflect.ValueOf(date.Date(random.Uint32N(2) * random.Uint32()).Time()))
+			return
+		}
 		for _, field := range v.Fields() {
 			fill(field, random)
 		}

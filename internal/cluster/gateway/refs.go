@@ -6,6 +6,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -30,6 +31,7 @@ func (s *Server) listRefs(c *call) error {
 		list.Refs = append(list.Refs, api.Ref{
 			Name: row.Name, Ref: ref, AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(),
 			LagSeconds: found.Refs.LagSeconds[row.Id], Damaged: slices.Contains(found.Refs.Damaged, row.Id),
+			NeedsDates: reader.Admin && ingest.NeedsDates(found.Format, row.Acknowledged),
 		})
 	}
 	return c.answer(list)

@@ -80,6 +80,7 @@ func (s *Server) getRepo(c *call) error {
 	}
 	repo := describe(found.Repo, reader)
 	repo.LagSeconds, repo.Damaged = found.LagSeconds, found.Damaged
+	repo.NeedsDates = reader.Admin && ingest.NeedsDates(found.Format, found.Repo.Acknowledged)
 	describeMirror(&repo, found.Mirrored, who.Role == auth.Admin)
 	if who.Role == auth.Pusher {
 		repo.Readers = nil
@@ -138,6 +139,9 @@ func (s *Server) listRepos(c *call) error {
 		return err
 	}
 	list := api.RepoList{Repos: describeAll(page, c.who.Credentials())}
+	for i, row := range page.Repos {
+		list.Repos[i].NeedsDates = ingest.NeedsDates(page.Format, row.Acknowledged)
+	}
 	if page.More {
 		list.Cursor = strconv.FormatUint(uint64(page.Repos[len(page.Repos)-1].Id), 10)
 	}

@@ -92,8 +92,8 @@ func TestACollisionOfFingerprintsPassesNoContentOffAsStored(t *testing.T) {
 	work := &parsed{done: make(chan struct{}), files: make([]file, 1)}
 	close(work.done)
 	require.NoError(t, work.files[0].parse([]byte(`{"path": "a", "blob": "`+idOf("never").String()+`", "attributes": {"test": true}}`)))
-	p.old.fingerprints = append(p.old.fingerprints, p.old.hash(work.files[0].Entry))
-	slices.Sort(p.old.fingerprints)
+	p.old.fingerprints = append(p.old.fingerprints, newFingerprint(p.old.hash(work.files[0].Entry), 0))
+	slices.SortFunc(p.old.fingerprints, fingerprint.compare)
 	require.NoError(t, p.old.markUnchanged(t.Context(), work.files))
 	require.NoError(t, p.take(t.Context(), work))
 	_, err = p.removeOld(t.Context())

@@ -19,6 +19,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
@@ -68,6 +69,8 @@ type repoModel struct {
 	files map[string]blob.ID
 	// attributes has each path of files.
 	attributes map[string]uint64
+	// dates has those that are known.
+	dates map[string]date.Date
 }
 
 func newCluster(t testing.TB) *cluster {
@@ -158,7 +161,7 @@ func (c *cluster) Submit(ctx context.Context, command *wire.Command) (*wire.Resu
 	accept := command.GetAccept()
 	repo := c.repos[accept.Name]
 	if repo == nil {
-		repo = &repoModel{id: uint32(len(c.repos) + 1), files: map[string]blob.ID{}, attributes: map[string]uint64{}}
+		repo = &repoModel{id: uint32(len(c.repos) + 1), files: map[string]blob.ID{}, attributes: map[string]uint64{}, dates: map[string]date.Date{}}
 	}
 	if repo.last.GetNumber() != accept.PushNumber {
 		return nil, api.Errorf(api.CodeBaseMismatch, "Push again.", "overtaken")
@@ -198,6 +201,7 @@ func (c *cluster) apply(ctx context.Context, accept *wire.Accept, repo *repoMode
 		} else if op.Remove {
 			delete(repo.files, path)
 			delete(repo.attributes, path)
+			delete(repo.dates, path)
 		}
 	}
 	for _, op := range ops {
@@ -205,18 +209,23 @@ func (c *cluster) apply(ctx context.Context, accept *wire.Accept, repo *repoMode
 		if !op.Remove {
 			_, taken := repo.files[path]
 			unchanged := before[path] == id && attributesBefore[path] == op.Attributes
-			if _, has := content[id]; taken || !has || unchanged {
+			redates := taken && unchanged && repo.dates[path] != date.Date(op.Date)
+			if _, has := content[id]; !redates && (taken || !has || unchanged) {
 				return fmt.Errorf("it adds %q: taken %t, content %t, unchanged %t", path, taken, has, unchanged)
 			}
-			repo.files[path], repo.attributes[path] = id, op.Attributes
+			repo.files[path], repo.attributes[path], repo.dates[path] = id, op.Attributes, date.Date(op.Date)
 		}
 	}
+	maps.DeleteFunc(repo.dates, func(_ string, d date.Date) bool { return d == date.Unknown })
 	stored, storedAttributes := map[string]blob.ID{}, map[string]uint64{}
 	for file, err := range tree.NewStore(c.Store, 0).Open(accept.Commit.Tree).Scan(ctx) {
 		if err != nil {
 			return err
 		}
 		stored[string(file.Path)], storedAttributes[string(file.Path)] = file.Blob, uint64(file.Attributes)
+		if file.Date != repo.dates[string(file.Path)] {
+			return fmt.Errorf("the stored tree has another date for %q", file.Path)
+		}
 	}
 	if !maps.Equal(stored, repo.files) || !maps.Equal(storedAttributes, repo.attributes) {
 		return errors.New("the stored tree isn't what the operations give")

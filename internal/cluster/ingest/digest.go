@@ -7,6 +7,7 @@ import (
 	"hash"
 	"slices"
 
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
@@ -17,7 +18,7 @@ const (
 )
 
 // digester makes a push's digest, which doesn't depend on the order of its lines or on how their content was given.
-// It is a byte that says whether the push is full, a hash of its attributes, its pusher's mark, and a hash of its paths and contents.
+// It is a byte that says whether the push is full, a hash of its attributes and dates, its pusher's mark, and a hash of its paths and contents.
 // The admin's pushes have no mark, and earlier releases stored digests without the two middle parts.
 type digester struct {
 	attributes, contents hash.Hash
@@ -31,6 +32,9 @@ func (d *digester) add(e tree.Entry) {
 	d.record = append(append(append(d.record[:0], e.Path...), 0), e.Blob[:]...)
 	d.contents.Write(d.record)
 	d.record = binary.AppendUvarint(d.record[:0], uint64(e.Attributes))
+	if e.Date != date.Unknown {
+		d.record = binary.LittleEndian.AppendUint32(d.record, uint32(e.Date))
+	}
 	d.attributes.Write(d.record)
 }
 
@@ -67,6 +71,15 @@ func markOf(digest []byte) []byte {
 		return nil
 	}
 	return digest[markStart:][:markBytes]
+}
+
+// withDatesOf returns the digest of a commit once a repeat has changed its dates. The first push can still be repeated, and another change of dates isn't taken for a twin.
+func withDatesOf(repeat, stored []byte) []byte {
+	digest := slices.Clone(stored)
+	if len(stored) > 1+sha256.Size {
+		copy(digest[1:], repeat[1:][:attributeBytes])
+	}
+	return digest
 }
 
 // isFull reports whether a digest is that of a full push, which listed every file.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"hash/maphash"
 	"iter"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -36,12 +38,26 @@ type oldTree struct {
 	// A fingerprint is the hash of a path and its blob, plus the number of its attributes, which count from 0.
 	// So whatever its attributes, a file's is found within len(attributes) of that hash.
 	seed         maphash.Seed
-	fingerprints []uint64
+	fingerprints []fingerprint
 	attributes   map[linguist.Attributes]uint64
 
 	mu     sync.Mutex
 	probed []tree.Entry
 }
+
+// fingerprint keeps a file's date beside its hash, in 12 bytes.
+type fingerprint struct {
+	high, low uint32
+	date      date.Date
+}
+
+func newFingerprint(hash uint64, d date.Date) fingerprint {
+	return fingerprint{uint32(hash >> 32), uint32(hash), d}
+}
+
+func (f fingerprint) compare(other fingerprint) int { return cmp.Compare(f.hash(), other.hash()) }
+
+func (f fingerprint) hash() uint64 { return uint64(f.high)<<32 | uint64(f.low) }
 
 func newOldTree(t tree.Tree, full bool, files int) *oldTree {
 	return &oldTree{tree: t, sweep: full || files*probeCost >= t.Entries(), seed: maphash.MakeSeed()}
@@ -49,7 +65,7 @@ func newOldTree(t tree.Tree, full bool, files int) *oldTree {
 
 func (o *oldTree) large() bool { return o.sweep && o.tree.Entries() >= largeTree }
 
-func (o *oldTree) memory() int { return 8 * o.tree.Entries() }
+func (o *oldTree) memory() int { return 12 * o.tree.Entries() }
 
 // hash leaves room to add to it.
 func (o *oldTree) hash(e tree.Entry) uint64 {
@@ -61,7 +77,7 @@ func (o *oldTree) prepare(ctx context.Context) error {
 	if !o.sweep {
 		return nil
 	}
-	o.fingerprints = make([]uint64, 0, o.tree.Entries())
+	o.fingerprints = make([]fingerprint, 0, o.tree.Entries())
 	o.attributes = map[linguist.Attributes]uint64{}
 	for entry, err := range o.tree.Scan(ctx) {
 		if err != nil {
@@ -72,9 +88,9 @@ func (o *oldTree) prepare(ctx context.Context) error {
 			number = uint64(len(o.attributes))
 			o.attributes[entry.Attributes] = number
 		}
-		o.fingerprints = append(o.fingerprints, o.hash(entry)+number)
+		o.fingerprints = append(o.fingerprints, newFingerprint(o.hash(entry)+number, entry.Date))
 	}
-	slices.Sort(o.fingerprints)
+	slices.SortFunc(o.fingerprints, fingerprint.compare)
 	return nil
 }
 
@@ -102,13 +118,14 @@ func (o *oldTree) markUnchanged(ctx context.Context, files []file) error {
 func (o *oldTree) recognize(f *file) {
 	hash := o.hash(f.Entry)
 	number, seen := o.attributes[f.Attributes]
-	at, _ := slices.BinarySearch(o.fingerprints, hash)
+	at, _ := slices.BinarySearchFunc(o.fingerprints, newFingerprint(hash, date.Unknown), fingerprint.compare)
 	for _, near := range o.fingerprints[at:] {
-		if near-hash >= uint64(len(o.attributes)) {
+		if near.hash()-hash >= uint64(len(o.attributes)) {
 			return
 		}
 		f.sameBlob = true
-		f.unchanged = f.unchanged || seen && near-hash == number
+		f.unchanged = f.unchanged || seen && near.hash()-hash == number
+		f.compareDates(near.date)
 	}
 }
 
@@ -116,6 +133,9 @@ func (o *oldTree) probe(ctx context.Context, f *file) error {
 	old, found, err := o.tree.Get(ctx, f.Path)
 	if found {
 		f.sameBlob, f.unchanged = old.Blob == f.Blob, old.SameFile(f.Entry)
+		if f.sameBlob {
+			f.compareDates(old.Date)
+		}
 		old.Path = f.Path // Its own path would keep a whole block in memory.
 		o.mu.Lock()
 		defer o.mu.Unlock()

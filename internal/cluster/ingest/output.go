@@ -102,7 +102,7 @@ func (o *output) add(f file) error {
 	if !f.reference {
 		o.builder().AddBlob(f.Blob, f.content)
 	}
-	return o.addOp(&wire.Op{Blob: bytes.Clone(f.Blob[:]), Path: f.Path, Oversized: f.Oversized, Attributes: uint64(f.Attributes)})
+	return o.addOp(&wire.Op{Blob: bytes.Clone(f.Blob[:]), Path: f.Path, Oversized: f.Oversized, Attributes: uint64(f.Attributes), Date: uint32(f.Date)})
 }
 
 func (o *output) remove(old tree.Entry) error {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -18,7 +20,7 @@ import (
 const (
 	headerHint = `Begin the body with a line such as {"repo": "owner/name", "commit": "c1", "full": true, "files": 1}.`
 	fileHint   = `Give "path" and one of "content", "content_base64", "blob", "symlink", "oversized" and "delete". ` +
-		`Bytes that aren't UTF-8 go in "content_base64" or "path_base64".`
+		`Bytes that aren't UTF-8 go in "content_base64" or "path_base64". A "date" is like "2025-03-01T12:00:00Z".`
 )
 
 // file is one parsed line of a push.
@@ -29,6 +31,8 @@ type file struct {
 	reference bool
 	// sameBlob says that the stored tree has this blob at this path, and unchanged that it has these attributes too.
 	sameBlob, unchanged bool
+	// hasDate says that the push gives it one, and onlyDate that its line has nothing else. redated says that it is unchanged but for that.
+	hasDate, onlyDate, redated bool
 }
 
 func badLine(number int, hint string, problem any) error {
@@ -47,7 +51,7 @@ func parseHeader(line []byte) (*api.PushHeader, error) {
 	if header.Files > limits.PushFiles {
 		return nil, api.Errorf(api.CodeTooLarge, splitHint, "a push may have at most %d files", limits.PushFiles)
 	}
-	if err := checkTarget(header); err != nil {
+	if err := cmp.Or(checkTarget(header), checkDates(header)); err != nil {
 		return nil, err
 	}
 	return header, limits.CheckName(`"commit"`, header.Commit)
@@ -77,7 +81,13 @@ func (f *file) parse(text []byte) error {
 	if err := checkPath(f.Path); err != nil {
 		return err
 	}
-	if count(line.Content != nil, line.ContentBase64 != nil, line.Blob != "", line.Symlink, line.Oversized, line.Delete) != 1 {
+	f.Date, f.hasDate = date.Of(line.Date), !line.Date.IsZero()
+	kinds := count(line.Content != nil, line.ContentBase64 != nil, line.Blob != "", line.Symlink, line.Oversized, line.Delete)
+	if kinds == 0 && f.hasDate && line.Attributes == (api.Attributes{}) {
+		f.onlyDate = true
+		return nil
+	}
+	if kinds != 1 {
 		return fmt.Errorf("%.100q must have exactly one kind of content", f.Path)
 	}
 	f.content = line.ContentBase64

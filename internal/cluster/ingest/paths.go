@@ -30,7 +30,7 @@ func (w *pathWeight) add(f file) error {
 	if w.sent > limits.RepoOverlengthBytes {
 		return errOverlength()
 	}
-	if f.unchanged {
+	if f.unchanged && !f.redated {
 		return nil
 	}
 	shard := w.layout.ShardOf(f.Blob)

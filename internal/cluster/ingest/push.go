@@ -45,7 +45,7 @@ type push struct {
 	// before is the only read of the repository that the push is ever resolved against.
 	before *wire.GetRepoResponse
 	last   *wire.Commit
-	// repeat says that the push names the last acknowledged commit. It is then only compared, and stores nothing.
+	// repeat says that the push names the last acknowledged commit. It is then only compared, and stores nothing but new dates.
 	repeat bool
 	// replaces says that the push takes nothing from the repository as it was. See replaceAll.
 	replaces bool
@@ -58,8 +58,8 @@ type push struct {
 	out        *output
 	// occupied holds the shards of the stored files that were read, and of the push's.
 	occupied roaring.Bitmap
-	// adds and removes count operations.
-	adds, removes int
+	// adds and removes count the operations that begin and end locations, and redates those that change only a date.
+	adds, removes, redates int
 	// present counts the lines so far that aren't deletions.
 	present uint64
 	// sameBlobs counts the files that were taken to have the blob that is at their path.
@@ -154,8 +154,11 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 		if err := p.checkRepeat(commit.Digest); err != nil {
 			return nil, err
 		}
-		// It is logged, so that no write that was abandoned before it can land after it.
-		return p.submit(ctx, p.repeated())
+		if p.redates == 0 && commit.Dated == p.last.Dated {
+			// It is logged, so that no write that was abandoned before it can land after it.
+			return p.submit(ctx, p.repeated())
+		}
+		commit.Digest = withDatesOf(commit.Digest, p.last.Digest)
 	}
 	accept := p.newAccept()
 	if p.sender.refills {
@@ -248,7 +251,7 @@ func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 	}
 	p.references.known, p.old.fingerprints = nil, nil // What follows has better use for their memory.
 
-	commit := &wire.Commit{Id: p.header.Commit, Branch: p.header.Branch, Tree: p.last.GetTree()}
+	commit := &wire.Commit{Id: p.header.Commit, Branch: p.header.Branch, Tree: p.last.GetTree(), Dated: p.leavesDated()}
 	if commit.Digest, err = p.removeOld(ctx); err != nil {
 		return nil, err
 	}
@@ -266,7 +269,7 @@ func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 			return nil, err
 		}
 	}
-	if err := p.references.refusal(); err != nil || p.repeat || p.adds+p.removes == 0 {
+	if err := p.references.refusal(); err != nil || p.repeat && p.adds+p.removes > 0 || p.adds+p.removes+p.redates == 0 {
 		return commit, err
 	}
 	start := p.old.tree
@@ -350,7 +353,12 @@ func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
 		c.release()
 		p.turn.end()
 		if work.err == nil {
-			work.err = panics.Catch(func() error { return p.old.markUnchanged(ctx, work.files) })
+			work.err = panics.Catch(func() error {
+				if err := p.settleDates(ctx, work.files); err != nil {
+					return err
+				}
+				return p.old.markUnchanged(ctx, work.files)
+			})
 		}
 	}()
 	return work
@@ -375,6 +383,11 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 		}
 		p.references.note(ctx, f, p.repeat)
 		p.sameBlobs += count(f.sameBlob)
+		if f.redated {
+			if err := p.redate(f); err != nil {
+				return err
+			}
+		}
 		if !f.unchanged {
 			p.adds++
 			p.weight.add(f)

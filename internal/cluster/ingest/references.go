@@ -64,6 +64,7 @@ func (in *Ingester) newReferences(sender Sender, at wire.Point) *references {
 func (r *references) note(ctx context.Context, f file, repeat bool) {
 	switch {
 	case f.Oversized: // Its id stands for no content, so no other path may name it.
+	case f.onlyDate: // Its content stays where it is, and its sender may not know what that is.
 	case !f.reference:
 		r.known[f.Blob] = true
 	case r.mayLookUp && (f.unchanged || repeat):

@@ -215,7 +215,7 @@ func (r *refill) writePush(ctx context.Context, into io.Writer, header api.PushH
 	}
 	for ref, ids := range r.sources {
 		err := r.readFrom(ctx, ref, ids, func(file tree.Entry, content []byte) error {
-			return write(api.PushLine{PathBase64: file.Path, Attributes: file.Attributes.Unpack(), ContentBase64: content})
+			return write(api.PushLine{PathBase64: file.Path, Attributes: file.Attributes.Unpack(), Date: file.Date.Time(), ContentBase64: content})
 		})
 		if err != nil {
 			return err
@@ -225,7 +225,7 @@ func (r *refill) writePush(ctx context.Context, into io.Writer, header api.PushH
 		if err != nil {
 			return err
 		}
-		line := api.PushLine{PathBase64: entry.Path, Attributes: entry.Attributes.Unpack()}
+		line := api.PushLine{PathBase64: entry.Path, Attributes: entry.Attributes.Unpack(), Date: entry.Date.Time()}
 		switch {
 		case bytes.Equal(r.lacking[entry.Blob].Path, entry.Path):
 			continue

@@ -70,7 +70,7 @@ func (p *push) repeated() *wire.Accept {
 	accept.Commit = &wire.Commit{Id: last.Id, Digest: last.Digest, Branch: p.header.Branch}
 	accept.Repeat = p.header.Branch == "" || p.header.Branch == last.Branch
 	if !accept.Repeat {
-		accept.Commit.Tree, accept.Commit.Overlength = last.Tree, last.Overlength
+		accept.Commit.Tree, accept.Commit.Overlength, accept.Commit.Dated = last.Tree, last.Overlength, last.Dated
 	}
 	return accept
 }

@@ -40,9 +40,9 @@ func (p *push) checkOwnRepeat(digest []byte) error {
 	return p.errNotItsPush()
 }
 
-// changesNothing reports a push of no changes from a commit to itself, which says nothing of that commit's files.
+// changesNothing reports a push from a commit to itself of no lines, or of dates alone, which says nothing of that commit's files.
 func (p *push) changesNothing() bool {
-	return !p.header.Full && p.header.Files == 0 && p.base() == p.header.Commit
+	return !p.header.Full && (p.header.Files == 0 || p.header.Dates != "") && p.base() == p.header.Commit
 }
 
 func (p *push) errOtherFiles() error {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -145,7 +146,7 @@ func Lag(lag *wire.Lag) api.Lag {
 
 func locate(location *wire.Location, names map[uint32]*wire.RepoName) api.Location {
 	repo := names[location.Repo]
-	public := api.Location{Repo: repo.Name, Commit: repo.Commit}
+	public := api.Location{Repo: repo.Name, Commit: repo.Commit, Date: date.Date(location.Date).Time()}
 	_, public.Ref = api.SplitLongName(repo.Name)
 	public.Path, public.PathBase64 = api.EncodePath(string(location.Path))
 	return public

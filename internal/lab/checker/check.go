@@ -26,6 +26,7 @@ const (
 	RuleDamaged   Rule = "damaged"
 	RuleOneCommit Rule = "one-commit"
 	RuleInCommit  Rule = "in-commit"
+	RuleDate      Rule = "date"
 	RuleComplete  Rule = "complete"
 	RuleSearched  Rule = "searched"
 	RuleOrder     Rule = "order"

@@ -87,8 +87,8 @@ func (w *walk) omissions(c *commit, last *contract.Page) omissions {
 		excused, returned := w.blobs[blob]
 		switch {
 		case w.places[place{c.repo, path}] || excused:
-		case !returned && last.Has(contract.ReasonLimit):
-		case w.matches(variants, path, blob) != certain:
+		case !returned && last.Has(contract.ReasonLimit) && !w.isPassed(c.dates[path]):
+		case w.matches(c, variants, path) != certain:
 		// An export may lose a shard between two of a blob's locations.
 		case (!returned || w.Export) && last.Has(contract.ReasonMissing):
 			found.shards[shardOf(blob, w.firstShards, last.Shards.Total)] = true

@@ -76,7 +76,7 @@ func (w *walk) mayCount(repo *repository, count *contract.Count, group contract.
 func (w *walk) matching(c *commit, answer *contract.Coverage) (files span) {
 	variants, byShard := w.variants(c), map[int]int{}
 	for path, blob := range c.tree {
-		matches := w.matches(variants, path, blob)
+		matches := w.matches(c, variants, path)
 		if matches == certain {
 			byShard[shardOf(blob, w.firstShards, answer.Shards.Total)]++
 		}

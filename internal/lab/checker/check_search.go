@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/internal/lab/checker/oracle"
@@ -31,6 +32,8 @@ type walk struct {
 	damaged map[*repository]bool
 	// reached is a rank that some earlier result can't have beaten.
 	reached oracle.Rank
+	// noNewerThan is the like for sort:updated, or nil.
+	noNewerThan *time.Time
 }
 
 type place struct {
@@ -79,6 +82,7 @@ func (j judge) search(s *search) error {
 		w.damage(p)
 		w.results(p.Answer)
 		w.order(p.Answer)
+		w.orderByDate(p.Answer)
 	}
 	w.searchedRefs()
 	w.turnTo(w.pages[0], 0)
@@ -318,11 +322,14 @@ func (w *walk) location(location contract.Location, blob string) {
 	if location.Ref != strings.TrimPrefix(c.repo.suffix, ":") {
 		w.broke(RuleForm, "a location in %s has the ref %q", location.Repo, location.Ref)
 	}
+	if !location.Date.Equal(c.dates[path]) || location.Date.Location() != time.UTC {
+		w.broke(RuleDate, "%s %s at %s is dated %v, and not %v", location.Repo, path, c.id, location.Date, c.dates[path])
+	}
 	if w.places[place{c.repo, path}] {
 		w.broke(RuleCursor, "%s %s is returned twice", location.Repo, path)
 	}
 	w.places[place{c.repo, path}] = true
-	if w.matches(w.variants(c), path, blob) == impossible {
+	if w.matches(c, w.variants(c), path) == impossible {
 		w.broke(RuleMatch, "%s %s doesn't match", location.Repo, path)
 	}
 }
@@ -362,7 +369,7 @@ func (w *walk) linesAt(at contract.Location, text *oracle.Text, got []contract.L
 	var matchers []*oracle.Matcher
 	if c := w.commits[at.Commit]; c != nil {
 		for _, doc := range w.variants(c) {
-			doc.Path, doc.Text = at.RawPath(), text
+			doc.Path, doc.Text, doc.Date = at.RawPath(), text, c.dates[at.RawPath()]
 			if w.matcher.Matches(doc) {
 				matchers = append(matchers, w.matcher.At(doc))
 			}
@@ -401,13 +408,13 @@ func (w *walk) variants(c *commit) (docs []oracle.Doc) {
 	return docs
 }
 
-func (w *walk) matches(variants []oracle.Doc, path, blob string) certainty {
-	text := w.texts[blob]
+func (w *walk) matches(c *commit, variants []oracle.Doc, path string) certainty {
+	text := w.texts[c.tree[path]]
 	return across(variants, func(doc oracle.Doc) certainty {
 		if text == nil {
 			return possible
 		}
-		doc.Path, doc.Text = path, text
+		doc.Path, doc.Text, doc.Date = path, text, c.dates[path]
 		return sure(w.matcher.Matches(doc))
 	})
 }

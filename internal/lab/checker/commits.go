@@ -17,8 +17,9 @@ type commit struct {
 	base     *commit
 	children []*commit
 	depth    int
-	branch   string            // the name that its push gave the default branch
-	tree     map[string]string // blob ids by path
+	branch   string               // the name that its push gave the default branch
+	tree     map[string]string    // blob ids by path
+	dates    map[string]time.Time // by path, where they are known
 
 	// Each of these is never if it didn't happen.
 	sent  time.Duration // when the first attempt began that wasn't refused
@@ -104,11 +105,15 @@ func newCommit(w *write, base *commit, texts map[string]*oracle.Text) *commit {
 		maps.Copy(c.tree, base.tree)
 	}
 	for _, file := range w.Files {
+		if file.OnlyDate {
+			continue
+		}
 		delete(c.tree, file.Path)
 		if !file.Delete {
 			c.tree[file.Path] = blobOf(file, texts)
 		}
 	}
+	c.dates = datesAfter(w, base, c.tree)
 	return c
 }
 

@@ -51,6 +51,8 @@ const (
 	meanPatience = 2 * time.Millisecond
 	// keysFormat is the first format in which no gateway refuses a push's key.
 	keysFormat = 7
+	// datesFormat is the first that has dates.
+	datesFormat = 7
 	// Few users and teams, so that most changes of access matter to the next search.
 	userCount, teamCount = 4, 3
 )
@@ -66,6 +68,8 @@ type Load struct {
 	shared   []string // contents that many repositories hold
 	// takesKeys says that every gateway knows a push's key.
 	takesKeys bool
+	// takesDates says that the cluster stores dates.
+	takesDates bool
 
 	running context.Context
 	stop    context.CancelFunc
@@ -104,7 +108,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the status at %s: %w", first.URL, err)
 	}
-	l.takesKeys = status.Format >= keysFormat
+	l.takesKeys, l.takesDates = status.Format >= keysFormat, status.Format >= datesFormat
 	l.recorder, err = newRecorder(config.Record, &l.header)
 	if err != nil {
 		return nil, err

@@ -315,6 +315,9 @@ func (w *repoWriter) newPush(full bool) write {
 		}
 		request.Files = append(request.Files, file)
 	}
+	if w.takesDates {
+		w.addDates(&request, old)
+	}
 	w.trees[push.Commit] = tree
 	return request
 }

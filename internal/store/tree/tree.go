@@ -75,7 +75,18 @@ func (t Tree) cursors(scanning bool) []*cursor {
 
 // Get finds the file at path. It reads at most one block of each run.
 func (t Tree) Get(ctx context.Context, path []byte) (file Entry, found bool, err error) {
-	for _, c := range slices.Backward(t.cursors(false)) {
+	return t.NewFinder().Get(ctx, path)
+}
+
+// Finder is Get for paths that come in order, and decodes no block twice. It is for one goroutine.
+type Finder struct{ cursors []*cursor }
+
+// NewFinder begins at the first path.
+func (t Tree) NewFinder() Finder { return Finder{t.cursors(false)} }
+
+// Get takes a path that isn't less than the last.
+func (f Finder) Get(ctx context.Context, path []byte) (file Entry, found bool, err error) {
+	for _, c := range slices.Backward(f.cursors) {
 		if err := c.seek(ctx, path); err != nil {
 			return Entry{}, false, err
 		}

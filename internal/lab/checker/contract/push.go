@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"time"
 	"unicode/utf8"
 )
 
@@ -19,6 +20,8 @@ type Push struct {
 	Full   bool    `json:"full"`
 	// Key lets a token that can only push repeat this push, and no other holder of that token.
 	Key string `json:"key,omitempty"`
+	// Date is that of each file which has none.
+	Date time.Time `json:"date,omitzero"`
 	// Settings are for a push that creates its repository.
 	Settings *Settings `json:"settings,omitempty"`
 	Files    []File    `json:"-"`
@@ -34,6 +37,9 @@ type File struct {
 	Symlink   bool
 	Delete    bool
 	Oversized bool
+	// OnlyDate makes it a line with nothing but its Date, which any other may have too.
+	OnlyDate bool
+	Date     time.Time
 }
 
 // Ack acknowledges a push.
@@ -64,24 +70,25 @@ func (p Push) Body() []byte {
 }
 
 type fileLine struct {
-	Path          string  `json:"path,omitempty"`
-	PathBase64    []byte  `json:"path_base64,omitempty"`
-	Content       *string `json:"content,omitempty"`
-	ContentBase64 []byte  `json:"content_base64,omitempty"`
-	Blob          string  `json:"blob,omitempty"`
-	Symlink       bool    `json:"symlink,omitempty"`
-	Delete        bool    `json:"delete,omitempty"`
-	Oversized     bool    `json:"oversized,omitempty"`
+	Path          string    `json:"path,omitempty"`
+	PathBase64    []byte    `json:"path_base64,omitempty"`
+	Content       *string   `json:"content,omitempty"`
+	ContentBase64 []byte    `json:"content_base64,omitempty"`
+	Blob          string    `json:"blob,omitempty"`
+	Symlink       bool      `json:"symlink,omitempty"`
+	Delete        bool      `json:"delete,omitempty"`
+	Oversized     bool      `json:"oversized,omitempty"`
+	Date          time.Time `json:"date,omitzero"`
 }
 
 // MarshalJSON returns the file's line in a push.
 func (f File) MarshalJSON() ([]byte, error) {
-	line := fileLine{Path: f.Path, Blob: f.Blob, Symlink: f.Symlink, Delete: f.Delete, Oversized: f.Oversized}
+	line := fileLine{Path: f.Path, Blob: f.Blob, Symlink: f.Symlink, Delete: f.Delete, Oversized: f.Oversized, Date: f.Date}
 	if !utf8.ValidString(f.Path) {
 		line.Path, line.PathBase64 = "", []byte(f.Path)
 	}
 	switch {
-	case f.Blob != "" || f.Symlink || f.Delete || f.Oversized:
+	case f.Blob != "" || f.Symlink || f.Delete || f.Oversized || f.OnlyDate:
 	case utf8.ValidString(f.Content):
 		line.Content = &f.Content
 	default:
@@ -95,7 +102,8 @@ func (f *File) UnmarshalJSON(data []byte) error {
 	var line fileLine
 	err := json.Unmarshal(data, &line)
 	*f = File{Path: line.Path + string(line.PathBase64), Content: string(line.ContentBase64),
-		Blob: line.Blob, Symlink: line.Symlink, Delete: line.Delete, Oversized: line.Oversized}
+		Blob: line.Blob, Symlink: line.Symlink, Delete: line.Delete, Oversized: line.Oversized, Date: line.Date}
+	f.OnlyDate = line.Content == nil && *f == File{Path: f.Path, Date: f.Date}
 	if line.Content != nil {
 		f.Content += *line.Content
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 )
 
 // The reasons for which an answer may be partial.
@@ -198,11 +199,12 @@ type Result struct {
 
 // Location is a place where a content is found.
 type Location struct {
-	Repo       string `json:"repo"`
-	Ref        string `json:"ref,omitempty"`
-	Commit     string `json:"commit"`
-	Path       string `json:"path"`
-	PathBase64 string `json:"path_base64,omitempty"`
+	Repo       string    `json:"repo"`
+	Ref        string    `json:"ref,omitempty"`
+	Commit     string    `json:"commit"`
+	Path       string    `json:"path"`
+	PathBase64 string    `json:"path_base64,omitempty"`
+	Date       time.Time `json:"date,omitzero"`
 }
 
 // RawPath returns the path's exact bytes.

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 )
@@ -18,6 +19,8 @@ type Doc struct {
 	Branch         string
 	Fork, Archived bool
 	Text           *Text
+	// Date is zero if it is unknown.
+	Date time.Time
 }
 
 // languages are the extensions that the generator uses and that Linguist gives to one language.
@@ -207,6 +210,8 @@ func (c *compiled) holds(doc Doc) bool {
 	case OpOrg:
 		owner, _, _ := strings.Cut(doc.Repo, "/")
 		return strings.EqualFold(owner, c.Value)
+	case OpAfter, OpBefore:
+		return !doc.Date.IsZero() && doc.Date.Before(timeOf(c.Value)) == (c.Op == OpBefore)
 	case OpLanguage:
 		return strings.EqualFold(Language(doc.Path), c.Value)
 	default:

@@ -46,7 +46,7 @@ func (g Generator) NameTerm() Node {
 // Name returns the name that a query of a scope and one NameTerm looks for, or "" for any other query.
 func (q Query) Name() string {
 	kids := q.Root.Kids
-	if q.ExactCase || q.Root.Op != OpAnd || len(kids) != 2 || kids[1].Regex || !slices.Contains(names, kids[1].Value) {
+	if q.ExactCase || q.NewestFirst || q.Root.Op != OpAnd || len(kids) != 2 || kids[1].Regex || !slices.Contains(names, kids[1].Value) {
 		return ""
 	}
 	return kids[1].Value

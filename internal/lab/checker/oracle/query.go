@@ -31,6 +31,8 @@ const (
 	OpBranch   Op = "branch"
 	OpLanguage Op = "language"
 	OpIs       Op = "is"
+	OpAfter    Op = "after"
+	OpBefore   Op = "before"
 )
 
 // Node is an operator or a term.
@@ -48,6 +50,8 @@ type Node struct {
 type Query struct {
 	Root      Node `json:"root"`
 	ExactCase bool `json:"exact_case,omitempty"`
+	// NewestFirst is sort:updated.
+	NewestFirst bool `json:"newest_first,omitempty"`
 }
 
 // And holds where all of its kids do.
@@ -67,6 +71,10 @@ func Regex(op Op, source string) Node { return Node{Op: op, Value: source, Regex
 
 // String returns the query as a user would type it, with no more parentheses than it needs.
 func (q Query) String() string {
+	if q.NewestFirst {
+		q.NewestFirst = false
+		return "sort:updated " + q.String()
+	}
 	if q.ExactCase {
 		return q.Root.within(OpAnd) + " case:yes"
 	}

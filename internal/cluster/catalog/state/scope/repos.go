@@ -110,7 +110,7 @@ func (v *View) ListRepos(req *wire.ListReposRequest, at time.Time) (*wire.ListRe
 	if err != nil {
 		return nil, err
 	}
-	resp := &wire.ListReposResponse{Epoch: epoch}
+	resp := &wire.ListReposResponse{Epoch: epoch, Format: v.catalog.Meta.Format}
 	size := 0
 	for id, repo := range v.catalog.Repos.Between(req.After, math.MaxUint32, cmp.Or(req.Snapshot, rows.Now)) {
 		if req.WithoutRefs && wire.IsRef(id) {
