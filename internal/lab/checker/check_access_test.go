@@ -154,6 +154,13 @@ func TestNewReadersNeverSeeAReplacedCommit(t *testing.T) {
 			s.finds("bob").Commits[repoName] = ""
 			grant.End = s.now
 		}),
+		"only a part is held back": breaks(RuleComplete, func(s *story) {
+			s.pushC2()
+			grant := s.publish()
+			s.push("c3", "c2", file("a", "word a3"))
+			grant.End, grant.Receipt.Pending = s.now, true
+			s.finds("bob", hit("a2"))
+		}),
 		"held back with no lag_seconds": breaks(RuleLag, func(s *story) { opened(s); s.read(notIndexed(0)) }),
 		"held back after the push shows": breaks(RuleMonotonic, func(s *story) {
 			opened(s)

@@ -24,11 +24,15 @@ func (w *walk) completeness() map[*repository][]*commit {
 		if last.Has(contract.ReasonBudget) {
 			continue
 		}
+		// A repository is held back whole, so that explains nothing once it has a result.
+		if len(indexed) > 1 && indexed[0] == repo.heldBack && w.hasShown(repo) {
+			indexed = indexed[1:]
+		}
 		fits := slices.DeleteFunc(slices.Clone(indexed), func(c *commit) bool { return len(w.omissions(c, last).unexcused) > 0 })
 		if len(fits) == 0 {
 			c := indexed[0]
-			w.broke(RuleComplete, "with the reasons %v it lacks %q of %s at %s, and none of %d later commits explains that",
-				last.Reasons, w.omissions(c, last).unexcused, repo.names(w.whole), c.id, len(indexed)-1)
+			w.broke(RuleComplete, "after %d pages, the last with the reasons %v, it lacks %q of %s at %s, and none of %d later commits explains that",
+				len(w.pages), last.Reasons, w.omissions(c, last).unexcused, repo.names(w.whole), c.id, len(indexed)-1)
 			continue
 		}
 		fitting[repo] = fits
