@@ -33,6 +33,14 @@ func (c *cluster) keepSnapshots() {
 	c.AwaitHealthy()
 }
 
+// losePushTo damages a repository, and leaves its earlier files on the shards.
+func (c *cluster) losePushTo(repo string) {
+	c.kill(harness.Shard)
+	c.remove(c.made("bundle", func() { c.pushFull(repo, "2", files("lost", 2)) })...)
+	c.restart(harness.Gateway)
+	c.StartAll()
+}
+
 func TestACursorEndsOnceASalvageHasDroppedARepositoryThatRankedIt(t *testing.T) {
 	c := start(t, 1, 1, often)
 	shared := c.withSharedFiles()
@@ -83,10 +91,7 @@ func TestACursorRepeatsNoFileAfterItsBestRepositoryIsDamaged(t *testing.T) {
 	page, err := c.admin.Search(t.Context(), search)
 	require.NoError(t, err)
 
-	c.kill(harness.Shard)
-	c.remove(c.made("bundle", func() { c.pushFull("o/best", "2", files("lost", 2)) })...)
-	c.restart(harness.Gateway)
-	c.StartAll()
+	c.losePushTo("o/best")
 	c.requireAll(world{"o/copy": shared}, "o/best")
 
 	results := page.Results
@@ -108,4 +113,35 @@ func TestACursorRepeatsNoFileAfterItsBestRepositoryIsDamaged(t *testing.T) {
 		got = append(got, result.Blob)
 	}
 	require.ElementsMatch(t, want, got)
+}
+
+// A damaged repository ranks nothing on the first page. If it ranked its files on a later one, they would lie before the cursor.
+func TestACursorSkipsNoFileAfterItsCallerLosesADamagedRepository(t *testing.T) {
+	for name, lose := range map[string]func(c *cluster) error{
+		"made private": func(c *cluster) error {
+			return c.admin.PatchRepo(c.t.Context(), "o/best", contract.Patch{"public": false})
+		},
+		"deleted": func(c *cluster) error { return c.admin.DeleteRepo(c.t.Context(), "o/best") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, 1)
+			c.keepSnapshots()
+			shared := c.withSharedFiles()
+			c.losePushTo("o/best")
+			c.requireAll(world{"o/copy": shared}, "o/best")
+			token, err := c.admin.NewToken(t.Context(), "reader", 3600)
+			require.NoError(t, err)
+			reader, search := c.admin.As(token), contract.Search{Query: "org:o", Limit: 4, TimeoutMS: 10_000}
+			first, err := reader.Search(t.Context(), search)
+			require.NoError(t, err)
+			require.Equal(t, []string{"o/best"}, first.Damaged)
+
+			require.NoError(t, lose(c))
+			search.Cursor, search.Limit = first.Cursor, 100
+			last, err := reader.Search(t.Context(), search)
+			require.NoError(t, err)
+			require.Empty(t, last.Reasons)
+			require.ElementsMatch(t, world{"o/copy": shared}.locations(), slices.Concat(locationsIn(first), locationsIn(last)))
+		})
+	}
 }

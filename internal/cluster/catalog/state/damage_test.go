@@ -288,13 +288,8 @@ func testCursorAfterLosses(t *testing.T, heals, losesALaterPush bool) {
 	before := h.pushBundle("o/r", &wire.Commit{Id: "c1"})
 	h.publish(before.Seq)
 	first := h.begin("u", "word", 0)
-	nextPage := func(user, text string) (err error) {
-		parsed, err := query.Parse(text)
-		require.NoError(t, err)
-		h.view(func(v *View) {
-			req := &wire.BeginRequest{Credentials: &wire.Credentials{User: user}, Query: text, Snapshot: first.View.ContentEpoch, RankedAt: first.Head}
-			_, err = v.Search.Begin(req, parsed, dawn)
-		})
+	nextPage := func(user, text string) error {
+		_, err := h.nextPage(user, text, first)
 		return err
 	}
 	after := h.pushBundle("o/r", &wire.Commit{Id: "c2"})
@@ -321,6 +316,80 @@ func testCursorAfterLosses(t *testing.T, heals, losesALaterPush bool) {
 	require.NoError(t, nextPage("stranger", "word"))
 }
 
+// nextPage begins a later page of a user's search.
+func (h *history) nextPage(user, text string, first *wire.BeginResponse) (resp *wire.BeginResponse, err error) {
+	parsed, err := query.Parse(text)
+	require.NoError(h.t, err)
+	req := &wire.BeginRequest{
+		Credentials: &wire.Credentials{User: user}, Query: text,
+		Snapshot: first.View.ContentEpoch, FirstPageEpoch: first.View.AccessEpoch, RankedAt: first.Head,
+	}
+	h.view(func(v *View) { resp, err = v.Search.Begin(req, parsed, dawn) })
+	return resp, err
+}
+
+func deleteRepo(name string) *wire.Command {
+	return &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: &wire.DeleteRepo{Name: name}}}
+}
+
+// Shards rank by all that the caller could read at the first page, less what the view calls damaged.
+func TestADamagedRepositoryRanksNoPageAfterItsCallerHasLostIt(t *testing.T) {
+	for name, loss := range map[string]*wire.Command{"revoked": setReaders("o/r", "user:other"), "deleted": deleteRepo("o/r")} {
+		for _, text := range []string{"word", "repo:o/r", "org:o", "org:o OR org:p", "org:o ref:HEAD", "org:o ref:*", "org:o OR repo:p/r"} {
+			t.Run(name+" "+text, func(t *testing.T) {
+				h := newHistory(t)
+				h.write(&wire.Batch{}, setReaders("o/r", "user:u"))
+				lost := h.push("o/r", "c1", 0)
+				h.publish(lost)
+				h.lose(lost)
+				first := h.begin("u", text, 0)
+				require.Equal(t, []string{"o/r"}, first.Damaged)
+
+				h.write(&wire.Batch{}, loss)
+				next, err := h.nextPage("u", text, first)
+				require.NoError(t, err)
+				require.Equal(t, []uint32{1}, damagedIn(t, next.View).ToArray())
+				require.Empty(t, next.View.DamagedSince)
+				require.Empty(t, next.Damaged)
+				require.Zero(t, next.DamagedRepos)
+			})
+		}
+	}
+}
+
+// Its row then looks like that of a repository which ranked the first page, and was only damaged since.
+func TestACursorEndsIfARepositoryThatItLeftOutIsDamagedAnew(t *testing.T) {
+	for name, damageAnew := range map[string]func(h *history, dir string) *history{
+		"after healing, and before a restart": func(h *history, dir string) *history {
+			h.publish(h.replace("c3"))
+			h.lose(h.push("o/r", "c4", 0))
+			require.NoError(h.t, h.Close())
+			return openAt(h.t, dir)
+		},
+		"in the entry that deletes it": func(h *history, _ string) *history {
+			lost := h.push("o/r", "c3", 0)
+			h.publish(lost)
+			h.write(&wire.Batch{LostPushes: []*wire.LostPush{{Seq: lost, Repo: 1}}}, deleteRepo("o/r"))
+			return h
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			h := openAt(t, dir)
+			h.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}}, setPublic("o/r"))
+			h.publish(h.push("o/r", "c1", 0))
+			lost := h.push("o/r", "c2", 0)
+			h.publish(lost)
+			h.lose(lost)
+			first := h.begin("u", "word", 0)
+			require.Equal(t, []string{"o/r"}, first.Damaged)
+
+			_, err := damageAnew(h, dir).nextPage("u", "word", first)
+			require.True(t, api.HasCode(err, api.CodeSnapshotExpired), "%v", err)
+		})
+	}
+}
+
 // continueAfterLoss asks for a cursor's next page once a repository that ranked its first has lost data.
 func continueAfterLoss(t *testing.T) error {
 	h := newHistory(t)
@@ -330,11 +399,7 @@ func continueAfterLoss(t *testing.T) error {
 	first := h.begin("u", "word", 0)
 	h.write(&wire.Batch{LostPushes: []*wire.LostPush{lost}})
 
-	parsed, err := query.Parse("word")
-	require.NoError(t, err)
-	h.view(func(v *View) {
-		_, err = v.Search.Begin(&wire.BeginRequest{Query: "word", Snapshot: first.View.ContentEpoch, RankedAt: first.Head}, parsed, dawn)
-	})
+	_, err := h.nextPage("u", "word", first)
 	return err
 }
 

@@ -66,11 +66,12 @@ func Load(r *rows.Reader) Index {
 		r.Decode(value, row)
 		if row.HealedEpoch == 0 {
 			d.current.Add(rows.ReadID(k))
-		} else {
-			d.healed = append(d.healed, healing{rows.ReadID(k), row.HealedEpoch})
 		}
 	}
-	slices.SortStableFunc(d.healed, func(a, b healing) int { return cmp.Compare(a.epoch, b.epoch) })
+	// A row has only its last healing, and none once it is damaged again. But each healing has left a chore.
+	for epoch, k := range r.Queued(rows.TableAtFloor, rows.ChoreForgetDamage) {
+		d.healed = append(d.healed, healing{rows.ReadID(k[len(rows.In(rows.TableDamage)):]), epoch})
+	}
 	return d
 }
 
@@ -315,11 +316,11 @@ func (v *View) Encode() []byte {
 // At returns the repositories that are withheld at an epoch.
 func (v *View) At(epoch uint64) *Set { return v.index.at(epoch) }
 
-// DamagedAgain reports whether any of some repositories was healed after an epoch, and has been damaged again since.
-// Its row then says nothing of the earlier damage.
+// DamagedAgain reports whether any of some repositories was healed or deleted after an epoch, and was marked in that
+// entry or a later one. Its row then says nothing of the earlier damage.
 func (v *View) DamagedAgain(suspects *roaring.Bitmap, epoch uint64) bool {
 	return slices.ContainsFunc(v.index.healedAfter(epoch), func(h healing) bool {
-		return suspects.Contains(h.repo) && h.epoch < v.Row(h.repo).GetMarkedEpoch()
+		return suspects.Contains(h.repo) && h.epoch <= v.Row(h.repo).GetMarkedEpoch()
 	})
 }
 

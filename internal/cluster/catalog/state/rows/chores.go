@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"encoding/binary"
 	"errors"
 	"iter"
 	"slices"
@@ -66,6 +67,19 @@ func (r *Reader) ChoresIn(row []byte) iter.Seq[[]byte] {
 				return
 			}
 			rest = rest[size:]
+		}
+	}
+}
+
+// Queued yields the keys of a table's chores of one kind, oldest first, each with the epoch that queued it.
+func (r *Reader) Queued(table, kind byte) iter.Seq2[uint64, Key] {
+	return func(yield func(uint64, Key) bool) {
+		for k, row := range r.Under(In(table)) {
+			for chore := range r.ChoresIn(row) {
+				if chore[0] == kind && !yield(binary.BigEndian.Uint64(k), chore[1:]) {
+					return
+				}
+			}
 		}
 	}
 }

@@ -67,7 +67,7 @@ func (s *scope) damagedSince(head uint64) ([]byte, error) {
 
 // ranks reports whether a repository's files count for the order of the search's results.
 func (s *scope) ranks(repo uint32) bool {
-	return s.then.CanRead(s.catalog.Table.Word(repo, s.content)) && !s.withholds(repo) && s.isInScope(repo)
+	return s.couldRead(repo) && !s.withholds(repo) && s.isInScope(repo)
 }
 
 // mayHaveChanged reports whether shards may lack some of a damaged repository as it was at the snapshot. They don't if all that it lost was published later.
@@ -83,6 +83,7 @@ func (s *scope) damagedName(set *damage.Set, id uint32) string {
 }
 
 // onlyNamed returns the repositories of the query's repo: terms and of its small owners, if it rules out all others. Otherwise it is nil.
+// It has those that the caller has lost too. Shards would otherwise begin to rank by a damaged one, and files would move behind the cursor.
 func (s *scope) onlyNamed() *roaring.Bitmap {
 	if !s.hasNames {
 		return nil
@@ -100,11 +101,10 @@ func (s *scope) onlyNamed() *roaring.Bitmap {
 	if s.choice != nil {
 		named = roaring.Or(s.choice.selected, s.choice.newer)
 	}
-	for i, term := range s.terms {
+	for _, term := range s.terms {
 		named.AddMany(term.repos)
-		if s.query.Terms[i].Kind == query.Repo {
-			named.AddMany([]uint32{term.id, term.newer})
-		}
+		named.AddMany(term.lost)
+		named.Add(term.newer)
 	}
 	return named
 }

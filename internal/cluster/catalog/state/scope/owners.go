@@ -10,27 +10,27 @@ import (
 // maxScopedLists bounds the caller's reader lists that are looked through to find an owner's. So many take about 3 ms.
 const maxScopedLists = 1 << 19
 
-// ownerRepos returns the repositories that an owner had at the content epoch, and that the
-// caller may read. If there are over limit, or they would take long to find, ok is false.
-func (s *scope) ownerRepos(owner string, limit int) (repos []uint32, ok bool) {
+// resolveOwner lists the repositories that an owner had at the content epoch, unless the caller may read over
+// maxScopedOwner of them, or they would take long to find.
+func (s *scope) resolveOwner(owner string) namedTerm {
+	id := s.catalog.Repos.OwnerID(owner)
+	named, unlisted := namedTerm{id: id}, namedTerm{id: id, many: true}
 	// take returns false once there are too many.
 	take := func(repo uint32) bool {
-		if s.mayRead(repo) {
-			repos = append(repos, repo)
-		}
-		return len(repos) <= limit
+		s.addTo(&named, repo)
+		return len(named.repos) <= maxScopedOwner
 	}
 	if s.reader.Admin {
 		prefix := rows.In(rows.TableName).Raw([]byte(owner + "/"))
 		for k, stamped := range s.catalog.Rows.Between(prefix, prefix.End()) {
 			if !take(rows.ReadID(s.catalog.Rows.Version(k, stamped, s.content))) {
-				return nil, false
+				return unlisted
 			}
 		}
-		return repos, true
+		return named
 	}
 	if s.ownersLists == nil {
-		return nil, false
+		return unlisted
 	}
 	takeAll := func(audience access.Word) bool {
 		prefix := audiences.Key(audience)
@@ -41,16 +41,15 @@ func (s *scope) ownerRepos(owner string, limit int) (repos []uint32, ok bool) {
 		}
 		return true
 	}
-	id := s.catalog.Repos.OwnerID(owner)
 	if !takeAll(access.Public(id, 0)) {
-		return nil, false
+		return unlisted
 	}
 	for _, list := range s.ownersLists[id] {
 		if !takeAll(access.Private(list)) {
-			return nil, false
+			return unlisted
 		}
 	}
-	return repos, true
+	return named
 }
 
 // listsByOwner returns, for each owner that a query names, the owner's reader lists that the caller was in at the content

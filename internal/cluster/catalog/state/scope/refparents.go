@@ -135,7 +135,7 @@ func (c *refChoice) walkBranches(from, to rows.Key, parents *roaring.Bitmap) (ne
 }
 
 func (c *refChoice) couldChooseFrom(repo uint32) bool {
-	return c.scope.then.CanRead(c.catalog.Table.Word(repo, c.scope.content)) || c.scope.mayKnow(repo)
+	return c.scope.couldRead(repo) || c.scope.mayKnow(repo)
 }
 
 // wantsBranch reports whether the query chooses from the repositories that are listed under a branch's name.

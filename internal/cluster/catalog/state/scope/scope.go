@@ -50,10 +50,21 @@ type namedTerm struct {
 	id uint32
 	// newer is the repository that has the name now, if it was made after the snapshot.
 	newer uint32
-	// repos lists the term's repositories that the caller may read. If there are too many to list, many is set
-	// instead.
-	repos []uint32
-	many  bool
+	// repos lists the term's repositories that the caller may read, and lost those that they could read only at the
+	// snapshot. A lost one is never shown, but it still ranks the files that it shares. If there are too many to list,
+	// many is set instead.
+	repos, lost []uint32
+	many        bool
+}
+
+// addTo lists a repository under a term, if the caller could read it at the snapshot.
+func (s *scope) addTo(named *namedTerm, repo uint32) {
+	switch {
+	case s.mayRead(repo):
+		named.repos = append(named.repos, repo)
+	case s.couldRead(repo):
+		named.lost = append(named.lost, repo)
+	}
 }
 
 func (v *Sources) newScope(who identity.Caller, content, access uint64) *scope {
@@ -67,9 +78,14 @@ func (v *Sources) newScope(who identity.Caller, content, access uint64) *scope {
 	return s
 }
 
+// couldRead reports whether the caller could read a repository at the snapshot.
+func (s *scope) couldRead(repo uint32) bool {
+	return s.then.CanRead(s.catalog.Table.Word(repo, s.content))
+}
+
 // mayRead reports whether the caller could read a repository at the snapshot, and still can.
 func (s *scope) mayRead(repo uint32) bool {
-	return s.then.CanRead(s.catalog.Table.Word(repo, s.content)) && s.reader.CanRead(s.catalog.Table.Word(repo, s.access))
+	return s.couldRead(repo) && s.reader.CanRead(s.catalog.Table.Word(repo, s.access))
 }
 
 // mayKnow is mayRead, but also holds for a readable repository that was made after the snapshot.
@@ -122,8 +138,7 @@ func (s *scope) resolve(q *query.Query) {
 		first[name] = i
 		switch term.Kind {
 		case query.Org:
-			repos, few := s.ownerRepos(term.Name, maxScopedOwner)
-			*named = namedTerm{id: s.catalog.Repos.OwnerID(term.Name), repos: repos, many: !few}
+			*named = s.resolveOwner(term.Name)
 		case query.Repo:
 			*named = s.resolveRepo(term.Name)
 		}
@@ -132,12 +147,10 @@ func (s *scope) resolve(q *query.Query) {
 
 func (s *scope) resolveRepo(name string) (named namedTerm) {
 	then, holder := s.holdersOf(name)
-	if s.then.CanRead(s.catalog.Table.Word(then, s.content)) {
+	if s.couldRead(then) {
 		named.id = then
 	}
-	if s.mayRead(then) {
-		named.repos = []uint32{then}
-	}
+	s.addTo(&named, then)
 	if s.catalog.Table.Word(holder, s.content) == 0 && s.mayKnow(holder) {
 		named.newer = holder
 	}
