@@ -23,6 +23,7 @@ const (
 	CodeTooLarge        = "too_large"
 	CodeTooBroad        = "too_broad"
 	CodeTooManyRefs     = "too_many_refs"
+	CodeTooManyRepos    = "too_many_repos"
 	CodeMissingBlobs    = "missing_blobs"
 	CodeRateLimited     = "rate_limited"
 	CodeUnavailable     = "unavailable"
@@ -43,6 +44,7 @@ var statusOfCode = map[string]int{
 	CodeTooLarge:        http.StatusRequestEntityTooLarge,
 	CodeTooBroad:        http.StatusUnprocessableEntity,
 	CodeTooManyRefs:     http.StatusUnprocessableEntity,
+	CodeTooManyRepos:    http.StatusUnprocessableEntity,
 	CodeMissingBlobs:    http.StatusUnprocessableEntity,
 	CodeRateLimited:     http.StatusTooManyRequests,
 	CodeUnavailable:     http.StatusServiceUnavailable,

@@ -2,6 +2,13 @@ package api
 
 import "time"
 
+const (
+	// MaxTopics is how many topics a repository may have, and MaxTopicBytes how long each may be.
+	MaxTopics, MaxTopicBytes = 20, 255
+	// MaxReposInGroups is how many readable repositories a query's globs, subgroups and topics may select together.
+	MaxReposInGroups = 100_000
+)
+
 // RepoSettings is the body of PUT /api/v1/repos/{owner/name}.
 type RepoSettings struct {
 	Public bool `json:"public"`
@@ -10,6 +17,8 @@ type RepoSettings struct {
 	Stars    int      `json:"stars"`
 	Fork     bool     `json:"fork"`
 	Archived bool     `json:"archived"`
+	// Topics are what topic: selects by. Each matches [a-z0-9-]+.
+	Topics []string `json:"topics,omitempty"`
 	// Source is as in PushHeader. If it is nil, the repository keeps the one that it has.
 	Source *string `json:"source,omitzero"`
 	// Origin stands in for Source, and says more.
@@ -34,6 +43,7 @@ type RepoPatch struct {
 	Stars    *int      `json:"stars,omitzero"`
 	Fork     *bool     `json:"fork,omitzero"`
 	Archived *bool     `json:"archived,omitzero"`
+	Topics   *[]string `json:"topics,omitzero"`
 	Source   *string   `json:"source,omitzero"`
 	Origin   *Origin   `json:"origin,omitzero"`
 	WebURL   *WebURL   `json:"web_url,omitzero"`
@@ -57,15 +67,16 @@ type Deletion struct {
 
 // Repo is the answer of GET /api/v1/repos/{owner/name}. A commit is "" where there is none.
 type Repo struct {
-	Name               string  `json:"name"`
-	Public             bool    `json:"public"`
-	AcknowledgedCommit string  `json:"acknowledged_commit"`
-	IndexedCommit      string  `json:"indexed_commit"`
-	LagSeconds         float64 `json:"lag_seconds"`
-	Stars              int     `json:"stars"`
-	Fork               bool    `json:"fork"`
-	Archived           bool    `json:"archived"`
-	WebURL             WebURL  `json:"web_url,omitempty"`
+	Name               string   `json:"name"`
+	Public             bool     `json:"public"`
+	AcknowledgedCommit string   `json:"acknowledged_commit"`
+	IndexedCommit      string   `json:"indexed_commit"`
+	LagSeconds         float64  `json:"lag_seconds"`
+	Stars              int      `json:"stars"`
+	Fork               bool     `json:"fork"`
+	Archived           bool     `json:"archived"`
+	WebURL             WebURL   `json:"web_url,omitempty"`
+	Topics             []string `json:"topics,omitempty"`
 	// Branch is the default branch's name at the acknowledged commit, if a push has given it.
 	Branch string `json:"branch,omitempty"`
 	// Damaged says that it has lost data. It is left out of all answers until a full push, which may be of the same commit.

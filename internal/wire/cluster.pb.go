@@ -499,6 +499,8 @@ type BeginRequest struct {
 	RankedAt uint64 `protobuf:"varint,131,opt,name=ranked_at,json=rankedAt,proto3" json:"ranked_at,omitempty"`
 	// For a later page: the View's F at the first.
 	FirstPageEpoch uint64 `protobuf:"varint,550,opt,name=first_page_epoch,json=firstPageEpoch,proto3" json:"first_page_epoch,omitempty"`
+	// For a later page: the first came before the cluster's present format, so the query has the meaning of edition.Previous.
+	PreviousEdition bool `protobuf:"varint,680,opt,name=previous_edition,json=previousEdition,proto3" json:"previous_edition,omitempty"`
 	// Without snapshot, it asks for the newest one that has no Refiling. Only there are shards' locations exactly those of the catalog's rows.
 	BeforeRefilings bool `protobuf:"varint,232,opt,name=before_refilings,json=beforeRefilings,proto3" json:"before_refilings,omitempty"`
 	// With that: only the refilings that delete count.
@@ -609,6 +611,13 @@ func (x *BeginRequest) GetFirstPageEpoch() uint64 {
 		return x.FirstPageEpoch
 	}
 	return 0
+}
+
+func (x *BeginRequest) GetPreviousEdition() bool {
+	if x != nil {
+		return x.PreviousEdition
+	}
+	return false
 }
 
 func (x *BeginRequest) GetBeforeRefilings() bool {
@@ -727,7 +736,7 @@ type BeginResponse struct {
 	// If lists_changes: the repositories whose rows were written in (known, head].
 	ListsChanges bool     `protobuf:"varint,11,opt,name=lists_changes,json=listsChanges,proto3" json:"lists_changes,omitempty"`
 	Changed      []uint32 `protobuf:"varint,12,rep,packed,name=changed,proto3" json:"changed,omitempty"`
-	// The repo:, org: and ref: terms that name nothing that the caller can read, by index.
+	// The repo:, org:, topic: and ref: terms that name nothing that the caller can read, by index.
 	Absent []uint32 `protobuf:"varint,13,rep,packed,name=absent,proto3" json:"absent,omitempty"`
 	// The names of the first damaged repositories that the caller can read and the query doesn't rule out.
 	Damaged []string `protobuf:"bytes,20,rep,name=damaged,proto3" json:"damaged,omitempty"`
@@ -735,7 +744,7 @@ type BeginResponse struct {
 	DamagedRepos uint64 `protobuf:"varint,140,opt,name=damaged_repos,json=damagedRepos,proto3" json:"damaged_repos,omitempty"`
 	// Set for a token that can only push. It may begin nothing but an empty query.
 	PushOwners []string `protobuf:"bytes,30,rep,name=push_owners,json=pushOwners,proto3" json:"push_owners,omitempty"`
-	// What resolving ref: terms is charged, in microseconds of a core.
+	// What resolving ref: terms and groups of repositories is charged, in microseconds of a core.
 	RefsUs uint64 `protobuf:"varint,31,opt,name=refs_us,json=refsUs,proto3" json:"refs_us,omitempty"`
 	// A readable repository that the query omits, since no push has named its default branch.
 	UnnamedBranch string `protobuf:"bytes,240,opt,name=unnamed_branch,json=unnamedBranch,proto3" json:"unnamed_branch,omitempty"`
@@ -5229,7 +5238,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xdf\x04\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\x8b\x05\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -5242,6 +5251,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\brepo_ids\x18\xd4\x02 \x03(\v2\x1f.spur.BeginRequest.RepoIdsEntryR\arepoIds\x12\x1c\n" +
 	"\tranked_at\x18\x83\x01 \x01(\x04R\brankedAt\x12)\n" +
 	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x12*\n" +
+	"\x10previous_edition\x18\xa8\x05 \x01(\bR\x0fpreviousEdition\x12*\n" +
 	"\x10before_refilings\x18\xe8\x01 \x01(\bR\x0fbeforeRefilings\x12&\n" +
 	"\x0eonly_deletions\x18\xb5\x04 \x01(\bR\ronlyDeletions\x12,\n" +
 	"\x11takes_provisional\x18\xac\x02 \x01(\bR\x10takesProvisional\x12,\n" +

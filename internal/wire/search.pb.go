@@ -123,7 +123,10 @@ type View struct {
 	// In order of id: the repositories that have a Refiling at content_epoch, if the caller may read the Word that they are filed under.
 	Filed []*FiledRepo `protobuf:"bytes,232,rep,name=filed,proto3" json:"filed,omitempty"`
 	// Present if the query has a ref: term. Without it, no location of a ref counts.
-	Refs          *RefScope `protobuf:"bytes,13,opt,name=refs,proto3" json:"refs,omitempty"`
+	Refs *RefScope `protobuf:"bytes,13,opt,name=refs,proto3" json:"refs,omitempty"`
+	// For each of the query's globs of repositories, subgroups and topics, in their order: a Roaring bitmap of the repositories that it
+	// selects at E, among those that the caller could read then. It may lack those that the query's names rule out.
+	Groups        [][]byte `protobuf:"bytes,680,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +322,13 @@ func (x *View) GetRefs() *RefScope {
 	return nil
 }
 
+func (x *View) GetGroups() [][]byte {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // RefScope is what a query's names mean among branches and tags at E. A default branch has its repository's id.
 // Each set is a Roaring bitmap, of ids that the caller could read at E.
 type RefScope struct {
@@ -327,7 +337,7 @@ type RefScope struct {
 	Selected []byte `protobuf:"bytes,1,opt,name=selected,proto3" json:"selected,omitempty"`
 	// Default branches that aren't in selected may match too, since they are too many to list.
 	OtherDefaults bool `protobuf:"varint,2,opt,name=other_defaults,json=otherDefaults,proto3" json:"other_defaults,omitempty"`
-	// One for each of the query's terms. Only those of ref: and repo: terms say anything.
+	// One for each of the query's terms. Only those of ref: and repo: terms, and of groups, say anything.
 	Terms         []*RefTerm `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3118,7 +3128,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xbb\x06\n" +
+	"\fsearch.proto\x12\x04spur\"\xd4\x06\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -3147,7 +3157,8 @@ const file_search_proto_rawDesc = "" +
 	"accessHash\x12+\n" +
 	"\aopening\x18\f \x03(\v2\x11.spur.OpeningRepoR\aopening\x12&\n" +
 	"\x05filed\x18\xe8\x01 \x03(\v2\x0f.spur.FiledRepoR\x05filed\x12\"\n" +
-	"\x04refs\x18\r \x01(\v2\x0e.spur.RefScopeR\x04refsJ\x04\b(\x10)\"r\n" +
+	"\x04refs\x18\r \x01(\v2\x0e.spur.RefScopeR\x04refs\x12\x17\n" +
+	"\x06groups\x18\xa8\x05 \x03(\fR\x06groupsJ\x04\b(\x10)\"r\n" +
 	"\bRefScope\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\fR\bselected\x12%\n" +
 	"\x0eother_defaults\x18\x02 \x01(\bR\rotherDefaults\x12#\n" +

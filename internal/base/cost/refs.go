@@ -2,12 +2,14 @@ package cost
 
 import "time"
 
-// What the catalog does to resolve ref: terms. journal/refs-in-the-catalog.md has the calibration.
+// What the catalog does to resolve ref: terms and groups of repositories. journal/refs-in-the-catalog.md has the calibration.
 const (
 	// CatalogSeek is finding a range of rows, CatalogStep going on to the next, and CatalogRow reading one repository.
 	CatalogSeek = 2 * time.Microsecond
 	CatalogRow  = 5 * time.Microsecond
 	CatalogStep = 150 * time.Nanosecond
+	// CatalogList is looking at the owner of one reader list.
+	CatalogList = 20 * time.Nanosecond
 	// WildcardByte is the most that one wildcard of a glob takes for each byte of a name.
 	WildcardByte = 8 * time.Nanosecond
 	// MostRefsWork is as much as the catalog does for one query. It covers a million repositories, or 100,000 reader lists.

@@ -22,6 +22,16 @@ func CheckRepoName(name string) error {
 	return nil
 }
 
+var topic = regexp.MustCompile(`^[a-z0-9-]+$`)
+
+// CheckTopic returns an *api.Error unless name can be a repository's topic.
+func CheckTopic(name string) error {
+	if len(name) > api.MaxTopicBytes || !topic.MatchString(name) {
+		return api.Errorf(api.CodeInvalidRequest, "Use only small ASCII letters, digits and hyphens.", "%.80q is not a topic of at most %d bytes", name, api.MaxTopicBytes)
+	}
+	return nil
+}
+
 // CheckRepoOrRef returns an *api.Error unless name is a repository's, or the long name of a branch or tag.
 func CheckRepoOrRef(name string) error {
 	repo, ref := api.SplitLongName(name)

@@ -94,7 +94,7 @@ func (s *Server) getRepo(c *call) error {
 func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 	repo := api.Repo{
 		Name: row.Name, Public: row.Public, Stars: int(row.Stars), Fork: row.Fork, Archived: row.Archived, Branch: row.Acknowledged.GetBranch(),
-		AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(), WebURL: api.WebURL(row.WebUrl),
+		AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(), WebURL: api.WebURL(row.WebUrl), Topics: row.Topics,
 	}
 	if caller.Admin {
 		repo.Readers, repo.Version = replaceReader(row.Readers, identity.SignedIn, api.SignedIn), formatVersion(row.Version)
@@ -158,13 +158,16 @@ func (s *Server) putRepo(c *call) error {
 	if len(all.Readers) == 0 {
 		defaults.Readers = all.Readers
 	}
+	if len(all.Topics) == 0 {
+		defaults.Topics = all.Topics
+	}
 	onlyCreates := c.r.Header.Get("If-None-Match") == "*" && reflect.DeepEqual(all, defaults)
 	if c.who.Role == auth.Pusher && !onlyCreates {
 		return identity.ErrPushOnly()
 	}
 	return s.setRepo(c, true, api.RepoPatch{
 		Public: &all.Public, Readers: &all.Readers, Stars: &all.Stars, Fork: &all.Fork, Archived: &all.Archived, Source: all.Source,
-		Origin: all.Origin, WebURL: all.WebURL, RefFate: all.RefFate,
+		Topics: &all.Topics, Origin: all.Origin, WebURL: all.WebURL, RefFate: all.RefFate,
 	})
 }
 
@@ -224,6 +227,11 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 		}
 		set.Stars = new(uint32(*patch.Stars))
 	}
+	if patch.Topics != nil {
+		if set.Topics, err = encodeTopics(*patch.Topics); err != nil {
+			return nil, err
+		}
+	}
 	if patch.Readers != nil {
 		set.Readers = new(wire.Readers)
 		if set.Readers.Principals, err = nameSet(*patch.Readers, "readers", limits.Readers, checkPrincipal); err != nil {
@@ -232,6 +240,14 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 		set.Readers.Principals = replaceReader(set.Readers.Principals, api.SignedIn, identity.SignedIn)
 	}
 	return set, nil
+}
+
+func encodeTopics(names []string) (*wire.Topics, error) {
+	if len(names) > api.MaxTopics {
+		return nil, api.Errorf(api.CodeInvalidRequest, "Leave some out.", "a repository may have at most %d topics", api.MaxTopics)
+	}
+	names, err := nameSet(names, "topics", api.MaxTopics, limits.CheckTopic)
+	return &wire.Topics{Names: names}, err
 }
 
 func (s *Server) deleteRepo(c *call) error {

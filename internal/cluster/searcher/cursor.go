@@ -16,6 +16,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -98,6 +99,11 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	j.rankedAt = cursor.RankedAt
 	j.begin.View.Format = min(j.begin.View.Format, cursor.Format)
 	return nil
+}
+
+// isOfPreviousEdition is false for the empty cursor of a first page.
+func isOfPreviousEdition(cursor *wire.Cursor) bool {
+	return cursor.Epoch != 0 && edition.Of(cursor.Format) == edition.Previous
 }
 
 func (p *page) cursor(after []byte) (string, error) {

@@ -57,12 +57,15 @@ func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice 
 	if facts.Empty {
 		facts.Obstacles &^= j.refutedObstacles()
 	}
-	facts.Readable = func(names []query.Term) []bool { return j.readable(ctx, names) }
+	facts.Readable = j.readable
 	facts.Called = func(name string) []string { return j.called(ctx, name) }
 	if !j.gaps.outOfBudget && j.gaps.missing.IsEmpty() {
 		facts.WhyUnsearched = func() string { return j.whyUnsearched(ctx) }
 	}
-	given := advice.For(j.query, facts)
+	given := advice.Advice{Hint: "This query has syntax that the cluster doesn't know until 'spur upgrade finish'. Its names were taken as exact, and its new qualifiers as text."}
+	if !j.isReadAsBefore {
+		given = advice.For(j.query, facts)
+	}
 	if j.gaps.outOfBudget {
 		given.Hint = strings.TrimSpace("The search stopped before it had read every candidate. " + narrowing + " " + given.Hint)
 	}
@@ -111,16 +114,18 @@ func (j *job) called(ctx context.Context, name string) (repos []string) {
 	return repos
 }
 
-// readable asks the catalog which of these repo: and org: terms name something that the
+// readable asks the catalog which of these repo: and org: terms select something that the
 // caller can read, as the caller could by searching for them. It returns nil if that fails.
-func (j *job) readable(ctx context.Context, names []query.Term) []bool {
-	ctx, cancel := catalogContext(ctx, j.due)
-	defer cancel()
+func (j *job) readable(names []query.Term) []bool {
 	terms := make([]string, len(names))
 	for i, name := range names {
 		terms[i] = name.String()
 	}
-	begin, err := j.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: j.caller, Query: strings.Join(terms, " ")})
+	q, err := query.Parse(strings.Join(terms, " OR "))
+	if err != nil {
+		return nil
+	}
+	begin, err := j.beginCharged(j.drivenBy, &wire.BeginRequest{Credentials: j.caller, Query: q.Source}, q)
 	if err != nil {
 		return nil
 	}

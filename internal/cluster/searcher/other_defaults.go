@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -98,12 +99,18 @@ func (j *job) testOfSearched() (func(*wire.RepoName) bool, error) {
 		}
 		byName = append(byName, ids)
 	}
+	groups, err := scan.DecodeGroups(j.query, j.begin.View.Groups)
+	if err != nil {
+		return nil, err
+	}
 	return func(repo *wire.RepoName) bool {
 		owner, _, _ := strings.Cut(strings.ToLower(cmp.Or(repo.FormerName, repo.Name)), "/")
 		word := access.Word(cmp.Or(repo.FormerWord, repo.Word))
 		verdict := j.query.Eval(func(i int) query.Tri {
 			switch term := &j.query.Terms[i]; {
 			case i < len(byName) && byName[i].Contains(repo.Id), term.Kind == query.Repo && j.begin.View.Names[i] == repo.Id:
+				return query.Yes
+			case term.Kind == query.Group && groups[i].Contains(repo.Id):
 				return query.Yes
 			case term.Kind == query.Ref && term.SelectsDefaults() && !wire.IsRef(repo.Id):
 				return query.Yes

@@ -102,6 +102,8 @@ type job struct {
 	gaps   gaps
 	// names is nil unless the job is a part of a larger answer.
 	names *fixedNames
+	// isReadAsBefore says that the query has syntax which the cluster's format lacks, and so means what it did in the last release.
+	isReadAsBefore bool
 	// rankedAt is the log's head at the first page, if this is a later one.
 	rankedAt uint64
 	// due is when the answer is due, or nil if it has no such time.
@@ -123,23 +125,37 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 	if err != nil {
 		return nil, err
 	}
-	begun, err := s.beginWithinRoom(d, req, q)
+	begun, err := s.beginCharged(d, req, q)
 	if err != nil {
-		d.charged += refsWork(nil, err)
 		return nil, err
 	}
-	d.charged += refsWork(begun.BeginResponse, nil)
 	d.catalogTook = begun.took
-	j := s.newJob(d, req.Credentials, q, begun.BeginResponse)
+	meant, err := q.In(req.Edition(begun.Format))
+	if err != nil {
+		return nil, err
+	}
+	j := s.newJob(d, req.Credentials, meant, begun.BeginResponse)
+	j.isReadAsBefore = meant != q
 	if begun.Provisional != nil {
 		j.confirmation = s.beginConfirming(d, req, begun.Provisional)
 	}
 	return j, nil
 }
 
-// refsWork returns what the catalog spent on a query's refs, given the outcome of Begin.
+// beginCharged is beginWithinRoom, and charges the request for the catalog's work.
+func (s *Searcher) beginCharged(d *driver, req *wire.BeginRequest, q *query.Query) (*Begun, error) {
+	begun, err := s.beginWithinRoom(d, req, q)
+	if err != nil {
+		d.charged += refsWork(nil, err)
+		return nil, err
+	}
+	d.charged += refsWork(begun.BeginResponse, nil)
+	return begun, nil
+}
+
+// refsWork returns what the catalog spent on a query's refs and groups, given the outcome of Begin.
 func refsWork(begin *wire.BeginResponse, err error) time.Duration {
-	if api.HasCode(err, api.CodeTooManyRefs) {
+	if api.HasCode(err, api.CodeTooManyRefs) || api.HasCode(err, api.CodeTooManyRepos) || api.HasCode(err, api.CodeTooBroad) {
 		return cost.MostRefsWork // A refusal doesn't say how far the catalog got.
 	}
 	return microseconds(begin.GetRefsUs())

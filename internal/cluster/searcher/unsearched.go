@@ -60,7 +60,7 @@ func scopeOf(q *query.Query, e *query.Expr, isNegated bool) string {
 		return scopeOf(q, e.Kids[0], !isNegated)
 	case query.Leaf:
 		term := q.Terms[e.Term]
-		if term.Implied || !slices.Contains([]query.Kind{query.Repo, query.Org, query.Ref, query.Fork, query.Archived}, term.Kind) {
+		if term.Implied || !slices.Contains([]query.Kind{query.Repo, query.Org, query.Group, query.Ref, query.Fork, query.Archived}, term.Kind) {
 			return ""
 		}
 		if isNegated {

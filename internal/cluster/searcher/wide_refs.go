@@ -6,12 +6,12 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// wideRefsAtOnce is how many queries a gateway may have at the catalogs that choose among all repositories' refs. Each may take
+// wideRefsAtOnce is how many queries a gateway may have at the catalogs that choose among all repositories' refs, or select groups of repositories. Each may take
 // cost.MostRefsWork, which is known only afterwards, and a catalog has no priorities. One caller may have half of what is free.
 const wideRefsAtOnce = 12
 
 func hasWideRefs(q *query.Query) bool {
-	return q.HasRefs() && !q.Requires(func(term int) bool { return q.Terms[term].Kind == query.Repo })
+	return (q.HasRefs() || q.HasGroups()) && !q.Requires(func(term int) bool { return q.Terms[term].Kind == query.Repo })
 }
 
 // beginWithinRoom is beginInTurn, once the catalogs have room for the query.

@@ -88,7 +88,7 @@ func compile(view *wire.View) (*compiled, error) {
 	if c, ok := compiledQueries.Get(key); ok {
 		return c, nil
 	}
-	q, err := query.Parse(key.source)
+	q, err := query.ParseIn(key.source, key.edition)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +184,7 @@ func compilePattern(source *query.Pattern, matchers *match.Group) pattern {
 func readsContent(kind query.Kind) bool { return kind.ReadsContent() }
 
 func readsRepo(kind query.Kind) bool {
-	return kind == query.Repo || kind == query.Org || kind == query.Ref || kind == query.Fork || kind == query.Archived
+	return kind.NamesRepos() || kind == query.Ref || kind == query.Fork || kind == query.Archived
 }
 
 // iterate combines the iterators that leaf gives into one that yields a superset of where e

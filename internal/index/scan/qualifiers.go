@@ -3,6 +3,8 @@ package scan
 import (
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/paths"
@@ -18,6 +20,8 @@ type locationTester struct {
 	view  *wire.View
 	// refScope is nil unless the query has a ref: term.
 	refScope *refScope
+	// groups are by term, and nil unless the query has one.
+	groups []*roaring.Bitmap
 	// table is the one that all of the request's shards share.
 	table     *access.Table
 	uncharged *account
@@ -52,6 +56,8 @@ func (l *locationTester) testAt(term int, at locations.Ref, on *account) (holds 
 			return l.holdsForRef(term, at.Repo()), 0
 		}
 		return at.Repo() == l.name(term), 0
+	case query.Group:
+		return l.isInGroup(term, at.Repo()), 0
 	case query.Org, query.Fork, query.Archived:
 		word, owner := l.settingsOf(at)
 		return l.holdsForSettings(term, word, owner), 0
@@ -92,6 +98,8 @@ func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 		return s.withPath(term, in)
 	case query.Repo:
 		return s.visible.SeenOf(term, in, locations.ListOf(locations.ByRepo, s.request.tester.name(term)))
+	case query.Group:
+		return s.positionsOfGroup(term, in)
 	case query.Org:
 		return s.withSettings(term, in, locations.ListOf(locations.ByOwner, s.request.tester.name(term)))
 	case query.Fork, query.Archived:

@@ -18,7 +18,7 @@ type refScope struct {
 	// ids are those of selected. Refs come after default branches.
 	ids           locations.List
 	otherDefaults bool
-	// holding has, for each ref: and repo: term, the ids for which it holds.
+	// holding has, for each ref: and repo: term and each group, the ids for which it holds.
 	holding []*roaring.Bitmap
 }
 
@@ -36,7 +36,7 @@ func decodeRefScope(c *compiled, encoded *wire.RefScope) (*refScope, error) {
 	}
 	scope := &refScope{selected, selected.ToArray(), encoded.OtherDefaults, make([]*roaring.Bitmap, len(c.Terms))}
 	for i, term := range c.Terms {
-		if term.Kind != query.Ref && term.Kind != query.Repo {
+		if term.Kind != query.Ref && term.Kind != query.Repo && term.Kind != query.Group {
 			continue
 		}
 		scope.holding[i], err = wire.DecodeBitmap(encoded.Terms[i].GetIds())

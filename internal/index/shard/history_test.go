@@ -286,6 +286,7 @@ func (h *history) query(depth int) string {
 	}
 	return pick(h.Rand, word, word, word, "content:"+word, fmt.Sprint("rare", h.IntN(300)), `/\w+ rare\d5$/`, `/\d\n`+word+`/`,
 		"/"+word+"|omega/", "path:"+word, "path:*.go", "path:/^pkg1/", fmt.Sprint("repo:o/", h.Uint32N(h.lastRepo+2)), fmt.Sprint("org:", h.IntN(4)),
+		pick(h.Rand, "topic:even", "repo:o/1*", "repo:o/{2,3,5}", "repo:p/*"),
 		"lang:go", "lang:python", "path:*.{py,js}", `path:/\.md$/`, "path:**/src/*_test.go", "(lang:go OR path:*.md)", `/\b`+word+`\b/`, "is:vendored", "is:generated", "is:fork", "is:archived", "is:test", "is:binary", "is:lossy")
 }
 

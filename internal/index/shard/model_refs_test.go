@@ -16,9 +16,14 @@ const namedRepos, namedRefs = 400, 300
 func ref(number uint32) uint32 { return wire.RefBit | number }
 
 // nameHolds is what names mean in the tests. Ref n is the tag v(n mod 4) of repository n mod 3 + 1. Every other default branch is called v1.
+// The repositories with even ids have every topic.
 func nameHolds(term *query.Term, named, id uint32) bool {
 	number := id &^ wire.RefBit
 	switch {
+	case term.Kind == query.Group && wire.IsRef(id):
+		return nameHolds(term, named, number%3+1)
+	case term.Kind == query.Group:
+		return term.Repos.Glob.Match(fmt.Sprint("o/", id)) && (term.Repos.Topic == "" || id%2 == 0)
 	case term.Kind == query.Repo && wire.IsRef(id):
 		return named == number%3+1
 	case term.Kind == query.Repo:
@@ -29,9 +34,22 @@ func nameHolds(term *query.Term, named, id uint32) bool {
 	return term.SelectsDefaults() || id%2 == 1 && term.MatchesRef("refs/heads/v1")
 }
 
+// membersOf plays the catalog for a group, but for its check of access.
+func membersOf(term *query.Term) []byte {
+	members := roaring.New()
+	for id := uint32(1); id <= namedRepos; id++ {
+		if nameHolds(term, 0, id) {
+			members.Add(id)
+		}
+	}
+	return wire.EncodeBitmap(members)
+}
+
 // refScopeOf plays the catalog, but for its check of access.
 func refScopeOf(q *query.Query, names []uint32) *wire.RefScope {
-	isName := func(term int) bool { return q.Terms[term].Kind == query.Ref || q.Terms[term].Kind == query.Repo }
+	isName := func(term int) bool {
+		return slices.Contains([]query.Kind{query.Ref, query.Repo, query.Group}, q.Terms[term].Kind)
+	}
 	mayMatch := func(id uint32) bool {
 		return query.No != q.Eval(func(term int) query.Tri {
 			if !isName(term) {
@@ -83,5 +101,6 @@ func (h *history) onRefs(source string) string {
 	}
 	repo := fmt.Sprint("repo:o/", 1+h.IntN(4))
 	return "( " + source + " ) " + pick(h.Rand, "ref:*", "ref:*", "ref:* "+repo, "ref:HEAD", "ref:v1", "ref:v? org:1", "ref:{HEAD,v2}", "ref:* -ref:v1",
-		"branch:*", "ref:v* -"+repo, "ref:v0 "+repo, "( ref:v3 OR ref:HEAD "+repo+" )", "ref:v2 OR ref:HEAD gamma", "ref:absent")
+		"branch:*", "ref:v* -"+repo, "ref:v0 "+repo, "( ref:v3 OR ref:HEAD "+repo+" )", "ref:v2 OR ref:HEAD gamma", "ref:absent",
+		"ref:* topic:even", "ref:v1 -repo:o/{1,2}")
 }

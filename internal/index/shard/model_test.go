@@ -188,7 +188,7 @@ func (q *modelQuery) holds(p *modelPlace, i int) bool {
 		return len(q.linesUsing(p, i)) > 0
 	case query.Path:
 		return q.regexps[i].MatchString(p.path)
-	case query.Repo, query.Ref:
+	case query.Repo, query.Group, query.Ref:
 		return nameHolds(&term, q.view.Names[i], p.repo)
 	case query.Org:
 		if w.IsPublic() {

@@ -272,6 +272,9 @@ func view(source string, content, accessEpoch uint64) *wire.View {
 	for _, term := range q.Terms {
 		id, _ := strconv.Atoi(strings.TrimPrefix(term.Name, "o/"))
 		v.Names = append(v.Names, uint32(id))
+		if term.Kind == query.Group {
+			v.Groups = append(v.Groups, membersOf(&term))
+		}
 	}
 	if q.HasRefs() {
 		v.Refs = refScopeOf(q, v.Names)

@@ -37,9 +37,9 @@ type Facts struct {
 	LacksSource, IsInTest bool
 	// Obstacles are those that an empty search found in its scope.
 	Obstacles query.Obstacles
-	// Absent indexes the Repo and Org terms that name nothing that the caller can read.
+	// Absent indexes the Repo, Org and Group terms that name nothing that the caller can read.
 	Absent []uint32
-	// Readable, if set, reports which of some Repo and Org terms name something that the
+	// Readable, if set, reports which of some Repo, Org and Group terms name something that the
 	// caller can read. It chooses among readings of a mistyped name, and may return nil.
 	Readable func([]query.Term) []bool
 	// Called, if set, returns repositories that the caller can read, and whose names end with these parts.
@@ -91,7 +91,7 @@ func found(c confidence, hint string, edits ...edit) *finding {
 
 // tokenRules each look at one token. The first that finds a mistake in it decides.
 var tokenRules = []func(r *review, i int) *finding{
-	grepCommand, grepFlag, singleQuotes, escapedSpace, revisionInName, wrongName, absentRef, splitLanguage, symbolType, languageWithoutDefinitions, nameAsWritten,
+	grepCommand, grepFlag, singleQuotes, escapedSpace, revisionInName, wrongTopic, wrongName, absentRef, splitLanguage, symbolType, languageWithoutDefinitions, nameAsWritten,
 	foreignQualifier, regexFlags, wrongPath, excludedWord,
 	foreignOperator, pastedOperator, swallowedOperator, severalLines, wildcards, brokenSlashes, pastedEscapes, missingSlashes, misleadingRegex, pastedPath,
 	fuzzyMark, pastedRepo, inheritedName,

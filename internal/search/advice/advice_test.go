@@ -30,6 +30,10 @@ var readableRepos = []string{"acme/api", "acme/web", "corp/bank/web"}
 
 func isReadable(term query.Term) bool {
 	return slices.ContainsFunc(readableRepos, func(repo string) bool {
+		if term.Kind == query.Group {
+			hasTopic := term.Repos.Topic == "" || term.Repos.Topic == "payments" && repo == "acme/api"
+			return hasTopic && term.Repos.Glob.Match(repo) && len(term.NameStarts().Within(query.NameStarts{repo + query.NameEnd})) > 0
+		}
 		return term.Kind == query.Repo && repo == term.Name || term.Kind == query.Org && strings.Split(repo, "/")[0] == term.Name
 	})
 }
@@ -51,7 +55,7 @@ func adviceOn(src string, empty bool) (advice Advice, refused bool) {
 	}
 	for i, term := range q.Terms {
 		isAbsentRef := term.Kind == query.Ref && term.MatchesRef("refs/heads/absent")
-		if isAbsentRef || (term.Kind == query.Repo || term.Kind == query.Org) && !isReadable(term) {
+		if isAbsentRef || term.Kind.NamesRepos() && !isReadable(term) {
 			facts.Absent = append(facts.Absent, uint32(i))
 		}
 	}

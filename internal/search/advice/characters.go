@@ -59,7 +59,7 @@ func oddCharacters(r *review, text string) (findings []*finding) {
 // isDeliberate reports whether the odd characters of a token are probably what is searched for.
 func (r *review) isDeliberate(t query.Token) bool {
 	switch {
-	case t.Qualifier == "repo", t.Qualifier == "org", t.Qualifier == "user":
+	case t.Qualifier == "repo", t.Qualifier == "org", t.Qualifier == "user", t.Qualifier == "topic":
 		return false
 	case utf8.RuneCountInString(t.Value) == 1 && len(r.Terms) == 1, t.Form == query.Slashed && strings.ContainsAny(t.Value, "[|"):
 		return true

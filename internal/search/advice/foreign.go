@@ -16,7 +16,7 @@ var synonyms = map[string]string{
 	"dir": "path", "directory": "path", "folder": "path", "include": "path",
 	"exclude": "-path", "excludefiles": "-path",
 	"r": "repo", "repos": "repo", "repository": "repo", "project": "repo",
-	"owner": "org", "organization": "org", "organisation": "org", "group": "org", "namespace": "org",
+	"owner": "org", "organization": "org", "organisation": "org", "group": "org", "namespace": "org", "topics": "topic",
 	"b": "branch", "branches": "branch", "revision": "ref", "tag": "ref",
 	"l": "lang", "languages": "lang", "filetype": "lang",
 	"c": "content", "full": "content", "text": "content",
@@ -30,7 +30,7 @@ var unsupported = []struct{ names, reason string }{
 		"commit hist author committer before after since until message",
 		"Spur searches each indexed branch and tag at its latest commit, and no history.",
 	},
-	{"size stars forks pushed created updated topic license visibility public blob context repogroup repohasfile repohascommitafter", "Spur can't filter by that."},
+	{"size stars forks pushed created updated license visibility public blob context repogroup repohasfile repohascommitafter", "Spur can't filter by that."},
 	{"count timeout patterntype select sort stable", "It sets an option of another tool."},
 }
 

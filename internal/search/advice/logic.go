@@ -50,14 +50,10 @@ func (r *review) contradictionIn(e *query.Expr) *finding {
 }
 
 func exclusive(a, b query.Term) bool {
-	if a.Kind == query.Org && b.Kind == query.Repo {
-		a, b = b, a
-	}
 	switch {
-	case (a.Kind == query.Repo || a.Kind == query.Org) && (!isPossible(a) || !isPossible(b)):
-		return false // The fault is in a name.
-	case a.Kind == query.Repo && b.Kind == query.Org:
-		return !strings.HasPrefix(a.Name, b.Name+"/")
+	case a.Kind.NamesRepos() && b.Kind.NamesRepos():
+		// If a name is impossible, the fault is in that.
+		return isPossible(a) && isPossible(b) && len(a.NameStarts().Within(b.NameStarts())) == 0
 	case a.Kind != b.Kind:
 		return false
 	case a.Kind == query.Path:

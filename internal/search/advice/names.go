@@ -32,25 +32,21 @@ var (
 // Its hint depends on the name alone, so an absent repository and an unreadable one get the same.
 func wrongName(r *review, i int) *finding {
 	t := r.Tokens[i]
-	term := query.Term{Kind: query.Org, Name: strings.ToLower(t.Value)}
-	switch t.Qualifier {
-	case "repo":
-		term.Kind = query.Repo
-	case "org", "user":
-	default:
+	if t.Qualifier != "repo" && t.Qualifier != "org" && t.Qualifier != "user" {
 		return nil
 	}
-	if isPossible(term) && !r.absent[term.String()] {
+	term := r.Terms[r.termOf(t)]
+	if isPossible(term) && (!r.absent[term.String()] || r.isRuledOutByAnother(term)) {
 		return nil
+	}
+	if f := wrongGroup(r, t, term); f != nil {
+		return f
 	}
 	names := listedNames(t.Value)
 	if len(names) > 1 {
-		for i, name := range names {
-			names[i] = asValue(name)
-		}
-		return found(evident, t.Qualifier+": takes one name. Join several with OR.", edit{t.At, t.End, anyOf(t.Qualifier, names, t.Negated)})
+		return found(evident, t.Qualifier+": takes one name. Join several with OR.", edit{t.At, t.End, anyOf(t.Qualifier, mapped(names, asValue), t.Negated)})
 	}
-	hint := nameHint(t, term)
+	hint := r.nameHint(t, term)
 	readings := r.readings(t)
 	if !r.Terms[r.termOf(t)].Positive {
 		// Excluding a whole owner in place of one repository would hide matches.
@@ -70,10 +66,18 @@ func (r *review) termOf(t query.Token) int {
 	return slices.IndexFunc(r.Terms, func(term query.Term) bool { return term.At == t.At })
 }
 
-// isPossible reports whether a Repo or Org term has a well-formed name.
+// isOwner reports whether a term is an org: term, of an owner or of a subgroup.
+func isOwner(term query.Term) bool { return strings.HasPrefix(term.String(), "org:") }
+
+// isPossible reports whether a Repo, Org or Group term is well formed.
 func isPossible(term query.Term) bool {
-	if term.Kind == query.Org {
-		return !strings.Contains(term.Name, "/") && limits.CheckRepoName(term.Name+"/x") == nil
+	switch {
+	case isOwner(term):
+		return limits.CheckRepoName(term.Name+"/x") == nil
+	case term.Kind == query.Group && term.Repos.Topic != "":
+		return limits.CheckTopic(term.Name) == nil
+	case term.Kind == query.Group:
+		return globOfNames.MatchString(term.Name)
 	}
 	return limits.CheckRepoName(term.Name) == nil
 }
@@ -95,15 +99,17 @@ func listedNames(value string) []string {
 	return names
 }
 
-func nameHint(t query.Token, term query.Term) string {
+func (r *review) nameHint(t query.Token, term query.Term) string {
 	name := brief(t.Value)
 	switch {
 	case hostPrefix.MatchString(term.Name):
 		return t.Qualifier + ": takes a name, not a URL."
+	case strings.ContainsAny(t.Value, `*?^$\[`) && isOwner(term):
+		return t.Qualifier + ": takes an exact name. repo: takes a glob, as in repo:acme/pay-*."
 	case strings.ContainsAny(t.Value, `*?^$\[`):
-		return t.Qualifier + ": takes an exact name, not a glob or a regex. org: finds all of an owner's repositories."
-	case term.Kind == query.Org && strings.Contains(t.Value, "/"):
-		return t.Qualifier + ": takes only the first part of a name, and repo: takes a whole one."
+		return "repo: takes a name, or a glob with no quotes, as in repo:acme/pay-*. It takes no regex."
+	case term.Kind == query.Group && isOwner(term):
+		return fmt.Sprintf("No repository that you can read%s lies under %s. For one repository, use repo:.", r.withinOthers(term), name)
 	case term.Kind == query.Org:
 		return fmt.Sprintf("The owner %s has no repository that you can read. Check the name, and that you are signed in.", name)
 	case !strings.Contains(t.Value, "/"):
@@ -163,7 +169,7 @@ func (r *review) onlyRepoCalled(name string) []query.Term {
 	return []query.Term{{Kind: query.Repo, Name: strings.ToLower(repos[0])}}
 }
 
-// readingsOfPath returns the repositories that a path may lie in, and then its owner.
+// readingsOfPath returns the repositories that a path may lie in, the subgroup that it may be, and then its owner.
 func readingsOfPath(parts []string) []query.Term {
 	var terms []query.Term
 	if len(parts) > 2 {
@@ -172,6 +178,9 @@ func readingsOfPath(parts []string) []query.Term {
 	}
 	for n := len(parts); n >= 2; n-- {
 		terms = append(terms, query.Term{Kind: query.Repo, Name: strings.Join(parts[:n], "/")})
+	}
+	if len(parts) > 1 {
+		terms = append(terms, query.Subgroup(strings.Join(parts, "/")))
 	}
 	return append(terms, query.Term{Kind: query.Org, Name: parts[0]})
 }

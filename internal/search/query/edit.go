@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/api"
+
+	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Draft is a query being edited, as by the web page's filters. An edit changes only the
@@ -34,7 +36,7 @@ func writtenTokensOf(src string) ([]writtenToken, error) {
 		_, err := Parse(src)
 		return nil, err
 	}
-	lexed, err := lex(src)
+	lexed, err := lex(src, edition.Current)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +54,7 @@ func syntaxToken(kind TokenKind, text string) writtenToken {
 }
 
 func (t writtenToken) isFilter() bool {
-	return t.IsRef() || t.Kind == TokenTerm && slices.Contains([]string{"lang", "language", "repo", "org", "user", "path", "is"}, t.Qualifier)
+	return t.IsRef() || t.Kind == TokenTerm && slices.Contains([]string{"lang", "language", "repo", "org", "user", "topic", "path", "is"}, t.Qualifier)
 }
 
 // clause is tokens[from:to]: a filter, or a group of filters joined by OR, that the whole query requires.

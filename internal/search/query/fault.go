@@ -85,7 +85,7 @@ func tooDeep(src string, at int) error {
 }
 
 func tooManyTerms(src string, at int) error {
-	return Invalid(src, at, "Split it into several queries, or use org: in place of many repo: terms.", "the query has more than %d terms", MaxTerms)
+	return Invalid(src, at, "Split it into several queries, or use org:, topic: or a glob in place of many repo: terms.", "the query has more than %d terms", MaxTerms)
 }
 
 func unclosedQuote(src string, t Token) error {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/spur-search/spur/internal/search/edition"
 )
 
 var operators = map[string]TokenKind{"AND": TokenAnd, "OR": TokenOr, "NOT": TokenNot}
@@ -15,8 +17,9 @@ var operators = map[string]TokenKind{"AND": TokenAnd, "OR": TokenOr, "NOT": Toke
 // quotes and slashes must stay text. They are syntax only where they open a term and
 // close at the end of one.
 type lexer struct {
-	src string
-	pos int
+	src     string
+	edition edition.Edition
+	pos     int
 	// groups counts the open grouping parentheses.
 	groups int
 	// codeParens carries over from one word to the next, so that the second word
@@ -31,10 +34,10 @@ const spaces = " \t\n\r"
 func isSpace(c byte) bool { return strings.IndexByte(spaces, c) >= 0 }
 
 // lex takes a parenthesis that is never closed for text, and an AND at the end too: pasted code may stop anywhere.
-func lex(src string) ([]Token, error) {
+func lex(src string, e edition.Edition) ([]Token, error) {
 	var unclosed []int
 	for {
-		l := lexer{src: src, unclosed: unclosed}
+		l := lexer{src: src, edition: e, unclosed: unclosed}
 		tokens, err := l.all()
 		if err != nil {
 			return nil, err
@@ -118,7 +121,7 @@ func (l *lexer) next() (Token, error) {
 	switch {
 	case rest == "":
 		return t, nil
-	case rest[0] == '(' && opensGroup(rest) && !slices.Contains(l.unclosed, l.pos):
+	case rest[0] == '(' && l.opensGroup(rest) && !slices.Contains(l.unclosed, l.pos):
 		l.pos++
 		l.groups++
 		t.Kind = TokenOpen
@@ -148,9 +151,9 @@ func (l *lexer) closesGroup(rest string) bool {
 
 // opensGroup tells a group from code such as (int)x or (), which closes the
 // parenthesis inside its first word and goes on, or has nothing in it.
-func opensGroup(s string) bool {
+func (l *lexer) opensGroup(s string) bool {
 	inner := strings.TrimLeft(s, "(")
-	name, _ := CutQualifier(inner)
+	name, _ := l.cutQualifier(inner)
 	if name != "" || strings.HasPrefix(inner, `"`) || strings.HasPrefix(inner, "/") {
 		return true
 	}
@@ -170,7 +173,7 @@ func opensGroup(s string) bool {
 }
 
 // CutQualifier returns the qualifier that s starts with, if any, and the length of
-// "-name:". A double colon, as in path::Path, is code. So is a ref: or a uses: with no value, which is common in YAML.
+// "-name:". A double colon, as in path::Path, is code. So is a ref:, a uses: or a topic: with no value, which is common in YAML.
 func CutQualifier(s string) (name string, length int) {
 	unsigned := strings.TrimPrefix(s, "-")
 	name, value, found := strings.Cut(unsigned, ":")
@@ -181,10 +184,19 @@ func CutQualifier(s string) (name string, length int) {
 	case "content", "symbol", "sym", "path", "repo", "org", "user", "language", "lang", "is", "case":
 		return name, len(s) - len(value)
 	}
-	if (isRefQualifier(name) || name == "uses") && value != "" && !isSpace(value[0]) && value[0] != ')' {
+	if (isRefQualifier(name) || name == "uses" || name == "topic") && value != "" && !isSpace(value[0]) && value[0] != ')' {
 		return name, len(s) - len(value)
 	}
 	return "", 0
+}
+
+// cutQualifier is CutQualifier in the lexer's edition.
+func (l *lexer) cutQualifier(s string) (name string, length int) {
+	name, length = CutQualifier(s)
+	if l.edition == edition.Previous && name == "topic" {
+		return "", 0
+	}
+	return name, length
 }
 
 // endsTerm reports whether a term may end just before offset i.
@@ -194,7 +206,7 @@ func (l *lexer) endsTerm(i int) bool {
 
 func (l *lexer) term() (Token, error) {
 	t := Token{Kind: TokenTerm, At: l.pos}
-	name, length := CutQualifier(l.src[l.pos:])
+	name, length := l.cutQualifier(l.src[l.pos:])
 	if name != "" {
 		t.Qualifier, t.Negated = name, l.src[l.pos] == '-'
 		l.pos += length
@@ -313,7 +325,7 @@ func (l *lexer) opensQuotedTerm(i int) bool {
 		return false
 	}
 	before := strings.TrimLeft(l.src[l.pos+space+1:i], "(")
-	_, length := CutQualifier(before + `"`)
+	_, length := l.cutQualifier(before + `"`)
 	if length < len(before) {
 		return false
 	}

@@ -1,6 +1,6 @@
 package query
 
-// HoldsForOwner evaluates a term for those of an owner's repositories that the query doesn't name.
+// HoldsForOwner evaluates a term for those of an owner's repositories that the query doesn't name, alone or in a group.
 // It goes by the owner's name. Ids would tell which owners exist, since all the others share the id 0.
 func (t *Term) HoldsForOwner(owner string) Tri {
 	switch {

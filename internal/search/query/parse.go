@@ -5,21 +5,36 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Parse parses a query. Its errors are *Fault.
-func Parse(src string) (*Query, error) {
+func Parse(src string) (*Query, error) { return ParseIn(src, edition.Current) }
+
+// In returns what the query means in an edition. That is q itself, unless it has syntax which the edition lacks.
+func (q *Query) In(e edition.Edition) (*Query, error) {
+	if e == edition.Current || !q.hasNewSyntax() {
+		return q, nil
+	}
+	return ParseIn(q.Source, e)
+}
+
+func (q *Query) hasNewSyntax() bool { return q.HasGroups() }
+
+// ParseIn is Parse by the rules of an edition. To the previous one, a newer qualifier is text, and every name is exact.
+func ParseIn(src string, e edition.Edition) (*Query, error) {
 	if len(src) > MaxLength {
 		return nil, tooLong(src)
 	}
 	if !utf8.ValidString(src) {
 		return nil, Invalid(src, firstInvalid(src), `Send the query as UTF-8. /\x{FFFD}/ finds a file's invalid bytes.`, "the query is not UTF-8")
 	}
-	tokens, err := lex(src)
+	tokens, err := lex(src, e)
 	if err != nil {
 		return nil, err
 	}
-	p := parser{src: src, all: tokens, tokens: tokens}
+	p := parser{src: src, edition: e, all: tokens, tokens: tokens}
 	if err := p.readCase(); err != nil {
 		return nil, err
 	}
@@ -49,7 +64,8 @@ func firstInvalid(s string) int {
 // parser descends through OR, AND and NOT. Its methods return a nil *Expr for
 // a part that holds only case:, which is a setting and not a term.
 type parser struct {
-	src string
+	src     string
+	edition edition.Edition
 	// tokens are those of all that have yet to be taken.
 	all, tokens []Token
 	terms       []Term
@@ -58,8 +74,10 @@ type parser struct {
 	depth, nots int
 	// instructions and wideClasses are the totals so far, for MaxProgram and MaxWideClasses.
 	instructions, wideClasses int
-	// refTerms and refWildcards are those for MaxRefTerms and MaxRefWildcards.
+	// refTerms and refWildcards are those for MaxRefTerms and MaxWildcards.
 	refTerms, refWildcards int
+	// groupTerms and groupWildcards are those for MaxGroupTerms and MaxWildcards.
+	groupTerms, groupWildcards int
 }
 
 // readCase runs first, since case: applies to the terms before it too.
@@ -290,9 +308,19 @@ func (p *parser) patternTerm(kind Kind, t Token) (Term, error) {
 	return Term{Kind: kind, Pattern: pattern}, nil
 }
 
+func regexForNameHint(t Token) string {
+	if t.Qualifier == "repo" {
+		return "Give the exact name, or a glob such as repo:acme/pay-*."
+	}
+	return "Give the exact name. Join several with OR."
+}
+
 func (p *parser) nameTerm(t Token) (Term, error) {
 	if t.Form == Slashed {
-		return Term{}, p.fault(RegexForName, t, "Give the exact name. Join several with OR.", "%s: takes no regex", t.Qualifier)
+		return Term{}, p.fault(RegexForName, t, regexForNameHint(t), "%s: takes no regex", t.Qualifier)
+	}
+	if p.edition == edition.Current && t.isGroup() {
+		return p.groupTerm(t)
 	}
 	name := strings.ToLower(t.Value)
 	switch t.Qualifier {

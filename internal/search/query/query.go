@@ -5,7 +5,6 @@
 package query
 
 import (
-	"strconv"
 	"strings"
 )
 
@@ -38,6 +37,7 @@ const (
 	Path
 	Repo
 	Org
+	Group // the repositories that a glob, a subgroup or a topic selects
 	Language
 	Ref // a branch or a tag
 	Vendored
@@ -53,7 +53,7 @@ const (
 )
 
 var kindNames = [...]string{
-	"text", "content", "symbol", "uses", "path", "repo", "org", "language", "ref",
+	"text", "content", "symbol", "uses", "path", "repo", "org", "group", "language", "ref",
 	"vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only", "lfs",
 }
 
@@ -65,18 +65,20 @@ func (k Kind) String() string { return kindNames[k] }
 // ReadsContent reports whether a term of this kind depends on a file's text.
 func (k Kind) ReadsContent() bool { return k == Text || k == Content || k == Symbol || k == Uses }
 
-// NamesRepos reports whether terms of this kind choose repositories by name.
-func (k Kind) NamesRepos() bool { return k == Repo || k == Org }
+// NamesRepos reports whether terms of this kind choose repositories, by their names or topics.
+func (k Kind) NamesRepos() bool { return k == Repo || k == Org || k == Group }
 
 // Term is one test of a file at a location.
 type Term struct {
 	Kind Kind
 	// Pattern is set for Text, Content, Symbol, Uses and Path.
 	Pattern *Pattern
-	// Name is in lower case for Repo and Org, and is Linguist's own name for Language. For Ref it is the value as typed.
+	// Name is in lower case for Repo, Org and Group, and is Linguist's own name for Language. For Ref it is the value as typed.
 	Name string
 	// Refs is set for Ref.
 	Refs *RefSelector
+	// Repos is set for Group.
+	Repos *RepoSelector
 	// Sign is set for a Symbol whose literal begins with one, as #tick does. It must stand before the name.
 	Sign string
 	// Qualified is set for a Symbol whose literal has several parts.
@@ -98,15 +100,22 @@ func (t Term) String() string {
 	case Content, Symbol, Uses, Path:
 		return t.Kind.String() + ":" + t.Pattern.String()
 	case Repo, Org, Language:
-		if strings.ContainsAny(t.Name, ` "\()`) {
-			return t.Kind.String() + ":" + strconv.Quote(t.Name)
-		}
-		return t.Kind.String() + ":" + t.Name
+		return writeName(t.Kind.String(), t.Name)
+	case Group:
+		return t.Repos.written
 	case Ref:
 		return t.Refs.written
 	default:
 		return "is:" + t.Kind.String()
 	}
+}
+
+// writeName gives a term that has an exact name.
+func writeName(qualifier, name string) string {
+	if strings.ContainsAny(name, ` "\()`) || HasWildcard(name) {
+		return qualifier + ":" + Quote(name)
+	}
+	return qualifier + ":" + name
 }
 
 // Op is the operator of an Expr.

@@ -18,8 +18,8 @@ const fullRefPrefix = "refs/"
 
 // RefSelector is the value of a ref:, rev: or branch: term.
 type RefSelector struct {
-	// RefGlob matches refs in full, such as refs/tags/v1.
-	RefGlob
+	// NameGlob matches refs in full, such as refs/tags/v1.
+	NameGlob
 	// defaults means that it selects every default branch.
 	defaults bool
 	// written is the whole term.
@@ -58,8 +58,8 @@ func (p *parser) refTerm(t Token) (Term, error) {
 	switch {
 	case p.refTerms > MaxRefTerms:
 		return Term{}, Invalid(p.src, t.At, "List several names in one term, as in ref:{v1,v2}.", "the query has more than %d ref: terms", MaxRefTerms)
-	case p.refWildcards > MaxRefWildcards:
-		return Term{}, Invalid(p.src, t.At, "Use fewer and wider globs.", "the query's ref: terms have more than %d wildcards", MaxRefWildcards)
+	case p.refWildcards > MaxWildcards:
+		return Term{}, Invalid(p.src, t.At, "Use fewer and wider globs.", "the query's ref: terms have more than %d wildcards", MaxWildcards)
 	}
 	return Term{Kind: Ref, Name: t.Value, Refs: selector}, nil
 }

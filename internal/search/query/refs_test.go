@@ -81,7 +81,7 @@ func TestRefTermsAreRefused(t *testing.T) {
 		{`a ref:/v./`, "takes no regex"},
 		{`a ref:""`, "has no value"},
 		{strings.Repeat("ref:a ", MaxRefTerms+1), "more than 32 ref: terms"},
-		{strings.Repeat("ref:{a,b}*? ", MaxRefWildcards/4+1), "more than 32 wildcards"},
+		{strings.Repeat("ref:{a,b}*? ", MaxWildcards/4+1), "more than 32 wildcards"},
 		{"ref:" + strings.Repeat("{a,b}", 1000), "more than 256 choices"},
 	} {
 		if _, err := Parse(c.src); !api.HasCode(err, api.CodeInvalidQuery) || !strings.Contains(err.Error(), c.want) {
@@ -90,7 +90,7 @@ func TestRefTermsAreRefused(t *testing.T) {
 	}
 }
 
-func FuzzRefGlobAgreesWithPathMatch(f *testing.F) {
+func FuzzNameGlobAgreesWithPathMatch(f *testing.F) {
 	for _, glob := range []string{"", "*", "**", "a*", "*a", "*ab*b", "a?*?b", "*?", "?*a?", "a*a*a", "ab"} {
 		for _, name := range []string{"", "a", "aa", "ab", "aab", "abab", "a/b/b", "aaa", "bab"} {
 			f.Add(glob, name)
@@ -101,7 +101,7 @@ func FuzzRefGlobAgreesWithPathMatch(f *testing.F) {
 		if text := glob + name; strings.ContainsAny(text, `[\{|`) || utf8.RuneCountInString(text) < len(text) {
 			return
 		}
-		g, err := CompileRefGlob(glob)
+		g, err := CompileNameGlob(glob)
 		if err != nil {
 			return
 		}

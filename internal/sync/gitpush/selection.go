@@ -20,7 +20,7 @@ type pattern struct {
 	// flag and written are as the user gave them.
 	flag, written string
 	prefix        string
-	glob          *query.RefGlob
+	glob          *query.NameGlob
 }
 
 // AddFlags has --branch and --tag fill the selection.
@@ -40,7 +40,7 @@ func (s *Selection) add(flag, prefix, written string) error {
 	if written == "" || strings.ContainsAny(written, ` ~^:[\`) {
 		return errors.New("no branch or tag can match that; a glob has * for any text, ? for one character and {a,b} for either")
 	}
-	glob, err := query.CompileRefGlob(strings.TrimPrefix(written, prefix))
+	glob, err := query.CompileNameGlob(strings.TrimPrefix(written, prefix))
 	if err != nil {
 		return err
 	}

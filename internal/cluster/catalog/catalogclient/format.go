@@ -7,7 +7,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// trustFormat is the first format in which every catalog knows Origin.Trusted and SetWait.
+// trustFormat is the first format in which every catalog knows Origin.Trusted, SetWait and topics.
 const trustFormat = 7
 
 // checkIsUnderstood refuses a command that a catalog of the last release would fold differently.
@@ -18,6 +18,8 @@ func (c *Client) checkIsUnderstood(ctx context.Context, cmd *wire.Command) error
 		what = "a source is trusted"
 	case cmd.GetSetWait() != nil:
 		what = "a push waits"
+	case len(cmd.GetSetRepo().GetTopics().GetNames()) > 0:
+		what = "a repository has topics"
 	default:
 		return nil
 	}

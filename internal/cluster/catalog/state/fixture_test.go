@@ -25,6 +25,8 @@ func useNewestFormat(h *history) {
 	h.index(&wire.Commit{Id: "c1"}, "seven/trusted")
 	h.write(&wire.Batch{}, setPublic("seven/waiting"), setWait("seven/waiting", "away"), setWait("seven/trusted", "away"))
 	h.index(&wire.Commit{Id: "c2"}, "seven/trusted")
+	h.write(&wire.Batch{}, setPublic("seven/topical"), setTopics("seven/topical", "go", "old"))
+	h.write(&wire.Batch{}, setTopics("seven/topical", "go", "new"), renamed("seven/topical", "seven/renamed"))
 }
 
 // Two releases fold one log during an upgrade, and only the fixtures show that a later one still folds it as this one does.

@@ -132,9 +132,9 @@ func (t *txn) changeSettings(repo *wire.Repo, c *wire.SetRepo) {
 	if c.NewName != nil {
 		t.repos.KeepFormerName(repo, false)
 		t.repos.SetName(repo.Name, 0)
-		t.audiences.SetListed(repo.Name, access.Word(repo.Word), nil)
+		t.audiences.SetListed(repo, access.Word(repo.Word), nil)
 		repo.Name = *c.NewName
-		t.audiences.SetListed(repo.Name, access.Word(repo.Word), rows.IDBytes(repo.Id))
+		t.audiences.SetListed(repo, access.Word(repo.Word), rows.IDBytes(repo.Id))
 		t.repos.SetName(repo.Name, repo.Id)
 	}
 	if c.UnlinkOldSource {
@@ -142,6 +142,9 @@ func (t *txn) changeSettings(repo *wire.Repo, c *wire.SetRepo) {
 	}
 	if c.Source != nil {
 		origins.TakeSource(repo, c)
+	}
+	if c.Topics != nil && t.meta.HasFormat(audiences.TopicsFormat) {
+		t.audiences.SetTopics(repo, c.Topics.Names)
 	}
 	repos.AssignSettings(repo, c)
 	t.meta.LastChange = t.meta.Epoch

@@ -28,14 +28,14 @@ func (t *Txn) moveAudience(repo *wire.Repo, from, to access.Word) {
 	if from != 0 {
 		branches = t.listedBranches(repo)
 		setRows(from, nil)
-		t.SetListed(repo.Name, from, nil)
+		t.SetListed(repo, from, nil)
 	}
 	if from == 0 { // It is new, and no other has had its id.
 		t.rows.LearnAbsent(Key(to).ID(repo.Id))
 	}
 	if to != 0 {
 		setRows(to, []byte{1})
-		t.SetListed(repo.Name, to, rows.IDBytes(repo.Id))
+		t.SetListed(repo, to, rows.IDBytes(repo.Id))
 	}
 }
 

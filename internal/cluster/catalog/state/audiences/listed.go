@@ -5,6 +5,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 // From format 6 on, each reader list has its repositories in order of name, and so has the public, as list 0.
@@ -15,10 +16,11 @@ func ListedKey(list uint32, name rows.Key) rows.Key {
 	return rows.In(rows.TableListed).ID(list).Raw(name)
 }
 
-// SetListed enters a repository under the audience of a Word, or with a nil id takes it out.
-func (t *Txn) SetListed(name string, word access.Word, id []byte) {
+// SetListed enters a repository under the audience of a Word, with its name and topics, or with a nil id takes it out.
+func (t *Txn) SetListed(repo *wire.Repo, word access.Word, id []byte) {
 	if t.meta.HasFormat(6) && word != 0 {
-		t.rows.SetVersion(ListedKey(t.opened(word).List(), repos.NameKey(name)), id)
+		t.rows.SetVersion(ListedKey(t.opened(word).List(), repos.NameKey(repo.Name)), id)
+		t.listTopics(repo, repo.Topics, word, id)
 	}
 }
 
@@ -31,7 +33,7 @@ func (t *Txn) ListEarlierRepos() {
 		}
 		t.meta.ListedThrough++
 		if repo := t.repos.Brief(t.meta.ListedThrough, rows.Now); repo != nil {
-			t.SetListed(repo.Name, access.Word(repo.Word), rows.IDBytes(repo.Id))
+			t.SetListed(repo, access.Word(repo.Word), rows.IDBytes(repo.Id))
 		}
 	}
 }

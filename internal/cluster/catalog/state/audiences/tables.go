@@ -1,6 +1,6 @@
 // Package audiences turns a repository's settings into its access word, and indexes repositories by who may read them.
-// It owns the tables of present and past words, and the three indexes by audience: in order of id, of name, and of
-// default branch.
+// It owns the tables of present and past words, and the four indexes by audience: in order of id, of name, of
+// topic, and of default branch.
 //
 // A repository's audience is its reader list or, if it is public, everyone. Each audience belongs to one owner. The
 // indexes change in the same entry as the word. Through them, package scope finds the repositories that a caller can read

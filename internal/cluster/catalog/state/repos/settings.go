@@ -37,7 +37,7 @@ func IsGrant(repo *wire.Repo, c *wire.SetRepo) bool {
 	return AddsReaders(repo, c) || sameReaders && len(repo.Readers) > 0
 }
 
-// AssignSettings leaves the name and the source alone.
+// AssignSettings leaves the name, the source and the topics alone.
 func AssignSettings(repo *wire.Repo, c *wire.SetRepo) {
 	if c.Readers != nil {
 		repo.Readers = slices.Compact(slices.Sorted(slices.Values(c.Readers.Principals)))

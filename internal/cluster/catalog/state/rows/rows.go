@@ -95,6 +95,27 @@ func (r *Reader) Between(from, to Key) iter.Seq2[Key, []byte] {
 	}
 }
 
+// Among is Between for each of some ranges. If they ascend, it is several times quicker than so many calls.
+func (r *Reader) Among(ranges iter.Seq2[Key, Key]) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) {
+		it, err := r.from.NewIter(nil)
+		if err != nil {
+			r.Check(err)
+			return
+		}
+		defer func() { r.Check(it.Close()) }()
+		for from, to := range ranges {
+			it.SetBounds(from, to)
+			for ok := it.SeekGE(from); ok; ok = it.Next() {
+				if !yield(it.Key(), it.Value()) {
+					return
+				}
+			}
+			r.Check(it.Error())
+		}
+	}
+}
+
 // Under yields the rows whose keys start with prefix, with the rest of each key.
 func (r *Reader) Under(prefix Key) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) {

@@ -71,6 +71,7 @@ const (
 	TablePastWord = 'W'
 	TableAudience = 'a' // versioned
 	TableListed   = '<' // versioned
+	TableTopic    = '#' // versioned
 	TableBranch   = 'Z' // versioned
 )
 

@@ -68,7 +68,12 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	}
 	s := v.catalog.newScope(who, content, v.catalog.Meta.Visible)
 	s.repoIDs = req.RepoIds
-	s.resolve(q)
+	if q, err = q.In(req.Edition(v.catalog.Meta.Format)); err != nil {
+		return nil, err
+	}
+	if err := s.resolve(q); err != nil {
+		return nil, err
+	}
 	ranker, opening := s.ranker()
 	view.Reader, view.Opening, view.Withheld, view.Filed = encodeCaller(ranker), opening, s.withheld, s.filed
 	if s.content != s.access {
@@ -95,6 +100,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	for _, term := range s.terms {
 		view.Names = append(view.Names, term.id)
 	}
+	view.Groups = s.encodeGroups()
 	s.addSelection(resp)
 	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), s.stale(at)
 	if req.FirstPageEpoch >= content && req.FirstPageEpoch < s.access {
@@ -135,7 +141,9 @@ func (s *scope) addFirstPage(view *wire.View, who identity.Caller, epoch uint64)
 // widen has a later page ask the shards of its first, whose scope this is, since only they can tell what the caller has lost.
 // A name that was found then doesn't count as absent.
 func (s *scope) widen(later *wire.BeginResponse, q *query.Query) error {
-	s.resolve(q)
+	if err := s.resolve(q); err != nil {
+		return err
+	}
 	if q.HasRefs() {
 		if err := s.chooseRefs(); err != nil {
 			return err
@@ -151,10 +159,11 @@ func (s *scope) widen(later *wire.BeginResponse, q *query.Query) error {
 // addSelection says what the query's names select, and which shards have that.
 func (s *scope) addSelection(resp *wire.BeginResponse) {
 	var shards *roaring.Bitmap
+	resp.RefsUs = uint64(s.groupsWork.Microseconds())
 	if c := s.choice; c != nil {
 		resp.View.Refs, resp.Named, shards = c.encode(), c.named(), c.shards()
 		resp.UnnamedBranch, resp.ManyOtherBranches = c.findUnnamed()
-		resp.RefsUs = uint64(c.work.Microseconds())
+		resp.RefsUs += uint64(c.work.Microseconds())
 	} else {
 		resp.Named, shards = s.named(), s.shards()
 	}

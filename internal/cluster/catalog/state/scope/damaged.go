@@ -82,14 +82,14 @@ func (s *scope) damagedName(set *damage.Set, id uint32) string {
 	})
 }
 
-// onlyNamed returns the repositories of the query's repo: terms and of its small owners, if it rules out all others. Otherwise it is nil.
+// onlyNamed returns the repositories of the query's repo: terms, and of its small owners and groups, if it rules out all others. Otherwise it is nil.
 // It has those that the caller has lost too. Shards would otherwise begin to rank by a damaged one, and files would move behind the cursor.
 func (s *scope) onlyNamed() *roaring.Bitmap {
 	if !s.hasNames {
 		return nil
 	}
 	elsewhere := s.query.Eval(func(i int) query.Tri {
-		if kind := s.query.Terms[i].Kind; kind == query.Repo || kind == query.Org && !s.terms[i].many {
+		if kind := s.query.Terms[i].Kind; kind.NamesRepos() && !s.terms[i].many {
 			return query.No
 		}
 		return query.Maybe
@@ -97,14 +97,13 @@ func (s *scope) onlyNamed() *roaring.Bitmap {
 	if elsewhere != query.No {
 		return nil
 	}
-	named := roaring.New()
+	named := s.singledOut()
 	if s.choice != nil {
-		named = roaring.Or(s.choice.selected, s.choice.newer)
+		named = roaring.FastOr(named, s.choice.selected, s.choice.newer)
 	}
 	for _, term := range s.terms {
 		named.AddMany(term.repos)
 		named.AddMany(term.lost)
-		named.Add(term.newer)
 	}
 	return named
 }

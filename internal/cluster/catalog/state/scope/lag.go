@@ -186,7 +186,7 @@ func (s *scope) isInScope(id uint32) bool {
 	return s.allowsRepo(id)
 }
 
-// allowsRepo reports whether the query's repo: and org: terms allow a repository.
+// allowsRepo reports whether the query's repo:, org: and topic: terms allow a repository.
 func (s *scope) allowsRepo(repo uint32) bool {
 	return !s.hasNames || s.namesAllow(repo, s.ownerOf(repo))
 }
@@ -195,7 +195,7 @@ func (s *scope) namesAllow(repo, owner uint32) bool {
 	return query.No != s.query.Eval(func(i int) query.Tri { return s.nameHolds(i, repo, owner) })
 }
 
-// nameHolds evaluates a repo: or org: term for a repository. It returns query.Maybe for any other term.
+// nameHolds evaluates a repo:, org: or topic: term for a repository. It returns query.Maybe for any other term.
 func (s *scope) nameHolds(i int, repo, owner uint32) query.Tri {
 	term, matches := &s.terms[i], false
 	switch s.query.Terms[i].Kind {
@@ -203,6 +203,8 @@ func (s *scope) nameHolds(i int, repo, owner uint32) query.Tri {
 		matches = term.id == repo || term.newer == repo
 	case query.Org:
 		matches = term.id == owner
+	case query.Group:
+		matches = term.group.has(repo)
 	default:
 		return query.Maybe
 	}

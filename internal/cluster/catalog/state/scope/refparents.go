@@ -20,15 +20,9 @@ import (
 const stepsPerSeek = int(cost.CatalogSeek / cost.CatalogStep)
 
 // findParents returns the repositories that a query's ref: terms choose from. They are the repositories that the query
-// names, and each repository of an allowed owner that has refs or whose default branch the query asks for by name.
+// singles out, and each repository of an allowed owner that has refs or whose default branch the query asks for by name.
 func (c *refChoice) findParents() *roaring.Bitmap {
-	parents := roaring.New()
-	for i, term := range c.scope.terms {
-		if c.scope.query.Terms[i].Kind == query.Repo {
-			parents.AddMany([]uint32{term.id, term.newer})
-		}
-	}
-	parents.Remove(0)
+	parents := c.scope.singledOut()
 	if !c.choosesByName() {
 		return parents
 	}

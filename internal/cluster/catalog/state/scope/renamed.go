@@ -16,6 +16,10 @@ func (s *scope) namesHaveMoved() bool {
 		switch named := s.terms[i].id; term.Kind {
 		case query.Org:
 			owners = append(owners, named)
+		case query.Group:
+			if s.terms[i].group.hasMoved {
+				return true
+			}
 		case query.Repo:
 			holder := rows.ReadID(s.catalog.Rows.ValueAt(repos.NameKey(term.Name), s.access))
 			if holder != named && (s.mayRead(holder) || s.mayRead(named)) {

@@ -40,6 +40,8 @@ func (s *scope) listsOfTerm(i int) *roaring.Bitmap {
 		return roaring.BitmapOf(s.catalog.Table.Word(id, s.content).List())
 	case kind == query.Org && s.ownersLists != nil:
 		return roaring.BitmapOf(s.ownersLists[id]...)
+	case kind == query.Group:
+		return s.listsOf(s.terms[i].group)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -38,13 +39,15 @@ type scope struct {
 	ownersLists map[uint32][]uint32
 	// repoIDs is wire.BeginRequest's.
 	repoIDs map[string]uint32
-	// hasNames says that the query has a repo: or org: term.
+	// hasNames says that the query has a repo:, org: or topic: term.
 	hasNames bool
+	// groupsWork is what finding its groups is charged.
+	groupsWork time.Duration
 	// choice is nil unless it has a ref: term.
 	choice *refChoice
 }
 
-// namedTerm is what a repo: or org: term stands for.
+// namedTerm is what a repo:, org: or topic: term stands for.
 type namedTerm struct {
 	// id is the repository or the owner, or 0 if there is none.
 	id uint32
@@ -55,6 +58,8 @@ type namedTerm struct {
 	// many is set instead.
 	repos, lost []uint32
 	many        bool
+	// group is set for a query.Group term, which has no id.
+	group *group
 }
 
 // addTo lists a repository under a term, if the caller could read it at the snapshot.
@@ -120,7 +125,7 @@ func (s *scope) withholds(repo uint32) bool {
 }
 
 // resolve looks a query's names up at the content epoch, so that they mean the same on every page.
-func (s *scope) resolve(q *query.Query) {
+func (s *scope) resolve(q *query.Query) (err error) {
 	s.query, s.terms = q, make([]namedTerm, len(q.Terms))
 	s.ownersLists = s.listsByOwner(q)
 	// A name that exists takes a little longer to look up, so a query mustn't be able to multiply that.
@@ -143,6 +148,8 @@ func (s *scope) resolve(q *query.Query) {
 			*named = s.resolveRepo(term.Name)
 		}
 	}
+	s.groupsWork, err = s.findGroups()
+	return err
 }
 
 func (s *scope) resolveRepo(name string) (named namedTerm) {
@@ -182,7 +189,7 @@ func (s *scope) named() (names []*wire.RepoName) {
 	return names
 }
 
-// absent returns the repo: and org: terms that name nothing that the caller may know of.
+// absent returns the terms that name nothing that the caller may know of.
 func (s *scope) absent() (terms []uint32) {
 	for i, term := range s.terms {
 		kind := s.query.Terms[i].Kind
@@ -190,7 +197,7 @@ func (s *scope) absent() (terms []uint32) {
 			terms = append(terms, uint32(i))
 		}
 		found := term.many || len(term.repos) > 0 || term.newer != 0
-		if !found && (kind == query.Repo || kind == query.Org && !s.hasNewRepo(term.id)) {
+		if !found && (kind == query.Repo || kind == query.Org && !s.hasNewRepo(term.id) || kind == query.Group && term.group.newer.IsEmpty()) {
 			terms = append(terms, uint32(i))
 		}
 	}

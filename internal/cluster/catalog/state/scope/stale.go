@@ -23,7 +23,7 @@ func (s *scope) stale(at time.Time) *wire.Lag {
 	return &wire.Lag{Repos: uint32(count), Behind: s.nameBehind(&report.worst)}
 }
 
-// allowsOwner reports whether the query allows an owner's repositories, apart from any that it names with repo:.
+// allowsOwner reports whether the query allows an owner's repositories, apart from any that it singles out.
 func (s *scope) allowsOwner(owner uint32) bool { return !s.hasNames || s.namesAllow(repos.NoID, owner) }
 
 // staleReport shows a scope to package syncs, and collects the repositories that are furthest behind.
@@ -50,13 +50,7 @@ func (r *staleReport) NamedOwners() (owners []uint32) {
 }
 
 func (r *staleReport) Exceptions() []uint32 {
-	ids := r.scope.catalog.Table.ChangedAfter(r.scope.content)
-	for i, term := range r.scope.terms {
-		if r.scope.query.Terms[i].Kind == query.Repo {
-			ids = append(ids, term.id, term.newer)
-		}
-	}
-	return ids
+	return append(r.scope.catalog.Table.ChangedAfter(r.scope.content), r.scope.singledOut().ToArray()...)
 }
 
 func (r *staleReport) NoteStale(repo uint32, age time.Duration) {

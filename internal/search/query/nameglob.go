@@ -7,32 +7,32 @@ import (
 	"unicode/utf8"
 )
 
-// MaxRefWildcards bounds the * and ? in a glob of refs, and in all of a query's together, with their choices written out.
+// MaxWildcards bounds the * and ? in a glob of names, and in all of a query's ref: terms or repo: terms together, with their choices written out.
 // Each may take a step for every byte of every name in scope.
-const MaxRefWildcards = 32
+const MaxWildcards = 32
 
 const wildcards = "*?"
 
-// RefGlob matches the names of branches and tags, whole and in exact case.
-// A * stands for any text, slashes too, a ? for one character, and {a,b} for either choice. Git allows neither * nor ? in a name.
-type RefGlob struct {
+// NameGlob matches the names of branches, tags or repositories, whole and in exact case.
+// A * stands for any text, slashes too, a ? for one character, and {a,b} for either choice. No name has a * or a ?.
+type NameGlob struct {
 	// names are the choices that have no wildcard, and patterns are the rest.
 	names    map[string]bool
 	patterns []string
 }
 
-// CompileRefGlob fails only for a glob that is too large.
-func CompileRefGlob(glob string) (*RefGlob, error) {
+// CompileNameGlob fails only for a glob that is too large.
+func CompileNameGlob(glob string) (*NameGlob, error) {
 	choices, err := writeOutChoices(glob)
 	if err != nil {
 		return nil, err
 	}
-	g := new(RefGlob)
+	g := new(NameGlob)
 	for _, choice := range choices {
 		g.addChoice(choice)
 	}
-	if g.Wildcards() > MaxRefWildcards {
-		return nil, fmt.Errorf("the glob has more than %d wildcards", MaxRefWildcards)
+	if g.Wildcards() > MaxWildcards {
+		return nil, fmt.Errorf("the glob has more than %d wildcards", MaxWildcards)
 	}
 	return g, nil
 }
@@ -53,7 +53,7 @@ func writeOutChoices(glob string) (choices []string, err error) {
 }
 
 // addChoice takes a glob whose braces have been written out.
-func (g *RefGlob) addChoice(choice string) {
+func (g *NameGlob) addChoice(choice string) {
 	if strings.ContainsAny(choice, wildcards) {
 		g.patterns = append(g.patterns, choice)
 	} else {
@@ -61,7 +61,7 @@ func (g *RefGlob) addChoice(choice string) {
 	}
 }
 
-func (g *RefGlob) addName(name string) {
+func (g *NameGlob) addName(name string) {
 	if g.names == nil {
 		g.names = map[string]bool{}
 	}
@@ -69,7 +69,7 @@ func (g *RefGlob) addName(name string) {
 }
 
 // Wildcards counts those of all its choices. Match takes at most so many steps for each byte of a name, and one lookup.
-func (g *RefGlob) Wildcards() (count int) {
+func (g *NameGlob) Wildcards() (count int) {
 	for _, pattern := range g.patterns {
 		count += strings.Count(pattern, "*") + strings.Count(pattern, "?")
 	}
@@ -77,7 +77,7 @@ func (g *RefGlob) Wildcards() (count int) {
 }
 
 // Match reports whether the glob matches all of a name.
-func (g *RefGlob) Match(name string) bool {
+func (g *NameGlob) Match(name string) bool {
 	return g.names[name] || slices.ContainsFunc(g.patterns, func(pattern string) bool { return matchWildcards(pattern, name) })
 }
 

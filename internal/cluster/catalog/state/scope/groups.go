@@ -1,0 +1,297 @@
+package scope
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// group is what a glob of repositories, a subgroup or a topic stands for. It may lack those that the query's names rule out.
+type group struct {
+	// members are the repositories that the term selects at the snapshot, and that the caller could read then. One that
+	// they have lost since stays, because it still ranks the files that it shares.
+	members *roaring.Bitmap
+	// newer are the readable ones that were made after the snapshot. They count only for the reports of lag and damage.
+	newer *roaring.Bitmap
+	// hasMoved says that a repository which the caller can still read has joined or left the group since the snapshot.
+	hasMoved bool
+}
+
+func (g *group) has(repo uint32) bool { return g.members.Contains(repo) || g.newer.Contains(repo) }
+
+// groupFinder turns a query's groups into sets of ids, since shards know neither names nor topics.
+//
+// The names that a term allows, within those that the whole query allows, are a few ranges in the order of names. The
+// finder reads those ranges in the public's index and in that of each of the caller's reader lists. A walk through all
+// names would often be shorter, but its time would tell how hidden names begin.
+//
+// So all its work is on what the caller can read. It is counted, and the query is refused once it is too much.
+type groupFinder struct {
+	catalog *Sources
+	scope   *scope
+	// allowed is a superset of the names in which the query can hold.
+	allowed query.NameStarts
+	// lists are the caller's reader lists that may have such a name, in order.
+	lists []uint32
+	// selected has the members of all groups so far.
+	selected *roaring.Bitmap
+	// ownerIDs has the answers of ownerID.
+	ownerIDs map[string]uint32
+	work     time.Duration
+}
+
+// findGroups fills in the terms that are groups. It returns what that work is charged.
+func (s *scope) findGroups() (time.Duration, error) {
+	if !s.query.HasGroups() {
+		return 0, nil
+	}
+	if from := s.catalog.Meta.ListedFrom; from == 0 || s.content < from {
+		return 0, rpc.Unavailable("an upgrade is still listing the repositories by name")
+	}
+	f := &groupFinder{catalog: s.catalog, scope: s, allowed: s.query.NameStarts(), selected: roaring.New(), ownerIDs: map[string]uint32{}}
+	f.findLists()
+	for i := range s.query.Terms {
+		if term := &s.query.Terms[i]; term.Kind == query.Group {
+			found := f.find(term)
+			if err := f.checkLimits(); err != nil {
+				return 0, err
+			}
+			s.terms[i] = s.termOfGroup(found)
+		}
+	}
+	return f.work, nil
+}
+
+func (f *groupFinder) checkLimits() error {
+	if f.selected.GetCardinality() > api.MaxReposInGroups {
+		return api.Errorf(api.CodeTooManyRepos, "Narrow the glob, or add org: or repo:. Alone, org:OWNER searches any number of repositories.",
+			"the query's globs, subgroups and topics select over %d repositories", api.MaxReposInGroups)
+	}
+	if f.work > cost.MostRefsWork {
+		return api.Errorf(api.CodeTooBroad, "Begin each glob with its owner and as much of the name as you know, as in repo:acme/pay-*, or add org:.",
+			"the query's globs and topics would have to be tried on too many repositories")
+	}
+	return nil
+}
+
+// ownerIn returns the owner of all names with a start, or "" if they may have any.
+func ownerIn(start string) string {
+	if owner, _, isWhole := strings.Cut(start, "/"); isWhole {
+		return owner
+	}
+	return ""
+}
+
+// findLists has the lists of now too, since a repository that is newer than the snapshot is listed only under its present readers.
+func (f *groupFinder) findLists() {
+	if f.scope.then.Admin {
+		return
+	}
+	all := roaring.Or(f.scope.then.Lists, f.scope.reader.Lists).ToArray()
+	f.work += time.Duration(len(all)) * cost.CatalogList
+	owners := roaring.New()
+	for _, start := range f.allowed {
+		if ownerIn(start) == "" {
+			f.lists = all
+			return
+		}
+		owners.Add(f.ownerID(start))
+	}
+	f.lists = slices.DeleteFunc(all, func(list uint32) bool { return !owners.Contains(f.catalog.Table.Owner(access.Private(list))) })
+}
+
+// ownerID returns the id of ownerIn. An owner that doesn't exist costs as much as one that has nothing for the caller.
+func (f *groupFinder) ownerID(start string) uint32 {
+	name := ownerIn(start)
+	id, isKnown := f.ownerIDs[name]
+	if !isKnown {
+		f.work += cost.CatalogRow
+		id = f.catalog.Repos.OwnerID(name)
+		f.ownerIDs[name] = id
+	}
+	return id
+}
+
+func (f *groupFinder) find(term *query.Term) *group {
+	found := &group{members: roaring.New(), newer: roaring.New()}
+	topic, glob := term.Repos.Topic, term.Repos.Glob
+	if topic != "" && limits.CheckTopic(topic) != nil {
+		return found
+	}
+	nameAt, perByte := len(f.keyOf(0, topic, "")), time.Duration(glob.Wildcards())*cost.WildcardByte
+	var members []uint32
+	moves := moves{scope: f.scope}
+	for k, stamped := range f.catalog.Rows.Among(f.ranges(topic, term.NameStarts().Within(f.allowed))) {
+		then, newer := f.holdersOf(k, stamped)
+		isChanged := rows.WrittenAt(stamped) > f.scope.content
+		if then == 0 && !isChanged {
+			continue // It has lately left this audience, name or topic.
+		}
+		name := rows.TrimText(k[nameAt:])
+		if then != 0 || newer != 0 {
+			f.work += cost.CatalogStep + time.Duration(len(name))*perByte
+		}
+		if f.work > cost.MostRefsWork || len(members) > api.MaxReposInGroups {
+			break
+		}
+		if !glob.Match(name) {
+			continue
+		}
+		if then != 0 {
+			members = append(members, then)
+		}
+		if newer != 0 {
+			found.newer.Add(newer)
+		}
+		if isChanged && topic == "" {
+			moves.note(then, rows.ReadID(f.catalog.Rows.Version(k, stamped, f.scope.access)))
+		}
+	}
+	slices.Sort(members)
+	found.members.AddMany(members)
+	found.hasMoved = moves.changeGroup()
+	f.selected.Or(found.members)
+	return found
+}
+
+// holdersOf returns the repositories of a row for group.members and for group.newer. Either may be 0.
+func (f *groupFinder) holdersOf(k rows.Key, stamped []byte) (then, newer uint32) {
+	s := f.scope
+	if id := rows.ReadID(f.catalog.Rows.Version(k, stamped, s.content)); s.couldRead(id) {
+		then = id
+	}
+	if rows.WrittenAt(stamped) <= s.content {
+		return then, 0
+	}
+	if id := rows.ReadID(f.catalog.Rows.Version(k, stamped, rows.Now)); f.catalog.Table.Word(id, s.content) == 0 && s.mayKnow(id) {
+		newer = id
+	}
+	return then, newer
+}
+
+// keyOf returns the prefix of a list's rows that have a topic, unless that is "", and whose names have a start.
+func (f *groupFinder) keyOf(list uint32, topic, start string) rows.Key {
+	name := rows.In(rows.TableName).Raw([]byte(start))
+	switch {
+	case topic != "":
+		return audiences.TopicKey(list, topic, name)
+	case f.scope.then.Admin:
+		return name
+	}
+	return audiences.ListedKey(list, name)
+}
+
+// ranges yields, in order, the caller's ranges of rows for a topic and some names. It ends early once the work is too much.
+func (f *groupFinder) ranges(topic string, starts query.NameStarts) iter.Seq2[rows.Key, rows.Key] {
+	return func(yield func(from, to rows.Key) bool) {
+		yieldAll := func(list uint32, starts query.NameStarts) bool {
+			for _, start := range starts {
+				f.work += cost.CatalogSeek
+				if prefix := f.keyOf(list, topic, start); f.work > cost.MostRefsWork || !yield(prefix, prefix.End()) {
+					return false
+				}
+			}
+			return true
+		}
+		if f.scope.then.Admin {
+			yieldAll(audiences.AdminsList, starts)
+			return
+		}
+		const public = 0
+		if !yieldAll(public, starts) {
+			return
+		}
+		var ofAny query.NameStarts
+		byOwner := map[uint32]query.NameStarts{}
+		for _, start := range starts {
+			if ownerIn(start) == "" {
+				ofAny = append(ofAny, start)
+			} else {
+				owner := f.ownerID(start)
+				byOwner[owner] = append(byOwner[owner], start)
+			}
+		}
+		f.work += time.Duration(len(f.lists)) * cost.CatalogList
+		for _, list := range f.lists {
+			if !yieldAll(list, ofAny) || !yieldAll(list, byOwner[f.catalog.Table.Owner(access.Private(list))]) {
+				return
+			}
+		}
+	}
+}
+
+// moves collects the repositories of a group's rows that have changed since the snapshot. A rename within the group,
+// or a change of readers, takes a repository from one row to another.
+type moves struct {
+	scope         *scope
+	before, after roaring.Bitmap
+}
+
+func (m *moves) note(before, after uint32) {
+	m.before.Add(before)
+	m.after.Add(after)
+}
+
+func (m *moves) changeGroup() bool {
+	return slices.ContainsFunc(roaring.Xor(&m.before, &m.after).ToArray(), m.scope.mayRead)
+}
+
+// termOfGroup lists a group's readable repositories if they are few, so that only their shards are asked.
+func (s *scope) termOfGroup(g *group) namedTerm {
+	term := namedTerm{group: g}
+	for id := range roaring.Values(g.members) {
+		s.addTo(&term, id)
+		if len(term.repos) > maxScopedOwner {
+			return namedTerm{group: g, many: true}
+		}
+	}
+	return term
+}
+
+// encodeGroups returns wire.View.Groups.
+func (s *scope) encodeGroups() (groups [][]byte) {
+	for _, term := range s.terms {
+		if term.group != nil {
+			groups = append(groups, wire.EncodeBitmap(term.group.members))
+		}
+	}
+	return groups
+}
+
+// listsOf returns the reader lists that a group's repositories have at the snapshot.
+func (s *scope) listsOf(g *group) *roaring.Bitmap {
+	lists := roaring.New()
+	for id := range roaring.Values(g.members) {
+		lists.Add(s.catalog.Table.Word(id, s.content).List())
+	}
+	return lists
+}
+
+// singledOut returns the repositories that the query names or has in a group. It treats all others of one owner alike.
+func (s *scope) singledOut() *roaring.Bitmap {
+	ids := roaring.New()
+	for i, term := range s.terms {
+		switch s.query.Terms[i].Kind {
+		case query.Repo:
+			ids.AddMany([]uint32{term.id, term.newer})
+		case query.Group:
+			ids.Or(term.group.members)
+			ids.Or(term.group.newer)
+		}
+	}
+	ids.Remove(0)
+	return ids
+}
