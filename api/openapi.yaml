@@ -738,7 +738,7 @@ components:
         code:
           type: string
           enum: [invalid_query, invalid_request, unauthenticated, forbidden, not_found, base_mismatch, other_source, has_readers,
-                 snapshot_expired, changed, too_large, too_broad, too_many_refs, missing_blobs, rate_limited, unavailable]
+                 snapshot_expired, changed, too_large, too_broad, too_many_refs, too_many_repos, missing_blobs, rate_limited, unavailable]
         message: {type: string, minLength: 1}
         hint: {type: string, minLength: 1, description: What to do next.}
         begin_again: {type: boolean, description: "With unauthenticated: the provider has mixed this sign-in up with another, so a new one should work."}
@@ -1085,6 +1085,7 @@ components:
           stars: {type: integer, minimum: 0}
           fork: {type: boolean}
           archived: {type: boolean}
+          topics: {type: array, maxItems: 20, items: {type: string, pattern: "^[a-z0-9-]+$", maxLength: 255}, description: "What topic: selects by."}
           source: {$ref: "#/components/schemas/Source"}
           origin: {$ref: "#/components/schemas/Origin"}
           web_url: {$ref: "#/components/schemas/WebURL"}

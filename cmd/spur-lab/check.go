@@ -42,6 +42,7 @@ func checkCommand() *cobra.Command {
 	// It aims at the time in which pushes wait: it found 70 and 74 violations in 8a4a678. It is off because it needs shards that are kept from
 	// indexing, and doesn't wait for pushes. Turn it on with that fault. See journal/rights-in-time.md.
 	flags.BoolVar(&config.Starved, "starved", false, "shards will be kept from indexing, so wait for no push, and change access around those that lag")
+	flags.BoolVar(&config.Groups, "groups", true, "use topics, subgroups and globs of repositories too; turn it off for a release that has none")
 	flags.BoolVar(&config.Refs, "refs", true, "use branches and tags too; turn it off for a release that has none")
 	judge := addJudgement(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

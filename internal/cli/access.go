@@ -106,6 +106,9 @@ func repoShowCommand() *cobra.Command {
 		table.row("stars", repo.Stars)
 		table.row("fork", repo.Fork)
 		table.row("archived", repo.Archived)
+		if len(repo.Topics) > 0 {
+			table.row("topics", strings.Join(repo.Topics, ", "))
+		}
 		if repo.WebURL != "" {
 			table.row("links", repo.WebURL)
 		}
@@ -126,6 +129,7 @@ func settingsFlags(flags *pflag.FlagSet) *api.RepoSettings {
 	flags.IntVar(&s.Stars, "stars", 0, "its popularity, which ranks public repositories")
 	flags.BoolVar(&s.Fork, "fork", false, "it matches is:fork")
 	flags.BoolVar(&s.Archived, "archived", false, "it matches is:archived")
+	flags.StringSliceVar(&s.Topics, "topics", nil, "all that topic: finds it by, such as payments,go")
 	return &s
 }
 
@@ -156,7 +160,7 @@ func repoSetCommand() *cobra.Command {
 	// It keeps a shared repository fresh where no host confirms its commits. It is off because a fork that takes the source's place would reach
 	// the readers. There is no gain to measure. See journal/mirror-identity.md.
 	trust := cmd.Flags().Bool("trust-source", false, "whatever is at its URL or path is this repository, so its readers may get those commits")
-	cmd.MarkFlagsOneRequired("public", "readers", "stars", "fork", "archived", "web-url", "trust-source")
+	cmd.MarkFlagsOneRequired("public", "readers", "stars", "fork", "archived", "topics", "web-url", "trust-source")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		if err := reviewReaders(cmd, c, s.Readers); err != nil {
 			return err
@@ -168,6 +172,7 @@ func repoSetCommand() *cobra.Command {
 			Stars:    changed(cmd, "stars", s.Stars),
 			Fork:     changed(cmd, "fork", s.Fork),
 			Archived: changed(cmd, "archived", s.Archived),
+			Topics:   changed(cmd, "topics", s.Topics),
 		}
 		return changeRepos(cmd, c, args, func(name string) error { return setRepo(cmd, c, name, patch, changed(cmd, "trust-source", *trust)) })
 	})

@@ -83,6 +83,7 @@ func searchCommand() *cobra.Command {
   a b   a OR b   NOT a   ( )       combined on whole files
   symbol:Name   uses:Name          where a name is defined, and where code uses it
   repo:owner/name  org:owner  lang:go  path:*.go  content:word  -is:vendored  case:yes
+  repo:acme/pay-*  org:acme/platform  topic:payments     groups of repositories
   ref:v1.2  ref:release/*          branches and tags, in place of default branches
 
 A qualified name or a message with values in it also gets the results of the query

@@ -62,7 +62,7 @@ add other refs, and delete those that match once the source has lost them.
 A SOURCE is a git URL, a folder of repositories, or a file with one URL a line,
 each followed by OWNER/NAME if wished. Files and folders are read again for each pass.
 --github, --gitlab and --gitea take all of an organisation's repositories, and follow
-new, renamed and deleted ones, with their visibility, stars, forks and archiving.
+new, renamed and deleted ones, with their visibility, stars, topics, forks and archiving.
 A host's bare URL covers all its owners. --permissions also copies who may read what.
 
 A repository that leaves its file, folder or organisation is deleted from the index,
@@ -96,6 +96,7 @@ its id. Where no host can be asked, as over ssh, it waits until you trust its so
 	flags.DurationVar(&s.config.Permissions.TTL, "permissions-ttl", api.DefaultPermissionsTTL, "how long the host's users may go on reading if copying stops")
 	flags.StringVar(&s.linkProvider, "link-provider", "", "if users sign in with OIDC, the host's `ID` for that provider")
 	s.config.Refs.AddFlags(flags)
+	flags.Func("exclude", "leave out the repositories whose whole names match this `GLOB`, such as 'acme/old-*', and delete none; may be repeated", s.config.Exclude.Add)
 	flags.DurationVar(&s.every, "every", time.Minute, "how often to poll")
 	flags.DurationVar(&s.config.StaleAfter, "stale-after", api.DefaultStaleAfter,
 		"call a repository stale once it hasn't been checked for this long; by default at least 3 times --every")

@@ -56,6 +56,9 @@ func traits(repo api.Repo) (traits []string) {
 		}
 	}
 	slices.Sort(traits)
+	for _, topic := range repo.Topics {
+		traits = append(traits, "topic:"+topic)
+	}
 	return traits
 }
 

@@ -20,6 +20,7 @@ a b   a OR b   NOT a   ( )   combined on whole files
 symbol:Name  symbol:/regex/   where a function, type, class or constant is defined; symbol:Type.name for a member
 uses:Name   where code uses that exact name, as its callers do: not in comments, strings or its definitions
 repo:owner/name  org:owner  lang:go,c  path:*.{ts,tsx}  path:/regex/  content:word  -is:vendored  -is:generated  -is:test  case:yes
+repo:owner/pay-*  org:owner/subgroup  topic:payments   groups of repositories; list_repos shows their topics
 ref:v1.2  ref:release/*  ref:*   indexed branches and tags; without it, only default branches are searched
 
 Examples: /func \w+Error\(/ lang:go     "connection refused" org:acme -path:test     repo:acme/api path:*.md

@@ -91,6 +91,7 @@ declare namespace API {
     public: boolean;
     fork: boolean;
     archived: boolean;
+    topics?: string[];
     damaged?: boolean;
     stale?: boolean;
     indexed_commit: string;

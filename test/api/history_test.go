@@ -126,7 +126,7 @@ func (h *history) putSettings(name string) {
 	repo := h.ensure(name)
 	repo.Settings = contract.Settings{
 		Public: h.OneIn(3), Fork: h.OneIn(3), Archived: h.OneIn(3), Stars: oracle.Pick(h.Generator, 0, 30, 9000),
-		Readers: h.someOf("user:ann", "user:bob", "user:cy", "team:"+h.name("red"), "team:"+h.name("blue")),
+		Readers: h.someOf("user:ann", "user:bob", "user:cy", "team:"+h.name("red"), "team:"+h.name("blue")), Topics: h.someOf(oracle.Topics...),
 	}
 	require.NoError(h, h.admin.PutRepo(h.Context(), name, repo.Settings))
 }
@@ -200,6 +200,11 @@ func (h *history) compare(queries int) {
 	for range queries {
 		h.agree(oracle.Pick(h.Generator, slices.Sorted(maps.Keys(h.callers))...), h.Query(h.IntN(4), h.names))
 	}
+	for range queries / 2 {
+		query := h.Query(h.IntN(2), h.names)
+		query.Root = oracle.Pick(h.Generator, oracle.And, oracle.And, oracle.Or)(h.GroupTerms(h.names), query.Root)
+		h.agree(oracle.Pick(h.Generator, slices.Sorted(maps.Keys(h.callers))...), query)
+	}
 	for range queries / 3 {
 		if lines := oracle.Decode(oracle.Pick(h.Generator, h.contents...)).Lines; len(lines) > 0 {
 			if line := oracle.Pick(h.Generator, lines...); line != "" {
@@ -218,7 +223,7 @@ func (h *history) agree(user string, query oracle.Query) {
 			if h.texts[content] == nil {
 				h.texts[content] = oracle.Decode(content)
 			}
-			doc := oracle.Doc{Repo: name, Path: path, Fork: repo.Fork, Archived: repo.Archived, Text: h.texts[content]}
+			doc := oracle.Doc{Repo: name, Path: path, Fork: repo.Fork, Archived: repo.Archived, Topics: strings.Join(repo.Topics, " "), Text: h.texts[content]}
 			if h.canRead(user, repo) && matcher.Matches(doc) {
 				want[place{name, repo.commit, path}] = match{contract.BlobID(content), matcher.At(doc).Lines(doc.Text)}
 			}

@@ -5,6 +5,7 @@ package cli_test
 import (
 	"bufio"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -65,6 +66,11 @@ func (g realGitea) setPrivate(name string, private bool) {
 func (g realGitea) starAndArchive(name string) {
 	g.call("PUT /user/starred/acme/"+name, "")
 	g.call("PATCH /repos/acme/"+name, `{"archived": true}`)
+}
+
+func (g realGitea) setTopics(name string, topics ...string) {
+	list, _ := json.Marshal(append([]string{}, topics...)) // Strings always encode.
+	g.call("PUT /repos/acme/"+name+"/topics", `{"topics": %s}`, list)
 }
 
 func (g realGitea) renameOrg(to string) { g.call("POST /orgs/acme/rename", `{"new_name": %q}`, to) }

@@ -54,6 +54,7 @@ type mockRepo struct {
 	created                 time.Time
 	name                    string
 	private, fork, archived bool
+	topics                  []string
 	// more overrides fields of its JSON.
 	more map[string]any
 }
@@ -158,7 +159,7 @@ func (h *mockHost) describe(r *mockRepo) map[string]any {
 	if h.anonymous {
 		return map[string]any{"id": r.id, "path_with_namespace": h.org + "/" + r.name, "star_count": r.stars}
 	}
-	fields := map[string]any{"id": r.id, "archived": r.archived, "visibility": "public"}
+	fields := map[string]any{"id": r.id, "archived": r.archived, "topics": r.topics, "visibility": "public"}
 	if !r.created.IsZero() {
 		fields["created_at"] = r.created
 	}
@@ -227,6 +228,8 @@ func (h *mockHost) unlist(name string) {
 func (h *mockHost) setPrivate(name string, private bool) { h.find(name).private = private }
 
 func (h *mockHost) starAndArchive(name string) { h.find(name).stars, h.find(name).archived = 1, true }
+
+func (h *mockHost) setTopics(name string, topics ...string) { h.find(name).topics = topics }
 
 func (h *mockHost) renameOrg(to string) {
 	require.NoError(h.t, os.Rename(h.root.Join(h.org), h.root.Join(to)))

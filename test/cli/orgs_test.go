@@ -29,6 +29,7 @@ type codeHost interface {
 	remove(name string)
 	setPrivate(name string, private bool)
 	starAndArchive(name string)
+	setTopics(name string, topics ...string)
 	fork(name, to string)
 	renameOrg(to string)
 }
@@ -80,7 +81,12 @@ func followsAnOrg(t *testing.T, o orgSync, host codeHost) {
 	host.create("old", "oldword", false)
 	host.fork("old", "copy")
 	host.starAndArchive("old")
+	host.setTopics("api", "payments", "node.js")
+	host.setTopics("pay", "payments")
 	o.once()
+	o.finds(admin, "topic:payments", "acme/api", "acme/pay")
+	o.finds(stranger, "topic:node-js", "acme/api")
+	host.setTopics("api")
 	o.finds(stranger, "apiword OR webword OR payword", "acme/api", "acme/web")
 	o.finds(admin, "oldword is:archived", "acme/old")
 	o.finds(admin, "oldword is:fork", "acme/copy")
@@ -93,6 +99,7 @@ func followsAnOrg(t *testing.T, o orgSync, host codeHost) {
 	o.once()
 	o.finds(ann, "payword OR usurperword", "acme/billing")
 	o.finds(admin, "usurperword", "acme/pay")
+	o.finds(admin, "topic:payments", "acme/billing")
 
 	t.Log("Private follows the host, and public doesn't.")
 	host.setPrivate("web", true)

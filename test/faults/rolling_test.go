@@ -315,8 +315,11 @@ func TestFinishingARollingUpgradeFailsNoRequest(t *testing.T) {
 func upgradeAndFinish(t *testing.T, r *rolling) {
 	turnPage, endPages := r.keepsPaging()
 	stop := r.staysComplete()
+	groupsMustWait, groupsMustWork := r.triesGroups()
 	r.restart(0, r.next, nil)
+	groupsMustWait()
 	r.restart(1, r.next, nil)
+	groupsMustWait()
 	r.awaitWaiting(4)
 	refused := r.spur("upgrade", "finish")
 	require.NotZero(t, refused.ExitCode)
@@ -326,8 +329,10 @@ func upgradeAndFinish(t *testing.T, r *rolling) {
 	r.awaitWaiting(0)
 	require.Contains(t, r.spur("status").Stdout, "run `spur upgrade finish`")
 	turnPage()
+	groupsMustWait()
 	require.Contains(t, r.spur("upgrade", "finish").Stdout, fmt.Sprint("has format ", r.oldFormat+1))
 	turnPage()
+	groupsMustWork()
 	require.Nil(t, r.fullStatus().Upgrade)
 	r.servesFor(2 * brief)
 

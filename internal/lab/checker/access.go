@@ -85,7 +85,7 @@ type repository struct {
 
 	name             register[string] // "" while it doesn't exist
 	public, archived register[bool]
-	readers          register[[]string]
+	readers, topics  register[[]string]
 	versions         register[version]
 	settings         []*write // the puts and patches that may have landed
 	branches         []string // every name that a push has given its default branch

@@ -85,7 +85,9 @@ func (w *walk) admitsAt(repo *repository, commits []*commit) certainty {
 
 func (w *walk) admitsAs(name string, commits []*commit) certainty {
 	return across(commits, func(c *commit) certainty {
-		return across(c.branches(), func(branch string) certainty { return sure(w.matcher.Admits(name, branch)) })
+		return across(c.branches(), func(branch string) certainty {
+			return across(c.repo.topics.during(w.whole), func(topics []string) certainty { return sure(w.matcher.Admits(name, branch, topics...)) })
+		})
 	})
 }
 

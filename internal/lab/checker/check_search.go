@@ -400,8 +400,11 @@ func sizeOf(result contract.Result) int {
 func (w *walk) variants(c *commit) (docs []oracle.Doc) {
 	for _, name := range c.repo.names(w.whole) {
 		for _, archived := range c.repo.archived.during(w.whole) {
-			if doc := (oracle.Doc{Repo: name, Branch: c.branch, Archived: archived}); name != "" && !slices.Contains(docs, doc) {
-				docs = append(docs, doc)
+			for _, topics := range c.repo.topics.during(w.whole) {
+				doc := oracle.Doc{Repo: name, Branch: c.branch, Archived: archived, Topics: strings.Join(topics, " ")}
+				if name != "" && !slices.Contains(docs, doc) {
+					docs = append(docs, doc)
+				}
 			}
 		}
 	}

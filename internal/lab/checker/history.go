@@ -62,6 +62,7 @@ func readHistory(path string) (*history, error) {
 		}
 		if parent := repo.parent; parent != nil { // It comes earlier.
 			repo.public, repo.archived, repo.readers, repo.settings = parent.public, parent.archived, parent.readers, parent.settings
+			repo.topics = parent.topics
 			repo.lifetime.End = min(repo.lifetime.End, parent.lifetime.End)
 		}
 	}
@@ -149,6 +150,10 @@ func (r *repository) addChange(w *write) {
 	r.public.assign(w.effect(), w.Change.Public)
 	r.readers.assign(w.effect(), w.Change.Readers)
 	r.archived.assign(w.effect(), w.Change.Archived)
+	if w.Kind == writePut && w.Change.Topics == nil {
+		w.Change.Topics = new([]string{})
+	}
+	r.topics.assign(w.effect(), w.Change.Topics)
 	r.versions.assign(w.effect(), &version{w})
 }
 

@@ -38,6 +38,8 @@ type Config struct {
 	Starved bool
 	// Refs has the clients push, delete and search branches and tags too.
 	Refs bool
+	// Groups has them set topics, and search by those, by globs and by subgroups.
+	Groups bool
 }
 
 const (

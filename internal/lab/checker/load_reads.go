@@ -97,6 +97,9 @@ func (c client) newSearch(names []string) search {
 	repo := func() oracle.Node { return oracle.Term(oracle.OpRepo, oracle.Pick(c.Generator, names...)) }
 	ours := oracle.Term(oracle.OpContent, c.header.Namespace)
 	scope := oracle.Pick(c.Generator, ours, ours, c.everything(), oracle.Term(oracle.OpOrg, c.owners()[c.IntN(2)]), oracle.Or(repo(), repo(), repo()))
+	if c.config.Groups && c.OneIn(2) {
+		scope = oracle.And(oracle.Pick(c.Generator, scope, ours), c.GroupTerms(names))
+	}
 	scope = c.amongRefs(scope)
 	query := c.Query(c.IntN(3), names)
 	query.Root = oracle.And(scope, query.Root)

@@ -120,7 +120,7 @@ func (w *repoWriter) step() {
 	default:
 		w.settle(write{Kind: writePatch, IfMatch: w.etags.any(w.client), Change: oracle.Pick(w.Generator,
 			change{Public: settings.Public}, change{Readers: settings.Readers}, closed(),
-			change{Archived: settings.Archived, Stars: settings.Stars})})
+			change{Archived: settings.Archived, Topics: settings.Topics, Stars: settings.Stars})})
 	}
 }
 
@@ -135,7 +135,11 @@ func (w *repoWriter) newSettings() change {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	readers := append(w.someOf("user:", w.users), w.someOf("team:", w.teams[:])...)
-	return change{Public: new(w.OneIn(3)), Readers: &readers, Archived: new(w.OneIn(4)), Stars: new(oracle.Pick(w.Generator, 0, 40, 9000))}
+	settings := change{Public: new(w.OneIn(3)), Readers: &readers, Archived: new(w.OneIn(4)), Stars: new(oracle.Pick(w.Generator, 0, 40, 9000))}
+	if w.config.Groups {
+		settings.Topics = new(w.someOf("", oracle.Topics))
+	}
+	return settings
 }
 
 func (c client) someOf(prefix string, names []string) []string {

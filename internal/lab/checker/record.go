@@ -177,6 +177,7 @@ type change struct {
 	Public   *bool     `json:"public,omitempty"`
 	Readers  *[]string `json:"readers,omitempty"`
 	Archived *bool     `json:"archived,omitempty"`
+	Topics   *[]string `json:"topics,omitempty"`
 	Stars    *int      `json:"stars,omitempty"`
 }
 

@@ -158,6 +158,9 @@ func (r *Report) tallySearch(h *history, s *search) {
 					r.Checked["location in a ref"]++
 				}
 			}
+			if s.Query.Root.HasGroups() {
+				r.Checked["location in a group"] += len(result.Locations)
+			}
 		}
 		if !s.Export && s.Query.Name() != "" {
 			r.Checked["ranked result"] += len(p.Answer.Results)

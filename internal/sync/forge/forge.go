@@ -48,6 +48,7 @@ type Repo struct {
 	Private        bool
 	Fork, Archived bool
 	Stars          int
+	Topics         Topics
 	Reach          Reach
 
 	// hasNoCode says that its code is switched off, or that it awaits its deletion.

@@ -90,6 +90,7 @@ func fromGitHub(r *github.Repository) Repo {
 	return Repo{
 		ID: r.GetID(), Created: unixTime(r.CreatedAt.GetTime()), Path: r.GetFullName(), SSHURL: r.GetSSHURL(),
 		Private: !public, Fork: r.GetFork(), Archived: r.GetArchived(), Stars: r.GetStargazersCount(), Reach: reachOf(r.GetVisibility()),
+		Topics: TopicsOf(r.Topics),
 	}
 }
 
@@ -171,7 +172,7 @@ func (a gitLabAPI) repo(p *gitlab.Project) Repo {
 	public := isVisible && p.RepositoryAccessLevel != gitlab.PrivateAccessControl
 	return Repo{
 		ID: p.ID, Created: unixTime(p.CreatedAt), Path: p.PathWithNamespace, SSHURL: p.SSHURLToRepo,
-		Private: !public, Fork: p.ForkedFromProject != nil, Archived: p.Archived, Stars: int(p.StarCount),
+		Private: !public, Fork: p.ForkedFromProject != nil, Archived: p.Archived, Stars: int(p.StarCount), Topics: TopicsOf(p.Topics),
 		Reach:     gitLabReach(string(p.Visibility), string(p.RepositoryAccessLevel)),
 		hasNoCode: p.MarkedForDeletionOn != nil || p.RepositoryAccessLevel == gitlab.DisabledAccessControl,
 	}
@@ -241,7 +242,7 @@ func fromGitea(r giteaDetails) Repo {
 	return Repo{
 		ID: r.ID, Created: unixTime(&r.Created), Path: r.FullName, SSHURL: r.SSHURL,
 		Private: !public, Fork: r.Fork, Archived: r.Archived, Stars: r.Stars, Reach: giteaReach(r.Private, string(owner.Visibility)),
-		hasNoCode: r.HasCode != nil && !*r.HasCode, owner: owner.ID,
+		hasNoCode: r.HasCode != nil && !*r.HasCode, owner: owner.ID, Topics: TopicsOf(r.Topics),
 	}
 }
 

@@ -64,6 +64,7 @@ type facts struct {
 	held          *heldRefs
 	hasPushedRefs bool
 	hasEmptied    bool
+	hasSentTopics bool
 	// trustErr is why the server hasn't stored trust.
 	trustErr error
 	// outrun has the refs that stillGives couldn't confirm. They stay as they are in this step.
@@ -190,6 +191,8 @@ type (
 		fork, archived bool
 		links          api.WebURL
 	}
+	// setTopics gives it its host's topics. The step goes on if the cluster can't keep those yet.
+	setTopics struct{ topics forge.Topics }
 	// push sends the fetched commit. public and notes count only if that creates the repository.
 	push struct {
 		public bool
@@ -235,7 +238,7 @@ var (
 
 	// withdrawing is for a repository that has left its source.
 	withdrawing = []rule{skipWithdrawn, hideUnlisted, withdraw}
-	// holding is for one that seems to have left, together with too many others. watching is for one whose source can't be read.
+	// holding is for one that seems to have left, together with too many others. watching is for one whose source can't be read, or that is excluded.
 	holding  = []rule{skipWithdrawn, hideUnlisted, followGates, tryFormerURL}
 	watching = []rule{skipWithdrawn, followGates, tryFormerURL}
 

@@ -55,6 +55,8 @@ type Config struct {
 	TrustSources bool
 	// HostAccount, if set, has a token for asking the ids of URLs. It goes to the host of Orgs, or else to the one host of the sources' URLs.
 	HostAccount *forge.Account
+	// Exclude has the repositories to leave out.
+	Exclude Exclusions
 	// Refs are mirrored beside each default branch.
 	Refs gitpush.Selection
 	// Wait counts a push as done only once it is searchable.

@@ -69,6 +69,9 @@ func (m *Mirror) latestJobs(records []*record, b *batch) iter.Seq[job] {
 
 func (m *Mirror) syncJob(t target) job {
 	return job{record: t.record, name: t.name, origin: t.origin(), host: t.remote.service(), do: func(ctx context.Context) error {
+		if m.config.Exclude.has(t.name) {
+			return m.watchExcluded(ctx, t)
+		}
 		began := time.Now()
 		err := m.follow(ctx, t, mirroring)
 		if errors.Is(err, errHeld) {

@@ -110,6 +110,10 @@ func (m *Mirror) adopt(matched *matching, seen *secrets) (failures error) {
 		failures = errors.Join(failures, m.saveMatch(p))
 	}
 	matched.separate()
+	matched.listed = slices.DeleteFunc(matched.listed, func(p *pair) bool {
+		isAbsent := p.repo == nil && (seen != nil || p.isNew()) // Without the server's list, only the record can tell.
+		return isAbsent && m.config.Exclude.has(p.name)
+	})
 	for _, p := range matched.listed {
 		p.record.noteListed()
 		next.targets, next.targetOf[p.record] = append(next.targets, p.target), p.target

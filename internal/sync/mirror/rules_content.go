@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
@@ -275,6 +276,9 @@ func copyListing(f *facts) action {
 	wanted := describe{listed.Stars, listed.Fork, listed.Archived, f.target.webURL()}
 	if wanted != (describe{repo.Stars, repo.Fork, repo.Archived, repo.WebURL}) {
 		return wanted
+	}
+	if listed.Topics != forge.TopicsOf(repo.Topics) && !f.hasSentTopics {
+		return setTopics{listed.Topics}
 	}
 	return nil
 }

@@ -105,5 +105,5 @@ func (f *facts) hasOwnSettings() bool {
 	}
 	isPublicByChoice := repo.Public && (f.known.Remote.isClosed() || f.known.Host.isClosed())
 	hasOwnLinks := repo.WebURL != "" && !gitpush.IsGuess(repo.WebURL)
-	return f.hasAdminsReaders() || repo.Public != f.public || isPublicByChoice || hasOwnLinks || repo.Stars > 0 || repo.Fork || repo.Archived
+	return f.hasAdminsReaders() || repo.Public != f.public || isPublicByChoice || hasOwnLinks || repo.Stars > 0 || repo.Fork || repo.Archived || len(repo.Topics) > 0
 }

@@ -228,6 +228,8 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		return s.rename(ctx, a)
 	case describe:
 		return s.patch(ctx, api.RepoPatch{Stars: &a.stars, Fork: &a.fork, Archived: &a.archived, WebURL: &a.links})
+	case setTopics:
+		return s.setTopics(ctx, a.topics.List())
 	case setReaders:
 		return s.patch(ctx, api.RepoPatch{Readers: &a.readers})
 	case push:
@@ -385,6 +387,16 @@ func (s *step) trust(ctx context.Context) error {
 	err := s.patch(ctx, api.RepoPatch{Origin: &origin})
 	if api.HasCode(err, api.CodeInvalidRequest) {
 		s.trustErr = fmt.Errorf("its trust holds only for this run, until 'spur upgrade finish': %w; %w", err, errRestInStep)
+		return nil
+	}
+	return err
+}
+
+func (s *step) setTopics(ctx context.Context, topics []string) error {
+	s.hasSentTopics = true
+	err := s.patch(ctx, api.RepoPatch{Topics: &topics})
+	if api.HasCode(err, api.CodeInvalidRequest) {
+		s.config.Log.Debug("its topics wait for 'spur upgrade finish'", "repo", s.name, "error", err)
 		return nil
 	}
 	return err

@@ -26,7 +26,7 @@ let offered = "";
 export function scopeTo(repo) {
   const scope = qualifier("repo", parentOf(repo));
   const words = queryBox.value.toLowerCase().split(/[\s()]+/).filter(Boolean);
-  const scopes = words.filter((word) => word.startsWith("repo:"));
+  const scopes = words.filter((word) => /^repo:[^*?{]*$/.test(word)); // A glob may well include it.
   const elsewhere = scopes.length > 0 && !scopes.includes(scope.toLowerCase());
   if (words.length > 0 && !elsewhere && queryBox.value !== offered) return;
   offered = `${scopeOf(repo)} `;

@@ -11,7 +11,7 @@ const maxChoices = 6;
 /** @type {{title: string, name: string, example: string, values: (result: API.Result, active: string[]) => string[]}[]} */
 const facets = [
   { title: "Language", name: "lang", example: "Another language", values: ({ language }) => [language] },
-  { title: "Repository", name: "repo", example: "owner/name", values: ({ locations }) => locations.map(({ repo }) => parentOf(repo)) },
+  { title: "Repository", name: "repo", example: "owner/name or owner/pay-*", values: ({ locations }) => locations.map(({ repo }) => parentOf(repo)) },
   { title: "Path", name: "path", example: "Folder or *.ext", values: ({ locations }, active) => locations.map(({ path }) => nextFolder(path, active)) },
 ];
 
@@ -52,6 +52,7 @@ export function filterPanel(query, active, narrowed, selectsRefs, otherRepos) {
     ...facets.map(({ title, name, example }, i) => h("section", { "data-filter": name, tabindex: "-1" }, h("h2", {}, title, h("span", { class: "unit" }, "files")),
       lists[i], name === "repo" && otherRepos, typedFilter(query, title, name, example))),
     !selectsRefs && refSection,
+    h("section", { "data-filter": "topic", tabindex: "-1" }, h("h2", {}, "Topic"), typedFilter(query, "Topic", "topic", "A repository's topic")),
     h("section", { "data-filter": "is", tabindex: "-1" }, h("h2", {}, "Leave out"), h("ul", {}, ...exclusions.map(([kind, label]) => choice(`-is:${kind}`, label))))));
   folded.open = matchMedia("(width >= 800px)").matches;
 
@@ -188,7 +189,7 @@ function typedFilter(query, title, name, example) {
     event.preventDefault();
     const value = input.value.trim();
     // A glob, a path's regex and a list of languages, are syntax, which quotes would turn into text.
-    const isSyntax = /^[^\s"]+$/.test(value) && (name === "path" || name === "ref" || (name === "lang" && value.includes(",")));
+    const isSyntax = /^[^\s"]+$/.test(value) && (["path", "ref", "repo"].includes(name) || (name === "lang" && value.includes(",")));
     if (value) navigate(filterURL(query, isSyntax ? `${name}:${value}` : qualifier(name, value)));
   });
   return form;

@@ -20,6 +20,7 @@ const wording = new Map([
   ["invalid_query", { title: "This query isn't valid" }],
   ["too_broad", { title: "This query is too broad" }],
   ["too_many_refs", { title: "This query selects too many branches and tags" }],
+  ["too_many_repos", { title: "This query selects too many repositories" }],
   ["not_found", { title: "Not found", hint: "It may have been moved or deleted, or you may not have access to it." }],
   ["unauthenticated", { title: "You aren't signed in", hint: "Sign in with a current token." }],
   ["forbidden", { title: "You aren't allowed to see this", hint: "Sign in as someone who is." }],

@@ -1,7 +1,7 @@
 // The repositories that the reader may read, a page at a time.
 import { call } from "./api.js";
 import { h } from "./dom.js";
-import { navigate, treeURL } from "./links.js";
+import { navigate, searchURL, treeURL } from "./links.js";
 
 const pageSize = "200";
 
@@ -28,6 +28,7 @@ export async function reposView({ params, session, signal }) {
 /** @param {API.Repo} repo */
 function repoRow(repo) {
   const tags = [!repo.public && "private", repo.fork && "fork", repo.archived && "archived", !repo.indexed_commit && "not indexed", repo.damaged && "damaged", repo.stale && "stale"];
+  const topics = repo.topics?.map((topic) => h("a", { class: "tag", href: searchURL(`topic:${topic}`), title: `Search all with the topic ${topic}` }, topic));
   return h("li", {}, h("a", { class: "stop folder", href: treeURL({ repo: repo.name, bytes: "" }) }, repo.name,
-    ...tags.map((tag) => tag && h("span", { class: "tag" }, tag))));
+    ...tags.map((tag) => tag && h("span", { class: "tag" }, tag))), topics !== undefined && h("p", { class: "topics" }, ...topics));
 }

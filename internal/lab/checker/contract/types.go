@@ -67,6 +67,7 @@ type Settings struct {
 	Stars    int      `json:"stars,omitempty"`
 	Fork     bool     `json:"fork,omitempty"`
 	Archived bool     `json:"archived,omitempty"`
+	Topics   []string `json:"topics,omitempty"`
 }
 
 // Patch names the settings to change, by their JSON names.

@@ -18,7 +18,9 @@ type Doc struct {
 	// Branch is the name of a default branch. Empty stands for DefaultBranch.
 	Branch         string
 	Fork, Archived bool
-	Text           *Text
+	// Topics are joined by spaces.
+	Topics string
+	Text   *Text
 	// Date is zero if it is unknown.
 	Date time.Time
 }
@@ -84,6 +86,8 @@ func (m *Matcher) compile(node Node, flags string, positive bool) (*compiled, er
 		source = "^" + source + "$"
 	case node.isRef():
 		source = refSource(node)
+	case node.Op == OpRepos:
+		source = reposSource(node.Value)
 	case node.Op == OpGlob:
 		source = globSource(node.Value)
 	}
@@ -165,9 +169,10 @@ func (c *compiled) matches(doc Doc) bool {
 	return c.eval(func(term *compiled) truth { return truthOf(term.holds(doc)) }) == yes
 }
 
-// Admits reports whether the query's repo:, org: and ref: terms leave a default branch or a ref a chance.
-func (m *Matcher) Admits(name, branch string) bool {
-	return m.admits(Doc{Repo: name, Branch: branch}, func(term Node) bool { return term.isOfRepo() || term.isRef() })
+// Admits reports whether the query's repo:, org:, topic: and ref: terms leave a default branch or a ref a chance.
+func (m *Matcher) Admits(name, branch string, topics ...string) bool {
+	doc := Doc{Repo: name, Branch: branch, Topics: strings.Join(topics, " ")}
+	return m.admits(doc, func(term Node) bool { return term.isOfRepo() || term.Op == OpTopic || term.isRef() })
 }
 
 // AdmitsSomeOf reports whether its repo: and org: terms alone do.
@@ -176,12 +181,12 @@ func (m *Matcher) AdmitsSomeOf(repo string) bool { return m.admits(Doc{Repo: rep
 // Searches is Admits with is:fork and is:archived too.
 func (m *Matcher) Searches(doc Doc) bool {
 	return m.admits(doc, func(term Node) bool {
-		isOfSettings := term.Op == OpIs && (term.Value == "fork" || term.Value == "archived")
+		isOfSettings := term.Op == OpTopic || term.Op == OpIs && (term.Value == "fork" || term.Value == "archived")
 		return term.isOfRepo() || term.isRef() || isOfSettings
 	})
 }
 
-func (n Node) isOfRepo() bool { return n.Op == OpRepo || n.Op == OpOrg }
+func (n Node) isOfRepo() bool { return n.Op == OpRepo || n.Op == OpRepos || n.Op == OpOrg }
 
 func (m *Matcher) admits(doc Doc, isKnown func(Node) bool) bool {
 	return m.root.eval(func(term *compiled) truth {
@@ -208,8 +213,11 @@ func (c *compiled) holds(doc Doc) bool {
 	case OpRepo:
 		return strings.EqualFold(repo, c.Value)
 	case OpOrg:
-		owner, _, _ := strings.Cut(doc.Repo, "/")
-		return strings.EqualFold(owner, c.Value)
+		return strings.HasPrefix(strings.ToLower(repo), strings.ToLower(c.Value)+"/")
+	case OpRepos:
+		return c.pattern.MatchString(repo)
+	case OpTopic:
+		return slices.Contains(strings.Fields(doc.Topics), c.Value)
 	case OpAfter, OpBefore:
 		return !doc.Date.IsZero() && doc.Date.Before(timeOf(c.Value)) == (c.Op == OpBefore)
 	case OpLanguage:

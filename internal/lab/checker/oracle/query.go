@@ -26,7 +26,9 @@ const (
 	OpPath     Op = "path"
 	OpGlob     Op = "glob"
 	OpRepo     Op = "repo"
+	OpRepos    Op = "repos" // a glob of repositories
 	OpOrg      Op = "org"
+	OpTopic    Op = "topic"
 	OpRef      Op = "ref"
 	OpBranch   Op = "branch"
 	OpLanguage Op = "language"
@@ -101,6 +103,8 @@ func (n Node) String() string {
 		return n.spelling("symbol:", "sym:") + n.pattern()
 	case OpGlob:
 		return "path:" + n.Value
+	case OpRepos:
+		return "repo:" + n.Value
 	case OpOrg:
 		return n.spelling("org:", "user:") + n.Value
 	case OpRef:

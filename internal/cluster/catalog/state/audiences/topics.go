@@ -1,6 +1,7 @@
 package audiences
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
@@ -21,6 +22,12 @@ const AdminsList = repos.NoID
 // TopicKey takes the key of a name, or a bound of such keys.
 func TopicKey(list uint32, topic string, name rows.Key) rows.Key {
 	return rows.In(rows.TableTopic).ID(list).Text(topic).Raw(name)
+}
+
+// InList changes a ListedKey or a TopicKey into the same key of another list, in place.
+func InList(k rows.Key, list uint32) rows.Key {
+	binary.BigEndian.PutUint32(k[1:], list)
+	return k
 }
 
 func (t *Txn) listTopics(repo *wire.Repo, topics []string, word access.Word, id []byte) {

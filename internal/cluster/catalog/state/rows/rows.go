@@ -95,8 +95,9 @@ func (r *Reader) Between(from, to Key) iter.Seq2[Key, []byte] {
 	}
 }
 
-// Among is Between for each of some ranges. If they ascend, it is several times quicker than so many calls.
-func (r *Reader) Among(ranges iter.Seq2[Key, Key]) iter.Seq2[Key, []byte] {
+// UnderEach yields the rows whose keys start with any of some prefixes, with their whole keys. The prefixes must ascend, and
+// none may start with another. Each need last only until the next. It is several times quicker than a call of Under for each.
+func (r *Reader) UnderEach(prefixes iter.Seq[Key]) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) {
 		it, err := r.from.NewIter(nil)
 		if err != nil {
@@ -104,9 +105,8 @@ func (r *Reader) Among(ranges iter.Seq2[Key, Key]) iter.Seq2[Key, []byte] {
 			return
 		}
 		defer func() { r.Check(it.Close()) }()
-		for from, to := range ranges {
-			it.SetBounds(from, to)
-			for ok := it.SeekGE(from); ok; ok = it.Next() {
+		for prefix := range prefixes {
+			for ok := it.SeekGE(prefix); ok && bytes.HasPrefix(it.Key(), prefix); ok = it.Next() {
 				if !yield(it.Key(), it.Value()) {
 					return
 				}

@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/rpc"
@@ -87,14 +88,6 @@ func (f *groupFinder) checkLimits() error {
 	return nil
 }
 
-// ownerIn returns the owner of all names with a start, or "" if they may have any.
-func ownerIn(start string) string {
-	if owner, _, isWhole := strings.Cut(start, "/"); isWhole {
-		return owner
-	}
-	return ""
-}
-
 // findLists has the lists of now too, since a repository that is newer than the snapshot is listed only under its present readers.
 func (f *groupFinder) findLists() {
 	if f.scope.then.Admin {
@@ -104,18 +97,21 @@ func (f *groupFinder) findLists() {
 	f.work += time.Duration(len(all)) * cost.CatalogList
 	owners := roaring.New()
 	for _, start := range f.allowed {
-		if ownerIn(start) == "" {
-			f.lists = all
-			return
-		}
 		owners.Add(f.ownerID(start))
 	}
-	f.lists = slices.DeleteFunc(all, func(list uint32) bool { return !owners.Contains(f.catalog.Table.Owner(access.Private(list))) })
+	f.lists = all
+	if !owners.Contains(repos.NoID) {
+		f.lists = slices.DeleteFunc(all, func(list uint32) bool { return !owners.Contains(f.catalog.Table.Owner(access.Private(list))) })
+	}
 }
 
-// ownerID returns the id of ownerIn. An owner that doesn't exist costs as much as one that has nothing for the caller.
+// ownerID returns the owner of all names with a start, or repos.NoID if they may have any.
+// An owner that doesn't exist costs as much as one that has nothing for the caller.
 func (f *groupFinder) ownerID(start string) uint32 {
-	name := ownerIn(start)
+	name, _, isWhole := strings.Cut(start, "/")
+	if !isWhole {
+		return repos.NoID
+	}
 	id, isKnown := f.ownerIDs[name]
 	if !isKnown {
 		f.work += cost.CatalogRow
@@ -131,10 +127,10 @@ func (f *groupFinder) find(term *query.Term) *group {
 	if topic != "" && limits.CheckTopic(topic) != nil {
 		return found
 	}
-	nameAt, perByte := len(f.keyOf(0, topic, "")), time.Duration(glob.Wildcards())*cost.WildcardByte
+	nameAt, perByte := len(f.keyOf(topic, "")), time.Duration(glob.Wildcards())*cost.WildcardByte
 	var members []uint32
 	moves := moves{scope: f.scope}
-	for k, stamped := range f.catalog.Rows.Among(f.ranges(topic, term.NameStarts().Within(f.allowed))) {
+	for k, stamped := range f.catalog.Rows.UnderEach(f.prefixes(topic, term.NameStarts().Within(f.allowed))) {
 		then, newer := f.holdersOf(k, stamped)
 		isChanged := rows.WrittenAt(stamped) > f.scope.content
 		if then == 0 && !isChanged {
@@ -182,52 +178,45 @@ func (f *groupFinder) holdersOf(k rows.Key, stamped []byte) (then, newer uint32)
 	return then, newer
 }
 
-// keyOf returns the prefix of a list's rows that have a topic, unless that is "", and whose names have a start.
-func (f *groupFinder) keyOf(list uint32, topic, start string) rows.Key {
+// keyOf returns the prefix of the public's rows, or of the admin's, that have a topic unless that is "", and whose names have a start.
+func (f *groupFinder) keyOf(topic, start string) rows.Key {
+	const public = 0
 	name := rows.In(rows.TableName).Raw([]byte(start))
-	switch {
-	case topic != "":
-		return audiences.TopicKey(list, topic, name)
-	case f.scope.then.Admin:
+	switch isAdmin := f.scope.then.Admin; {
+	case isAdmin && topic == "":
 		return name
+	case isAdmin:
+		return audiences.TopicKey(audiences.AdminsList, topic, name)
+	case topic == "":
+		return audiences.ListedKey(public, name)
 	}
-	return audiences.ListedKey(list, name)
+	return audiences.TopicKey(public, topic, name)
 }
 
-// ranges yields, in order, the caller's ranges of rows for a topic and some names. It ends early once the work is too much.
-func (f *groupFinder) ranges(topic string, starts query.NameStarts) iter.Seq2[rows.Key, rows.Key] {
-	return func(yield func(from, to rows.Key) bool) {
-		yieldAll := func(list uint32, starts query.NameStarts) bool {
-			for _, start := range starts {
-				f.work += cost.CatalogSeek
-				if prefix := f.keyOf(list, topic, start); f.work > cost.MostRefsWork || !yield(prefix, prefix.End()) {
-					return false
-				}
-			}
-			return true
+// prefixes yields, in order, those of the caller's rows for a topic and some names. It ends early once the work is too much.
+func (f *groupFinder) prefixes(topic string, starts query.NameStarts) iter.Seq[rows.Key] {
+	return func(yield func(rows.Key) bool) {
+		seek := func(prefix rows.Key) bool {
+			f.work += cost.CatalogSeek
+			return f.work <= cost.MostRefsWork && yield(prefix)
 		}
-		if f.scope.then.Admin {
-			yieldAll(audiences.AdminsList, starts)
-			return
-		}
-		const public = 0
-		if !yieldAll(public, starts) {
-			return
-		}
-		var ofAny query.NameStarts
-		byOwner := map[uint32]query.NameStarts{}
-		for _, start := range starts {
-			if ownerIn(start) == "" {
-				ofAny = append(ofAny, start)
-			} else {
-				owner := f.ownerID(start)
-				byOwner[owner] = append(byOwner[owner], start)
-			}
-		}
-		f.work += time.Duration(len(f.lists)) * cost.CatalogList
-		for _, list := range f.lists {
-			if !yieldAll(list, ofAny) || !yieldAll(list, byOwner[f.catalog.Table.Owner(access.Private(list))]) {
+		keys, owners := make([]rows.Key, len(starts)), make([]uint32, len(starts))
+		for i, start := range starts {
+			keys[i], owners[i] = f.keyOf(topic, start), f.ownerID(start)
+			if !seek(keys[i]) {
 				return
+			}
+		}
+		for _, list := range f.lists {
+			f.work += time.Duration(len(starts)) * cost.CatalogList
+			if f.work > cost.MostRefsWork {
+				return
+			}
+			owner := f.catalog.Table.Owner(access.Private(list))
+			for i, key := range keys {
+				if (owners[i] == owner || owners[i] == repos.NoID) && !seek(audiences.InList(key, list)) {
+					return
+				}
 			}
 		}
 	}
