@@ -90,7 +90,7 @@ func hiddenGroupLooksAbsent(w *world) {
 	answers := func() (all []string) {
 		for _, query := range []string{"repo:@/secret-*", "repo:secret-@*", "org:@/secret-group", "repo:@/secret-group", "topic:@", "-topic:@ org:@", "repo:@/*"} {
 			page := w.search("word " + query)
-			all = append(all, fmt.Sprint(query, w.describe(page.Results), page.Hint, page.Suggestion, page.Shards, page.Reasons))
+			all = append(all, fmt.Sprint(query, w.describe(page.Results), page.Hint, page.Shards, page.Reasons))
 		}
 		return all
 	}

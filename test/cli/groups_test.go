@@ -21,7 +21,7 @@ func TestGroupsFromTheCommandLineAndAnAgent(t *testing.T) {
 	u.must("repo", "set", "o/pay-api", "o/pay-jobs", "--topics", "payments,go")
 	require.Regexp(t, `topics +go, payments\n`, u.must("repo", "show", "o/pay-api"))
 	require.Equal(t, "o/web/f\n", u.must("search", "-l", "needle", "topic:ui"))
-	require.Equal(t, "o/pay-api/f\n", u.must("search", "-l", "needle", "topic:go", "-repo:o/*jobs"))
+	require.Equal(t, "o/pay-api/f\n", u.must("search", "-l", "needle topic:go -repo:o/*jobs"))
 	require.Contains(t, u.run("repo", "set", "o/web", "--topics", "Front End").Stderr, "is not a topic")
 
 	u.must("repo", "set", "o/web", "--topics=")

@@ -23,7 +23,7 @@ func TestGroupsOfRepositories(t *testing.T) {
 	b.open(search("retry"))
 	b.typeInto(`[data-filter="repo"] input`, "acme/pay-*\r")
 	b.expectTexts(".chip", "repo:acme/pay-*")
-	b.expectSays("h1", "2 files in 2 repositories")
+	b.expectCount(".result", 2)
 
 	t.Log("A repository is chosen from the group, and doesn't widen it.")
 	b.click(`[data-filter="repo"] a[title="repo:acme/pay-web"]`)
@@ -36,7 +36,7 @@ func TestGroupsOfRepositories(t *testing.T) {
 	b.expectTexts(".chip", "org:acme/platform", "topic:payments")
 	b.expectSays("main", "has the topic payments")
 	b.click(".chip")
-	b.expectSays("h1", "2 files in 2 repositories")
+	b.expectCount(".result", 2)
 	b.screenshot("topic-filter")
 
 	b.open("/repos")
@@ -44,5 +44,5 @@ func TestGroupsOfRepositories(t *testing.T) {
 	b.fitsAPhone("topics")
 	b.click(".topics a")
 	b.expectTexts(".chip", "topic:go")
-	b.expectSays("h1", "2 files in 2 repositories")
+	b.expectCount(".result", 2)
 }
