@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -53,6 +54,7 @@ func (e *Engine) Time(ctx context.Context, list []Query, cutOffs [][]byte) (*Tim
 		if cutOffs != nil {
 			req.Until = cutOffs[i]
 		}
+		pprof.SetGoroutineLabels(pprof.WithLabels(ctx, pprof.Labels("class", q.Class)))
 		began := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		found, err := scan.Search(ctx, e.shards, req, run)
 		if err != nil {
