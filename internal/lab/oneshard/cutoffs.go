@@ -36,7 +36,7 @@ func bestCutOff(q Query, own []byte) []byte {
 		return own
 	}
 	afterDefinitions := binary.BigEndian.AppendUint16(nil, uint16(scan.RankOf(rank.DefinesExactly+1, 0)))
-	if own != nil && bytes.Compare(own, afterDefinitions) < 0 {
+	if len(own) > 0 && bytes.Compare(own, afterDefinitions) < 0 {
 		return own
 	}
 	return afterDefinitions
