@@ -18,12 +18,11 @@ import (
 // boundedClasses returns the classes in the window, if their lists are quicker to read than a cover. Otherwise it is not ok.
 // A word's list is about as long as a term's, and a scope is quicker than either.
 func (s *scan) boundedClasses() (classes []rank.Class, ok bool) {
-	if s.unranked || s.query.hasScope() || (key{rank: RankOf(rank.WordExactly, 0)}).before(s.to) {
+	if !s.endsBefore(rank.WordExactly) || s.query.hasScope() {
 		return nil, false
 	}
-	first := slices.IndexFunc(s.passes, func(class rank.Class) bool { return class >= s.from.rank.class() })
-	end := slices.IndexFunc(s.passes, func(class rank.Class) bool { return !(key{rank: RankOf(class, 0)}).before(s.to) })
-	return s.passes[min(first, end):end], true
+	classes = s.passesLeft()
+	return classes[:slices.IndexFunc(classes, s.endsBefore)], true
 }
 
 // withinBounds returns those of some shards that may have a hit in the window. It may keep too many, never too few.
@@ -47,8 +46,7 @@ func (s *scan) withinBounds(shards []*shardView) []*shardView {
 
 // hasNameInWindow reports whether the lists of some classes give a shard any candidate in the window. It leaves the queue empty.
 func (s *scan) hasNameInWindow(shard *shardView, classes []rank.Class) bool {
-	p := s.request.buffers.shardScans.New()
-	*p = shardScan{scan: s, query: s.query, shard: shard, private: shard.visible.SeesPrivate()}
+	p := s.newShardScan(shard)
 	defer func() { s.queue = s.queue[:0] }()
 	for _, class := range classes {
 		for _, src := range p.namesOf(class) {

@@ -41,6 +41,8 @@ type compiled struct {
 	lateTiers *query.Expr
 	// labels is labelsFor the whole query.
 	labels [][]locations.Label
+	// isLoneTerm means that the query has one term that reads content, and that labels stand for any others.
+	isLoneTerm bool
 
 	ranking   *rank.Ranking
 	namePlans func() *namePlans
@@ -71,6 +73,8 @@ type pattern struct {
 	inContent, inPaths *segment.Query
 	// extensions is extensionsOf a path: term.
 	extensions []locations.Label
+	// isOnlyExtension means that those labels say about all that the term does.
+	isOnlyExtension bool
 	// weakPath is the plan of a path: term that may be costly to test on many paths. That is left to an
 	// audit, so that it is charged. Until then only the plan rules a path out.
 	weakPath *planner.Plan
@@ -140,6 +144,7 @@ func compile(view *wire.View) (*compiled, error) {
 	c.forLines = lines.Query{Terms: q.Terms, LineTerms: c.lineTerms, Ranking: c.ranking, Patterns: c}
 	c.forLines.Prepare()
 	c.labels, c.lateTiers = c.labelsFor(q.Root), c.lateTiersOf(q.Root)
+	c.isLoneTerm = len(c.contentTerms) == 1 && len(q.Terms) == 1+len(c.labels) && !slices.ContainsFunc(c.patterns, pattern.outrunsLabels)
 	compiledQueries.Add(key, c)
 	return c, nil
 }
@@ -150,11 +155,15 @@ func (c *compiled) readsCode() bool { return c.hasSymbol || c.hasUses }
 // preparePath adds what a path: term needs.
 func (p *pattern) preparePath(source *query.Pattern) {
 	p.extensions = extensionsOf(source)
+	p.isOnlyExtension = p.extensions != nil && isOnlyExtension(source)
 	if _, isLiteral := source.Literal(); p.extensions == nil && (!isLiteral || p.unplanned) {
 		p.weakPath = planner.For(source)
 		p.inPaths = segment.CompileForPaths(p.weakPath, nil)
 	}
 }
+
+// outrunsLabels reports whether a path: term has labels, and may rule out far more than they do.
+func (p pattern) outrunsLabels() bool { return p.extensions != nil && !p.isOnlyExtension }
 
 // regexTerms counts the terms that may need a large DFA.
 func regexTerms(q *query.Query) (count int) {

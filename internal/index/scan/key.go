@@ -103,6 +103,11 @@ func newWindow(after, until []byte, unranked bool) window {
 	return w
 }
 
+// endsBefore reports whether a ranked window has no key of a class, or of any later one.
+func (w *window) endsBefore(class rank.Class) bool {
+	return !w.unranked && !(key{rank: RankOf(class, 0)}).before(w.to)
+}
+
 // entry returns the first key in or after the window that a blob with this bound may have.
 func (w *window) entry(bound key) key {
 	if w.unranked || bound.before(w.from) {

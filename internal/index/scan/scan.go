@@ -57,7 +57,9 @@ func (s *scan) each(shards []*shardView, visit func(entry) (stop bool)) key {
 	s.space = streamSpaces.Get().(*streamSpace)
 	defer s.space.release()
 	shards = s.withinBounds(shards)
-	s.request.preloadTerms(shards)
+	if s.needsCover() {
+		s.request.preloadTerms(shards)
+	}
 	for _, shard := range shards {
 		if s.meter.Spend(meter.CostOfSeek) {
 			shard.guard(func() { s.addShard(shard) })
