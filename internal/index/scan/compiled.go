@@ -45,7 +45,7 @@ type compiled struct {
 	isLoneTerm bool
 
 	ranking   *rank.Ranking
-	namePlans func() *namePlans
+	namePlans [rank.Other]namePlans
 	// termsOf has, for each class, the terms that have names for it. The wholePassage counts as one.
 	termsOf [rank.Other][]int
 	// qualifiedTerms are the positive symbol: terms with a qualified name.
@@ -69,8 +69,8 @@ type pattern struct {
 	findsVariants bool
 	// usedNames are the spellings of a uses: term's name.
 	usedNames []string
-	// A path is always indexed as one line.
-	inContent, inPaths *segment.Query
+	// A shard that its bound rules out needs neither of these. A path is always indexed as one line.
+	inContent, inPaths func() *segment.Query
 	// extensions is extensionsOf a path: term.
 	extensions []locations.Label
 	// isOnlyExtension means that those labels say about all that the term does.
@@ -98,7 +98,6 @@ func compile(view *wire.View) (*compiled, error) {
 	}
 	c := &compiled{Query: q, patterns: make([]pattern, len(q.Terms)), dialects: make([][]string, len(q.Terms)), obstacles: q.Obstacles()}
 	c.edition, c.ranking = key.edition, rank.For(q)
-	c.namePlans = sync.OnceValue(func() *namePlans { return planNames(c) })
 	c.phraseMatcher = sync.OnceValue(func() *match.Matcher { return match.Compile(c.ranking.Phrase) })
 	for term := range c.wholePassage() + 1 {
 		for class := range rank.Other {
@@ -117,7 +116,8 @@ func compile(view *wire.View) (*compiled, error) {
 			c.hasWeakPath = c.hasWeakPath || c.patterns[i].weakPath != nil
 		}
 		if term.Kind == query.Symbol {
-			c.patterns[i].inContent = planSymbol(term, c.patterns[i].inContent)
+			inText := c.patterns[i].inContent
+			c.patterns[i].inContent = sync.OnceValue(func() *segment.Query { return planSymbol(term, inText()) })
 			c.patterns[i].byName = symbolNames(term) != nil
 			c.patterns[i].unplanned, c.hasSymbol = false, true
 		}
@@ -158,7 +158,7 @@ func (p *pattern) preparePath(source *query.Pattern) {
 	p.isOnlyExtension = p.extensions != nil && isOnlyExtension(source)
 	if _, isLiteral := source.Literal(); p.extensions == nil && (!isLiteral || p.unplanned) {
 		p.weakPath = planner.For(source)
-		p.inPaths = segment.CompileForPaths(p.weakPath, nil)
+		p.inPaths = sync.OnceValue(func() *segment.Query { return segment.CompileForPaths(p.weakPath, nil) })
 	}
 }
 
@@ -178,16 +178,12 @@ func regexTerms(q *query.Query) (count int) {
 func compilePattern(source *query.Pattern, matchers *match.Group) pattern {
 	plan := planner.For(source)
 	refinement := sync.OnceValue(func() *planner.Plan { return planner.Refine(source) })
-	p := pattern{
+	return pattern{
 		unplanned: plan.Op == planner.All && refinement().Op == planner.All,
-		inContent: segment.Compile(plan, false).Refined(refinement),
+		inContent: sync.OnceValue(func() *segment.Query { return segment.Compile(plan, source.Multiline).Refined(refinement) }),
+		inPaths:   sync.OnceValue(func() *segment.Query { return segment.CompileForPaths(plan, refinement) }),
 		matcher:   sync.OnceValue(func() *match.Matcher { return matchers.Compile(source) }),
 	}
-	p.inPaths = segment.CompileForPaths(plan, refinement)
-	if source.Multiline {
-		p.inContent = segment.Compile(plan, true).Refined(refinement)
-	}
-	return p
 }
 
 func readsContent(kind query.Kind) bool { return kind.ReadsContent() }

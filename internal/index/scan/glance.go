@@ -73,7 +73,7 @@ func (r *request) preloadSignatures(outlines []*visibility.Outline) {
 		o.PreloadMasks()
 		if len(r.query.lineTerms) > 0 {
 			first := &r.query.patterns[r.query.lineTerms[0]]
-			o.PreloadSignatures(first.inContent, first.inPaths)
+			o.PreloadSignatures(first.inContent(), first.inPaths())
 		}
 	}
 }
@@ -96,11 +96,11 @@ func (g *glance) mayMatch(term int) bool {
 	p := &g.query.patterns[term]
 	switch g.query.Terms[term].Kind {
 	case query.Text:
-		return g.signatures.AdmitsText(p.inContent) || g.signatures.AdmitsPath(p.inPaths)
+		return g.signatures.AdmitsText(p.inContent()) || g.signatures.AdmitsPath(p.inPaths())
 	case query.Content:
-		return g.signatures.AdmitsText(p.inContent)
+		return g.signatures.AdmitsText(p.inContent())
 	case query.Path:
-		return g.signatures.AdmitsPath(p.inPaths)
+		return g.signatures.AdmitsPath(p.inPaths())
 	default:
 		return true
 	}

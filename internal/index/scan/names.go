@@ -1,7 +1,9 @@
 package scan
 
 import (
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spur-search/spur/internal/index/paths"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -10,52 +12,71 @@ import (
 	"github.com/spur-search/spur/internal/search/rank"
 )
 
-// namePlans find a query's names in the lists of the classes. Most shards have no candidate, and need none.
+// namePlans find a query's names in the lists of one class. Most scans get to few classes, so each is planned when it is first needed.
 type namePlans struct {
-	// content has, by term and class, a plan for definitions, words or the phrase, or nil.
-	content [][rank.Other]*segment.Query
+	planned, narrowed sync.Once
+	// content has, by term, a plan for definitions, words or the phrase, or nil.
+	content []*segment.Query
 	// matching has those of content that are a term's, narrowed to the blocks where the term may match.
-	matching [][rank.Other]*segment.Query
-	// files are by class, for the index of paths.
-	files [rank.Other]*segment.Query
+	matching []*segment.Query
+	// files is for the index of paths.
+	files *segment.Query
 }
 
-func planNames(c *compiled) *namePlans {
-	plans := &namePlans{content: make([][rank.Other]*segment.Query, c.wholePassage()+1)}
-	plans.matching = make([][rank.Other]*segment.Query, c.wholePassage())
-	for class := range rank.Other {
-		var stems []string
+// plansFor returns those of a class, without matching.
+func (c *compiled) plansFor(class rank.Class) *namePlans {
+	plans := &c.namePlans[class]
+	plans.planned.Do(func() {
+		if class.Basis() == rank.ByPath {
+			plans.files = c.planFileNames(class)
+			return
+		}
+		plans.content = make([]*segment.Query, c.wholePassage()+1)
 		for _, term := range c.termsOf[class] {
-			names := c.namesOf(term)
-			switch class.Basis() {
-			case rank.ByDefinition:
-				// A qualified name is Meant by any kind.
-				major := class.Major() && (class != rank.Meant || term == c.wholePassage())
-				plans.content[term][class] = planDefinitions(names.Defined, class.ExactCase(), major)
-			case rank.ByWords:
-				plans.content[term][class] = planAny(names.Words, class.ExactCase(), segment.HoldingWord)
-			case rank.ByPath:
-				for _, name := range names.Files {
-					stems = append(stems, string(paths.Stem([]byte(strings.ReplaceAll(name, "\n", " ")))))
-				}
-			}
-			named := plans.content[term][class]
-			switch {
-			case named == nil || term == c.wholePassage():
-			case c.Terms[term].Pattern.Multiline: // No one block need have all of its match.
-				plans.matching[term][class] = named
-			default:
-				plans.matching[term][class] = c.patterns[term].inContent.Narrowed(named)
-			}
+			plans.content[term] = c.planNames(term, class)
 		}
-		if len(stems) > 0 {
-			plans.files[class] = planDefinitions(stems, class.ExactCase(), false).Rough()
+		if class == rank.Phrase && c.ranking.Phrase != nil {
+			plans.content[c.wholePassage()] = segment.Compile(planner.For(c.ranking.Phrase), false)
 		}
-	}
-	if c.ranking.Phrase != nil {
-		plans.content[c.wholePassage()][rank.Phrase] = segment.Compile(planner.For(c.ranking.Phrase), false)
-	}
+	})
 	return plans
+}
+
+// matchingPlan returns a term's plan for a class, less the blocks where the term can't match.
+func (c *compiled) matchingPlan(term int, class rank.Class) *segment.Query {
+	plans := c.plansFor(class)
+	plans.narrowed.Do(func() {
+		plans.matching = slices.Clone(plans.content[:c.wholePassage()])
+		for i, named := range plans.matching {
+			if named != nil && !c.Terms[i].Pattern.Multiline { // No one block need have all of a match that spans lines.
+				plans.matching[i] = c.patterns[i].inContent().Narrowed(named)
+			}
+		}
+	})
+	return plans.matching[term]
+}
+
+func (c *compiled) planNames(term int, class rank.Class) *segment.Query {
+	names := c.namesOf(term)
+	if class.Basis() == rank.ByWords {
+		return planAny(names.Words, class.ExactCase(), segment.HoldingWord)
+	}
+	// A qualified name is Meant by any kind.
+	major := class.Major() && (class != rank.Meant || term == c.wholePassage())
+	return planDefinitions(names.Defined, class.ExactCase(), major)
+}
+
+func (c *compiled) planFileNames(class rank.Class) *segment.Query {
+	var stems []string
+	for _, term := range c.termsOf[class] {
+		for _, name := range c.namesOf(term).Files {
+			stems = append(stems, string(paths.Stem([]byte(strings.ReplaceAll(name, "\n", " ")))))
+		}
+	}
+	if len(stems) == 0 {
+		return nil
+	}
+	return planDefinitions(stems, class.ExactCase(), false).Rough()
 }
 
 func planDefinitions(names []string, exactCase, major bool) *segment.Query {

@@ -119,18 +119,18 @@ func (r *request) preloadClasses(shards []*shardView, classes []rank.Class) {
 // expectNames notes that a segment is about to be asked for a class's candidates.
 func (s *shardView) expectNames(in *segment.Segment, class rank.Class) {
 	for _, term := range s.query.termsOf[class] {
-		s.request.buffers.scratch.Expect(in, s.query.namePlans().content[term][class])
+		s.request.buffers.scratch.Expect(in, s.query.plansFor(class).content[term])
 	}
 }
 
 // expect notes that the shard is about to be asked for a term's candidates.
 func (s *shardView) expect(term int) {
 	for _, in := range s.parts.Contents {
-		s.request.buffers.scratch.Expect(in.Segment, s.query.patterns[term].inContent)
+		s.request.buffers.scratch.Expect(in.Segment, s.query.patterns[term].inContent())
 	}
 	for i, run := range s.parts.Stack {
 		if index := run.Paths.Index(); index != nil && s.query.Terms[term].Kind == query.Text {
-			s.request.buffers.scratch.Expect(index, s.query.patterns[term].inPaths)
+			s.request.buffers.scratch.Expect(index, s.query.patterns[term].inPaths())
 			s.parts.Masks.PreloadPaths(i)
 		}
 	}

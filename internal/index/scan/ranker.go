@@ -254,7 +254,7 @@ func (k *ranker) grammarMayDefine(class rank.Class, grammar symbols.Grammar) boo
 	}
 	for _, term := range k.query.termsOf[class] {
 		for _, block := range k.file.nameBlocks(term, class) {
-			if k.file.readToVerify(block, k.file.uncharged) && k.query.namePlans().content[term][class].FindsIn(k.file.text, k.file.definitions, grammar) {
+			if k.file.readToVerify(block, k.file.uncharged) && k.query.plansFor(class).content[term].FindsIn(k.file.text, k.file.definitions, grammar) {
 				return true
 			}
 		}
