@@ -137,10 +137,8 @@ func shardRunCommand() *cobra.Command {
 	flags.BoolVar(&steps.check, "check", true, "check the answers afterwards, by reading all the content again")
 	flags.StringVar(&steps.truthFile, "truth", "", "a `file` that keeps the right answers, for later runs on the same content; without it or --check, they aren't worked out")
 	flags.StringVar(&steps.out, "out", "", "write each query and its answer to this JSON `file`")
-	flags.StringVar(&steps.earlier, "cut-offs", "", "the --out `file` of a run with the same seed, to send the rank cut-offs that a gateway would have from a sample of shards")
-	// It shows what a cut-off for literals would gain: 5.2 reads a query against 5.7, and 2.20 ms of CPU against 2.31. It is off because the
-	// gateway sends none, which spares the commonest searches a round trip. Turn it on to weigh that again. See journal/larger-than-memory.md.
-	flags.BoolVar(&steps.cutLiterals, "cut-off-literals", false, "send literals one too, and regexes that hold a long one")
+	flags.StringVar(&steps.earlier, "earlier", "", "the --out `file` of a run with the same seed, whose hits give the cut-offs that a gateway would have from a sample of shards")
+	addCutOffsFlag(cmd, &steps.cutOffs)
 	flags.StringVar(&run.Metrics, "metrics", "", "the `URL` of the shard process's metrics")
 	flags.BoolVar(&run.Apart, "apart", false, "send each of the process's shards a request of its own, to see what asking them together gains")
 	mix := flags.String("mix", "ordinary", mixUsage)
@@ -192,8 +190,8 @@ func shardRunCommand() *cobra.Command {
 
 // shardSteps is the flags for what happens before and after a run.
 type shardSteps struct {
-	truthFile, out, earlier string
-	check, cutLiterals      bool
+	truthFile, out, earlier, cutOffs string
+	check                            bool
 }
 
 func (s shardSteps) play(cmd *cobra.Command, run oneshard.Run, judge oneshard.Judge) error {
@@ -209,7 +207,11 @@ func (s shardSteps) play(cmd *cobra.Command, run oneshard.Run, judge oneshard.Ju
 	if s.earlier != "" && len(earlier) == 0 {
 		return fmt.Errorf("there are no answers in %s", s.earlier)
 	}
-	run.CutOffs = oneshard.CutOffs(earlier, s.cutLiterals)
+	rule, err := cutOffRuleNamed(s.cutOffs)
+	if err != nil {
+		return err
+	}
+	run.CutOffs = rule.ForAnswers(earlier)
 	if s.check || s.truthFile != "" {
 		if err := judge.Survey(cmd.Context(), run.Texts, list, run.Truth); err != nil {
 			return err

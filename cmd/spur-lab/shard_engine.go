@@ -20,6 +20,7 @@ type engineFlags struct {
 	source
 	terms, typed, answers, profile string
 	mix, cutOffs                   string
+	cutOffRule                     oneshard.CutOffRule
 	seed                           uint64
 	count, warmUp, rounds, slowest int
 	cacheMiB                       int64
@@ -34,7 +35,7 @@ func shardEngineCommand() *cobra.Command {
 	flags.StringVar(&f.terms, "terms", "", termsUsage)
 	flags.StringVar(&f.typed, "from", "", "a `file` with a query on each line, in place of drawn ones")
 	flags.StringVar(&f.mix, "mix", "ordinary", mixUsage)
-	flags.StringVar(&f.cutOffs, "cut-offs", "worst", "the `end` of their range: none, unselective (worst, but none for literals), worst or best")
+	addCutOffsFlag(cmd, &f.cutOffs)
 	flags.BoolVar(&f.merge, "merge", false, "at the end, merge all runs of locations, and report the time and memory that this takes")
 	flags.IntVar(&f.count, "queries", 3000, "how many to draw")
 	flags.Uint64Var(&f.seed, "seed", 1, "for the queries")
@@ -50,8 +51,9 @@ func shardEngineCommand() *cobra.Command {
 		if f.count < 1 || f.rounds < 1 || f.warmUp < 0 || f.slowest < 0 || f.cacheMiB < 0 {
 			return errors.New("--queries and --rounds must be at least 1, and --warm-up, --slowest and --cache-mib can't be negative")
 		}
-		if oneshard.CutOffRules[f.cutOffs] == nil {
-			return errors.New("--cut-offs must be none, unselective, worst or best")
+		f.cutOffRule, err = cutOffRuleNamed(f.cutOffs)
+		if err != nil {
+			return err
 		}
 		timed, others, err := f.queries(cmd)
 		if err != nil {
@@ -91,6 +93,18 @@ func shardEngineCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+func addCutOffsFlag(cmd *cobra.Command, name *string) {
+	cmd.Flags().StringVar(name, "cut-offs", "worst", "the `end` of the cut-offs' range to send: none, unselective (worst, but none for literals), worst or best")
+}
+
+func cutOffRuleNamed(name string) (oneshard.CutOffRule, error) {
+	rule, ok := oneshard.CutOffRules[name]
+	if !ok {
+		return nil, errors.New("--cut-offs must be none, unselective, worst or best")
+	}
+	return rule, nil
 }
 
 func (f *engineFlags) queries(cmd *cobra.Command) (timed, others []oneshard.Query, err error) {
@@ -134,7 +148,7 @@ func (f *engineFlags) measure(cmd *cobra.Command, engine *oneshard.Engine, timed
 	}
 	cutOffs := make([][]byte, len(timed))
 	for i, q := range timed {
-		cutOffs[i] = oneshard.CutOffRules[f.cutOffs](q, wanted[i].CutOff)
+		cutOffs[i] = f.cutOffRule(q, wanted[i].CutOff)
 	}
 	if len(others) > 0 {
 		err = f.fillCache(ctx, engine, others)
@@ -169,7 +183,7 @@ func (f *engineFlags) measure(cmd *cobra.Command, engine *oneshard.Engine, timed
 func (f *engineFlags) fillCache(ctx context.Context, engine *oneshard.Engine, others []oneshard.Query) error {
 	cutOffs := make([][]byte, len(others))
 	for i, q := range others {
-		cutOffs[i] = oneshard.CutOffRules[f.cutOffs](q, nil)
+		cutOffs[i] = f.cutOffRule(q, nil)
 	}
 	_, err := engine.Time(ctx, others, cutOffs)
 	return err

@@ -1,20 +1,15 @@
 package oneshard
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/fanout"
-	"github.com/spur-search/spur/internal/cluster/searcher"
-	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -110,43 +105,6 @@ func firstShards(count int) (shards []uint32) {
 
 // quota returns the hits that a gateway asks of so many shards.
 func quota(shards int) uint32 { return fanout.Quota(api.DefaultLimit+1, shards, clusterShards) }
-
-// cutOff takes the hits of a process with so many shards. It supposes that each process of the sample has as many hits at the first one's rank, and none better. Ids are
-// hashes, so the hits that the sample wants lie in a known share of the ids. A real sample would often find better ranks.
-func cutOff(hits []*wire.Hit, shards int) []byte {
-	if len(hits) == 0 {
-		return nil
-	}
-	rank := hits[0].Key[:wire.KeyLen-len(hits[0].Blob())]
-	var alike uint32
-	for _, hit := range hits {
-		if bytes.HasPrefix(hit.Key, rank) {
-			alike++
-		}
-	}
-	inSample := alike * sampleShards / uint32(shards)
-	key := make([]byte, wire.KeyLen)
-	copy(key, rank)
-	binary.BigEndian.PutUint32(key[len(rank):], uint32(min(math.MaxUint32, uint64(math.MaxUint32/max(1, inSample))*uint64(quota(sampleShards)))))
-	return key
-}
-
-// CutOffs returns the cut-offs that earlier answers give: for the queries that a gateway tries on a sample first, or for all.
-func CutOffs(earlier []Answer, literalsToo bool) map[string][]byte {
-	cutOffs := map[string][]byte{}
-	for _, answer := range earlier {
-		if literalsToo || answer.isSampled() {
-			cutOffs[answer.key()] = answer.CutOff
-		}
-	}
-	return cutOffs
-}
-
-// isSampled reports whether a gateway would have a cut-off for the query. A regex with a long literal has none.
-func (q Query) isSampled() bool {
-	parsed, err := query.Parse(q.String())
-	return err == nil && !searcher.LooksSelective(parsed)
-}
 
 // search sends the rounds that a gateway would, if all other shards were like this one. If it has a
 // match anywhere, 2,000 shards fill the page within their allowances. If not, none has, and all go on.
