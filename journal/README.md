@@ -117,7 +117,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [relays-or-owners](relays-or-owners.md) | Two kinds of relay against owners, why owners stay for now, and what a better relay must do |
 | [where-the-time-goes](where-the-time-goes.md) | The full width on real machines: the limit, each phase, what machines did, and why the last were last |
 | [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
-| [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung |
+| [one-overload-controller](one-overload-controller.md) | How one limit on searches in flight replaced the throttles and the ramp, and what each old controller was worth |
+| [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung. **Superseded by [one-overload-controller](one-overload-controller.md)** |
 | [full-shards](full-shards.md) | How a few full shard machines collapsed a wide cluster, and what refuses the excess now |
 | [finding-the-leader](finding-the-leader.md) | Why late writes leave the follower catalogs alone |
 | [fan-out](fan-out.md) | How hedges and relays began. **Superseded by [one-measure-of-cost](one-measure-of-cost.md) and [owners-of-ranges](owners-of-ranges.md)** |

@@ -21,6 +21,9 @@ const (
 	period, owedPerPeriod = 20 * time.Millisecond, 4 * time.Millisecond
 	// Upkeep that is fully urgent is owed two fifths. Searches keep the greater part, since pushes wait before they do.
 	urgentPerPeriod = 8 * time.Millisecond
+	// Once high-priority work has left turns nothing for fullPeriods, the gateways' limit keeps it so. A light caller's search
+	// that has begun is then owed four fifths until it has had briefTurn, or new ones would keep it from ever ending.
+	fullPeriods, begunPerPeriod, briefTurn = 3, 16 * time.Millisecond, 25 * time.Millisecond
 	// A turn that hasn't yielded for stuckAfter is waiting for the disk, or can't pause. Others needn't wait for it.
 	stuckAfter = 2 * time.Millisecond
 	// newcomerLead is how far ahead of the others a new owner starts. A search that needs only a little more than its allowance
@@ -84,6 +87,8 @@ type Scheduler struct {
 	// the last, and they run beside high-priority work until they have had it.
 	spare, owed time.Duration
 	periodEnds  time.Time
+	// full counts the last periods in which turns had less than owedPerPeriod of free cores.
+	full int
 	// reviewing says that review will be called.
 	reviewing bool
 }
@@ -239,6 +244,9 @@ func (s *Scheduler) dispatch(now time.Time) {
 		s.waiting = slices.Delete(s.waiting, best, best+1)
 	}
 	if len(s.waiting) > 0 && !s.reviewing {
+		if now.Sub(s.periodEnds) > period {
+			s.full = 0
+		}
 		s.reviewing, s.spare, s.periodEnds = true, 0, now.Add(period)
 		time.AfterFunc(stuckAfter, s.review)
 	}
@@ -296,10 +304,16 @@ func (s *Scheduler) review() {
 		return
 	}
 	if !now.Before(s.periodEnds) {
-		urgency := s.gatherUrgency()
+		share := between(owedPerPeriod, urgentPerPeriod, s.gatherUrgency())
+		if s.full++; s.spare >= time.Duration(s.cores)*owedPerPeriod {
+			s.full = 0
+		}
+		if s.full >= fullPeriods && slices.ContainsFunc(s.waiting, (*Turn).isBriefSearch) {
+			share = begunPerPeriod
+		}
 		s.owed = 0
 		if len(s.waiting) > 0 {
-			s.owed = time.Duration(s.cores)*between(owedPerPeriod, urgentPerPeriod, urgency) - s.spare
+			s.owed = time.Duration(s.cores)*share - s.spare
 		}
 		s.spare, s.periodEnds = 0, now.Add(period)
 	}

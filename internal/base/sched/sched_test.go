@@ -96,6 +96,25 @@ func TestHowCoresAreDivided(t *testing.T) {
 	}
 }
 
+func TestOnFullCoresASearchThatHasBegunGetsMostOfOneForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		laterRounds := func(work time.Duration) worker {
+			return func(ctx context.Context, s *Scheduler, do func()) {
+				for ctx.Err() == nil {
+					turn := s.Begin(ctx, Job{Owner: 1})
+					for worked := time.Duration(0); worked < work && turn.Yield(worked) == nil; worked += step {
+						do()
+					}
+					turn.End()
+				}
+			}
+		}
+		require.InDelta(t, 0.8, compete(t, newForTest(1), 4*time.Second, request(search), laterRounds(briefTurn/2))[1], 0.1)
+		require.InDelta(t, 0.2, compete(t, newForTest(1), 4*time.Second, request(search), laterRounds(time.Hour))[1], 0.05)
+		time.Sleep(2 * period)
+	})
+}
+
 func TestAllOtherWorkGivesWayToABriefRequestWithinAStep(t *testing.T) {
 	for _, other := range []worker{upkeep(Staging), upkeep(Merging), request(Job{LowPriority: true}), request(Job{Allowance: step})} {
 		synctest.Test(t, func(t *testing.T) {

@@ -129,6 +129,8 @@ func (t *Turn) awaitCore() {
 	t.resumed = time.Now()
 }
 
+func (t *Turn) isBriefSearch() bool { return t.lane == pastAllowance && t.served < briefTurn }
+
 // leave gives up the turn's high-priority place, on a core or in the queue. The caller holds the lock.
 func (t *Turn) leave() {
 	if t.isHighPriority {

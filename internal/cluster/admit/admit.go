@@ -26,8 +26,6 @@ const (
 	localBacklog = 60 * time.Millisecond
 	// backlog is how far ahead the cluster's cores may be booked with long steps.
 	backlog = time.Second
-	// While a crowd fills the cores, long steps get only a fifth of them. They then do crowdedBacklog in a quarter of a second.
-	crowdedBacklog = 50 * time.Millisecond
 	// contention is how long after a light caller's request the heavy ones keep to their window.
 	contention = time.Second
 )
@@ -40,7 +38,7 @@ type Need struct {
 	Background bool
 	// Local says that the work is done in the gateway and the catalog. They have no priorities, so little of it may be in flight.
 	Local bool
-	// Begins says that the step is the first of a search, a count or an export, and so needs a turn at the intake.
+	// Begins says that the step is the first of a search, a count or an export, and so needs a place at the intake.
 	Begins bool
 	// Memory is in bytes. It is held until Leave.
 	Memory int64
@@ -57,7 +55,11 @@ type Queue struct {
 	// wide bounds heavy callers' steps in flight, and while light callers search, window bounds their brief ones.
 	wide, window limit
 	intake       intake
-	ramp         ramp
+	pushes       pushCeiling
+	// load and catalogWait are the last that were reported, and coreWait says how long work waits for this gateway's cores.
+	load        Load
+	catalogWait time.Duration
+	coreWait    func() time.Duration
 	// turnedAway is when a search was last refused.
 	turnedAway time.Time
 	held       holdings
@@ -87,7 +89,7 @@ type sighting struct {
 // New returns an empty queue. Until shards report, it takes this machine for the cluster.
 func New() *Queue {
 	return &Queue{
-		policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{}, intake: newIntake(), ramp: newRamp(),
+		policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{}, intake: newIntake(), coreWait: func() time.Duration { return 0 },
 		wide: newWideLimit(), window: newWindow(), memory: Memory, reserved: searchMemory, holders: map[*Ticket]struct{}{},
 	}
 }
@@ -111,23 +113,27 @@ type State struct {
 	Waiting int
 	Memory  int64
 	Charged time.Duration
-	// Intake is how many searches may begin each second. It is infinite unless the gateways are overloaded.
-	Intake float64
+	// InFlight counts the brief steps. New searches wait while it is at Limit, which follows Delay.
+	InFlight int
+	Limit    float64
+	Delay    time.Duration
 }
 
 // State returns the requests that wait, the memory that is held, and all the work charged so far.
 func (q *Queue) State() State {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return State{Waiting: q.waiting.steps, Memory: q.held.memory, Charged: q.charged, Intake: q.intake.limit()}
+	limit, delay := q.intake.at(time.Now())
+	return State{Waiting: q.waiting.steps, Memory: q.held.memory, Charged: q.charged, InFlight: q.held.briefSteps(), Limit: limit, Delay: delay}
 }
 
 // judge gives a caller's need its kind.
-func (q *Queue) judge(a *account, need Need, now time.Time) step {
+func (q *Queue) judge(t *Ticket, need Need, now time.Time) step {
 	if need.Work == 0 {
-		return step{Need: need, kind: memoryOnly}
+		return step{Need: need, kind: memoryOnly, arrived: now}
 	}
-	heavy := q.isHeavy(a, now)
+	a := t.account
+	heavy := q.isHeavy(a, t.isSearch && !need.Background, now)
 	s := step{Need: need, kind: highPriority, arrived: now}
 	switch {
 	case need.Background && heavy:
@@ -146,11 +152,14 @@ func (q *Queue) judge(a *account, need Need, now time.Time) step {
 	return s
 }
 
-func (q *Queue) isHeavy(a *account, now time.Time) bool {
+// isHeavy takes no occasional user for part of a crowd, in a step that the intake bounds. Many of those are an overload, and no flood.
+func (q *Queue) isHeavy(a *account, boundByIntake bool, now time.Time) bool {
 	caller := a.standing(now)
-	fillsHighPriority := q.held.steps[highPriority] >= q.policy.highPriorityPlaces() && a.held.steps[highPriority] > 0
-	if fillsHighPriority || q.policy.isHeavy(caller) {
+	switch {
+	case q.policy.isHeavy(caller):
 		return true
+	case boundByIntake && caller.isOccasionalUser():
+		return false
 	}
 	all := func(yield func(standing) bool) {
 		for _, other := range q.present {
@@ -202,11 +211,11 @@ func (q *Queue) fits(a *account, s step, urgent bool, now time.Time) bool {
 	switch {
 	case q.lacksMemory(a, s, 0):
 		return false
-	case s.Begins && !q.intake.hasTurn(now), q.waitsAtRamp(s, urgent, now):
+	case s.Begins && !q.hasIntakePlace(s, now):
 		return false
 	case s.Local && !q.hasLocalPlace(a, s):
 		return false
-	case s.Background && a.held.longWork > q.roomForLongWork(now)-q.held.longWork:
+	case s.Background && a.held.longWork > time.Duration(q.policy.cores*float64(backlog))-q.held.longWork:
 		return false
 	default:
 		return !s.kind.isHeavy() || q.hasPlace(a, s.kind, urgent, now)
@@ -218,15 +227,6 @@ func (q *Queue) hasCrowd() bool { return len(q.present) > q.policy.crowd() }
 // isFilledByACrowd reports whether many callers' searches at high priority keep the shards' cores full.
 func (q *Queue) isFilledByACrowd(now time.Time) bool {
 	return q.hasCrowd() && q.highWaits.isUsual(now)
-}
-
-// roomForLongWork returns how much of it may be in flight. More would use up its time in waiting on the shards.
-func (q *Queue) roomForLongWork(now time.Time) time.Duration {
-	ahead := backlog
-	if q.isFilledByACrowd(now) {
-		ahead = crowdedBacklog
-	}
-	return time.Duration(q.policy.cores * float64(ahead))
 }
 
 // lacksMemory reports whether a caller's step must wait for memory, even once some more has been freed.

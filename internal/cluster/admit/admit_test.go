@@ -152,17 +152,6 @@ func flood(t *testing.T, q *Queue, caller Caller) (highPriority, lowPriority int
 	return highPriority, lowPriority
 }
 
-func TestOnlyThoseWhoFillHighPriorityLoseIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := withEightCores()
-		for i := range q.policy.highPriorityPlaces() {
-			require.False(t, enter(t, q, user(fmt.Sprint("slow", i/2)), brief).IsLowPriority())
-		}
-		require.True(t, isLowPriority(t, q, user("slow0")))
-		require.False(t, isLowPriority(t, q, user("light")))
-	})
-}
-
 func TestAFloodIsHeldBackOnlyWhileALightCallerSearches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withEightCores()

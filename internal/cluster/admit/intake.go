@@ -2,151 +2,223 @@ package admit
 
 import (
 	"runtime"
+	"slices"
 	"time"
 )
 
 const (
-	// toleratedDelay is the wait for a gateway's core that means overload. Until the cores are full, it is nearly always under 10 ms.
-	toleratedDelay = 40 * time.Millisecond
-	// leastRatePerCore is less than a core can do in the widest cluster. A gateway with over ownCores likely shares them with other roles.
-	leastRatePerCore, ownCores = 30, 4
+	// toleratedDelay is where an overload settles. A whole search then takes under twice that at the median, and
+	// about the default timeout at p99. At the peak, the widest cluster has a third of it, or two thirds without a zone.
+	toleratedDelay = 200 * time.Millisecond
+	longDelay      = toleratedDelay * 3 / 4
+	// The limit is at most mostGrowth times what was in flight. So a surge meets it before any answer has told of the surge.
+	mostGrowth = 4
+	// The gateways share sparePlaces, which they add to what they had in flight. That evens out their parts, and leaves room for bursts.
+	sparePlaces = 24
+	// fewInFlight fill no queue.
+	fewInFlight = 2
+	// The gateways together may always begin leastRate searches a second, which is a fifth of what a pair of full replicas can do.
+	leastRate = 60
+	// A gateway that waits for its own cores may be sharing them with other programs. So it may begin less than each of
+	// its first ownCores can do in the widest cluster, or its part of twice the peak, since each works on all gateways' searches.
+	leastRatePerCore, ownCores, leastGatewaysRate = 30, 4, 800
 
-	// leastGatewaysRate is twice the peak. Each gateway works on all of their searches, so many together have no higher least rate than that.
-	leastGatewaysRate = 800
-
-	// Shards are overloaded once, for shardsLasting, requests have waited toleratedWait in one process of twenty, or
-	// busiestFactor times that in any. A search waits for the slowest, and machines differ, so the median process may have no wait at all.
-	// A call takes a few such waits, which still leaves a search of two rounds within the default timeout.
-	toleratedWait, busiestFactor, shardsLasting = 75 * time.Millisecond, 3, 300 * time.Millisecond
-	// The busiest process answers only some searches in time. So its wait is remembered, and halves in each longestFades.
-	longestFades = 150 * time.Millisecond
-	// leastClusterRate is a fifth of what a pair of full replicas can do. The gateways share it.
-	leastClusterRate = 60
-	// reportLasts outlasts a round of the default timeout. Shards that are too busy to answer report nothing.
-	reportLasts = 2 * time.Second
+	// The limit is the median of the last mostSamples. They are sampleGap apart, since all the searches that one stall has held end together.
+	mostSamples, sampleGap, sampleLasts = 15, 15 * time.Millisecond, time.Second
+	// With no sign of a queue for signLasts, the limit holds a search for longestHold at most. Both are within a search's patience.
+	signLasts, longestHold = 400 * time.Millisecond, 200 * time.Millisecond
 
 	// While more searches wait than can begin in longestLine, each is refused after one part in impatience of its patience.
 	longestLine = 250 * time.Millisecond
 	impatience  = 5
 )
 
-// intake bounds the rate at which a gateway begins searches, while the gateways or the shards can't keep up with them.
+// intake is the overload controller. It limits the searches that a gateway has in flight, so that they spend toleratedDelay in queues.
 //
-// In either overload every search would make all of its calls and time out, and none would be answered. Among many gateways,
-// none has enough searches in flight to tell that from their number. So the intake watches how long work waits for the cores of each
-// kind. While that is long, the rate falls to what they can do, and the rest is refused before it has cost anything. Queue.next says who gets the turns.
+// Each search reports its delay: its call to the catalog, and the time that its calls to shards spent on anything but their own work.
+// So a queue shows wherever it forms: at a gateway's cores, in the network, in the catalog, or at the shards' cores or disks.
+// A queue's delay is in proportion to what is in it. So a search that began as one of n, and was delayed by d, shows that
+// n × toleratedDelay / d would be right. No sample builds on an earlier limit, so there is nothing to wind up or to swing.
 //
-// It bounds a rate, and not the searches in flight, and it follows the wait for a core, and not the searches'
-// times. Either of the others would let a search's work on code that its caller can't read decide that caller's 429.
-// They would also take a slow network or a paused pair of twins for load.
+// A limit on what is in flight never idles the cluster, since each search that ends lets in another. Nor does it need to know the other
+// gateways' loads: they all see the same queues. Only a search's first step waits for a place, though its later ones count.
+//
+// Work on code that the caller can't read is inside the shards' handlers, and so in no delay. Slow answers alone therefore refuse nobody.
 type intake struct {
-	// delay is the wait for the gateways' cores. It is nil for a queue that has no such bound.
-	delay func() time.Duration
-	// These are the waits for the shards' cores, as of reported.
-	busierWait, longestWait time.Duration
-	reported                time.Time
-
-	byGateways, byShards throttle
-	// lastRate is that at which searches began in the last step.
-	lastRate float64
-	// pushes give way first. No search is held back until they have.
-	pushes        pushCeiling
-	pushesGiveWay bool
-	// crowdFillsShards is Queue.isFilledByACrowd, as of the last arrival.
-	crowdFillsShards bool
+	gateways int
+	// samples are the recent ones, the oldest first. limit and delay are their medians.
+	samples []sample
+	limit   float64
+	delay   time.Duration
+	// distance is the least delay since the last leap, and lastDelay the latest with little in flight.
+	distance, lastDelay time.Duration
+	// lastSign is when a search last met a queue, and lastHeld when the limit last kept one waiting.
+	lastSign, lastHeld time.Time
+	// begun counts the searches as they begin.
+	begun fading
+	// waitsForOwnCores says that this gateway's cores explained more of the last delay than the shards' did.
+	waitsForOwnCores bool
 }
 
-func newIntake() intake {
-	return intake{
-		byGateways: throttle{tolerated: toleratedDelay, leastRate: leastOwnRate(), fallRoot: 3, gentlestFall: 0.95},
-		byShards:   throttle{tolerated: toleratedWait, lasting: shardsLasting, leastRate: leastClusterRate, fallRoot: 10, gentlestFall: 0.99},
+// sample is one search's delay, and the limit that it shows to be right.
+type sample struct {
+	at    time.Time
+	delay time.Duration
+	limit float64
+}
+
+func newIntake() intake { return intake{gateways: 1, begun: fading{memory: longestLine}} }
+
+func (in *intake) spare() float64 { return max(1, sparePlaces/float64(in.gateways)) }
+
+// observe takes the delay of a search that began as one of so many.
+func (in *intake) observe(delay time.Duration, inFlight int, coresAreFull bool, now time.Time) {
+	delay = in.withoutDistance(delay, inFlight, coresAreFull, now)
+	const short = toleratedDelay / mostGrowth
+	if delay > short {
+		in.lastSign = now
 	}
+	if len(in.samples) > 0 && now.Sub(in.samples[len(in.samples)-1].at) < sampleGap {
+		return
+	}
+	limit := (float64(inFlight) + in.spare()) * float64(toleratedDelay) / float64(max(short, delay))
+	in.samples = append(in.samples, sample{now, delay, limit})
+	in.samples = slices.DeleteFunc(in.samples[max(0, len(in.samples)-mostSamples):], func(s sample) bool { return now.Sub(s.at) > sampleLasts })
+	limits, delays := make([]float64, len(in.samples)), make([]time.Duration, len(in.samples))
+	for i, s := range in.samples {
+		limits[i], delays[i] = s.limit, s.delay
+	}
+	slices.Sort(limits)
+	slices.Sort(delays)
+	in.limit, in.delay = limits[len(limits)/2], delays[(len(delays)-1)/2]
 }
 
-func leastOwnRate() float64 { return float64(leastRatePerCore * min(ownCores, runtime.GOMAXPROCS(0))) }
+// withoutDistance leaves out of a delay what a slow network adds at any load, and no refusal would shorten.
+//
+// A queue grows little by little, as more is in flight. So a delay that leaps with little in flight, or that a nearly lone
+// search meets, is taken for distance, until a shorter one disproves that, as after a stall.
+// A short distance is left in the delay, where all gateways judge it alike.
+func (in *intake) withoutDistance(delay time.Duration, inFlight int, coresAreFull bool, now time.Time) time.Duration {
+	limit, _ := in.at(now)
+	isCalm := float64(inFlight)+in.spare() <= limit/2
+	hasLeapt := isCalm && delay-in.lastDelay >= longDelay
+	if (hasLeapt || inFlight <= fewInFlight) && !coresAreFull || delay < in.distance {
+		in.distance = delay
+	}
+	if isCalm {
+		in.lastDelay = delay
+	}
+	if in.distance < longDelay {
+		return delay
+	}
+	return delay - in.distance
+}
 
-// Watch has the queue hold new searches back in an overload. delay says how long work waits for the gateways' cores. Call it before any other method.
-func (q *Queue) Watch(delay func() time.Duration) { q.intake.delay = delay }
+// at returns the limit and the delay. With no recent sample, they are those of a lone search that met no queue.
+func (in *intake) at(now time.Time) (limit float64, delay time.Duration) {
+	if len(in.samples) == 0 || now.Sub(in.samples[len(in.samples)-1].at) > sampleLasts {
+		return (1 + in.spare()) * mostGrowth, 0
+	}
+	return in.limit, in.delay
+}
+
+// hasPlace reports whether a search that arrived at some time may begin beside so many.
+func (in *intake) hasPlace(inFlight int, arrived, now time.Time) bool {
+	limit, _ := in.at(now)
+	switch {
+	case float64(inFlight) < limit:
+	case in.begun.at(now, 0) < in.leastRate()*longestLine.Seconds():
+	case now.Sub(in.lastSign) > signLasts && now.Sub(arrived) >= longestHold:
+	default:
+		in.lastHeld = now
+		return false
+	}
+	return true
+}
+
+func (in *intake) leastRate() float64 {
+	gateways := float64(in.gateways)
+	if !in.waitsForOwnCores {
+		return leastRate / gateways
+	}
+	return min(float64(leastRatePerCore*min(ownCores, runtime.GOMAXPROCS(0))), leastGatewaysRate/gateways)
+}
+
+func (in *intake) take(now time.Time) { in.begun.sum = in.begun.at(now, 0) + 1 }
+
+// isFull reports whether the delay is near what is tolerated, and searches wait for that reason.
+func (in *intake) isFull(now time.Time) bool {
+	_, delay := in.at(now)
+	return delay >= longDelay && now.Sub(in.lastHeld) < signLasts
+}
 
 // CountGateways says how many gateways share the shards, with this one.
 func (q *Queue) CountGateways(gateways int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	share := 1 / float64(max(1, gateways))
-	q.intake.byGateways.leastRate = min(leastOwnRate(), leastGatewaysRate*share)
-	q.intake.byShards.leastRate = leastClusterRate * share
-	q.ramp.gateways = gateways
+	q.intake.gateways = max(1, gateways)
 }
 
-func (in *intake) report(load Load, now time.Time) {
-	faded := time.Duration(float64(in.longestWait) / growth(now.Sub(in.reported), longestFades))
-	in.busierWait, in.longestWait, in.reported = load.BusierWait, max(faded, load.LongestWait), now
-}
-
-func (in *intake) shardsWait(now time.Time) time.Duration {
-	if now.Sub(in.reported) > reportLasts {
-		return 0
+// Observe takes how long the ticket's request has waited for the catalog, and in a round for the shards. Neither
+// may hold any work on the request itself. Call Report first.
+func (t *Ticket) Observe(forCatalog, forShards time.Duration) {
+	q, now := t.q, time.Now()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.catalogWait = forCatalog
+	if t.step.Background {
+		return
 	}
-	return max(in.busierWait, in.longestWait/busiestFactor)
+	// A search waits for cores several times, and a probe sees only a part of each wait.
+	const waitsPerSearch = 8
+	delay, ownWait := forCatalog+forShards, q.coreWait()
+	q.intake.waitsForOwnCores = ownWait > max(gatewayWait, q.load.BusierWait)
+	coresAreFull := max(q.load.BusierWait, ownWait)*waitsPerSearch >= delay
+	q.intake.observe(delay, t.inFlight, coresAreFull, now)
 }
 
-func (in *intake) hasTurn(now time.Time) bool {
-	return in.byGateways.hasTurn(now) && in.byShards.hasTurn(now)
-}
-
-func (in *intake) take(now time.Time) {
-	in.byGateways.take(now)
-	in.byShards.take(now)
-}
-
-// limit returns the searches that may begin each second.
-func (in *intake) limit() float64 { return min(in.byGateways.limit(), in.byShards.limit()) }
-
-// observe looks at the waits as a search arrives.
-func (in *intake) observe(now time.Time) {
-	if step, hasEnded := in.byGateways.observe(in.delay(), now); hasEnded {
-		in.lastRate = step.used
-		// Pushes take the shards' cores too, and give way at the same part of what is tolerated there.
-		atShards := time.Duration(float64(in.byShards.lastDelay) * float64(toleratedDelay) / float64(toleratedWait))
-		if in.crowdFillsShards {
-			atShards = max(atShards, toleratedDelay)
-		}
-		in.pushes.searchesAreMany = step.asked > min(in.byGateways.leastRate, in.byShards.leastRate)
-		in.pushesGiveWay = in.pushes.endStep(max(step.delay, atShards), step.lasted, in.limit() < step.asked, now)
-		in.byGateways.adjustUnless(in.pushesGiveWay, step, now)
+// hasIntakePlace lets a light caller's search ignore those of heavy callers. If that lengthens the delay, it is they who wait.
+func (q *Queue) hasIntakePlace(s step, now time.Time) bool {
+	inFlight := q.held.briefSteps()
+	if s.kind == highPriority {
+		inFlight = q.held.steps[highPriority]
 	}
-	if step, hasEnded := in.byShards.observe(in.shardsWait(now), now); hasEnded {
-		in.byShards.adjustUnless(in.pushesGiveWay, step, now)
-	}
+	return q.intake.hasPlace(inFlight, s.arrived, now)
 }
 
-// IsShedding reports whether the shards are so far past their capacity that new searches are being held back.
+// IsShedding reports whether the cluster is so far past its capacity that new searches are being held back.
 func (q *Queue) IsShedding() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	isThrottled := q.intake.byShards.turns != nil && q.intake.shardsWait(now) > toleratedWait
-	return isThrottled || q.isOverrun(now) && q.isFilledByACrowd(now)
+	return q.intake.isFull(now) || q.isOverrun(now) && q.isFilledByACrowd(now)
 }
 
-// isOverrun reports whether a crowd wants more than the shards can do. Its size at high priority is bounded, so their waits may stay too short for the intake.
+// isOverrun reports whether a crowd wants more than the shards can do. Few of it have high priority, so the delay may stay short.
 func (q *Queue) isOverrun(now time.Time) bool {
 	return now.Sub(q.turnedAway) < contention && q.hasCrowd()
 }
 
-// shed refuses the searches that have waited longest for a turn, if too many wait. Their clients can then soon try again, or elsewhere.
+// shed refuses the searches that have waited longest for a place, if too many wait. Their clients can then soon try again, or elsewhere.
 func (q *Queue) shed(now time.Time) {
-	perSecond := q.intake.limit()
 	// A flood of costly searches is left to wait, since its clients would only come back sooner.
-	if q.isOverrun(now) && q.waiting.isOrdinary() {
-		perSecond = min(perSecond, q.intake.lastRate)
-	}
-	if float64(q.waiting.steps) <= perSecond*longestLine.Seconds() {
+	isOverloaded := q.intake.isFull(now) && !q.pushes.isGivingWay(now) || q.isOverrun(now) && q.waiting.isOrdinary()
+	if !isOverloaded || float64(q.waiting.steps) <= q.intake.begun.at(now, 0) {
 		return
+	}
+	// No place is free while a limit that has just fallen takes effect. Those who press far less than the rest can wait that out.
+	var usualPressure float64
+	for k := range kindCount {
+		for _, a := range q.lines[k] {
+			usualPressure += a.standing(now).pressure() * float64(len(a.waiting[k])) / float64(q.waiting.steps)
+		}
 	}
 	var overdue []*waiter
 	for k := range kindCount {
 		for _, a := range q.lines[k] {
+			if alike*a.standing(now).pressure() < usualPressure {
+				continue
+			}
 			for _, w := range a.waiting[k] {
 				if w.step.Begins && !w.deadline.IsZero() && now.Sub(w.since) >= w.deadline.Sub(w.since)/impatience {
 					overdue = append(overdue, w)

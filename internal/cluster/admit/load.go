@@ -15,6 +15,8 @@ const (
 	// Busy cores bring a report every few milliseconds. After a whole doubling with none, a limit rises this many
 	// times as fast, so that a burst behind a slow network is let in well within its patience.
 	silentSpeedUp = 3
+	// reportLasts outlasts a round of the default timeout. Shards that are too busy to answer report nothing.
+	reportLasts = 2 * time.Second
 )
 
 // Load is what shard processes said with an answer.
@@ -23,11 +25,11 @@ type Load struct {
 	Cores float64
 	// HighPriorityWait and LowPriorityWait are how long such work waits for a core, in the median process. A few slow ones aren't an overloaded cluster.
 	HighPriorityWait, LowPriorityWait time.Duration
-	// BusierWait is the HighPriorityWait that one process of twenty reaches, and LongestWait that of the busiest.
-	BusierWait, LongestWait time.Duration
+	// BusierWait is the HighPriorityWait that one process of twenty reaches.
+	BusierWait time.Duration
 }
 
-// Report takes a load. A slow round trip lowers no limit, as the fault may be the network's.
+// Report takes a load.
 func (q *Queue) Report(load Load) {
 	now := time.Now()
 	q.mu.Lock()
@@ -36,19 +38,17 @@ func (q *Queue) Report(load Load) {
 	q.window.least = float64(q.policy.window())
 	q.wide.report(load.LowPriorityWait, now)
 	q.window.report(load.LowPriorityWait, now)
-	q.intake.report(load, now)
-	if load.HighPriorityWait >= longWait {
-		q.ramp.waited = now
-	}
+	q.load = load
 	q.highWaits.add(load.HighPriorityWait >= longWait, now)
 	q.lowWaits.add(load.LowPriorityWait >= longWait, now)
 }
 
-// Overloaded reports whether even light callers' work has lately been waiting for the cluster's cores.
+// Overloaded reports whether even light callers' work has lately been waiting for the cluster's cores, or at the intake.
 func (q *Queue) Overloaded() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.highWaits.isUsual(time.Now())
+	now := time.Now()
+	return q.highWaits.isUsual(now) || q.intake.isFull(now)
 }
 
 const (

@@ -23,6 +23,8 @@ const (
 	newcomerPressure = 0.05
 	// strangerPressure sets a flood of addresses apart from new users too, since addresses are easy to come by.
 	strangerPressure = 0.25
+	// A user who presses less than steadyPressure pauses between searches.
+	steadyPressure = 0.5
 	// pressureCores is the use that a caller who never pauses counts for in the queue, besides its own.
 	pressureCores = 0.1
 )
@@ -45,6 +47,8 @@ func (s standing) pressure() float64 {
 	return s.usuallyOpen
 }
 
+func (s standing) isOccasionalUser() bool { return !s.stranger && s.pressure() < steadyPressure }
+
 // rank orders those who wait, the least first. Use alone would favour a crowd that hasn't been served yet.
 func (s standing) rank() float64 { return s.used + pressureCores*min(1, s.pressure()) }
 
@@ -55,9 +59,6 @@ type policy struct{ cores float64 }
 func (p policy) share() float64 { return cost.Share(p.cores) / 2 }
 
 func (p policy) crowd() int { return int(min(mostCrowd, max(leastCrowd, p.cores))) }
-
-// Past highPriorityPlaces steps at high priority, no caller gets a second, however light. It is more than a crowd, so that one is seen before it has them all.
-func (p policy) highPriorityPlaces() int { return p.crowd() * 3 / 2 }
 
 // window returns how many brief steps all heavy callers together may have in flight while light callers search, if the cores are busy.
 // It is what keeps them so: a step asks many processes at once.

@@ -3,55 +3,99 @@ package admit
 import (
 	"context"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
 const (
-	// Pushes give way from pushDelay on, which leaves a margin before searches are held back.
-	pushDelay = toleratedDelay / 2
-	// It must have lasted for lastingSteps. A garbage collection takes a lone core for up to two, and no ceiling would shorten that.
+	// The ceiling is set anew after each pushStep that has seen fewestSearches.
+	pushStep, fewestSearches = 100 * time.Millisecond, 3
+	// Pushes give way once searches wait so long for a gateway's core, or for the catalog or the busier shards, or have this delay in all.
+	// Each leaves a margin before the intake holds searches back.
+	gatewayWait, othersWait, pushDelay = 20 * time.Millisecond, 38 * time.Millisecond, toleratedDelay / 2
+	// That must have lasted for lastingSteps. A garbage collection takes a lone core for up to two, and no ceiling would shorten that.
 	lastingSteps = 3
-	// Their ceiling falls in proportion to the delay, within these bounds, and twice as fast if that doesn't help. It takes six steps from all that a core can do to the least.
+	// Their ceiling falls in proportion to the wait, within these bounds, and twice as fast if that doesn't help. It takes six steps from all that a core can do to the least.
 	pushesGentlestFall, pushesSteepestFall, pushesRise = 0.9, 0.5, 1.2
-	// leastPushesPerCore a second take under a tenth of it. If searches wait even then, as when other processes
-	// have the machine's cores, holding more pushes back wouldn't help them.
-	leastPushesPerCore = 25
+	// usualPushesPerCore a second take under a tenth of it, and are the least unless the intake is full. Then even those may be what
+	// tips the cores. leastPushesPerCore still lets the gateways of the largest cluster take the peak's pushes.
+	usualPushesPerCore, leastPushesPerCore = 25, 9
+	// Beside many searches, the ceiling is at most unusedBy times what is used.
+	unusedBy = 3
 	// Those that had begun end within pushesEnd.
 	pushesEnd = 300 * time.Millisecond
 	// The ceiling is lifted when no step has ended for searchesGone.
 	searchesGone = time.Second
 )
 
-// pushCeiling bounds the rate at which a gateway begins pushes, while its searches wait for a core.
+// pushCeiling bounds the rate at which a gateway begins pushes, while its searches wait.
 //
 // Most of a push's work waits until the process is idle, but that in net/http and in the garbage collector can't. So the
-// ceiling falls for as long as the delay is long, and rises again when it isn't. It goes by the median delay of each of the
-// intake's steps, so one stall slows nothing. The intake holds no search back until this can fall no further.
+// ceiling falls for as long as searches wait, and rises again when they don't. It goes by the median of each step, so one stall slows nothing.
+// It is a rate, since a push goes on taking the shards' cores after it has ended here. No search is shed until it can fall no further.
 type pushCeiling struct {
 	// turns is nil while there is no ceiling.
 	turns *rate.Limiter
-	// begun counts the pushes since the last step, which ended at lastStep.
+	// begun counts the pushes since the last step, which ended at lastStep, and strains has one for each search.
 	begun    int
+	strains  []float64
 	lastStep time.Time
-	// longSteps counts the last steps that all had a long delay.
+	// longSteps counts the last steps that all had a strain over 1.
 	longSteps int
 	// lastMany is when a step last had pushes that could still give way.
 	lastMany time.Time
-	// searchesAreMany says that the intake could refuse some, and clusterIsFull that their later rounds wait for cores, or a crowd of them for places.
-	searchesAreMany, clusterIsFull bool
 }
+
+// searchState is what the ceiling follows.
+type searchState struct {
+	// strain is the searches' wait, as a multiple of that from which pushes give way.
+	strain float64
+	// areMany says that the intake could refuse some, and areHeld that they wait in this gateway.
+	areMany, areHeld bool
+	// fillCores says that their later rounds wait for cores, or a crowd of them for places.
+	fillCores bool
+}
+
+// Watch has pushes give way to searches that wait for this gateway's cores. Call it before any other method.
+func (q *Queue) Watch(coreWait func() time.Duration) { q.coreWait = coreWait }
 
 // AwaitPushTurn returns once searches leave room for a usual push, or for as much work of a large one.
 func (q *Queue) AwaitPushTurn(ctx context.Context) error {
 	q.mu.Lock()
-	turns := q.intake.pushes.begin(time.Now())
+	turns := q.pushes.begin(time.Now())
 	q.mu.Unlock()
 	if turns == nil {
 		return nil
 	}
 	return turns.Wait(ctx)
+}
+
+// pacePushes is called as each search arrives.
+func (q *Queue) pacePushes(now time.Time) {
+	_, delay := q.intake.at(now)
+	strain := max(float64(q.coreWait())/float64(gatewayWait), float64(delay)/float64(pushDelay))
+	if now.Sub(q.highWaits.lastReport) < sampleLasts {
+		strain = max(strain, float64(max(q.load.BusierWait, q.catalogWait))/float64(othersWait))
+	}
+	// Few of a crowd have high priority, so it waits here and not at the shards.
+	crowdWaits := q.hasCrowd() && q.waiting.isOrdinary()
+	if crowdWaits || q.isFilledByACrowd(now) {
+		strain = max(strain, 2)
+	}
+	p := &q.pushes
+	p.strains = append(p.strains, strain)
+	lasted := now.Sub(p.lastStep)
+	if lasted < pushStep || len(p.strains) < fewestSearches {
+		return
+	}
+	slices.Sort(p.strains)
+	p.endStep(searchState{
+		strain: p.strains[len(p.strains)/2], areHeld: q.intake.isFull(now) || crowdWaits,
+		areMany:   float64(len(p.strains)*q.intake.gateways) > leastRate*lasted.Seconds(),
+		fillCores: q.lowWaits.isFrequent(now) || crowdWaits,
+	}, now)
 }
 
 // begin counts a push, and returns what it must wait for, or nil.
@@ -63,50 +107,54 @@ func (p *pushCeiling) begin(now time.Time) *rate.Limiter {
 	return p.turns
 }
 
-// endStep takes a step's median delay, and reports whether pushes have yet to give all the way that they can.
-// While searches are held back, a short delay is no sign of room for more pushes.
-func (p *pushCeiling) endStep(delay, lasted time.Duration, searchesWait bool, now time.Time) (givingWay bool) {
-	least := float64(leastPushesPerCore * runtime.GOMAXPROCS(0))
-	used := float64(p.begun) / lasted.Seconds()
-	p.begun, p.lastStep = 0, now
+func (p *pushCeiling) isGivingWay(now time.Time) bool { return now.Sub(p.lastMany) < pushesEnd }
+
+// endStep sets, moves or lifts the ceiling.
+func (p *pushCeiling) endStep(searches searchState, now time.Time) {
+	cores := float64(runtime.GOMAXPROCS(0))
+	usual, used := usualPushesPerCore*cores, float64(p.begun)/now.Sub(p.lastStep).Seconds()
+	p.begun, p.strains, p.lastStep = 0, p.strains[:0], now
 	// Under a ceiling a step may have fewer by chance, or because the process stood still.
 	ceiling := used
 	if p.turns != nil {
 		ceiling = float64(p.turns.Limit())
 	}
+	least := usual
+	if searches.areHeld {
+		least = leastPushesPerCore * cores
+	}
 	if min(used, ceiling) > least {
 		p.lastMany = now
 	}
 	p.longSteps++
-	if delay <= pushDelay {
+	if searches.strain <= 1 {
 		p.longSteps = 0
 	}
-	ample := unusedBy * max(used, least)
-	if p.searchesAreMany && p.clusterIsFull {
-		ample = unusedBy * least
+	ample := unusedBy * max(used, usual)
+	if searches.areMany && searches.fillCores {
+		ample = unusedBy * usual
 	}
 	switch {
 	case p.longSteps >= lastingSteps:
-		fall := max(pushesSteepestFall, min(pushesGentlestFall, float64(pushDelay)/float64(delay)))
+		fall := max(pushesSteepestFall, min(pushesGentlestFall, 1/searches.strain))
 		if p.longSteps >= 2*lastingSteps {
 			fall *= fall
 		}
 		p.set(max(least, fall*ceiling), now)
-	case p.searchesAreMany && (p.turns == nil || ceiling >= ample):
-		// A flood can then only grow step by step. Shards must index all that it brings before a delay shows.
+	case searches.areMany && (p.turns == nil || ceiling >= ample):
+		// A flood can then only grow step by step. Shards must index all that it brings before a wait shows.
 		p.set(ample, now)
-	case p.longSteps > 0, searchesWait:
+	case p.longSteps > 0, searches.areHeld:
 	case ceiling > ample:
 		p.turns = nil
 	case p.turns != nil:
 		p.set(pushesRise*ceiling, now)
 	}
-	return now.Sub(p.lastMany) < pushesEnd
 }
 
 func (p *pushCeiling) set(perSecond float64, now time.Time) {
 	// A busy process wakes the first push in line late, and those behind it make up for that.
-	burst := 1 + int(perSecond*toleratedDelay.Seconds())
+	burst := 1 + int(perSecond*2*gatewayWait.Seconds())
 	if p.turns == nil {
 		p.turns = rate.NewLimiter(0, burst)
 	}

@@ -1,109 +1,130 @@
 package admit
 
 import (
+	"context"
+	"fmt"
 	"runtime"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// playPushes offers a gateway with one core 1,000 searches and 2,000 pushes a second, for ten seconds. delay is given the pushes
-// that began in the last tenth of a second. It returns the pushes a second of the last five, and when searches were first held back, or 0.
-func playPushes(delay func(at time.Duration, lately int) time.Duration) (perSecond int, heldBack time.Duration) {
+// playPushes offers a gateway with one core 2,000 pushes a second, for ten seconds. It returns the pushes a second of the last five.
+func playPushes(searches func(at time.Duration) searchState) (perSecond int) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	began := time.Now()
-	in := newIntake()
-	in.byGateways.since = began
-	var begun []time.Duration
-	late, waiting := 0, false
-	var turnAt time.Time
+	pushes, late := pushCeiling{lastStep: began}, 0
 	for at := time.Duration(0); at < 10*time.Second; at += time.Millisecond / 2 {
 		now := began.Add(at)
-		if !waiting {
-			waiting, turnAt = true, now
-			if turns := in.pushes.begin(now); turns != nil {
-				turnAt = now.Add(turns.ReserveN(now, 1).DelayFrom(now))
-			}
-		}
-		if !turnAt.After(now) {
-			waiting, begun = false, append(begun, at)
+		if pushes.turns == nil || pushes.turns.AllowN(now, 1) {
+			pushes.begin(now)
 			if at >= 5*time.Second {
 				late++
 			}
 		}
-		for len(begun) > 0 && at-begun[0] > throttleStep {
-			begun = begun[1:]
-		}
-		if at%time.Millisecond == 0 {
-			in.delay = func() time.Duration { return delay(at, len(begun)) }
-			in.observe(now)
-			in.take(now)
-		}
-		if in.byGateways.turns != nil && heldBack == 0 {
-			heldBack = at
+		if now.Sub(pushes.lastStep) >= pushStep {
+			pushes.endStep(searches(at), now)
 		}
 	}
-	return late / 5, heldBack
+	return late / 5
 }
 
-func TestNoSearchIsHeldBackForPushesThatFillTheCores(t *testing.T) {
-	for _, room := range []int{50, 300, 1500} {
-		perSecond, heldBack := playPushes(func(_ time.Duration, lately int) time.Duration {
-			if 10*lately > room {
-				return 5 * toleratedDelay
-			}
-			return time.Millisecond
-		})
-		require.Zero(t, heldBack, room)
-		require.Greater(t, perSecond, room/2)
+func TestPushesFallBelowTheirUsualLeastRateOnlyWhileSearchesAreHeld(t *testing.T) {
+	for areHeld, least := range map[bool]int{false: usualPushesPerCore, true: leastPushesPerCore} {
+		require.InDelta(t, least, playPushes(func(time.Duration) searchState { return searchState{strain: 4, areMany: true, areHeld: areHeld} }), 1)
 	}
-}
-
-func TestSearchesAreHeldBackOncePushesHaveGivenAllTheWay(t *testing.T) {
-	perSecond, heldBack := playPushes(func(time.Duration, int) time.Duration { return 2 * toleratedDelay })
-	require.InDelta(t, leastPushesPerCore, perSecond, 1)
-	require.Greater(t, heldBack, 700*time.Millisecond, "pushes first get the time to give way, and to end")
-	require.LessOrEqual(t, heldBack, 1200*time.Millisecond)
+	require.InDelta(t, usualPushesPerCore, playPushes(func(time.Duration) searchState { return searchState{strain: 50} }), 1)
 }
 
 func TestBriefStallsAndShortDelaysSlowNoPush(t *testing.T) {
-	perSecond, _ := playPushes(func(at time.Duration, _ int) time.Duration {
-		if at%time.Second < 3*throttleStep/2 {
-			return time.Second
+	require.Equal(t, 2000, playPushes(func(at time.Duration) searchState {
+		if at%time.Second < 3*pushStep/2 {
+			return searchState{strain: 50, areMany: true}
 		}
-		return pushDelay
-	})
-	require.Equal(t, 2000, perSecond)
+		return searchState{strain: 1, areMany: true}
+	}))
 }
 
 func TestPushesHaveNoCeilingOnceSearchesHaveGone(t *testing.T) {
 	var pushes pushCeiling
 	now := time.Now()
 	for range lastingSteps {
-		pushes.endStep(time.Second, throttleStep, false, now)
+		now = now.Add(pushStep)
+		pushes.endStep(searchState{strain: 50}, now)
 	}
 	require.NotNil(t, pushes.begin(now.Add(searchesGone)))
 	require.Nil(t, pushes.begin(now.Add(2*searchesGone)))
 }
 
 func TestPushesDoNotTakeTheRoomThatRefusedSearchesLeave(t *testing.T) {
-	perSecond, heldBack := playPushes(func(at time.Duration, _ int) time.Duration {
+	require.InDelta(t, leastPushesPerCore, playPushes(func(at time.Duration) searchState {
 		if at < 4*time.Second {
-			return 5 * toleratedDelay
+			return searchState{strain: 10, areMany: true, areHeld: true}
 		}
-		return time.Millisecond
-	})
-	require.NotZero(t, heldBack)
-	require.InDelta(t, leastPushesPerCore, perSecond, 1)
+		return searchState{areMany: true, areHeld: true}
+	}), 1)
 }
 
-// The intake would refuse none of so few searches, so there is nothing to give way to.
-func TestBesideFewSearchesPushesKeepTheirUsualLeastRate(t *testing.T) {
-	var pushes pushCeiling
-	now := time.Now()
-	for range 20 {
-		pushes.endStep(time.Second, throttleStep, false, now)
+func TestAFloodOfPushesGrowsStepByStepAndNotAtAllOnFullShards(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	pushesBySecond := func(lowWait time.Duration) (begun [4]int) {
+		synctest.Test(t, func(t *testing.T) {
+			q := New()
+			q.Watch(func() time.Duration { return 0 })
+			var searches sync.WaitGroup
+			defer searches.Wait()
+			searches.Go(func() {
+				for range 500 {
+					enter(t, q, user("ann"), Need{Work: time.Millisecond, Begins: true}).Leave()
+					q.Report(Load{Cores: 8, LowPriorityWait: lowWait})
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+			time.Sleep(time.Second)
+			began := time.Now()
+			for time.Since(began) < 4*time.Second {
+				begun[time.Since(began)/time.Second]++
+				require.NoError(t, q.AwaitPushTurn(t.Context()))
+				time.Sleep(time.Millisecond)
+			}
+		})
+		return begun
 	}
-	require.InDelta(t, leastPushesPerCore*runtime.GOMAXPROCS(0), float64(pushes.begin(now).Limit()), 1)
+	onFreeCores, onFullCores := pushesBySecond(0), pushesBySecond(longWait)
+	require.Less(t, onFreeCores[0], 300)
+	require.Equal(t, 1000, onFreeCores[3])
+	require.InDelta(t, unusedBy*usualPushesPerCore, onFullCores[3], 5)
+}
+
+func TestPushesGiveWayToACrowdThatWaitsThoughNoCoreIsReportedFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		q.Watch(func() time.Duration { return 0 })
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		var searches sync.WaitGroup
+		defer searches.Wait()
+		searches.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				searches.Go(func() {
+					patience, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+					defer cancel()
+					if ticket, err := q.Enter(patience, user(fmt.Sprint(i)), Need{Work: time.Millisecond, Begins: true, Memory: Memory / 100}); err == nil {
+						time.Sleep(300 * time.Millisecond) // The catalog is slow.
+						ticket.Leave()
+					}
+				})
+				time.Sleep(2 * time.Millisecond)
+			}
+		})
+		pushes := 0
+		for q.AwaitPushTurn(ctx) == nil {
+			pushes++
+			time.Sleep(time.Millisecond / time.Duration(runtime.GOMAXPROCS(0)))
+		}
+		require.Less(t, pushes, 4*2*unusedBy*usualPushesPerCore*runtime.GOMAXPROCS(0))
+	})
 }

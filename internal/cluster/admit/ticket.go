@@ -39,6 +39,8 @@ type holdings struct {
 	memory              int64
 }
 
+func (h *holdings) briefSteps() int { return h.steps[highPriority] + h.steps[lowPriority] }
+
 // Ticket is what one request holds. A request that works in steps, as an export does, calls
 // Settle after each and Reserve before the next. Steps that run side by side need a ticket each.
 type Ticket struct {
@@ -46,10 +48,13 @@ type Ticket struct {
 	account *account
 	// client is nil if the request has none that could stall.
 	client *Client
-	begun  bool
+	// isSearch says that one of its steps Begins.
+	isSearch, begun bool
 	// step is the last that began. Its Work is zero once it has ended.
-	step   step
-	memory int64
+	step step
+	// inFlight counts the brief steps once that had begun.
+	inFlight int
+	memory   int64
 }
 
 // Enter waits until a caller's request may begin. If ctx ends first, the error is a
@@ -108,6 +113,7 @@ func (t *Ticket) take(s step, now time.Time) {
 		s.Work = min(s.Work, time.Duration(cost.Share(t.q.policy.cores)*float64(backlog)))
 		t.step = s
 		t.holdStep(1)
+		t.inFlight = t.q.held.briefSteps()
 		t.account.charge(s.Work, now)
 	}
 }
@@ -125,9 +131,6 @@ func (t *Ticket) holdMemory(bytes int64) {
 
 // holdStep adds the ticket's step to what is in flight, or with a sign of -1 takes it out.
 func (t *Ticket) holdStep(sign int) {
-	if t.step.takesTheRamp() {
-		t.q.ramp.count(sign, time.Now())
-	}
 	for _, held := range []*holdings{&t.account.held, &t.q.held} {
 		held.steps[t.step.kind] += sign
 		if t.step.Background {

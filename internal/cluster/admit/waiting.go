@@ -52,11 +52,12 @@ func (q *Queue) dispatch() {
 
 // next returns the waiter to admit, or nil. That is the one of the least rank. But while the queue is short,
 // a step that has waited long goes first and past the window, so that fairness alone refuses nobody.
-// Beside a crowd that fills the cores, it would only run out of time on the shards.
+// Beside a crowd that fills the cores, a heavy caller's would only run out of time on the shards.
 func (q *Queue) next(now time.Time) (next *waiter) {
-	least, mayHurry := math.Inf(1), q.waiting.work <= q.policy.shortQueue() && !q.isFilledByACrowd(now)
+	least, isShort := math.Inf(1), q.waiting.work <= q.policy.shortQueue()
 	for k := range kindCount {
 		accounts := q.lines[k]
+		mayHurry := isShort && (k == highPriority || !q.isFilledByACrowd(now))
 		// Thousands may wait for a place. If a new caller would get none, they needn't be looked at.
 		if k.isHeavy() && len(accounts) > 1 && !mayHurry && !q.hasPlace(new(account), k, false, now) {
 			continue
@@ -151,16 +152,14 @@ func (q *Queue) dequeue(w *waiter) bool {
 func (q *Queue) wait(ctx context.Context, t *Ticket, need Need) error {
 	now := time.Now()
 	q.mu.Lock()
-	if need.Begins && q.intake.delay != nil {
-		q.intake.crowdFillsShards = q.isFilledByACrowd(now)
-		// A catalog that pushes keep busy reports no wait. It shows only in the searches that pile up here.
-		q.intake.pushes.clusterIsFull = q.lowWaits.isFrequent(now) || q.hasCrowd() && q.waiting.isOrdinary()
-		q.intake.observe(now)
+	if need.Begins {
+		t.isSearch = true
+		q.pacePushes(now)
 	}
 	if need.Work > 0 {
 		q.countOpen(t.account, 1, now)
 	}
-	s := q.judge(t.account, need, now)
+	s := q.judge(t, need, now)
 	// What isn't in use is taken away, but for room to grow, so that a new flood finds the window narrow.
 	q.window.lowerTo(max(q.policy.window(), 3*q.held.steps[lowPriority]), now)
 	if q.isOverrun(now) { // Otherwise the whole line would be let in at once, when the last light caller has joined the crowd.

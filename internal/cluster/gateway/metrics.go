@@ -30,8 +30,14 @@ func newMetrics(cfg Config, writersPlaces *admit.Queue) *metrics {
 		Name: "spur_queue_memory_bytes", Help: "The memory that admitted requests have reserved in this gateway.",
 	}, func() float64 { return float64(cfg.Queue.State().Memory) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "spur_queue_searches_allowed", Help: "How many searches this gateway may begin each second. It is infinite unless the gateways are overloaded.",
-	}, func() float64 { return cfg.Queue.State().Intake })
+		Name: "spur_queue_searches_allowed", Help: "How many searches this gateway may have in flight. It follows spur_queue_delay_seconds.",
+	}, func() float64 { return cfg.Queue.State().Limit })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "spur_queue_searches_in_flight", Help: "The searches and other brief requests that this gateway has in flight.",
+	}, func() float64 { return float64(cfg.Queue.State().InFlight) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "spur_queue_delay_seconds", Help: "How long the median search has lately spent in the cluster's queues, once it had begun. An overload holds it near 0.2.",
+	}, func() float64 { return cfg.Queue.State().Delay.Seconds() })
 	with.NewCounterFunc(prometheus.CounterOpts{
 		Name: "spur_charged_seconds_total", Help: "The work charged to callers, in seconds of one core.",
 	}, func() float64 { return cfg.Queue.State().Charged.Seconds() })

@@ -3,6 +3,7 @@ package searcher
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -35,6 +36,8 @@ type driver struct {
 	timeout  time.Duration
 	// catalogTook is the time of the request's first call, which shows how slow this gateway's way to others is.
 	catalogTook time.Duration
+	// catalogDelay is that without the work on the query's refs.
+	catalogDelay time.Duration
 
 	// charged is what the request has cost its caller, and settled the part that the queue knows of.
 	charged, settled time.Duration
@@ -93,6 +96,18 @@ func (s *Searcher) parseAndEnter(d *driver, req *wire.BeginRequest, need admit.N
 // stepView returns the view to send in the step in progress, which says whether the step has low priority.
 func (d *driver) stepView(view *wire.View) *wire.View {
 	return view.WithLowPriority(d.ticket.IsLowPriority())
+}
+
+// observe tells the queue how long the request has waited for the catalog, and for the calls of a round.
+//
+// A round waits for its slowest call, and slow machines fill first, so the median call may meet no queue in an overload.
+// But a few sick machines are no overload. So the slowest call is left out, and one in 32 in a wide round.
+func (d *driver) observe(delaysUs []uint64) {
+	if len(delaysUs) == 0 {
+		return
+	}
+	slices.Sort(delaysUs)
+	d.ticket.Observe(d.catalogDelay, microseconds(delaysUs[(len(delaysUs)-1)*31/32]))
 }
 
 // renew gives the request a new deadline, for a step that isn't bound by the first.

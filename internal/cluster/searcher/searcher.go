@@ -130,6 +130,7 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 		return nil, err
 	}
 	d.catalogTook = begun.took
+	d.catalogDelay = max(0, begun.took-refsWork(begun.BeginResponse, nil))
 	meant, err := q.In(req.Edition(begun.Format))
 	if err != nil {
 		return nil, err
@@ -197,6 +198,7 @@ func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found,
 	}
 	d.charged += time.Duration(found.Processes())*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
 	j.report(found)
+	d.observe(found.Loads.GetDelaysUs())
 	return found, missing, err
 }
 
@@ -217,7 +219,7 @@ func (j *job) report(found *fanout.Found) {
 	j.Queue.Report(admit.Load{
 		Cores:            coresPerReplica * float64(cluster.Serving().Len()*int(cluster.Replicas)),
 		HighPriorityWait: median(highWaits), LowPriorityWait: median(lowWaits),
-		BusierWait: microseconds(highWaits[last*19/20]), LongestWait: microseconds(highWaits[last]),
+		BusierWait: microseconds(highWaits[last*19/20]),
 	})
 }
 

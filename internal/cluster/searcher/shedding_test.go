@@ -2,6 +2,8 @@ package searcher
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
@@ -27,12 +30,20 @@ func (s swamped) Search(ctx context.Context, req *wire.SearchRequest, patience f
 	}
 	others, cancel := context.WithTimeout(ctx, 800*time.Millisecond)
 	defer cancel()
-	for others.Err() == nil {
-		s.queue.Report(admit.Load{Cores: 8, BusierWait: time.Second, LongestWait: time.Second})
-		ticket, err := s.queue.Enter(others, admit.CallerOf(&wire.Credentials{User: "other"}), admit.Need{Work: time.Microsecond, Begins: true})
-		if err == nil {
-			ticket.Leave()
-		}
+	var searches sync.WaitGroup
+	defer searches.Wait()
+	for i := 0; others.Err() == nil; i++ {
+		searches.Go(func() {
+			ticket, err := s.queue.Enter(others, admit.Caller{Name: fmt.Sprint(i)}, admit.Need{Work: time.Microsecond, Begins: true})
+			if err != nil {
+				return
+			}
+			defer ticket.Leave()
+			const inQueues = 300 * time.Millisecond
+			wait.Sleep(others, inQueues)
+			s.queue.Report(admit.Load{Cores: 8, BusierWait: inQueues})
+			ticket.Observe(0, inQueues)
+		})
 		time.Sleep(time.Millisecond)
 	}
 	return found, verdict
@@ -41,7 +52,6 @@ func (s swamped) Search(ctx context.Context, req *wire.SearchRequest, patience f
 func TestASearchThatAnOverloadLeftNoTimeIsRefusedAndNotEmpty(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := admit.New()
-		queue.Watch(func() time.Duration { return 0 })
 		shards := swamped{newWorld(4, 0), queue}
 		request := &api.SearchRequest{Query: "needle", Limit: 20, TimeoutMS: 1000}
 		_, err := New(Config{Catalog: shards, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, &blobList{})

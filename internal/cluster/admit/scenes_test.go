@@ -1,0 +1,183 @@
+package admit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const sceneSeconds = 10
+
+// small has one gateway, and shards with little to do. wide has the noise of real machines, with which a search takes about 100 ms.
+var (
+	small = scene{gateways: 1, machines: 4, shard: station{search: 100 * time.Microsecond}, before: 100, length: sceneSeconds * time.Second}
+	wide  = scene{
+		gateways: 15, machines: 64, uneven: true, shard: station{search: 100 * time.Microsecond},
+		before: 400, searches: 400, length: sceneSeconds * time.Second,
+	}
+)
+
+func (s scene) with(change func(*scene)) scene {
+	change(&s)
+	return s
+}
+
+// takes returns the work with which so many stations together do some searches a second.
+func takes(stations, perSecond int) time.Duration {
+	return time.Second * time.Duration(stations) / time.Duration(perSecond)
+}
+
+// bottlenecks each limit a scene's cluster to some searches a second.
+var bottlenecks = map[string]func(s *scene, capacity int){
+	"the gateways' cores": func(s *scene, capacity int) { s.gateway.search = takes(s.gateways, capacity) },
+	"the network":         func(s *scene, capacity int) { s.link.search = takes(s.gateways, capacity) },
+	"the catalog":         func(s *scene, capacity int) { s.catalog.search = takes(1, capacity) },
+	"the shards' cores":   func(s *scene, capacity int) { s.shard.search = takes(1, capacity) },
+	"the shards' disks":   func(s *scene, capacity int) { s.disk.search = takes(1, capacity) },
+}
+
+func TestThreeTimesTheCapacityGetsNineTenthsOfItAndQuickRefusals(t *testing.T) {
+	for where, limit := range bottlenecks {
+		for name, c := range map[string]struct{ gateways, capacity int }{"one gateway": {1, 200}, "many": {15, 700}} {
+			t.Run(where+"/"+name, func(t *testing.T) {
+				got := small.with(func(s *scene) {
+					s.gateways, s.searches, s.users = c.gateways, 3*c.capacity, 2000
+					limit(s, c.capacity)
+				}).play(t)
+				require.Greater(t, len(got.good), c.capacity*sceneSeconds*9/10)
+				require.Less(t, got.late, len(got.good)/100)
+				require.Less(t, quantile(got.refusals, 0.9), longestLine)
+				require.Zero(t, got.after.Delay)
+			})
+		}
+	}
+}
+
+// They press so hard that they are a crowd, and few of them have high priority.
+func TestAFewHundredUsersWhoOverloadACoreGetItsCapacityAndQuickRefusals(t *testing.T) {
+	for _, users := range []int{100, 500} {
+		t.Run(fmt.Sprint(users), func(t *testing.T) {
+			got := small.with(func(s *scene) { s.searches, s.users, s.shard.search = 2000, users, takes(1, 500) }).play(t)
+			require.Greater(t, len(got.good), 500*sceneSeconds*9/10)
+			require.Less(t, quantile(got.refusals, 0.5), longestLine)
+			require.Zero(t, got.late)
+		})
+	}
+}
+
+func TestThoseWhoOverloadAClusterAreRefusedAndOthersAreNot(t *testing.T) {
+	for where, limit := range bottlenecks {
+		t.Run(where, func(t *testing.T) {
+			got := small.with(func(s *scene) { s.agents, s.searches, s.users = 600, 20, 50; limit(s, 200) }).play(t)
+			require.Empty(t, got.refusals)
+			require.Zero(t, got.late)
+		})
+	}
+}
+
+func TestNineTenthsOfTheCapacityAreAllAnswered(t *testing.T) {
+	for where, limit := range bottlenecks {
+		for _, gateways := range []int{1, 15} {
+			t.Run(where, func(t *testing.T) {
+				got := small.with(func(s *scene) { s.gateways, s.searches = gateways, 900; limit(s, 1000) }).play(t)
+				require.Empty(t, got.refusals)
+				require.Zero(t, got.late)
+			})
+		}
+	}
+}
+
+func TestSlownessThatIsNoOverloadRefusesNobody(t *testing.T) {
+	stall := func(m *model) {
+		for i := range m.shards {
+			m.shards[i].book(300*time.Millisecond, m.random)
+		}
+	}
+	for name, s := range map[string]scene{
+		"the peak on noisy machines": wide,
+		"five times that":            wide.with(func(s *scene) { s.searches = 2000 }),
+		"a lost zone":                wide.with(func(s *scene) { s.gateways, s.event = 10, func(m *model) { m.distance = 80 * time.Millisecond } }),
+		"a sick machine":             wide.with(func(s *scene) { s.event = func(m *model) { m.sickness = 700 * time.Millisecond } }),
+		"a sick machine of four":     small.with(func(s *scene) { s.searches, s.event = 400, func(m *model) { m.sickness = 700 * time.Millisecond } }),
+		"a slow network":             small.with(func(s *scene) { s.searches, s.event = 400, func(m *model) { m.distance = 400 * time.Millisecond } }),
+		"a slow and wide network":    wide.with(func(s *scene) { s.event = func(m *model) { m.distance = 300 * time.Millisecond } }),
+		"a stall of all shards":      wide.with(func(s *scene) { s.event = stall }),
+		"a gateway that stutters":    small.with(func(s *scene) { s.threads, s.before, s.searches, s.gateway.stolen = ownCores, 60, 60, 0.9 }),
+		"hidden code":                small.with(func(s *scene) { s.searches, s.hidden = 400, 600*time.Millisecond }),
+		"hidden code, widely":        wide.with(func(s *scene) { s.hidden = 500 * time.Millisecond }),
+	} {
+		t.Run(name, func(t *testing.T) { require.Empty(t, s.play(t).refusals) })
+	}
+}
+
+func TestNoisyMachinesGiveTheirCapacity(t *testing.T) {
+	// The slowest machine stands still for 40% of the time.
+	got := wide.with(func(s *scene) { s.searches, s.shard.search = 2100, takes(1, 700)*6/10 }).play(t)
+	require.Greater(t, len(got.good), 700*sceneSeconds*9/10)
+}
+
+func TestASurgeIsRefusedInTime(t *testing.T) {
+	for name, c := range map[string]struct{ gateways, capacity, searches int }{
+		"mild": {1, 500, 700}, "sixfold": {12, 500, 3000}, "threefold": {20, 200, 600}, "tenfold": {20, 200, 2000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			got := small.with(func(s *scene) {
+				s.gateways, s.shard.search, s.before, s.searches, s.length = c.gateways, takes(1, c.capacity), 0, c.searches, 3*time.Second
+			}).play(t)
+			require.Zero(t, got.late)
+			require.Greater(t, len(got.good), c.capacity*3*95/100)
+		})
+	}
+}
+
+func TestASurgeLeavesTimeForTheLaterRoundsOfSearchesThatHaveBegun(t *testing.T) {
+	for _, work := range []time.Duration{6 * time.Millisecond, 20 * time.Millisecond} {
+		got := small.with(func(s *scene) { s.shard.search, s.laterRound, s.searches = 2*time.Millisecond, work, 700 }).play(t)
+		require.Zero(t, got.late)
+		require.Greater(t, time.Duration(len(got.good))*(2*time.Millisecond+work/10), small.length*9/10)
+	}
+}
+
+func TestAFloodOfPushesGetsNoSearchRefused(t *testing.T) {
+	for where, at := range map[string]func(*scene) *station{
+		"a gateway":  func(s *scene) *station { return &s.gateway },
+		"a catalog":  func(s *scene) *station { return &s.catalog },
+		"the shards": func(s *scene) *station { return &s.shard },
+	} {
+		// Pushes at their usual least rate would fill a tenth of the core.
+		for name, c := range map[string]struct{ searches, room int }{"half full": {250, 125}, "nearly full": {460, 20}} {
+			t.Run(where+"/"+name, func(t *testing.T) {
+				got := small.with(func(s *scene) {
+					s.before, s.searches, s.pushes = c.searches, c.searches, 2000
+					*at(s) = station{search: 2 * time.Millisecond, push: 4 * time.Millisecond}
+				}).play(t)
+				require.Empty(t, got.refusals)
+				require.Zero(t, got.late)
+				require.Greater(t, got.pushed, c.room*sceneSeconds/2)
+			})
+		}
+	}
+}
+
+func TestAFloodOfCostlySearchesHoldsUpNoOrdinaryOne(t *testing.T) {
+	for name, c := range map[string]struct{ flooders, connections int }{"one caller": {1, 200}, "a few": {30, 1}, "a few with many": {50, 4}, "a crowd": {500, 1}} {
+		t.Run(name, func(t *testing.T) {
+			got := small.with(func(s *scene) {
+				s.shard.search, s.searches, s.laterRound = 2*time.Millisecond, 200, 6*time.Millisecond
+				s.flooders, s.connections, s.floodWork = c.flooders, c.connections, 50*time.Millisecond
+			}).play(t)
+			require.Less(t, len(got.refusals)+got.late, len(got.good)/20)
+		})
+	}
+}
+
+func TestALoneCallerWhoFloodsGetsTheCapacity(t *testing.T) {
+	for where, limit := range bottlenecks {
+		t.Run(where, func(t *testing.T) {
+			got := small.with(func(s *scene) { s.before, s.searches, s.users = 0, 1500, 1; limit(s, 500) }).play(t)
+			require.Greater(t, len(got.good), 500*sceneSeconds*9/10)
+		})
+	}
+}
