@@ -52,7 +52,7 @@ func New(version string, roles ...*cobra.Command) *cobra.Command {
 		title    string
 		commands []*cobra.Command
 	}{
-		{"Searching:", []*cobra.Command{searchCommand(), countCommand(), exportCommand(), outlineCommand(), definitionsCommand(), explainCommand(), mcpCommand(), loginCommand(), logoutCommand()}},
+		{"Searching:", []*cobra.Command{searchCommand(), countCommand(), exportCommand(), catCommand(), outlineCommand(), definitionsCommand(), explainCommand(), mcpCommand(), loginCommand(), logoutCommand()}},
 		{"Indexing:", []*cobra.Command{pushCommand(), syncCommand(), mirrorCommand(), hookCommand()}},
 		{"Administering:", []*cobra.Command{repoCommand(), teamCommand(), accessCommand(), tokenCommand(), statusCommand(), verifyCommand(), drainCommand(), resizeCommand(), weighCommand(), upgradeCommand()}},
 		{"Running a cluster:", roles},

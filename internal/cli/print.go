@@ -25,12 +25,17 @@ const (
 
 // style says what is printed of a file.
 type style struct {
-	namesOnly, counts, onlyMatching bool
+	namesOnly, counts, onlyMatching, vimgrep bool
+	// null ends each name with a NUL.
+	null bool
 	// before and after are lines of context.
 	before, after int
 }
 
 func (s style) hasContext() bool { return s.before+s.after > 0 }
+
+// splitsLines reports whether each match of a line is printed apart.
+func (s style) splitsLines() bool { return s.onlyMatching || s.vimgrep }
 
 // printer writes files as grep does: NAME:NUMBER:TEXT, once for each copy. On
 // a terminal, the names of identical files stand together above their lines.
@@ -39,19 +44,23 @@ type printer struct {
 	style
 	// headings is set on a terminal, where names stand above their lines.
 	color, headings bool
+	// keepsNames says that names are printed exactly, for a program that opens them.
+	keepsNames bool
+	fileName   func(api.Location) string
 	// started says that a file has been printed, so the next needs a separator.
 	started bool
-	// lostMatches says that -o met a line that was cut, whose rest may have more.
+	// lostMatches says that -o or --vimgrep met a line that was cut, whose rest may have more.
 	lostMatches bool
-	// finder is how -o tells overlapping matches apart.
+	// finder is how they tell overlapping matches apart.
 	finder finder
 }
 
 func newPrinter(w io.Writer, s style, color string) (*printer, error) {
-	p := &printer{Writer: bufio.NewWriter(w), style: s, headings: terminal.Is(w)}
+	isTerminal := terminal.Is(w)
+	p := &printer{Writer: bufio.NewWriter(w), style: s, headings: isTerminal && !s.vimgrep && !s.null, keepsNames: s.null && !isTerminal, fileName: fileName}
 	switch color {
 	case "auto":
-		p.color = p.headings && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb"
+		p.color = isTerminal && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb"
 	case "always":
 		p.color = true
 	case "never":
@@ -115,14 +124,19 @@ func (p *printer) file(result api.Result) error {
 		fmt.Fprint(p, "\n")
 	}
 	for _, at := range result.Locations {
-		name := p.paint(colorName, fileName(at))
+		name := p.fileName(at)
+		if !p.keepsNames {
+			name = p.paint(colorName, name)
+		}
 		switch {
+		case p.vimgrep:
+			p.places(name, result.Lines)
 		case p.counts:
-			fmt.Fprintf(p, "%s:%d\n", name, len(result.Lines))
+			fmt.Fprintf(p, "%s%d\n", p.ended(name, ":"), len(result.Lines))
 		case p.onlyMatching && !headed && len(result.Lines) == 0:
 			// Only the path matched, and a name among the matches would be taken for one.
 		case p.namesOnly || headed || len(result.Lines) == 0:
-			fmt.Fprintln(p, name)
+			fmt.Fprint(p, p.ended(name, "\n"))
 		default:
 			if p.hasContext() && p.started {
 				fmt.Fprint(p, "--\n")
@@ -136,6 +150,27 @@ func (p *printer) file(result api.Result) error {
 	}
 	_, err := p.WriteString("") // A bufio.Writer keeps its first error.
 	return outputError(err)
+}
+
+// ended returns a file's name with its usual end, or with a NUL in place of that.
+func (p *printer) ended(name, usual string) string {
+	if p.null {
+		return name + "\x00"
+	}
+	return name + usual
+}
+
+// places prints NAME:LINE:COLUMN:TEXT for each match, with the column in bytes from 1. A match on the path alone is at the file's start.
+func (p *printer) places(name string, lines []api.Line) {
+	if len(lines) == 0 {
+		lines = []api.Line{{Number: 1, Ranges: [][2]int{{0, 0}}}}
+	}
+	for _, line := range lines {
+		number, text := p.paint(colorNumber, strconv.Itoa(line.Number)), p.marked(line)
+		for _, match := range p.matches(line) {
+			fmt.Fprintf(p, "%s%s:%d:%s\n", p.ended(name, ":"), number, line.Offset+match[0]+1, text)
+		}
+	}
 }
 
 // fileName joins a repository's name to a path. One slash would leave it open where a
@@ -169,7 +204,7 @@ func (p *printer) rows(name string, result api.Result) {
 		}
 		for _, text := range p.texts(row.Line) {
 			if name != "" {
-				fmt.Fprint(p, name+row.Separator())
+				fmt.Fprint(p, p.ended(name, row.Separator()))
 			}
 			fmt.Fprint(p, p.paint(colorNumber, strconv.Itoa(row.Number))+row.Separator()+text+"\n")
 		}
@@ -193,15 +228,27 @@ func (p *printer) texts(line api.Line) []string {
 	if !p.onlyMatching {
 		return []string{p.marked(line)}
 	}
+	var texts []string
+	for _, match := range p.matches(line) {
+		if match[0] < match[1] {
+			cut := api.Line{Truncated: line.Truncated && match[1] == len(line.Text)}
+			texts = append(texts, cut.Elide(p.paint(colorMatch, line.Text[match[0]:match[1]])))
+		}
+	}
+	return texts
+}
+
+// matches returns a line's ranges, with those that the API has merged taken apart.
+func (p *printer) matches(line api.Line) (matches [][2]int) {
 	p.lostMatches = p.lostMatches || line.Truncated
 	found := p.finder.matchesIn(line)
-	var matches []string
 	for _, r := range line.Ranges {
-		if 0 <= r[0] && r[0] < r[1] && r[1] <= len(line.Text) {
-			for _, part := range unmerge(found, r) {
-				cut := api.Line{Truncated: line.Truncated && part[1] == len(line.Text)}
-				matches = append(matches, cut.Elide(p.paint(colorMatch, line.Text[part[0]:part[1]])))
-			}
+		switch {
+		case r[0] < 0 || r[0] > r[1] || r[1] > len(line.Text):
+		case r[0] == r[1]:
+			matches = append(matches, r)
+		default:
+			matches = append(matches, unmerge(found, r)...)
 		}
 	}
 	return matches

@@ -68,7 +68,7 @@ type searchFlags struct {
 	context   int
 	timeout   time.Duration
 	json, all bool
-	csv       bool
+	csv, here bool
 	color     string
 }
 
@@ -94,6 +94,7 @@ match, 1 for none, and 2 for an error or an answer that lacks shards or a damage
 repository, or stopped early.`,
 		Example: `  spur search '/func \w+Error\(/ lang:go'
   spur search -F 'if (a || b)' repo:git/git
+  spur search --here --vimgrep uses:total
   spur search --all -l 'log4j path:pom.xml'`,
 	}
 	takeQuery(cmd)
@@ -105,6 +106,10 @@ repository, or stopped early.`,
 	flags.BoolVarP(&s.namesOnly, "files-with-matches", "l", false, "print only the names of the files")
 	flags.BoolVarP(&s.counts, "count", "c", false, "print the number of matching lines in each file")
 	flags.BoolVarP(&s.onlyMatching, "only-matching", "o", false, "print only the matches, each on a line of its own")
+	// --vimgrep, --here and -0 are for editors and scripts. They are off because a person reads names and lines. There is no gain to measure. See journal/editors.md.
+	flags.BoolVar(&s.vimgrep, "vimgrep", false, "print PATH:LINE:COLUMN:TEXT for each match, for an editor")
+	flags.BoolVar(&s.here, "here", false, "search the repository of this checkout, and print paths from the current folder")
+	flags.BoolVarP(&s.null, "null", "0", false, "end each file's name with a NUL, in place of its colon or newline")
 	flags.IntVarP(&s.context, "context", "C", 0, "print `N` lines around each match")
 	flags.IntVarP(&s.after, "after-context", "A", 0, "print `N` lines after each match")
 	flags.IntVarP(&s.before, "before-context", "B", 0, "print `N` lines before each match")
@@ -119,7 +124,8 @@ repository, or stopped early.`,
 	flags.DurationVar(&s.timeout, "timeout", api.MaxTimeoutMS*time.Millisecond, "answer with what there is after this long")
 	flags.StringVar(&s.color, "color", "auto", "`WHEN` to use colour: auto (on a terminal, unless $NO_COLOR is set), always or never")
 	flags.BoolP("line-number", "n", true, "accepted out of habit: lines are always numbered")
-	cmd.MarkFlagsMutuallyExclusive("files-with-matches", "count", "only-matching", "json")
+	cmd.MarkFlagsMutuallyExclusive("files-with-matches", "count", "only-matching", "vimgrep", "json")
+	cmd.MarkFlagsMutuallyExclusive("null", "json")
 	_ = cmd.RegisterFlagCompletionFunc("color", cobra.FixedCompletions([]string{"auto", "always", "never"}, cobra.ShellCompDirectiveNoFileComp))
 	return calling(cmd, s.run)
 }
@@ -137,8 +143,18 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 	if err != nil {
 		return err
 	}
-	if s.onlyMatching {
+	if s.splitsLines() {
 		out.finder = newFinder(written)
+	}
+	var here *checkout
+	if s.here {
+		if here, err = findCheckout(cmd.Context(), c); err != nil {
+			return err
+		}
+		if s.request.Query, err = here.confine(written); err != nil {
+			return err
+		}
+		out.fileName = here.fileName
 	}
 	search := s.page
 	if s.csv {
@@ -152,6 +168,9 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 		return err
 	}
 	outcome.tell(cmd.ErrOrStderr())
+	if here != nil {
+		here.tellIfElsewhere(cmd.ErrOrStderr())
+	}
 	if out.lostMatches {
 		notef(cmd.ErrOrStderr(), "some lines are over %d bytes, and only the matches near their first are printed", api.MaxLineBytes)
 	}
@@ -172,7 +191,7 @@ func (s *searchFlags) resolveContext(flags *pflag.FlagSet) error {
 	if min(s.before, s.after) < 0 {
 		return errors.New("a number of lines of context can't be negative")
 	}
-	if s.onlyMatching {
+	if s.splitsLines() {
 		s.before, s.after = 0, 0
 	}
 	s.request.Context = max(s.before, s.after)
@@ -207,9 +226,9 @@ func (s *searchFlags) page(cmd *cobra.Command, c *client.Client, out *printer) (
 	return found, out.files(answer.Results)
 }
 
-// follows reports whether the output has a place for a suggestion's results. Counts, and bare names or matches that a program reads, have none.
+// follows reports whether the output has a place for a suggestion's results. Counts, and what a program reads, have none.
 func (s *searchFlags) follows(out *printer) bool {
-	bare := s.namesOnly || s.onlyMatching
+	bare := s.namesOnly || s.splitsLines() || s.null
 	return !s.counts && !s.fixed && (out.headings || !bare)
 }
 
@@ -226,7 +245,7 @@ func (s *searchFlags) export(cmd *cobra.Command, c *client.Client, out *printer)
 		if s.json {
 			return printJSON(out, file)
 		}
-		at := api.Location{Repo: file.Repo, Path: file.Path, PathBase64: file.PathBase64}
+		at := api.Location{Repo: file.Repo, Commit: file.Commit, Path: file.Path, PathBase64: file.PathBase64}
 		return out.file(api.Result{Locations: []api.Location{at}, Lines: file.Lines})
 	})
 	if err != nil {

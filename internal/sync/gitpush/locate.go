@@ -56,6 +56,19 @@ func newPlaces(ctx context.Context, c *client.Client) places {
 	})
 }
 
+// Find returns the repository that a push of the source would update, or nil if it would create one. Only the admin is shown enough to tell.
+func (s *Source) Find(ctx context.Context, c *client.Client) (*api.Repo, error) {
+	p := &pusher{client: c, source: s, options: Options{places: newPlaces(ctx, c)}}
+	if err := p.locate(ctx); err != nil {
+		return nil, err
+	}
+	repo, err := Lookup(ctx, c, s.Name)
+	if repo == nil || !s.isSourceOf(ctx, c, repo) {
+		return nil, err
+	}
+	return repo, nil
+}
+
 // locate gives the source the name of the repository that it already has, whichever that is.
 func (p *pusher) locate(ctx context.Context) error {
 	names := append([]string{p.source.Name}, p.source.Aliases...)

@@ -124,6 +124,15 @@ func (r remote) key() string {
 	return gitpush.RemotePlace(host, r.path)
 }
 
+// NameOf returns the name that a mirror gives the repository at a git URL, or "" if the text is none.
+func NameOf(gitURL string) string {
+	r, err := parseRemote(gitURL)
+	if err != nil {
+		return ""
+	}
+	return r.name()
+}
+
 // name is the whole path on its host. A folder on this machine has no such root, and takes its short name.
 func (r remote) name() string {
 	parts := strings.FieldsFunc(r.path, func(c rune) bool { return c == '/' })
