@@ -30,6 +30,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [rights-in-time](rights-in-time.md) | When an embargo, a push and a session are judged, and how an export outlasts a leader |
 | [refs-in-the-catalog](refs-in-the-catalog.md) | Why a branch or tag is a hidden repository, and how `ref:` is resolved |
 | [editors](editors.md) | Why editors get ripgrep's format, and how `--here` finds a checkout's repository |
+| [github-api](github-api.md) | How numbered pages of paths are made from cursors over files, and what `gh` does to a query |
 | [groups-of-repositories](groups-of-repositories.md) | How globs, subgroups and topics become sets of ids without passing a hidden name |
 | [searching-refs](searching-refs.md) | How shards keep branches and tags out of ordinary searches, and why a ref search is an ordinary scan |
 | [abandoned-writes](abandoned-writes.md) | How a write that was given up on is kept from undoing a later one |

@@ -6,16 +6,15 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/inprocess"
 )
 
 const (
@@ -29,7 +28,7 @@ const (
 // /api/v1/, in this process, with each request's Authorization header and no
 // cookie. It keeps no sessions, so any gateway can take any request.
 func Handler(spur http.Handler, version string) http.Handler {
-	c, _ := client.New(client.Config{Server: "http://spur", Transport: inProcess{spur}, RetryFor: -1}) // It fails only for a bad URL.
+	c := inprocess.Client(spur)
 	server := New(c, version)
 	server.AddReceivingMiddleware(oneAtATime)
 	return guard(c, mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return server }, &mcp.StreamableHTTPOptions{
@@ -46,7 +45,7 @@ func Handler(spur http.Handler, version string) http.Handler {
 // an HTTP status and before any message is read, so that a client knows to sign in again.
 func guard(c *client.Client, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r = r.WithContext(context.WithValue(r.Context(), senderKey{}, &sender{Request: r}))
+		r = r.WithContext(context.WithValue(inprocess.OnBehalfOf(r), workingKey{}, new(sync.Mutex)))
 		if err := cmp.Or(checkToken(c, r), checkBatch(r)); err != nil {
 			refuse(w, err)
 			return
@@ -83,23 +82,15 @@ func checkBatch(r *http.Request) error {
 	return nil
 }
 
-// sender is the HTTP request that some messages came in. Their contexts hold it.
-type sender struct {
-	*http.Request
-	// working is held while one of the messages is handled.
-	working sync.Mutex
-}
-
-type senderKey struct{}
-
-func senderOf(ctx context.Context) *sender { return ctx.Value(senderKey{}).(*sender) }
+// workingKey holds, in the context of a request's messages, a mutex that is held while one of them is handled.
+type workingKey struct{}
 
 // oneAtATime keeps a batch to the memory of one call, which is what the gateway reserves for a request.
 func oneAtATime(next mcp.MethodHandler) mcp.MethodHandler {
 	return func(ctx context.Context, method string, req mcp.Request) (mcp.Result, error) {
-		from := senderOf(ctx)
-		from.working.Lock()
-		defer from.working.Unlock()
+		working := ctx.Value(workingKey{}).(*sync.Mutex)
+		working.Lock()
+		defer working.Unlock()
 		return next(ctx, method, req)
 	}
 }
@@ -118,67 +109,4 @@ func refuse(w http.ResponseWriter, err error) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(refusal.Status())
 	_ = api.Encode(w, api.ErrorResponse{Error: refusal}) // It fails only if the caller has gone.
-}
-
-// inProcess carries calls to a handler as if they came from the sender in their context.
-type inProcess struct{ api http.Handler }
-
-func (t inProcess) RoundTrip(out *http.Request) (*http.Response, error) {
-	in, from := out.Clone(out.Context()), senderOf(out.Context())
-	in.Host, in.RemoteAddr, in.TLS = from.Host, from.RemoteAddr, from.TLS
-	in.Header["Authorization"] = from.Header["Authorization"]
-	in.Header["X-Forwarded-For"] = from.Header["X-Forwarded-For"]
-	if in.Body == nil {
-		in.Body = http.NoBody
-	}
-	body, sink := io.Pipe()
-	w := &responsePipe{PipeWriter: sink, header: http.Header{}, begun: make(chan *http.Response, 1)}
-	go w.serve(t.api, in)
-	response := <-w.begun
-	response.Body = body
-	return response, nil
-}
-
-// responsePipe streams a handler's answer, which may be a file of 100 MiB.
-type responsePipe struct {
-	*io.PipeWriter
-	header http.Header
-	begun  chan *http.Response
-	sent   bool
-}
-
-func (w *responsePipe) serve(handler http.Handler, r *http.Request) {
-	defer func() {
-		// As net/http does: a handler may panic to abort its answer.
-		cause := recover()
-		if cause != nil {
-			w.WriteHeader(http.StatusInternalServerError)
-			w.CloseWithError(fmt.Errorf("the answer was aborted: %v", cause))
-		}
-	}()
-	handler.ServeHTTP(w, r)
-	w.WriteHeader(http.StatusOK)
-	w.Close()
-}
-
-func (w *responsePipe) Header() http.Header { return w.header }
-
-func (w *responsePipe) WriteHeader(status int) {
-	if !w.sent {
-		w.sent = true
-		w.begun <- &http.Response{StatusCode: status, Status: http.StatusText(status), Header: w.header.Clone()}
-	}
-}
-
-func (w *responsePipe) Write(data []byte) (int, error) {
-	w.WriteHeader(http.StatusOK)
-	return w.PipeWriter.Write(data)
-}
-
-// SetWriteDeadline lets a handler break off its answer, as on a connection, with a deadline that has passed.
-func (w *responsePipe) SetWriteDeadline(deadline time.Time) error {
-	if deadline.Before(time.Now()) {
-		return w.CloseWithError(io.ErrUnexpectedEOF)
-	}
-	return nil
 }

@@ -67,7 +67,8 @@ func (r *Resolver) Resolve(req *http.Request, address string) (Principal, error)
 func (r *Resolver) resolve(req *http.Request) (Principal, error) {
 	if header := req.Header["Authorization"]; len(header) > 0 {
 		scheme, token, _ := strings.Cut(header[0], " ")
-		if !strings.EqualFold(scheme, "Bearer") {
+		// GitHub's clients call a bearer token "token".
+		if !strings.EqualFold(scheme, "Bearer") && !strings.EqualFold(scheme, "token") {
 			return Principal{}, api.Errorf(api.CodeUnauthenticated, TokenHint, "the Authorization header holds no bearer token")
 		}
 		who, _, err := r.ofToken(req.Context(), token)

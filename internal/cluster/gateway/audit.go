@@ -97,7 +97,7 @@ func (c *call) auditEntry(status int, outcome string) *audit.Entry {
 	entry := &audit.Entry{
 		Time: time.Now().UTC(), Request: cmp.Or(c.outer, c).id, Action: c.trail.action.name, Status: status, Outcome: outcome,
 		User: c.who.User, Admin: c.who.Role == auth.Admin, Pushes: c.who.Role == auth.Pusher,
-		Address: c.who.Address, MCP: c.outer != nil, Detail: c.trail.Detail,
+		Address: c.who.Address, MCP: c.outer != nil && c.outer.r.URL.Path == mcpPath, Detail: c.trail.Detail,
 	}
 	if c.who.Token != (auth.TokenHash{}) && c.who.Proof != auth.ByAdminToken && c.who.Role != auth.Unknown {
 		entry.TokenID = hex.EncodeToString(c.who.Token[:])

@@ -11,7 +11,7 @@ import (
 
 // authorize refuses a caller that the route isn't for.
 func (s *Server) authorize(c *call, route route) (err error) {
-	allowed, atMCP := route.who, route.load == toolCall
+	allowed, atMCP := route.who, route.pattern == mcpPath
 	// MCP refuses every request from another site's page. The check alone would let a GET pass.
 	if atMCP && s.origins.Check(&http.Request{Method: http.MethodPost, Host: c.r.Host, URL: c.r.URL, Header: c.r.Header}) != nil {
 		return api.Errorf(api.CodeForbidden, "Call /mcp from a program, which sends no Origin header.", "the request comes from another site")
@@ -24,9 +24,9 @@ func (s *Server) authorize(c *call, route route) (err error) {
 		return auth.ErrOnlyMCP()
 	}
 	// The tools pass on only a bearer token, so they would answer as to nobody.
-	if atMCP && c.who.Proof == auth.ByCookie {
+	if route.load == toolCall && c.who.Proof == auth.ByCookie {
 		c.who.Proof = auth.NoProof // The session is good, so the refusal must not clear its cookie.
-		return api.Errorf(api.CodeUnauthenticated, s.auth.HowToGetToken(), "/mcp takes a bearer token, and no cookie")
+		return api.Errorf(api.CodeUnauthenticated, s.auth.HowToGetToken(), "%.100s takes a bearer token, and no cookie", c.r.URL.Path)
 	}
 	// Only a 401 makes an agent offer its user a sign-in.
 	needsUser := allowed == readers && s.cfg.RequireSignIn || atMCP && s.grants != nil

@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/githubapi"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -261,6 +262,9 @@ func (c *call) sendRefusal(refusal *api.Error) error {
 	// Browsers send this header only when they load a page. Some HTTP libraries accept HTML by default, so Accept wouldn't tell.
 	if c.r.Header.Get("Upgrade-Insecure-Requests") != "" {
 		return c.send(refusal.Status(), "text/plain; charset=utf-8", []byte(refusal.Message+"\n\n"+refusal.Hint+"\n"))
+	}
+	if strings.HasPrefix(c.r.URL.Path, githubapi.Prefix) {
+		return c.sendJSON(githubapi.Refusal(refusal))
 	}
 	return c.sendJSON(refusal.Status(), api.ErrorResponse{Error: refusal})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/githubapi"
 )
 
 // Every request passes the door in this file before its handler runs. The door learns whose request it is, reads its body
@@ -34,7 +35,7 @@ const (
 	inSteps
 	// streamed routes read their own body, under package ingest's budgets.
 	streamed
-	// toolCall is a request to the MCP server, which calls other routes from within the process.
+	// toolCall is a request to the MCP server or to GitHub's API, which call other routes from within the process.
 	toolCall
 	// webPage is a file of the web page, or an edit of the query in its URL.
 	webPage
@@ -151,11 +152,21 @@ func (c *call) leave() {
 // mounted makes a route's handler of one from another package.
 func mounted(handler http.Handler) func(*Server, *call) error {
 	return func(_ *Server, c *call) error {
-		r := c.r.WithContext(context.WithValue(c.r.Context(), outerKey{}, c))
-		r.Body = io.NopCloser(bytes.NewReader(c.body))
-		handler.ServeHTTP(c, r)
+		handler.ServeHTTP(c, c.asOuter())
 		return nil
 	}
+}
+
+// answerAsGitHub leaves refusals to the gateway, which must write those of its door in GitHub's form too.
+func answerAsGitHub(github *githubapi.Server) func(*Server, *call) error {
+	return func(_ *Server, c *call) error { return github.SearchCode(c, c.asOuter()) }
+}
+
+// asOuter returns the request for a handler that calls other routes.
+func (c *call) asOuter() *http.Request {
+	r := c.r.WithContext(context.WithValue(c.r.Context(), outerKey{}, c))
+	r.Body = io.NopCloser(bytes.NewReader(c.body))
+	return r
 }
 
 // outerKey holds, in the context of a request from within the process, the call that made it.

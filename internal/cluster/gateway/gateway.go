@@ -30,6 +30,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/cluster/verify"
+	"github.com/spur-search/spur/internal/githubapi"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
@@ -245,6 +246,7 @@ func New(cfg Config) *Server {
 			s.add(r)
 		}
 	}
+	s.add(route{githubapi.Route, readers, toolCall, answerAsGitHub(githubapi.New(s))})
 	s.add(route{"/api/", open, probe, func(_ *Server, c *call) error {
 		return api.Errorf(api.CodeNotFound, "Check the method and the path against docs/api.md.", "there is no %.20s %.200q", c.r.Method, c.r.URL.Path)
 	}})
@@ -254,9 +256,11 @@ func New(cfg Config) *Server {
 	return s
 }
 
+const mcpPath = "/mcp"
+
 // Mount serves what is outside the API: the MCP server and the web page. It must come before the first request.
 func (s *Server) Mount(mcp, page http.Handler) {
-	s.add(route{"/mcp", readers, toolCall, mounted(mcp)})
+	s.add(route{mcpPath, readers, toolCall, mounted(mcp)})
 	s.add(route{"/", open, webPage, mounted(page)})
 }
 
@@ -282,7 +286,7 @@ func (s *Server) handler(route route) http.HandlerFunc {
 		c := newCall(w, r, s.ids.of(r), s.cfg.StallTime)
 		c.behindTLS = s.cfg.Provider != nil && strings.HasPrefix(s.cfg.Provider.PublicURL(), "https:")
 		c.trail.log, c.trail.action = s.cfg.Audit, action
-		if route.load == toolCall && s.grants != nil {
+		if route.pattern == mcpPath && s.grants != nil {
 			c.resourceMetadata = s.grants.Issuer() + resourceMetadataPath
 		}
 		err := s.handle(c, route)

@@ -1,0 +1,147 @@
+// Package githubapi answers code searches as GitHub Enterprise Server's REST API does, so that gh and GitHub's other
+// clients can use Spur. It is a client of the public API, with its caller's token, and keeps nothing between requests.
+package githubapi
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/inprocess"
+)
+
+const (
+	// Prefix begins every path of GitHub's API, and Route is the one that is served.
+	Prefix = "/api/v3/"
+	Route  = "GET " + Prefix + "search/code"
+
+	// These are GitHub's.
+	defaultPerPage, maxPerPage = 30, 100
+)
+
+// Server is safe for concurrent use.
+type Server struct{ spur *client.Client }
+
+// New takes the handler of /api/v1/.
+func New(spur http.Handler) *Server { return &Server{inprocess.Client(spur)} }
+
+// request is one page of a search.
+type request struct {
+	// typed is the query as the client sent it, and query what that means in Spur's language.
+	typed, query  string
+	page, perPage int
+	// snapshot and resume come from a Link.
+	snapshot string
+	resume   place
+}
+
+// SearchCode answers a request for Route, or returns why it can't. Refusal puts that in GitHub's form.
+func (s *Server) SearchCode(w http.ResponseWriter, r *http.Request) error {
+	req, err := readRequest(r.URL.Query())
+	if err != nil {
+		return err
+	}
+	ctx := inprocess.OnBehalfOf(r)
+	found, err := s.findPage(ctx, req)
+	if err != nil {
+		return err
+	}
+	site := siteOf(r)
+	items, err := s.describe(ctx, site, found)
+	if err != nil {
+		return err
+	}
+	if links := linksOf(site+r.URL.Path, req, found); links != "" {
+		w.Header().Set("Link", links)
+	}
+	w.Header().Set("Content-Type", "application/json; charset=utf-8")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	return writeAnswer(w, found, items)
+}
+
+func readRequest(params url.Values) (req request, err error) {
+	number := func(name string, fallback int) int {
+		n, problem := strconv.ParseUint(cmp.Or(params.Get(name), "0"), 10, 31)
+		if problem != nil {
+			err = api.Errorf(api.CodeInvalidRequest, "Give a whole number, or leave it out.", "%s is %.40q", name, params.Get(name))
+		}
+		return cmp.Or(int(n), fallback)
+	}
+	req = request{
+		typed: params.Get("q"), page: number("page", 1), perPage: min(number("per_page", defaultPerPage), maxPerPage),
+		snapshot: params.Get("snapshot"), resume: place{cursor: params.Get("cursor")},
+	}
+	if req.resume.cursor != "" {
+		req.resume.items = number("cursor_at", 0)
+	}
+	if err != nil {
+		return req, err
+	}
+	// A client may change only the page in a link, and so go back to before its cursor.
+	if req.resume.items > req.first() {
+		req.resume = place{}
+	}
+	if req.first()-req.resume.items > maxSkipped {
+		return req, api.Errorf(api.CodeInvalidRequest, "Follow the Link headers, which have no such limit, or narrow the query.", "page= alone reaches only the first %d results", maxSkipped)
+	}
+	req.query, err = translate(req.typed)
+	return req, err
+}
+
+// first returns how many items come before the page.
+func (r request) first() int { return (r.page - 1) * r.perPage }
+
+// siteOf returns the URL at which the client has reached Spur. The gateway has checked its host.
+func siteOf(r *http.Request) string {
+	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
+		return "https://" + r.Host
+	}
+	return "http://" + r.Host
+}
+
+// linksOf returns the Link header. Each link has the snapshot, and the next one also a cursor, so that it needn't pass the earlier pages again.
+func linksOf(address string, req request, found *page) string {
+	var links []string
+	add := func(relation string, page int, from place) {
+		params := url.Values{"q": {req.typed}, "page": {strconv.Itoa(page)}, "per_page": {strconv.Itoa(req.perPage)}, "snapshot": {found.snapshot}}
+		if from.cursor != "" {
+			params.Set("cursor", from.cursor)
+			params.Set("cursor_at", strconv.Itoa(from.items))
+		}
+		if (page-1)*req.perPage-from.items <= maxSkipped {
+			links = append(links, fmt.Sprintf(`<%s?%s>; rel="%s"`, address, params.Encode(), relation))
+		}
+	}
+	if req.page > 1 {
+		add("prev", req.page-1, place{})
+	}
+	if found.hasMore {
+		add("next", req.page+1, found.next)
+		add("last", (found.total+req.perPage-1)/req.perPage, place{})
+	}
+	if req.page > 1 {
+		add("first", 1, place{})
+	}
+	return strings.Join(links, ", ")
+}
+
+// Refusal returns the status and the body with which GitHub would refuse a request.
+func Refusal(refusal *api.Error) (status int, body any) {
+	message := refusal.Message + ". " + refusal.Hint
+	if refusal.Suggestion != "" {
+		message += " Try: " + refusal.Suggestion
+	}
+	status = refusal.Status()
+	if status != http.StatusBadRequest && status != http.StatusUnprocessableEntity {
+		return status, map[string]any{"message": message, "status": strconv.Itoa(status)}
+	}
+	// For this status, gh prints the first of errors in place of the message.
+	cause := map[string]string{"message": message, "resource": "Search", "field": "q", "code": "invalid"}
+	return http.StatusUnprocessableEntity, map[string]any{"message": message, "status": "422", "errors": []any{cause}}
+}
