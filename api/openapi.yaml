@@ -801,6 +801,7 @@ components:
         commit: {type: string}
         path: {type: string}
         path_base64: {$ref: "#/components/schemas/Base64"}
+        date: {type: string, format: date-time, description: "When the content last changed, in UTC, if that is known."}
     Line:
       type: object
       required: [number, text, offset, ranges]
@@ -882,6 +883,7 @@ components:
         commit: {type: string}
         path: {type: string}
         path_base64: {$ref: "#/components/schemas/Base64"}
+        date: {type: string, format: date-time, description: "As in a Location."}
         blob: {$ref: "#/components/schemas/BlobID"}
         lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
         lossy: {type: boolean}
@@ -963,6 +965,7 @@ components:
         commit: {type: string}
         path: {type: string}
         path_base64: {$ref: "#/components/schemas/Base64"}
+        date: {type: string, format: date-time, description: "Only searches and exports give it."}
         line: {type: integer}
         text: {type: string}
     CountResponse:
@@ -1027,6 +1030,8 @@ components:
         full: {type: boolean, description: The lines are the whole tree.}
         key: {type: string, description: "A random string. A token that can only push must give it again to repeat this push."}
         files: {type: integer, minimum: 0, description: The number of lines that follow.}
+        date: {type: string, format: date-time, description: "That of each line which has none."}
+        dates: {type: string, enum: [all, changed], description: "Vouches that the push gives every date, or every one that differs from the base's."}
         source: {$ref: "#/components/schemas/Source"}
         origin: {$ref: "#/components/schemas/Origin"}
         take_over: {type: boolean, description: Replace a repository that has another source.}
@@ -1049,6 +1054,7 @@ components:
       properties:
         path: {type: string}
         path_base64: {$ref: "#/components/schemas/Base64"}
+        date: {type: string, format: date-time, description: "When the content last changed. Without one, unchanged content keeps its date. Outside a full push, a line may have nothing else."}
         content: {type: string}
         content_base64: {$ref: "#/components/schemas/Base64"}
         blob: {$ref: "#/components/schemas/BlobID"}
@@ -1119,6 +1125,7 @@ components:
         source_confirmed: {type: boolean, description: "For the admin: a push with the admin token created it or took it over from this source."}
         sync_error: {type: string, description: "Its last failure, for the admin."}
         damaged: {type: boolean, description: "It has lost data, and is left out of all answers until a full push, which may be of the same commit."}
+        needs_dates: {type: boolean, description: "No push has vouched for all its dates. It is shown to those who may push."}
         version: {$ref: "#/components/schemas/Version"}
     RefList:
       type: object
@@ -1136,6 +1143,7 @@ components:
         indexed_commit: {type: string}
         lag_seconds: {type: number}
         damaged: {type: boolean}
+        needs_dates: {type: boolean}
     Change:
       type: object
       required: [version]
