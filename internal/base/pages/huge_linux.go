@@ -10,7 +10,12 @@ func PreferHuge(mapping []byte) {
 	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // Only advice.
 }
 
-// PreferHugeCode does that for the program's code and constants, of which each request runs through a little in very many places.
+// Discard gives the system back some whole pages. They stay readable, and what they hold means nothing.
+func Discard(mapping []byte) {
+	_ = unix.Madvise(mapping, unix.MADV_DONTNEED) // It fails only for a range that isn't mapped.
+}
+
+// PreferHugeCode is PreferHuge for the program's code and constants, of which each request runs through a little in very many places.
 // Whether they have huge pages already depends on how the file was written. It may read all of the file, once for the machine.
 func PreferHugeCode() {
 	self, err := procfs.Self()

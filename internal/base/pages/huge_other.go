@@ -7,3 +7,6 @@ func PreferHuge([]byte) {}
 
 // PreferHugeCode does nothing either.
 func PreferHugeCode() {}
+
+// Discard does nothing, since only on Linux does a process learn that memory is short.
+func Discard([]byte) {}

@@ -2,10 +2,12 @@ package disk
 
 import (
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
-	"github.com/spur-search/spur/internal/base/prefetch"
+	"github.com/spur-search/spur/internal/base/pages"
 )
 
 const (
@@ -17,46 +19,41 @@ const (
 	// searches will want it. So a read counts as a new use only if enough other pages have been loaded
 	// in between: 1/visitShare of the cache, and at least leastVisit.
 	visitShare, leastVisit = 256, 16
-	// After the firstBytes of a read, the processor fetches ahead by itself.
-	firstBytes = 512
-	// noFrame is never used, so that a File's table starts empty.
-	noFrame = 0
 )
 
-// Cache keeps checked pages, off the Go heap. Readers copy from it, so nothing holds a page in place.
+// Cache keeps checked pages, off the Go heap. Readers copy from it with no lock, so nothing holds a page in place: see entry.
 //
 // A new page joins the trial queue, and is evicted from its end unless it was used again meanwhile.
 // Then it joins the main queue, where it goes round for as long as it is used. So a scan
 // replaces only the trial queue. Pages that an earlier process had kept need no second trial: see Warm.
 type Cache struct {
-	slabs    []*slab // each is set before any of its frames is given out
-	lastFile atomic.Uint64
-	puts     atomic.Uint32 // a clock, which may wrap
-	visit    atomic.Uint32 // see visitShare
+	// addresses has each slab's. One is set before any of its frames is given out, and then stays
+	// readable for as long as the cache lasts, since a reader may be late in finding that its page has gone.
+	addresses []unsafe.Pointer
+	puts      atomic.Uint32 // a clock, which may wrap
+	visit     atomic.Uint32 // see visitShare
 	// shortfall is the pages of the open files, less limit.
 	shortfall atomic.Int64
 
-	mu                sync.Mutex // is taken before a frame's
-	made, limit, most uint32     // frames
+	mu                sync.Mutex
+	slabs             []*slab
+	files             map[uint64]*File // the open ones, by id
+	lastFile          uint64
+	made, limit, most uint32 // frames
 	free, trial, main queue
 }
 
 // slab is the memory of some frames.
 type slab struct {
-	memory *Memory // nil while none of the frames is made
-	// address is that of memory, or was. It is for preloading, which takes no lock.
-	address atomic.Uintptr
-	frames  [slabFrames]frame
+	memory *Memory
+	frames [slabFrames]frame
 }
 
-// frame describes the place for one page.
+// frame describes the place for one page. It has no pointer, so the collector needn't go through a million of them.
 type frame struct {
-	mu   sync.Mutex // covers the page's bytes too
-	key  uint64     // zero if the frame is free
-	born uint32     // as of Cache.puts
-	used bool
-
-	// Under Cache.mu.
+	// file is an id, or zero if the frame is free.
+	file         uint64
+	page         uint32
 	inMain       bool
 	older, newer uint32
 }
@@ -67,7 +64,8 @@ type queue struct{ oldest, newest, len uint32 }
 // NewCache returns a cache of at most so many bytes, or of one page. It takes memory only as it fills.
 func NewCache(size int64) *Cache {
 	most := uint32(min(max(size/PageSize, 1), math.MaxInt32))
-	c := &Cache{limit: most, most: most, slabs: make([]*slab, most/slabFrames+1)}
+	c := &Cache{limit: most, most: most, files: map[uint64]*File{}}
+	c.slabs, c.addresses = make([]*slab, most/slabFrames+1), make([]unsafe.Pointer, most/slabFrames+1)
 	c.shortfall.Store(-int64(most))
 	return c
 }
@@ -111,21 +109,17 @@ func (c *Cache) shrinkTo(limit uint32) bool {
 	}
 	last := c.made / slabFrames
 	for ; c.made >= last*slabFrames; c.made-- {
-		f := c.frame(c.made)
-		f.mu.Lock()
-		c.remove(c.queueOf(f), c.made)
-		f.key = 0
-		f.mu.Unlock()
+		c.remove(c.queueOf(c.frame(c.made)), c.made)
+		c.vacate(c.made)
 	}
-	c.slabs[last].memory.Free()
-	c.slabs[last].memory = nil
+	pages.Discard(c.slabs[last].memory.Bytes)
 	return true
 }
 
-// queueOf returns the queue that a frame is in. The caller holds mu, and the frame's lock.
+// queueOf returns the queue that a frame is in. The caller holds mu.
 func (c *Cache) queueOf(f *frame) *queue {
 	switch {
-	case f.key == 0:
+	case f.file == 0:
 		return &c.free
 	case f.inMain:
 		return &c.main
@@ -136,91 +130,77 @@ func (c *Cache) queueOf(f *frame) *queue {
 
 func (c *Cache) frame(n uint32) *frame { return &c.slabs[n/slabFrames].frames[n%slabFrames] }
 
-func (c *Cache) page(n uint32) []byte {
-	return c.slabs[n/slabFrames].memory.Bytes[n%slabFrames*PageSize:][:PageSize]
+func (c *Cache) addressOf(n uint32) unsafe.Pointer {
+	return unsafe.Add(c.addresses[n/slabFrames], n%slabFrames*PageSize)
 }
 
-func (c *Cache) addressOf(n uint32) uintptr {
-	return c.slabs[n/slabFrames].address.Load() + uintptr(n%slabFrames*PageSize)
-}
-
-// get copies from an offset in a page, if frame n still has it, and returns how many bytes.
-func (c *Cache) get(dst []byte, n uint32, key uint64, offset int) (copied int) {
-	if !isFrame(n) {
-		return 0
-	}
-	in, start := c.slabs[n/slabFrames], int(n%slabFrames)*PageSize
-	f := &in.frames[n%slabFrames]
-	prefetch.Range(in.address.Load()+uintptr(start+offset), min(len(dst), firstBytes)) // Taking the lock would hold that read back.
-	f.mu.Lock()
-	if f.key == key {
-		copied = copy(dst, in.memory.Bytes[start+offset:start+PageSize])
-		f.used = f.used || c.puts.Load()-f.born >= c.visit.Load()
-	}
-	f.mu.Unlock()
-	return copied
-}
-
-func (c *Cache) has(n uint32, key uint64) bool {
-	if !isFrame(n) {
-		return false
-	}
+// slotOf returns that of the page in a frame that isn't free. The caller holds mu.
+func (c *Cache) slotOf(n uint32) *slot {
 	f := c.frame(n)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.key == key
+	return &c.files[f.file].slots[f.page]
 }
 
-// markUsed reports whether frame n still has a page, and if so spares it its next eviction.
-func (c *Cache) markUsed(n uint32, key uint64) bool {
-	if !isFrame(n) {
-		return false
+// vacate takes a frame from its page, if it has one. The caller holds mu.
+func (c *Cache) vacate(n uint32) {
+	if f := c.frame(n); f.file != 0 {
+		c.slotOf(n).bits.Store(0)
+		f.file = 0
 	}
-	f := c.frame(n)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.used = f.used || f.key == key
-	return f.key == key
 }
 
-// hasProven is has for a page that isn't merely on trial. While the trial queue has far more than its share, the
+// open gives a file its id.
+func (c *Cache) open(f *File) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastFile++
+	f.id, c.files[c.lastFile] = c.lastFile, f
+	c.shortfall.Add(int64(len(f.slots)))
+}
+
+// close takes a file that has no page in the cache.
+func (c *Cache) close(f *File) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.files, f.id)
+	c.shortfall.Add(-int64(len(f.slots)))
+}
+
+// hasProven reports whether a page is cached, and not merely on trial. While the trial queue has far more than its share, the
 // cache has room for such pages too, and all count.
-func (c *Cache) hasProven(n uint32, key uint64) bool {
-	if !c.has(n, key) {
+func (c *Cache) hasProven(s *slot) bool {
+	if !s.load().isCached() {
 		return false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.frame(n).inMain || c.trial.len > 2*(c.made/trialShare)
+	e := s.load()
+	return e.isCached() && (c.frame(e.frame()).inMain || c.trial.len > 2*(c.made/trialShare))
 }
 
-// put keeps the page at the start of data, in the trial queue or the main one, and returns its frame.
-func (c *Cache) put(key uint64, data []byte, in *queue) uint32 {
-	c.mu.Lock()
-	n := c.takeFrame()
-	c.push(in, n)
-	f := c.frame(n)
-	f.mu.Lock()
-	c.mu.Unlock()
-	f.key, f.born, f.used = key, c.puts.Add(1), false
-	copy(c.page(n), data)
-	f.mu.Unlock()
-	return n
-}
-
-// forget frees frame n, if it still has this page.
-func (c *Cache) forget(n uint32, key uint64) {
+// put keeps the page at the start of data, in the trial queue or the main one, unless it is cached.
+func (c *Cache) put(file *File, page int64, data []byte, in *queue) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f := c.frame(n)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.key != key {
+	if file.isCached(page) {
 		return
 	}
-	c.remove(c.queueOf(f), n)
-	f.key = 0
-	c.push(&c.free, n)
+	n := c.takeFrame()
+	c.push(in, n)
+	c.frame(n).file, c.frame(n).page = file.id, uint32(page)
+	now := c.puts.Add(1) // This also keeps the copy from overtaking the end of the frame's last entry.
+	copy(unsafe.Slice((*byte)(c.addressOf(n)), PageSize), data)
+	file.slots[page].bits.Store(uint64(newEntry(n, now)))
+}
+
+// forget frees a page's frame, if it has one.
+func (c *Cache) forget(s *slot) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n := s.load().frame(); n != noFrame {
+		c.remove(c.queueOf(c.frame(n)), n)
+		c.vacate(n)
+		c.push(&c.free, n)
+	}
 }
 
 // takeFrame returns a frame that is in no queue. The caller holds mu.
@@ -240,19 +220,12 @@ func (c *Cache) takeFrame() uint32 {
 		}
 		n := from.oldest
 		c.remove(from, n)
-		if !c.frame(n).takeUsed() || spared == c.made {
+		if wasUsed := entry(c.slotOf(n).bits.And(^uint64(used)))&used != 0; !wasUsed || spared == c.made {
+			c.vacate(n)
 			return n
 		}
 		c.push(&c.main, n)
 	}
-}
-
-func (f *frame) takeUsed() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	used := f.used
-	f.used = false
-	return used
 }
 
 // grow adds a frame, if there is room.
@@ -263,12 +236,9 @@ func (c *Cache) grow() bool {
 	}
 	i := n / slabFrames
 	if c.slabs[i] == nil {
-		c.slabs[i] = new(slab)
-	}
-	if c.slabs[i].memory == nil {
-		frames := min(slabFrames, c.most+1-i*slabFrames)
-		c.slabs[i].memory = allocate(int(frames) * PageSize)
-		c.slabs[i].address.Store(prefetch.Address(c.slabs[i].memory.Bytes))
+		memory := mapped(int(min(slabFrames, c.most+1-i*slabFrames)) * PageSize)
+		runtime.AddCleanup(c, (*Memory).Free, memory)
+		c.slabs[i], c.addresses[i] = &slab{memory: memory}, unsafe.Pointer(&memory.Bytes[0])
 	}
 	c.made = n
 	c.visit.Store(max(leastVisit, n/visitShare))

@@ -19,43 +19,71 @@ func pageFor(key uint64) []byte {
 	return bytes.Repeat(binary.LittleEndian.AppendUint64(nil, key), PageSize/8)
 }
 
+// openIn returns a file of so many pages, which has only what is put in the cache.
+func openIn(c *Cache, pages int) *File {
+	f := &File{cache: c, slots: make([]slot, pages)}
+	c.open(f)
+	return f
+}
+
 func TestTheCacheKeepsToItsSizeAsThatChanges(t *testing.T) {
 	c := NewCache(10 * slabBytes)
-	key := uint64(0)
 	for _, slabs := range []int64{3, 1, 7, 2, 10} {
 		c.Resize(slabs * slabBytes)
 		require.LessOrEqual(t, c.Size(), slabs*slabBytes)
-		for range 20 * slabFrames {
-			key++
-			require.True(t, c.has(c.put(key, pageFor(key), &c.trial), key))
+		f := openIn(c, 20*slabFrames)
+		for page := range int64(len(f.slots)) {
+			c.put(f, page, pageFor(uint64(page)), &c.trial)
+			require.True(t, f.isCached(page))
 		}
 		require.Equal(t, slabs*slabBytes-PageSize, c.Size())
 	}
 }
 
-func TestReadersGetTheirOwnPageOrNoneWhileTheCacheShrinks(t *testing.T) {
-	c := NewCache(4 * slabBytes)
+// readWhileOthersEvict has several readers share a file of so many pages.
+func readWhileOthersEvict(t *testing.T, c *Cache, pages int) {
+	f := openIn(c, pages)
 	var readers sync.WaitGroup
-	for reader := range uint64(4) {
+	for range 4 {
 		readers.Go(func() {
-			frames, got := make([]uint32, slabFrames), make([]byte, PageSize)
+			got := make([]byte, PageSize)
 			for i := range 20_000 {
-				page := rand.IntN(len(frames))
-				key := (reader+1)<<32 | uint64(page)
+				page := rand.Int64N(int64(pages))
 				switch {
 				case i%1000 == 0:
 					c.Resize(rand.Int64N(5) * slabBytes)
-				case i%10 == 0 && frames[page] != noFrame:
-					c.forget(frames[page], key)
-				case c.get(got, frames[page], key, 0) == 0:
-					frames[page] = c.put(key, pageFor(key), &c.trial)
+				case i%10 == 0:
+					c.forget(&f.slots[page])
+				case f.copyCached(got, page*PageSize) == 0:
+					c.put(f, page, pageFor(uint64(page+1)), &c.trial)
 				default:
-					assert.True(t, bytes.Equal(pageFor(key), got))
+					assert.True(t, bytes.Equal(pageFor(uint64(page+1)), got))
 				}
 			}
 		})
 	}
 	readers.Wait()
+}
+
+func TestReadersGetTheirOwnPageOrNoneWhileTheCacheShrinks(t *testing.T) {
+	readWhileOthersEvict(t, NewCache(4*slabBytes), 4*slabFrames)
+}
+
+func TestReadersGetTheirOwnPageOrNoneWhileTheyFightForOneFrame(t *testing.T) {
+	readWhileOthersEvict(t, NewCache(PageSize), 2)
+}
+
+func TestAPeekDoesNotHoldIfItsPageHasLeftItsFrameAndReturned(t *testing.T) {
+	c := NewCache(PageSize)
+	f := openIn(c, 2)
+	c.put(f, 0, pageFor(1), &c.trial)
+	peek, ok := f.Peek(0)
+	require.True(t, ok)
+	require.True(t, f.Holds(peek))
+	c.put(f, 1, pageFor(2), &c.trial)
+	require.False(t, f.Holds(peek))
+	c.put(f, 0, pageFor(1), &c.trial)
+	require.False(t, f.Holds(peek))
 }
 
 func TestCachesShareWhatIsSpareEquallyWhoeverCameFirst(t *testing.T) {

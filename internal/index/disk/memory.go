@@ -26,11 +26,22 @@ func Allocate(size int) *Memory {
 
 func allocate(size int) *Memory {
 	if size >= minOffHeap {
-		if mapping, err := mmap.MapRegion(nil, size, mmap.COPY, mmap.ANON, 0); err == nil {
-			pages.PreferHuge(mapping)
-			return &Memory{mapping, mapping}
-		}
+		return mapped(size)
 	}
+	return onHeap(size)
+}
+
+// mapped returns memory off the heap, if the system gives any.
+func mapped(size int) *Memory {
+	mapping, err := mmap.MapRegion(nil, size, mmap.COPY, mmap.ANON, 0)
+	if err != nil {
+		return onHeap(size)
+	}
+	pages.PreferHuge(mapping)
+	return &Memory{mapping, mapping}
+}
+
+func onHeap(size int) *Memory {
 	const align = 8 // Go aligns an allocation whose size is a multiple of this.
 	return &Memory{Bytes: make([]byte, size, (size+align-1)&^(align-1))}
 }

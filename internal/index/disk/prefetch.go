@@ -6,20 +6,16 @@ import (
 )
 
 const (
-	// requested marks an entry of a File's table that is no frame, but says that the kernel has been asked to read the page
-	// ahead. The other bits say when, by the cache's clock. A page may never be wanted after all, and the kernel has little room
+	// A page that the kernel has been asked to read ahead may never be wanted after all, and the kernel has little room
 	// to keep it. So a request lapses once the cache has taken in requestLasts pages, which is a second's worth in a full shard.
-	requested    = 1 << 31
 	requestLasts = 2048
 	// Spans share a read if at most nearBytes lie between them. Passing over so many takes less of the processor than another read.
 	nearBytes = 4 * PageSize
 )
 
-func isFrame(entry uint32) bool { return entry != noFrame && entry < requested }
-
 func (f *File) isRequested(page int64) bool {
-	entry := f.frames[page].Load()
-	return entry >= requested && (f.cache.puts.Load()-entry)%requested < requestLasts
+	e := f.slots[page].load()
+	return uint32(e) == uint32(requested) && f.cache.puts.Load()-e.time() < requestLasts
 }
 
 // requestedFrom returns the run of requested pages that starts at one, up to a limit. Reading more would wait for the disk again.
@@ -72,8 +68,8 @@ func (f *File) request(span Span) {
 	span.From = missing * PageSize
 	first, end := f.pagesFor(span.From, span)
 	for page := first; page < end; page++ {
-		if entry := f.frames[page].Load(); !f.cache.has(entry, f.key(page)) {
-			f.frames[page].CompareAndSwap(entry, requested|f.cache.puts.Load())
+		if e := f.slots[page].load(); !e.isCached() {
+			f.slots[page].replace(e, newEntry(noFrame, f.cache.puts.Load())|requested)
 		}
 	}
 	countRead(int(end-first) * PageSize)

@@ -30,11 +30,10 @@ type Trail struct {
 // twice as many as the last miss did if it goes on from there.
 func (f *File) ReadAlong(dst []byte, at int64, trail *Trail) error {
 	for len(dst) > 0 {
-		page := at / PageSize
-		n := f.cache.get(dst, f.frames[page].Load(), f.key(page), int(at%PageSize))
+		n := f.copyCached(dst, at)
 		if n == 0 {
 			var err error
-			if n, err = f.load(dst, at, trail.follow(page, PagesIn(at+int64(len(dst)))), nil); err != nil {
+			if n, err = f.load(dst, at, trail.follow(at/PageSize, PagesIn(at+int64(len(dst)))), nil); err != nil {
 				return err
 			}
 			rowReads.Add(1)

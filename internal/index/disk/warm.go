@@ -32,14 +32,14 @@ func (s pageSet) has(page int64) bool { return page/8 < int64(len(s)) && s[page/
 func NoteCached(note Path, files []*File, pause func() error) error {
 	cached := map[string]pageSet{}
 	for _, f := range files {
-		set := make(pageSet, len(f.frames)/8+1)
-		for page := range int64(len(f.frames)) {
+		set := make(pageSet, len(f.slots)/8+1)
+		for page := range int64(len(f.slots)) {
 			if page%pagesPerPause == 0 {
 				if err := pause(); err != nil {
 					return err
 				}
 			}
-			if f.cache.hasProven(f.frames[page].Load(), f.key(page)) {
+			if f.cache.hasProven(&f.slots[page]) {
 				set[page/8] |= 1 << (page % 8)
 			}
 		}
@@ -76,7 +76,7 @@ type warmRead struct {
 }
 
 func (f *File) warmReads(wanted pageSet) (reads []warmRead) {
-	for page := range int64(len(f.frames)) {
+	for page := range int64(len(f.slots)) {
 		if !wanted.has(page) {
 			continue
 		}

@@ -87,6 +87,15 @@ func (t *Table[T]) Preload(n uint32) {
 
 func (t *Table[T]) fetchOne(n int) T {
 	var row [1]T
+	t.checkRange(n, n+1)
+	if at := t.offsetOf(n); !t.stored.isPrivate && int(at%disk.PageSize) <= disk.PageSize-Size[T]() {
+		if peek, isCached := t.stored.file.Peek(at); isCached {
+			row[0] = *(*T)(peek.Bytes)
+			if t.stored.file.Holds(peek) {
+				return row[0]
+			}
+		}
+	}
 	return t.fetch(n, n+1, row[:])[0]
 }
 
@@ -99,10 +108,20 @@ func (t *Table[T]) Slice(first, end int, buffer []T) []T {
 	return t.fetch(first, end, buffer)
 }
 
-func (t *Table[T]) fetch(first, end int, buffer []T) []T {
+func (t *Table[T]) checkRange(first, end int) {
 	if first < 0 || first > end || end > t.len {
-		panic(fmt.Sprintf("rows [%d:%d] are out of range with length %d", first, end, t.len))
+		panic(outOfRange{first, end, t.len})
 	}
+}
+
+type outOfRange struct{ first, end, len int }
+
+func (e outOfRange) Error() string {
+	return fmt.Sprintf("rows [%d:%d] are out of range with length %d", e.first, e.end, e.len)
+}
+
+func (t *Table[T]) fetch(first, end int, buffer []T) []T {
+	t.checkRange(first, end)
 	if t.stored.scanner != nil || t.stored.isPrivate && first >= t.first {
 		t.moveWindow(first, end)
 		return t.window[first-t.first : end-t.first : end-t.first]
