@@ -39,6 +39,7 @@ type Cache struct {
 	slabs             []*slab
 	files             map[uint64]*File // the open ones, by id
 	lastFile          uint64
+	resident          int64  // bytes: see Residence
 	made, limit, most uint32 // frames
 	free, trial, main queue
 }

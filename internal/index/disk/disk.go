@@ -25,7 +25,7 @@ var ErrDamaged = errors.New("damaged file")
 type Disk struct {
 	FS
 	Cache *Cache
-	// TableLimit takes the place of the default in LargestTable, unless it is zero. Tests lower it.
+	// TableLimit takes the place of the default in LargestTable, unless it is zero, and no larger table then gets a Residence. Tests lower it.
 	TableLimit int64
 }
 

@@ -27,7 +27,9 @@ type Files struct {
 	memory    *disk.Memory // holds data
 	paged     *disk.File
 	checksums *disk.Checksums
-	long      *longPaths // nil for any run that this release writes
+	// path is that of the tables, or disk.InMemory if the run was built there.
+	path disk.Path
+	long *longPaths // nil for any run that this release writes
 }
 
 // Open reads the run whose files have this base name. It checks the whole of its tables.
@@ -90,7 +92,7 @@ func filesIn(memory *disk.Memory) Files {
 // newRun takes over some files, and closes them if it fails.
 func newRun(files Files, base disk.Path) (*Run, error) {
 	r := &Run{Files: files}
-	r.Files.run = r
+	r.Files.run, r.Files.path = r, base.WithExt(Ext)
 	err := segment.Guard(func() (err error) {
 		if err := r.parse(); err != nil {
 			return err
@@ -128,6 +130,9 @@ func (f *Files) checkMemory() error {
 }
 
 func (f *Files) tableBytes() int64 { return f.checksums.Size() }
+
+// Path returns that of the tables, or disk.InMemory if the run was built there.
+func (f *Files) Path() disk.Path { return f.path }
 
 // InMemory reports whether the run's tables are.
 func (f *Files) InMemory() bool { return f.paged == nil }

@@ -92,9 +92,6 @@ func (v *Mask) Remove(r *Run, position uint32) {
 	}
 }
 
-// AddDocs adds to a segment's mask those of some docs whose positions, which are private, are in this one.
-func (v *Mask) AddDocs(to *segment.Mask, docs []segment.Placed) { to.AddPlaced(docs, &v.positions) }
-
 // Has reports whether a position is visible.
 func (v *Mask) Has(position uint32) bool { return v == nil || v.positions.Has(position) }
 

@@ -18,6 +18,9 @@ func (st *stored) docRow(doc uint32) *[docSize]byte {
 	if doc >= st.docs {
 		st.fail("no doc %d", doc)
 	}
+	if st.isPaged {
+		return (*[docSize]byte)(st.readPaged(st.docsAt+uint64(doc)*docSize, docSize, &st.docTrail))
+	}
 	return (*[docSize]byte)(st.docTable[uint64(doc)*docSize:])
 }
 

@@ -103,6 +103,9 @@ func (sc *Scratch) Expect(s *Segment, q *Query) {
 		s.stored.prefetchRows(first.rows)
 		return
 	}
+	if s.stored.isPaged { // Finding its lists may itself wait for the disk.
+		return
+	}
 	for _, list := range first.slots {
 		prefetch.Value(&s.stored.buckets[list.slot>>s.stored.bucketShift*4])
 		sc.ahead = append(sc.ahead, expectedList{in: s.stored, lead: list})

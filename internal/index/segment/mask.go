@@ -1,9 +1,6 @@
 package segment
 
-import (
-	"iter"
-	"slices"
-)
+import "iter"
 
 // Mask is a visibility mask: the docs of a segment that a caller may learn of. A view that has one finds, counts and costs as if the
 // segment held no others, but for a few looks at each slot's list in a request (see copying). Nil stands for all docs.
@@ -97,25 +94,15 @@ func (v *Mask) docSubset() *Subset {
 	return &v.docs
 }
 
-// Placed is a doc, with the position of one of its blob's locations in some run.
-type Placed struct {
-	Position uint32
-	Extent   Extent
-}
-
-// AddPlaced adds the docs whose positions are among some.
-func (v *Mask) AddPlaced(all []Placed, positions *Subset) {
-	var space [256]uint32
-	for some := range slices.Chunk(all, len(space)) {
-		docs := space[:0]
-		for i := range some {
-			if e := &some[i].Extent; positions.Has(some[i].Position) {
-				docs = append(docs, e.doc)
-				v.blocks.AddRange(e.first, e.end)
-			}
-		}
-		v.docs.AddAll(docs)
+// AddPrivate is Add for some docs that don't count as being in a wide region.
+func (v *Mask) AddPrivate(extents []Extent) {
+	var space [64]uint32
+	docs := space[:0]
+	for _, e := range extents {
+		docs = append(docs, e.doc)
+		v.blocks.AddRange(e.first, e.end)
 	}
+	v.docs.AddAll(docs)
 }
 
 // Remove hides a doc.

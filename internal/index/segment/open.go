@@ -3,13 +3,11 @@ package segment
 import (
 	"bytes"
 	"errors"
-	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/index/segment/grams"
 )
 
-// Open opens a segment file, and reads all but its lists and its text.
+// Open opens a segment file, and reads its tables if there is room for them.
 // That the file is the one meant, and not another good segment, is for the caller to tell by Checksums.
 func Open(path disk.Path) (*Segment, error) {
 	raw, err := path.OpenRaw()
@@ -64,30 +62,4 @@ func fromBytes(data []byte) (*Segment, error) {
 	s.stored.setTrailer(bytes.Clone(data[s.stored.sums:])) // The checksums may outlive the segment.
 	s.Retain()
 	return s, s.stored.loadTables()
-}
-
-func (st *stored) loadTables() error {
-	tables := st.load(st.docsAt, st.listsAt)
-	st.docTable = tables[:st.blocksAt-st.docsAt]
-	st.blockTable = tables[st.blocksAt-st.docsAt : st.tiersAt-st.docsAt]
-	st.readTiers(tables[st.tiersAt-st.docsAt:])
-	if st.small() {
-		st.blockSlots = make([]atomic.Pointer[grams.Set], st.blocks)
-		st.rows = st.load(st.listsAt, st.directoryAt)
-		return nil
-	}
-	index := st.load(st.directoryAt, st.sums)
-	st.directory, st.buckets = index[:st.directoryBytes], index[st.directoryBytes:]
-	return nil
-}
-
-// load returns a range that stays in memory until the last Release.
-func (st *stored) load(from, to uint64) []byte {
-	if st.file == nil {
-		return st.data[from:to]
-	}
-	memory, err := st.file.Load(int64(from), int64(to-from))
-	Must(err)
-	st.loaded = append(st.loaded, memory)
-	return memory.Bytes
 }

@@ -12,6 +12,9 @@ type mergeBudget struct {
 // processBudget has room for two merges of a full shard's content, or for one of its locations.
 var processBudget = newMergeBudget(16<<20, 512<<20)
 
+// largestMerge bounds the memory of one merge of segments. It holds ten gigabytes of ordinary files twice over, or nearly four million tiny ones.
+const largestMerge = 512 << 20
+
 func newMergeBudget(free, total int64) *mergeBudget {
 	return &mergeBudget{free, total, semaphore.NewWeighted(total)}
 }
@@ -34,12 +37,28 @@ func contentMergeMemory(inputs []content) (bytes int64) {
 	return bytes
 }
 
-// runMergeMemory allows for the builder, which spills what a large run would add, and for the new run's masks.
+// runMergeMemory allows for the builder, which spills what a large run would add, for joining its index of paths, and for its masks.
 func runMergeMemory(inputs []run) int64 {
-	const mostForBuilder, perPosition = 256 << 20, 48
+	const mostForBuilder, perPosition = 256 << 20, 8
 	var size, positions int64
 	for _, r := range inputs {
 		size, positions = size+r.Size(), positions+int64(r.Positions())
 	}
 	return min(2*size, mostForBuilder+perPosition*positions)
+}
+
+// isFull reports whether a segment is merged with no other. Any two that aren't full fit in one merge, and so does what they make.
+func (pol *policy) isFull(c content) bool {
+	return contentMergeMemory([]content{c}) > pol.largestMerge/2
+}
+
+// fitting returns as many of the first of some segments as one merge may take.
+func (pol *policy) fitting(contents []content) []content {
+	var memory int64
+	for i := range contents {
+		if memory += contentMergeMemory(contents[i : i+1]); i > 0 && memory > pol.largestMerge {
+			return contents[:i]
+		}
+	}
+	return contents
 }

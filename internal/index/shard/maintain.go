@@ -112,7 +112,15 @@ func (m *merger) nextAudit(time.Duration) job {
 }
 
 func (m *merger) nextContentMerge(quiet time.Duration) job {
-	contents, weights := m.policy.freeContents()
+	for contents, weights := range m.policy.contentGroups() {
+		if merge := m.nextMergeAmong(contents, weights, quiet); merge != nil {
+			return merge
+		}
+	}
+	return nil
+}
+
+func (m *merger) nextMergeAmong(contents []content, weights []weight, quiet time.Duration) job {
 	return mergeSuffix(weights, quiet, func(from int) job {
 		for _, stack := range stacksOf(m.state.current.runs) {
 			switch runs, runWeights := m.policy.freeRuns(stack); {
@@ -122,7 +130,7 @@ func (m *merger) nextContentMerge(quiet time.Duration) job {
 				return nil // The merge of runs that is under way may show more to be dead.
 			}
 		}
-		return m.contentMerge(contents[from:], quiet >= minWait)
+		return m.contentMerge(m.policy.fitting(contents[from:]), quiet >= minWait)
 	})
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -76,6 +77,8 @@ const (
 type policy struct {
 	state *state
 	clock *clock
+	// largestMerge is the constant, unless a test lowers it.
+	largestMerge int64
 
 	// Under state.write.
 	changed    time.Time // when content or locations last came
@@ -218,9 +221,26 @@ func tieredSuffix(n int, size func(int) int64) int {
 	return from
 }
 
-// freeContents returns the segments that Maintain may merge, largest first. The caller holds write.
+// freeContents returns the segments that Maintain may merge with each other, largest first. The caller holds write.
 func (pol *policy) freeContents() ([]content, []weight) {
-	free := pol.unclaimed(false)
+	return pol.weighed(slices.DeleteFunc(pol.unclaimed(false), pol.isFull))
+}
+
+// contentGroups yields freeContents, and then each full segment alone. The caller holds write.
+func (pol *policy) contentGroups() iter.Seq2[[]content, []weight] {
+	return func(yield func([]content, []weight) bool) {
+		if !yield(pol.freeContents()) {
+			return
+		}
+		for _, c := range pol.unclaimed(false) {
+			if pol.isFull(c) && !yield(pol.weighed([]content{c})) {
+				return
+			}
+		}
+	}
+}
+
+func (pol *policy) weighed(free []content) ([]content, []weight) {
 	weights := make([]weight, len(free))
 	for i, c := range free {
 		weights[i] = pol.weigh(c.part)
@@ -333,7 +353,12 @@ func (pol *policy) wouldMerge() bool {
 			return true
 		}
 	}
-	contents, contentWeights := pol.freeContents()
-	return chooseSuffix(contentWeights, forever) < len(contents) || len(contents) < len(pol.state.current.contents) ||
-		len(pol.chooseUnindexed(segment.SmallText)) > 0
+	free := 0
+	for contents, weights := range pol.contentGroups() {
+		if chooseSuffix(weights, forever) < len(contents) {
+			return true
+		}
+		free += len(contents)
+	}
+	return free < len(pol.state.current.contents) || len(pol.chooseUnindexed(segment.SmallText)) > 0
 }

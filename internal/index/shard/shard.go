@@ -78,7 +78,7 @@ func newShard(dir disk.Path, table *access.Table) *Shard {
 	s.maker = partMaker{dir: dir, clock: &s.clock}
 	s.Folder = Folder{state: &s.state, dir: dir, lastSave: &manifestFile{}}
 	s.Retention = Retention{state: &s.state, pins: map[blob.ID]int{}}
-	s.policy = policy{state: &s.state, clock: &s.clock, changed: time.Now()}
+	s.policy = policy{state: &s.state, clock: &s.clock, changed: time.Now(), largestMerge: largestMerge}
 	s.merger = merger{state: &s.state, maker: &s.maker, retention: &s.Retention, policy: &s.policy, budget: processBudget}
 	s.preparer = preparer{state: &s.state}
 	s.Staging = Stager{

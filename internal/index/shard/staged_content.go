@@ -38,14 +38,14 @@ func (pol *policy) unclaimed(keptApart bool) []content {
 // mergeKeptApart keeps those segments few. No search pays for them, so it rewrites a byte only each time that they grow by fanIn.
 func (m *merger) mergeKeptApart(ctx context.Context) error {
 	m.state.write.Lock()
-	all := m.policy.unclaimed(true)
+	all := slices.DeleteFunc(m.policy.unclaimed(true), m.policy.isFull)
 	inputs := all[tieredSuffix(len(all), func(i int) int64 { return all[i].Size() }):]
 	if unindexed := slices.DeleteFunc(slices.Clone(all), content.Indexed); len(inputs) == 0 && textBytes(unindexed) > segment.BufferedText {
 		inputs = unindexed
 	}
 	var merge job
 	if len(inputs) > 0 {
-		merge = m.mergeContents(inputs, mergeOutput{unindexedLimit: segment.BufferedText, ofHugePush: true})
+		merge = m.mergeContents(m.policy.fitting(inputs), mergeOutput{unindexedLimit: segment.BufferedText, ofHugePush: true})
 	}
 	m.state.write.Unlock()
 	if merge == nil {

@@ -62,11 +62,13 @@ func (s *Sorter[T]) endBatch(spill *Spill, pacer *sched.Pacer) {
 	s.pairs, s.rows, s.sorted = s.pairs[:0], s.rows[:0], append(s.sorted, batch)
 }
 
-// Sorted yields each row with its key, once. It must be called inside segment.Guard.
+// Sorted yields each row with its key. After a first pass, rows with one number may come in another order. It must be called inside segment.Guard.
 func (s *Sorter[T]) Sorted(spill *Spill, pacer *sched.Pacer) iter.Seq2[uint32, T] {
 	return func(yield func(uint32, T) bool) {
 		if len(s.sorted) > 0 {
-			s.endBatch(spill, pacer)
+			if len(s.rows) > 0 {
+				s.endBatch(spill, pacer)
+			}
 			s.merge(spill, pacer, yield)
 			return
 		}

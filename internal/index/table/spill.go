@@ -21,6 +21,8 @@ type Spill struct {
 	// kept counts the bytes of the chunks that stayed in memory, and written those in the file.
 	kept, written int64
 	err           error
+	// isOptional says that chunks which can't be written stay in memory.
+	isOptional bool
 }
 
 // InMemory is the Spill that keeps all rows in memory. Unlike others, any goroutine may use it.
@@ -32,6 +34,14 @@ func NewSpill(path disk.Path) *Spill {
 		return InMemory
 	}
 	return &Spill{path: path}
+}
+
+// NewOptionalSpill is NewSpill for work that must go on when the disk is full. Its streams never lack rows.
+func NewOptionalSpill(path disk.Path) *Spill {
+	if path == disk.InMemory {
+		return InMemory
+	}
+	return &Spill{path: path, isOptional: true}
 }
 
 // Err returns the first error of a write.
@@ -84,7 +94,9 @@ func (s *Spill) create() {
 
 // read fills dst with what was written at an offset. It must be called inside segment.Guard.
 func (s *Spill) read(dst []byte, at int64, sum uint32) {
-	segment.Must(s.err)
+	if !s.isOptional {
+		segment.Must(s.err)
+	}
 	if s.reader == nil {
 		reader, err := s.path.OpenRaw()
 		segment.Must(err)
@@ -128,15 +140,18 @@ func (s *Stream[T]) Append(spill *Spill, rows ...T) {
 
 func (s *Stream[T]) endChunk(spill *Spill) {
 	data := Bytes(s.last)
-	switch {
-	case len(data) == 0:
-	case spill.keeps(len(data)):
-		s.chunks = append(s.chunks, chunk[T]{rows: s.last})
-		s.last = make([]T, 0, chunkBytes/Size[T]())
-	default:
-		s.chunks = append(s.chunks, chunk[T]{at: spill.write(data), len: len(s.last), sum: disk.Checksum(data)})
-		s.last = s.last[:0]
+	if len(data) == 0 {
+		return
 	}
+	if !spill.keeps(len(data)) {
+		if at := spill.write(data); spill.err == nil || !spill.isOptional {
+			s.chunks = append(s.chunks, chunk[T]{at: at, len: len(s.last), sum: disk.Checksum(data)})
+			s.last = s.last[:0]
+			return
+		}
+	}
+	s.chunks = append(s.chunks, chunk[T]{rows: s.last})
+	s.last = make([]T, 0, chunkBytes/Size[T]())
 }
 
 // Reader goes through a Stream to which nothing more is appended. Its reads must be inside segment.Guard.

@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"runtime"
 	"unsafe"
 
 	"github.com/spur-search/spur/internal/index/disk"
@@ -131,6 +132,7 @@ func (t *Table[T]) fetch(first, end int, buffer []T) []T {
 	}
 	buffer = buffer[:end-first]
 	segment.Must(t.stored.file.ReadAlong(Bytes(buffer), t.offsetOf(first), &t.stored.trail))
+	runtime.KeepAlive(t.stored) // See Derive.
 	return buffer
 }
 

@@ -149,15 +149,14 @@ func (v *View) LabelledDocs(index int, labels [][]locations.Label) segment.Withi
 // It finds them all even if the request must stop, since a scan trusts its streams after that.
 func (v *View) appendOwnLabelled(docs []uint32, in *contentMasks, run int, lists locations.List, labels []locations.Label) []uint32 {
 	const costOfDoc = 2
-	private, mask := &in.private[run], v.runMasks[run]
-	for first, end := range private.rangesOf(lists) {
-		for i := first; i < end; i++ {
-			own := private.labels[i]
-			if (slices.Contains(labels, own[0]) || slices.Contains(labels, own[1])) && mask.Has(private.docs[i].Position) {
-				docs = append(docs, private.docs[i].Extent.Doc())
+	mask := v.runMasks[run]
+	for some := range in.private[run].of(lists) {
+		for _, own := range some {
+			if (slices.Contains(labels, own.labels[0]) || slices.Contains(labels, own.labels[1])) && mask.Has(own.position) {
+				docs = append(docs, own.extent.Doc())
 			}
 		}
-		v.request.meter.Spend(int(end-first) * len(labels) * costOfDoc)
+		v.request.meter.Spend(len(some) * len(labels) * costOfDoc)
 	}
 	return docs
 }

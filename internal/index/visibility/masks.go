@@ -1,14 +1,12 @@
 package visibility
 
 import (
-	"iter"
 	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/index/table"
 	"github.com/spur-search/spur/internal/index/tiering"
 )
 
@@ -39,60 +37,6 @@ type contentMasks struct {
 	// private is by run.
 	private []privateDocs
 	forRefs
-}
-
-// privateDocs are a segment's docs of the blobs at a run's private positions, which may be dead.
-type privateDocs struct {
-	// Those of lists[i] are docs[starts[i]:starts[i+1]].
-	lists  locations.List
-	starts []uint32
-	docs   []segment.Placed
-	// labels has those of each doc's position.
-	labels []locations.Labels
-}
-
-// rangesOf yields where the docs of some reader lists begin and end.
-func (p *privateDocs) rangesOf(lists locations.List) iter.Seq2[uint32, uint32] {
-	return func(yield func(first, end uint32) bool) {
-		for i := range lists.IndexesIn(p.lists) {
-			if !yield(p.starts[i], p.starts[i+1]) {
-				return
-			}
-		}
-	}
-}
-
-// listedDoc is a doc with its position's labels.
-type listedDoc struct {
-	labels locations.Labels
-	segment.Placed
-}
-
-// privateDocsBuilder takes the docs in any order.
-type privateDocsBuilder struct {
-	pacer  *sched.Pacer
-	byList table.Sorter[listedDoc]
-	count  int
-}
-
-func (b *privateDocsBuilder) add(list uint32, doc listedDoc) {
-	b.byList.Add(table.InMemory, b.pacer, list, doc)
-	b.count++
-}
-
-func (b *privateDocsBuilder) finish() privateDocs {
-	if b.count == 0 {
-		return privateDocs{}
-	}
-	p := privateDocs{docs: make([]segment.Placed, 0, b.count), labels: make([]locations.Labels, 0, b.count)}
-	for list, doc := range b.byList.Sorted(table.InMemory, b.pacer) {
-		if len(p.lists) == 0 || list != p.lists[len(p.lists)-1] {
-			p.lists, p.starts = append(p.lists, list), append(p.starts, uint32(len(p.docs)))
-		}
-		p.docs, p.labels = append(p.docs, doc.Placed), append(p.labels, doc.labels)
-	}
-	p.starts = append(p.starts, uint32(b.count))
-	return p
 }
 
 // NewMasks returns those of some parts. For each, it goes on from the first of some earlier Masks that has it.
@@ -208,7 +152,8 @@ func (d *derivation) masksOf(in *tiering.Content) contentMasks {
 			continue
 		}
 		var positions locations.Positioner
-		private := privateDocsBuilder{pacer: d.pacer}
+		private := &privateDocsBuilder{pacer: d.pacer, beside: run.Files.Path()}
+		defer private.close()
 		d.eachInBoth(in.Segment, i, func(doc uint32, span locations.Span, stack locations.Stack) {
 			forRefs.add(doc, span.Tiers())
 			if run.OnlyReranks() {
@@ -216,7 +161,7 @@ func (d *derivation) masksOf(in *tiering.Content) contentMasks {
 			}
 			next.isPlaced = next.isPlaced || span.Tiers() != 0
 			for position, at := range positions.Private(span) {
-				private.add(at.Word().List(), listedDoc{at.Labels(), segment.Placed{Position: position, Extent: in.Extent(doc)}})
+				private.add(at.Word().List(), privateDoc{position, at.Labels(), in.Extent(doc)})
 			}
 			if next.public.Has(doc) || span.Tiers()&^locations.Private != 0 {
 				d.spans = stack.Find(in.Key(doc).ID, d.spans)

@@ -153,9 +153,9 @@ func (v *View) outlinePrivateBlocks(o *Outline, run int, live *segment.Subset) {
 		private, readers := &v.parts.Masks.contents[i].private[run], 0
 		for n, list := range private.lists {
 			readers = o.seekReaders(readers, list)
-			for _, doc := range private.docs[private.starts[n]:private.starts[n+1]] {
-				if live.Has(doc.Position) {
-					doc.Extent.Mark(o.parts[i].in(o.mask(readers)))
+			for _, doc := range private.docs.All(int(private.starts[n]), int(private.starts[n+1])) {
+				if live.Has(doc.position) {
+					doc.extent.Mark(o.parts[i].in(o.mask(readers)))
 				}
 			}
 		}

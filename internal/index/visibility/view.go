@@ -131,15 +131,19 @@ func (v *View) contentMaskOf(index int, excluded []excludedRun) *segment.Mask {
 
 // addOwnDocs adds a segment's docs that have a visible position of some lists in a run. It asks for their mask only if there may be any.
 func (v *View) addOwnDocs(mask func() *segment.Mask, in *contentMasks, run int, lists locations.List) {
-	const costOfDoc, docsAtOnce = 5, 4096
-	private := &in.private[run]
-	for first, end := range private.rangesOf(lists) {
-		for docs := range slices.Chunk(private.docs[first:end], docsAtOnce) {
-			if !v.request.meter.Spend(len(docs) * costOfDoc) {
-				return
-			}
-			v.runMasks[run].AddDocs(mask(), docs)
+	const costOfDoc = 5
+	var space [privateDocsAtOnce]segment.Extent
+	for docs := range in.private[run].of(lists) {
+		if !v.request.meter.Spend(len(docs) * costOfDoc) {
+			return
 		}
+		visible := space[:0]
+		for i := range docs {
+			if v.runMasks[run].Has(docs[i].position) {
+				visible = append(visible, docs[i].extent)
+			}
+		}
+		mask().AddPrivate(visible)
 	}
 }
 
@@ -234,15 +238,14 @@ func (v *View) AppendOwnDocs(extents []segment.Extent, index int, within segment
 	const costOfDoc = 2
 	in := &v.parts.Masks.contents[index]
 	appendOfLists := func(run int, lists locations.List) {
-		private := &in.private[run]
-		for first, end := range private.rangesOf(lists) {
-			for _, placed := range private.docs[first:end] {
-				doc := placed.Extent.Doc()
-				if within.First <= doc && doc < within.End && v.runMasks[run].Has(placed.Position) {
-					extents = append(extents, placed.Extent)
+		for docs := range in.private[run].of(lists) {
+			for _, own := range docs {
+				doc := own.extent.Doc()
+				if within.First <= doc && doc < within.End && v.runMasks[run].Has(own.position) {
+					extents = append(extents, own.extent)
 				}
 			}
-			v.request.meter.Spend(int(end-first) * costOfDoc)
+			v.request.meter.Spend(len(docs) * costOfDoc)
 		}
 	}
 	for run, lists := range v.ownLists {
