@@ -93,13 +93,13 @@ func (p Period) Ending(doc uint32, known uint64) segment.Ending {
 	return segment.Ending{Since: p.Since, Epoch: max(p.Until, known), Number: doc}
 }
 
-// withPublic adds the times for which a run's public events in [first, end) govern their locations, given the blob's events in newer runs.
-func (p Period) withPublic(in *Run, first, end uint32, newer Spans) Period {
+// withEventsIn adds the times for which those of a run's events in [first, end) that are in some tiers govern their locations, given the blob's events in newer runs.
+func (p Period) withEventsIn(tiers TierSet, in *Run, first, end uint32, newer Spans) Period {
 	for e := range in.eventsIn(first, end) {
 		if p.IsOpen() {
 			break
 		}
-		if e.Word().IsPublic() {
+		if e.Word() != 0 && tiers.Has(e.Tier()) {
 			p = Period{min(p.Since, e.epoch()), max(p.Until, e.end(newer))}
 		}
 	}
@@ -107,11 +107,13 @@ func (p Period) withPublic(in *Run, first, end uint32, newer Spans) Period {
 }
 
 // PublicPeriod returns that of the blob's public locations.
-func (spans Spans) PublicPeriod() Period {
+func (spans Spans) PublicPeriod() Period { return spans.periodIn(^Private) }
+
+func (spans Spans) periodIn(tiers TierSet) Period {
 	period := never
 	for i, s := range slices.Backward(spans) {
-		if s.tiers&^Private != 0 {
-			period = period.withPublic(s.run, s.first, s.end, spans[i+1:])
+		if s.tiers&tiers != 0 {
+			period = period.withEventsIn(tiers, s.run, s.first, s.end, spans[i+1:])
 		}
 	}
 	return period

@@ -3,12 +3,13 @@ package locations
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
-// Label is a short hash of a language or of a file's extension. Those of extensions are part of a run's format.
+// Label is a short hash of a language or of a file's extension, or stands for a property that ranks late. Those of extensions are part of a run's format.
 type Label uint16
 
 const (
@@ -18,10 +19,57 @@ const (
 	AnyExtension Label = 2 * labelsOfOneKind
 	// NoExtension is that of a name with no dot.
 	NoExtension = AnyExtension + 1
+	// The labels of labelledKinds follow.
+	firstProperty = NoExtension + 1
+	forkLabel     = firstProperty
+	labelCount    = firstProperty + Label(len(labelledKinds))
 )
 
-// Labels are those of a location: its language's and its extension's.
-type Labels [2]Label
+// labelledKinds are the properties that have labels. A search for one would otherwise meet all better docs first.
+var labelledKinds = [...]Kind{IsFork, IsTest, IsVendored, IsGenerated}
+
+// PropertyLabel is not ok for a property that has none.
+func PropertyLabel(property Kind) (_ Label, ok bool) {
+	i := slices.Index(labelledKinds[:], property)
+	return firstProperty + Label(i), i >= 0
+}
+
+// Labels are those of a location: its language's, its extension's, and those of its properties.
+type Labels struct {
+	extension Label
+	// rest has the hash of the language, and above that a bit for each of labelledKinds.
+	rest uint16
+}
+
+func (l Labels) language() Label { return labelsOfOneKind + Label(l.rest%labelsOfOneKind) }
+
+// Has reports whether a label is among them.
+func (l Labels) Has(label Label) bool {
+	if label >= firstProperty {
+		return l.rest>>(labelBits+label-firstProperty)&1 != 0
+	}
+	return label == l.extension || label == l.language()
+}
+
+// all yields each of them.
+func (l Labels) all() iter.Seq[Label] {
+	return func(yield func(Label) bool) {
+		if !yield(l.language()) || !yield(l.extension) {
+			return
+		}
+		for label := firstProperty; label < labelCount; label++ {
+			if l.Has(label) && !yield(label) {
+				return
+			}
+		}
+	}
+}
+
+// ofGroup yields those that all events of the location's group share.
+func (l Labels) ofGroup() iter.Seq[Label] {
+	l.rest &^= 1 << (labelBits + forkLabel - firstProperty)
+	return l.all()
+}
 
 // LanguageLabel returns a language's label.
 func LanguageLabel(name string) Label {
@@ -61,11 +109,22 @@ type LabelPeriod struct {
 // PublicLabels returns one for each label that a span's events may have given the blob, or taken from it. The span is one of the
 // spans, and ofBlob is their PublicPeriod. It reuses buffer's memory, and reads the others only until it has found each label to be live.
 func (spans Spans) PublicLabels(changed Span, ofBlob Period, buffer []LabelPeriod) []LabelPeriod {
-	if only, ok := spans.onlyGroup(); ok {
-		labels := only.Labels()
-		return append(buffer[:0], LabelPeriod{labels[0], ofBlob}, LabelPeriod{labels[1], ofBlob})
+	all := spans.labelsOfGroups(changed, ofBlob, buffer[:0])
+	if spans.Tiers()&publicForks == 0 {
+		return all
 	}
-	all := spans.labelsTouchedBy(changed, buffer[:0])
+	return append(all, LabelPeriod{forkLabel, spans.periodIn(publicForks)})
+}
+
+// labelsOfGroups is PublicLabels for those that go by the path.
+func (spans Spans) labelsOfGroups(changed Span, ofBlob Period, all []LabelPeriod) []LabelPeriod {
+	if only, ok := spans.onlyGroup(); ok {
+		for label := range only.Labels().ofGroup() {
+			all = append(all, LabelPeriod{label, ofBlob})
+		}
+		return all
+	}
+	all = spans.labelsTouchedBy(changed, all)
 	undecided := len(all)
 	for i, s := range slices.Backward(spans) {
 		if s.tiers&^Private == 0 {
@@ -75,12 +134,12 @@ func (spans Spans) PublicLabels(changed Span, ofBlob Period, buffer []LabelPerio
 			if undecided == 0 {
 				return all
 			}
-			for _, label := range group.Labels() {
+			for label := range group.Labels().ofGroup() {
 				at, isTouched := slices.BinarySearchFunc(all, label, compareLabel)
 				if !isTouched || all[at].IsOpen() {
 					continue
 				}
-				all[at].Period = all[at].withPublic(s.run, group.n, group.groupEnd(), spans[i+1:])
+				all[at].Period = all[at].withEventsIn(^Private, s.run, group.n, group.groupEnd(), spans[i+1:])
 				if all[at].IsOpen() {
 					undecided--
 				}
@@ -117,7 +176,7 @@ func (spans Spans) labelsTouchedBy(s Span, all []LabelPeriod) []LabelPeriod {
 		if classed.run == nil {
 			continue
 		}
-		for _, label := range classed.Labels() {
+		for label := range classed.Labels().ofGroup() {
 			if at, found := slices.BinarySearchFunc(all, label, compareLabel); !found {
 				all = slices.Insert(all, at, LabelPeriod{label, never})
 			}
@@ -134,11 +193,17 @@ func (e Ref) Labels() Labels {
 	if !ok {
 		extension = NoExtension
 	}
-	return Labels{LanguageLabel(e.run.languages[group.language]), extension}
+	labels, properties := Labels{extension, uint16(hashLabel(e.run.languages[group.language]))}, e.properties()
+	for i, kind := range labelledKinds {
+		if properties.has(kind) {
+			labels.rest |= 1 << (labelBits + i)
+		}
+	}
+	return labels
 }
 
 // labelSet has a bit for each label.
-type labelSet [NoExtension/64 + 1]uint64
+type labelSet [labelCount/64 + 1]uint64
 
 // HasLabel reports whether a position with a property has one of some labels. The first call for a property reads all its positions.
 func (x *Lists) HasLabel(property Kind, labels []Label) bool {
@@ -146,7 +211,7 @@ func (x *Lists) HasLabel(property Kind, labels []Label) bool {
 	if set == nil {
 		set = new(labelSet)
 		for position := range x.With(property, 0).All() {
-			for _, label := range x.run.At(position).Labels() {
+			for label := range x.run.At(position).Labels().all() {
 				set[label/64] |= 1 << (label % 64)
 			}
 		}

@@ -57,7 +57,8 @@ func (r *Run) Refile(ctx context.Context, base disk.Path, positions []uint32, to
 	for _, position := range positions {
 		events.Add(r.ranked.At(position))
 	}
-	wasPublic := r.At(positions[0]).Word().IsPublic()
+	was := r.At(positions[0]).Word()
+	wasPublic := was.IsPublic()
 	// Among private lines, the time to read a list would tell strangers of paths that they can't see.
 	mayBorrow := wasPublic || !to.Word.IsPublic()
 	refiled, err := r.refile(ctx, base, &events, mayBorrow, to.Of)
@@ -67,7 +68,7 @@ func (r *Run) Refile(ctx context.Context, base disk.Path, positions []uint32, to
 	if mayBorrow {
 		refiled.Paths.borrow(&r.Paths, positions)
 	}
-	refiled.onlyReranks = wasPublic && to.Word.IsPublic()
+	refiled.onlyReranks = wasPublic && to.Word.IsPublic() && was.IsFork() == to.Word.IsFork()
 	return refiled, nil
 }
 
@@ -97,7 +98,7 @@ func (r *Run) refile(ctx context.Context, base disk.Path, events *segment.Subset
 }
 
 // OnlyReranks reports whether each event is known to follow a public one, and to be public too.
-// Such a run changes nothing of who may see what content.
+// Such a run changes nothing of who may see what content, or of its labels.
 func (r *Run) OnlyReranks() bool { return r.onlyReranks }
 
 // HasLongPaths reports whether some path is longer than Windows allows, which few real ones are.

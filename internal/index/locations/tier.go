@@ -52,8 +52,12 @@ func BestOfRole(tier uint8) (best, public uint8) {
 // TierSet has a bit for each of some tiers.
 type TierSet uint64
 
-// Private is the tiers of private repositories.
-const Private TierSet = (1<<privateCode | 1<<privateFork) * (1 + 1<<Standings + 1<<(2*Standings) + 1<<(3*Standings))
+const (
+	inEachRole = 1 + 1<<Standings + 1<<(2*Standings) + 1<<(3*Standings)
+	// Private is the tiers of private repositories.
+	Private     TierSet = (1<<privateCode | 1<<privateFork) * inEachRole
+	publicForks TierSet = (1<<popularFork | 1<<otherFork) * inEachRole
+)
 
 // Has reports whether a tier is in the set.
 func (set TierSet) Has(tier uint8) bool { return set>>tier&1 != 0 }

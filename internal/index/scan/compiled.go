@@ -143,7 +143,7 @@ func compile(view *wire.View) (*compiled, error) {
 	c.wantsDefinitions = c.readsCode() || len(c.ranking.Widest) > 0
 	c.forLines = lines.Query{Terms: q.Terms, LineTerms: c.lineTerms, Ranking: c.ranking, Patterns: c}
 	c.forLines.Prepare()
-	c.labels, c.lateTiers = c.labelsFor(q.Root), c.lateTiersOf(q.Root)
+	c.labels, c.lateTiers = c.labelsFor(q.Root, true), c.lateTiersOf(q.Root)
 	c.isLoneTerm = len(c.contentTerms) == 1 && len(q.Terms) == 1+len(c.labels) && !slices.ContainsFunc(c.patterns, pattern.outrunsLabels)
 	compiledQueries.Add(key, c)
 	return c, nil

@@ -11,12 +11,14 @@ import (
 // nearly all of its candidates before it has a first hit. A pass over the qualifier's locations starts at the right tier, and meets
 // hits about as often as the shard's docs are candidates. For a common word, that fills the page at once.
 
+func ranksLate(kind query.Kind) bool {
+	return kind == query.Fork || kind == query.Test || kind == query.Vendored || kind == query.Generated
+}
+
 // lateTiersOf returns the kids of an And that read no content, if one of those holds only at locations that rank late. Otherwise it returns nil.
 func (c *compiled) lateTiersOf(e *query.Expr) *query.Expr {
-	ranksLate := func(kid *query.Expr) bool {
-		return kid.Op == query.Leaf && slices.Contains([]query.Kind{query.Fork, query.Test, query.Vendored, query.Generated}, c.Terms[kid.Term].Kind)
-	}
-	if e.Op != query.And || !slices.ContainsFunc(e.Kids, ranksLate) {
+	isLate := func(kid *query.Expr) bool { return kid.Op == query.Leaf && ranksLate(c.Terms[kid.Term].Kind) }
+	if e.Op != query.And || !slices.ContainsFunc(e.Kids, isLate) {
 		return nil
 	}
 	return &query.Expr{Op: query.And, Kids: slices.DeleteFunc(slices.Clone(e.Kids), c.ReadsContent)}

@@ -9,8 +9,8 @@ import (
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
-// publicLabels has, for each language and extension, a segment's docs that have it at a live public location.
-// With it, lang: and path:*.c narrow a term's posting lists before any location is read. It is immutable.
+// publicLabels has, for each language, extension and late-ranking property, a segment's docs that have it at a live public location.
+// With it, lang:, path:*.c and is:fork narrow a term's posting lists before any location is read. It is immutable.
 //
 // A label belongs to a location, and a doc may have many. If a label that a doc has only where the caller can't
 // read let it pass, the work on that doc would tell them so. So a doc leaves a label's set when its last public
@@ -152,7 +152,7 @@ func (v *View) appendOwnLabelled(docs []uint32, in *contentMasks, run int, lists
 	mask := v.runMasks[run]
 	for some := range in.private[run].of(lists) {
 		for _, own := range some {
-			if (slices.Contains(labels, own.labels[0]) || slices.Contains(labels, own.labels[1])) && mask.Has(own.position) {
+			if slices.ContainsFunc(labels, own.labels.Has) && mask.Has(own.position) {
 				docs = append(docs, own.extent.Doc())
 			}
 		}
