@@ -10,7 +10,7 @@ import (
 	"github.com/spur-search/spur/internal/base/sched"
 )
 
-// rowReads counts the misses of ReadAlong. Its callers are too deep in iterators to have a request's Meter.
+// rowReads counts the misses of ReadAlong.
 var rowReads atomic.Uint64
 
 var _ = promauto.NewCounterFunc(prometheus.CounterOpts{
@@ -27,13 +27,13 @@ type Trail struct {
 }
 
 // ReadAlong is Read for a few rows of a table, which must be within the body. A miss reads only their pages, or
-// twice as many as the last miss did if it goes on from there.
-func (f *File) ReadAlong(dst []byte, at int64, trail *Trail) error {
+// twice as many as the last miss did if it goes on from there. meter may be nil.
+func (f *File) ReadAlong(dst []byte, at int64, trail *Trail, meter *Meter) error {
 	for len(dst) > 0 {
 		n := f.copyCached(dst, at)
 		if n == 0 {
 			var err error
-			if n, err = f.load(dst, at, trail.follow(at/PageSize, PagesIn(at+int64(len(dst)))), nil); err != nil {
+			if n, err = f.load(dst, at, trail.follow(at/PageSize, PagesIn(at+int64(len(dst)))), meter); err != nil {
 				return err
 			}
 			rowReads.Add(1)

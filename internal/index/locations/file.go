@@ -92,7 +92,7 @@ func filesIn(memory *disk.Memory) Files {
 // newRun takes over some files, and closes them if it fails.
 func newRun(files Files, base disk.Path) (*Run, error) {
 	r := &Run{Files: files}
-	r.Files.run, r.Files.path = r, base.WithExt(Ext)
+	r.origin, r.Files.run, r.Files.path = r, r, base.WithExt(Ext)
 	err := segment.Guard(func() (err error) {
 		if err := r.parse(); err != nil {
 			return err

@@ -207,7 +207,7 @@ type labelSet [labelCount/64 + 1]uint64
 
 // HasLabel reports whether a position with a property has one of some labels. The first call for a property reads all its positions.
 func (x *Lists) HasLabel(property Kind, labels []Label) bool {
-	set := x.labelsByKind[property].Load()
+	set := x.run.origin.Lists.labelsByKind[property].Load()
 	if set == nil {
 		set = new(labelSet)
 		for position := range x.With(property, 0).All() {
@@ -215,7 +215,7 @@ func (x *Lists) HasLabel(property Kind, labels []Label) bool {
 				set[label/64] |= 1 << (label % 64)
 			}
 		}
-		x.labelsByKind[property].Store(set)
+		x.run.origin.Lists.labelsByKind[property].Store(set)
 	}
 	return slices.ContainsFunc(labels, func(label Label) bool { return set[label/64]>>(label%64)&1 != 0 })
 }

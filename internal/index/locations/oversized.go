@@ -35,7 +35,7 @@ type oversizedFiles struct {
 func (x *Lists) OversizedBunches() []Bunch { return x.divideOversized().bunches }
 
 func (x *Lists) divideOversized() oversizedFiles {
-	if known := x.oversized.Load(); known != nil {
+	if known := x.run.origin.Lists.oversized.Load(); known != nil {
 		return *known
 	}
 	type properties struct {
@@ -61,6 +61,6 @@ func (x *Lists) divideOversized() oversizedFiles {
 		}
 	}
 	slices.Sort(files.rest)
-	x.oversized.Store(&files)
+	x.run.origin.Lists.oversized.Store(&files)
 	return files
 }

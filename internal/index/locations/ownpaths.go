@@ -25,9 +25,9 @@ const worthKeeping = 128
 
 // privatePaths is the part that all callers share.
 type privatePaths struct {
+	// sieve is nil if the run stores one.
 	sieve *segment.Sieve
 	// The position of each line is among the run's postings, from firstPosting on.
-	postings     *table.Table[uint32]
 	firstPosting uint32
 	noPositions  segment.Subset
 }
@@ -38,16 +38,16 @@ func newOwnPaths(r *Run) ownPaths {
 	if lines == 0 {
 		return ownPaths{}
 	}
-	all := &privatePaths{postings: &r.postings, firstPosting: private.start(), noPositions: segment.NewSubset(r.Positions())}
-	if r.sieve.Len() > 0 {
-		all.sieve = segment.NewStoredSieve(&r.sieve)
-	} else {
-		all.sieve = paths.NewSieve(lines, func(line uint32) []byte { return r.At(all.positionOf(line)).Path() })
+	all := &privatePaths{firstPosting: private.start(), noPositions: segment.NewSubset(r.Positions())}
+	if r.sieve.Len() == 0 {
+		all.sieve = paths.NewSieve(lines, func(line uint32) []byte { return r.At(all.positionOf(r, line)).Path() })
 	}
 	return ownPaths{privatePaths: all, lines: segment.NewSubset(lines)}
 }
 
-func (p *privatePaths) positionOf(line uint32) uint32 { return p.postings.At(p.firstPosting + line) }
+func (p *privatePaths) positionOf(r *Run, line uint32) uint32 {
+	return r.postings.At(p.firstPosting + line)
+}
 
 // postingOf returns where a private position is among the postings by reader list.
 func postingOf(r *Run, position uint32) uint32 {
@@ -74,7 +74,7 @@ func (o *ownPaths) remove(posting uint32) {
 }
 
 // withPath returns a superset of the positions whose path satisfies a plan.
-func (o *ownPaths) withPath(q *segment.Query, sc *segment.Scratch) segment.Iterator {
+func (o *ownPaths) withPath(r *Run, q *segment.Query, sc *segment.Scratch) segment.Iterator {
 	if o.lines.Estimate() == 0 {
 		return segment.Empty
 	}
@@ -82,9 +82,13 @@ func (o *ownPaths) withPath(q *segment.Query, sc *segment.Scratch) segment.Itera
 		return found
 	}
 	positions := o.noPositions.Fork(sc)
-	o.sieve.Sift(q, &o.lines, sc, func(lines []uint32) {
+	sieve := o.sieve
+	if sieve == nil {
+		sieve = segment.NewStoredSieve(&r.sieve)
+	}
+	sieve.Sift(q, &o.lines, sc, func(lines []uint32) {
 		for i, line := range lines {
-			lines[i] = o.positionOf(line)
+			lines[i] = o.positionOf(r, line)
 		}
 		positions.AddAll(lines)
 	})

@@ -70,7 +70,7 @@ func TestARunThatSpillsAndIsReadFromDiskEqualsOneInMemory(t *testing.T) {
 	found := func(r *Run, literal string) (positions []uint32) {
 		lives := r.NewLives(0, sched.NewPacer(t.Context()))
 		mask := lives.MaskAt(r, 1, lives.Lists(), nil, func(int) bool { return true })
-		own := mask.own.withPath(segment.CompileForPaths(&planner.Plan{Op: planner.Literal, Literal: literal}, nil), new(segment.Scratch))
+		own := mask.own.withPath(r, segment.CompileForPaths(&planner.Plan{Op: planner.Literal, Literal: literal}, nil), new(segment.Scratch))
 		for position := own.Seek(0); position != segment.End; position = own.Seek(position + 1) {
 			positions = append(positions, position)
 		}
@@ -144,4 +144,26 @@ func TestInterpolationFindsWhatABinarySearchDoes(t *testing.T) {
 			require.Equal(t, wanted, list.interpolate(sought))
 		}
 	}
+}
+
+func TestEveryReadOfARequestsStackIsCountedOnItsMeter(t *testing.T) {
+	fs, events := disktest.New(), variedEvents(8000)
+	r := buildOn(t, fs.Paging(tinyCache).Path("/run"), events)
+	lives := r.NewLives(0, sched.NewPacer(t.Context()))
+	var reads uint64
+	fs.AfterRead = func([]byte) error {
+		reads++
+		return nil
+	}
+	var meter disk.Meter
+	stack := Stack{r}.CountingOn(&meter)
+	require.Equal(t, r.Key(), stack[0].Key())
+	for _, e := range events[:100] {
+		stack.Find(e.Blob, nil).Each(1, Everything{}, func(at Ref) { at.Event() })
+		stack[0].Lists.With(ByRepo, e.Repo).AppendTo(nil)
+	}
+	mask := lives.MaskAt(stack[0], 1, lives.Lists(), nil, func(int) bool { return true })
+	mask.own.withPath(stack[0], segment.CompileForPaths(&planner.Plan{Op: planner.Literal, Literal: "file12."}, nil), new(segment.Scratch))
+	require.Greater(t, reads, uint64(100))
+	require.Equal(t, reads, meter.Reads)
 }

@@ -103,7 +103,7 @@ func (p *Paths) Find(v *Mask, q *segment.Query, scratch *segment.Scratch) segmen
 		return p.inLines(nil, p.index.Using(scratch).SharedCandidates(q))
 	}
 	public := p.inLines(v, p.index.Seeing(scratch, &v.lines).SharedCandidates(q))
-	switch own := v.own.withPath(q, scratch); {
+	switch own := v.own.withPath(p.run, q, scratch); {
 	case own.Estimate() == 0:
 		return public
 	case public.Estimate() == 0:

@@ -53,14 +53,14 @@ func (c Remainder) ListsAmong(lists *roaring.Bitmap) *roaring.Bitmap {
 	if lists == nil || lists.GetCardinality() <= fewLists {
 		return lists
 	}
-	own, ok := c.listsByBlob.Load(c.span.first)
+	own, ok := c.origin.listsByBlob.Load(c.span.first)
 	if !ok {
 		all := make([]uint32, 0, c.span.end-c.span.first)
 		for e := range c.span.events() {
 			all = append(all, e.Word().List())
 		}
 		slices.Sort(all)
-		own, _ = c.listsByBlob.LoadOrStore(c.span.first, roaring.BitmapOf(all...))
+		own, _ = c.origin.listsByBlob.LoadOrStore(c.span.first, roaring.BitmapOf(all...))
 	}
 	return roaring.And(own.(*roaring.Bitmap), lists)
 }

@@ -116,7 +116,7 @@ func (b *bunchSorter) matchesIn(term int, bunch locations.Bunch) *roaring.Bitmap
 	if few := b.fewMatches(term); few != nil {
 		return roaring.And(bunch.Set, few)
 	}
-	key := bunchKey{weak.Make(b.in), bunch.List[0], b.query.Terms[term].String(), b.query.ExactCase}
+	key := bunchKey{b.in.Key(), bunch.List[0], b.query.Terms[term].String(), b.query.ExactCase}
 	if matches, ok := keptMatches.Get(key); ok {
 		return matches
 	}

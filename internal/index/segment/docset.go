@@ -150,6 +150,27 @@ func (fd *finder) gatherWithin(within Within) bool {
 	return true
 }
 
+// bringDocSetsForward puts first those of an intersection's parts that are DocSets which rule out much.
+// The grams of one word come together, so a second list rules out little, and takes several times as long to ask.
+func (fd *finder) bringDocSetsForward(parts []blockSet) {
+	front := 0
+	for i, part := range parts {
+		if isOfDocSets(part) && part.most() <= fd.seenBlocks()/2 {
+			copy(parts[front+1:], parts[front:i])
+			parts[front] = part
+			front++
+		}
+	}
+}
+
+func isOfDocSets(part blockSet) bool {
+	if union, ok := part.(*anyOf); ok && len(union.parts) > 0 {
+		part = union.parts[0]
+	}
+	_, ok := part.(*docBlocks)
+	return ok
+}
+
 // docBlocks is a DocSet's blocks that are in a mask.
 type docBlocks struct {
 	DocSet

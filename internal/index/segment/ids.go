@@ -101,7 +101,7 @@ func (t *idTable) at(place uint64) uint32 {
 		return t.entries[place]
 	}
 	var entry [4]byte
-	Must(t.file.ReadAlong(entry[:], 4*int64(place), &t.trail))
+	Must(t.file.ReadAlong(entry[:], 4*int64(place), &t.trail, nil))
 	return le.Uint32(entry[:])
 }
 

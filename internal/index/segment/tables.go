@@ -57,13 +57,13 @@ func (st *stored) load(from, to uint64) []byte {
 // readPaged returns a copy of some rows.
 func (st *stored) readPaged(at, size uint64, trail *disk.Trail) []byte {
 	rows := make([]byte, size)
-	Must(st.file.ReadAlong(rows, int64(at), trail))
+	Must(st.file.ReadAlong(rows, int64(at), trail, nil))
 	return rows
 }
 
 // pagedWord is readPaged for 8 bytes, and allocates nothing.
 func (st *stored) pagedWord(at uint64, trail *disk.Trail) uint64 {
 	var word [8]byte
-	Must(st.file.ReadAlong(word[:], int64(at), trail))
+	Must(st.file.ReadAlong(word[:], int64(at), trail, nil))
 	return le.Uint64(word[:])
 }

@@ -72,3 +72,32 @@ func TestHiddenForksDoNotChooseThePass(t *testing.T) {
 	}
 	require.InEpsilon(t, work("unguessed"), work("original"), 0.02)
 }
+
+func TestAWordThatNoForkHasTakesNoWorkForEachFileThatHasIt(t *testing.T) {
+	t.Parallel()
+	work := func(originals int) uint64 {
+		w := newForkedWorld(t, 0)
+		w.push(1, filesWith("upstream", originals, "only"))
+		w.settle(w.shards[0])
+		resp := w.search(&wire.SearchRequest{View: w.now("content:upstream is:fork"), Limit: 50}, member())
+		require.Empty(t, resp.Hits)
+		return resp.Work.IndexNs
+	}
+	const few, many, nanosecondsEach = 3000, 12_000, 20
+	require.Less(t, work(many), work(few)+(many-few)*nanosecondsEach)
+}
+
+func TestARepositoryIsAForkFromTheEntryThatSaysSo(t *testing.T) {
+	t.Parallel()
+	w := newForkedWorld(t, 3000)
+	var epochs []uint64
+	for _, isFork := range []bool{true, false} {
+		word := access.Public(1, 500).With(isFork, false)
+		w.deferWord(1, word)
+		w.check(all(w.addRefilings(w.now("content:original is:fork"), member().Reader)), member())
+		w.setWord(1, word)
+		w.check(all(w.now("content:original is:fork")), member())
+		epochs = append(epochs, w.epoch())
+	}
+	w.check(all(view("content:original is:fork", epochs[0], epochs[1])), member())
+}

@@ -1,15 +1,19 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/disk/disktest"
 	"github.com/spur-search/spur/internal/index/scan"
 )
 
@@ -77,3 +81,53 @@ func TestAStoredRunOfVersion6Opens(t *testing.T) {
 	require.False(t, w.needsIndex())
 	w.checkPrivatePaths()
 }
+
+func TestNoMergeOfContentOutgrowsItsBound(t *testing.T) {
+	t.Parallel()
+	const pushes, filesInEach, mostDocs = 12, 300, 1000
+	w := newWorldOn(t, smallCache(), 1)
+	s := w.shards[0]
+	s.policy.largestMerge = 130 * mostDocs
+	for repo := range uint32(pushes) {
+		w.setWord(1+repo, access.Private(1+repo%2))
+		w.push(1+repo, numbered(filesInEach, fmt.Sprint("alpha", repo)))
+		w.settle(s)
+	}
+	require.False(t, s.Stats().Merging)
+	require.LessOrEqual(t, s.Stats().Segments, 2*pushes*filesInEach/mostDocs+1)
+	for _, c := range s.state.current.contents {
+		require.LessOrEqual(t, int(c.Len()), mostDocs)
+	}
+	w.check(all(w.now("alpha1")), member(2))
+
+	for repo := range uint32(pushes - 1) {
+		w.setWord(1+repo, 0)
+	}
+	w.expire()
+	w.settle(s)
+	require.EqualValues(t, filesInEach, s.Stats().Blobs, "a full segment is still swept")
+}
+
+func TestAFullDiskStopsNoShardFromOpeningWithItsTablesPaged(t *testing.T) {
+	t.Parallel()
+	fs := disktest.New()
+	w := newWorldOn(t, smallCache(), 1)
+	s, err := w.openOn(fs)
+	require.NoError(t, err)
+	w.shards[0] = s
+	w.setWord(1, access.Private(1))
+	w.push(1, numbered(4000, "alpha"))
+	w.settle(s)
+	require.NoError(t, errors.Join(s.Folder.saveNow(), s.Close()))
+
+	fs.BeforeChange = func() error { return syscall.ENOSPC }
+	w.shards[0], err = OpenAt((&disk.Disk{FS: existingFolder{fs}, Cache: smallCache().Cache, TableLimit: 1}).Path(s.Folder.dir.Name), w.table)
+	require.NoError(t, err)
+	defer w.shards[0].Close()
+	w.check(all(w.now("alpha path:f14")), member(1))
+}
+
+// existingFolder makes no change for a folder that is there already, as the machine's file system doesn't.
+type existingFolder struct{ *disktest.FS }
+
+func (existingFolder) MkdirAll(string) error { return nil }

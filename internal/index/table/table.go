@@ -25,6 +25,8 @@ type Table[T any] struct {
 	first, len int
 	// stored is nil for a table in memory.
 	stored *stored
+	// Meter, unless it is nil, counts the reads from disk. Set it only in a copy that is one request's.
+	Meter *disk.Meter
 }
 
 // stored is where a table's rows are.
@@ -131,7 +133,7 @@ func (t *Table[T]) fetch(first, end int, buffer []T) []T {
 		buffer = make([]T, end-first)
 	}
 	buffer = buffer[:end-first]
-	segment.Must(t.stored.file.ReadAlong(Bytes(buffer), t.offsetOf(first), &t.stored.trail))
+	segment.Must(t.stored.file.ReadAlong(Bytes(buffer), t.offsetOf(first), &t.stored.trail, t.Meter))
 	runtime.KeepAlive(t.stored) // See Derive.
 	return buffer
 }
@@ -157,7 +159,7 @@ func (t *Table[T]) InOrder(route Route) Table[T] {
 	if route == PastCache {
 		own.scanner = own.file.Scan()
 	}
-	return Table[T]{len: t.len, stored: own}
+	return Table[T]{len: t.len, stored: own, Meter: t.Meter}
 }
 
 // moveWindow takes new memory, since the caller may still hold slices of the last window.
@@ -167,7 +169,7 @@ func (t *Table[T]) moveWindow(first, end int) {
 	end = max(end, min(t.len, first+windowBytes/Size[T]()))
 	window := make([]T, end-first)
 	if t.stored.scanner == nil {
-		segment.Must(t.stored.file.ReadAlong(Bytes(window), t.offsetOf(first), &t.stored.trail))
+		segment.Must(t.stored.file.ReadAlong(Bytes(window), t.offsetOf(first), &t.stored.trail, t.Meter))
 	} else {
 		checked, err := t.stored.scanner.Bytes(t.offsetOf(first), t.offsetOf(end)-t.offsetOf(first))
 		segment.Must(err)

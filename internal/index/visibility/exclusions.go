@@ -65,7 +65,7 @@ func (v *View) excludeFromRuns() (excluded []excludedRun) {
 		if positions == 0 {
 			continue
 		}
-		key := exclusionKey{repos: fmt.Sprint(repos), run: weak.Make(run)}
+		key := exclusionKey{repos: fmt.Sprint(repos), run: run.Key()}
 		exclusion, ok := runExclusions.Get(key)
 		if !ok {
 			exclusion = run.NewExclusion(repos)
@@ -171,7 +171,7 @@ func (e *contentExclusion) step(seg *segment.Segment, excluded excludedRun, stac
 }
 
 func (e *contentExclusion) checkOf(run *locations.Run, seg *segment.Segment) *runCheck {
-	name := weak.Make(run)
+	name := run.Key()
 	if e.checks[name] == nil {
 		e.checks[name] = &runCheck{asked: segment.NewSubset(seg.Len())}
 	}

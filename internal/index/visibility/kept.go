@@ -81,7 +81,7 @@ func (v *View) splitKept(index int, lists locations.List) (groups []locations.Li
 // addKept adds the positions of some lists to the mask of one of the Stack. It doesn't if the request must stop.
 func (v *View) addKept(index int, lists locations.List) {
 	r, run, lives := v.request, v.parts.Stack[index], v.parts.Masks.lives[index]
-	key := ownKey{run: weak.Make(run), hash: hashOf(lists)}
+	key := ownKey{run: run.Key(), hash: hashOf(lists)}
 	entry, isKept := keptOwn.Get(key)
 	isKept = isKept && slices.Equal(*entry.lists, lists)
 	if !isKept {

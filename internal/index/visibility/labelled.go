@@ -150,7 +150,7 @@ func (v *View) LabelledDocs(index int, labels [][]locations.Label) segment.Withi
 func (v *View) appendOwnLabelled(docs []uint32, in *contentMasks, run int, lists locations.List, labels []locations.Label) []uint32 {
 	const costOfDoc = 2
 	mask := v.runMasks[run]
-	for some := range in.private[run].of(lists) {
+	for some := range in.private[run].of(lists, v.request.scratch.Meter) {
 		for _, own := range some {
 			if slices.ContainsFunc(labels, own.labels.Has) && mask.Has(own.position) {
 				docs = append(docs, own.extent.Doc())

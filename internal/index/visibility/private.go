@@ -31,12 +31,17 @@ type privateDoc struct {
 const privateDocsAtOnce = 64
 
 // of yields the docs of some reader lists, a few at a time. Each chunk lasts until the next.
-func (p *privateDocs) of(lists locations.List) iter.Seq[[]privateDoc] {
+func (p *privateDocs) of(lists locations.List, meter *disk.Meter) iter.Seq[[]privateDoc] {
 	return func(yield func([]privateDoc) bool) {
+		if p.docs == nil {
+			return
+		}
+		docs := *p.docs
+		docs.Meter = meter
 		var space [privateDocsAtOnce]privateDoc
 		for i := range lists.IndexesIn(p.lists) {
 			for first, end := int(p.starts[i]), int(p.starts[i+1]); first < end; first += privateDocsAtOnce {
-				if !yield(p.docs.Slice(first, min(first+privateDocsAtOnce, end), space[:])) {
+				if !yield(docs.Slice(first, min(first+privateDocsAtOnce, end), space[:])) {
 					return
 				}
 			}

@@ -93,7 +93,7 @@ func (v *View) JoinRefs() {
 	if refs == nil {
 		return
 	}
-	v.parts.Stack = slices.Concat(defaults.stack, refs.stack)
+	v.parts.Stack = slices.Concat(v.parts.Stack, refs.stack.CountingOn(v.request.scratch.Meter))
 	v.parts.Masks = &Masks{stack: v.parts.Stack, lives: slices.Concat(defaults.lives, refs.lives), contents: slices.Clone(defaults.contents)}
 	for i := range v.parts.Masks.contents {
 		both, theirs := &v.parts.Masks.contents[i], &refs.contents[i]

@@ -37,8 +37,11 @@ type View struct {
 	hasExclusions bool
 }
 
-// View returns the request's view of a shard. The parts must be the request's own copy, since JoinRefs changes them.
-func (r *Request) View(parts *Parts) View { return View{request: r, parts: parts} }
+// View returns the request's view of a shard. The parts must be the request's own copy, since it changes them.
+func (r *Request) View(parts *Parts) View {
+	parts.Stack = parts.Stack.CountingOn(r.scratch.Meter)
+	return View{request: r, parts: parts}
+}
 
 // Look makes the masks. They are those of the content epoch, which ranks go by. If the meter
 // stops first, they aren't whole, and the request must read no index even after it resumes.
@@ -133,7 +136,7 @@ func (v *View) contentMaskOf(index int, excluded []excludedRun) *segment.Mask {
 func (v *View) addOwnDocs(mask func() *segment.Mask, in *contentMasks, run int, lists locations.List) {
 	const costOfDoc = 5
 	var space [privateDocsAtOnce]segment.Extent
-	for docs := range in.private[run].of(lists) {
+	for docs := range in.private[run].of(lists, v.request.scratch.Meter) {
 		if !v.request.meter.Spend(len(docs) * costOfDoc) {
 			return
 		}
@@ -238,7 +241,7 @@ func (v *View) AppendOwnDocs(extents []segment.Extent, index int, within segment
 	const costOfDoc = 2
 	in := &v.parts.Masks.contents[index]
 	appendOfLists := func(run int, lists locations.List) {
-		for docs := range in.private[run].of(lists) {
+		for docs := range in.private[run].of(lists, v.request.scratch.Meter) {
 			for _, own := range docs {
 				doc := own.extent.Doc()
 				if within.First <= doc && doc < within.End && v.runMasks[run].Has(own.position) {
