@@ -70,7 +70,8 @@ func TestHiddenForksDoNotChooseThePass(t *testing.T) {
 		w.settle(w.shards[0])
 		return float64(w.search(&wire.SearchRequest{View: w.now("content:original is:fork"), Limit: 50}, member(3)).Work.IndexNs)
 	}
-	require.InEpsilon(t, work("unguessed"), work("original"), 0.02)
+	const mostNanoseconds = 60_000 // The other pass would take two milliseconds more.
+	require.InDelta(t, work("unguessed"), work("original"), mostNanoseconds)
 }
 
 func TestAWordThatNoForkHasTakesNoWorkForEachFileThatHasIt(t *testing.T) {
