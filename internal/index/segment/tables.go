@@ -26,6 +26,8 @@ func (st *stored) loadTables() error {
 		st.isPaged = !isResident
 	}
 	if st.isPaged {
+		st.verify(st.docsAt, st.listsAt)
+		st.verify(st.directoryAt, st.sums)
 		st.readTiers(st.readPaged(st.tiersAt, st.listsAt-st.tiersAt, new(disk.Trail)))
 		return nil
 	}
@@ -52,6 +54,16 @@ func (st *stored) load(from, to uint64) []byte {
 	Must(err)
 	st.loaded = append(st.loaded, memory)
 	return memory.Bytes
+}
+
+// verify reads a range and keeps none of it. Repair relies on a segment whose tables are damaged failing to open.
+func (st *stored) verify(from, to uint64) {
+	const piece = 256 << 10
+	for ; from < to; from += piece {
+		memory, err := st.file.Load(int64(from), int64(min(piece, to-from)))
+		Must(err)
+		memory.Free()
+	}
 }
 
 // readPaged returns a copy of some rows.

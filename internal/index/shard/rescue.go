@@ -146,9 +146,13 @@ func (all segments) release() {
 	}
 }
 
+// has takes a segment that can't be read to lack the blob.
 func (all segments) has(id blob.ID) bool {
-	return slices.ContainsFunc(all, func(seg *segment.Segment) bool {
-		_, found := seg.Find(id)
+	return slices.ContainsFunc(all, func(seg *segment.Segment) (found bool) {
+		_ = segment.Guard(func() error {
+			_, found = seg.Find(id)
+			return nil
+		})
 		return found
 	})
 }
