@@ -1,5 +1,7 @@
 # A limit on the files that a shard process holds
 
+This limit is gone, since [tables are on disk](locations-on-disk.md#memory-decides-no-push).
+
 ## The problem
 
 Each file has rows in a shard process's memory, and nothing limited their number: [two earlier trials](bugs/stored-paths-add-up-in-memory.md) showed that only a refusal before the acknowledgement can.
