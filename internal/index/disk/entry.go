@@ -33,7 +33,8 @@ type slot struct{ bits atomic.Uint64 }
 
 func (s *slot) load() entry { return entry(s.bits.Load()) }
 
-func (s *slot) replace(old, next entry) bool { return s.bits.CompareAndSwap(uint64(old), uint64(next)) }
+// replace does nothing if the entry has changed meanwhile.
+func (s *slot) replace(old, next entry) { s.bits.CompareAndSwap(uint64(old), uint64(next)) }
 
 // reload is load after a copy, which it must not overtake. Only amd64 keeps loads in order; elsewhere that takes a write.
 func (s *slot) reload() entry {

@@ -5,9 +5,11 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"weak"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/index/segment"
 )
 
@@ -47,22 +49,32 @@ type Remainder struct {
 	span       Span
 }
 
+// listsByBlob has the reader lists of the blobs with many locations that searches have asked about. It holds about eight million.
+var listsByBlob = lru.New[blobInRun, *roaring.Bitmap](16 << 20)
+
+type blobInRun struct {
+	run        weak.Pointer[Run]
+	firstEvent uint32
+}
+
 // ListsAmong returns a subset of lists that holds all that the remainder has. It keeps nil.
 func (c Remainder) ListsAmong(lists *roaring.Bitmap) *roaring.Bitmap {
 	const fewLists = 64 // are quicker to look up than the remainder's are to gather
 	if lists == nil || lists.GetCardinality() <= fewLists {
 		return lists
 	}
-	own, ok := c.origin.listsByBlob.Load(c.span.first)
+	key := blobInRun{c.Key(), c.span.first}
+	own, ok := listsByBlob.Get(key)
 	if !ok {
 		all := make([]uint32, 0, c.span.end-c.span.first)
 		for e := range c.span.events() {
 			all = append(all, e.Word().List())
 		}
 		slices.Sort(all)
-		own, _ = c.origin.listsByBlob.LoadOrStore(c.span.first, roaring.BitmapOf(all...))
+		own = roaring.BitmapOf(all...)
+		listsByBlob.Add(key, own, int(own.GetSizeInBytes()))
 	}
-	return roaring.And(own.(*roaring.Bitmap), lists)
+	return roaring.And(own, lists)
 }
 
 // Everything is the Filter that accepts all.

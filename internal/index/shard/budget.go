@@ -39,7 +39,7 @@ func contentMergeMemory(inputs []content) (bytes int64) {
 
 // runMergeMemory allows for the builder, which spills what a large run would add, for joining its index of paths, and for its masks.
 func runMergeMemory(inputs []run) int64 {
-	const mostForBuilder, perPosition = 256 << 20, 8
+	const mostForBuilder, perPosition = 256 << 20, 12
 	var size, positions int64
 	for _, r := range inputs {
 		size, positions = size+r.Size(), positions+int64(r.Positions())
