@@ -144,7 +144,7 @@ func compile(view *wire.View) (*compiled, error) {
 	c.forLines = lines.Query{Terms: q.Terms, LineTerms: c.lineTerms, Ranking: c.ranking, Patterns: c}
 	c.forLines.Prepare()
 	c.labels, c.lateTiers = c.labelsFor(q.Root, true), c.lateTiersOf(q.Root)
-	c.isLoneTerm = len(c.contentTerms) == 1 && len(q.Terms) == 1+len(c.labels) && !slices.ContainsFunc(c.patterns, pattern.outrunsLabels)
+	c.isLoneTerm = len(c.contentTerms) == 1 && c.lateTiers == nil && len(q.Terms) == 1+len(c.labels) && !slices.ContainsFunc(c.patterns, pattern.outrunsLabels)
 	compiledQueries.Add(key, c)
 	return c, nil
 }
