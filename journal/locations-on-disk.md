@@ -81,17 +81,23 @@ Against that, no search signs any: the first 1,500 searches of 6 million private
 - A merged run starts cold, which a run in memory never did. A merge now caches as much of each table as its inputs had.
 - The benchmark's loader spent 30% of its time in a segment's table of ids, which clustered when a large push was divided by id. That was a fault of the product, and is fixed.
 
+## Memory decides no push
+
+With locations paged, `--table-mib` still refused pushes at its old prices, and had six known faults. Lower prices would have admitted only 6.5 million private files in 3.5 GB,
+since each private copy had to pay for a segment's rows, or its price would confirm a guess. So the limit went, with its promises and postponed refilings: 3,000 lines. Then the rest had to stop growing.
+
+| Was in memory | Now | Not chosen |
+|---|---|---|
+| Segments' docs, blocks and directories | Resident while all such tables take an eighth of the process's memory, and read through the cache past that | Always paging them. Every candidate block reads them, and a full shard's fit |
+| A segment's table of ids, and the private docs | The same. They are derived, so they go to a file with no name, or stay in memory if the disk is full | Seeking an id in each partition, which takes dozens of reads. Keeping only a doc's number, which still grows |
+| A merge of content: 130 bytes a blob | No merge takes over 512 MB. A segment that needs half of that is only ever rewritten alone | Streaming it. Each list is renumbered through a table of all blocks, which would be read at random |
+| The reader lists of crowded blobs | A cache of 16 MB | |
+
+A request now gets a view of each run that may miss the cache, whose tables count their reads on its `disk.Meter`. So an export rests after those too.
+
 ## What remains
 
-`--table-mib` still refuses pushes, at the old prices. They are now far too high for locations, but memory still grows with the corpus in three places.
-
-1. **Segments' tables:** 38 bytes a blob and 8 a block, and 130 more a blob while segments are merged. Many distinct tiny files can still exhaust a process. A price must charge each private copy for those rows, or it would confirm a guess.
-   So lower prices alone would admit only about 6.5 million private files of 10 KB in 3.5 GB. We left them, since they are to go. Page these tables with package `table`, and stream or bound that merge.
-2. **Private docs:** 20 bytes a private file, and 48 more while masks are derived. They pair a segment with a run, so neither's file can hold them. Spill them to a file that goes with the masks, or keep only the doc's number.
-3. **Smaller:** 4 bytes a path while an index of paths is joined; the reader lists of a crowded blob; oversized files; 4 bytes an event to divide prices among owners.
-
-Then the limit, its predictions and postponed refilings can be deleted. Also open:
-
-- Reads of locations are in no request's `disk.Meter`, so an export isn't slowed for them, and none is asked for ahead.
+- Some memory still follows the corpus: 12 bytes for each 4 KB on disk, a few bits for each file, 8 bytes for each reader list in each segment, 6 for each oversized file, and about 12 for each path while a run's index is joined.
+- A segment keeps the form that it was opened with. One that is paged stays so until it is merged, or the process restarts.
+- Reads of a paged segment's own tables are on no request's meter, and no read of a table is asked for ahead.
 - A merge's spill takes about twice the run's size on disk, which any reserve for merges must allow.
-- Nothing has run with 10 GB of text and 12 million files together, or under a real limit on memory.
