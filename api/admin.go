@@ -63,9 +63,11 @@ type Status struct {
 	RefFiles int64 `json:"ref_files,omitzero"`
 	// Blobs and ContentBytes count the stored contents, and IndexBytes is all that is stored for them.
 	// Until a merge they include dead content, and a second copy of what two pushes brought at once.
-	Blobs         int64       `json:"blobs"`
-	ContentBytes  int64       `json:"content_bytes"`
-	IndexBytes    int64       `json:"index_bytes"`
+	Blobs        int64 `json:"blobs"`
+	ContentBytes int64 `json:"content_bytes"`
+	IndexBytes   int64 `json:"index_bytes"`
+	// SpreadBlobs counts the contents whose locations are divided among the shards. The empty file is one.
+	SpreadBlobs   int         `json:"spread_blobs,omitzero"`
 	PendingPushes int64       `json:"pending_pushes"`
 	Lag           Lag         `json:"lag"`
 	Stale         Stale       `json:"stale,omitzero"`

@@ -1351,6 +1351,7 @@ components:
           description: Stored contents. Until a merge this includes dead ones, and a second copy of what two pushes brought at once.
         content_bytes: {type: integer, description: Their size.}
         index_bytes: {type: integer, description: All that one replica stores for it.}
+        spread_blobs: {type: integer, description: "Contents with so many locations that these are divided among the shards. The empty file is one."}
         pending_pushes: {type: integer}
         lease: {$ref: "#/components/schemas/Lease"}
         damaged_repos: {type: integer}

@@ -754,7 +754,9 @@ type BeginResponse struct {
 	Format      uint32       `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
 	Provisional *Provisional `protobuf:"bytes,300,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// The answer that the request named holds, and no other field is set. Otherwise this one replaces it.
-	Confirms      bool `protobuf:"varint,301,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	Confirms bool `protobuf:"varint,301,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	// A sharding.Spread, as of head.
+	Spread        []byte `protobuf:"bytes,664,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,6 +964,13 @@ func (x *BeginResponse) GetConfirms() bool {
 		return x.Confirms
 	}
 	return false
+}
+
+func (x *BeginResponse) GetSpread() []byte {
+	if x != nil {
+		return x.Spread
+	}
+	return nil
 }
 
 type Lag struct {
@@ -1456,7 +1465,9 @@ type GetRepoResponse struct {
 	// Always set, and no longer read. Without it, a gateway of format 6 would leave out Commit.size_bound.
 	KeepsSizeBounds bool `protobuf:"varint,561,opt,name=keeps_size_bounds,json=keepsSizeBounds,proto3" json:"keeps_size_bounds,omitempty"`
 	// The cluster's format. A catalog of format 6 leaves it out.
-	Format        uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
+	// A sharding.Spread, as of head.
+	Spread        []byte `protobuf:"bytes,664,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,6 +1661,13 @@ func (x *GetRepoResponse) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *GetRepoResponse) GetSpread() []byte {
+	if x != nil {
+		return x.Spread
+	}
+	return nil
 }
 
 // ListReposRequest pages through all repositories at a snapshot, by id. For the admin.
@@ -5262,7 +5280,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
-	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xa4\x06\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xbd\x06\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -5292,7 +5310,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x13many_other_branches\x18\xf1\x01 \x01(\bR\x11manyOtherBranches\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x124\n" +
 	"\vprovisional\x18\xac\x02 \x01(\v2\x11.spur.ProvisionalR\vprovisional\x12\x1b\n" +
-	"\bconfirms\x18\xad\x02 \x01(\bR\bconfirms\"W\n" +
+	"\bconfirms\x18\xad\x02 \x01(\bR\bconfirms\x12\x17\n" +
+	"\x06spread\x18\x98\x05 \x01(\fR\x06spread\"W\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +
 	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\x12\x14\n" +
@@ -5329,7 +5348,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1b\n" +
-	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\xd2\x06\n" +
+	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\xeb\x06\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -5358,7 +5377,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x121\n" +
 	"\x14others_pending_bytes\x18\xb0\x04 \x01(\x04R\x12othersPendingBytes\x12+\n" +
 	"\x11keeps_size_bounds\x18\xb1\x04 \x01(\bR\x0fkeepsSizeBounds\x12\x16\n" +
-	"\x06format\x18\a \x01(\rR\x06formatJ\x04\bP\x10Q\"}\n" +
+	"\x06format\x18\a \x01(\rR\x06format\x12\x17\n" +
+	"\x06spread\x18\x98\x05 \x01(\fR\x06spreadJ\x04\bP\x10Q\"}\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +

@@ -588,6 +588,15 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Spread) > 0 {
+		i -= len(m.Spread)
+		copy(dAtA[i:], m.Spread)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Spread)))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Confirms {
 		i--
 		if m.Confirms {
@@ -1304,6 +1313,15 @@ func (m *GetRepoResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Spread) > 0 {
+		i -= len(m.Spread)
+		copy(dAtA[i:], m.Spread)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Spread)))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.KeepsSizeBounds {
 		i--
@@ -5332,6 +5350,10 @@ func (m *BeginResponse) SizeVT() (n int) {
 	if m.Confirms {
 		n += 3
 	}
+	l = len(m.Spread)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5583,6 +5605,10 @@ func (m *GetRepoResponse) SizeVT() (n int) {
 	}
 	if m.KeepsSizeBounds {
 		n += 3
+	}
+	l = len(m.Spread)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8999,6 +9025,40 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Confirms = bool(v != 0)
+		case 664:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spread", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Spread = append(m.Spread[:0], dAtA[iNdEx:postIndex]...)
+			if m.Spread == nil {
+				m.Spread = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10597,6 +10657,40 @@ func (m *GetRepoResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsSizeBounds = bool(v != 0)
+		case 664:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spread", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Spread = append(m.Spread[:0], dAtA[iNdEx:postIndex]...)
+			if m.Spread == nil {
+				m.Spread = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/spur-search/spur/internal/base/sharding"
+)
 
 // GenerationGap is the least number of epochs that a recovery skips. At the leader's
 // fastest pace, 50 entries a second, a lost history takes over two years to use them.
@@ -22,14 +26,16 @@ func (u *Update) Follows(before *Update) bool {
 type Point struct {
 	Cluster     *Cluster
 	Epoch, Hash uint64
+	// Spread has at least the blobs that were spread by then.
+	Spread sharding.Spread
 }
 
 // Snapshot returns the point of the content epoch.
 func (b *BeginResponse) Snapshot() Point {
-	return Point{Cluster: b.Cluster, Epoch: b.View.GetContentEpoch(), Hash: b.ContentHash}
+	return Point{Cluster: b.Cluster, Epoch: b.View.GetContentEpoch(), Hash: b.ContentHash, Spread: b.Spread}
 }
 
 // Point returns the point at which the repository's indexed commit was read.
 func (r *GetRepoResponse) Point() Point {
-	return Point{Cluster: r.Cluster, Epoch: r.Epoch, Hash: r.Hash}
+	return Point{Cluster: r.Cluster, Epoch: r.Epoch, Hash: r.Hash, Spread: r.Spread}
 }

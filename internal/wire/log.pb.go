@@ -959,6 +959,7 @@ type Command struct {
 	//	*Command_SetSpeeds
 	//	*Command_ReplaceKept
 	//	*Command_SetWait
+	//	*Command_SpreadBlob
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If set: the command is overtaken if what it writes was written after this
 	// epoch, which was the newest while its caller was still waiting for it.
@@ -1251,6 +1252,15 @@ func (x *Command) GetSetWait() *SetWait {
 	return nil
 }
 
+func (x *Command) GetSpreadBlob() *SpreadBlob {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SpreadBlob); ok {
+			return x.SpreadBlob
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
@@ -1418,6 +1428,10 @@ type Command_SetWait struct {
 	SetWait *SetWait `protobuf:"bytes,156,opt,name=set_wait,json=setWait,proto3,oneof"`
 }
 
+type Command_SpreadBlob struct {
+	SpreadBlob *SpreadBlob `protobuf:"bytes,664,opt,name=spread_blob,json=spreadBlob,proto3,oneof"`
+}
+
 func (*Command_SetRepo) isCommand_Kind() {}
 
 func (*Command_DeleteRepo) isCommand_Kind() {}
@@ -1467,6 +1481,8 @@ func (*Command_SetSpeeds) isCommand_Kind() {}
 func (*Command_ReplaceKept) isCommand_Kind() {}
 
 func (*Command_SetWait) isCommand_Kind() {}
+
+func (*Command_SpreadBlob) isCommand_Kind() {}
 
 // ProcessRoom is what a leader of format 6 knew of the room for a shard process's tables.
 type ProcessRoom struct {
@@ -6879,9 +6895,11 @@ func (x *Op) GetDate() uint32 {
 }
 
 type Blob struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Content       []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Content []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	// If present, content is the text that another shard has stored, since the bytes that were pushed can't be had from that. From format 7 on.
+	Decoded       *Decoded `protobuf:"bytes,664,opt,name=decoded,proto3" json:"decoded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6930,6 +6948,119 @@ func (x *Blob) GetContent() []byte {
 	return nil
 }
 
+func (x *Blob) GetDecoded() *Decoded {
+	if x != nil {
+		return x.Decoded
+	}
+	return nil
+}
+
+// Decoded is what decoding found of a file, besides its text.
+type Decoded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RawSize       uint32                 `protobuf:"varint,1,opt,name=raw_size,json=rawSize,proto3" json:"raw_size,omitempty"`
+	Binary        bool                   `protobuf:"varint,2,opt,name=binary,proto3" json:"binary,omitempty"`
+	Lossy         bool                   `protobuf:"varint,3,opt,name=lossy,proto3" json:"lossy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decoded) Reset() {
+	*x = Decoded{}
+	mi := &file_log_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decoded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decoded) ProtoMessage() {}
+
+func (x *Decoded) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decoded.ProtoReflect.Descriptor instead.
+func (*Decoded) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *Decoded) GetRawSize() uint32 {
+	if x != nil {
+		return x.RawSize
+	}
+	return 0
+}
+
+func (x *Decoded) GetBinary() bool {
+	if x != nil {
+		return x.Binary
+	}
+	return false
+}
+
+func (x *Decoded) GetLossy() bool {
+	if x != nil {
+		return x.Lossy
+	}
+	return false
+}
+
+// SpreadBlob has pushes divide a blob's new locations among the shards. From format 7 on.
+type SpreadBlob struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Blob          []byte                 `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpreadBlob) Reset() {
+	*x = SpreadBlob{}
+	mi := &file_log_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpreadBlob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpreadBlob) ProtoMessage() {}
+
+func (x *SpreadBlob) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpreadBlob.ProtoReflect.Descriptor instead.
+func (*SpreadBlob) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *SpreadBlob) GetBlob() []byte {
+	if x != nil {
+		return x.Blob
+	}
+	return nil
+}
+
 // FinishUpgrade has the leader write its entry, and so all later ones, in a format. The fold itself does nothing with it.
 type FinishUpgrade struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6940,7 +7071,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_log_proto_msgTypes[69]
+	mi := &file_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6952,7 +7083,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[69]
+	mi := &file_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6965,7 +7096,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{69}
+	return file_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *FinishUpgrade) GetFormat() uint32 {
@@ -6987,7 +7118,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_log_proto_msgTypes[70]
+	mi := &file_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6999,7 +7130,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[70]
+	mi := &file_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7012,7 +7143,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{70}
+	return file_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Release) GetVersion() string {
@@ -7131,7 +7262,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Growth\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x19\n" +
 	"\basked_ms\x18\x02 \x01(\x03R\aaskedMs\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"\xb1\r\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"\xe7\r\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -7167,7 +7298,9 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"set_speeds\x18\xd2\x01 \x01(\v2\x0f.spur.SetSpeedsH\x00R\tsetSpeeds\x127\n" +
 	"\freplace_kept\x18\x80\x05 \x01(\v2\x11.spur.ReplaceKeptH\x00R\vreplaceKept\x12+\n" +
-	"\bset_wait\x18\x9c\x01 \x01(\v2\r.spur.SetWaitH\x00R\asetWait\x12'\n" +
+	"\bset_wait\x18\x9c\x01 \x01(\v2\r.spur.SetWaitH\x00R\asetWait\x124\n" +
+	"\vspread_blob\x18\x98\x05 \x01(\v2\x10.spur.SpreadBlobH\x00R\n" +
+	"spreadBlob\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
 	"\bby_token\x18< \x01(\fR\abyToken\x12\x18\n" +
@@ -7689,10 +7822,18 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x06 \x01(\x04R\n" +
 	"attributes\x12\x12\n" +
-	"\x04date\x18\x0f \x01(\aR\x04date\"0\n" +
+	"\x04date\x18\x0f \x01(\aR\x04date\"Z\n" +
 	"\x04Blob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"'\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\x12(\n" +
+	"\adecoded\x18\x98\x05 \x01(\v2\r.spur.DecodedR\adecoded\"R\n" +
+	"\aDecoded\x12\x19\n" +
+	"\braw_size\x18\x01 \x01(\rR\arawSize\x12\x16\n" +
+	"\x06binary\x18\x02 \x01(\bR\x06binary\x12\x14\n" +
+	"\x05lossy\x18\x03 \x01(\bR\x05lossy\" \n" +
+	"\n" +
+	"SpreadBlob\x12\x12\n" +
+	"\x04blob\x18\x01 \x01(\fR\x04blob\"'\n" +
 	"\rFinishUpgrade\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\";\n" +
 	"\aRelease\x12\x18\n" +
@@ -7711,7 +7852,7 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_log_proto_goTypes = []any{
 	(*Batch)(nil),            // 0: spur.Batch
 	(*StoreMarker)(nil),      // 1: spur.StoreMarker
@@ -7782,16 +7923,18 @@ var file_log_proto_goTypes = []any{
 	(*Slice)(nil),            // 66: spur.Slice
 	(*Op)(nil),               // 67: spur.Op
 	(*Blob)(nil),             // 68: spur.Blob
-	(*FinishUpgrade)(nil),    // 69: spur.FinishUpgrade
-	(*Release)(nil),          // 70: spur.Release
-	nil,                      // 71: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 72: spur.ReportSync
-	(*RetireSync)(nil),       // 73: spur.RetireSync
-	(*BeginPass)(nil),        // 74: spur.BeginPass
-	(*FinishPass)(nil),       // 75: spur.FinishPass
-	(*ResetPermissions)(nil), // 76: spur.ResetPermissions
-	(*SetWait)(nil),          // 77: spur.SetWait
-	(*Permissions)(nil),      // 78: spur.Permissions
+	(*Decoded)(nil),          // 69: spur.Decoded
+	(*SpreadBlob)(nil),       // 70: spur.SpreadBlob
+	(*FinishUpgrade)(nil),    // 71: spur.FinishUpgrade
+	(*Release)(nil),          // 72: spur.Release
+	nil,                      // 73: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 74: spur.ReportSync
+	(*RetireSync)(nil),       // 75: spur.RetireSync
+	(*BeginPass)(nil),        // 76: spur.BeginPass
+	(*FinishPass)(nil),       // 77: spur.FinishPass
+	(*ResetPermissions)(nil), // 78: spur.ResetPermissions
+	(*SetWait)(nil),          // 79: spur.SetWait
+	(*Permissions)(nil),      // 80: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
@@ -7823,62 +7966,64 @@ var file_log_proto_depIdxs = []int32{
 	45, // 26: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
 	41, // 27: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
 	39, // 28: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	72, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
-	73, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
-	69, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	74, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
-	75, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
-	76, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	74, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
+	75, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
+	71, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	76, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
+	77, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
+	78, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
 	47, // 35: spur.Command.set_shape:type_name -> spur.SetShape
 	48, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
 	40, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
-	77, // 38: spur.Command.set_wait:type_name -> spur.SetWait
-	13, // 39: spur.Command.precondition:type_name -> spur.Precondition
-	12, // 40: spur.Command.growth:type_name -> spur.TableGrowth
-	11, // 41: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
-	11, // 42: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
-	16, // 43: spur.Result.refusal:type_name -> spur.Refusal
-	15, // 44: spur.Result.awaited:type_name -> spur.AwaitedPush
-	20, // 45: spur.SetRepo.readers:type_name -> spur.Readers
-	19, // 46: spur.SetRepo.origin:type_name -> spur.Origin
-	18, // 47: spur.SetRepo.topics:type_name -> spur.Topics
-	19, // 48: spur.FormerName.origin:type_name -> spur.Origin
-	26, // 49: spur.Roster.draft:type_name -> spur.RosterDraft
-	31, // 50: spur.Accept.commit:type_name -> spur.Commit
-	33, // 51: spur.Accept.bundles:type_name -> spur.BundleRef
-	19, // 52: spur.Accept.origin:type_name -> spur.Origin
-	17, // 53: spur.Accept.settings:type_name -> spur.SetRepo
-	12, // 54: spur.Accept.growth:type_name -> spur.TableGrowth
-	32, // 55: spur.Commit.tree:type_name -> spur.Run
-	32, // 56: spur.MoveTree.tree:type_name -> spur.Run
-	36, // 57: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	35, // 58: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	36, // 59: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	35, // 60: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	33, // 61: spur.ReplaceKept.rest:type_name -> spur.BundleRef
-	71, // 62: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	52, // 63: spur.Placement.stand_ins:type_name -> spur.StandIn
-	31, // 64: spur.Repo.acknowledged:type_name -> spur.Commit
-	31, // 65: spur.Repo.indexed:type_name -> spur.Commit
-	19, // 66: spur.Repo.origin:type_name -> spur.Origin
-	33, // 67: spur.Push.bundles:type_name -> spur.BundleRef
-	59, // 68: spur.PushRow.push:type_name -> spur.Push
-	31, // 69: spur.PushRow.commit:type_name -> spur.Commit
-	12, // 70: spur.PushRow.growth:type_name -> spur.TableGrowth
-	6,  // 71: spur.Meta.cluster:type_name -> spur.Cluster
-	78, // 72: spur.Meta.permissions:type_name -> spur.Permissions
-	3,  // 73: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 74: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	65, // 75: spur.Update.lists:type_name -> spur.ListOwner
-	64, // 76: spur.Update.access:type_name -> spur.AccessChange
-	59, // 77: spur.Update.accepted:type_name -> spur.Push
-	67, // 78: spur.Slice.ops:type_name -> spur.Op
-	68, // 79: spur.Slice.blobs:type_name -> spur.Blob
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	79, // 38: spur.Command.set_wait:type_name -> spur.SetWait
+	70, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
+	13, // 40: spur.Command.precondition:type_name -> spur.Precondition
+	12, // 41: spur.Command.growth:type_name -> spur.TableGrowth
+	11, // 42: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
+	11, // 43: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
+	16, // 44: spur.Result.refusal:type_name -> spur.Refusal
+	15, // 45: spur.Result.awaited:type_name -> spur.AwaitedPush
+	20, // 46: spur.SetRepo.readers:type_name -> spur.Readers
+	19, // 47: spur.SetRepo.origin:type_name -> spur.Origin
+	18, // 48: spur.SetRepo.topics:type_name -> spur.Topics
+	19, // 49: spur.FormerName.origin:type_name -> spur.Origin
+	26, // 50: spur.Roster.draft:type_name -> spur.RosterDraft
+	31, // 51: spur.Accept.commit:type_name -> spur.Commit
+	33, // 52: spur.Accept.bundles:type_name -> spur.BundleRef
+	19, // 53: spur.Accept.origin:type_name -> spur.Origin
+	17, // 54: spur.Accept.settings:type_name -> spur.SetRepo
+	12, // 55: spur.Accept.growth:type_name -> spur.TableGrowth
+	32, // 56: spur.Commit.tree:type_name -> spur.Run
+	32, // 57: spur.MoveTree.tree:type_name -> spur.Run
+	36, // 58: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	35, // 59: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	36, // 60: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	35, // 61: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	33, // 62: spur.ReplaceKept.rest:type_name -> spur.BundleRef
+	73, // 63: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	52, // 64: spur.Placement.stand_ins:type_name -> spur.StandIn
+	31, // 65: spur.Repo.acknowledged:type_name -> spur.Commit
+	31, // 66: spur.Repo.indexed:type_name -> spur.Commit
+	19, // 67: spur.Repo.origin:type_name -> spur.Origin
+	33, // 68: spur.Push.bundles:type_name -> spur.BundleRef
+	59, // 69: spur.PushRow.push:type_name -> spur.Push
+	31, // 70: spur.PushRow.commit:type_name -> spur.Commit
+	12, // 71: spur.PushRow.growth:type_name -> spur.TableGrowth
+	6,  // 72: spur.Meta.cluster:type_name -> spur.Cluster
+	80, // 73: spur.Meta.permissions:type_name -> spur.Permissions
+	3,  // 74: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	1,  // 75: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	65, // 76: spur.Update.lists:type_name -> spur.ListOwner
+	64, // 77: spur.Update.access:type_name -> spur.AccessChange
+	59, // 78: spur.Update.accepted:type_name -> spur.Push
+	67, // 79: spur.Slice.ops:type_name -> spur.Op
+	68, // 80: spur.Slice.blobs:type_name -> spur.Blob
+	69, // 81: spur.Blob.decoded:type_name -> spur.Decoded
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7915,6 +8060,7 @@ func file_log_proto_init() {
 		(*Command_SetSpeeds)(nil),
 		(*Command_ReplaceKept)(nil),
 		(*Command_SetWait)(nil),
+		(*Command_SpreadBlob)(nil),
 	}
 	file_log_proto_msgTypes[17].OneofWrappers = []any{}
 	file_log_proto_msgTypes[38].OneofWrappers = []any{}
@@ -7924,7 +8070,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   72,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

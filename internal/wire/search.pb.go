@@ -72,7 +72,7 @@ func (x CountRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CountRequest_By.Descriptor instead.
 func (CountRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{20, 0}
+	return file_search_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // View is a query, with who asks and when.
@@ -1469,7 +1469,10 @@ type Want struct {
 	// For a Lookup: no block that begins after this line is needed. Zero is no limit.
 	LastLine uint32 `protobuf:"varint,13,opt,name=last_line,json=lastLine,proto3" json:"last_line,omitempty"`
 	// Which part of a ranked File this goes on with, from 0.
-	Part          uint32 `protobuf:"varint,550,opt,name=part,proto3" json:"part,omitempty"`
+	Part uint32 `protobuf:"varint,550,opt,name=part,proto3" json:"part,omitempty"`
+	// If not zero, blob is an alias. It asks for at most so many more ranked locations, with their ranks and readings, and for no lines.
+	// An alias that is no hit has a File with none.
+	Share         uint32 `protobuf:"varint,664,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,6 +1587,13 @@ func (x *Want) GetLastLine() uint32 {
 func (x *Want) GetPart() uint32 {
 	if x != nil {
 		return x.Part
+	}
+	return 0
+}
+
+func (x *Want) GetShare() uint32 {
+	if x != nil {
+		return x.Share
 	}
 	return 0
 }
@@ -1823,7 +1833,10 @@ type Location struct {
 	// A linguist.Attributes.
 	Attributes uint64 `protobuf:"varint,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// A date.Date.
-	Date          uint32 `protobuf:"fixed32,15,opt,name=date,proto3" json:"date,omitempty"`
+	Date uint32 `protobuf:"fixed32,15,opt,name=date,proto3" json:"date,omitempty"`
+	// These two are only for Want.share. A file's locations go by rank, and then by path, attributes and repository.
+	Rank          uint32   `protobuf:"varint,664,opt,name=rank,proto3" json:"rank,omitempty"`
+	Reading       *Reading `protobuf:"bytes,665,opt,name=reading,proto3" json:"reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1893,6 +1906,75 @@ func (x *Location) GetDate() uint32 {
 	return 0
 }
 
+func (x *Location) GetRank() uint32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *Location) GetReading() *Reading {
+	if x != nil {
+		return x.Reading
+	}
+	return nil
+}
+
+// Reading says which lines a location shows.
+type Reading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a Want, among the parts of the location's own alias.
+	Part uint32 `protobuf:"varint,1,opt,name=part,proto3" json:"part,omitempty"`
+	// A digest, which is the same in all aliases for the same lines.
+	Lines         []byte `protobuf:"bytes,2,opt,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reading) Reset() {
+	*x = Reading{}
+	mi := &file_search_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reading) ProtoMessage() {}
+
+func (x *Reading) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reading.ProtoReflect.Descriptor instead.
+func (*Reading) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Reading) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Reading) GetLines() []byte {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
 type CountRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	View   *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -1912,7 +1994,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2006,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2019,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{20}
+	return file_search_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountRequest) GetView() *View {
@@ -2007,7 +2089,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2101,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2114,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{21}
+	return file_search_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CountResponse) GetAnswered() []uint32 {
@@ -2096,7 +2178,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2190,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2203,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{22}
+	return file_search_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardCount) GetShard() uint32 {
@@ -2159,7 +2241,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2253,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2266,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{23}
+	return file_search_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Group) GetId() uint32 {
@@ -2237,7 +2319,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2331,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2344,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{24}
+	return file_search_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupRequest) GetEpoch() uint64 {
@@ -2340,7 +2422,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2434,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2447,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{25}
+	return file_search_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupResponse) GetAnswered() []uint32 {
@@ -2410,7 +2492,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2504,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2517,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{26}
+	return file_search_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Found) GetBlob() []byte {
@@ -2510,7 +2592,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2604,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2617,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{27}
+	return file_search_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DigestRequest) GetEpoch() uint64 {
@@ -2590,7 +2672,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_search_proto_msgTypes[28]
+	mi := &file_search_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2684,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[28]
+	mi := &file_search_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2697,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{28}
+	return file_search_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DigestResponse) GetAnswered() []uint32 {
@@ -2645,7 +2727,7 @@ type RepoDigest struct {
 
 func (x *RepoDigest) Reset() {
 	*x = RepoDigest{}
-	mi := &file_search_proto_msgTypes[29]
+	mi := &file_search_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2739,7 @@ func (x *RepoDigest) String() string {
 func (*RepoDigest) ProtoMessage() {}
 
 func (x *RepoDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[29]
+	mi := &file_search_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2752,7 @@ func (x *RepoDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoDigest.ProtoReflect.Descriptor instead.
 func (*RepoDigest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{29}
+	return file_search_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RepoDigest) GetShard() uint32 {
@@ -2727,13 +2809,15 @@ type Cursor struct {
 	LostRepos []uint32 `protobuf:"varint,554,rep,packed,name=lost_repos,json=lostRepos,proto3" json:"lost_repos,omitempty"`
 	// An earlier page has found one of those readable again.
 	PassedReadable bool `protobuf:"varint,555,opt,name=passed_readable,json=passedReadable,proto3" json:"passed_readable,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first 8 bytes of the id of each spread blob that earlier pages gave.
+	SpreadShown   []byte `protobuf:"bytes,664,opt,name=spread_shown,json=spreadShown,proto3" json:"spread_shown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_search_proto_msgTypes[30]
+	mi := &file_search_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2829,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[30]
+	mi := &file_search_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2842,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{30}
+	return file_search_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Cursor) GetCluster() string {
@@ -2866,6 +2950,13 @@ func (x *Cursor) GetPassedReadable() bool {
 	return false
 }
 
+func (x *Cursor) GetSpreadShown() []byte {
+	if x != nil {
+		return x.SpreadShown
+	}
+	return nil
+}
+
 // ExportCursor is where an export goes on. Like Cursor, it carries no rights.
 type ExportCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2890,7 +2981,7 @@ type ExportCursor struct {
 
 func (x *ExportCursor) Reset() {
 	*x = ExportCursor{}
-	mi := &file_search_proto_msgTypes[31]
+	mi := &file_search_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2993,7 @@ func (x *ExportCursor) String() string {
 func (*ExportCursor) ProtoMessage() {}
 
 func (x *ExportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[31]
+	mi := &file_search_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3006,7 @@ func (x *ExportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
 func (*ExportCursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{31}
+	return file_search_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExportCursor) GetSearch() *Cursor {
@@ -2990,7 +3081,7 @@ type ExportPlace struct {
 
 func (x *ExportPlace) Reset() {
 	*x = ExportPlace{}
-	mi := &file_search_proto_msgTypes[32]
+	mi := &file_search_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3093,7 @@ func (x *ExportPlace) String() string {
 func (*ExportPlace) ProtoMessage() {}
 
 func (x *ExportPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[32]
+	mi := &file_search_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3106,7 @@ func (x *ExportPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPlace.ProtoReflect.Descriptor instead.
 func (*ExportPlace) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{32}
+	return file_search_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExportPlace) GetAfter() []byte {
@@ -3061,7 +3152,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_search_proto_msgTypes[33]
+	mi := &file_search_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3164,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[33]
+	mi := &file_search_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3177,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{33}
+	return file_search_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Census) GetFiles() uint64 {
@@ -3267,7 +3358,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05wants\x18\x02 \x03(\v2\n" +
 	".spur.WantR\x05wants\x12$\n" +
 	"\x06detail\x18\x03 \x01(\v2\f.spur.DetailR\x06detail\x12\x1b\n" +
-	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"\x90\x03\n" +
+	"\tmax_bytes\x18\x1e \x01(\rR\bmaxBytes\"\xa7\x03\n" +
 	"\x04Want\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04blob\x18\x02 \x01(\fR\x04blob\x12\x1d\n" +
@@ -3283,7 +3374,8 @@ const file_search_proto_rawDesc = "" +
 	"\x06offset\x18\v \x01(\rR\x06offset\x12'\n" +
 	"\apending\x18\f \x01(\v2\r.spur.PendingR\apending\x12\x1b\n" +
 	"\tlast_line\x18\r \x01(\rR\blastLine\x12\x13\n" +
-	"\x04part\x18\xa6\x04 \x01(\rR\x04partJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"\x04part\x18\xa6\x04 \x01(\rR\x04part\x12\x15\n" +
+	"\x05share\x18\x98\x05 \x01(\rR\x05shareJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"\"3\n" +
 	"\aPending\x12\x14\n" +
 	"\x05lines\x18\x01 \x01(\fR\x05lines\x12\x12\n" +
@@ -3307,7 +3399,7 @@ const file_search_proto_rawDesc = "" +
 	".spur.WantR\x04rest\x12,\n" +
 	"\vlater_parts\x18\xa6\x04 \x03(\v2\n" +
 	".spur.FileR\n" +
-	"laterParts\"\x82\x01\n" +
+	"laterParts\"\xc1\x01\n" +
 	"\bLocation\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1a\n" +
@@ -3315,7 +3407,12 @@ const file_search_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x04 \x01(\x04R\n" +
 	"attributes\x12\x12\n" +
-	"\x04date\x18\x0f \x01(\aR\x04date\"\x9b\x02\n" +
+	"\x04date\x18\x0f \x01(\aR\x04date\x12\x13\n" +
+	"\x04rank\x18\x98\x05 \x01(\rR\x04rank\x12(\n" +
+	"\areading\x18\x99\x05 \x01(\v2\r.spur.ReadingR\areading\"3\n" +
+	"\aReading\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
+	"\x05lines\x18\x02 \x01(\fR\x05lines\"\x9b\x02\n" +
 	"\fCountRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +
@@ -3394,7 +3491,7 @@ const file_search_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xe5\x03\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\x89\x04\n" +
 	"\x06Cursor\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -3412,7 +3509,8 @@ const file_search_proto_rawDesc = "" +
 	"\x06format\x18\xb2\x04 \x01(\rR\x06format\x12\x1e\n" +
 	"\n" +
 	"lost_repos\x18\xaa\x04 \x03(\rR\tlostRepos\x12(\n" +
-	"\x0fpassed_readable\x18\xab\x04 \x01(\bR\x0epassedReadable\"\x85\x02\n" +
+	"\x0fpassed_readable\x18\xab\x04 \x01(\bR\x0epassedReadable\x12\"\n" +
+	"\fspread_shown\x18\x98\x05 \x01(\fR\vspreadShown\"\x85\x02\n" +
 	"\fExportCursor\x12$\n" +
 	"\x06search\x18\x01 \x01(\v2\f.spur.CursorR\x06search\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12)\n" +
@@ -3457,7 +3555,7 @@ func file_search_proto_rawDescGZIP() []byte {
 }
 
 var file_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_search_proto_goTypes = []any{
 	(CountRequest_By)(0),   // 0: spur.CountRequest.By
 	(*View)(nil),           // 1: spur.View
@@ -3480,23 +3578,24 @@ var file_search_proto_goTypes = []any{
 	(*FetchResponse)(nil),  // 18: spur.FetchResponse
 	(*File)(nil),           // 19: spur.File
 	(*Location)(nil),       // 20: spur.Location
-	(*CountRequest)(nil),   // 21: spur.CountRequest
-	(*CountResponse)(nil),  // 22: spur.CountResponse
-	(*ShardCount)(nil),     // 23: spur.ShardCount
-	(*Group)(nil),          // 24: spur.Group
-	(*LookupRequest)(nil),  // 25: spur.LookupRequest
-	(*LookupResponse)(nil), // 26: spur.LookupResponse
-	(*Found)(nil),          // 27: spur.Found
-	(*DigestRequest)(nil),  // 28: spur.DigestRequest
-	(*DigestResponse)(nil), // 29: spur.DigestResponse
-	(*RepoDigest)(nil),     // 30: spur.RepoDigest
-	(*Cursor)(nil),         // 31: spur.Cursor
-	(*ExportCursor)(nil),   // 32: spur.ExportCursor
-	(*ExportPlace)(nil),    // 33: spur.ExportPlace
-	(*Census)(nil),         // 34: spur.Census
-	nil,                    // 35: spur.SearchRequest.ResumeEntry
-	nil,                    // 36: spur.SearchResponse.OversizedEntry
-	nil,                    // 37: spur.CountResponse.OversizedEntry
+	(*Reading)(nil),        // 21: spur.Reading
+	(*CountRequest)(nil),   // 22: spur.CountRequest
+	(*CountResponse)(nil),  // 23: spur.CountResponse
+	(*ShardCount)(nil),     // 24: spur.ShardCount
+	(*Group)(nil),          // 25: spur.Group
+	(*LookupRequest)(nil),  // 26: spur.LookupRequest
+	(*LookupResponse)(nil), // 27: spur.LookupResponse
+	(*Found)(nil),          // 28: spur.Found
+	(*DigestRequest)(nil),  // 29: spur.DigestRequest
+	(*DigestResponse)(nil), // 30: spur.DigestResponse
+	(*RepoDigest)(nil),     // 31: spur.RepoDigest
+	(*Cursor)(nil),         // 32: spur.Cursor
+	(*ExportCursor)(nil),   // 33: spur.ExportCursor
+	(*ExportPlace)(nil),    // 34: spur.ExportPlace
+	(*Census)(nil),         // 35: spur.Census
+	nil,                    // 36: spur.SearchRequest.ResumeEntry
+	nil,                    // 37: spur.SearchResponse.OversizedEntry
+	nil,                    // 38: spur.CountResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
 	7,  // 0: spur.View.reader:type_name -> spur.Caller
@@ -3509,13 +3608,13 @@ var file_search_proto_depIdxs = []int32{
 	3,  // 7: spur.RefScope.terms:type_name -> spur.RefTerm
 	1,  // 8: spur.SearchRequest.view:type_name -> spur.View
 	14, // 9: spur.SearchRequest.detail:type_name -> spur.Detail
-	35, // 10: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	36, // 10: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
 	10, // 11: spur.Scans.list:type_name -> spur.SearchResponse
 	13, // 12: spur.Scans.load:type_name -> spur.Load
 	11, // 13: spur.SearchResponse.hits:type_name -> spur.Hit
-	36, // 14: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	37, // 14: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
 	12, // 15: spur.SearchResponse.work:type_name -> spur.Work
-	34, // 16: spur.SearchResponse.census:type_name -> spur.Census
+	35, // 16: spur.SearchResponse.census:type_name -> spur.Census
 	19, // 17: spur.Hit.file:type_name -> spur.File
 	1,  // 18: spur.FetchRequest.view:type_name -> spur.View
 	16, // 19: spur.FetchRequest.wants:type_name -> spur.Want
@@ -3527,34 +3626,35 @@ var file_search_proto_depIdxs = []int32{
 	20, // 25: spur.File.locations:type_name -> spur.Location
 	16, // 26: spur.File.rest:type_name -> spur.Want
 	19, // 27: spur.File.later_parts:type_name -> spur.File
-	1,  // 28: spur.CountRequest.view:type_name -> spur.View
-	0,  // 29: spur.CountRequest.by:type_name -> spur.CountRequest.By
-	23, // 30: spur.CountResponse.counts:type_name -> spur.ShardCount
-	37, // 31: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
-	12, // 32: spur.CountResponse.work:type_name -> spur.Work
-	24, // 33: spur.ShardCount.groups:type_name -> spur.Group
-	16, // 34: spur.LookupRequest.wants:type_name -> spur.Want
-	27, // 35: spur.LookupResponse.found:type_name -> spur.Found
-	12, // 36: spur.LookupResponse.work:type_name -> spur.Work
-	30, // 37: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	31, // 38: spur.ExportCursor.search:type_name -> spur.Cursor
-	33, // 39: spur.ExportCursor.places:type_name -> spur.ExportPlace
-	16, // 40: spur.ExportPlace.partly:type_name -> spur.Want
-	8,  // 41: spur.Shards.Search:input_type -> spur.SearchRequest
-	15, // 42: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	21, // 43: spur.Shards.Count:input_type -> spur.CountRequest
-	25, // 44: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	28, // 45: spur.Shards.Digest:input_type -> spur.DigestRequest
-	9,  // 46: spur.Shards.Search:output_type -> spur.Scans
-	18, // 47: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	22, // 48: spur.Shards.Count:output_type -> spur.CountResponse
-	26, // 49: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	29, // 50: spur.Shards.Digest:output_type -> spur.DigestResponse
-	46, // [46:51] is the sub-list for method output_type
-	41, // [41:46] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	21, // 28: spur.Location.reading:type_name -> spur.Reading
+	1,  // 29: spur.CountRequest.view:type_name -> spur.View
+	0,  // 30: spur.CountRequest.by:type_name -> spur.CountRequest.By
+	24, // 31: spur.CountResponse.counts:type_name -> spur.ShardCount
+	38, // 32: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
+	12, // 33: spur.CountResponse.work:type_name -> spur.Work
+	25, // 34: spur.ShardCount.groups:type_name -> spur.Group
+	16, // 35: spur.LookupRequest.wants:type_name -> spur.Want
+	28, // 36: spur.LookupResponse.found:type_name -> spur.Found
+	12, // 37: spur.LookupResponse.work:type_name -> spur.Work
+	31, // 38: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	32, // 39: spur.ExportCursor.search:type_name -> spur.Cursor
+	34, // 40: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	16, // 41: spur.ExportPlace.partly:type_name -> spur.Want
+	8,  // 42: spur.Shards.Search:input_type -> spur.SearchRequest
+	15, // 43: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	22, // 44: spur.Shards.Count:input_type -> spur.CountRequest
+	26, // 45: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	29, // 46: spur.Shards.Digest:input_type -> spur.DigestRequest
+	9,  // 47: spur.Shards.Search:output_type -> spur.Scans
+	18, // 48: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	23, // 49: spur.Shards.Count:output_type -> spur.CountResponse
+	27, // 50: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	30, // 51: spur.Shards.Digest:output_type -> spur.DigestResponse
+	47, // [47:52] is the sub-list for method output_type
+	42, // [42:47] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -3568,7 +3668,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,7 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 			t.Parallel()
 			cluster := harness.Up(t, "--shards", layout[0], "--nodes", layout[1], "--replicas", layout[2],
 				"--checkpoint-every", "1s", "--restart-after", "100ms")
+			require.NoError(t, cluster.Admin.Spread(t.Context(), "seed/copies", spreadContents...))
 			for seed := range *seeds {
 				t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 					h := newHistory(newWorld(t, cluster), seed)
@@ -71,6 +72,9 @@ type modelRepo struct {
 	tree   files
 }
 
+// spreadContents are on every shard, as the empty file is.
+var spreadContents = []string{"parse\x00binary", oracle.NewGenerator(0, 0).Content(6, "// spread")}
+
 var users = []string{"ann", "bob", "cy"}
 
 func newHistory(w *world, seed uint64) *history {
@@ -78,7 +82,7 @@ func newHistory(w *world, seed uint64) *history {
 	h := &history{
 		world: w, Generator: oracle.NewGenerator(seed, 0), repos: map[string]*modelRepo{}, teams: map[string][]string{},
 		callers: map[string]*contract.Client{"admin": w.admin, "": w.admin.As("")}, texts: map[string]*oracle.Text{},
-		contents: []string{"", "parse\x00binary"},
+		contents: append([]string{""}, spreadContents...),
 		names:    strings.Fields(w.expand("@/a @/b @/Mixed-Case @/d @-two/a @-two/e @-two/f")),
 	}
 	for _, user := range users {
@@ -156,6 +160,9 @@ func (h *history) pushFiles(name string) {
 }
 
 func (h *history) content() string {
+	if h.OneIn(8) {
+		return oracle.Pick(h.Generator, h.contents[:1+len(spreadContents)]...)
+	}
 	if h.OneIn(2) {
 		return oracle.Pick(h.Generator, h.contents...)
 	}

@@ -137,8 +137,8 @@ func (s *sifter) sift(ctx context.Context, ref *wire.BundleRef, needed map[blob.
 	rest := bundle.NewBuilder(s.replica.state.Meta().Cluster.Slicing())
 	dropsAny := len(all.Ops) > 0
 	for _, stored := range all.Blobs {
-		if id := blob.ID(stored.Id); needed[id] {
-			rest.AddBlob(id, stored.Content)
+		if needed[blob.ID(stored.Id)] {
+			rest.AddContent(stored)
 		} else {
 			dropsAny = true
 		}

@@ -149,7 +149,7 @@ func (s *Server) locateText(c *call) (v *view, text searcher.Text, err error) {
 		return nil, text, err
 	}
 	text.Blob, err = s.findFile(c.r.Context(), v)
-	if err == nil && p.Has("blob") && !strings.EqualFold(p.Get("blob"), text.Blob.String()) {
+	if err == nil && p.Has("blob") && !strings.EqualFold(p.Get("blob"), text.Spread.Blob(text.Blob).String()) {
 		err = api.Errorf(api.CodeSnapshotExpired, "Open the file again, to read it as it is now.", "%.200q has changed, and is no longer that blob", v.path)
 	}
 	return v, text, err
@@ -232,7 +232,7 @@ func (v *view) sendPiece(c *call, piece *wire.Found) error {
 		header.Set("Content-Type", textType)
 		header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 		header.Set("Spur-Snapshot", searcher.FormatSnapshot(v.Point()))
-		header.Set("Spur-Blob", blob.ID(piece.Blob).String())
+		header.Set("Spur-Blob", v.Point().Spread.Blob(blob.ID(piece.Blob)).String())
 		if piece.Lossy {
 			header.Set("Spur-Lossy", "true")
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -82,12 +83,14 @@ func awaitNextPart(ctx context.Context, ticket *admit.Ticket) error {
 type folderStream struct {
 	stream
 	entries int
+	spread  sharding.Spread
 }
 
 // folderEnd is what follows the last entry.
 const folderEnd = `],"truncated":%t}` + "\n"
 
 func (s *folderStream) begin(v *view) error {
+	s.spread = v.Spread
 	empty := api.Tree{Repo: v.Repo.Name, Commit: v.Repo.Indexed.GetId()}
 	empty.Path, _ = api.EncodePath(v.path)
 	return s.encodeUpTo(empty, fmt.Sprintf(folderEnd, false))
@@ -97,7 +100,7 @@ func (s *folderStream) add(children []tree.Child) error {
 	for _, child := range children {
 		entry := api.TreeEntry{Type: api.EntryFolder}
 		if !child.Folder {
-			entry = api.TreeEntry{Type: api.EntryFile, Blob: child.Blob.String()}
+			entry = api.TreeEntry{Type: api.EntryFile, Blob: s.spread.Blob(child.Blob).String()}
 		}
 		entry.Name, entry.NameBase64 = api.EncodePath(string(child.Name))
 		s.b = appendIf(s.b, s.entries > 0, ",")

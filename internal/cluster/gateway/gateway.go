@@ -60,6 +60,7 @@ type Searcher interface {
 	BeginAhead(context.Context, *wire.Credentials, *api.SearchRequest) (*searcher.Begun, error)
 	Search(context.Context, *wire.Credentials, *api.SearchRequest, searcher.PageOutput) (*api.SearchResponse, error)
 	SlowQueries() []api.SlowQuery
+	SpreadCopies(context.Context, wire.Point) (copies, size int64)
 	Count(context.Context, *wire.Credentials, *api.CountRequest) (*api.CountResponse, error)
 	Export(context.Context, *wire.Credentials, *api.ExportRequest, searcher.ExportOutput) (*api.ExportDone, error)
 	ReadText(ctx context.Context, who *wire.Credentials, text searcher.Text, each func(*wire.Found) error) error

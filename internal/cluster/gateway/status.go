@@ -53,12 +53,15 @@ func (s *Server) status(c *call) error {
 	}
 	var asking sync.WaitGroup
 	asking.Go(func() { found.gateways = s.gatewaysThatStay(c.r.Context(), maps.Keys(now.Gateways)) })
+	var copies, copiedBytes int64
+	asking.Go(func() { copies, copiedBytes = s.cfg.Searcher.SpreadCopies(ctx, point) })
 	shards := s.cfg.Survey(c.r.Context(), point)
 	asking.Wait()
 	status := api.Status{
 		Version: release.Version(),
 		Shards:  shardsOf(now, time.Now()),
-		Repos:   int64(now.Repos), Blobs: int64(now.Blobs), ContentBytes: int64(now.ContentBytes), IndexBytes: int64(now.IndexBytes),
+		Repos:   int64(now.Repos), IndexBytes: int64(now.IndexBytes),
+		Blobs: max(0, int64(now.Blobs)-copies), ContentBytes: max(0, int64(now.ContentBytes)-copiedBytes), SpreadBlobs: point.Spread.Len(),
 		Refs: int64(now.Refs), RefFiles: int64(now.RefFiles),
 		PendingPushes: int64(now.PendingPushes), Lag: searcher.Lag(now.Lag), SlowQueries: s.cfg.Searcher.SlowQueries(),
 		DamagedRepos: int64(now.DamagedRepos), Damaged: now.Damaged, Repairing: int(now.Renewing),

@@ -71,7 +71,7 @@ func (o *oldTree) complete(ctx context.Context, files []*file) error {
 			return err
 		}
 		if found {
-			f.Blob, f.Oversized, f.Attributes = old.Blob, old.Oversized, old.Attributes
+			f.Blob, f.Oversized, f.Attributes = o.spread.Blob(old.Blob), old.Oversized, old.Attributes
 		} else {
 			f.Deleted, f.Date = true, date.Unknown
 		}

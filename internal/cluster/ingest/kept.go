@@ -50,7 +50,9 @@ func (k *keptBundles) list(ctx context.Context, ref *wire.BundleRef) []blob.ID {
 		for slice, damage := range bundle.Slices(data, ref, func(uint32) bool { return true }) {
 			found.whole = found.whole && damage == nil
 			for _, stored := range slice.GetBlobs() {
-				found.blobs = append(found.blobs, blob.ID(stored.Id))
+				if stored.Decoded == nil { // A push needs the file's own bytes.
+					found.blobs = append(found.blobs, blob.ID(stored.Id))
+				}
 			}
 		}
 	}

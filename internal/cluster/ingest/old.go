@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/panics"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/tree"
 )
@@ -32,14 +33,17 @@ const (
 // sweeps it, and keeps a fingerprint of each file for the first question.
 // Fingerprints can collide, so the answer to the second is checked against them.
 type oldTree struct {
-	tree  tree.Tree
-	sweep bool
+	tree   tree.Tree
+	spread sharding.Spread
+	sweep  bool
 
 	// A fingerprint is the hash of a path and its blob, plus the number of its attributes, which count from 0.
 	// So whatever its attributes, a file's is found within len(attributes) of that hash.
 	seed         maphash.Seed
 	fingerprints []fingerprint
 	attributes   map[linguist.Attributes]uint64
+	// aliases has the hash of each file that is stored under another id than its blob's, with the alias's number for its last byte.
+	aliases []uint64
 
 	mu     sync.Mutex
 	probed []tree.Entry
@@ -59,8 +63,8 @@ func (f fingerprint) compare(other fingerprint) int { return cmp.Compare(f.hash(
 
 func (f fingerprint) hash() uint64 { return uint64(f.high)<<32 | uint64(f.low) }
 
-func newOldTree(t tree.Tree, full bool, files int) *oldTree {
-	return &oldTree{tree: t, sweep: full || files*probeCost >= t.Entries(), seed: maphash.MakeSeed()}
+func newOldTree(t tree.Tree, spread sharding.Spread, full bool, files int) *oldTree {
+	return &oldTree{tree: t, spread: spread, sweep: full || files*probeCost >= t.Entries(), seed: maphash.MakeSeed()}
 }
 
 func (o *oldTree) large() bool { return o.sweep && o.tree.Entries() >= largeTree }
@@ -88,17 +92,24 @@ func (o *oldTree) prepare(ctx context.Context) error {
 			number = uint64(len(o.attributes))
 			o.attributes[entry.Attributes] = number
 		}
+		stored := entry.Blob
+		entry.Blob = o.spread.Blob(stored)
 		o.fingerprints = append(o.fingerprints, newFingerprint(o.hash(entry)+number, entry.Date))
+		if stored != entry.Blob {
+			o.aliases = append(o.aliases, o.hash(entry)&^0xff|uint64(sharding.AliasNumber(entry.Blob, stored)))
+		}
 	}
+	slices.Sort(o.aliases)
 	slices.SortFunc(o.fingerprints, fingerprint.compare)
 	return nil
 }
 
-// markUnchanged answers the first question. It is safe for concurrent use.
+// markUnchanged answers the first question, and gives a file that keeps its blob the id that it is stored under. It is safe for concurrent use.
 func (o *oldTree) markUnchanged(ctx context.Context, files []file) error {
 	if o.sweep || len(files) == 0 {
 		for i := range files {
 			o.recognize(&files[i])
+			o.restoreAlias(&files[i])
 		}
 		return nil
 	}
@@ -129,9 +140,22 @@ func (o *oldTree) recognize(f *file) {
 	}
 }
 
+func (o *oldTree) restoreAlias(f *file) {
+	if _, isSpread := o.spread.Find(f.Blob); !f.sameBlob || !isSpread {
+		return
+	}
+	hash := o.hash(f.Entry) &^ 0xff
+	if at, _ := slices.BinarySearch(o.aliases, hash); at < len(o.aliases) && o.aliases[at]&^0xff == hash {
+		f.Blob = sharding.Alias(f.Blob, uint8(o.aliases[at]))
+	}
+}
+
 func (o *oldTree) probe(ctx context.Context, f *file) error {
 	old, found, err := o.tree.Get(ctx, f.Path)
 	if found {
+		if o.spread.Blob(old.Blob) == f.Blob {
+			f.Blob = old.Blob
+		}
 		f.sameBlob, f.unchanged = old.Blob == f.Blob, old.SameFile(f.Entry)
 		if f.sameBlob {
 			f.compareDates(old.Date)

@@ -100,7 +100,7 @@ func (o *output) close() {
 
 func (o *output) add(f file) error {
 	if !f.reference {
-		o.builder().AddBlob(f.Blob, f.content)
+		o.builder().AddContent(&wire.Blob{Id: bytes.Clone(f.Blob[:]), Content: f.content, Decoded: f.decoded})
 	}
 	return o.addOp(&wire.Op{Blob: bytes.Clone(f.Blob[:]), Path: f.Path, Oversized: f.Oversized, Attributes: uint64(f.Attributes), Date: uint32(f.Date)})
 }

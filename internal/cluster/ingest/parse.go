@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -29,6 +30,9 @@ type file struct {
 	// content is what goes to the shard with the file's add, unless the line only refers to a blob.
 	content   []byte
 	reference bool
+	// These are only for spread blobs. decoded is set if content is another shard's text. isGiven says that an earlier line had what a reference names.
+	decoded *wire.Decoded
+	isGiven bool
 	// sameBlob says that the stored tree has this blob at this path, and unchanged that it has these attributes too.
 	sameBlob, unchanged bool
 	// hasDate says that the push gives it one, and onlyDate that its line has nothing else. redated says that it is unchanged but for that.

@@ -53,6 +53,7 @@ type push struct {
 	old        *oldTree
 	changes    tree.Changes
 	references *references
+	spreader   *spreader
 	paths      *pathWeight
 	weight     *pushWeight
 	out        *output
@@ -79,8 +80,9 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 	last := before.Repo.GetAcknowledged()
 	p := &push{
 		in: in, sender: sender, header: header, before: before, last: last, repeat: header.Commit == last.GetId(),
-		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), header.Full, header.Files),
+		old:        newOldTree(in.cfg.Trees.Open(last.GetTree()), before.Spread, header.Full, header.Files),
 		references: in.newReferences(sender, before.Point()),
+		spreader:   newSpreader(sender, header.Repo, before),
 		paths:      newPathWeight(before.Cluster.Slicing()),
 		weight:     newPushWeight(before.Cluster.Slicing()),
 	}
@@ -249,7 +251,7 @@ func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 	if err := p.references.finish(ctx); err != nil {
 		return nil, err
 	}
-	p.references.known, p.old.fingerprints = nil, nil // What follows has better use for their memory.
+	p.references.known, p.old.fingerprints, p.old.aliases = nil, nil, nil // What follows has better use for their memory.
 
 	commit := &wire.Commit{Id: p.header.Commit, Branch: p.header.Branch, Tree: p.last.GetTree(), Dated: p.leavesDated()}
 	if commit.Digest, err = p.removeOld(ctx); err != nil {
@@ -354,7 +356,7 @@ func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
 		p.turn.end()
 		if work.err == nil {
 			work.err = panics.Catch(func() error {
-				if err := p.settleDates(ctx, work.files); err != nil {
+				if err := cmp.Or(p.spreader.refuseAliases(work.files), p.settleDates(ctx, work.files)); err != nil {
 					return err
 				}
 				return p.old.markUnchanged(ctx, work.files)
@@ -370,6 +372,7 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 	if work.err != nil {
 		return work.err
 	}
+	p.place(ctx, work.files)
 	for _, f := range work.files {
 		if err := p.changes.Add(f.Entry); err != nil {
 			return err
@@ -381,7 +384,6 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 		if err := p.paths.add(f); err != nil {
 			return err
 		}
-		p.references.note(ctx, f, p.repeat)
 		p.sameBlobs += count(f.sameBlob)
 		if f.redated {
 			if err := p.redate(f); err != nil {
@@ -392,6 +394,7 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 			p.adds++
 			p.weight.add(f)
 			if p.storing() {
+				p.references.copyContent(ctx, &f)
 				if err := p.out.add(f); err != nil {
 					return err
 				}
@@ -410,6 +413,21 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 	return p.chargePaths(ctx)
 }
 
+// place settles the id under which each of a chunk's files is stored, and notes where its content is to come from.
+func (p *push) place(ctx context.Context, files []file) {
+	for i := range files {
+		f := &files[i]
+		if f.Deleted {
+			continue
+		}
+		p.spreader.place(f)
+		p.references.note(ctx, *f, p.repeat)
+	}
+	if p.references.awaitsSpread {
+		p.references.lookUp(ctx) // Content that must be copied goes with its file's add.
+	}
+}
+
 // storing is false for a push that is read to its end only to give the right answer.
 func (p *push) storing() bool { return !p.repeat && len(p.references.missing) == 0 }
 
@@ -421,7 +439,9 @@ func (p *push) removeOld(ctx context.Context) ([]byte, error) {
 		p.occupy(old)
 		p.occupy(next)
 		if next.Path != nil {
-			digest.add(next)
+			named := next
+			named.Blob = p.spreader.spread.Blob(next.Blob)
+			digest.add(named)
 			p.paths.replace(old)
 		}
 		present := next.Path != nil && !next.Deleted

@@ -30,8 +30,13 @@ type references struct {
 	lossesShow bool
 
 	// known holds the blobs that the push has met.
-	known   map[blob.ID]bool
-	queue   []named
+	known map[blob.ID]bool
+	queue []named
+	// awaitsSpread says that the queue has an alias of a spread blob.
+	awaitsSpread bool
+	// toCopy holds the aliases whose shards lack content that sources has found.
+	toCopy  map[blob.ID]bool
+	sources *sources
 	missing []string
 	// unstored holds those that are searchable, and that the store may lack just after a loss.
 	unstored []named
@@ -55,6 +60,7 @@ func (in *Ingester) newReferences(sender Sender, at wire.Point) *references {
 	}
 	return &references{
 		blobs: blobs, mayLookUp: sender.Owners == nil, mayWait: true, at: at, known: map[blob.ID]bool{},
+		sources: in.newSources(at), toCopy: map[blob.ID]bool{},
 	}
 }
 
@@ -65,6 +71,7 @@ func (r *references) note(ctx context.Context, f file, repeat bool) {
 	switch {
 	case f.Oversized: // Its id stands for no content, so no other path may name it.
 	case f.onlyDate: // Its content stays where it is, and its sender may not know what that is.
+	case f.isGiven: // The spreader has put it where its content is.
 	case !f.reference:
 		r.known[f.Blob] = true
 	case r.mayLookUp && (f.unchanged || repeat):
@@ -82,6 +89,9 @@ func (r *references) need(ctx context.Context, n named) {
 	}
 	r.known[n.id] = true
 	r.queue = append(r.queue, n)
+	if _, isSpread := r.at.Spread.Find(n.id); isSpread {
+		r.awaitsSpread = true
+	}
 	if len(r.queue) == lookupBatch {
 		r.lookUp(ctx)
 	}
@@ -106,13 +116,23 @@ func (r *references) lookUp(ctx context.Context) {
 		r.reuseEpoch = r.at.Epoch
 		isLost := r.lossesShow && allAnswered
 		switch {
+		case !ok && r.awaitsSpread && r.mayLookUp && r.sources.find(ctx, n.id) != nil:
+			r.toCopy[n.id] = true
 		case !ok && (!n.atPath || isLost), blob.GetUnstored() && !r.mayWait:
-			r.missing = append(r.missing, n.id.String())
+			r.noteMissing(n.id)
 		case blob.GetUnstored():
 			r.unstored = append(r.unstored, n)
 		}
 	}
-	r.queue = nil
+	r.queue, r.awaitsSpread = nil, false
+}
+
+// noteMissing lists a blob once, by the id that the client knows.
+func (r *references) noteMissing(stored blob.ID) {
+	id, isSpread := r.at.Spread.Find(stored)
+	if !isSpread || !slices.Contains(r.missing, id.String()) {
+		r.missing = append(r.missing, id.String())
+	}
 }
 
 // finish looks up the rest, and waits for the shards to store what the push names. A push that is to be refused anyway doesn't wait.

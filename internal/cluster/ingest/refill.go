@@ -18,6 +18,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/panics"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -83,7 +84,7 @@ func (in *Ingester) refill(ctx context.Context, name string, kept *keptBundles) 
 	}
 	r := &refill{
 		in: in, tree: in.cfg.Trees.Open(last.Tree), at: before.Point(), kept: kept, bundles: before.KeptBundles,
-		lacking: map[blob.ID]tree.Entry{}, sources: map[*wire.BundleRef][]blob.ID{},
+		lacking: map[blob.ID]tree.Entry{}, sources: map[*wire.BundleRef][]blob.ID{}, otherShards: in.newSources(before.Point()),
 	}
 	defer kept.dropLast()
 	files, err := r.countWhole(ctx)
@@ -115,6 +116,8 @@ type refill struct {
 	// lacking holds the first file of each blob that no replica has, and sources those blobs by the bundle that has them.
 	lacking map[blob.ID]tree.Entry
 	sources map[*wire.BundleRef][]blob.ID
+	// otherShards finds the spread blobs that the push can copy.
+	otherShards *sources
 }
 
 // countWhole counts the tree's files. It fails if the content of one is gone, before anything has been stored in vain.
@@ -125,7 +128,7 @@ func (r *refill) countWhole(ctx context.Context) (files int, err error) {
 			return 0, err
 		}
 		files++
-		if !entry.Oversized && entry.Blob != blob.Empty {
+		if !entry.Oversized && !sharding.IsEmptyFile(entry.Blob) {
 			entry.Path = slices.Clone(entry.Path)
 			batch = append(batch, entry)
 		}
@@ -148,7 +151,7 @@ func (r *refill) locate(ctx context.Context, files []tree.Entry) error {
 	found := r.in.cfg.FindAnywhere(ctx, r.at, ids)
 	left := map[blob.ID]bool{}
 	for _, file := range files {
-		if _, noted := r.lacking[file.Blob]; !noted && found[file.Blob] == nil {
+		if _, noted := r.lacking[file.Blob]; !noted && found[file.Blob] == nil && r.otherShards.find(ctx, file.Blob) == nil {
 			r.lacking[file.Blob], left[file.Blob] = file, true
 		}
 	}
@@ -190,7 +193,7 @@ func (r *refill) readFrom(ctx context.Context, ref *wire.BundleRef, ids []blob.I
 		}
 		for _, stored := range slice.Blobs {
 			id := blob.ID(stored.Id)
-			if !left[id] {
+			if !left[id] || stored.Decoded != nil {
 				continue
 			}
 			delete(left, id)
@@ -231,7 +234,7 @@ func (r *refill) writePush(ctx context.Context, into io.Writer, header api.PushH
 			continue
 		case entry.Oversized:
 			line.Oversized = true
-		case entry.Blob == blob.Empty:
+		case sharding.IsEmptyFile(entry.Blob):
 			line.Content = new("")
 		default:
 			line.Blob = entry.Blob.String()

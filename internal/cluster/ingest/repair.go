@@ -17,7 +17,7 @@ const maxRepairWait = 3 * time.Second
 // shards first drop all that they have of the repository.
 func (p *push) replaceAll() {
 	p.replaces, p.repeat = true, false
-	p.old = newOldTree(p.in.cfg.Trees.Open(nil), true, p.header.Files)
+	p.old = newOldTree(p.in.cfg.Trees.Open(nil), p.before.Spread, true, p.header.Files)
 }
 
 // prepareOld prepares the stored tree. If that is damaged, it is rebuilt from the
@@ -31,7 +31,7 @@ func (p *push) prepareOld(ctx context.Context) error {
 	switch {
 	case err == nil && rebuilt.Number == p.last.Number:
 		p.last = rebuilt
-		p.old = newOldTree(p.in.cfg.Trees.Open(rebuilt.Tree), p.header.Full, p.header.Files)
+		p.old = newOldTree(p.in.cfg.Trees.Open(rebuilt.Tree), p.before.Spread, p.header.Full, p.header.Files)
 	case p.header.Full:
 		p.replaceAll()
 	case api.HasCode(err, api.CodeBaseMismatch):
@@ -83,7 +83,7 @@ func (p *push) checkSameFiles(ctx context.Context, digest []byte) error {
 
 func (p *push) compareWithTree(ctx context.Context) error {
 	return pair(p.in.cfg.Trees.Open(p.last.Tree).Scan(ctx), p.changes.Sorted(ctx), func(old, next tree.Entry) error {
-		if (old.Path == nil) != (next.Path == nil || next.Deleted) || old.Blob != next.Blob {
+		if (old.Path == nil) != (next.Path == nil || next.Deleted) || p.spreader.spread.Blob(old.Blob) != p.spreader.spread.Blob(next.Blob) {
 			return p.errOtherFiles()
 		}
 		return nil

@@ -95,7 +95,7 @@ func newReplica(h *host, engine *shard.Shard, sliceLog *sliceLog, head uint64) *
 // run returns why the replica was retired.
 func (r *replica) run() error {
 	r.holdContent()
-	for _, task := range []func(){r.warmUp, r.keeper.keep, r.keeper.noteCached, r.keeper.renewCheckpoints, r.clearObstacles, r.keeper.scrubDisk, r.keeper.scrubCheckpoints} {
+	for _, task := range []func(){r.warmUp, r.keeper.keep, r.keeper.noteCached, r.keeper.spreadPopular, r.keeper.renewCheckpoints, r.clearObstacles, r.keeper.scrubDisk, r.keeper.scrubCheckpoints} {
 		r.life.tasks.Go(task)
 	}
 	r.freeMergers.Store(mergers)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
@@ -66,7 +67,7 @@ func parseCursor(req *api.SearchRequest) (*wire.Cursor, error) {
 	if cursor.Classes != uint32(rank.Classes) || !cursor.RanksByAllNames {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "the cursor is from an earlier release, which ranked results differently")
 	}
-	if len(cursor.After) != wire.KeyLen {
+	if len(cursor.After) != wire.KeyLen || len(cursor.SpreadShown) > sharding.MostSpread*markBytes {
 		return nil, errCursor("is malformed")
 	}
 	if cursor.QueryHash != xxhash.Sum64String(req.Query) {
@@ -109,6 +110,7 @@ func isOfPreviousEdition(cursor *wire.Cursor) bool {
 func (p *page) cursor(after []byte) (string, error) {
 	cursor := p.signedPosition(after)
 	cursor.LostRepos, cursor.PassedReadable = p.work.LostRepos, p.passedReadable
+	cursor.SpreadShown = p.shownAfter(p.hits[:p.given])
 	return formatCursor(cursor)
 }
 

@@ -72,8 +72,8 @@ type delivery struct {
 	// repoBytes is what commits and webURLs will take, at the least.
 	repoBytes int
 	lines     []api.Line // scratch space
-	// memory is what the page has reserved.
-	memory int64
+	// memory is what the page has reserved, besides jointMemory for the locations of spread blobs.
+	memory, jointMemory int64
 }
 
 // size is the bytes of the page so far, with those that its end must have about the repositories.
@@ -187,30 +187,32 @@ func (p *page) lacking() (hits []*wire.Hit) {
 
 // fetchHits gets a piece of each hit that is lacking one.
 func (p *page) fetchHits() error {
-	var wants []*wire.Want
-	lacking := map[string]*wire.Hit{}
+	var whole, spread []*wire.Hit
 	for _, hit := range p.lacking() {
-		wants = append(wants, p.want(hit.Blob()))
-		lacking[string(hit.Blob())] = hit
+		if p.isSpread(hit) {
+			spread = append(spread, hit)
+		} else {
+			whole = append(whole, hit)
+		}
 	}
-	room, _ := p.room()
-	resp, err := p.fetch(wants, room)
+	inTime, err := p.fetchWhole(whole)
+	var emptied []*wire.Hit
+	if inTime && len(spread) > 0 {
+		emptied, inTime, err = p.fetchSpread(spread)
+	}
 	if err != nil {
 		return err
 	}
-	for _, file := range resp.Files {
-		hit := lacking[string(file.Blob)]
-		if hit != nil && len(file.Locations) > 0 {
-			hit.File = file
-		}
-	}
-	if resp.OutOfBudget {
+	if !inTime {
 		// There is no time for another fetch, so the page ends with the files that it has.
 		p.hits = p.hits[:min(len(p.hits), p.limit)]
 		p.dropUnwritten(func(hit *wire.Hit) bool { return hit.File == nil })
 		return nil
 	}
 	lost := p.dropUnwritten(func(hit *wire.Hit) bool {
+		if p.isSpread(hit) {
+			return slices.Contains(emptied, hit)
+		}
 		return hit.File == nil && p.gaps.missing.Contains(p.want(hit.Blob()).Shard)
 	})
 	if lost == 0 {
@@ -220,6 +222,29 @@ func (p *page) fetchHits() error {
 		return nil // A scan that ran out of time could now find a hit that ranks before those already written.
 	}
 	return p.findHits()
+}
+
+// fetchWhole gets a piece of each of some hits whose locations are all on one shard.
+func (p *page) fetchWhole(hits []*wire.Hit) (inTime bool, err error) {
+	if len(hits) == 0 {
+		return true, nil
+	}
+	wants := make([]*wire.Want, len(hits))
+	for i, hit := range hits {
+		wants[i] = p.want(hit.Blob())
+	}
+	room, _ := p.room()
+	resp, err := p.fetch(wants, room)
+	if err != nil {
+		return false, err
+	}
+	files := byBlob(resp.Files)
+	for _, hit := range hits {
+		if file := files[string(hit.Blob())]; len(file.GetLocations()) > 0 {
+			hit.File = file
+		}
+	}
+	return !resp.OutOfBudget, nil
 }
 
 // dropUnwritten removes some of the hits that are yet to be written, and returns how many.
@@ -383,12 +408,9 @@ func shardsLackingFiles(wants []*wire.Want, resp *wire.FetchResponse) *roaring.B
 	if resp.OutOfBudget {
 		return failed
 	}
-	got := make(map[string]bool, len(resp.Files))
-	for _, file := range resp.Files {
-		got[string(file.Blob)] = true
-	}
+	got := byBlob(resp.Files)
 	for _, want := range wants {
-		if !got[string(want.Blob)] {
+		if got[string(want.Blob)] == nil {
 			failed.Add(want.Shard)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/hex"
 	"maps"
 	"slices"
 
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -117,7 +117,7 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 				return err
 			}
 		}
-		line := api.ExportFile{Blob: hex.EncodeToString(file.Blob), Lossy: file.Lossy}
+		line := api.ExportFile{Blob: e.begin.Snapshot().Spread.Blob(blob.ID(file.Blob)).String(), Lossy: file.Lossy}
 		for _, location := range file.Locations {
 			if names[location.Repo] == nil {
 				want.AfterLocation = location

@@ -20,6 +20,7 @@ type frontier struct {
 	scans []shardScan
 	// cutOff, if set, is a guess at a key by which the page is full.
 	cutOff []byte
+	spreadHits
 }
 
 // shardScan is how far one shard has been searched.
@@ -110,7 +111,7 @@ func (f *frontier) request(todo []*shardScan) *wire.SearchRequest {
 // take adds the scans that answer a request.
 func (f *frontier) take(req *wire.SearchRequest, scans []*wire.SearchResponse) {
 	for _, scan := range scans {
-		f.hits = append(f.hits, scan.Hits...)
+		f.hits = f.appendHits(f.hits, scan.Hits)
 		reached := scan.Covered
 		if len(reached) == 0 && !scan.OutOfBudget {
 			reached = req.Until
@@ -127,7 +128,7 @@ func (f *frontier) take(req *wire.SearchRequest, scans []*wire.SearchResponse) {
 			s.oversized = max(s.oversized, int(scan.Oversized[shard]))
 		}
 	}
-	f.hits = inOrder(f.hits)
+	f.hits = f.keepBest(inOrder(f.hits))
 	held := 0
 	for i, hit := range f.hits {
 		// A file past the page would take the room of the page's own, and those past a piece are fetched when their turn comes.

@@ -107,6 +107,7 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 		p.join(whole)
 	}
 	p.frontier = newFrontier(req.Limit, p.shards, cursor.After)
+	p.spreadHits = newSpreadHits(p.begin, cursor.SpreadShown)
 	p.giveUp(p.gaps.missing)
 	if err := p.gatherConfirmed(); err != nil {
 		return nil, err

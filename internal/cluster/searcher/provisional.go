@@ -98,5 +98,6 @@ func (p *page) gatherConfirmed() error {
 	replacedBegins.Inc()
 	p.job = p.newJob(p.driver, p.caller, p.query, begin)
 	p.frontier = newFrontier(p.limit, p.shards, nil)
+	p.spreadHits = newSpreadHits(begin, nil)
 	return p.gather()
 }

@@ -83,7 +83,7 @@ func (r *sourceReader) open(file SourceFile) (text []byte, language string, err 
 }
 
 func (r *sourceReader) read(id blob.ID) (text []byte, err error) {
-	err = r.readText(r.ctx, r.who, Text{Point: r.at, Blob: id}, r.timeLeft(), func(piece *wire.Found) error {
+	err = r.readText(r.ctx, r.who, Text{Point: r.at, Blob: r.storedAs(id)}, r.timeLeft(), func(piece *wire.Found) error {
 		if piece.Oversized || len(text)+len(piece.Text) > api.MaxSourceBytes {
 			return errTooMuchText
 		}

@@ -33,6 +33,8 @@ func (d *describer) describe(want *wire.Want, detail *wire.Detail) *wire.File {
 	switch {
 	case want.GetPending() != nil: // The piece that found them has verified the file.
 		d.addPendingLines(out, want, detail)
+	case want.GetShare() > 0:
+		d.describeShare(out, want, detail)
 	case detail.GetUnranked():
 		isHit = d.describeUnranked(out, want, detail)
 	default:

@@ -58,6 +58,9 @@ func Fetch[R Replica](ctx context.Context, shards []R, req *wire.FetchRequest, r
 func (j *job) fetch(shard *shardView, id blob.ID, want *wire.Want, detail *wire.Detail) *wire.File {
 	j.file.start(shard, id, found{})
 	if !j.request.meter.Spend(meter.CostOfSeek) || len(j.file.best(false, 1)) == 0 {
+		if want.Share > 0 {
+			return &wire.File{Blob: want.Blob}
+		}
 		return nil
 	}
 	return j.describer.describe(want, detail)

@@ -7,6 +7,7 @@ import (
 	"github.com/go-enry/go-enry/v2"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/tiering"
@@ -86,7 +87,7 @@ func (c *classifier) setText(doc segment.Doc) {
 }
 
 // isStandIn reports whether a doc is the empty one that is stored for an oversized file.
-func isStandIn(doc segment.Info) bool { return doc.RawSize == 0 && doc.ID != blob.Empty }
+func isStandIn(doc segment.Info) bool { return doc.RawSize == 0 && !sharding.IsEmptyFile(doc.ID) }
 
 // classify fills in an event's class. It reports false if the blob's content hasn't come,
 // so whatever is classified may be published.

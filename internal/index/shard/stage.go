@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
@@ -87,7 +88,7 @@ type stagedPush struct {
 // batch is the ops of some blobs, with their content where the slice has it.
 type batch struct {
 	ops     []*wire.Op
-	content map[blob.ID][]byte
+	content map[blob.ID]*wire.Blob
 	bytes   int
 }
 
@@ -184,9 +185,9 @@ func (s *Stager) Stage(ctx context.Context, push *wire.Push, ops []*wire.Op, blo
 
 // split groups ops into batches, keeping each blob's ops together.
 func split(ops []*wire.Op, blobs []*wire.Blob) ([]*batch, error) {
-	sent := make(map[string][]byte, len(blobs))
+	sent := make(map[string]*wire.Blob, len(blobs))
 	for _, b := range blobs {
-		sent[string(b.Id)] = b.Content
+		sent[string(b.Id)] = b
 	}
 	var batches []*batch
 	var b *batch
@@ -197,14 +198,14 @@ func split(ops []*wire.Op, blobs []*wire.Blob) ([]*batch, error) {
 		}
 		id := blob.ID(op.Blob)
 		if i == 0 || id != blob.ID(ops[i-1].Blob) && (b.bytes >= batchBytes || len(b.ops) >= batchOps) {
-			b = &batch{content: map[blob.ID][]byte{}}
+			b = &batch{content: map[blob.ID]*wire.Blob{}}
 			batches = append(batches, b)
 		}
 		b.ops = append(b.ops, op)
-		raw, isSent := sent[string(op.Blob)]
-		if _, seen := b.content[id]; !seen && !op.Remove && (isSent || op.Oversized || id == blob.Empty) {
-			b.content[id] = raw
-			b.bytes += len(raw)
+		content, isSent := sent[string(op.Blob)]
+		if _, seen := b.content[id]; !seen && !op.Remove && (isSent || op.Oversized || sharding.IsEmptyFile(id)) {
+			b.content[id] = content
+			b.bytes += len(content.GetContent())
 		}
 	}
 	return batches, nil
@@ -289,10 +290,10 @@ func (s *Stager) indexBatch(ctx context.Context, p *stagedPush, b *batch) (uncla
 	index := func(id blob.ID, ops []*wire.Op) error {
 		file := newClassifier(snap.version, id)
 		defer file.free()
-		raw, sent := b.content[id]
+		content, sent := b.content[id]
 		isNew := sent && !file.stored()
 		if isNew {
-			file.setText(file.decode(id, raw))
+			file.setText(file.decode(id, content))
 		}
 		for _, op := range ops {
 			if err := sched.Pause(ctx); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/text"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -59,16 +60,20 @@ func (t *textSpace) allocate(size int) []byte {
 	return t.memory.Bytes
 }
 
-// decode returns a pushed file as a doc.
-func (t *textSpace) decode(id blob.ID, raw []byte) segment.Doc {
-	decoded := text.DecodeIn(raw, t.allocate)
-	t.charge(len(decoded.Bytes)) // If it is raw itself, indexing it still takes memory.
-	doc := segment.Doc{Text: decoded.Bytes}
-	doc.ID, doc.RawSize = id, uint32(len(raw))
-	if decoded.Binary {
+// decode returns a pushed file as a doc. A nil file is empty.
+func (t *textSpace) decode(id blob.ID, file *wire.Blob) segment.Doc {
+	doc, facts := segment.Doc{Text: file.GetContent()}, file.GetDecoded()
+	if facts == nil {
+		decoded := text.DecodeIn(doc.Text, t.allocate)
+		facts = &wire.Decoded{RawSize: uint32(len(doc.Text)), Binary: decoded.Binary, Lossy: decoded.Lossy}
+		doc.Text = decoded.Bytes
+	}
+	t.charge(len(doc.Text)) // If it is the file itself, indexing it still takes memory.
+	doc.ID, doc.RawSize = id, facts.RawSize
+	if facts.Binary {
 		doc.Flags |= segment.Binary
 	}
-	if decoded.Lossy {
+	if facts.Lossy {
 		doc.Flags |= segment.Lossy
 	}
 	return doc

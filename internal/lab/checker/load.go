@@ -40,6 +40,8 @@ type Config struct {
 	Refs bool
 	// Groups has them set topics, and search by those, by globs and by subgroups.
 	Groups bool
+	// SpreadsShared first has the cluster spread some of the contents that many repositories hold. They stay spread, so it is for a cluster that is thrown away.
+	SpreadsShared bool
 }
 
 const (
@@ -72,6 +74,7 @@ type Load struct {
 	takesKeys bool
 	// takesDates says that the cluster stores dates.
 	takesDates bool
+	streams    uint64
 
 	running context.Context
 	stop    context.CancelFunc
@@ -111,12 +114,22 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		return nil, fmt.Errorf("reading the status at %s: %w", first.URL, err)
 	}
 	l.takesKeys, l.takesDates = status.Format >= keysFormat, status.Format >= datesFormat
+	setup := l.newClient()
+	for range sharedContents {
+		l.shared = append(l.shared, setup.newContent())
+	}
+	if config.SpreadsShared {
+		if err := first.Spread(ctx, "spread/"+l.header.Namespace, l.shared[:sharedContents/3]...); err != nil {
+			return nil, err
+		}
+	}
+	l.shared = append(l.shared, "") // The empty file is always spread.
 	l.recorder, err = newRecorder(config.Record, &l.header)
 	if err != nil {
 		return nil, err
 	}
 	l.running, l.stop = context.WithCancel(context.WithoutCancel(ctx))
-	l.startClients()
+	l.startClients(setup)
 	return l, nil
 }
 
@@ -148,16 +161,13 @@ func (l *Load) signIn(ctx context.Context) error {
 // tokenOf returns a caller's token. The pusher's is "" if the cluster is of a release that has no such tokens.
 func (l *Load) tokenOf(caller string) string { return (*l.tokens.Load())[caller] }
 
-func (l *Load) startClients() {
-	var stream uint64
-	next := func() client {
-		stream++
-		return client{l, oracle.NewGenerator(l.config.Seed, stream)}
-	}
-	setup := next()
-	for range sharedContents {
-		l.shared = append(l.shared, setup.newContent())
-	}
+// newClient gives each its own stream of choices.
+func (l *Load) newClient() client {
+	l.streams++
+	return client{l, oracle.NewGenerator(l.config.Seed, l.streams)}
+}
+
+func (l *Load) startClients(setup client) {
 	writers := l.config.Repos
 	if l.config.Starved {
 		writers *= 2
@@ -169,25 +179,25 @@ func (l *Load) startClients() {
 		l.teams[i] = setup.newName()
 	}
 	for slot := range l.config.Repos {
-		c := next()
+		c := l.newClient()
 		l.clients.Go(func() { c.keepRepositories(slot) })
 	}
 	for slot := range l.teams {
-		c := next()
+		c := l.newClient()
 		l.clients.Go(func() { c.keepTeams(slot) })
 	}
 	for gateway := range l.config.Gateways {
-		prober := next()
+		prober := l.newClient()
 		l.clients.Go(func() { prober.keepProbing(gateway) })
 		for range l.config.Searchers {
-			c := next()
+			c := l.newClient()
 			l.clients.Go(func() { c.keepSearching(gateway) })
 		}
 	}
-	l.clients.Go(next().keepTokens)
+	l.clients.Go(l.newClient().keepTokens)
 	if l.config.Starved {
 		for slot := range l.config.Repos {
-			c := next()
+			c := l.newClient()
 			l.clients.Go(func() { c.keepRegrouping(l.config.Repos + slot) })
 		}
 	}

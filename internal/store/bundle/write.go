@@ -35,15 +35,21 @@ func (b *Builder) AddOp(op *wire.Op) {
 	b.size += recordOverhead + len(op.Path)
 }
 
-// AddBlob puts content in the slice of its shard, unless it is there already.
+// AddBlob is AddContent for a file's own bytes.
 func (b *Builder) AddBlob(id blob.ID, content []byte) {
+	b.AddContent(&wire.Blob{Id: id[:], Content: content})
+}
+
+// AddContent puts content in the slice of its shard, unless it is there already.
+func (b *Builder) AddContent(content *wire.Blob) {
+	id := blob.ID(content.Id)
 	if _, ok := b.blobs[id]; ok {
 		return
 	}
 	b.blobs[id] = struct{}{}
 	slice := b.slice(id)
-	slice.Blobs = append(slice.Blobs, &wire.Blob{Id: id[:], Content: content})
-	b.size += recordOverhead + len(content)
+	slice.Blobs = append(slice.Blobs, content)
+	b.size += recordOverhead + len(content.Content)
 }
 
 // Absorb moves all that other holds into b, and marks its operations with tag.
@@ -60,7 +66,7 @@ func (b *Builder) AddAll(changes *wire.Slice, tag uint32) {
 		b.AddOp(op)
 	}
 	for _, content := range changes.Blobs {
-		b.AddBlob(blob.ID(content.Id), content.Content)
+		b.AddContent(content)
 	}
 }
 

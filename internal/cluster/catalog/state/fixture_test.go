@@ -27,6 +27,7 @@ func useNewestFormat(h *history) {
 	h.index(&wire.Commit{Id: "c2"}, "seven/trusted")
 	h.write(&wire.Batch{}, setPublic("seven/topical"), setTopics("seven/topical", "go", "old"))
 	h.write(&wire.Batch{}, setTopics("seven/topical", "go", "new"), renamed("seven/topical", "seven/renamed"))
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_SpreadBlob{SpreadBlob: &wire.SpreadBlob{Blob: []byte("twenty bytes of hash")}}})
 }
 
 // Two releases fold one log during an upgrade, and only the fixtures show that a later one still folds it as this one does.

@@ -138,6 +138,7 @@ func (s *State) load() error {
 	s.table = audiences.LoadTable(r, meta)
 	s.mirrors, s.floors, s.pushes = syncs.Load(r, s.table), checkpoints.LoadFloors(r), pushqueue.Load(r)
 	m := moment{meta: meta, layout: placement.Load(r, meta), embargoes: embargo.Load(r), refilings: refiling.Load(r), damage: damage.Load(r), changes: repos.NewChangeLog(meta.Epoch)}
+	m.spread = loadSpread(r)
 	if r.Err() == nil {
 		s.issue(m)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/checkpoints"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/damage"
@@ -35,6 +36,7 @@ type txn struct {
 	meta *wire.Meta
 	// pushes is read here, and changed through queue.
 	pushes *pushqueue.Queue
+	spread sharding.Spread
 
 	lineage     *lineage.Txn
 	identity    *identity.Txn
@@ -61,7 +63,7 @@ func (s *State) begin(logged log.Entry, batch *wire.Batch, at time.Time) *txn {
 	}
 	entry.Meta.ExportPins = batch.ExportPins
 
-	t := &txn{entry: entry, rows: entry.Rows, meta: entry.Meta, pushes: s.pushes}
+	t := &txn{entry: entry, rows: entry.Rows, meta: entry.Meta, pushes: s.pushes, spread: last.spread}
 	t.lineage = lineage.NewTxn(entry, s.table)
 	t.lists = readerlists.NewTxn(entry, s.lists)
 	t.repos = repos.NewTxn(entry, last.changes)
@@ -84,7 +86,7 @@ func (s *State) begin(logged log.Entry, batch *wire.Batch, at time.Time) *txn {
 func (t *txn) moment() moment {
 	return moment{
 		meta: t.meta, layout: t.placement.Map(), changes: t.repos.Changes(), catchingUp: t.entry.CatchingUp,
-		embargoes: t.embargoes.Index(), refilings: t.refilings.Index(), damage: t.damage.Index(),
+		embargoes: t.embargoes.Index(), refilings: t.refilings.Index(), damage: t.damage.Index(), spread: t.spread,
 	}
 }
 
@@ -226,6 +228,8 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	case *wire.Command_FinishUpgrade: // Its entry is in the new format.
 	case *wire.Command_SetSpeeds:
 		t.placement.SetSpeeds(kind.SetSpeeds)
+	case *wire.Command_SpreadBlob:
+		return t.spreadBlob(kind.SpreadBlob)
 	case *wire.Command_Drain:
 		return t.placement.Drain(kind.Drain)
 	default:

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/checkpoints"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/damage"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/embargo"
@@ -38,6 +39,7 @@ type moment struct {
 	refilings  refiling.Index
 	damage     damage.Index
 	changes    repos.ChangeLog
+	spread     sharding.Spread
 	catchingUp bool
 	// issued is when readers were first given it.
 	issued time.Time
@@ -123,7 +125,7 @@ func (v *View) bind(meta *wire.Meta) {
 	v.Search = scope.NewView(scope.Sources{
 		Rows: r, Meta: meta, Issued: e.issued, Backlog: v.backlog, PushRates: e.pushRates, Memo: &e.memo, Table: s.table, Mirrors: s.mirrors,
 		Lineage: &v.Lineage, Identity: &v.Identity, Lists: &v.lists, Repos: &v.Repos,
-		Damage: &v.Damage, Refilings: &v.Refilings, Embargoes: &v.embargoes,
+		Damage: &v.Damage, Refilings: &v.Refilings, Embargoes: &v.embargoes, Spread: e.spreadAt(meta),
 	})
 }
 

@@ -115,6 +115,7 @@ type Status struct {
 	Blobs         int64     `json:"blobs"`
 	ContentBytes  int64     `json:"content_bytes"`
 	IndexBytes    int64     `json:"index_bytes"`
+	SpreadBlobs   int       `json:"spread_blobs"`
 	PendingPushes int64     `json:"pending_pushes"`
 	Machines      []Machine `json:"machines"`
 	DamagedRepos  int64     `json:"damaged_repos"`

@@ -18,6 +18,7 @@ const (
 	TableTrail  = 'z'
 	TableResult = 'c'
 	TableUpdate = 'U'
+	TableSpread = '*'
 )
 
 // Owned by package lineage.

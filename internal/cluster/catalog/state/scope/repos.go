@@ -45,6 +45,7 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	if resp.PendingBytes > limits.LeastBacklogBytes {
 		resp.OthersPendingBytes = resp.PendingBytes - min(resp.PendingBytes, v.catalog.pendingBytesOf(v.catalog.Repos.IDOfOwnerOf(req.Name)))
 	}
+	resp.Spread = v.catalog.Spread
 	resp.Hash, resp.HeadHash = v.catalog.Lineage.Hash(epoch), fold.ShortHash(v.catalog.Meta)
 	resp.PushRate, resp.FloodRate, resp.StoreMarker = float32(v.catalog.PushRates.Usual), float32(v.catalog.PushRates.InFlood), v.catalog.Meta.StoreMarker
 	s := v.catalog.newScope(who, epoch, v.catalog.Meta.Epoch)

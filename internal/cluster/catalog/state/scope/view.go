@@ -8,6 +8,7 @@ package scope
 import (
 	"time"
 
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/damage"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/embargo"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
@@ -30,6 +31,7 @@ type Sources struct {
 	Issued    time.Time
 	Backlog   *pushqueue.Backlog
 	PushRates pushqueue.Rates
+	Spread    sharding.Spread
 	// Memo is shared by all readers of this epoch.
 	Memo *Memo
 	// Table and Mirrors may be ahead of this epoch.
