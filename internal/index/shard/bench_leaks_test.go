@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -24,6 +26,16 @@ func BenchmarkGuesses(b *testing.B) {
 		// These lie among the public blocks.
 		"closed":  func(w *world, s secret) { w.withdrawMany(s, 3000, access.Private(s.list)) },
 		"deleted": func(w *world, s secret) { w.withdrawMany(s, 400, 0) },
+		"deleted definitions": func(w *world, s secret) {
+			files := map[string]string{}
+			for i := range 400 {
+				files[fmt.Sprint(i, "/", s.word, ".go")] = fmt.Sprintf("package p%d\n\nfunc %s() {}\n", i, s.word)
+			}
+			w.push(s.repo, files)
+			w.pushReadable()
+			w.settle(w.shards[0])
+			w.setWord(s.repo, 0)
+		},
 		"planted": func(w *world, s secret) {
 			w.plant()
 			w.withdrawMany(s, 3000, access.Private(s.list))
@@ -45,17 +57,18 @@ func BenchmarkGuesses(b *testing.B) {
 		}
 		for who, run := range map[string]scan.Run{"stranger": {}, "member": member(1)} {
 			for _, name := range slices.Sorted(maps.Keys(guesses())) {
-				b.Run(how+"/"+who+"/"+name, func(b *testing.B) { timeGuess(b, worlds, guesses()[name], run) })
+				b.Run(how+"/"+who+"/"+name, func(b *testing.B) { timeGuess(b, worlds, guesses()[name], nil, run) })
+				b.Run(how+"/"+who+"/"+name+", cut off", func(b *testing.B) { timeGuess(b, worlds, guesses()[name], before(rank.WordExactly), run) })
 			}
 		}
 	}
 }
 
-func timeGuess(b *testing.B, worlds []*world, source string, run scan.Run) {
+func timeGuess(b *testing.B, worlds []*world, source string, until []byte, run scan.Run) {
 	times := make([][]float64, len(worlds))
 	for b.Loop() {
 		for _, i := range rand.Perm(len(worlds)) {
-			req := &wire.SearchRequest{View: worlds[i].now(source), Limit: 20}
+			req := &wire.SearchRequest{View: worlds[i].now(source), Limit: 20, Until: until}
 			began := time.Now()
 			worlds[i].search(req, run)
 			times[i] = append(times[i], time.Since(began).Seconds()*1e6)

@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/tier"
 )
@@ -116,10 +117,14 @@ func (w *world) pushReadable() {
 func (w *world) totalWork(view *wire.View, run scan.Run) (work map[string]time.Duration) {
 	for range 2 {
 		found := w.search(&wire.SearchRequest{View: view, Limit: 20, CountOversized: true}, run)
+		bounded := w.search(&wire.SearchRequest{View: view, Limit: 20, Until: before(rank.WordExactly)}, run)
 		exported := w.search(&wire.SearchRequest{View: view, Limit: 20, Unranked: true}, run)
 		counted, err := scan.Count(w.t.Context(), w.shards, &wire.CountRequest{View: view, Rate: 1, GroupsPerShard: 10}, 0, run)
 		require.NoError(w.t, err)
-		work = map[string]time.Duration{"a search": cost.Total(found.Work), "an export": cost.Total(exported.Work), "a count": cost.Total(counted.Work)}
+		work = map[string]time.Duration{
+			"a search": cost.Total(found.Work), "a search with a cut-off": cost.Total(bounded.Work),
+			"an export": cost.Total(exported.Work), "a count": cost.Total(counted.Work),
+		}
 	}
 	return work
 }
