@@ -161,10 +161,8 @@ func needOfPage(req *api.SearchRequest) admit.Need {
 
 // gather finds the page's hits, or refuses its query.
 func (p *page) gather() error {
-	if p.beginsOnSample() {
-		if err := p.trySample(); err != nil {
-			return err
-		}
+	if err := p.beginOnSample(); err != nil {
+		return err
 	}
 	err := p.refuseIfHopeless(p.findHits())
 	if err == nil && p.gaps.outOfBudget && len(p.hits) == 0 && p.Queue.IsShedding() {

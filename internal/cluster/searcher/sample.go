@@ -20,14 +20,24 @@ const (
 	largeShard = 512 << 20
 )
 
-// beginsOnSample reports whether the search takes a round on a few shards first. A query that may be costly needs
-// that round's estimate. A selective one needs only the cut-off, which pays where it spares many shards a real search.
-func (p *page) beginsOnSample() bool {
-	if !LooksSelective(p.query) {
-		return len(p.shards) > fewShards
+// beginOnSample takes some rounds on a few shards first, where that pays. A query that may be costly needs their estimate.
+// A selective one needs only a cut-off, so it takes one round, and its cost is judged on all shards.
+func (p *page) beginOnSample() (err error) {
+	switch {
+	case len(p.shards) <= fewShards:
+	case !LooksSelective(p.query):
+		err = p.trySample()
+	case p.cutOffPays():
+		if todo := p.unfinishedAmong(p.sample()); len(todo) > 0 {
+			_, err = p.sampleRound(todo)
+		}
 	}
-	hasTimeForTwoRounds := p.timeout >= defaultTimeout
-	return len(p.shards) >= manyShards && p.hasLargeShards.Load() && hasTimeForTwoRounds && !isConfined(p.query)
+	return err
+}
+
+// cutOffPays reports whether one would spare many shards a real search, and there is time for the round that finds it.
+func (p *page) cutOffPays() bool {
+	return len(p.shards) >= manyShards && p.hasLargeShards.Load() && p.timeout >= defaultTimeout && !isConfined(p.query)
 }
 
 // isConfined reports whether a query names its repositories. However many shards those are on, each has little of them.
@@ -69,20 +79,26 @@ func (p *page) unfinishedAmong(shards []uint32) []*shardScan {
 	return todo
 }
 
+// sampleRound asks some of the sample for its share of the page. If it has that, the last such hit is the cut-off.
+func (p *page) sampleRound(todo []*shardScan) (*fanout.Found, error) {
+	quota := int(fanout.Quota(uint32(p.limit+1), sampleShards, len(p.shards)))
+	req := p.nextRequest(todo)
+	req.Limit = uint32(max(1, quota-len(p.hits)))
+	found, err := p.round(inSample, req)
+	if len(p.hits) >= quota {
+		p.cutOff = p.hits[quota-1].Key
+	}
+	return found, err
+}
+
 // trySample begins the search on a few shards. Placement by hash makes them a fair sample,
 // so they tell what the page will cost, and by which key it is full. They are too few to show that it has no hits.
 func (p *page) trySample() error {
 	todo := p.unfinishedAmong(p.sample())
-	quota := int(fanout.Quota(uint32(p.limit+1), sampleShards, len(p.shards)))
 	for len(todo) > 0 && !p.late() {
-		req := p.nextRequest(todo)
-		req.Limit = uint32(max(1, quota-len(p.hits)))
-		found, err := p.round(inSample, req)
+		found, err := p.sampleRound(todo)
 		if err != nil {
 			return err
-		}
-		if len(p.hits) >= quota {
-			p.cutOff = p.hits[quota-1].Key
 		}
 		asked, bound := len(todo), p.bound()
 		todo = slices.DeleteFunc(todo, func(s *shardScan) bool { return !s.stopped || !s.fallsShortOf(bound) })

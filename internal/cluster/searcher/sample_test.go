@@ -34,13 +34,21 @@ func TestASampleOfUnevenShardsHoldsItsShareOfTheContent(t *testing.T) {
 type sizedWorld struct {
 	*world
 	shardBytes uint64
-	rounds     []*wire.SearchRequest
+	// stopsSample has the allowance stop each scan of the sample before it finds anything.
+	stopsSample bool
+	rounds      []*wire.SearchRequest
 }
 
 func (w *sizedWorld) Search(ctx context.Context, req *wire.SearchRequest, patience fanout.Patience) (*fanout.Found, fanout.Verdict) {
 	w.rounds = append(w.rounds, req)
 	found, verdict := w.world.Search(ctx, req, patience)
 	found.Work = &wire.Work{PublicBytes: w.shardBytes * uint64(len(found.Answered))}
+	if w.stopsSample && len(req.Shards) == sampleShards {
+		found.Work.RemainingUs = 1e9
+		for _, scan := range found.Scans {
+			scan.Hits, scan.OutOfBudget, scan.Covered = nil, true, []byte{0}
+		}
+	}
 	return found, verdict
 }
 
@@ -83,4 +91,20 @@ func TestALiteralBeginsOnASampleOnlyWhereItsCutOffPays(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A name of common words has many false candidates. The files that define it are on other shards, and each finds those within its allowance.
+func TestALiteralThatIsCostlyOnTheSampleStillGetsEveryShardsAllowance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &sizedWorld{world: newWorld(manyShards, 40), shardBytes: largeShard, stopsSample: true}
+		s := New(Config{Catalog: w, Shards: w, Queue: admit.New()})
+		s.hasLargeShards.Store(true)
+		var out blobList
+		_, err := s.Search(t.Context(), nil, &api.SearchRequest{Query: "needle", Limit: 50, TimeoutMS: 1000}, &out)
+		require.NoError(t, err)
+		require.Len(t, out.results, 40)
+		require.Len(t, w.rounds[0].Shards, sampleShards)
+		require.Len(t, w.rounds[1].Shards, manyShards)
+		require.Zero(t, w.rounds[1].FurtherUs)
+	})
 }

@@ -100,6 +100,9 @@ func (s *shardView) preloadNames(class rank.Class, sources []source) {
 
 // preloadClasses asks for the lists of some classes of definitions in all of some shards' contents.
 func (r *request) preloadClasses(shards []*shardView, classes []rank.Class) {
+	if r.meter.Err() != nil {
+		return
+	}
 	left := mostPreloaded
 	for _, class := range classes {
 		terms := r.query.termsOf[class]
