@@ -107,9 +107,12 @@ func (r *request) needsQualifier(e *query.Expr, isOfKind func(query.Kind) bool) 
 	}
 }
 
-// takeCensus needs a query that chooses its files or their language. Unless whole is set, it counts nothing of a scope that has more than a few.
+// takeCensus needs a query that chooses its files or their language. Unless whole is set, it counts nothing of a scope that has more than a few files or repositories.
 func (r *request) takeCensus(whole bool) *wire.Census {
 	c := &wire.Census{}
+	if !whole && r.isWide(r.query.Root) {
+		return c
+	}
 	r.lookAtRuledOut()
 	if r.blind {
 		return c

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/blob"
@@ -102,6 +103,19 @@ func BenchmarkMillionRepositories(b *testing.B) {
 			}
 			b.ReportMetric(float64((cpuTime()-began).Microseconds())/float64(b.N), "cpu-µs/query")
 		})
+	}
+	for _, repos := range []int{1000, 99_000} {
+		members := roaring.New()
+		for i := range repos {
+			members.Add(tinyRepo(i*(tinyRepos/10/repos)*10 + 5).id())
+		}
+		for _, word := range []string{"absent", "Handle5x", "occasional", "everywhere"} {
+			b.Run(fmt.Sprintf("group_%d/%s", repos, word), func(b *testing.B) {
+				page := n.page(word + " topic:any")
+				page.Limit, page.Inline, page.View.Groups = 50, 50, [][]byte{wire.EncodeBitmap(members)}
+				n.benchPages(b, readerOf(1), page)
+			})
+		}
 	}
 	for _, word := range []string{"everywhere", "frequent", "occasional", "original"} {
 		for _, kind := range []string{"fork", "test"} {
