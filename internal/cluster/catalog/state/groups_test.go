@@ -269,7 +269,8 @@ func TestUntilAnUpgradeIsFinishedThereAreNoGroups(t *testing.T) {
 }
 
 // companyOf returns a catalog of one owner, acme, in which each team has 1,000 repositories, and a topic. Three in ten are private,
-// under one of 5,000 reader lists. The user "few" is in 50 of those, and "all" in all.
+// under one of 5,000 reader lists. The user "few" is in 50 of those, and "all" in all. One in 199 has a list of its own instead,
+// and the user "each" is in those.
 func companyOf(t testing.TB, size uint32) *history {
 	const lists = 5000
 	dir := t.TempDir()
@@ -279,9 +280,11 @@ func companyOf(t testing.TB, size uint32) *history {
 	first.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: 16, Replicas: 1}})
 	w := &sheet{}
 	w.set(rows.In(rows.TableOwner).Text("acme"), rows.IDBytes(1))
-	for id := uint32(1); id <= lists; id++ {
+	for id := uint32(1); id <= lists+size/199; id++ {
 		list := &wire.ReaderList{Owner: 1, Principals: []string{"user:all", fmt.Sprint("user:u", id)}}
-		if id%100 == 0 {
+		if id > lists {
+			list.Principals = []string{"user:each"}
+		} else if id%100 == 0 {
 			list.Principals[1] = "user:few"
 		}
 		w.set(rows.In(rows.TableList).ID(id), encoded(list))
@@ -294,6 +297,9 @@ func companyOf(t testing.TB, size uint32) *history {
 		if rows.ReadID(hash[:])%10 < 3 {
 			word = access.Private(1 + rows.ReadID(hash[4:])%lists)
 		}
+		if id%199 == 0 {
+			word = access.Private(lists + id/199)
+		}
 		team := fmt.Sprintf("team%03d", id%(size/1000))
 		name := repos.NameKey(fmt.Sprintf("acme/%s-%x", team, hash[8:14]))
 		w.set(rows.In(rows.TableWord).ID(id), rows.IDBytes(uint32(word)))
@@ -303,7 +309,7 @@ func companyOf(t testing.TB, size uint32) *history {
 	}
 	require.NoError(t, w.ingest(s, filepath.Join(t.TempDir(), "sheet")))
 	meta := proto.CloneOf(s.Meta())
-	meta.LastRepo, meta.Repos, meta.LastOwner, meta.LastList = size, uint64(size), 1, lists
+	meta.LastRepo, meta.Repos, meta.LastOwner, meta.LastList = size, uint64(size), 1, lists+size/199
 	require.NoError(t, s.db.Set(metaKey, encoded(meta), nil))
 	require.NoError(t, s.Close())
 	return openAt(t, dir)
@@ -325,7 +331,7 @@ func TestOnlyReadableRepositoriesCountTowardsTheLimit(t *testing.T) {
 // BenchmarkBeginWithGroups also reports what each Begin is charged, and how many repositories it selects.
 func BenchmarkBeginWithGroups(b *testing.B) {
 	h := companyOf(b, 1_000_000)
-	for _, who := range []*wire.Credentials{{User: "few"}, {User: "all"}, {Admin: true}} {
+	for _, who := range []*wire.Credentials{{User: "few"}, {User: "each"}, {User: "all"}, {Admin: true}} {
 		for _, text := range []string{"needle", "repo:acme/team%03d-*", "topic:team%03d", "repo:acme/team%03d-* ref:HEAD", "repo:acme/team00*", "repo:*-00000*"} {
 			b.Run(who.User+"/"+strings.ReplaceAll(text, "%03d", "N"), func(b *testing.B) {
 				var begun *wire.BeginResponse
