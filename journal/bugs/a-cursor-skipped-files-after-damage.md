@@ -10,7 +10,7 @@ But the report gave the first page's time with the last page's reasons. The sear
 Since 859750f8 it has narrowed that set to the query's names, and for `org:` it took the repositories that the caller can read *now*.
 So when a damaged repository was deleted, or closed to the caller, it left the set, and began to rank. The files that it shared with sound repositories moved up, behind the cursor, and no page gave them.
 
-With a load that holds each cursor for about a second, 3 of 46 runs failed so. One lacked the very file of the run in CI. With the fix, all 36 passed.
+With a load that holds each cursor for about a second, 3 of 46 runs failed so. One lacked the very file of the run in CI. With the fix, all 60 passed.
 
 **Fix.** The set also has the owner's repositories that the caller could read at the snapshot, and has lost since. So it is the same on every page.
 

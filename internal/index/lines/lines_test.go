@@ -136,6 +136,14 @@ func TestAFileShowsItsBestLinesWhateverTheIndexRulesOut(t *testing.T) {
 	}
 }
 
+func TestALookAlikeIsNotTheCaseThatWasTyped(t *testing.T) {
+	const kelvin = "\u212A"
+	for text, want := range map[string]uint32{"keys\nkey\nKEY\n": 2, "key\nKEY\n" + kelvin + "EY\n": 3} {
+		found, _ := newFile(t, kelvin+"EY", text).choose(t, &wire.Detail{MaxLines: 1}, math.MaxInt)
+		require.Equal(t, []uint32{want}, numbersOf(found), text)
+	}
+}
+
 func TestAnUnrankedFileShowsItsFirstLines(t *testing.T) {
 	f := newFile(t, "apple pear", longText(map[int]string{4001: "an apple pear"}))
 	found, _ := f.choose(t, &wire.Detail{MaxLines: 3, Unranked: true}, math.MaxInt)

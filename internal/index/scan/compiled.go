@@ -122,7 +122,7 @@ func compile(view *wire.View) (*compiled, error) {
 			c.patterns[i].unplanned, c.hasSymbol = false, true
 		}
 		if term.Kind == query.Uses {
-			c.patterns[i].usedNames, c.hasUses = term.UsedNames(), true
+			c.patterns[i].usedNames, c.hasUses = q.UsedNames(term), true
 		}
 		if term.Qualified != nil && term.Positive {
 			c.qualifiedTerms = append(c.qualifiedTerms, i)

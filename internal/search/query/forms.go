@@ -1,12 +1,15 @@
 package query
 
 import (
+	"iter"
 	"regexp/syntax"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // literalRegexp matches a literal in its composed and decomposed Unicode forms. Each
@@ -21,8 +24,7 @@ func literalRegexp(literal string, flags syntax.Flags) *syntax.Regexp {
 	}
 	sequence := &syntax.Regexp{Op: syntax.OpConcat, Flags: flags}
 	done := 0
-	for start := 0; start < len(literal); {
-		end := start + norm.NFC.NextBoundaryInString(literal[start:], true)
+	for start, end := range characters(literal) {
 		forms := unicodeForms(literal[start:end])
 		if len(forms) > 1 {
 			if done < start {
@@ -35,7 +37,6 @@ func literalRegexp(literal string, flags syntax.Flags) *syntax.Regexp {
 			sequence.Sub = append(sequence.Sub, choice)
 			done = end
 		}
-		start = end
 	}
 	if done == 0 {
 		return exactly(literal)
@@ -46,14 +47,65 @@ func literalRegexp(literal string, flags syntax.Flags) *syntax.Regexp {
 	return sequence
 }
 
+// characters yields where each character of a text begins and ends, with its marks.
+func characters(text string) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		for start := 0; start < len(text); {
+			end := start + norm.NFC.NextBoundaryInString(text[start:], true)
+			if !yield(start, end) {
+				return
+			}
+			start = end
+		}
+	}
+}
+
+// hasOneForm reports a character in which nothing is composed. Unicode maps some of those to others, as the Kelvin sign
+// to K and the Greek question mark to a semicolon. But whoever searches for such a look-alike doesn't want the other.
+func hasOneForm(character string) bool {
+	return utf8.RuneCountInString(norm.NFD.String(character)) == 1
+}
+
+// Spellings returns one of the query's literals as it was typed, composed and decomposed. The literal matches each in exact case.
+func (q *Query) Spellings(literal string) []string {
+	spellings := []string{literal}
+	for _, form := range []norm.Form{norm.NFC, norm.NFD} {
+		spelling := inForm(literal, form)
+		if q.edition == edition.Previous {
+			spelling = form.String(literal)
+		}
+		if !slices.Contains(spellings, spelling) {
+			spellings = append(spellings, spelling)
+		}
+	}
+	return spellings
+}
+
+// inForm normalizes a text, and leaves its look-alikes as they are.
+func inForm(text string, form norm.Form) string {
+	if form.IsNormalString(text) {
+		return text
+	}
+	var normal strings.Builder
+	for start, end := range characters(text) {
+		character := text[start:end]
+		if !hasOneForm(character) {
+			character = form.String(character)
+		}
+		normal.WriteString(character)
+	}
+	return normal.String()
+}
+
+// hasLookAlikes reports whether the editions spell some part of a text differently.
+func hasLookAlikes(text string) bool { return inForm(text, norm.NFD) != norm.NFD.String(text) }
+
 // unicodeForms returns the ways to write one character with its marks.
 func unicodeForms(character string) []string {
-	decomposed := norm.NFD.String(character)
-	if utf8.RuneCountInString(decomposed) == 1 {
-		// Unicode maps the Kelvin sign to K, and the Greek question mark to a semicolon. Nothing
-		// is composed there, and whoever searches for such a look-alike doesn't want the other.
+	if hasOneForm(character) {
 		return []string{character}
 	}
+	decomposed := norm.NFD.String(character)
 	forms := []string{character, norm.NFC.String(character), decomposed}
 	// Vietnamese keyboards compose one of two marks, and leave the other to follow.
 	parts := strings.Split(decomposed, "")

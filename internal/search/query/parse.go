@@ -12,9 +12,9 @@ import (
 // Parse parses a query. Its errors are *Fault.
 func Parse(src string) (*Query, error) { return ParseIn(src, edition.Current) }
 
-// In returns what the query means in an edition. That is q itself, unless it has syntax which the edition lacks.
+// In returns what the query means in an edition. That is q itself, unless it has syntax which the edition lacks, or other Spellings there.
 func (q *Query) In(e edition.Edition) (*Query, error) {
-	if e == edition.Current || !q.hasNewSyntax() {
+	if e == edition.Current || !q.hasNewSyntax() && !hasLookAlikes(q.Source) {
 		return q, nil
 	}
 	return ParseIn(q.Source, e)
@@ -45,7 +45,7 @@ func ParseIn(src string, e edition.Edition) (*Query, error) {
 	if root == nil {
 		return nil, p.nothingToSearch(0)
 	}
-	q := &Query{Terms: p.terms, Root: root, ExactCase: p.exactCase, Source: src, Tokens: tokens}
+	q := &Query{Terms: p.terms, Root: root, ExactCase: p.exactCase, Source: src, Tokens: tokens, edition: e}
 	if err := q.checkRefs(); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,8 @@ package query
 
 import (
 	"strings"
+
+	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Limits on one query. Every shard process parses, plans and compiles each query,
@@ -148,6 +150,8 @@ type Query struct {
 	// Source and Tokens are the query as it was typed.
 	Source string
 	Tokens []Token
+
+	edition edition.Edition
 }
 
 // Tri is a truth value that may be unknown.

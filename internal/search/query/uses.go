@@ -5,8 +5,6 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
-
-	"golang.org/x/text/unicode/norm"
 )
 
 // plainName is a name in any of the languages, with the $ of PHP, the hyphens of a shell and the signs of save!, #tick and ~Pool.
@@ -47,13 +45,8 @@ func usedNamePattern(name string) *Pattern {
 	return p
 }
 
-// UsedNames returns the spellings of a Uses term's name: as it was typed, composed and decomposed.
-func (t Term) UsedNames() []string {
-	name := t.Pattern.source
-	spellings := []string{name, norm.NFC.String(name), norm.NFD.String(name)}
-	slices.Sort(spellings)
-	return slices.Compact(spellings)
-}
+// UsedNames returns the spellings of a Uses term's name.
+func (q *Query) UsedNames(t Term) []string { return q.Spellings(t.Pattern.source) }
 
 // CutSign splits off the sign that a name is written with, but that the lexer leaves out of it:
 // JavaScript's #tick, C++'s ~Pool, Ruby's @size and @@count, C#'s @class and Rust's r#type.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/unicode/norm"
-
 	"github.com/spur-search/spur/internal/search/query"
 )
 
@@ -39,7 +37,7 @@ func namesOf(q *query.Query) []Names {
 	var skipped map[string]bool
 	for i, term := range q.Terms {
 		if term.Positive && term.Kind.ReadsContent() && term.Kind != query.Uses {
-			spellings[i] = spellingsOf(term.Pattern)
+			spellings[i] = spellingsOf(q, term.Pattern)
 		}
 		for _, spelling := range spellings[i] {
 			if len(identifiers(spelling, keywords)) > 0 {
@@ -116,9 +114,9 @@ func isWord(text string) bool {
 	return text != "" && !strings.ContainsFunc(text, func(letter rune) bool { return !query.InWord(letter) })
 }
 
-func spellingsOf(p *query.Pattern) []string {
-	if literal, ok := p.Literal(); ok { // It matches whether its letters are composed or not.
-		return appendNew(appendNew([]string{literal}, norm.NFC.String(literal)), norm.NFD.String(literal))
+func spellingsOf(q *query.Query, p *query.Pattern) []string {
+	if literal, ok := p.Literal(); ok {
+		return q.Spellings(literal)
 	}
 	return expand(p.WithAlternativesApart())
 }
