@@ -3,8 +3,10 @@ package api
 import "time"
 
 const (
-	// MaxTopics is how many topics a repository may have, and MaxTopicBytes how long each may be.
-	MaxTopics, MaxTopicBytes = 20, 255
+	// MaxTopics is how many topics a repository may have.
+	MaxTopics = 20
+	// MaxTopicBytes is how long each may be.
+	MaxTopicBytes = 255
 	// MaxReposInGroups is how many readable repositories a query's globs, subgroups and topics may select together.
 	MaxReposInGroups = 100_000
 )

@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// Prefix begins every path of GitHub's API, and Route is the one that is served.
+	// Prefix begins every path of GitHub's API.
 	Prefix = "/api/v3/"
-	Route  = "GET " + Prefix + "search/code"
+	// Route is the one that is served.
+	Route = "GET " + Prefix + "search/code"
 
 	// These are GitHub's.
 	defaultPerPage, maxPerPage = 30, 100

@@ -176,9 +176,9 @@ func wrongNames(w *world) {
 	all := []string{"flink/a:1", "bank/web/b:1"}
 	w.finds(`tok repo:@/bank/web`, "bank/web/b:1")
 	w.suggests(`tok repo:@/flnk`, "@/flnk", `tok org:@`, all...)
-	w.suggests(`tok repo:@/*`, "glob", `tok org:@`, all...)
-	w.suggests(`tok repo:@/bank`, "whole", `tok org:@`, all...)
-	w.suggests(`tok org:@/bank`, "first part", `tok org:@`, all...)
+	w.suggests(`tok repo:@/.*`, "glob", `tok repo:@/*`, all...)
+	w.suggests(`tok repo:@/bank`, "whole", `tok org:@/bank`, "bank/web/b:1")
+	w.suggests(`tok org:@/flink`, "use repo:", `tok repo:@/flink`, "flink/a:1")
 	w.suggests(`tok org:@x`, "@x", `tok`, all...)
 	w.suggests(`tok repo:flink`, "full name", `tok repo:@/flink`, "flink/a:1")
 	w.suggests(`tok repo:@/flink.git`, ".git", `tok repo:@/flink`, "flink/a:1")

@@ -77,7 +77,7 @@ func (s *shardView) positionsOfGroup(term int, in *locations.Run) *locations.Sel
 	}
 	group, scratch := s.request.listOfGroup(term), &s.request.buffers.scratch
 	found := in.SelectBy(s.visible.MaskOf(in), group.ids, scratch, func() locations.Lookups {
-		key := lookupsKey{weak.Make(in), group.hash}
+		key := lookupsKey{in.Key(), group.hash}
 		spans, isKept := keptLookups.Get(key)
 		if isKept {
 			return spans

@@ -13,7 +13,9 @@ import (
 // StaleBothWays returns a search's report of stale mirrors, and the ages that the rows alone give for the same search.
 func (v *View) StaleBothWays(who identity.Caller, snapshot uint64, q *query.Query, at time.Time) (*wire.Lag, map[string]float64) {
 	s := v.catalog.newScope(who, snapshot, v.catalog.Meta.Visible)
-	s.resolve(q)
+	if err := s.resolve(q); err != nil {
+		panic(err)
+	}
 	return s.stale(at), s.staleOneByOne(at)
 }
 
