@@ -22,7 +22,8 @@ func reportSync(report *wire.Sync, add ...string) *wire.Command {
 func minutesBeforeDawn(n int) int64 { return dawn.Add(-time.Duration(n) * time.Minute).UnixMilli() }
 
 func TestStaleMirrorsAreCountedAsIfOneByOne(t *testing.T) {
-	queries := []string{"x", "org:a", "-org:a", "org:a OR org:b", "repo:a/1", "-repo:b/2", "org:a -repo:a/0", "repo:c/1 OR org:b", "org:none", "x OR org:a"}
+	queries := []string{"x", "org:a", "-org:a", "org:a OR org:b", "repo:a/1", "-repo:b/2", "org:a -repo:a/0", "repo:c/1 OR org:b", "org:none", "x OR org:a",
+		"repo:a/{0,1}", "-repo:*/1", "org:b OR repo:a/*", "org:a -repo:*0"}
 	callers := []identity.Caller{{}, {Admin: true}, {User: "u"}, {User: "v"}}
 	for seed := range uint64(5) {
 		rng, h := rand.New(rand.NewPCG(seed, 0)), newHistory(t)
