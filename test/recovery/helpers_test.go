@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,9 +26,12 @@ var churning = []string{"--checkpoint-every", "1s", "--snapshot-age", "2s", "--o
 // files is how many a commit has, which is enough to reach every shard.
 const files = 20
 
+// pushedAt is the date of every file, which all that follows must keep.
+var pushedAt = time.Date(2025, time.March, 1, 0, 0, 0, 0, time.UTC)
+
 // commitOf replaces a repository's files with ones that hold a word, which is also the commit's id.
 func commitOf(repo, word string) contract.Push {
-	full := contract.Push{Repo: repo, Commit: word, Full: true, Wait: true}
+	full := contract.Push{Repo: repo, Commit: word, Full: true, Wait: true, Date: pushedAt}
 	for i := range files {
 		full.Files = append(full.Files, contract.File{Path: fmt.Sprintf("f%d.txt", i), Content: fmt.Sprintf("needle %s %s %d\n", word, repo, i)})
 	}
@@ -64,6 +68,7 @@ func requireFinds(t *testing.T, client *contract.Client, query string, want ...s
 	for _, result := range page.Results {
 		at := result.Locations[0]
 		require.Contains(t, result.Lines[0].Text, "needle "+at.Commit+" "+at.Repo)
+		require.Equal(t, pushedAt, at.Date)
 		got[at.Repo+"@"+at.Commit]++
 	}
 	for _, commit := range want {

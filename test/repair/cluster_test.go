@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -152,7 +153,7 @@ func files(seed string, each int, on ...uint32) (list []contract.File) {
 		for n, found := 0, 0; found < each; n++ {
 			content := fmt.Sprintf("needle %s %d\n", seed, n)
 			if id, _ := blob.Hash([]byte(content)); id.Shard(shards) == shard {
-				list = append(list, contract.File{Path: fmt.Sprintf("%s-%d.txt", seed, n), Content: content})
+				list = append(list, contract.File{Path: fmt.Sprintf("%s-%d.txt", seed, n), Content: content, Date: time.Unix(1e9+int64(n), 0)})
 				found++
 			}
 		}
@@ -242,6 +243,12 @@ func (c *cluster) requireFound(query string, w world, damaged ...string) {
 	require.Equal(c.t, damaged, page.Damaged)
 	require.Equal(c.t, len(damaged) > 0, page.Partial, page.Reasons)
 	require.Equal(c.t, w.without(damaged...).locations(), locationsIn(page))
+	for _, result := range page.Results {
+		for _, at := range result.Locations {
+			file := w[at.Repo][slices.IndexFunc(w[at.Repo], func(f contract.File) bool { return f.Path == at.Path })]
+			require.True(c.t, file.Date.Equal(at.Date), "%s/%s is dated %v, and not %v", at.Repo, at.Path, at.Date, file.Date)
+		}
+	}
 }
 
 func (c *cluster) awaitRepaired() {

@@ -67,7 +67,8 @@ func parseCursor(req *api.SearchRequest) (*wire.Cursor, error) {
 	if cursor.Classes != uint32(rank.Classes) || !cursor.RanksByAllNames {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "the cursor is from an earlier release, which ranked results differently")
 	}
-	if len(cursor.After) != wire.KeyLen || len(cursor.SpreadShown) > sharding.MostSpread*markBytes {
+	isKey := len(cursor.After) == wire.KeyLen || len(cursor.After) == wire.DatedKeyLen
+	if !isKey || len(cursor.SpreadShown) > sharding.MostSpread*markBytes {
 		return nil, errCursor("is malformed")
 	}
 	if cursor.QueryHash != xxhash.Sum64String(req.Query) {

@@ -88,6 +88,9 @@ func (p *page) affordable() time.Duration {
 // admitNextRound is for a search of all shards that is past its allowance. It reserves the work of
 // a round on so many of them. If the page is too costly, it refuses the query or cuts the page short.
 func (p *page) admitNextRound(progress cost.Progress, shards int) (cutShort bool, err error) {
+	if p.query.NewestFirst {
+		return p.admitNewestRound(progress, shards)
+	}
 	if p.needsSurvey(progress) {
 		return false, p.survey()
 	}
@@ -150,8 +153,12 @@ func (j *job) needFor(work time.Duration) admit.Need {
 	return admit.Need{Work: work, Background: work > cost.Limit(j.Queue.Cores(), len(j.shards), briefRound)}
 }
 
-// errTooBroad says how long the page would take, and names only the remedies that would work.
 func (p *page) errTooBroad(progress cost.Progress) error {
+	return api.Errorf(api.CodeTooBroad, p.hintForTooBroad(progress), "the index rules out too few files for this query to fill a page in time")
+}
+
+// hintForTooBroad says how long the page would take, and names only the remedies that would work.
+func (p *page) hintForTooBroad(progress cost.Progress) string {
 	sharePerSecond := cost.Limit(p.Queue.Cores(), len(p.scans), time.Second)
 	atShare := func(work time.Duration) time.Duration {
 		return time.Duration(float64(work+progress.Spent) / sharePerSecond.Seconds())
@@ -165,7 +172,7 @@ func (p *page) errTooBroad(progress cost.Progress) error {
 	if atShare(progress.ToEnd()) <= limits.ExportAge/2 {
 		hint += " To get every match, use export."
 	}
-	return api.Errorf(api.CodeTooBroad, hint, "the index rules out too few files for this query to fill a page in time")
+	return hint
 }
 
 func roughly(d time.Duration) time.Duration {

@@ -32,7 +32,7 @@ func (p *page) advisePage(ctx context.Context, isFirst bool) advice.Advice {
 		return given
 	}
 	facts := advice.Facts{Empty: p.results == 0, FirstFiles: p.filesFor(ctx)}
-	if len(p.hits) > 0 {
+	if len(p.hits) > 0 && !p.query.NewestFirst {
 		role := scan.RoleOf(p.hits[0].Key)
 		facts.LacksPhrase = scan.ClassOf(p.hits[0].Key) > rank.Phrase
 		facts.LacksSource, facts.IsInTest = !isSource(p.hits[0]), role == locations.Test
@@ -48,7 +48,7 @@ func isSource(hit *wire.Hit) bool {
 // lacksSource reports whether a page has only tests and documents, which quote a message as it is printed.
 func (p *page) lacksSource() bool {
 	shown := p.hits[:min(len(p.hits), p.results)]
-	return len(shown) > 0 && !slices.ContainsFunc(shown, isSource)
+	return len(shown) > 0 && !p.query.NewestFirst && !slices.ContainsFunc(shown, isSource)
 }
 
 // adviseWith takes the facts that the hits give, and adds the rest.

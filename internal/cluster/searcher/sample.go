@@ -25,6 +25,7 @@ const (
 func (p *page) beginOnSample() (err error) {
 	switch {
 	case len(p.shards) <= fewShards:
+	case p.query.NewestFirst: // A shard gathers all its candidates, whatever the cut-off is.
 	case !LooksSelective(p.query):
 		err = p.trySample()
 	case p.cutOffPays():

@@ -32,7 +32,7 @@ func (s *shardView) bunchedInScope() (count uint32) {
 	return count
 }
 
-// bunchSorter finds which files of one run's bunches are in a query's scope. One file of a bunch answers for all, but for path: terms.
+// bunchSorter finds which files of one run's bunches are in a query's scope. One file of a bunch answers for all, but for terms of paths and dates.
 //
 // For most of those, the index leaves few oversized files to match. If it leaves many, all paths of each readable bunch are
 // matched, and the result is kept for any later query with that term. If the request must stop, its results aren't whole.
@@ -86,9 +86,9 @@ func (b *bunchSorter) mayGive(e *query.Expr, value bool, bunch locations.Bunch) 
 
 func (b *bunchSorter) termMayGive(term int, value bool, bunch locations.Bunch) *roaring.Bitmap {
 	switch kind := b.query.Terms[term].Kind; {
-	case kind == query.Path && value:
+	case (kind == query.Path || kind.IsDate()) && value:
 		return b.matchesIn(term, bunch)
-	case kind == query.Path:
+	case kind == query.Path || kind.IsDate():
 		return roaring.AndNot(bunch.Set, b.matchesIn(term, bunch))
 	case readsContent(kind) || b.shard.request.tester.holdsAt(term, b.in.At(bunch.List[0])) == value:
 		return bunch.Set
@@ -107,7 +107,7 @@ type bunchKey struct {
 // keptMatches has room for eight terms on a million files, and for many more of those that match all of a bunch or none.
 var keptMatches = lru.New[bunchKey, *roaring.Bitmap](16 << 20)
 
-// matchesIn returns the positions of a bunch that match a path: term. It may leave out those that aren't visible.
+// matchesIn returns the positions of a bunch that match a term of paths or dates. It may leave out those that aren't visible.
 func (b *bunchSorter) matchesIn(term int, bunch locations.Bunch) *roaring.Bitmap {
 	const bytesPerEntry = 256
 	if !b.shard.meter.Spend(meter.CostOfTest + len(bunch.List)) {

@@ -189,7 +189,7 @@ func compilePattern(source *query.Pattern, matchers *match.Group) pattern {
 func readsContent(kind query.Kind) bool { return kind.ReadsContent() }
 
 func readsRepo(kind query.Kind) bool {
-	return kind.NamesRepos() || kind == query.Ref || kind == query.Fork || kind == query.Archived
+	return kind.NamesRepos() || kind == query.Ref || kind == query.Fork || kind == query.Archived || kind.IsDate()
 }
 
 // iterate combines the iterators that leaf gives into one that yields a superset of where e

@@ -71,8 +71,10 @@ func (k key) next() key {
 }
 
 // lastKeyBefore inverts firstKeyAfter. A lone zero comes before every key.
-func lastKeyBefore(k key) []byte {
-	encoded := encodeKey(k)
+func lastKeyBefore(k key) []byte { return bytesBefore(encodeKey(k)) }
+
+// bytesBefore subtracts one from a key's bytes, in place.
+func bytesBefore(encoded []byte) []byte {
 	for i := len(encoded) - 1; i >= 0; i-- {
 		encoded[i]--
 		if encoded[i] != 0xff {

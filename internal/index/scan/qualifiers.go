@@ -63,6 +63,8 @@ func (l *locationTester) testAt(term int, at locations.Ref, on *account) (holds 
 		return l.holdsForSettings(term, word, owner), 0
 	case query.Language:
 		return slices.Contains(l.query.dialects[term], l.query.languageAt(at)), 0
+	case query.After, query.Before:
+		return t.HoldsOn(at.Date()), 0
 	case query.Content, query.Symbol, query.Uses:
 		return false, 0
 	default:
@@ -106,6 +108,8 @@ func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 		return s.withSettings(term, in, locations.ListOf(propertyOf[t.Kind], 0))
 	case query.Language:
 		return s.withLanguage(term, in)
+	case query.After, query.Before:
+		return s.visible.Seen(in)
 	case query.Content, query.Symbol, query.Uses:
 		return segment.Empty
 	default:

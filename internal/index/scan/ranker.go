@@ -27,6 +27,7 @@ type ranker struct {
 	lastNamed      locations.Ref
 	lastNamedClass rank.Class
 	filter         matchingInClass
+	dates          dateRange
 }
 
 // matchingInClass is the locations.Filter of the matching locations in one class. For rank.Other, that takes in the classes of words and the phrase.
@@ -157,8 +158,12 @@ func (k *ranker) tierIn(class rank.Class, hit locations.Ref, exact bool) (tier u
 	return k.file.tierOf(at), true
 }
 
-// ranked returns the first limit locations that the caller can read and that match: by class, and then as best does.
+// ranked returns the first limit locations that the caller can read and that match: by class or by date, and then as best does.
 func (k *ranker) ranked(limit int) []locations.Ref {
+	if k.query.NewestFirst {
+		k.buffers.refs = k.file.spans.Newest(k.file.view.ContentEpoch, k.file.matchingFor(reader, true), limit, k.buffers.refs)
+		return k.buffers.refs
+	}
 	if len(k.classes) == 1 || k.file.spans.OnePath() {
 		return k.file.best(true, limit)
 	}

@@ -79,10 +79,10 @@ func (s *search) serve() error {
 	for _, shard := range s.request.shards {
 		s.meter.Work().PublicBytes += uint64(shard.visible.PublicText())
 	}
-	stoppedAt := s.scan.each(s.request.shards, s.visit)
-	s.meter.LiftSpendLimit()
-	if s.meter.StoppedEarly() {
-		s.reportStop(stoppedAt)
+	if s.request.query.NewestFirst && !s.scan.unranked {
+		s.findNewest()
+	} else {
+		s.findBest()
 	}
 	if s.meter.Err() != nil {
 		return s.meter.Err()
@@ -97,6 +97,15 @@ func (s *search) serve() error {
 	}
 	s.resp.Work = s.meter.Finish()
 	return s.meter.Err()
+}
+
+// findBest fills in the response's hits, and how far they reach.
+func (s *search) findBest() {
+	stoppedAt := s.scan.each(s.request.shards, s.visit)
+	s.meter.LiftSpendLimit()
+	if s.meter.StoppedEarly() {
+		s.reportStop(stoppedAt)
+	}
 }
 
 // scansInRound returns about how many scans of this size the gateway has asked for at once.
@@ -138,7 +147,7 @@ func (s *search) visit(e entry) (full bool) {
 		s.meter.Stop(meter.ErrBudget)
 	}
 	if hit && s.meter.Err() == nil {
-		full = s.addHit(e.key)
+		full = s.addHit(encodeKey(e.key))
 	}
 	if s.meter.Err() == nil && s.settled == e.key {
 		s.settled = e.key.next()
@@ -263,7 +272,7 @@ func (s *search) exactRank() Rank {
 
 // addHit reports whether the page is full. It describes the file now if that may be
 // wanted, while its text and its place in the postings are at hand.
-func (s *search) addHit(at key) (full bool) {
+func (s *search) addHit(key []byte) (full bool) {
 	hit := &wire.Hit{}
 	s.meter.ChargeCandidate()
 	if len(s.resp.Hits) < int(s.req.Inline) && s.job.describer.room > 0 {
@@ -276,7 +285,7 @@ func (s *search) addHit(at key) (full bool) {
 	if s.meter.Err() != nil {
 		return false
 	}
-	hit.Key = encodeKey(at)
+	hit.Key = key
 	s.resp.Hits = append(s.resp.Hits, hit)
 	// An export wants every file, so its round ends with its room.
 	if len(s.resp.Hits) == int(s.req.Limit) || s.scan.unranked && s.job.describer.room <= 0 {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
@@ -46,7 +48,8 @@ func TestRandomHistoriesAgreeWithTheModel(t *testing.T) {
 // From unusualSeed on, histories also have long paths, and repositories that are opening or withheld.
 // From refSeed on, they have branches and tags, and every other one is unusual.
 // From usesSeed on, a third of their terms are uses:.
-const unusualSeed, refSeed, usesSeed = 1000, 2001, 3000
+// From dateSeed on, files have dates instead, which queries test and sort by.
+const unusualSeed, refSeed, usesSeed, dateSeed = 1000, 2001, 3000, 4000
 
 // seeds returns so many ordinary ones, and a third as many of each other kind.
 func seeds(count uint64) (all []uint64) {
@@ -54,7 +57,7 @@ func seeds(count uint64) (all []uint64) {
 		all = append(all, seed)
 	}
 	for seed := range count / 3 {
-		all = append(all, unusualSeed+seed, refSeed+seed, usesSeed+seed)
+		all = append(all, unusualSeed+seed, refSeed+seed, usesSeed+seed, dateSeed+seed)
 	}
 	return all
 }
@@ -69,6 +72,7 @@ type history struct {
 	unusual     bool
 	hasRefs     bool
 	asksUses    bool
+	hasDates    bool
 	pool        []string // contents to use again
 	// pending holds the accepted pushes in order; unstaged, their ops that shards haven't had.
 	pending  []*testPush
@@ -90,9 +94,15 @@ func newHistory(t testing.TB, seed uint64) *history {
 	if seed >= refSeed {
 		h.hasRefs, h.unusual = true, seed%2 == 0
 	}
-	h.asksUses = seed >= usesSeed
+	h.asksUses, h.hasDates = seed >= usesSeed && seed < dateSeed, seed >= dateSeed
+	if h.hasDates {
+		h.date = h.someDate
+	}
 	return h
 }
+
+// someDate is one of a few, so that many files share each. One is unknown.
+func (h *history) someDate() date.Date { return date.Date(h.IntN(8) * 24 * 3600) }
 
 func (h *history) someAttributes() linguist.Attributes {
 	if h.IntN(4) != 0 {
@@ -219,6 +229,9 @@ func (h *history) accept(repo uint32) *wire.Push {
 		files[h.path()] = h.content()
 	}
 	for _, path := range slices.Sorted(maps.Keys(h.trees[repo])) {
+		if h.hasDates && h.IntN(4) == 0 && !h.trees[repo][path].Oversized {
+			files[path] = string(h.raw[blob.ID(h.trees[repo][path].Blob)])
+		}
 		if h.IntN(6) == 0 {
 			files[path] = pick(h.Rand, deleted, deleted, deleted, h.content(), oversized, string(h.raw[blob.ID(h.trees[repo][path].Blob)]))
 		}
@@ -280,6 +293,9 @@ func (h *history) query(depth int) string {
 	if h.asksUses && h.IntN(3) == 0 {
 		return pick(h.Rand, "uses:"+word, "uses:"+word, "uses:"+word, "-uses:"+word, fmt.Sprint("uses:rare", h.IntN(3000)))
 	}
+	if h.hasDates && h.IntN(4) == 0 {
+		return pick(h.Rand, "after:", "before:", "-after:") + (h.someDate() + 1).Time().Format(pick(h.Rand, time.DateOnly, time.RFC3339))
+	}
 	if h.IntN(3) == 0 {
 		return pick(h.Rand, word, word, word+" case:yes", word+".go", `"func `+word+`("`, `/def\s+`+word+`/`, "symbol:"+word, "sym:/^(alp|bet)/",
 			word+" beta", word+" beta", word+" Beta case:yes", "symbol:"+pick(h.Rand, "Gamma.", "gamma::", "src.", "src.alpha.")+word)
@@ -318,6 +334,12 @@ func (h *history) ask() {
 		run.Ranker = h.caller()
 	}
 	req.View = view(h.onRefs(h.query(pick(h.Rand, 0, 1, 2, 2))), e, a)
+	if h.hasDates && h.IntN(3) > 0 {
+		req.View.Query += " sort:updated"
+		if req.Until != nil && !req.Unranked {
+			req.Until = append(binary.BigEndian.AppendUint32(nil, ^uint32(h.someDate())), byte(h.Uint32()))
+		}
+	}
 	if a != e && (a+e)%3 == 0 {
 		req.View.FirstPageEpoch, run.FirstPageReader = (e+a+1)/2, run.Reader
 	}

@@ -6,8 +6,10 @@ import (
 	"encoding/binary"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/scan"
@@ -36,6 +38,7 @@ type modelPlace struct {
 	attributes linguist.Attributes
 	class      linguist.Class
 	oversized  bool
+	date       date.Date
 	born, died uint64
 }
 
@@ -65,16 +68,15 @@ func wordAt(all []wordSince, epoch uint64) (w access.Word) {
 func (m *model) publish(repo uint32, ops []*wire.Op, epoch uint64) {
 	for _, op := range ops {
 		id := blob.ID(op.Blob)
-		if !op.Remove {
-			attributes := linguist.Attributes(op.Attributes)
-			class := attributes.Override(linguist.NewFile(m.contents[id].Bytes).Classify(string(op.Path)))
-			m.places = append(m.places, &modelPlace{id, repo, string(op.Path), attributes, class, op.Oversized, epoch, latest})
-			continue
-		}
-		for _, p := range m.places {
+		for _, p := range m.places { // An add of a live location gives it another date.
 			if p.repo == repo && p.id == id && p.path == string(op.Path) && uint64(p.attributes) == op.Attributes && p.died == latest {
 				p.died = epoch
 			}
+		}
+		if !op.Remove {
+			attributes := linguist.Attributes(op.Attributes)
+			class := attributes.Override(linguist.NewFile(m.contents[id].Bytes).Classify(string(op.Path)))
+			m.places = append(m.places, &modelPlace{id, repo, string(op.Path), attributes, class, op.Oversized, date.Date(op.Date), epoch, latest})
 		}
 	}
 }
@@ -197,6 +199,8 @@ func (q *modelQuery) holds(p *modelPlace, i int) bool {
 		return ownerOfList(w.List()) == q.view.Names[i]
 	case query.Language:
 		return slices.Contains(linguist.WithDialects(term.Name), p.class.Language)
+	case query.After, query.Before:
+		return p.date != 0 && p.date.Time().Before(time.Unix(term.Bound, 0)) == (term.Kind == query.Before)
 	case query.Vendored:
 		return p.class.Vendored
 	case query.Generated:
@@ -238,12 +242,16 @@ func (q *modelQuery) canRead(run scan.Run, p *modelPlace) bool {
 
 func (q *modelQuery) hits(run scan.Run, unranked bool) []modelHit {
 	readable, ranks := map[blob.ID][]*modelPlace{}, map[blob.ID]scan.Rank{}
+	newest := map[blob.ID]date.Date{}
 	for _, p := range q.live(q.view.ContentEpoch) {
 		if q.Eval(func(term int) query.Tri { return tri(q.holds(p, term)) }) == query.No {
 			continue
 		}
 		if q.canRead(run, p) {
 			readable[p.id] = append(readable[p.id], p)
+		}
+		if q.couldRead(run, p) {
+			newest[p.id] = max(newest[p.id], p.date)
 		}
 		if best, seen := ranks[p.id]; !unranked && q.couldRead(run, p) && (!seen || q.rank(p) < best) {
 			ranks[p.id] = q.rank(p)
@@ -255,7 +263,12 @@ func (q *modelQuery) hits(run scan.Run, unranked bool) []modelHit {
 			return cmp.Or(cmp.Compare(a.path, b.path), cmp.Compare(a.attributes, b.attributes), cmp.Compare(a.repo, b.repo))
 		})
 		hit := modelHit{key: append(binary.BigEndian.AppendUint16(nil, uint16(ranks[id])), id[:]...), places: places}
-		if !unranked {
+		if q.NewestFirst && !unranked {
+			hit.key = append(binary.BigEndian.AppendUint32(nil, ^uint32(newest[id])), id[:]...)
+			slices.SortStableFunc(places, func(a, b *modelPlace) int {
+				return cmp.Or(cmp.Compare(b.date, a.date), cmp.Compare(q.tier(a), q.tier(b)))
+			})
+		} else if !unranked {
 			hit.places = slices.SortedStableFunc(slices.Values(places), func(a, b *modelPlace) int {
 				return cmp.Or(cmp.Compare(q.ownClass(a), q.ownClass(b)), cmp.Compare(q.tier(a), q.tier(b)))
 			})

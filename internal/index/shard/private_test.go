@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/search/linguist"
@@ -44,6 +45,9 @@ func TestWhatTheCallerCannotReadChangesNothing(t *testing.T) {
 				alone := h.readablePart(run)
 				for range questions {
 					source := h.onRefs(h.probingQuery())
+					if h.hasDates && h.IntN(3) > 0 {
+						source += " sort:updated"
+					}
 					h.compareSearch(alone, source, run)
 					h.compareCount(alone, source, run)
 				}
@@ -80,15 +84,21 @@ func (h *history) readablePart(run scan.Run) *world {
 	for _, repo := range slices.Sorted(maps.Keys(byRepo)) {
 		files := map[string]string{}
 		var attributes []linguist.Attributes
+		var dates []date.Date
 		for _, path := range slices.Sorted(maps.Keys(byRepo[repo])) {
 			p := byRepo[repo][path]
 			files[path], attributes = string(h.raw[p.id]), append(attributes, p.attributes)
+			dates = append(dates, p.date)
 			if p.oversized {
 				files[path] = oversized
 			}
 		}
 		alone.attributes = func() (next linguist.Attributes) {
 			next, attributes = attributes[0], attributes[1:]
+			return next
+		}
+		alone.date = func() (next date.Date) {
+			next, dates = dates[0], dates[1:]
 			return next
 		}
 		alone.setWord(repo, h.word(repo, h.epoch()))

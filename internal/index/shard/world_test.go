@@ -19,6 +19,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
@@ -61,6 +62,7 @@ type world struct {
 	raw     map[blob.ID][]byte
 	// attributes gives those of each file that is pushed.
 	attributes func() linguist.Attributes
+	date       func() date.Date
 }
 
 type testPush struct {
@@ -82,6 +84,7 @@ func newWorldOn(t testing.TB, on *disk.Disk, shards int) *world {
 	w := &world{t: t, disk: on, table: access.NewTable(), trees: map[uint32]map[string]*wire.Op{}, raw: map[blob.ID][]byte{}}
 	w.model = model{contents: map[blob.ID]text.Text{}, words: map[uint32][]wordSince{}, filings: map[uint32][]wordSince{}}
 	w.attributes = func() linguist.Attributes { return 0 }
+	w.date = func() date.Date { return date.Unknown }
 	for range shards {
 		w.shards = append(w.shards, w.open(t.TempDir()))
 	}
@@ -112,8 +115,12 @@ func (w *world) newPush(repo uint32, files map[string]string) *testPush {
 		if files[path] == oversized {
 			id, raw = blob.Oversized([]byte(path)), nil
 		}
-		attributes := uint64(w.attributes())
+		attributes, dated := uint64(w.attributes()), uint32(w.date())
 		if old != nil && blob.ID(old.Blob) == id && old.Attributes == attributes {
+			if old.Date != dated {
+				op := &wire.Op{Blob: old.Blob, Path: old.Path, Oversized: old.Oversized, Attributes: attributes, Date: dated}
+				p.ops, w.trees[repo][path] = append(p.ops, op), op
+			}
 			continue
 		}
 		delete(w.trees[repo], path)
@@ -121,7 +128,7 @@ func (w *world) newPush(repo uint32, files map[string]string) *testPush {
 			p.ops = append(p.ops, &wire.Op{Blob: old.Blob, Path: old.Path, Oversized: old.Oversized, Attributes: old.Attributes, Remove: true})
 		}
 		if files[path] != deleted {
-			op := &wire.Op{Blob: id[:], Path: []byte(path), Oversized: files[path] == oversized, Attributes: attributes}
+			op := &wire.Op{Blob: id[:], Path: []byte(path), Oversized: files[path] == oversized, Attributes: attributes, Date: dated}
 			p.ops, w.trees[repo][path] = append(p.ops, op), op
 			w.raw[id], w.contents[id], p.sent[id] = raw, text.Decode(raw), true
 		}
@@ -409,7 +416,7 @@ func (w *world) checkFile(req *wire.SearchRequest, run scan.Run, hit *wire.Hit, 
 		require.Len(t, got, min(len(want.lines), int(detail.MaxLines)), req)
 		for i, at := range file.Locations {
 			p := want.places[i]
-			if at.Repo != p.repo || string(at.Path) != p.path || at.Language != p.class.Language {
+			if at.Repo != p.repo || string(at.Path) != p.path || at.Language != p.class.Language || at.Date != uint32(p.date) {
 				require.Failf(t, "wrong location", "%d is %v, not %v, for %v", i, at, p, req)
 			}
 			ask.AfterLocation = at

@@ -110,6 +110,9 @@ func (c client) newSearch(names []string) search {
 		// A term for content in the scope would be a name too, and change the order.
 		query.Root = oracle.And(c.amongRefs(oracle.Pick(c.Generator, c.everything(), c.everything(), repo())), c.NameTerm())
 	}
+	if c.takesDates {
+		query = c.WithDates(query)
+	}
 	return search{User: c.anyCaller(), Query: query, Export: c.OneIn(8), Request: contract.Search{
 		Limit:        oracle.Pick(c.Generator, 5, 20, 50, 1000),
 		MaxLines:     oracle.Pick(c.Generator, 2, 10, 1000),

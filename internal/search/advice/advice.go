@@ -107,6 +107,7 @@ var lastRules = []struct {
 // queryRules look at how terms are combined.
 var queryRules = []func(r *review) *finding{
 	contradiction,
+	emptyPeriod,
 	halfScoped,
 }
 
@@ -131,6 +132,9 @@ func For(q *query.Query, facts Facts) Advice {
 	obstacles := Advice{Hint: strings.Join(obstacleHints(q, facts.Obstacles&q.Obstacles()), " ")}
 	if advice.Hint != "" {
 		return advice.with(obstacles)
+	}
+	if undated := undatedHint(q, facts); undated.Hint != "" {
+		return undated.with(obstacles)
 	}
 	if obstacles.Hint == "" && facts.WhyUnsearched != nil {
 		if hint := facts.WhyUnsearched(); hint != "" {

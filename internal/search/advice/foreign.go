@@ -27,11 +27,13 @@ var synonyms = map[string]string{
 // unsupported lists other tools' qualifiers that Spur has nothing like, by the reason.
 var unsupported = []struct{ names, reason string }{
 	{
-		"commit hist author committer before after since until message",
+		"commit hist author committer message",
 		"Spur searches each indexed branch and tag at its latest commit, and no history.",
 	},
+	{"before after since until", dateForms},
+	{"sort", "Results come best first, or with sort:updated newest first."},
 	{"size stars forks pushed created updated license visibility public blob context repogroup repohasfile repohascommitafter", "Spur can't filter by that."},
-	{"count timeout patterntype select sort stable", "It sets an option of another tool."},
+	{"count timeout patterntype select stable", "It sets an option of another tool."},
 }
 
 // qualifierLike matches name:value and name=value. A value that starts with : or // is code or a URL.
@@ -99,6 +101,9 @@ func translate(name, value, sign string) (advice, with string) {
 			return "", ""
 		}
 		return "Use " + own + ":.", strings.TrimPrefix(sign+own, "--") + ":" + value
+	}
+	if advice, with := translateDate(name, value, sign); with != "" {
+		return advice, with
 	}
 	switch name {
 	case "extension", "ext":

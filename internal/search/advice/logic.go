@@ -54,7 +54,7 @@ func exclusive(a, b query.Term) bool {
 	case a.Kind.NamesRepos() && b.Kind.NamesRepos():
 		// If a name is impossible, the fault is in that.
 		return isPossible(a) && isPossible(b) && len(a.NameStarts().Within(b.NameStarts())) == 0
-	case a.Kind != b.Kind:
+	case a.Kind != b.Kind, a.Kind.IsDate():
 		return false
 	case a.Kind == query.Path:
 		x, y := a.Pattern.String(), b.Pattern.String()
@@ -67,7 +67,7 @@ func exclusive(a, b query.Term) bool {
 // halfScoped finds "a OR b repo:x", whose qualifier limits only b.
 func halfScoped(r *review) *finding {
 	isScope := func(t query.Token) bool {
-		return t.Kind == query.TokenCase || t.Qualifier != "" && t.Qualifier != "content" && !t.IsSymbol() && t.Qualifier != "uses"
+		return t.Kind == query.TokenSetting || t.Qualifier != "" && t.Qualifier != "content" && !t.IsSymbol() && t.Qualifier != "uses"
 	}
 	tokens := r.Tokens[:len(r.Tokens)-1]
 	first := slices.IndexFunc(tokens, func(t query.Token) bool { return !isScope(t) })

@@ -54,7 +54,7 @@ func syntaxToken(kind TokenKind, text string) writtenToken {
 }
 
 func (t writtenToken) isFilter() bool {
-	return t.IsRef() || t.Kind == TokenTerm && slices.Contains([]string{"lang", "language", "repo", "org", "user", "topic", "path", "is"}, t.Qualifier)
+	return t.IsRef() || t.Kind == TokenTerm && slices.Contains([]string{"lang", "language", "repo", "org", "user", "topic", "path", "is", "after", "before"}, t.Qualifier)
 }
 
 // clause is tokens[from:to]: a filter, or a group of filters joined by OR, that the whole query requires.
@@ -236,19 +236,26 @@ func (d *Draft) replace(from, to int, with ...writtenToken) {
 
 // ExactCase reports whether the query has case:yes.
 func (d *Draft) ExactCase() bool {
-	return slices.ContainsFunc(d.tokens, func(t writtenToken) bool { return t.Kind == TokenCase && t.Value == "yes" })
+	return slices.ContainsFunc(d.tokens, func(t writtenToken) bool { return t.Qualifier == "case" && t.Value == "yes" })
+}
+
+func settingToken(qualifier, value string) writtenToken {
+	return writtenToken{Token{Kind: TokenSetting, Qualifier: qualifier, Form: Bare, Value: value}, " ", qualifier + ":" + value}
+}
+
+func caseToken(exact bool) writtenToken {
+	if exact {
+		return settingToken("case", "yes")
+	}
+	return settingToken("case", "no")
 }
 
 // SetExactCase sets case: for the whole query.
 func (d *Draft) SetExactCase(exact bool) {
-	value := "no"
-	if exact {
-		value = "yes"
-	}
-	setting := writtenToken{Token{Kind: TokenCase, Qualifier: "case", Form: Bare, Value: value}, " ", "case:" + value}
+	setting := caseToken(exact)
 	for i := len(d.tokens) - 1; i >= 0; i-- {
 		switch {
-		case d.kindAt(i) != TokenCase:
+		case d.tokens[i].Qualifier != "case":
 		case !exact && d.isSpare(i):
 			d.replace(i, i+1)
 		default:
@@ -309,7 +316,7 @@ func (t writtenToken) isBareLiteral() bool {
 }
 
 func sameMeaning(read, wanted writtenToken) bool {
-	if wanted.Kind != TokenTerm && wanted.Kind != TokenCase {
+	if wanted.Kind != TokenTerm && wanted.Kind != TokenSetting {
 		return read.Kind == wanted.Kind
 	}
 	sameForm := read.Form == wanted.Form || read.Form == Quoted && wanted.isBareLiteral()

@@ -91,7 +91,7 @@ func (l *lexer) all() ([]Token, error) {
 	for {
 		t, err := l.next()
 		t.End = l.pos
-		if t.Kind == TokenTerm || t.Kind == TokenCase {
+		if t.Kind == TokenTerm || t.Kind == TokenSetting {
 			terms++
 		}
 		switch {
@@ -187,14 +187,20 @@ func CutQualifier(s string) (name string, length int) {
 	if (isRefQualifier(name) || name == "uses" || name == "topic") && value != "" && !isSpace(value[0]) && value[0] != ')' {
 		return name, len(s) - len(value)
 	}
+	if isDateQualifier(name) && dateValueLength(name, value) > 0 {
+		return name, len(s) - len(value)
+	}
 	return "", 0
 }
 
 // cutQualifier is CutQualifier in the lexer's edition.
 func (l *lexer) cutQualifier(s string) (name string, length int) {
 	name, length = CutQualifier(s)
-	if l.edition == edition.Previous && name == "topic" {
+	if l.edition == edition.Previous && (name == "topic" || isDateQualifier(name)) {
 		return "", 0
+	}
+	if isDateQualifier(name) && l.groups == 0 && strings.HasPrefix(s[length+dateValueLength(name, s[length:]):], ")") {
+		return "", 0 // It is an argument in pasted code.
 	}
 	return name, length
 }
@@ -211,8 +217,8 @@ func (l *lexer) term() (Token, error) {
 		t.Qualifier, t.Negated = name, l.src[l.pos] == '-'
 		l.pos += length
 		l.codeParens = 0
-		if name == "case" {
-			t.Kind = TokenCase
+		if name == "case" || name == "sort" {
+			t.Kind = TokenSetting
 		}
 	}
 	t.ValueAt = l.pos

@@ -20,7 +20,7 @@ func (q *Query) In(e edition.Edition) (*Query, error) {
 	return ParseIn(q.Source, e)
 }
 
-func (q *Query) hasNewSyntax() bool { return q.HasGroups() }
+func (q *Query) hasNewSyntax() bool { return q.HasGroups() || q.UsesDates() }
 
 // ParseIn is Parse by the rules of an edition. To the previous one, a newer qualifier is text, and every name is exact.
 func ParseIn(src string, e edition.Edition) (*Query, error) {
@@ -38,6 +38,10 @@ func ParseIn(src string, e edition.Edition) (*Query, error) {
 	if err := p.readCase(); err != nil {
 		return nil, err
 	}
+	newestFirst, err := p.readSort()
+	if err != nil {
+		return nil, err
+	}
 	root, err := p.or()
 	if err != nil {
 		return nil, err
@@ -45,7 +49,7 @@ func ParseIn(src string, e edition.Edition) (*Query, error) {
 	if root == nil {
 		return nil, p.nothingToSearch(0)
 	}
-	q := &Query{Terms: p.terms, Root: root, ExactCase: p.exactCase, Source: src, Tokens: tokens, edition: e}
+	q := &Query{Terms: p.terms, Root: root, ExactCase: p.exactCase, NewestFirst: newestFirst, Source: src, Tokens: tokens, edition: e}
 	if err := q.checkRefs(); err != nil {
 		return nil, err
 	}
@@ -62,7 +66,7 @@ func firstInvalid(s string) int {
 }
 
 // parser descends through OR, AND and NOT. Its methods return a nil *Expr for
-// a part that holds only case:, which is a setting and not a term.
+// a part that holds only case: or sort:, which are settings and not terms.
 type parser struct {
 	src     string
 	edition edition.Edition
@@ -84,7 +88,7 @@ type parser struct {
 func (p *parser) readCase() error {
 	seen := false
 	for i, t := range p.tokens {
-		if t.Kind != TokenCase {
+		if t.Qualifier != "case" {
 			continue
 		}
 		if t.Negated || i > 0 && p.tokens[i-1].Kind == TokenNot {
@@ -164,7 +168,7 @@ func (p *parser) unary() (*Expr, error) {
 	switch t.Kind {
 	case TokenTerm:
 		return p.leaf(t)
-	case TokenCase:
+	case TokenSetting:
 		return nil, nil
 	case TokenNot, TokenOpen:
 		if p.depth == MaxDepth {
@@ -269,6 +273,8 @@ func (p *parser) term(t Token) (Term, error) {
 		return p.patternTerm(Uses, t)
 	case "path":
 		return p.patternTerm(Path, t)
+	case "after", "before":
+		return p.dateTerm(t)
 	case "ref", "rev", "branch":
 		return p.refTerm(t)
 	default:

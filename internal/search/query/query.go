@@ -41,7 +41,9 @@ const (
 	Org
 	Group // the repositories that a glob, a subgroup or a topic selects
 	Language
-	Ref // a branch or a tag
+	Ref   // a branch or a tag
+	After // the location's date
+	Before
 	Vendored
 	Generated
 	Fork
@@ -55,7 +57,7 @@ const (
 )
 
 var kindNames = [...]string{
-	"text", "content", "symbol", "uses", "path", "repo", "org", "group", "language", "ref",
+	"text", "content", "symbol", "uses", "path", "repo", "org", "group", "language", "ref", "after", "before",
 	"vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only", "lfs",
 }
 
@@ -75,12 +77,14 @@ type Term struct {
 	Kind Kind
 	// Pattern is set for Text, Content, Symbol, Uses and Path.
 	Pattern *Pattern
-	// Name is in lower case for Repo, Org and Group, and is Linguist's own name for Language. For Ref it is the value as typed.
+	// Name is in lower case for Repo, Org and Group, and is Linguist's own name for Language. For Ref, After and Before it is the value as typed.
 	Name string
 	// Refs is set for Ref.
 	Refs *RefSelector
 	// Repos is set for Group.
 	Repos *RepoSelector
+	// Bound is set for After and Before, in seconds since 1970.
+	Bound int64
 	// Sign is set for a Symbol whose literal begins with one, as #tick does. It must stand before the name.
 	Sign string
 	// Qualified is set for a Symbol whose literal has several parts.
@@ -105,6 +109,8 @@ func (t Term) String() string {
 		return writeName(t.Kind.String(), t.Name)
 	case Group:
 		return t.Repos.written
+	case After, Before:
+		return t.Kind.String() + ":" + t.Name
 	case Ref:
 		return t.Refs.written
 	default:
@@ -146,6 +152,8 @@ type Query struct {
 	Root  *Expr
 	// ExactCase is set by case:yes.
 	ExactCase bool
+	// NewestFirst is set by sort:updated.
+	NewestFirst bool
 
 	// Source and Tokens are the query as it was typed.
 	Source string

@@ -17,7 +17,8 @@ const (
 	TokenAnd
 	TokenOr
 	TokenNot
-	TokenCase
+	// TokenSetting is case: or sort:, which apply to the whole query.
+	TokenSetting
 )
 
 // Token is a part of a query as it was typed.
@@ -49,12 +50,12 @@ func IndexOf(tokens []Token, at int) int {
 
 // StartsTerm reports whether t can be the first token of an operand.
 func (t Token) StartsTerm() bool {
-	return t.Kind == TokenTerm || t.Kind == TokenCase || t.Kind == TokenOpen || t.Kind == TokenNot
+	return t.Kind == TokenTerm || t.Kind == TokenSetting || t.Kind == TokenOpen || t.Kind == TokenNot
 }
 
 // EndsTerm reports whether t can be the last token of an operand.
 func (t Token) EndsTerm() bool {
-	return t.Kind == TokenTerm || t.Kind == TokenCase || t.Kind == TokenClose
+	return t.Kind == TokenTerm || t.Kind == TokenSetting || t.Kind == TokenClose
 }
 
 // IsText reports whether t is a literal or a regex with no qualifier.

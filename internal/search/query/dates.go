@@ -1,0 +1,98 @@
+package query
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/internal/base/date"
+)
+
+// IsDate reports after: and before:.
+func (k Kind) IsDate() bool { return k == After || k == Before }
+
+// HoldsOn evaluates an after: or a before:. An unknown date matches neither.
+func (t *Term) HoldsOn(d date.Date) bool {
+	return d != date.Unknown && (int64(d) >= t.Bound) == (t.Kind == After)
+}
+
+// UsesDates reports whether the query tests dates, or sorts by them.
+func (q *Query) UsesDates() bool {
+	return q.NewestFirst || slices.ContainsFunc(q.Terms, func(t Term) bool { return t.Kind.IsDate() })
+}
+
+// isDateQualifier reports the words that are qualifiers only with certain values. Code has them too, as in after:absolute and sort:asc.
+func isDateQualifier(name string) bool { return name == "after" || name == "before" || name == "sort" }
+
+// dateValueLength returns the length of the value that a text begins with, or 0 unless the qualifier takes it.
+func dateValueLength(qualifier, text string) int {
+	end := strings.IndexAny(text, spaces+")")
+	if end < 0 {
+		end = len(text)
+	}
+	value := text[:end]
+	if len(value) > 2 && value[0] == '"' && value[end-1] == '"' {
+		value = value[1 : end-1]
+	}
+	_, isTaken := parseBound(value)
+	if qualifier == "sort" {
+		isTaken = value == "updated"
+	}
+	if !isTaken {
+		return 0
+	}
+	return end
+}
+
+// parseBound returns the first whole second that isn't before a time in RFC 3339, or the first second of a day in UTC.
+func parseBound(value string) (seconds int64, ok bool) {
+	for _, layout := range []string{time.DateOnly, time.RFC3339} {
+		if t, err := time.Parse(layout, strings.ToUpper(value)); err == nil {
+			return t.Add(time.Second - 1).Unix(), true
+		}
+	}
+	return 0, false
+}
+
+func (p *parser) dateTerm(t Token) (Term, error) {
+	bound, ok := parseBound(t.Value)
+	if !ok {
+		return Term{}, Invalid(p.src, t.At, "Give a day, as in after:2025-03-01, and then a space.", "%s: can't read %q", t.Qualifier, t.Value)
+	}
+	return Term{Kind: Kind(slices.Index(kindNames[:], t.Qualifier)), Name: t.Value, Bound: bound}, nil
+}
+
+// readSort reports whether the query has sort:updated, which applies to all of it.
+func (p *parser) readSort() (newestFirst bool, err error) {
+	for i, t := range p.all {
+		if t.Qualifier != "sort" {
+			continue
+		}
+		if t.Negated || TokenAt(p.all, i-1).Kind == TokenNot {
+			return false, Invalid(p.src, t.At, "Leave it out to get the best match first. To find old files, use before:2020-01-01.", "sort: can't be negated")
+		}
+		newestFirst = true
+	}
+	return newestFirst, nil
+}
+
+// NewestFirst reports whether the query has sort:updated.
+func (d *Draft) NewestFirst() bool {
+	return slices.ContainsFunc(d.tokens, func(t writtenToken) bool { return t.Qualifier == "sort" })
+}
+
+// SetNewestFirst adds sort:updated, or removes it. Where it stands for an operand, as in "a OR sort:updated", the case takes its place.
+func (d *Draft) SetNewestFirst(isOn bool) {
+	if isOn && !d.NewestFirst() {
+		d.tokens = append(d.tokens, settingToken("sort", "updated"))
+	}
+	for i := len(d.tokens) - 1; i >= 0 && !isOn; i-- {
+		switch {
+		case d.tokens[i].Qualifier != "sort":
+		case d.isSpare(i):
+			d.replace(i, i+1)
+		default:
+			d.replace(i, i+1, caseToken(d.ExactCase()))
+		}
+	}
+}
