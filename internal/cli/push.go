@@ -185,6 +185,8 @@ func describePush(result gitpush.Result) string {
 		what = "no commits yet"
 	case !result.Changed && result.Stale != "":
 		what = "unchanged"
+	case result.Dated > 0:
+		what = "up to date, and now has the dates of " + english.Plural(result.Dated, "file", "")
 	case !result.Changed:
 		what = "up to date"
 	case !result.Full:
@@ -192,6 +194,9 @@ func describePush(result gitpush.Result) string {
 	}
 	if result.Oversized > 0 {
 		what += fmt.Sprintf(", %d over 100 MiB and found by path only", result.Oversized)
+	}
+	if result.DatesErr != nil {
+		what += fmt.Sprintf("; its dates weren't taken (%v)", result.DatesErr)
 	}
 	if result.OriginRef != "" {
 		what += fmt.Sprintf("; others can read it, so it has its origin's %s", api.ShortRef(result.OriginRef))

@@ -40,11 +40,10 @@ func gitGrep(repo pushtest.Dir) (lines []string) {
 	return lines
 }
 
-func TestEveryPusherAgreesWithGitGrepOnEachRef(t *testing.T) {
-	t.Parallel()
+// everyPusher has the ways to index a repository with all its refs. Each starts a cluster, and returns what has it catch up with the repository.
+func everyPusher() map[string]func(*testing.T, pushtest.Dir) (user, func()) {
 	all := []string{"--branch=*", "--tag=*"}
-	// Each starts a cluster, and returns what has it catch up with the repository.
-	for name, start := range map[string]func(*testing.T, pushtest.Dir) (user, func()){
+	return map[string]func(*testing.T, pushtest.Dir) (user, func()){
 		"push": func(t *testing.T, repo pushtest.Dir) (user, func()) {
 			u := newUser(t)
 			return u, func() { u.must(append([]string{"push", repo.Path}, all...)...) }
@@ -58,7 +57,12 @@ func TestEveryPusherAgreesWithGitGrepOnEachRef(t *testing.T) {
 			return u, func() { u.must(append([]string{"sync", "--once", host.URL + "/acme/api"}, all...)...) }
 		},
 		"hook": startHook,
-	} {
+	}
+}
+
+func TestEveryPusherAgreesWithGitGrepOnEachRef(t *testing.T) {
+	t.Parallel()
+	for name, start := range everyPusher() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))

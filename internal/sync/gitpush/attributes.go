@@ -73,10 +73,10 @@ func loadRules(ctx context.Context, source tree, files iter.Seq2[file, error]) (
 	return rules, nil
 }
 
-func each(files []file) iter.Seq2[file, error] {
-	return func(yield func(file, error) bool) {
-		for _, f := range files {
-			if !yield(f, nil) {
+func each[T any](all []T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for _, one := range all {
+			if !yield(one, nil) {
 				return
 			}
 		}

@@ -356,5 +356,8 @@ func (f *follower) compareWith(state *followed, repo api.Repo) {
 	}
 	isGit := state.source.IsGit()
 	comparesRefs := isGit && !f.Refs.IsEmpty() && state.cue == ""
-	state.needsPush = state.needsPush || repo.Damaged || comparesRefs || (isGit && audienceOf(&repo) != state.audience)
+	// A shallow clone can't give them, so it is tried once.
+	triesDates := isGit && repo.NeedsDates && !state.triedDates
+	state.triedDates = repo.NeedsDates
+	state.needsPush = state.needsPush || repo.Damaged || triesDates || comparesRefs || (isGit && audienceOf(&repo) != state.audience)
 }

@@ -17,7 +17,9 @@ import (
 
 // followed is what a follower knows of one source.
 type followed struct {
-	source *Source
+	// triedDates says that a push has been made due for the dates that the server lacks.
+	triedDates bool
+	source     *Source
 	// pushingSince is when a job began to push it, or zero if none is. Until that ends, looks pass it over.
 	pushingSince time.Time
 	// pushed is the server's commit, as last known.

@@ -115,7 +115,7 @@ func nextEntry(out *bufio.Reader) (file, bool, error) {
 	if len(words) != 3 {
 		return file{}, false, fmt.Errorf("git ls-tree wrote %.100q", record)
 	}
-	return gitFile(path, words[0], words[2]), isFile(words[0]), nil
+	return gitFile(path, words[0], words[2]), git.IsFileMode(words[0]), nil
 }
 
 // nextDifference reads ":OLDMODE MODE OLDOBJECT OBJECT STATUS\0PATH\0".
@@ -129,18 +129,14 @@ func nextDifference(out *bufio.Reader) (file, bool, error) {
 	if err != nil || len(words) != 5 {
 		return file{}, false, fmt.Errorf("git diff-tree wrote %.200q", header)
 	}
-	if !isFile(words[1]) {
-		return file{path: path, kind: deleted}, isFile(words[0]), nil
+	if !git.IsFileMode(words[1]) {
+		return file{path: path, kind: deleted}, git.IsFileMode(words[0]), nil
 	}
 	return gitFile(path, words[1], words[3]), true, nil
 }
 
-const linkMode = "120000"
-
-func isFile(mode string) bool { return strings.HasPrefix(mode, "100") || mode == linkMode }
-
 func gitFile(path, mode, object string) file {
-	if mode == linkMode {
+	if mode == git.LinkMode {
 		return file{path: path, kind: symlink}
 	}
 	id, _ := blob.Parse(object) // A SHA-256 name gives the zero id.

@@ -2,9 +2,11 @@ package gitpush
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/git"
 )
 
 // Options adjusts a push.
@@ -22,6 +24,8 @@ type Options struct {
 	Vouches func(commit string) bool
 	// ContinuesAny reports whether the remote behind a mirror's clone continues one of these commits. The clone is too shallow to tell.
 	ContinuesAny func(commits []string) (bool, error)
+	// WholeHistory, if set, returns a repository with all commits and trees of a ref, whose Name is "" for the default branch. It is asked if the source is too shallow to date its files.
+	WholeHistory func(context.Context, git.Ref) (git.Repo, bool)
 	// RefFate is the user's word on the refs that the repository has. Without it, see kinship.
 	api.RefFate
 	// Refs are pushed after the default branch. A caller that gives Base pushes them itself, with RefPush.
@@ -31,6 +35,8 @@ type Options struct {
 	// Progress, if set, is told the share of files sent so far, from 0 to 1.
 	Progress func(share float64)
 
+	// history, if set, is shared by the pushes of several refs.
+	history *git.History
 	// places is shared by sources that are pushed together.
 	places places
 	// isFollowed says that the caller reports stale repositories itself, for as long as they are.
@@ -67,6 +73,10 @@ type Result struct {
 	Files    int   `json:"files"`
 	Uploaded int   `json:"uploaded"`
 	Bytes    int64 `json:"bytes"`
+	// Dated counts the files that got their dates, though the server had the commit already.
+	Dated int `json:"dated,omitzero"`
+	// DatesErr is why the server didn't take those. The push stands all the same.
+	DatesErr error `json:"-"`
 	// Oversized counts the files that can be found by their path only.
 	Oversized  int  `json:"oversized"`
 	Searchable bool `json:"searchable"`

@@ -14,7 +14,7 @@
 //
 // Branches and tags follow the default branch: see RefFacts and RefPush.
 //
-// Memory is one file's content, and some 100 bytes for each distinct blob. A
+// Memory is one file's content, some 100 bytes for each distinct blob, and the paths that get a date. A
 // plain folder's list of files is held too, and so are the paths that have attributes.
 package gitpush
 
@@ -235,6 +235,8 @@ type pusher struct {
 	doubt string
 	// settings are those that the attempt creates the repository with, or nil.
 	settings *api.FirstSettings
+	// needsDates says that the server may lack the dates of files that the push leaves alone.
+	needsDates bool
 	// uploadAll is set once the server has refused a blob that it said it had.
 	uploadAll bool
 	// unproved says that the repository has no source, and keeps none. This one has its very commit, but may be a fork.
@@ -325,6 +327,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	p.before, p.dropped, p.keepsRefs = repo, nil, false
+	p.needsDates = repo != nil && (repo.NeedsDates || repo.Damaged)
 	if p.options.Base != nil && *p.options.Base != CommitOf(repo) {
 		return Result{}, ErrMoved
 	}
@@ -407,13 +410,13 @@ func (p *pusher) update(ctx context.Context, repo *api.Repo, commit string) (Res
 	base := repo.AcknowledgedCommit
 	switch {
 	case commit == "":
-		return p.replace(ctx, repo, change{commit: noCommit, full: true, files: each(nil)})
+		return p.replace(ctx, repo, change{commit: noCommit, full: true, files: each[file](nil)})
 	case repo.Damaged:
 		return p.replace(ctx, repo, p.source.content().changes(ctx, "", commit))
 	case isSourceless(repo) && len(p.dropped) == 0:
 		return p.adopt(ctx, repo, commit)
 	case commit == base && (p.branchName != repo.Branch || len(p.dropped) > 0):
-		return p.replace(ctx, repo, change{commit: commit, files: each(nil)})
+		return p.replace(ctx, repo, change{commit: commit, files: each[file](nil)})
 	case commit == base:
 		return p.leave(ctx, repo)
 	}
@@ -460,11 +463,15 @@ func (p *pusher) create(ctx context.Context, commit string) (_ Result, err error
 	return p.replace(ctx, repo, p.source.content().changes(ctx, "", commit))
 }
 
-// leave records the source of a repository that has the commit already.
+// leave records the source of a repository that has the commit already, and any dates that it lacks.
 func (p *pusher) leave(ctx context.Context, repo *api.Repo) (Result, error) {
 	result := p.unchanged(repo)
 	result.Origin = p.originAfter(repo, false)
-	return result, p.recordOrigin(ctx, repo, result.Origin)
+	err := p.recordOrigin(ctx, repo, result.Origin)
+	if err == nil && repo.NeedsDates && !p.unproved {
+		result.Dated, result.DatesErr = p.addDates(ctx, result.Repo, result.Commit, result.Origin)
+	}
+	return result, err
 }
 
 func (p *pusher) unchanged(repo *api.Repo) Result {
@@ -564,7 +571,7 @@ func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Resu
 		return Result{}, err
 	}
 	header.Base = &whole.commit
-	renamed, err := p.send(ctx, header, change{commit: commit, files: each(nil)}, nil)
+	renamed, err := p.send(ctx, header, change{commit: commit, files: each[file](nil)}, nil)
 	result.Commit, result.Searchable = commit, renamed.Searchable
 	return result, err
 }

@@ -33,6 +33,8 @@ type RefPlan struct {
 	Delete  []string
 	Push    []RefUpdate
 	LeftOut []LeftOutRef
+	// Undated are at their commits already, and lack dates.
+	Undated []git.Ref
 }
 
 // RefUpdate moves a ref from Base, which is "" for a new one.
@@ -41,6 +43,8 @@ type RefUpdate struct {
 	Base string
 	// IsDamaged says that the server needs all its files again.
 	IsDamaged bool
+	// NeedsDates says that it needs all their dates.
+	NeedsDates bool
 }
 
 // LeftOutRef is a selected ref whose commit isn't indexed.
@@ -89,6 +93,9 @@ func (f RefFacts) Plan() RefPlan {
 			room--
 			isKept[ref.Name] = true
 			if held.AcknowledgedCommit == ref.Commit && !held.Damaged {
+				if held.NeedsDates {
+					plan.Undated = append(plan.Undated, ref)
+				}
 				continue
 			}
 			left.Reason, left.IsStale = f.Refused[ref], isHeld
@@ -96,7 +103,7 @@ func (f RefFacts) Plan() RefPlan {
 		if left.Reason != "" {
 			plan.LeftOut = append(plan.LeftOut, left)
 		} else {
-			plan.Push = append(plan.Push, RefUpdate{Ref: ref, Base: held.AcknowledgedCommit, IsDamaged: held.Damaged})
+			plan.Push = append(plan.Push, RefUpdate{Ref: ref, Base: held.AcknowledgedCommit, IsDamaged: held.Damaged, NeedsDates: held.NeedsDates})
 		}
 	}
 	for _, ref := range f.OnServer {
@@ -143,7 +150,7 @@ func (f RefFacts) candidates() []git.Ref {
 	return slices.Concat(branches, tags)
 }
 
-// IsEmpty reports a plan that changes nothing.
+// IsEmpty reports a plan that changes no file.
 func (p RefPlan) IsEmpty() bool { return len(p.Delete) == 0 && len(p.Push) == 0 }
 
 // unmatched returns the flags that select nothing at the source, which is mostly a slip.

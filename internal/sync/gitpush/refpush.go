@@ -64,6 +64,8 @@ func ListRefs(ctx context.Context, c *client.Client, repo string) ([]api.Ref, er
 // commit, and with ErrMoved if the plan is out of date. The outcome holds after an error too.
 func (r RefPush) Apply(ctx context.Context, plan RefPlan) (outcome RefOutcome, _ error) {
 	outcome.LeftOut = plan.LeftOut
+	r.Options.history = new(git.History)
+	defer r.addDates(ctx, plan.Undated)
 	if plan.IsEmpty() {
 		return outcome, outcome.errStale()
 	}
@@ -142,8 +144,25 @@ func (r RefPush) update(ctx context.Context, update RefUpdate, waits bool, outco
 	return nil
 }
 
+func (r RefPush) pusher(waits bool) *pusher {
+	return &pusher{client: r.Client, source: r.Source, options: Options{Wait: waits, WholeHistory: r.Options.WholeHistory, history: r.Options.history}}
+}
+
+// addDates comes after the plan's other work, and leaves the rest to a later push once that is due.
+func (r RefPush) addDates(ctx context.Context, refs []git.Ref) {
+	for _, ref := range refs {
+		if ctx.Err() != nil || r.Options.yields != nil && r.Options.yields() {
+			return
+		}
+		if _, err := r.pusher(r.Options.Wait).addDates(ctx, api.LongName(r.Default.Repo, ref.Name), ref.Commit, r.Default.Origin); err != nil {
+			return // The server goes on asking for them.
+		}
+	}
+}
+
 func (r RefPush) send(ctx context.Context, update RefUpdate, waits bool) (result Result, err error) {
-	p := pusher{client: r.Client, source: r.Source, options: Options{Wait: waits}}
+	p := r.pusher(waits)
+	p.needsDates = update.NeedsDates || update.IsDamaged
 	header := api.PushHeader{
 		Repo: api.LongName(r.Default.Repo, update.Name), Base: &update.Base, Origin: &r.Default.Origin, Guess: r.isGuess(ctx, update),
 	}

@@ -2,9 +2,10 @@ package gitpush
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
-	"iter"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/spur-search/spur/api"
@@ -22,28 +23,45 @@ const (
 
 type idSet = map[blob.ID]bool
 
-// send goes over the files twice, so that it never holds their list: first to
-// count them and learn which blobs the cluster has, then to stream them.
+// send goes over the files twice, so that it never holds their contents: first to
+// count them and learn which blobs the cluster has, while it finds their dates, and then to stream them.
 func (p *pusher) send(ctx context.Context, header api.PushHeader, change change, attributes map[string]api.Attributes) (Result, error) {
-	count, held, err := p.survey(ctx, change.files)
+	var dates dating
+	var finding sync.WaitGroup
+	finding.Go(func() { dates = p.findDates(ctx, header.Repo, change.commit, *cmp.Or(header.Base, new(""))) })
+	found, err := p.survey(ctx, change)
+	finding.Wait()
 	if err != nil {
 		return Result{}, err
+	}
+	result, err := p.stream(ctx, header, change, attributes, found, dates)
+	if refusesDates(err) {
+		return p.stream(ctx, header, change, attributes, found, dating{})
+	}
+	return result, err
+}
+
+func (p *pusher) stream(ctx context.Context, header api.PushHeader, change change, attributes map[string]api.Attributes, found surveyed, dates dating) (Result, error) {
+	var redated []api.PushLine
+	if !change.full {
+		redated = dates.linesBesides(found.paths)
 	}
 	var result Result
 	lines := func(yield func(api.PushLine, error) bool) {
 		result = Result{Repo: header.Repo, Commit: change.commit, Changed: true, Full: change.full}
-		for file, err := range p.source.content().read(ctx, change.files, firstSight(held)) {
+		for file, err := range p.source.content().read(ctx, change.files, firstSight(found.held)) {
 			line := result.line(file)
-			line.Attributes = attributes[file.path]
+			line.Attributes, line.Date = attributes[file.path], dates.ByPath[file.path]
 			if !yield(line, err) {
 				return
 			}
 			if p.options.Progress != nil {
-				p.options.Progress(float64(result.Files) / float64(count))
+				p.options.Progress(float64(result.Files) / float64(found.count))
 			}
 		}
+		each(redated)(yield)
 	}
-	header.Commit, header.Full, header.Files = change.commit, change.full, count
+	header.Commit, header.Full, header.Files, header.Dates = change.commit, change.full, found.count+len(redated), dates.coverage
 	answer, err := p.client.Push(ctx, client.Push{Header: header, Lines: lines, Wait: p.options.Wait})
 	if api.HasCode(err, api.CodeHasReaders) {
 		return Result{}, p.errGuess()
@@ -58,9 +76,17 @@ func (p *pusher) send(ctx context.Context, header api.PushHeader, change change,
 	return result, nil
 }
 
-// survey counts the files, and returns those of their blobs that the cluster holds.
-func (p *pusher) survey(ctx context.Context, files iter.Seq2[file, error]) (count int, held idSet, err error) {
-	held, batch := idSet{}, map[string]blob.ID{}
+// surveyed is what a push must know of its files before it sends the first.
+type surveyed struct {
+	count int
+	// held has those of their blobs that the cluster holds.
+	held idSet
+	// paths is empty for a full push.
+	paths map[string]bool
+}
+
+func (p *pusher) survey(ctx context.Context, change change) (surveyed, error) {
+	found, batch := surveyed{held: idSet{}, paths: map[string]bool{}}, map[string]blob.ID{}
 	ask := func() error {
 		ids := make([]string, 0, len(batch))
 		for name := range batch {
@@ -71,26 +97,29 @@ func (p *pusher) survey(ctx context.Context, files iter.Seq2[file, error]) (coun
 			delete(batch, name)
 		}
 		for _, id := range batch {
-			held[id] = true
+			found.held[id] = true
 		}
 		clear(batch)
 		return err
 	}
-	for file, err := range files {
+	for file, err := range change.files {
 		if err != nil {
-			return 0, nil, err
+			return found, err
 		}
-		count++
+		found.count++
+		if !change.full {
+			found.paths[file.path] = true
+		}
 		if file.kind == regular && file.id != (blob.ID{}) && !p.uploadAll {
 			batch[file.id.String()] = file.id
 		}
 		if len(batch) == askBatch {
 			if err := ask(); err != nil {
-				return 0, nil, err
+				return found, err
 			}
 		}
 	}
-	return count, held, ask()
+	return found, ask()
 }
 
 // firstSight wants a file's content unless the cluster holds it or it came earlier in the push.
@@ -107,15 +136,17 @@ func firstSight(held idSet) func(file) bool {
 	}
 }
 
+func lineAt(path string) api.PushLine {
+	if utf8.ValidString(path) {
+		return api.PushLine{Path: path}
+	}
+	return api.PushLine{PathBase64: []byte(path)}
+}
+
 // line counts a file, and puts it as the API wants it.
 func (r *Result) line(f loaded) api.PushLine {
 	r.Files++
-	var line api.PushLine
-	if utf8.ValidString(f.path) {
-		line.Path = f.path
-	} else {
-		line.PathBase64 = []byte(f.path)
-	}
+	line := lineAt(f.path)
 	switch {
 	case f.kind == deleted:
 		line.Delete = true

@@ -24,6 +24,9 @@ const (
 	depth = 10
 	// noTrees asks for commits alone. A host that can't do that sends their files too.
 	noTrees = "--filter=tree:0"
+	// allCommits goes with a filter that has no other depth. Without one, git looks for a shallow remote's oldest commit
+	// by another fetch, which does the same, without end.
+	allCommits = "--depth=2147483647"
 	// fetchTimeout allows for the first fetch of a very large repository on a slow line.
 	fetchTimeout = time.Hour
 	// listTimeout is for listing refs, which is quick on any remote that is up.
@@ -265,7 +268,7 @@ func (c clone) remoteAncestors(ctx context.Context, commits []string) (found []s
 		return nil, theirs.err
 	}
 	err = c.probe(ctx, theirs.head, func(empty clone) error {
-		if err := empty.fetch(ctx, refToFetch(theirs.branch), noTrees); err != nil {
+		if err := empty.fetch(ctx, refToFetch(theirs.branch), allCommits, noTrees); err != nil {
 			return err
 		}
 		found, err = empty.Ancestors(ctx, branch, commits)

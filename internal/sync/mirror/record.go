@@ -23,8 +23,9 @@ import (
 // A source's folder holds ID.json for each repository, and ID.git if that is a remote's clone.
 // docs/formats/sync.md describes them.
 const (
-	recordSuffix = ".json"
-	cloneSuffix  = ".git"
+	recordSuffix  = ".json"
+	cloneSuffix   = ".git"
+	historySuffix = ".history"
 	// heardSuffix ends a file that releases up to 5d20ddae kept beside those.
 	heardSuffix  = ".heard"
 	recordFormat = 4
@@ -44,6 +45,8 @@ type record struct {
 
 	// refMemory isn't saved. Only the record's jobs use it, and those take turns.
 	refMemory gitpush.RefMemory
+	// historyPausedUntil is like refMemory. See historyPause.
+	historyPausedUntil time.Time
 }
 
 func hash(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }
@@ -115,9 +118,15 @@ func (r *record) is(t target) bool { return filepath.Base(r.path) == hash(t.id()
 
 func (r *record) cloneDir() string { return r.path + cloneSuffix }
 
-// erase removes the record and the clone from disk.
+func (r *record) historyDir() string { return r.path + historySuffix }
+
+func (r *record) removeClones() error {
+	return errors.Join(os.RemoveAll(r.cloneDir()), os.RemoveAll(r.historyDir()))
+}
+
+// erase removes the record and the clones from disk.
 func (r *record) erase() error {
-	return errors.Join(os.RemoveAll(r.cloneDir()), os.RemoveAll(r.path+heardSuffix), os.RemoveAll(r.path+recordSuffix))
+	return errors.Join(r.removeClones(), os.RemoveAll(r.path+heardSuffix), os.RemoveAll(r.path+recordSuffix))
 }
 
 // ledger is the records of all sources. It is safe for concurrent use.

@@ -62,7 +62,7 @@ func (s *step) applyRefs(ctx context.Context, plan gitpush.RefPlan) (gitpush.Ref
 	}
 	outcome, err := gitpush.RefPush{
 		Client: s.config.Client, Source: local, Default: s.sent, Memory: &s.target.record.refMemory,
-		Options: gitpush.Options{Wait: s.config.Wait},
+		Options: gitpush.Options{Wait: s.config.Wait, WholeHistory: s.wholeHistory},
 	}.Apply(ctx, plan)
 	return outcome, cmp.Or(err, unfetched)
 }

@@ -44,6 +44,8 @@ type step struct {
 	sent gitpush.Result
 	// isBehind says that the source has moved on from the commit that was pushed.
 	isBehind bool
+	// usedHistory says that it has fetched into the clone of the whole history, or read it.
+	usedHistory bool
 	// offer is that of the origin of folder, which is the target. Both are nil unless the origin has been asked.
 	offer  *gitpush.Offer
 	folder *gitpush.Source
@@ -87,6 +89,7 @@ func (s *step) take(ctx context.Context, rules []rule) error {
 		return err
 	}
 	defer func() { s.offer.Close() }()
+	defer s.leaveHistory(ctx)
 	for range maxActions {
 		s.name, s.epoch, s.now = s.id.Name, s.clusterEpoch.Load(), time.Now().UnixMilli()
 		s.surveyed = s.checks.surveyed()
@@ -104,7 +107,7 @@ func (s *step) take(ctx context.Context, rules []rule) error {
 			}
 			return end.err
 		case discard:
-			return os.RemoveAll(s.target.record.cloneDir())
+			return s.target.record.removeClones()
 		case forget:
 			if err := s.delete(ctx, s.config.Client.ForgetRepoAt); err != nil {
 				return err
@@ -453,6 +456,9 @@ func (s *step) push(ctx context.Context, a push) error {
 	s.sent = result
 	s.pushed = &pushed{origin: result.Origin, commit: result.Commit, ancestor: s.ancestorAfter(ctx, result), isProved: a.isProved}
 	s.pushed.outdatesRefs = s.takeOver || len(result.DeletedRefs) > 0
+	if result.DatesErr != nil {
+		s.pauseHistory(result.DatesErr)
+	}
 	if result.Changed {
 		s.config.Log.Info("pushed", "repo", result.Repo, "commit", result.Commit, "files", result.Files, "bytes", result.Bytes)
 		now := t.list(ctx, gitpush.Selection{})
@@ -497,7 +503,7 @@ func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
 		defer s.target.record.endPublishing()
 	}
 	return gitpush.Push(ctx, s.config.Client, local, gitpush.Options{
-		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait, Refs: s.selection,
+		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait, Refs: s.selection, WholeHistory: s.wholeHistory,
 		ContinuesAny: func(commits []string) (bool, error) { return s.continuesAny(ctx, commits) },
 		Vouches: func(commit string) bool {
 			if s.target.path == "" {

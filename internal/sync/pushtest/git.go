@@ -20,6 +20,7 @@ type Files = map[string]string
 
 // Dir is a folder, mostly a git work tree.
 type Dir struct {
+	env  []string
 	Path string
 	t    testing.TB
 }
@@ -27,7 +28,7 @@ type Dir struct {
 // Folder makes a plain folder with these files.
 func Folder(t testing.TB, path string, files Files) Dir {
 	t.Helper()
-	d := Dir{path, t}
+	d := Dir{t: t, Path: path}
 	require.NoError(t, os.MkdirAll(path, 0o755))
 	d.Write(files)
 	return d
@@ -44,11 +45,15 @@ func Init(t testing.TB, path string, flags ...string) Dir {
 // Git runs git in the folder, free of the user's settings, and returns its output.
 func (d Dir) Git(args ...string) string {
 	d.t.Helper()
-	cmd := exec.Command("git", append([]string{"-c", "user.name=Test", "-c", "user.email=test@example.com"}, args...)...)
-	cmd.Dir, cmd.Env = d.Path, append(os.Environ(), "GIT_CONFIG_GLOBAL="+os.DevNull, "GIT_CONFIG_NOSYSTEM=1")
-	out, err := cmd.CombinedOutput()
+	out, err := d.command(args...).CombinedOutput()
 	require.NoError(d.t, err, "git %v: %s", args, out)
 	return strings.TrimSpace(string(out))
+}
+
+func (d Dir) command(args ...string) *exec.Cmd {
+	cmd := exec.Command("git", append([]string{"-c", "user.name=Test", "-c", "user.email=test@example.com"}, args...)...)
+	cmd.Dir, cmd.Env = d.Path, append(append(os.Environ(), d.env...), "GIT_CONFIG_GLOBAL="+os.DevNull, "GIT_CONFIG_NOSYSTEM=1")
+	return cmd
 }
 
 // Join returns the path of something in the folder.

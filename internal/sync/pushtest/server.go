@@ -436,6 +436,9 @@ func (s *Server) commit(next *repo, header api.PushHeader, body *json.Decoder) *
 		if body.Decode(&line) != nil {
 			return errInvalid
 		}
+		if line.Content == nil && line.ContentBase64 == nil && line.Blob == "" && !line.Delete && !line.Symlink && !line.Oversized && !line.Date.IsZero() {
+			continue // It keeps no dates.
+		}
 		if refusal := apply(line, next.files, held); refusal != nil {
 			return refusal
 		}
