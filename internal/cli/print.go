@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/terminal"
@@ -38,7 +39,7 @@ func (s style) hasContext() bool { return s.before+s.after > 0 }
 func (s style) splitsLines() bool { return s.onlyMatching || s.vimgrep }
 
 // printer writes files as grep does: NAME:NUMBER:TEXT, once for each copy. On
-// a terminal, the names of identical files stand together above their lines.
+// a terminal, the names of identical files stand together above their lines, each with its date.
 type printer struct {
 	*bufio.Writer
 	style
@@ -135,6 +136,8 @@ func (p *printer) file(result api.Result) error {
 			fmt.Fprintf(p, "%s%d\n", p.ended(name, ":"), len(result.Lines))
 		case p.onlyMatching && !headed && len(result.Lines) == 0:
 			// Only the path matched, and a name among the matches would be taken for one.
+		case headed && !at.Date.IsZero():
+			fmt.Fprintln(p, name+"  "+at.Date.Format(time.DateOnly))
 		case p.namesOnly || headed || len(result.Lines) == 0:
 			fmt.Fprint(p, p.ended(name, "\n"))
 		default:

@@ -85,6 +85,7 @@ func searchCommand() *cobra.Command {
   repo:owner/name  org:owner  lang:go  path:*.go  content:word  -is:vendored  case:yes
   repo:acme/pay-*  org:acme/platform  topic:payments     groups of repositories
   ref:v1.2  ref:release/*          branches and tags, in place of default branches
+  after:2025-03-01  before:DAY     by when a file last changed; sort:updated puts the newest first
 
 A qualified name or a message with values in it also gets the results of the query
 that finds its source, under a heading. They don't count toward the exit status.
@@ -245,7 +246,7 @@ func (s *searchFlags) export(cmd *cobra.Command, c *client.Client, out *printer)
 		if s.json {
 			return printJSON(out, file)
 		}
-		at := api.Location{Repo: file.Repo, Commit: file.Commit, Path: file.Path, PathBase64: file.PathBase64}
+		at := api.Location{Repo: file.Repo, Commit: file.Commit, Path: file.Path, PathBase64: file.PathBase64, Date: file.Date}
 		return out.file(api.Result{Locations: []api.Location{at}, Lines: file.Lines})
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package mcpserver
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -55,7 +56,11 @@ func names(result api.Result) string {
 }
 
 func nameOf(at api.Location) string {
-	return fmt.Sprintf("repo=%s path=%q\n", at.Repo, api.DecodePath(at.Path, at.PathBase64))
+	name := fmt.Sprintf("repo=%s path=%q", at.Repo, api.DecodePath(at.Path, at.PathBase64))
+	if !at.Date.IsZero() {
+		name += " date=" + at.Date.Format(time.DateOnly)
+	}
+	return name + "\n"
 }
 
 // warnings returns the words by which an answer's first line says what it may lack, or "".

@@ -134,6 +134,7 @@ declare namespace API {
     commit: string;
     path: string;
     path_base64?: string;
+    date?: string;
   }
 
   interface Line {

@@ -14,6 +14,7 @@ type editedQuery struct {
 	Query       string   `json:"query"`
 	Filters     []string `json:"filters"`
 	ExactCase   bool     `json:"exact_case"`
+	NewestFirst bool     `json:"newest_first"`
 	SelectsRefs bool     `json:"selects_refs"`
 	// Facets has an entry for "lang" and for "repo", if the query is narrowed to some.
 	Facets map[string]*facet `json:"facets"`
@@ -55,7 +56,7 @@ func describe(text string, draft *query.Draft) editedQuery {
 	}
 	parsed, err := query.Parse(text)
 	return editedQuery{
-		Query: text, Filters: append([]string{}, draft.Filters()...), ExactCase: draft.ExactCase(), Facets: facets,
+		Query: text, Filters: append([]string{}, draft.Filters()...), ExactCase: draft.ExactCase(), NewestFirst: draft.NewestFirst(), Facets: facets,
 		SelectsRefs: err == nil && parsed.HasRefs(),
 	}
 }
@@ -72,6 +73,8 @@ func apply(draft *query.Draft, params url.Values) (string, error) {
 		draft.Remove(params.Get("remove"))
 	case params.Has("case"):
 		draft.SetExactCase(params.Get("case") == "yes")
+	case params.Has("sort"):
+		draft.SetNewestFirst(params.Get("sort") == "updated")
 	default:
 		return params.Get("q"), nil
 	}

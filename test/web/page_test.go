@@ -74,6 +74,7 @@ func TestPage(t *testing.T) {
 		"dark mode and a phone":      darkAndNarrow,
 		"lag and an old link":        lagAndOldLink,
 
+		"dates and blame":                  datesAndBlame,
 		"links and repositories":           linksAndRepositories,
 		"totals come back":                 totalsComeBack,
 		"lines are counted":                linesAreCounted,

@@ -1,5 +1,6 @@
 // The file view and the folder view.
 import { apiURL, atOrAfter, call, Refusal } from "./api.js";
+import { blameLink, blameURL } from "./dates.js";
 import { count, h, hostLink } from "./dom.js";
 import { fileFinder } from "./finder.js";
 import { listFolder } from "./folders.js";
@@ -146,10 +147,12 @@ export async function fileView(request) {
   const linkedLines = from === to ? `line ${from}` : `lines ${from} to ${to}`;
   const asLinked = hostLink(hostURL(pattern, asked, from, to));
   const warning = newerNotice(asked, place, from ? `. What was ${linkedLines} may have moved, so nothing is marked. ` : ", so the file may differ. ", asLinked && "See it as it was on ", asLinked);
+  const blame = blameLink(blameURL(pattern, place, 0));
   const shownLines = fileLines(lines, {
     extension: name.replace(/^.*\./s, ""), rawURL, outdated: !!warning,
     onMark: (choice) => {
       onHost?.setAttribute("href", hostURL(pattern, place, choice.from, choice.to));
+      blame?.setAttribute("href", blameURL(pattern, place, choice.from, choice.to));
       reader.markLine(choice.from);
     },
     // Lines that are chosen here are of this commit, and the address must say so for whoever gets it.
@@ -162,7 +165,7 @@ export async function fileView(request) {
   const reader = fileReader(source, shownLines, signal);
   const card = h("article", { class: "card file" }, h("header", {}, h("span", { class: "language" }, count(lines.length, "line")),
     header("Spur-Lossy") === "true" && h("span", { class: "tag" }, "not UTF-8"),
-    h("a", { href: rawURL, target: "_blank" }, "Raw")), shownLines.element);
+    blame, h("a", { href: rawURL, target: "_blank" }, "Raw")), shownLines.element);
   const bar = heading(place, fileURL, { controls: [...reader.toggles, shownLines.chooser], onHost }, warning, shownLines.pastTheEnd);
   /** @type {import("./main.js").Page["followHash"]} */
   const followHash = (position) => {

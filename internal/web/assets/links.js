@@ -87,13 +87,14 @@ const rangeJoints = new Map([["L{line}", "-L"], ["lines-{line}", ":"], ["{line}"
  * @param {string | undefined} pattern a repository's web_url
  * @param {Place} place
  * @param {number} line
+ * @param {(pattern: string) => string} [toOtherView] gives the pattern of another of the host's views of the file
  */
-export function hostURL(pattern, { commit = "", bytes }, line, last = line) {
+export function hostURL(pattern, { commit = "", bytes }, line, last = line, toOtherView = (same) => same) {
   if (!pattern || !/^https?:/i.test(pattern)) return "";
   const [page, fragment] = pattern.split("#");
   const joint = page.includes("/-/blob/") ? "-" : rangeJoints.get(fragment); // GitLab writes #L1-2.
   const lines = last > line && joint ? `${line}${joint}${last}` : `${line}`;
-  return (line ? pattern : page)
+  return toOtherView(line ? pattern : page)
     .replaceAll("{commit}", escapeBytes(toBytes(commit))).replaceAll("{path}", escapeBytes(bytes)).replaceAll("{line}", lines);
 }
 

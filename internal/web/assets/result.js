@@ -1,6 +1,7 @@
 // One search result: a file's content, and the places that hold it.
 import { atOrAfter, search } from "./api.js";
 import { codeBlock } from "./code.js";
+import { blameLink, blameURL, dateOf } from "./dates.js";
 import { button, count, h, hostLink } from "./dom.js";
 import { fileURL, hostURL, matchFragment, navigate, placeOf, retryView, toBytes, treeURL } from "./links.js";
 import { refusalNotice } from "./notices.js";
@@ -36,8 +37,8 @@ export function resultCard(result, origin) {
     h("h2", {}, h("a", { class: "repo", href: treeURL({ ...place, bytes: "" }) }, parentOf(first.repo)), title, refLinks(inHeader, result, origin)),
     result.lossy && h("span", { class: "tag", title: "Invalid bytes are shown as \uFFFD" }, "not UTF-8"),
     result.lines.length === 0 && h("span", { class: "tag" }, "no matching lines"),
-    h("span", { class: "language" }, result.language),
-    hostLinkOf(first, result.lines, origin));
+    h("span", { class: "language" }, result.language), dateOf(first),
+    blameLink(blameURL(origin.webURLs?.[first.repo], place, bestLine(result.lines)?.number ?? 0)), hostLinkOf(first, result.lines, origin));
   const card = h("article", { class: "card result" }, header, ...linesOf(result, origin, firstLines), alsoIn(result, origin, inHeader));
   card.addEventListener("click", (event) => {
     const link = event.target instanceof Element && event.target.closest("code")?.parentElement?.querySelector("a");
@@ -209,7 +210,7 @@ const byFile = (locations) => [...Map.groupBy(locations, ({ repo, path, path_bas
 function placeRow(copies, result, origin) {
   const [first] = copies;
   const href = matchURL(placeOf(first, origin.snapshot, result.blob), bestLine(result.lines));
-  return h("li", {}, h("span", { class: "repo" }, parentOf(first.repo)), pathLink(first, href), refLinks(copies, result, origin), hostLinkOf(first, result.lines, origin));
+  return h("li", {}, h("span", { class: "repo" }, parentOf(first.repo)), pathLink(first, href), refLinks(copies, result, origin), dateOf(first), hostLinkOf(first, result.lines, origin));
 }
 
 /**

@@ -1,6 +1,7 @@
 // The first page, and the results of a search.
 import { atOrAfter, Refusal, search, timeoutMS } from "./api.js";
 import { setQuery } from "./controls.js";
+import { newestFirstButton } from "./dates.js";
 import { button, byId, count, fill, h, milliseconds } from "./dom.js";
 import { exporter } from "./export.js";
 import { filterPanel } from "./filters.js";
@@ -24,7 +25,7 @@ export async function searchView({ params, session, signal, position, snapshot =
   const request = { query, limit: 30, max_lines: firstLines, max_locations: 10, context: 1, timeout_ms: timeoutMS };
   const [found, described] = await Promise.allSettled([atOrAfter(snapshot, (at) => firstPage({ ...request, snapshot: at }, signal)), editQuery(query, {}, signal)]);
   // The results are worth showing even if the query's filters couldn't be listed.
-  const { filters: active = [], facets = {}, selects_refs: selectsRefs = false } = described.status === "fulfilled" ? described.value : {};
+  const { filters: active = [], facets = {}, selects_refs: selectsRefs = false, newest_first: newestFirst = false } = described.status === "fulfilled" ? described.value : {};
   // Counting the other repositories asks every shard, where a search of one asks few. So it waits for a click, unless the reader has used the filters.
   const offersOthers = !!facets.repo?.wider && !history.state?.filtered;
   const filters = filterPanel(query, active, facets, selectsRefs, offersOthers && button("Other repositories", "link others", countOthers));
@@ -37,6 +38,7 @@ export async function searchView({ params, session, signal, position, snapshot =
     const exporting = exporter(query, "", session);
     const refusal = refusalNotice(found.reason);
     if (isTooBroad(found.reason)) refusal.append(exporting.link("Export all", "link"));
+    if (newestFirst) refusal.append(" ", newestFirstButton(query, true));
     return { title: "", content: layout(refusal, exporting.report), failed: true };
   }
   const { page } = found.value.answer;
@@ -46,7 +48,7 @@ export async function searchView({ params, session, signal, position, snapshot =
   const suggested = await suggestedResults(asked, page, session, signal);
   // The suggestion's box shows the hint. It is repeated below only if it also says that the search stopped early.
   const first = suggested ? { ...page, suggestion: undefined, hint: gapsOf(page).includes("budget") ? page.hint : undefined } : page;
-  const list = resultList(asked, first, { session, filters, exporting, selectsRefs, besideSuggestion: !!suggested });
+  const list = resultList(asked, first, { session, filters, exporting, selectsRefs, newestFirst, besideSuggestion: !!suggested });
   const content = layout(suggested, ...list.parts);
   if (position) {
     await list.loadAtLeast(position.results, signal);
@@ -108,9 +110,9 @@ async function queryOf(params, signal) {
  * The results so far, with what is said above and below them.
  * @param {API.SearchRequest} request
  * @param {API.SearchResponse} first
- * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter, selectsRefs: boolean, besideSuggestion: boolean}} context
+ * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter, selectsRefs: boolean, newestFirst: boolean, besideSuggestion: boolean}} context
  */
-function resultList(request, first, { session, filters, exporting, selectsRefs, besideSuggestion }) {
+function resultList(request, first, { session, filters, exporting, selectsRefs, newestFirst, besideSuggestion }) {
   /** @type {API.Result[]} */
   const results = [];
   /** @type {API.Coverage} */
@@ -200,7 +202,7 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
 
   show(first, request);
   const mayHaveMatches = results.length > 0 || gapsOf(first).length > 0;
-  const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, countLines, exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")));
+  const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, newestFirstButton(request.query, newestFirst), countLines, exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")));
   return { parts: [bar, exporting.report, notices, list, footer], loadAtLeast, showTotals };
 }
 
