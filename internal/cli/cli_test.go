@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -85,9 +86,10 @@ func TestOnATerminalCopiesShareTheirLines(t *testing.T) {
 	p.headings = true
 	result := api.Result{Locations: []api.Location{{Repo: "o/r", Path: "a"}, {Repo: "o/s", Path: "b"}}, Lines: []api.Line{{Number: 7, Text: "x"}}}
 	require.NoError(t, p.file(result))
+	result.Locations[0].Date = time.Date(2025, time.March, 1, 12, 0, 0, 0, time.UTC)
 	require.NoError(t, p.file(result))
 	require.NoError(t, p.flush())
-	require.Equal(t, "o/r/a\no/s/b\n7:x\n\no/r/a\no/s/b\n7:x\n", out.String())
+	require.Equal(t, "o/r/a\no/s/b\n7:x\n\no/r/a  2025-03-01\no/s/b\n7:x\n", out.String())
 }
 
 func TestWhatIsLeftOutIsSaid(t *testing.T) {

@@ -27,7 +27,7 @@ class Cart:
 func TestCodeIsFollowedFromAShellAndByAnAgent(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)
-	repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/shop"))
+	repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/shop")).At(day(1))
 	repo.Commit(files{"cart.py": "class Cart:\n    def total(self): pass\n", "use.py": "from cart import Cart\nCart.total(old)\n"})
 	repo.Git("tag", "v1")
 	repo.Commit(files{"cart.py": cartSource, "notes.txt": "total\n", "a.go": "package a\nfunc f() { f() }\n",
@@ -88,13 +88,13 @@ repo=acme/shop path="cart.py"
 USES, as search gives them for: uses:total repo:acme/shop
 Complete answer: 1 file, at snapshot \S+
 
-repo=acme/shop path="use.py"
+repo=acme/shop path="use.py" date=2025-03-01
 2:print.*
 3:unknown.*
 $`, call("follow_name", in("use.py", "name", "total")))
 		require.Regexp(t, "^DEFINITION of f: sure, at snapshot \\S+\nrepo=", call("follow_name", in("a.go", "name", "f")))
 		require.Regexp(t, "total: 2 candidates, the likeliest first.*\n- The first is the best match", call("follow_name", in("use.py", "name", "total", "line", 3)))
-		require.Regexp(t, `(?s)v1 path="cart.py"\n2:.*v1 path="use.py"\n2:Cart.total\(old\)\n$`, call("follow_name", in("use.py", "name", "Cart.total", "ref", "v1")))
+		require.Regexp(t, `(?s)v1 path="cart.py"\n2:.*v1 path="use.py" date=2025-03-01\n2:Cart.total\(old\)\n$`, call("follow_name", in("use.py", "name", "Cart.total", "ref", "v1")))
 
 		u.setenv("SPUR_TOKEN", "")
 		stranger := u.tools()

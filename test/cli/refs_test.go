@@ -113,7 +113,7 @@ func startHook(t *testing.T, repo pushtest.Dir) (user, func()) {
 
 // releases pushes acme/api, whose bug is in v1 and on a branch that is also called v2, and not in the tag v2.
 func releases(u user) pushtest.Dir {
-	repo := pushtest.Init(u.t, filepath.Join(u.t.TempDir(), "acme/api"))
+	repo := pushtest.Init(u.t, filepath.Join(u.t.TempDir(), "acme/api")).At(day(1))
 	repo.Commit(files{"pay.go": "package pay\n\nfunc Charge() { buggy() }\n"})
 	repo.Git("tag", "v1")
 	repo.Git("branch", "v2")
@@ -164,7 +164,7 @@ func TestAgentWorksAtARef(t *testing.T) {
 		want      string
 	}{
 		{"list_refs", arguments{"repo": "acme/api"}, `^3 refs are indexed beside the default branch, main.\nrefs/heads/v2 \w{12}\n`},
-		{"search", arguments{"query": "buggy ref:v1"}, `repo=acme/api:refs/tags/v1 path="pay.go"\n3:`},
+		{"search", arguments{"query": "buggy ref:v1"}, `repo=acme/api:refs/tags/v1 path="pay.go" date=2025-03-01\n3:`},
 		{"count", arguments{"query": "buggy ref:*", "by": "ref"}, `acme/api:refs/tags/v2: 0 files`},
 		{"read_file", arguments{"repo": "acme/api:refs/tags/v1", "path": "pay.go"}, `buggy`},
 		{"read_file", arguments{"repo": "acme/api", "ref": "v1", "path": "pay.go"}, `buggy`},
