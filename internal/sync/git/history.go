@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -153,7 +154,8 @@ func compare(ctx context.Context, repo Repo, commits []Commit) (map[string][]cha
 	for _, c := range commits {
 		input.WriteString(strings.TrimSpace(c.ID+" "+c.Parent) + "\n")
 	}
-	repo.Env = append(slices.Clip(repo.Env), "GIT_FLUSH=0")
+	// Git would read a work tree's index, which may be large, and doesn't need it.
+	repo.Env = append(slices.Clip(repo.Env), "GIT_FLUSH=0", "GIT_INDEX_FILE="+filepath.Join(repo.Dir, "no-such-index"))
 	cmd := repo.Command(ctx, "diff-tree", "--stdin", "-r", "-z", "--root", "--always", "--no-renames", "--ignore-submodules=none")
 	cmd.Stdin = strings.NewReader(input.String())
 	rest, err := cmd.text()
