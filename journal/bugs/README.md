@@ -6,6 +6,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 ## Since 5d20ddae
 
 - [A look-alike counted as the case that was typed](a-look-alike-counted-as-typed.md)
+- [A filtered fetch from a shallow remote never ended](filtered-fetch-without-end.md)
 - [A vote that was cut short let a walled-in process have replicas](a-vote-that-was-cut-short-passed.md)
 - [A cursor skipped files once its caller had lost a damaged repository](a-cursor-skipped-files-after-damage.md)
 - [A lost zone of the store held pushes for 11 seconds, or failed them](a-lost-zone-held-pushes-for-eleven-seconds.md)
