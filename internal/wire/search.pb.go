@@ -662,7 +662,7 @@ func (x *Caller) GetListsHash() []byte {
 	return nil
 }
 
-// A key is two bytes of rank (see scan.Rank) followed by a blob id. Lower keys rank first.
+// A key is two bytes of rank (see scan.Rank) followed by a blob id, or with sort:updated, four of date (see scan.datedKey). Lower keys rank first.
 type SearchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	View   *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -1835,7 +1835,7 @@ type Location struct {
 	// A date.Date.
 	Date uint32 `protobuf:"fixed32,15,opt,name=date,proto3" json:"date,omitempty"`
 	// These two are only for Want.share. A file's locations go by rank, and then by path, attributes and repository.
-	Rank          uint32   `protobuf:"varint,664,opt,name=rank,proto3" json:"rank,omitempty"`
+	Rank          uint64   `protobuf:"varint,664,opt,name=rank,proto3" json:"rank,omitempty"`
 	Reading       *Reading `protobuf:"bytes,665,opt,name=reading,proto3" json:"reading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1906,7 +1906,7 @@ func (x *Location) GetDate() uint32 {
 	return 0
 }
 
-func (x *Location) GetRank() uint32 {
+func (x *Location) GetRank() uint64 {
 	if x != nil {
 		return x.Rank
 	}
@@ -3408,7 +3408,7 @@ const file_search_proto_rawDesc = "" +
 	"attributes\x18\x04 \x01(\x04R\n" +
 	"attributes\x12\x12\n" +
 	"\x04date\x18\x0f \x01(\aR\x04date\x12\x13\n" +
-	"\x04rank\x18\x98\x05 \x01(\rR\x04rank\x12(\n" +
+	"\x04rank\x18\x98\x05 \x01(\x04R\x04rank\x12(\n" +
 	"\areading\x18\x99\x05 \x01(\v2\r.spur.ReadingR\areading\"3\n" +
 	"\aReading\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +

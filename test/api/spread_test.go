@@ -127,7 +127,7 @@ func (w *twins) agree(what string, ask func(*contract.Client) any) {
 func (w *twins) compare() {
 	for _, query := range []string{
 		"Needle", "path:.", "symbol:Needle", "content:needle lang:python", "(content:other lang:go) OR (content:def -lang:go) OR path:txt",
-		"(content:much lang:go) OR content:lines", "needle repo:o/r1", "is:vendored",
+		"(content:much lang:go) OR content:lines", "needle repo:o/r1", "is:vendored", "path:. sort:updated", "Needle before:2100-01-01 sort:updated",
 	} {
 		for _, search := range []contract.Search{{Limit: 1, MaxLocations: 1}, {Limit: 3, Context: 1}, {MaxLocations: 1000, MaxLines: 2000}} {
 			search.Query = query

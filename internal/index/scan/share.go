@@ -29,12 +29,20 @@ func (d *describer) describeShare(out *wire.File, want *wire.Want, detail *wire.
 		}
 	}
 	for i, at := range found[given:end] {
-		class := rank.Other
-		if len(d.ranker.classes) > 1 {
-			class = d.ranker.classAt(at)
-		}
-		out.Locations[i].Rank, out.Locations[i].Reading = uint32(RankOf(class, d.file.tierOf(at))), readings[at]
+		out.Locations[i].Rank, out.Locations[i].Reading = d.rankOf(at), readings[at]
 	}
+}
+
+// rankOf orders a file's locations as ranker.ranked does, up to their paths.
+func (d *describer) rankOf(at locations.Ref) uint64 {
+	if d.query.NewestFirst {
+		return uint64(^at.Date())<<8 | uint64(d.file.tierOf(at))
+	}
+	class := rank.Other
+	if len(d.ranker.classes) > 1 {
+		class = d.ranker.classAt(at)
+	}
+	return uint64(RankOf(class, d.file.tierOf(at)))
 }
 
 // digestOfLines is the same for two locations of one content, on any shards, only if they show the same lines.
