@@ -53,6 +53,10 @@ func (s *Server) findPage(ctx context.Context, req request) (*page, error) {
 		search := api.SearchRequest{
 			Query: req.query, Cursor: found.next.cursor, Limit: min(wanted, api.MaxLimit), MaxLines: linesPerItem, MaxLocations: usualLocations, TimeoutMS: api.MaxTimeoutMS,
 		}
+		// One large answer would reach past the page's end, and so never give a cursor for the next link.
+		if req.isNext && first-req.resume.items < api.MaxLimit {
+			search.Limit = min(search.Limit, max(req.perPage, defaultPerPage)+1)
+		}
 		if wanted > usualLocations {
 			search.MaxLocations = api.MaxLocations
 		}

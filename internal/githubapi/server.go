@@ -39,6 +39,8 @@ type request struct {
 	// snapshot and resume come from a Link.
 	snapshot string
 	resume   place
+	// isNext says that the Link was that to the next page.
+	isNext bool
 }
 
 // SearchCode answers a request for Route, or returns why it can't. Refusal puts that in GitHub's form.
@@ -78,6 +80,7 @@ func readRequest(params url.Values) (req request, err error) {
 		typed: params.Get("q"), page: number("page", 1), perPage: min(number("per_page", defaultPerPage), maxPerPage),
 		snapshot: params.Get("snapshot"), resume: place{cursor: params.Get("cursor")},
 	}
+	req.isNext = params.Has("cursor_at")
 	if req.resume.cursor != "" {
 		req.resume.items = number("cursor_at", 0)
 	}
@@ -86,7 +89,7 @@ func readRequest(params url.Values) (req request, err error) {
 	}
 	// A client may change only the page in a link, and so go back to before its cursor.
 	if req.resume.items > req.first() {
-		req.resume = place{}
+		req.resume, req.isNext = place{}, false
 	}
 	if req.first()-req.resume.items > maxSkipped {
 		return req, api.Errorf(api.CodeInvalidRequest, "Follow the Link headers, which have no such limit, or narrow the query.", "page= alone reaches only the first %d results", maxSkipped)
@@ -111,7 +114,7 @@ func linksOf(address string, req request, found *page) string {
 	var links []string
 	add := func(relation string, page int, from place) {
 		params := url.Values{"q": {req.typed}, "page": {strconv.Itoa(page)}, "per_page": {strconv.Itoa(req.perPage)}, "snapshot": {found.snapshot}}
-		if from.cursor != "" {
+		if relation == "next" {
 			params.Set("cursor", from.cursor)
 			params.Set("cursor_at", strconv.Itoa(from.items))
 		}

@@ -165,6 +165,11 @@ func TestGitHubsPages(t *testing.T) {
 	t.Log("Links keep their snapshot, and a page's number alone doesn't.")
 	u.pushFolder("o/many", files{"new": "plenty"})
 	require.Equal(t, byNumber, follow(first, 250))
+	fourth := first
+	for range 3 {
+		fourth = u.getAsGitHub(u.AdminToken, fourth.links["next"])
+	}
+	require.Regexp(t, `cursor_at=[1-9]`, fourth.links["next"], "it needn't pass the earlier pages again")
 	last := u.getAsGitHub(u.AdminToken, first.links["last"])
 	require.Equal(t, byNumber[240:], last.names())
 	require.Equal(t, byNumber[200:240], u.getAsGitHub(u.AdminToken, last.links["prev"]).names())
