@@ -85,8 +85,8 @@ func (f *file) init(r *request) {
 }
 
 func (f *file) matchPath(term int, at locations.Ref, on *account) query.Tri {
-	if path := at.Path(); !bytes.Equal(path, f.path) || f.path == nil {
-		f.path = path
+	if path := f.tester.pathAt(at); !bytes.Equal(path, f.path) || len(f.path) == 0 {
+		f.path = append(f.path[:0], path...)
 		for i := range f.inPath {
 			f.inPath[i] = query.Maybe
 		}

@@ -28,7 +28,13 @@ type locationTester struct {
 	buffers   *pathBuffers
 }
 
-type pathBuffers struct{ pathLine, foldedPath []byte }
+type pathBuffers struct {
+	pathLine, foldedPath []byte
+	read locations.PathBuffer
+}
+
+// pathAt returns a location's path, which lasts until the next call.
+func (l *locationTester) pathAt(at locations.Ref) []byte { return at.PathIn(&l.buffers.read) }
 
 // name returns the id that a repo: or org: term names, or 0.
 func (l *locationTester) name(term int) uint32 {
@@ -48,7 +54,7 @@ func (l *locationTester) holdsAt(term int, at locations.Ref) bool {
 func (l *locationTester) testAt(term int, at locations.Ref, on *account) (holds bool, steps int) {
 	switch t := &l.query.Terms[term]; t.Kind {
 	case query.Text, query.Path:
-		path := at.Path()
+		path := l.pathAt(at)
 		holds, steps = on.matcher(term).MatchPathSteps(path)
 		return holds, max(steps, len(path))
 	case query.Repo, query.Ref:
@@ -74,7 +80,7 @@ func (l *locationTester) testAt(term int, at locations.Ref, on *account) (holds 
 
 // mayHoldAt is holdsAt for a weak path: term, without its matcher.
 func (l *locationTester) mayHoldAt(term int, at locations.Ref) query.Tri {
-	l.buffers.pathLine = paths.AppendLine(l.buffers.pathLine[:0], at.Path())
+	l.buffers.pathLine = paths.AppendLine(l.buffers.pathLine[:0], l.pathAt(at))
 	l.buffers.foldedPath = planner.Fold(l.buffers.foldedPath[:0], l.buffers.pathLine)
 	if l.query.patterns[term].weakPath.HoldsIn(l.buffers.foldedPath) {
 		return query.Maybe

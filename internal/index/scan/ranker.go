@@ -204,7 +204,7 @@ func (k *ranker) classAt(at locations.Ref) rank.Class {
 // classOfPath remembers its last answer, since each class of names asks about the same location.
 func (k *ranker) classOfPath(at locations.Ref) rank.Class {
 	if at != k.lastNamed {
-		k.lastNamed, k.lastNamedClass = at, k.query.ranking.OfPath(at.Path())
+		k.lastNamed, k.lastNamedClass = at, k.query.ranking.OfPath(k.file.tester.pathAt(at))
 	}
 	return k.lastNamedClass
 }

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"unsafe"
 
+	"github.com/spur-search/spur/internal/base/prefetch"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/segment"
 )
@@ -81,10 +82,12 @@ func (t *Table[T]) At(n uint32) T {
 	return t.fetchOne(int(n))
 }
 
-// Preload asks the processor for what a read of a row will touch, if the table is in a file and that page is cached.
+// Preload asks the processor for what a read of a row will touch, unless that would wait for the disk.
 func (t *Table[T]) Preload(n uint32) {
 	if t.stored != nil {
 		t.stored.file.Preload(t.offsetOf(int(n)), Size[T]())
+	} else if int(n) < len(t.window) {
+		prefetch.Value(&t.window[n])
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/spur-search/spur/internal/base/prefetch"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
@@ -39,9 +40,31 @@ func (p *privateDocs) of(lists locations.List, meter *disk.Meter) iter.Seq[[]pri
 		docs := *p.docs
 		docs.Meter = meter
 		var space [privateDocsAtOnce]privateDoc
-		for i := range lists.IndexesIn(p.lists) {
+		for i := range p.indexesOf(lists) {
 			for first, end := int(p.starts[i]), int(p.starts[i+1]); first < end; first += privateDocsAtOnce {
 				if !yield(docs.Slice(first, min(first+privateDocsAtOnce, end), space[:])) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// indexesOf yields those of some lists. Each list's start and docs miss the processor's cache, so it asks for several at once.
+func (p *privateDocs) indexesOf(lists locations.List) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		const listsAtOnce = 16
+		for some := range slices.Chunk(lists, listsAtOnce) {
+			indexes := make([]int, 0, listsAtOnce)
+			for i := range some.IndexesIn(p.lists) {
+				prefetch.Value(&p.starts[i])
+				indexes = append(indexes, i)
+			}
+			for _, i := range indexes {
+				p.docs.Preload(p.starts[i])
+			}
+			for _, i := range indexes {
+				if !yield(i) {
 					return
 				}
 			}
