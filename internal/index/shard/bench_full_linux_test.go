@@ -26,8 +26,8 @@ var benchGigabytes = flag.Float64("gigabytes", 10, "the text up to which Benchma
 // A replica of `spur-lab shard deep` has fewer repositories than firstAdded, and a reader list for each four.
 const firstAdded, deepLists = 8 << 20, 1_000_000
 
-// BenchmarkFullReplica takes the replica in -dir, which `spur-lab shard deep` has made, through pushes, a merge
-// of everything and a restart, while members search it. It changes the replica. Run it under a limit on memory.
+// BenchmarkFullReplica takes the replica in -dir, which `spur-lab shard deep` has made, through pushes, the largest
+// merges and a restart, while members search it. It changes the replica. Run it under a limit on memory.
 func BenchmarkFullReplica(b *testing.B) {
 	if *benchDir == "" {
 		b.Skip("it needs -dir")
@@ -52,7 +52,10 @@ func BenchmarkFullReplica(b *testing.B) {
 		return n.rewrite(ctx, func() job { return n.merger.runMerge(slices.Clone(n.state.current.runs), true) })
 	})
 	n.phase(b, "merging content", searchesPerSecond, func(ctx context.Context) error {
-		return n.rewrite(ctx, func() job { return n.merger.contentMerge(n.policy.fitting(n.policy.unclaimed(false)), true) })
+		return n.rewrite(ctx, func() job {
+			free, _ := n.policy.freeContents()
+			return n.merger.contentMerge(n.policy.fitting(free), true)
+		})
 	})
 	before := n.firstKeys(b)
 	require.NoError(b, n.Close())
