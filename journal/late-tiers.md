@@ -11,7 +11,7 @@ On 990,000 tiny repositories that took 0.8 to 1 s. The cover could have gone by 
 | Option | Outcome |
 |---|---|
 | Skip the partitions that the qualifier rules out | Wrong: a fork's copy of a popular file lies in the original's partition |
-| Keep a set of the docs that have a fork, as for languages | It would rule out docs quickly. But each copy would still be met at its original's tier, and queued. Not built |
+| Keep a set of the docs that have a fork, as for languages | It would rule out docs quickly. But each copy would still be met at its original's tier, and queued. [Added later](#labels-for-properties), beside the pass |
 | Walk the qualifier's locations whenever the word is common | A word that no fork has then tried every location: 352 ms against 228 |
 | The same, only if the locations are at most four times the candidates | That kept the 352 ms, and missed a word in one file of 13, at 60 ms |
 | **The same, if a sample of the locations has candidates** | Chosen |
@@ -31,7 +31,25 @@ All those sizes are of what the caller can read, and charges don't depend on the
 | One of 97 | 11 to 13 | 10 to 12 | 10 to 12 | 9.6 to 11 |
 | One of 10, and in no fork | 210 to 252 | 193 to 236 | 129 to 155 | 1.3 to 1.5 |
 
+## Labels for properties
+
+An empty answer must rule out every candidate, and did that by reading its locations. So forks, tests, and vendored and generated files now have labels, like languages: a set of docs that narrows a term's lists.
+A fork's label goes by the event and not by the path. It isn't used while a repository that has just become a fork awaits its refiling.
+
+Three runs each, in ms, with both builds at once on a busy machine:
+
+| The word is in | `is:fork` without labels | With | `is:test` without | With |
+|---|---|---|---|---|
+| Every file | 0.65 to 0.76 | 0.67 to 0.82 | 0.49 to 0.58 | 0.58 to 0.60 |
+| One file of 13 | 2.3 to 3.2 | 2.7 to 3.1 | 2.3 to 3.6 | 2.6 to 3.4 |
+| One of 97 | 12 to 16 | 5.6 to 7.3 | 13 to 16 | 2.5 to 2.7 |
+| One of 10, and in no fork | 277 to 293 | **0.55 to 0.60** | 1.1 to 1.2 | 2.5 to 2.6 |
+
+The label alone gave 2.6 ms for the word that no fork has. The rest came from asking the set straight after the first list, since a word's other lists rule out little.
+
+The last cell is a loss. A scan first tries to gather its candidates, and gives up at a count. With the label it reads far more of the list before it gets there.
+We guessed that it could skip to the set's first block, and that gained nothing: copies put some tests in every partition.
+
 ## What remains
 
-A word in about one file of a hundred is dear by either pass. So is a common word that the qualifier's files lack, since an empty answer must rule out every candidate.
-A set of the docs that have a fork or a test would help both. A qualifier inside an `OR` gains nothing.
+A word in one file of 10 to 100 still takes 2.5 to 7 ms, where the aim was 2. Each try or candidate costs five dependent misses of the processor's cache, in the run's tables. `is:archived` has no label.

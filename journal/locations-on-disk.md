@@ -31,7 +31,7 @@ callers who aren't searching), no second copy in a merge, and a process that slo
 The measured cliff is steep: with 1,000 MiB of cache a search of these made 8.7 reads of locations, and with 400 MiB 62. So in 3.5 GB they would leave text and lists about 1.5 GB, where 2.2 gives 4 reads.
 The sieve is the part to shrink first.
 
-A cached row costs a lock and two more misses of the processor's cache than a row in memory does: the page's entry, and its frame.
+A cached row must cost one more read than a row in memory does: its page's entry. At first it also took a lock, and missed the processor's cache for that.
 
 ## Options
 
@@ -39,7 +39,7 @@ A cached row costs a lock and two more misses of the processor's cache than a ro
 |---|---|
 | Map the file | Ruled out: a byte of an access word would be used unchecked |
 | Pages on the Go heap, behind atomic pointers | No lock and no copy. But it is a second cache, with a fixed share of memory, its own warming, and a quarter more for the collector. Not built |
-| Read cached pages without a lock, and check a version afterwards | Locks were 6 to 9% of a search's profile. It needs a barrier that Go has no word for on arm64, and slabs that are never unmapped. Not built, and the first thing to try next |
+| Read cached pages without a lock, and check a version afterwards | [Built later](#no-lock-on-a-hit) |
 | A general store, such as Pebble | A search needs positions, which are array indexes, and a check of the bytes that it uses. Not built |
 | **Copy rows out of the one checked cache** | Chosen. A run of up to 4 MiB stays in memory, since every candidate is looked up in every run |
 | Page checksums in a trailer, so that opening reads nothing | Opening derives masks from nearly all of the file anyway, and repair relies on a damaged run failing to open. So the file keeps its one checksum, and version 5 is paged as it is |
@@ -69,9 +69,27 @@ On 6 million locations, 30% private, with all cached. The machine was busy, so d
 
 Asking the processor ahead for the sieve's words and for reader lists' postings gained nothing that we could measure there. [The manual](../docs/performance/shard.md#locations-at-full-depth) has the final figures, from a quiet machine.
 
-**A search with all cached is 5 to 10% slower than on 5d20ddae where locations dominate,** and the goal was no slower. On 1.66 GB of real code we saw no difference: 0.33 to 0.38 ms against 0.31 to 0.39, in three runs each.
-The reader of 17,000 private files in 1,400 lists takes twice as long, since each row of the sieve takes the lock again. A merge of private files takes 1.4 to 1.6 times the CPU, mostly to sign their paths.
+At that point a search with all cached was 5 to 10% slower than on 5d20ddae where locations dominate, and the goal was no slower. On 1.66 GB of real code we saw no difference: 0.33 to 0.38 ms against 0.31 to 0.39, in three runs each.
+The reader of 17,000 private files in 1,400 lists took twice as long, since each row of the sieve took the lock again. A merge of private files takes 1.4 to 1.6 times the CPU, mostly to sign their paths.
 Against that, no search signs any: the first 1,500 searches of 6 million private files used to spend 5 s on it.
+
+## No lock on a hit
+
+A page's entry now has its frame, the time at which it was put there, and its bit of use. A reader copies, and then reads the entry again. So a hit touches no frame, and writes nothing once that bit is set.
+Slabs are discarded and never unmapped, since a reader may be late. Go has no barrier for loads, so on arm64 the second read adds zero to the entry; that has only been compiled. Text and posting lists gain too.
+
+**The roofline** is that one entry: 8 bytes for 4 KB, so 1 MB for the 500 MB of tables that searches use, which mostly stays in the processor's last cache. Waiting for entries is now 3 to 4% of a search's profile, and copying 3 to 5%, most of that the row's own miss.
+
+Each row below ran beside the others on a very busy machine, on 3 million locations and the same 1,500 queries. A cell has the range of three rounds, in ms of CPU. Differences under 15% mean little.
+
+| | 30% private | All private |
+|---|---|---|
+| 1c6e3c90, with locks | 1.35 to 1.73 | 0.52 to 0.60 |
+| 11bf15f9: no lock, and all else of that commit | 1.31 to 1.43 | 0.40 to 0.54 |
+| Paths are read into a buffer, and a caller's private docs are asked for 16 lists ahead | 1.00 to 1.12 | 0.38 to 0.45 |
+
+[The manual](../docs/performance/shard.md#locations-at-full-depth) compares the last with 5d20ddae, which got the benchmark's own files as a patch.
+One query, which walks thousands of blobs' paths and finds nothing, took 73 to 127 ms against 51 to 54 before the last change, with ten times the allocations. It wasn't timed alone afterwards.
 
 ## Wrong guesses
 
