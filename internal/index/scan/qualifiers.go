@@ -30,7 +30,7 @@ type locationTester struct {
 
 type pathBuffers struct {
 	pathLine, foldedPath []byte
-	read locations.PathBuffer
+	read                 locations.PathBuffer
 }
 
 // pathAt returns a location's path, which lasts until the next call.
