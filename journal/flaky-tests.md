@@ -265,3 +265,22 @@ At 2 to 5 threads a core, the test passed 15 of 15 runs. Spur refuses nothing on
 
 One hazard was found by reading. `TestAListingOfEveryEndpointNamesEachObjectOnceThoughOneIsDown` counted on 250 `Put`s to leave no [second copy](#a-second-copy-of-an-object). With its process paused for 300 ms now and then, it failed in 1 of 6 runs.
 It now names its objects itself, and passed 6 of 6 so. Its assertions are unchanged.
+
+## Two failures that left no output
+
+CI failed in two tests, and only the end of its log was kept. It now ends with each failed test's assertion.
+
+| Test | What was found |
+|---|---|
+| `TestANewProcessNeedsEveryGatewayThatReachesTheOthers` | Spur's fault: [a vote that was cut short passed](bugs/a-vote-that-was-cut-short-passed.md) |
+| `TestARollingUpgradeAndItsUndoingFailNoRequest` | Nothing, and the test is unchanged |
+
+The second passed 64 upgrades with their undoing on the commit that had failed, at load averages of 180 to 800. So did variants with three times the restarts, with downtimes under 1.5 s, and with only the leaders restarting.
+The machine was two to four times as slow as CI, so a race that needs speed may have been missed.
+
+## What the checker didn't know of spread blobs and dates
+
+`TestAnswersStayRightWhileDataIsLostForGood` failed in both of its cases once those two had been added, and so did the test of spread blobs under faults. The checker was wrong twice.
+
+- It took all of a blob's locations to be on one shard. The record now lists the spread blobs, and a missing shard excuses any of their locations. It can't tell which shard an alias is on, so those don't count towards the number of missing shards.
+- It expected a full push without dates to keep the stored ones. A repair trusts no tree, [by design](dates.md), and the API's page now says so. Where data may be lost, the load's full pushes now give each file a date, and those are judged exactly.

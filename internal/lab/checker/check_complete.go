@@ -93,6 +93,7 @@ func (w *walk) omissions(c *commit, last *contract.Page) omissions {
 		case w.places[place{c.repo, path}] || excused:
 		case !returned && last.Has(contract.ReasonLimit) && !w.isPassed(c.dates[path]):
 		case w.matches(c, variants, path) != certain:
+		case last.Has(contract.ReasonMissing) && slices.Contains(w.Spread, blob):
 		// An export may lose a shard between two of a blob's locations.
 		case (!returned || w.Export) && last.Has(contract.ReasonMissing):
 			found.shards[shardOf(blob, w.firstShards, last.Shards.Total)] = true

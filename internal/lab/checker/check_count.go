@@ -77,7 +77,8 @@ func (w *walk) matching(c *commit, answer *contract.Coverage) (files span) {
 	variants, byShard := w.variants(c), map[int]int{}
 	for path, blob := range c.tree {
 		matches := w.matches(c, variants, path)
-		if matches == certain {
+		mayBeOnAMissingShard := answer.Shards.Missing > 0 && slices.Contains(w.Spread, blob)
+		if matches == certain && !mayBeOnAMissingShard {
 			byShard[shardOf(blob, w.firstShards, answer.Shards.Total)]++
 		}
 		if matches != impossible {

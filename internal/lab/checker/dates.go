@@ -12,6 +12,10 @@ import (
 
 // addDates gives dates to most pushes, in each way that the API has. old has the contents of the push's base.
 func (w *repoWriter) addDates(request *write, old map[string]string) {
+	// A push that repairs a repository takes no date from its tree, which may be lost too.
+	if w.config.MayLoseData && request.Push.Full {
+		request.Push.Date = w.Time()
+	}
 	if w.OneIn(4) {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -118,12 +119,17 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 	for range sharedContents {
 		l.shared = append(l.shared, setup.newContent())
 	}
+	var spread []string
 	if config.SpreadsShared {
-		if err := first.Spread(ctx, "spread/"+l.header.Namespace, l.shared[:sharedContents/3]...); err != nil {
+		spread = l.shared[:sharedContents/3]
+		if err := first.Spread(ctx, "spread/"+l.header.Namespace, spread...); err != nil {
 			return nil, err
 		}
 	}
-	l.shared = append(l.shared, "") // The empty file is always spread.
+	for _, content := range slices.Concat(spread, []string{""}) { // The empty file is always spread.
+		l.header.Spread = append(l.header.Spread, contract.BlobID(content))
+	}
+	l.shared = append(l.shared, "")
 	l.recorder, err = newRecorder(config.Record, &l.header)
 	if err != nil {
 		return nil, err

@@ -55,6 +55,8 @@ type header struct {
 	OwnLines bool `json:"own_lines,omitempty"`
 	// TellsOfLosses says that answers have access_lost, and name just the refs that they have searched.
 	TellsOfLosses bool `json:"tells_of_losses,omitempty"`
+	// Spread lists the blobs whose locations may each be on any shard.
+	Spread []string `json:"spread,omitempty"`
 }
 
 func (h *header) owners() [2]string { return [2]string{h.Namespace + "-a", h.Namespace + "-b"} }

@@ -23,6 +23,7 @@ type story struct {
 	now         time.Duration
 	unsettled   string
 	mayLoseData bool
+	spread      []string
 }
 
 // newStory starts with a repository that ann can read, searchable at c1 with the files a and b.
@@ -151,7 +152,7 @@ func lagging(answer *contract.Page, seconds float64) {
 
 func (s *story) save(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "record")
-	record, err := newRecorder(path, &header{Version: recordVersion, Namespace: "ns", SnapshotAge: time.Minute, MayLoseData: s.mayLoseData, TellsOfLosses: true})
+	record, err := newRecorder(path, &header{Version: recordVersion, Namespace: "ns", SnapshotAge: time.Minute, MayLoseData: s.mayLoseData, TellsOfLosses: true, Spread: s.spread})
 	require.NoError(t, err)
 	for _, e := range s.events {
 		record.add(e)
