@@ -127,6 +127,12 @@ groups:
         annotations:
           summary: Some shard has taken no checkpoint for many hours.
           description: Nothing is lost, but the catalog and the store keep all of that shard's pushes until it takes two. Look for a shard that is missing, or a process whose checkpoints fail.
+      - alert: SpurDisksNearlyFull
+        expr: sum(increase(spur_catalog_quota_refusals_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Pushes are refused because the shards' disks are nearly full.
+          description: The largest owners are refused first, and the gateways' logs name them. Add disks or machines, or delete repositories.
       - alert: SpurUpkeepFails
         # Collection runs every 30 minutes, and a shorter window would go quiet between its failures.
         expr: increase(spur_catalog_upkeep_failures_total[35m]) > 0 or increase(spur_shard_upkeep_failures_total[35m]) > 0

@@ -69,6 +69,16 @@ tests:
           - {labels: '{alertname="SpurStoreShared"}', value: 1}
           - {labels: '{alertname="SpurUpkeepFails"}', value: 1}
 
+  - name: a refusal for want of disk fires at once
+    interval: 1m
+    input_series:
+      - {series: spur_catalog_quota_refusals_total, values: 0x5 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname="SpurDisksNearlyFull", alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="SpurDisksNearlyFull"}', value: 1}
+
   - name: half of the lease on permissions fires at once
     interval: 1m
     input_series:

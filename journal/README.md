@@ -130,6 +130,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [placement-through-outages](placement-through-outages.md) | What is rebuilt when many machines are lost, where, and how the layout goes back |
 | [shard-layouts](shard-layouts.md) | How code names shards, so that they can later split |
 | [splitting-shards](splitting-shards.md) | How shards become more while they serve, and what guards against loss |
+| [quotas](quotas.md) | How owners share the last room on the shards' disks |
 | [spreading-blobs](spreading-blobs.md) | How the empty file and popular blobs are divided among the shards, and stay one result |
 | [zones-and-weights](zones-and-weights.md) | How replicas are spread over zones and unequal machines, and how a new one is warmed |
 | [losing-a-zone](losing-a-zone.md) | Where twins and feeders go, so that a lost zone costs the others only half as much again |

@@ -31,6 +31,14 @@ So shards, splits, repairs and backups see ordinary blobs, and a removal finds i
 
 `TestSpreadBlobsAnswerAsIfOneShardHadThem` gives the same pushes to a cluster of one shard and to one that grows from 5 to 8, and requires equal pages, counts, exports and folders.
 
+One run of each, on 8 shards in 8 processes with two replicas, four cores of a very busy machine, and 666,600 private empty files in 600 repositories. Times are medians of 60 searches over HTTP.
+
+| | 1c6e3c90 | Spread |
+|---|---|---|
+| MiB of runs in a process | 106.8 in two, and none in six | 24.7 to 27.5 |
+| A search whose one result is the empty file | 2.1 ms | 4.9 ms |
+| The same, with 10,000 locations | 67 ms | 104 ms |
+
 ## What remains
 
 - A page with a spread blob takes two more round trips, the first to as many as 256 shards.

@@ -4169,7 +4169,13 @@ type ReplicaReport struct {
 	// It answers from that content meanwhile, as long as the upgrade isn't finished.
 	AnswersOutdated bool `protobuf:"varint,541,opt,name=answers_outdated,json=answersOutdated,proto3" json:"answers_outdated,omitempty"`
 	// Of the entries up to applied, the first with a deferred change of access that it has yet to prepare, or zero.
-	Unprepared    uint64 `protobuf:"varint,45,opt,name=unprepared,proto3" json:"unprepared,omitempty"`
+	Unprepared uint64 `protobuf:"varint,45,opt,name=unprepared,proto3" json:"unprepared,omitempty"`
+	// The part of content_bytes that is still in memory, and the free disk that its largest merge needs.
+	UnwrittenBytes uint64 `protobuf:"varint,664,opt,name=unwritten_bytes,json=unwrittenBytes,proto3" json:"unwritten_bytes,omitempty"`
+	MergeBytes     uint64 `protobuf:"varint,665,opt,name=merge_bytes,json=mergeBytes,proto3" json:"merge_bytes,omitempty"`
+	// These two are only for a crowded disk. The first is what its folder will give back, such as the files of a merge that is under way.
+	PassingBytes  uint64    `protobuf:"varint,666,opt,name=passing_bytes,json=passingBytes,proto3" json:"passing_bytes,omitempty"`
+	Holdings      *Holdings `protobuf:"bytes,667,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4302,6 +4308,79 @@ func (x *ReplicaReport) GetUnprepared() uint64 {
 	return 0
 }
 
+func (x *ReplicaReport) GetUnwrittenBytes() uint64 {
+	if x != nil {
+		return x.UnwrittenBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetMergeBytes() uint64 {
+	if x != nil {
+		return x.MergeBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetPassingBytes() uint64 {
+	if x != nil {
+		return x.PassingBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetHoldings() *Holdings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+// Holdings estimates the bytes of a replica that its largest owners have.
+type Holdings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ByOwner       map[uint32]uint64      `protobuf:"bytes,1,rep,name=by_owner,json=byOwner,proto3" json:"by_owner,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holdings) Reset() {
+	*x = Holdings{}
+	mi := &file_cluster_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holdings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holdings) ProtoMessage() {}
+
+func (x *Holdings) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
+func (*Holdings) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *Holdings) GetByOwner() map[uint32]uint64 {
+	if x != nil {
+		return x.ByOwner
+	}
+	return nil
+}
+
 // Assignment tells a shard process what to host.
 type Assignment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -4318,7 +4397,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4330,7 +4409,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4343,7 +4422,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{54}
+	return file_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -4393,7 +4472,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4405,7 +4484,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4418,7 +4497,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{55}
+	return file_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -4452,7 +4531,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[56]
+	mi := &file_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4464,7 +4543,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[56]
+	mi := &file_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4477,7 +4556,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{56}
+	return file_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -4540,7 +4619,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[57]
+	mi := &file_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4552,7 +4631,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[57]
+	mi := &file_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4565,7 +4644,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{57}
+	return file_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -4808,7 +4887,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_cluster_proto_msgTypes[58]
+	mi := &file_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4820,7 +4899,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[58]
+	mi := &file_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4833,7 +4912,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{58}
+	return file_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PaceRequest) GetWritesMs() []uint32 {
@@ -4875,7 +4954,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4887,7 +4966,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4900,7 +4979,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{59}
+	return file_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PaceResponse) GetRefused() bool {
@@ -4931,7 +5010,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5022,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5035,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{60}
+	return file_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -5004,7 +5083,7 @@ type MoveLogResponse struct {
 
 func (x *MoveLogResponse) Reset() {
 	*x = MoveLogResponse{}
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5016,7 +5095,7 @@ func (x *MoveLogResponse) String() string {
 func (*MoveLogResponse) ProtoMessage() {}
 
 func (x *MoveLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5029,7 +5108,7 @@ func (x *MoveLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLogResponse.ProtoReflect.Descriptor instead.
 func (*MoveLogResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{61}
+	return file_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *MoveLogResponse) GetFailure() string {
@@ -5054,7 +5133,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[62]
+	mi := &file_cluster_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5066,7 +5145,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[62]
+	mi := &file_cluster_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5079,7 +5158,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{62}
+	return file_cluster_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -5139,7 +5218,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[63]
+	mi := &file_cluster_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5151,7 +5230,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[63]
+	mi := &file_cluster_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5164,7 +5243,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{63}
+	return file_cluster_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -5592,7 +5671,7 @@ const file_cluster_proto_rawDesc = "" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
 	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06formatB\r\n" +
-	"\v_free_bytesJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\x9c\x04\x10\x9d\x04J\x06\b\xb0\x04\x10\xb1\x04J\x06\b\xb5\x04\x10\xb6\x04J\x06\b\xb6\x04\x10\xb7\x04J\x06\b\xb7\x04\x10\xb8\x04J\x06\b\x94\x05\x10\x95\x05\"\xe8\x04\n" +
+	"\v_free_bytesJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\x9c\x04\x10\x9d\x04J\x06\b\xb0\x04\x10\xb1\x04J\x06\b\xb5\x04\x10\xb6\x04J\x06\b\xb6\x04\x10\xb7\x04J\x06\b\xb7\x04\x10\xb8\x04J\x06\b\x94\x05\x10\x95\x05\"\x87\x06\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
@@ -5612,10 +5691,20 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10answers_outdated\x18\x9d\x04 \x01(\bR\x0fanswersOutdated\x12\x1e\n" +
 	"\n" +
 	"unprepared\x18- \x01(\x04R\n" +
-	"unprepared\x1aJ\n" +
+	"unprepared\x12(\n" +
+	"\x0funwritten_bytes\x18\x98\x05 \x01(\x04R\x0eunwrittenBytes\x12 \n" +
+	"\vmerge_bytes\x18\x99\x05 \x01(\x04R\n" +
+	"mergeBytes\x12$\n" +
+	"\rpassing_bytes\x18\x9a\x05 \x01(\x04R\fpassingBytes\x12+\n" +
+	"\bholdings\x18\x9b\x05 \x01(\v2\x0e.spur.HoldingsR\bholdings\x1aJ\n" +
 	"\vPushesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x0f.spur.PushStateR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b)\x10*J\x04\b*\x10+\"\xa9\x01\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x0f.spur.PushStateR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b)\x10*J\x04\b*\x10+\"~\n" +
+	"\bHoldings\x126\n" +
+	"\bby_owner\x18\x01 \x03(\v2\x1b.spur.Holdings.ByOwnerEntryR\abyOwner\x1a:\n" +
+	"\fByOwnerEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa9\x01\n" +
 	"\n" +
 	"Assignment\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1b\n" +
@@ -5785,7 +5874,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -5843,56 +5932,58 @@ var file_cluster_proto_goTypes = []any{
 	(*Feeders)(nil),                 // 53: spur.Feeders
 	(*NodeReport)(nil),              // 54: spur.NodeReport
 	(*ReplicaReport)(nil),           // 55: spur.ReplicaReport
-	(*Assignment)(nil),              // 56: spur.Assignment
-	(*SlicesRequest)(nil),           // 57: spur.SlicesRequest
-	(*SlicesResponse)(nil),          // 58: spur.SlicesResponse
-	(*ClusterStatus)(nil),           // 59: spur.ClusterStatus
-	(*PaceRequest)(nil),             // 60: spur.PaceRequest
-	(*PaceResponse)(nil),            // 61: spur.PaceResponse
-	(*CatalogHealth)(nil),           // 62: spur.CatalogHealth
-	(*MoveLogResponse)(nil),         // 63: spur.MoveLogResponse
-	(*EtcdMember)(nil),              // 64: spur.EtcdMember
-	(*NodeStatus)(nil),              // 65: spur.NodeStatus
-	nil,                             // 66: spur.BeginRequest.RepoIdsEntry
-	nil,                             // 67: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 68: spur.ListReposResponse.MirroredEntry
-	nil,                             // 69: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 70: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 71: spur.ReplicaReport.PushesEntry
-	nil,                             // 72: spur.SlicesResponse.SlicesEntry
-	nil,                             // 73: spur.ClusterStatus.GatewaysEntry
-	nil,                             // 74: spur.ClusterStatus.ServedOnlyInEntry
-	(*Cluster)(nil),                 // 75: spur.Cluster
-	(*View)(nil),                    // 76: spur.View
-	(*Repo)(nil),                    // 77: spur.Repo
-	(*BundleRef)(nil),               // 78: spur.BundleRef
-	(*RefTotals)(nil),               // 79: spur.RefTotals
-	(*StoreMarker)(nil),             // 80: spur.StoreMarker
-	(*Sync)(nil),                    // 81: spur.Sync
-	(*Permissions)(nil),             // 82: spur.Permissions
-	(*SetTeam)(nil),                 // 83: spur.SetTeam
-	(*FormerName)(nil),              // 84: spur.FormerName
-	(*AddToken)(nil),                // 85: spur.AddToken
-	(*Node)(nil),                    // 86: spur.Node
-	(*Placement)(nil),               // 87: spur.Placement
-	(*LostPush)(nil),                // 88: spur.LostPush
-	(*Checkpoint)(nil),              // 89: spur.Checkpoint
-	(*Renewal)(nil),                 // 90: spur.Renewal
-	(*CheckpointFile)(nil),          // 91: spur.CheckpointFile
-	(*Update)(nil),                  // 92: spur.Update
-	(*Release)(nil),                 // 93: spur.Release
-	(*Command)(nil),                 // 94: spur.Command
-	(*Run)(nil),                     // 95: spur.Run
-	(*Result)(nil),                  // 96: spur.Result
-	(*Commit)(nil),                  // 97: spur.Commit
+	(*Holdings)(nil),                // 56: spur.Holdings
+	(*Assignment)(nil),              // 57: spur.Assignment
+	(*SlicesRequest)(nil),           // 58: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 59: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 60: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 61: spur.PaceRequest
+	(*PaceResponse)(nil),            // 62: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 63: spur.CatalogHealth
+	(*MoveLogResponse)(nil),         // 64: spur.MoveLogResponse
+	(*EtcdMember)(nil),              // 65: spur.EtcdMember
+	(*NodeStatus)(nil),              // 66: spur.NodeStatus
+	nil,                             // 67: spur.BeginRequest.RepoIdsEntry
+	nil,                             // 68: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 69: spur.ListReposResponse.MirroredEntry
+	nil,                             // 70: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 71: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 72: spur.ReplicaReport.PushesEntry
+	nil,                             // 73: spur.Holdings.ByOwnerEntry
+	nil,                             // 74: spur.SlicesResponse.SlicesEntry
+	nil,                             // 75: spur.ClusterStatus.GatewaysEntry
+	nil,                             // 76: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 77: spur.Cluster
+	(*View)(nil),                    // 78: spur.View
+	(*Repo)(nil),                    // 79: spur.Repo
+	(*BundleRef)(nil),               // 80: spur.BundleRef
+	(*RefTotals)(nil),               // 81: spur.RefTotals
+	(*StoreMarker)(nil),             // 82: spur.StoreMarker
+	(*Sync)(nil),                    // 83: spur.Sync
+	(*Permissions)(nil),             // 84: spur.Permissions
+	(*SetTeam)(nil),                 // 85: spur.SetTeam
+	(*FormerName)(nil),              // 86: spur.FormerName
+	(*AddToken)(nil),                // 87: spur.AddToken
+	(*Node)(nil),                    // 88: spur.Node
+	(*Placement)(nil),               // 89: spur.Placement
+	(*LostPush)(nil),                // 90: spur.LostPush
+	(*Checkpoint)(nil),              // 91: spur.Checkpoint
+	(*Renewal)(nil),                 // 92: spur.Renewal
+	(*CheckpointFile)(nil),          // 93: spur.CheckpointFile
+	(*Update)(nil),                  // 94: spur.Update
+	(*Release)(nil),                 // 95: spur.Release
+	(*Command)(nil),                 // 96: spur.Command
+	(*Run)(nil),                     // 97: spur.Run
+	(*Result)(nil),                  // 98: spur.Result
+	(*Commit)(nil),                  // 99: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	7,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	4,   // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	66,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
+	67,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
 	9,   // 3: spur.BeginRequest.confirm:type_name -> spur.Provisional
-	75,  // 4: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	76,  // 5: spur.BeginResponse.view:type_name -> spur.View
+	77,  // 4: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	78,  // 5: spur.BeginResponse.view:type_name -> spur.View
 	11,  // 6: spur.BeginResponse.lag:type_name -> spur.Lag
 	11,  // 7: spur.BeginResponse.stale:type_name -> spur.Lag
 	13,  // 8: spur.BeginResponse.named:type_name -> spur.RepoName
@@ -5900,141 +5991,143 @@ var file_cluster_proto_depIdxs = []int32{
 	12,  // 10: spur.Lag.behind:type_name -> spur.Behind
 	13,  // 11: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	4,   // 12: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	75,  // 13: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	77,  // 14: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	77,  // 13: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	79,  // 14: spur.GetRepoResponse.repo:type_name -> spur.Repo
 	22,  // 15: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	78,  // 16: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	77,  // 17: spur.GetRepoResponse.parent:type_name -> spur.Repo
-	79,  // 18: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
+	80,  // 16: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	79,  // 17: spur.GetRepoResponse.parent:type_name -> spur.Repo
+	81,  // 18: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
 	19,  // 19: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
-	80,  // 20: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	77,  // 21: spur.ListReposResponse.repos:type_name -> spur.Repo
-	67,  // 22: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	68,  // 23: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	82,  // 20: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	79,  // 21: spur.ListReposResponse.repos:type_name -> spur.Repo
+	68,  // 22: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	69,  // 23: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
 	4,   // 24: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	77,  // 25: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	69,  // 26: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	70,  // 27: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	81,  // 28: spur.SyncStatus.sync:type_name -> spur.Sync
+	79,  // 25: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	70,  // 26: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	71,  // 27: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	83,  // 28: spur.SyncStatus.sync:type_name -> spur.Sync
 	11,  // 29: spur.MirrorStatus.stale:type_name -> spur.Lag
 	23,  // 30: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
 	25,  // 31: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	82,  // 32: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	84,  // 32: spur.LeaseStatus.permissions:type_name -> spur.Permissions
 	23,  // 33: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	83,  // 34: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	84,  // 35: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	85,  // 36: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	85,  // 34: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	86,  // 35: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	87,  // 36: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
 	37,  // 37: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	75,  // 38: spur.Map.cluster:type_name -> spur.Cluster
-	86,  // 39: spur.Map.nodes:type_name -> spur.Node
-	87,  // 40: spur.Map.placements:type_name -> spur.Placement
-	88,  // 41: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	89,  // 42: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	90,  // 43: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	80,  // 44: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	91,  // 45: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	89,  // 46: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	90,  // 47: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	77,  // 38: spur.Map.cluster:type_name -> spur.Cluster
+	88,  // 39: spur.Map.nodes:type_name -> spur.Node
+	89,  // 40: spur.Map.placements:type_name -> spur.Placement
+	90,  // 41: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	91,  // 42: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	92,  // 43: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	82,  // 44: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	93,  // 45: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	91,  // 46: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	92,  // 47: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
 	49,  // 48: spur.AccessPage.history:type_name -> spur.PastWord
-	92,  // 49: spur.Updates.list:type_name -> spur.Update
+	94,  // 49: spur.Updates.list:type_name -> spur.Update
 	54,  // 50: spur.Reports.list:type_name -> spur.NodeReport
-	93,  // 51: spur.Reports.release:type_name -> spur.Release
-	86,  // 52: spur.NodeReport.node:type_name -> spur.Node
+	95,  // 51: spur.Reports.release:type_name -> spur.Release
+	88,  // 52: spur.NodeReport.node:type_name -> spur.Node
 	55,  // 53: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	71,  // 54: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	88,  // 55: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	75,  // 56: spur.Assignment.cluster:type_name -> spur.Cluster
-	78,  // 57: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	72,  // 58: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	75,  // 59: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	11,  // 60: spur.ClusterStatus.lag:type_name -> spur.Lag
-	24,  // 61: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	65,  // 62: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 63: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	73,  // 64: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	74,  // 65: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	64,  // 66: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	93,  // 67: spur.CatalogHealth.release:type_name -> spur.Release
-	64,  // 68: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	93,  // 69: spur.EtcdMember.release:type_name -> spur.Release
-	86,  // 70: spur.NodeStatus.node:type_name -> spur.Node
-	22,  // 71: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	22,  // 72: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 73: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	93,  // 74: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	8,   // 75: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	14,  // 76: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	16,  // 77: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	18,  // 78: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	20,  // 79: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	28,  // 80: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	32,  // 81: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	30,  // 82: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	26,  // 83: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	34,  // 84: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	5,   // 85: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	36,  // 86: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	40,  // 87: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	44,  // 88: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	47,  // 89: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	50,  // 90: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	3,   // 91: spur.Catalog.Health:input_type -> spur.Empty
-	94,  // 92: spur.Catalog.Submit:input_type -> spur.Command
-	36,  // 93: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	39,  // 94: spur.Catalog.Pin:input_type -> spur.PinRequest
-	52,  // 95: spur.Catalog.Report:input_type -> spur.Reports
-	3,   // 96: spur.Catalog.Status:input_type -> spur.Empty
-	60,  // 97: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	42,  // 98: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	43,  // 99: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	46,  // 100: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	3,   // 101: spur.Catalog.MoveLog:input_type -> spur.Empty
-	94,  // 102: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	3,   // 103: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	42,  // 104: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	39,  // 105: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	36,  // 106: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	57,  // 107: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	95,  // 108: spur.Trees.ReadRun:input_type -> spur.Run
-	10,  // 109: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	15,  // 110: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	17,  // 111: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	19,  // 112: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	21,  // 113: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	29,  // 114: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	33,  // 115: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	31,  // 116: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	27,  // 117: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	35,  // 118: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	6,   // 119: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	3,   // 120: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	41,  // 121: spur.Catalog.GetMap:output_type -> spur.Map
-	45,  // 122: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	48,  // 123: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	51,  // 124: spur.Catalog.Follow:output_type -> spur.Updates
-	62,  // 125: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	96,  // 126: spur.Catalog.Submit:output_type -> spur.Result
-	38,  // 127: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	3,   // 128: spur.Catalog.Pin:output_type -> spur.Empty
-	53,  // 129: spur.Catalog.Report:output_type -> spur.Feeders
-	59,  // 130: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	61,  // 131: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	97,  // 132: spur.Catalog.RepairTree:output_type -> spur.Commit
-	43,  // 133: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	3,   // 134: spur.Catalog.FindObject:output_type -> spur.Empty
-	63,  // 135: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	96,  // 136: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	59,  // 137: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	97,  // 138: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	3,   // 139: spur.Catalog.RelayPin:output_type -> spur.Empty
-	38,  // 140: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	58,  // 141: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	2,   // 142: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	109, // [109:143] is the sub-list for method output_type
-	75,  // [75:109] is the sub-list for method input_type
-	75,  // [75:75] is the sub-list for extension type_name
-	75,  // [75:75] is the sub-list for extension extendee
-	0,   // [0:75] is the sub-list for field type_name
+	72,  // 54: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	90,  // 55: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	56,  // 56: spur.ReplicaReport.holdings:type_name -> spur.Holdings
+	73,  // 57: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
+	77,  // 58: spur.Assignment.cluster:type_name -> spur.Cluster
+	80,  // 59: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	74,  // 60: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	77,  // 61: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	11,  // 62: spur.ClusterStatus.lag:type_name -> spur.Lag
+	24,  // 63: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	66,  // 64: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 65: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	75,  // 66: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	76,  // 67: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	65,  // 68: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	95,  // 69: spur.CatalogHealth.release:type_name -> spur.Release
+	65,  // 70: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	95,  // 71: spur.EtcdMember.release:type_name -> spur.Release
+	88,  // 72: spur.NodeStatus.node:type_name -> spur.Node
+	22,  // 73: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	22,  // 74: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 75: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	95,  // 76: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	8,   // 77: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	14,  // 78: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	16,  // 79: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	18,  // 80: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	20,  // 81: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	28,  // 82: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	32,  // 83: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	30,  // 84: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	26,  // 85: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	34,  // 86: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	5,   // 87: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	36,  // 88: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	40,  // 89: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	44,  // 90: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	47,  // 91: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	50,  // 92: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	3,   // 93: spur.Catalog.Health:input_type -> spur.Empty
+	96,  // 94: spur.Catalog.Submit:input_type -> spur.Command
+	36,  // 95: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	39,  // 96: spur.Catalog.Pin:input_type -> spur.PinRequest
+	52,  // 97: spur.Catalog.Report:input_type -> spur.Reports
+	3,   // 98: spur.Catalog.Status:input_type -> spur.Empty
+	61,  // 99: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	42,  // 100: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	43,  // 101: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	46,  // 102: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	3,   // 103: spur.Catalog.MoveLog:input_type -> spur.Empty
+	96,  // 104: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	3,   // 105: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	42,  // 106: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	39,  // 107: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	36,  // 108: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	58,  // 109: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	97,  // 110: spur.Trees.ReadRun:input_type -> spur.Run
+	10,  // 111: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	15,  // 112: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	17,  // 113: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	19,  // 114: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	21,  // 115: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	29,  // 116: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	33,  // 117: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	31,  // 118: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	27,  // 119: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	35,  // 120: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	6,   // 121: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	3,   // 122: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	41,  // 123: spur.Catalog.GetMap:output_type -> spur.Map
+	45,  // 124: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	48,  // 125: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	51,  // 126: spur.Catalog.Follow:output_type -> spur.Updates
+	63,  // 127: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	98,  // 128: spur.Catalog.Submit:output_type -> spur.Result
+	38,  // 129: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	3,   // 130: spur.Catalog.Pin:output_type -> spur.Empty
+	53,  // 131: spur.Catalog.Report:output_type -> spur.Feeders
+	60,  // 132: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	62,  // 133: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	99,  // 134: spur.Catalog.RepairTree:output_type -> spur.Commit
+	43,  // 135: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	3,   // 136: spur.Catalog.FindObject:output_type -> spur.Empty
+	64,  // 137: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	98,  // 138: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	60,  // 139: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	99,  // 140: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	3,   // 141: spur.Catalog.RelayPin:output_type -> spur.Empty
+	38,  // 142: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	59,  // 143: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	2,   // 144: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	111, // [111:145] is the sub-list for method output_type
+	77,  // [77:111] is the sub-list for method input_type
+	77,  // [77:77] is the sub-list for extension type_name
+	77,  // [77:77] is the sub-list for extension extendee
+	0,   // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -6054,7 +6147,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   73,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -933,6 +933,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.NeedsRoom {
+		i--
+		if m.NeedsRoom {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Growth != nil {
 		size, err := m.Growth.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7089,6 +7101,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Growth.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NeedsRoom {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13001,6 +13016,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_SpreadBlob{SpreadBlob: v}
 			}
 			iNdEx = postIndex
+		case 665:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsRoom", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsRoom = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

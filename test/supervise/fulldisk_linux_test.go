@@ -22,14 +22,14 @@ import (
 
 // smallDisk returns the folder of a file system that the test may fill. That takes a mount namespace,
 // so the first call runs the test again in one, and returns "".
-func smallDisk(t *testing.T) string {
+func smallDisk(t *testing.T, size string) string {
 	const diskVariable = "SPUR_TEST_SMALL_DISK"
 	if dir := os.Getenv(diskVariable); dir != "" {
 		return dir
 	}
 	dir := t.TempDir()
 	withDisk := func(command ...string) *exec.Cmd {
-		mounting := []string{"--map-root-user", "--mount", "sh", "-c", `mount -t tmpfs -o size=192m none "$0" && exec "$@"`, dir}
+		mounting := []string{"--map-root-user", "--mount", "sh", "-c", "mount -t tmpfs -o size=" + size + ` none "$0" && exec "$@"`, dir}
 		return exec.CommandContext(t.Context(), "unshare", append(mounting, command...)...)
 	}
 	if said, err := withDisk("true").CombinedOutput(); err != nil {
@@ -44,7 +44,7 @@ func smallDisk(t *testing.T) string {
 
 func TestSearchesGoOnWhileTheOnlyDiskIsFull(t *testing.T) {
 	t.Parallel()
-	disk := smallDisk(t)
+	disk := smallDisk(t, "192m")
 	if disk == "" {
 		return
 	}
@@ -82,7 +82,7 @@ func TestSearchesGoOnWhileTheOnlyDiskIsFull(t *testing.T) {
 
 func TestForksThatWouldFitDoNotFillAShardsDisk(t *testing.T) {
 	t.Parallel()
-	disk := smallDisk(t)
+	disk := smallDisk(t, "192m")
 	if disk == "" {
 		return
 	}

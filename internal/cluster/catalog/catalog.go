@@ -152,8 +152,9 @@ type replica struct {
 	confirmation *confirmation
 	appender     *appender
 
-	queue queue
-	room  room
+	queue  queue
+	room   room
+	quotas quotas
 	// rightOfWay orders the writes that reach the leader.
 	rightOfWay rightOfWay
 	// lastDecision is how long the leader's last decision took. Only lead uses it.
@@ -231,7 +232,7 @@ func (s *Server) runReplica(running context.Context) error {
 	found, isAdmitted := r.guard.AwaitAdmission()
 	r.foundHead.Store(found)
 	if isAdmitted && r.hasShape() {
-		for _, loop := range []func(){r.lead, r.confirmation.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.siftKept, r.tendStore} {
+		for _, loop := range []func(){r.lead, r.confirmation.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchSpace, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.siftKept, r.tendStore} {
 			loops.Go(loop)
 		}
 	}

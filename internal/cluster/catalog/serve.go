@@ -273,6 +273,9 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if err := r.finder.CheckUploaded(ctx, cmd); err != nil {
 		return nil, err
 	}
+	if refused := r.checkQuota(cmd); refused != nil {
+		return refused, nil
+	}
 	cmd.Growth = nil // Gateways add it for a leader of format 6.
 	return r.rightOfWay.submit(ctx, cmd, r.queue.submit)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/base/wait"
-	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/origins"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -61,6 +60,8 @@ type push struct {
 	occupied roaring.Bitmap
 	// adds and removes count the operations that begin and end locations, and redates those that change only a date.
 	adds, removes, redates int
+	// addedBytes is the size of the adds' paths, and of the content that came with them.
+	addedBytes int
 	// present counts the lines so far that aren't deletions.
 	present uint64
 	// sameBlobs counts the files that were taken to have the blob that is at their path.
@@ -191,12 +192,13 @@ func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.AwaitPush
 	if p.before.Format <= 6 && p.adds > 0 && !accept.Repeat && !accept.Replaces && !p.sender.refills {
 		cmd.Growth = &p.weight.sums
 	}
+	cmd.NeedsRoom = p.before.Format >= quotasFormat && p.needsRoom()
 	cmd.UnchangedSince, cmd.ByToken, cmd.Pass = p.before.Head, p.sender.TokenHash, p.sender.Pass
 	cmd.History, cmd.MadeAt, cmd.MadeAtHash = p.before.Cluster.History(), p.before.Head, p.before.HeadHash
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	defer time.AfterFunc(confirmEvery, func() { p.keepConfirming(ctx, abandon) }).Stop()
-	result, err := caller.Write(ctx, p.in.cfg.Catalog, cmd, p.confirm)
+	result, err := p.writeWithinQuota(ctx, cmd)
 	if !rpc.IsFinal(err) && errors.Is(context.Cause(ctx), errWithdrawn) {
 		err = errWithdrawn
 	}
@@ -392,6 +394,7 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 		}
 		if !f.unchanged {
 			p.adds++
+			p.addedBytes += len(f.Path) + len(f.content)
 			p.weight.add(f)
 			if p.storing() {
 				p.references.copyContent(ctx, &f)

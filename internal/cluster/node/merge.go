@@ -23,10 +23,8 @@ const (
 func (f *feed) keepMerging(ctx context.Context) {
 	for wait.Sleep(ctx, jitter(mergeEvery)) {
 		now := time.Now()
-		for _, h := range *f.hosted.Load() {
-			if r := h.open.Load(); r != nil {
-				r.offerMerge(now)
-			}
+		for r := range f.openReplicas() {
+			r.offerMerge(now)
 		}
 	}
 }
@@ -60,5 +58,8 @@ func (r *replica) merge() {
 			worked = worked && err == nil
 			return err
 		})
+		if worked {
+			r.dropReplaced()
+		}
 	}
 }

@@ -81,6 +81,8 @@ type Node struct {
 	smallLane, largeLane, merges, restores *semaphore.Weighted
 	// uploading admits one checkpoint at a time, so that a slow store isn't sent ever more.
 	uploading *semaphore.Weighted
+	// crowdedFree is nil unless the disk is crowded.
+	crowdedFree atomic.Pointer[uint64]
 	// cuts admits one seed at a time, each of which takes a parent's memory and disk. No restore waits for them.
 	cuts *semaphore.Weighted
 
@@ -169,6 +171,8 @@ func (n *Node) hostWith(ctx context.Context, f *feed) error {
 	tasks.Go(func() { keepTable(ctx, f.cache) })
 	tasks.Go(func() { f.keepSeen(ctx) })
 	tasks.Go(func() { f.keepMerging(ctx) })
+	tasks.Go(func() { f.keepWatchingSpace(ctx) })
+	tasks.Go(func() { f.keepFindingOwners(ctx) })
 	tasks.Go(func() { f.keepDroppingRescued(ctx) })
 	tasks.Go(func() { f.keepOffering(ctx) })
 	defer n.hosted.Store(&map[uint32]*host{})

@@ -37,6 +37,7 @@ type replica struct {
 	cold atomic.Bool
 	// backedUp fires when a step is queued behind many others.
 	backedUp wait.Signal
+	space    space
 	// freeMergers counts the merges that may yet be begun. They and nextIdleLook are taken only by keepMerging.
 	freeMergers  atomic.Int32
 	nextIdleLook time.Time
@@ -297,6 +298,7 @@ func (r *replica) report() *wire.ReplicaReport {
 		FailsSplitCheckpoint: r.keeper.failsSplitCheckpoint.Load(),
 		Blobs:                stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.obstacles.unreadable(),
 		OutdatedBytes: stats.OutdatedBytes, AnswersOutdated: stats.OutdatedBytes > 0 && !stats.Unsearchable,
-		Unprepared: unprepared.Refiling,
+		Unprepared:     unprepared.Refiling,
+		UnwrittenBytes: stats.UnwrittenContent, MergeBytes: stats.MergeBytes(), PassingBytes: r.space.passing.Load(), Holdings: r.space.holdings.Load(),
 	}
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -75,7 +74,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		changed := n.progress.Next()
 		report := n.emptyReport()
 		report.ChargedUs, report.BusyUs = n.speed.read()
-		report.FreeBytes = diskFree(n.Dir)
+		report.FreeBytes = n.freeBytes()
 		for _, h := range *n.hosted.Load() {
 			report.History = h.feed.history
 			if r := h.provedReplica(); r != nil && !r.cold.Load() {
@@ -100,15 +99,6 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 
 func (n *Node) emptyReport() *wire.NodeReport {
 	return &wire.NodeReport{Node: n.Self, Version: release.Version(), Format: release.Format}
-}
-
-// diskFree returns the free space of a folder's disk, or nil if it can't be read.
-func diskFree(dir string) *uint64 {
-	var disk syscall.Statfs_t
-	if syscall.Statfs(dir, &disk) != nil {
-		return nil
-	}
-	return new(disk.Bavail * uint64(disk.Bsize))
 }
 
 func (n *Node) tick() time.Duration { return topology.Tick(int(n.briefing.Load().GetProcesses())) }

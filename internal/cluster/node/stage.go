@@ -266,7 +266,7 @@ func (r *replica) fetch(ctx context.Context, part share, attempt int, timeout ti
 
 func (r *replica) logSlice(part share, data []byte) {
 	r.life.attempt("save", func() error {
-		if free := diskFree(r.host.dir); free != nil && !r.sliceLog.hasRoom(len(data), *free) {
+		if free, _, err := diskSpace(r.host.dir); err == nil && !r.sliceLog.hasRoom(len(data), free) {
 			return errShortOfRoom
 		}
 		return r.sliceLog.add(part.key(), data, part.acceptedBy)

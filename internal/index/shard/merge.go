@@ -40,6 +40,9 @@ type merger struct {
 // claim reserves parts and memory for a job, which gets the current snapshot. It returns nil if
 // the memory can't be had now. The caller holds write.
 func (m *merger) claim(parts []*part, memory int64, work func(context.Context, snapshot) error) job {
+	if m.mustRunAlone(parts) {
+		memory = m.budget.total
+	}
 	release, ok := m.budget.admit(memory)
 	if !ok {
 		return nil

@@ -44,6 +44,8 @@ const (
 	// largeSpread is the fraction by which those thresholds vary from one large part to another: see
 	// phase.
 	largeSpread = 0.4
+	// On a disk that is nearly full, a part is merged once a sixteenth of it is dead, so that deleting makes room for pushes.
+	crowdedShare = 16
 	// A part counts as made during a load if it was made at most loadPause before the load ended.
 	loadPause = time.Hour
 	// freshRun is the age up to which the oldest run hides little that is dead.
@@ -87,6 +89,7 @@ type policy struct {
 	hugePushes int       // counts those that are staged
 
 	searched  atomic.Bool
+	crowded   atomic.Bool
 	unsettled atomic.Bool // Stats.Merging, as of the last change or call of Maintain
 }
 
@@ -104,6 +107,8 @@ type weight struct {
 	isRun, onDisk, madeWhileBusy bool
 	// needsIndex is as for a locations.Run.
 	needsIndex bool
+	// isCrowded says that its disk is nearly full.
+	isCrowded bool
 	// phase is in [0, 1), and differs from part to part. All shards fill and decay alike,
 	// so without it they would all start their large merges together.
 	phase float64
@@ -111,6 +116,7 @@ type weight struct {
 
 func (pol *policy) weigh(p *part) weight {
 	w := weight{size: p.data.Size(), dead: p.dead, age: pol.clock.now().Sub(p.made), onDisk: p.onDisk}
+	w.isCrowded = pol.crowded.Load()
 	w.madeWhileBusy = p.madeWhileBusy && pol.changed.Sub(p.made) < loadPause
 	w.phase = float64(xxhash.Sum64String(p.name)>>11) / (1 << 53)
 	if !p.deadSince.IsZero() {
@@ -177,7 +183,7 @@ func (p weight) worthMerging(rest int64, large int, quiet time.Duration) bool {
 		return !p.isFresh(quiet)
 	case waste == 0:
 		return false
-	case p.size > largePart && isQuiet && p.madeWhileBusy:
+	case p.isCrowded && rested && p.dead > size/crowdedShare, p.size > largePart && isQuiet && p.madeWhileBusy:
 		return true
 	case p.size > largePart && p.isRun:
 		return isQuiet && p.dead >= size/quietShare || rested && waste >= size/busyShare

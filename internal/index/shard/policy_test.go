@@ -40,6 +40,8 @@ func TestMergesWaitLongerForLessGain(t *testing.T) {
 		"one dead byte waits in a large part":  {[]weight{{size: 10 * gb, dead: 1, age: 99 * day, deadFor: 9 * day, onDisk: true}}, 9 * day, 1},
 		"one dead byte goes in the end":        {[]weight{{size: 99 * gb, dead: 1, deadFor: 21 * day, onDisk: true}}, 0, 0},
 		"and sooner from an idle shard":        {[]weight{{size: mb, dead: 1, age: time.Minute, onDisk: true}}, time.Minute, 0},
+		"a deletion waits in a large part":     {[]weight{{size: gb, dead: gb / 8, age: time.Hour, onDisk: true}}, 0, 1},
+		"but not on a crowded disk":            {[]weight{{size: gb, dead: gb / 8, age: time.Hour, onDisk: true, isCrowded: true}}, 0, 0},
 		"misplaced docs are put back in order": {[]weight{{size: mb, misplaced: mb, age: time.Minute, onDisk: true}}, 0, 0},
 	} {
 		require.Equal(t, c.from, chooseSuffix(c.parts, c.quiet), name)

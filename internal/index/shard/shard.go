@@ -41,7 +41,11 @@ type Position struct {
 // Stats describes what a replica stores, which includes dead content until it is collected.
 type Stats struct {
 	Blobs, ContentBytes, IndexBytes uint64
-	Segments, Runs                  int
+	// RunBytes and UnwrittenBytes are the parts of IndexBytes that hold locations, and that are content in memory.
+	RunBytes, UnwrittenBytes uint64
+	// UnwrittenContent is the latter's part of ContentBytes.
+	UnwrittenContent uint64
+	Segments, Runs   int
 	// OutdatedBytes is the content that has yet to be indexed again since an upgrade. Unsearchable says
 	// that some is older than the release before, so the replica answers no search.
 	OutdatedBytes uint64

@@ -117,11 +117,15 @@ func newVersion(contents []content, runs []run) *version {
 		p.data.Retain()
 		v.stats.IndexBytes += uint64(p.data.Size())
 	}
+	v.stats.RunBytes = v.stats.IndexBytes
 	for _, c := range contents {
+		v.stats.RunBytes -= uint64(c.data.Size())
 		v.stats.Blobs += uint64(c.Len())
 		v.stats.ContentBytes += uint64(c.RawBytes())
 		if !c.onDisk {
 			v.unwritten += c.Size()
+			v.stats.UnwrittenBytes = uint64(v.unwritten)
+			v.stats.UnwrittenContent += uint64(c.RawBytes())
 		}
 		if c.Outdated() {
 			v.outdated = true

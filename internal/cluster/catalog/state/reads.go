@@ -73,6 +73,9 @@ func (v *View) Updates(after uint64) ([]*wire.Update, error) {
 	return updates, nil
 }
 
+// PendingBytes is what shards must stage of the pushes that aren't published.
+func (v *View) PendingBytes() uint64 { return v.backlog.Bytes }
+
 // PendingPushes counts the pushes that searches don't see yet.
 func (v *View) PendingPushes() int {
 	n := len(v.backlog.PublishedAfter(v.meta.Visible))
