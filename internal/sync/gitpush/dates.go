@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
@@ -19,6 +20,22 @@ import (
 type dating struct {
 	git.Dates
 	coverage api.DateCoverage
+}
+
+// beginDates runs findDates beside the push's other work. The caller must call end, after which await must not be called.
+func (p *pusher) beginDates(ctx context.Context, repo, commit, base string) (await func() dating, end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var dates dating
+	var finding sync.WaitGroup
+	finding.Go(func() { dates = p.findDates(ctx, repo, commit, base) })
+	await = func() dating {
+		finding.Wait()
+		return dates
+	}
+	return await, func() {
+		cancel()
+		finding.Wait()
+	}
 }
 
 // findDates returns those of a commit that is to replace base at the server's repo. A plain folder has none.

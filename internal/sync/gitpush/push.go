@@ -65,6 +65,8 @@ type change struct {
 	files iter.Seq2[file, error]
 	// rules includes every .gitattributes of the commit that bears on files. It may be nil.
 	rules iter.Seq2[file, error]
+	// dates waits for them. It is nil until they have been begun.
+	dates func() dating
 }
 
 // tree is a git repository or a plain folder.
@@ -491,6 +493,9 @@ func (p *pusher) recordOrigin(ctx context.Context, repo *api.Repo, origin api.Or
 
 // replace sends a change to the commit that repo has.
 func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Result, error) {
+	var end func()
+	change.dates, end = p.beginDates(ctx, p.source.Name, change.commit, repo.AcknowledgedCommit)
+	defer end()
 	attributes, err := readAttributes(ctx, p.source.content(), change)
 	if err != nil {
 		return Result{}, err

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 	"unicode/utf8"
 
 	"github.com/spur-search/spur/api"
@@ -26,15 +25,16 @@ type idSet = map[blob.ID]bool
 // send goes over the files twice, so that it never holds their contents: first to
 // count them and learn which blobs the cluster has, while it finds their dates, and then to stream them.
 func (p *pusher) send(ctx context.Context, header api.PushHeader, change change, attributes map[string]api.Attributes) (Result, error) {
-	var dates dating
-	var finding sync.WaitGroup
-	finding.Go(func() { dates = p.findDates(ctx, header.Repo, change.commit, *cmp.Or(header.Base, new(""))) })
+	if change.dates == nil {
+		var end func()
+		change.dates, end = p.beginDates(ctx, header.Repo, change.commit, *cmp.Or(header.Base, new("")))
+		defer end()
+	}
 	found, err := p.survey(ctx, change)
-	finding.Wait()
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := p.stream(ctx, header, change, attributes, found, dates)
+	result, err := p.stream(ctx, header, change, attributes, found, change.dates())
 	if refusesDates(err) {
 		return p.stream(ctx, header, change, attributes, found, dating{})
 	}
