@@ -25,7 +25,7 @@ Whatever loses dates clears that bit: an older client, a shallow clone, a repair
 ## Finding them in git
 
 The first walk compares each commit of the mainline with its first parent, newest first, until every file has been met. Some file is nearly always as old as the repository, so that is the whole mainline.
-Comparing distant commits would be quicker, but misses a change that was reverted. Several git processes share the walk, beside the push's question about blobs.
+Comparing distant commits would be quicker, but misses a change that was reverted. Several git processes share the walk, beside the push's other work.
 
 A later push lists both mainlines until they join. It dates what its own commits changed, which includes files that a revert has left as they were. Files that only the abandoned commits changed go back to their earlier dates, and the walk goes on just for those.
 
@@ -43,6 +43,13 @@ Gathering can't be resumed, since the newest file may be the last. The usual rou
 The gateway refuses on that estimate, or gives the second round all that it needs. Each readable candidate is charged 2 µs, which is the same under every plan, so private files change no refusal.
 
 A request keeps its newest 16,384 candidates. If all of those prove false, the next request gathers again from there.
+
+## What it costs
+
+[The manual](../docs/performance/pushes.md#dates) has the figures. At first the walk ran beside the question about blobs alone, and a small push took 177 ms against 158. It now also runs while attributes are read, and the difference is gone.
+
+**A first push of a long history misses the goal of 10%:** Django's took about half as long again on three cores. Git must inflate every changed tree of every commit.
+Sending the files first and the dates in a second push would hide that from whoever waits for the files. But every location would be written twice, and a search could see a commit without its dates. We didn't build it.
 
 ## What failed
 

@@ -123,7 +123,12 @@ func TestAnIndexedRepositoryGetsDatesFromItsNextPushOrPass(t *testing.T) {
 			undated := map[string]time.Time{"old": {}, "new": {}}
 			u.awaitDates("needle ref:v1", undated)
 			u.awaitDates("needle", undated)
-			require.Contains(t, u.run("search", "needle after:2025-03-01").Stderr, "have no date")
+			harness.Eventually(t, "the hint, which a busy machine may have no time for", func(context.Context) error {
+				if said := u.run("search", "needle after:2025-03-01").Stderr; !strings.Contains(said, "have no date") {
+					return errors.New(said)
+				}
+				return nil
+			})
 
 			require.NoError(t, os.Remove(repo.Join(".git/shallow")))
 			if name == "up" { // It looks at a folder again once that has changed.
