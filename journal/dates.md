@@ -20,7 +20,7 @@ The tree has the dates too. So a push that gives none keeps them, and a tree and
 A push of the last commit used to change nothing. It may now change dates. A line of only a path and a date needs no content and no lookup, and tells its sender nothing of the file, so the hook's token can send it.
 
 The server can't tell an unknown date from one that nobody has sent. So a push vouches for `all` dates or for those `changed`, the commit's row keeps one bit, and `needs_dates` asks for the rest.
-Whatever loses dates clears that bit: an older client, a shallow clone, a repair that trusts no tree. The next whole clone then mends it, and no client has to remember anything.
+Whatever loses dates clears that bit: an older client, a shallow clone, a repair. The next whole clone then mends it, and no client has to remember anything.
 
 ## Finding them in git
 
@@ -54,6 +54,7 @@ Sending the files first and the dates in a second push would hide that from whoe
 ## What failed
 
 - `git diff-tree --stdin` reads the work tree's index, which it doesn't need. A test whose index never answers found that.
+- A push that repaired a repository dropped the dates that it didn't give, though the tree had them. The checker found that under losses.
 - The sync's fetch of a history [never ended](bugs/filtered-fetch-without-end.md) if the remote was shallow.
 
 ## What remains

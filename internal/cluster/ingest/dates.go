@@ -87,6 +87,34 @@ func (f *file) compareDates(stored date.Date) {
 	f.redated = f.unchanged && f.Date != stored
 }
 
+// keepDatesInRepair follows replaceAll. The repository has lost content, but its tree may still have the dates that the push doesn't give.
+func (p *push) keepDatesInRepair() {
+	givesAll := p.header.Dates == api.AllDates || !p.header.Date.IsZero() || p.sender.refills
+	if p.before.Format >= datesFormat && !givesAll {
+		p.old.replaced = newOldTree(p.in.cfg.Trees.Open(p.last.GetTree()), p.before.Spread, true, p.header.Files)
+	}
+}
+
+// prepareReplaced goes on without a tree that is lost too.
+func (p *push) prepareReplaced(ctx context.Context) error {
+	if p.old.replaced == nil {
+		return nil
+	}
+	err := p.old.replaced.prepare(ctx)
+	if p.isTreesFault(ctx, err) {
+		p.old.replaced, err = nil, nil
+	}
+	return err
+}
+
+func (o *oldTree) keepReplacedDate(f *file) {
+	if o.replaced != nil && !f.Deleted {
+		stored := *f
+		o.replaced.recognize(&stored)
+		f.Date = stored.Date
+	}
+}
+
 // redate emits the add that gives a stored file its new date.
 func (p *push) redate(f file) error {
 	p.redates++

@@ -45,6 +45,9 @@ type oldTree struct {
 	// aliases has the hash of each file that is stored under another id than its blob's, with the alias's number for its last byte.
 	aliases []uint64
 
+	// replaced is the tree that a repair replaces, which gives nothing but dates. It is nil for any other push.
+	replaced *oldTree
+
 	mu     sync.Mutex
 	probed []tree.Entry
 }
@@ -69,7 +72,12 @@ func newOldTree(t tree.Tree, spread sharding.Spread, full bool, files int) *oldT
 
 func (o *oldTree) large() bool { return o.sweep && o.tree.Entries() >= largeTree }
 
-func (o *oldTree) memory() int { return 12 * o.tree.Entries() }
+func (o *oldTree) memory() int {
+	if o.replaced != nil {
+		return o.replaced.memory() + o.replaced.tree.ScanMemory()
+	}
+	return 12 * o.tree.Entries()
+}
 
 // hash leaves room to add to it.
 func (o *oldTree) hash(e tree.Entry) uint64 {
@@ -110,6 +118,7 @@ func (o *oldTree) markUnchanged(ctx context.Context, files []file) error {
 		for i := range files {
 			o.recognize(&files[i])
 			o.restoreAlias(&files[i])
+			o.keepReplacedDate(&files[i])
 		}
 		return nil
 	}

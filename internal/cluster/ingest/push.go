@@ -106,6 +106,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 	}
 	if header.Full && before.NeedsFullPush {
 		p.replaceAll()
+		p.keepDatesInRepair()
 	}
 	if p.repeat && !p.changesNothing() && !p.sender.mayRepeat(last.Digest, header.Key) && !p.mayBeUnmarkedTokens() {
 		return nil, p.errNotItsPush()

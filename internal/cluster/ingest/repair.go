@@ -23,6 +23,9 @@ func (p *push) replaceAll() {
 // prepareOld prepares the stored tree. If that is damaged, it is rebuilt from the
 // shards. If they are down too, only a full push can go on.
 func (p *push) prepareOld(ctx context.Context) error {
+	if err := p.prepareReplaced(ctx); err != nil {
+		return err
+	}
 	damage := p.old.prepare(ctx)
 	if !p.isTreesFault(ctx, damage) {
 		return damage

@@ -12,7 +12,7 @@ import (
 
 // addDates gives dates to most pushes, in each way that the API has. old has the contents of the push's base.
 func (w *repoWriter) addDates(request *write, old map[string]string) {
-	// A push that repairs a repository takes no date from its tree, which may be lost too.
+	// A push that repairs a repository can take no date from a tree that is lost too.
 	if w.config.MayLoseData && request.Push.Full {
 		request.Push.Date = w.Time()
 	}
