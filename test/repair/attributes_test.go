@@ -60,7 +60,7 @@ func TestAttributesChangeByIDWhileEveryShardIsDown(t *testing.T) {
 	c.pushFull("o/upstream", "1", w["o/copy"])
 	var named []contract.File
 	for _, file := range w["o/copy"] {
-		named = append(named, contract.File{Path: file.Path, Blob: contract.BlobID(file.Content)})
+		named = append(named, contract.File{Path: file.Path, Blob: contract.BlobID(file.Content), Date: file.Date})
 	}
 	c.pushFull("o/copy", "1", named)
 	require.NoError(t, c.admin.DeleteRepo(t.Context(), "o/upstream"))

@@ -136,7 +136,7 @@ func testForkAfterOutage(t *testing.T, leave func(*cluster, world)) {
 	w["o/fork"] = files("shared", 2)
 	var named []contract.File
 	for _, file := range w["o/fork"] {
-		named = append(named, contract.File{Path: file.Path, Blob: contract.BlobID(file.Content)})
+		named = append(named, contract.File{Path: file.Path, Blob: contract.BlobID(file.Content), Date: file.Date})
 	}
 	bundles := c.made("bundle", func() {
 		c.push(contract.Push{Repo: "o/upstream", Commit: "1", Full: true, Files: w["o/fork"], Wait: true})
@@ -256,7 +256,7 @@ func TestContentIsNotOfferedToPushesUntilTheStoreHasItAgain(t *testing.T) {
 
 	onSecondShard := old[len(old)-1]
 	c.awaitOffered(onSecondShard)
-	c.pushFull("o/new", "1", []contract.File{{Path: onSecondShard.Path, Blob: contract.BlobID(onSecondShard.Content)}})
+	c.pushFull("o/new", "1", []contract.File{{Path: onSecondShard.Path, Blob: contract.BlobID(onSecondShard.Content), Date: onSecondShard.Date}})
 	w["o/new"] = []contract.File{onSecondShard}
 	c.wipe(process)
 	c.requireAll(w, "o/old")
@@ -272,7 +272,7 @@ func TestSearchableContentCanBeNamedByIDJustAfterAnotherBundleIsLost(t *testing.
 	c.StartAll()
 	c.requireAll(w, "o/lost")
 	searchable := w["o/first"][0]
-	c.push(contract.Push{Repo: "o/copy", Commit: "1", Full: true, Wait: true, Files: []contract.File{{Path: searchable.Path, Blob: contract.BlobID(searchable.Content)}}})
+	c.push(contract.Push{Repo: "o/copy", Commit: "1", Full: true, Wait: true, Files: []contract.File{{Path: searchable.Path, Blob: contract.BlobID(searchable.Content), Date: searchable.Date}}})
 	w["o/copy"] = []contract.File{searchable}
 	c.wipe(c.Members(harness.Shard)...)
 	c.requireAll(w, "o/lost")

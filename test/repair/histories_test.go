@@ -126,7 +126,7 @@ func (h *lossHistory) pushWithCopies(repo string, changes, copies []contract.Fil
 		push.Base, push.Full = &base, false
 	}
 	for _, file := range copies {
-		push.Files = append(push.Files, contract.File{Path: file.Path, Blob: contract.BlobID(file.Content)})
+		push.Files = append(push.Files, contract.File{Path: file.Path, Blob: contract.BlobID(file.Content), Date: file.Date})
 	}
 	h.Await("a push to be acknowledged", func(ctx context.Context) error {
 		_, err := h.admin.Push(ctx, push)
