@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/spur-search/spur/api"
 )
 
@@ -25,4 +27,14 @@ func TestCopiesOfUnchangedFilesNeedNoShard(t *testing.T) {
 	large := strings.Repeat("a line\n", 100_000)
 	c.must(change("c3", "c4"), inline("large", large))
 	c.must(change("c4", "c5"), reference("large", large), reference("copy", large))
+}
+
+func TestEachCopyOfANamedBlobAddsToAPushsWeight(t *testing.T) {
+	lines := []api.PushLine{inline("a", "text")}
+	for i := range 100 {
+		lines = append(lines, reference(fmt.Sprint("copy", i), "text"))
+	}
+	c := newCluster(t)
+	c.must(full("c1"), lines...)
+	require.InEpsilon(t, len(lines)*addWeight, c.accepts[0].Growth.Total, 0.05)
 }
