@@ -99,6 +99,16 @@ One query, which walks thousands of blobs' paths and finds nothing, took 73 to 1
 - A merged run starts cold, which a run in memory never did. A merge now caches as much of each table as its inputs had.
 - The benchmark's loader spent 30% of its time in a segment's table of ids, which clustered when a large push was divided by id. That was a fault of the product, and is fixed.
 
+## What paging saved
+
+Memory besides the cache, in MB, on 5d20ddae and then 1d442550, with 500 bytes of text in a blob:
+
+| | 6 M, 30% private | 6 M, all private | 12 M, all private |
+|---|---|---|---|
+| After the searches | 840; 150 | 1,120; 230 | 2,240; 450 |
+| Peak while opening | 950; 305 | 1,150; 425 | 2,180; 800 |
+| Peak while merging | 1,820; 480 | 2,090; 560 | 4,080; 860 |
+
 ## Memory decides no push
 
 With locations paged, `--table-mib` still refused pushes at its old prices, and had six known faults. Lower prices would have admitted only 6.5 million private files in 3.5 GB,
@@ -112,6 +122,9 @@ since each private copy had to pay for a segment's rows, or its price would conf
 | The reader lists of crowded blobs | A cache of 16 MB | |
 
 A request now gets a view of each run that may miss the cache, whose tables count their reads on its `disk.Meter`. So an export rests after those too.
+
+[The full replica](../docs/performance/shard.md#locations-at-full-depth) then ran under a real limit. On a crowded machine its loader was still aging it after 55 minutes, so we took the segments and the run that it had settled to before that.
+Blobs of 5,000 bytes gave only 7.3 GB, since many files are shorter, so the benchmark pushes the rest. All of it fitted one merge, so the bound on merges has run only in its test.
 
 ## What remains
 
