@@ -54,6 +54,6 @@ Now a ping says whether the gateway has reached the leader, and heard the log, w
 The first column follows from its waits of 0.83 s each. With real processes, we cut the link between the leader's zone and one other for 30 s, with 18 gateways and 18 shard processes, three times for each release in turn, on a busy machine.
 Neither release gave a partial answer in 1,460 searches, so this didn't reproduce the missing shards that the tester of 5d20ddae saw. Processes gave up a feeder 21, 18 and 22 times before, and 6, 6 and 5 times now, which is the cut zone's six.
 
-An independent tester later saw answers lack a shard in 3 of 10 such cuts, [much as on 5d20ddae](promise-checks.md). A gateway drops its processes only after 2 s without the leader, and the visible epoch waits 1.9 s for them. So this change didn't end that known issue.
+An independent tester later saw answers lack a shard in 3 of 10 such cuts, [much as on 5d20ddae](promise-checks.md). A gateway drops its processes only after 2 s without the leader, and the visible epoch waits 1.9 s for them. So this change didn't end that known issue. [Its causes were others](bugs/a-cut-between-two-zones-left-a-shard-missing.md).
 
 **A wrong turn.** The first draft had a process ask the leader for new gateways twice a second for as long as none was fit. While etcd has no majority that is every process, so each question now waits for three more searches that find nobody.

@@ -458,7 +458,7 @@ Its 16 runs had 457 faults, 241,726 reads and 57,768 writes, on four shared core
 | Promise | What broke it |
 |---|---|
 | V11 | The known issue that a huge repository ranks by its old settings for a while |
-| V20, V163 | A cut between only two zones, which is still open: see below. The oracle excuses these gaps, so they were counted apart |
+| V20, V163 | A cut between only two zones, which was [mended later](bugs/a-cut-between-two-zones-left-a-shard-missing.md): see below. The oracle excuses these gaps, so they were counted apart |
 | A recovery waits for every host | [A flag dropped a host](bugs/a-flag-dropped-a-host-from-a-recovery.md). Reading found it, and it is mended |
 | Twins have different feeders | With one zone, the twins of 1,992 of 2,000 shards shared a feeder. Reading found it, and 21ba48b4 mended it. Ten pauses of a gateway had cost no search a shard |
 

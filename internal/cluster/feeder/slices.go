@@ -24,6 +24,9 @@ const (
 	// holderHedgeDelay is how long the gateway that wrote a bundle gets before the store is asked as well. Much
 	// less, and every feeder turns to the store just when a busy gateway is writing to it most.
 	holderHedgeDelay = time.Second
+	// cutOffHedgeDelay is the same for a feeder that has lost the leader, and so probably the leader's zone. The log has come
+	// late to its processes already, and the leader waits for them for less than those two delays together.
+	cutOffHedgeDelay = 200 * time.Millisecond
 	// A bundle of over largeBundle holds a huge file. Each process may want another of those, so their reads share largeReads bytes.
 	largeBundle, largeReads = 32 << 20, 128 << 20
 	// entryOverhead is about what a cached slice costs besides its bytes, and spanOverhead what a map of them does.
@@ -142,9 +145,15 @@ func (f *Feeder) load(ctx context.Context, req *wire.SlicesRequest) (slicesBySha
 			return bundle.ReadSlices(ctx, f.config.Store, req.Bundle, req.First, req.Last)
 		})
 	})
+	return f.readFirst(ctx, sources, bundle.ReadTime(req.Bundle))
+}
+
+// readFirst asks each source once the one before it has failed or is slow.
+func (f *Feeder) readFirst(ctx context.Context, sources []source, limit time.Duration) (slicesByShard, error) {
+	began := time.Now()
 	policy := hedge.Policy{
-		Peers: len(sources), Favourite: new(atomic.Int32), Once: true,
-		Delay: holderHedgeDelay, Limit: bundle.ReadTime(req.Bundle),
+		Peers: len(sources), Favourite: new(atomic.Int32), Once: true, Delay: cutOffHedgeDelay, Limit: limit,
+		MayHedge: func() bool { return time.Since(began) >= holderHedgeDelay || !f.reports.forwarded.within(inTouch) },
 	}
 	ctx, cancel := context.WithTimeout(ctx, policy.Limit)
 	defer cancel()

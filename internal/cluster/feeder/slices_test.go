@@ -14,6 +14,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sharding"
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/topology"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -116,6 +117,29 @@ func TestAFeederReadsTheSlicesThatItsProcessesFollow(t *testing.T) {
 	require.Equal(t, []uint32{255, 255}, span(255))
 	done()
 	require.Equal(t, []uint32{76, 77}, span(76))
+}
+
+func TestAFeederThatHasLostTheLeaderWaitsLittleForASilentHolder(t *testing.T) {
+	for hasLeader, want := range map[bool]time.Duration{true: holderHedgeDelay, false: cutOffHedgeDelay} {
+		synctest.Test(t, func(t *testing.T) {
+			f := New(Config{})
+			f.reports.forwarded.mark()
+			time.Sleep(inTouch)
+			holder := func(ctx context.Context) (slicesByShard, error) {
+				for hasLeader && ctx.Err() == nil {
+					f.reports.forwarded.mark()
+					wait.Sleep(ctx, signOfLife)
+				}
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			store := func(context.Context) (slicesByShard, error) { return slicesByShard{}, nil }
+			began := time.Now()
+			_, err := f.readFirst(t.Context(), []source{holder, store}, time.Minute)
+			require.NoError(t, err)
+			require.Equal(t, want, time.Since(began))
+		})
+	}
 }
 
 // stuckStore answers no read.

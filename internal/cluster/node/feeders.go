@@ -85,9 +85,16 @@ type feeders struct {
 	// misses counts the last searches that found no fit feeder. The latest ended at missedAt.
 	misses   int
 	missedAt time.Time
+	// trusting ends when the process leaves a feeder that has failed.
+	trusting context.Context
+	distrust context.CancelFunc
 }
 
-func newFeeders(dial func(string) wire.FeederClient) *feeders { return &feeders{dial: dial} }
+func newFeeders(dial func(string) wire.FeederClient) *feeders {
+	f := &feeders{dial: dial}
+	f.trusting, f.distrust = context.WithCancel(context.Background())
+	return f
+}
 
 // settle takes the order of a briefing.
 func (f *feeders) settle(order []string) {
@@ -180,13 +187,22 @@ func (f *feeders) pick(attempt int) string {
 // readSlice asks the feeder of an attempt, and returns how much of the timeout is left. While feeders are busy with
 // the store it asks the first, with a new timeout each time, since one read there serves all of that feeder's processes.
 // If the first fails just after another was busy, the fault isn't the store's, and the process takes a detour.
+//
+// When the process leaves a feeder that has failed, the read goes on at its new one. It would otherwise wait out its
+// timeout, and then try the next gateway, which may be behind the same cut link.
 func (f *feeders) readSlice(ctx context.Context, req *wire.SliceRequest, attempt int, timeout time.Duration) (*wire.SliceResponse, time.Duration, error) {
 	var lastBusy string
-	for address := f.pick(attempt); ; address = f.pick(0) {
-		deadline := time.Now().Add(timeout)
+	for ; ; attempt = 0 {
+		trusting := f.trust() // Before the pick, so that no move falls between the two.
+		address, deadline := f.pick(attempt), time.Now().Add(timeout)
 		call, cancel := context.WithDeadline(ctx, deadline)
+		stop := context.AfterFunc(trusting, cancel)
 		resp, err := f.dial(address).ReadSlice(call, req)
+		hasMoved := !stop()
 		cancel()
+		if err != nil && hasMoved && ctx.Err() == nil {
+			continue
+		}
 		if resp.GetBusy() {
 			lastBusy = address
 			continue
@@ -196,6 +212,20 @@ func (f *feeders) readSlice(ctx context.Context, req *wire.SliceRequest, attempt
 		}
 		return resp, time.Until(deadline), err
 	}
+}
+
+func (f *feeders) trust() context.Context {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.trusting
+}
+
+// redirectReads has the reads that are under way begin again, at the current feeder.
+func (f *feeders) redirectReads() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.distrust()
+	f.trusting, f.distrust = context.WithCancel(context.Background())
 }
 
 func (f *feeders) takeDetour(address string) {
@@ -251,6 +281,7 @@ func (f *feeders) leave(ctx context.Context, failed string, cause error) {
 		f.noteMiss()
 	}
 	if f.move(failed, next) {
+		f.redirectReads()
 		feederChanges.Inc()
 		changeLog.Do(func() {
 			slog.Warn("a gateway failed or fell silent, so another is used", "gateway", failed, "error", cause, "next", next)

@@ -204,3 +204,32 @@ func TestAProcessWhoseFeedersAllFailAsksTheLeaderForOthers(t *testing.T) {
 		})
 	}
 }
+
+// cutFeeder is behind a cut link, so a read waits for as long as it may.
+type cutFeeder struct{ silentFeeder }
+
+func (cutFeeder) ReadSlice(ctx context.Context, _ *wire.SliceRequest, _ ...grpc.CallOption) (*wire.SliceResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+type readingFeeder struct{ awakeFeeder }
+
+func (readingFeeder) ReadSlice(context.Context, *wire.SliceRequest, ...grpc.CallOption) (*wire.SliceResponse, error) {
+	return &wire.SliceResponse{Data: []byte("slice")}, nil
+}
+
+func TestAReadOfASliceLeavesASilentFeederWithItsProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := feedersOf(cutFeeder{}, cutFeeder{}, readingFeeder{})
+		began := time.Now()
+		go f.stream(t.Context(), func(ctx context.Context, _ wire.FeederClient) error {
+			wait.Sleep(ctx, feeder.Silence)
+			return errors.New("it fell silent")
+		})
+		resp, _, err := f.readSlice(t.Context(), &wire.SliceRequest{}, 0, firstFetch)
+		require.NoError(t, err)
+		require.Equal(t, "slice", string(resp.Data))
+		require.Equal(t, feeder.Silence+pingGap, time.Since(began))
+	})
+}

@@ -43,5 +43,5 @@ func (s *survey) awaitsOnlyReturns(shard uint32, push *pushqueue.Pending) bool {
 		}
 	}
 	isStaged := func(replica *wire.ReplicaReport) bool { return stateOf(replica, push) == wire.PushState_STAGED }
-	return slices.ContainsFunc(others, isStaged) && progressOn(others, push) != twinUnderWay
+	return slices.ContainsFunc(others, isStaged) && !progressOn(others, push).isAwaited()
 }

@@ -13,8 +13,9 @@ const (
 	// twinGrace is how long a push or an epoch that one replica has reached waits
 	// for the other, which would otherwise stop serving until it caught up.
 	twinGrace = 500 * time.Millisecond
-	// A silent replica gets silentTwinGrace, in which it can give up two feeders, after 0.8 s each.
-	silentTwinGrace = 1900 * time.Millisecond
+	// A replica that is silent, or that the log hasn't reached, gets unfedTwinGrace. In that time it can give up two
+	// feeders, after 0.8 s each, or its feeder can give up a catalog, after 1 s.
+	unfedTwinGrace = 1900 * time.Millisecond
 	// A twin that is still at work on a push gets longer: slowTwinGrace, or slowTwinFactor times what the first
 	// replica took if that is more. One that is slower yet is given up, or it would set the pace of all pushes.
 	slowTwinGrace  = 30 * time.Second
@@ -96,15 +97,21 @@ type staging int
 const (
 	unstaged     staging = iota // by every replica of some shard
 	twinUnderWay                // a twin is at work on it
-	twinHindered                // a twin hasn't heard of it, or fails to stage it
+	twinUnfed                   // a twin hasn't heard of it
+	twinHindered                // a twin fails to stage it
 	staged
 )
+
+// isAwaited reports whether a twin needs only time.
+func (progress staging) isAwaited() bool { return progress == twinUnderWay || progress == twinUnfed }
 
 // grace returns how long a push waits for twins, given what it took the first replica of each shard.
 func (progress staging) grace(took time.Duration) time.Duration {
 	switch progress {
 	case twinUnderWay:
 		return max(slowTwinGrace, slowTwinFactor*took)
+	case twinUnfed:
+		return unfedTwinGrace + took/2
 	case twinHindered:
 		return twinGrace + took/2
 	}
@@ -125,7 +132,7 @@ func (s *survey) progress(push *pushqueue.Pending, sliced uint32) staging {
 			replicas = s.catchingUp(shard)
 		}
 		progress := progressOn(replicas, push)
-		if progress == twinUnderWay && s.awaitsOnlyReturns(shard, push) {
+		if progress.isAwaited() && s.awaitsOnlyReturns(shard, push) {
 			progress = twinHindered
 		}
 		// A new leader must not take the first twin that it hears for the only one.
@@ -158,12 +165,15 @@ func progressOn(replicas []*wire.ReplicaReport, push *pushqueue.Pending) staging
 	some := func(wanted wire.PushState) bool {
 		return slices.ContainsFunc(replicas, func(replica *wire.ReplicaReport) bool { return stateOf(replica, push) == wanted })
 	}
+	isUnfed := func(replica *wire.ReplicaReport) bool { return replica != nil && replica.Received < push.AcceptedEpoch }
 	switch {
 	// A twin may be borrowing what the others lack. If none is, only publishing the push can show it to be lost.
 	case !some(wire.PushState_STAGED) && (!some(wire.PushState_LACKS_CONTENT) || some(wire.PushState_UNDER_WAY)):
 		return unstaged
 	case some(wire.PushState_UNDER_WAY):
 		return twinUnderWay
+	case slices.ContainsFunc(replicas, isUnfed):
+		return twinUnfed
 	case some(wire.PushState_FAILING):
 		return twinHindered
 	}
@@ -250,6 +260,8 @@ func (s *survey) visible() uint64 {
 // When a zone is lost, its replica's last report may be an entry ahead of the survivor's, whose gateway was in that zone
 // too. Both are then silent for a while, and making that entry visible would stop the only one that can answer.
 // If the zone only takes no calls, its replica goes on reporting. So a silent one is given the time to find another gateway.
+// Where only two zones are cut apart, both replicas report, and each is the only one for its zone's gateways. So one
+// that hasn't received an entry gets that time too.
 func (s *survey) survivable(shard uint32) uint64 {
 	reachedByAll, vouchedFor := s.meta.Epoch, uint64(0)
 	hadItsChance := s.meta.Epoch
@@ -261,7 +273,7 @@ func (s *survey) survivable(shard uint32) uint64 {
 			reachedByAll = min(reachedByAll, s.meta.Visible)
 		case s.replicaReadiness(n.readiness, replica) != absent && replica.Applied >= s.meta.Visible:
 			reachedByAll = min(reachedByAll, replica.Applied)
-			hadItsChance = min(hadItsChance, s.markBefore(n.heard, twinGrace).head)
+			hadItsChance = min(hadItsChance, s.markBefore(n.heard, twinGrace).head, replica.Received)
 		}
 	}
 	for _, n := range nodes {
@@ -270,6 +282,6 @@ func (s *survey) survivable(shard uint32) uint64 {
 			vouchedFor = max(vouchedFor, min(applied, s.markBefore(n.heard, twinGrace).head))
 		}
 	}
-	hadItsChance = max(hadItsChance, s.markBefore(s.now, silentTwinGrace).head)
+	hadItsChance = max(hadItsChance, s.markBefore(s.now, unfedTwinGrace).head)
 	return max(reachedByAll, min(vouchedFor, hadItsChance))
 }

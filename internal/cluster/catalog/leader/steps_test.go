@@ -94,6 +94,7 @@ func TestAReplicaThatHasLostItsFeederIsNotLeftBehindForATwinThatReports(t *testi
 	walled, unfed := s.roster.placed.At(0)[0], s.roster.placed.At(0)[1]
 	s.meta.Epoch, s.meta.Visible = 11, 10
 	walled.replicas[0].Applied, unfed.replicas[0].Applied = 11, 10
+	walled.replicas[0].Received = 11
 	written := s.now
 	s.marks = []mark{{at: written, head: 11}}
 	for silence := time.Duration(0); silence < 1700*time.Millisecond; silence += 50 * time.Millisecond {
@@ -102,6 +103,33 @@ func TestAReplicaThatHasLostItsFeederIsNotLeftBehindForATwinThatReports(t *testi
 		s.findInSync()
 		require.EqualValues(t, 10, s.visible(), silence)
 	}
-	unfed.heard = s.now
+	unfed.heard, unfed.replicas[0].Received = s.now, 11
 	require.EqualValues(t, 11, s.visible(), "one that is heard, and is just slow, isn't waited for")
+}
+
+// Its feeder follows a catalog behind a cut link, and still reaches the leader.
+func TestAReplicaThatReportsIsGivenTimeToReceiveTheLog(t *testing.T) {
+	s := surveyOfTwins(t)
+	fed, unfed := s.roster.placed.At(0)[0], s.roster.placed.At(0)[1]
+	s.meta.Epoch, s.meta.Visible = 11, 10
+	fed.replicas[0].Received, fed.replicas[0].Applied = 11, 11
+	unfed.replicas[0].Received, unfed.replicas[0].Applied = 10, 10
+	written := s.now
+	s.marks = []mark{{at: written, head: 11}}
+	row := &wire.PushRow{Push: &wire.Push{Seq: 1}, AcceptedEpoch: 11}
+	pending := map[uint32][]*pushqueue.Pending{1: {{PushRow: row, Shards: []uint32{0}, Since: written}}}
+	decideAfter := func(wait time.Duration) (visible uint64, published []uint64) {
+		s.now = written.Add(wait)
+		fed.heard, unfed.heard = s.now, s.now
+		s.findInSync()
+		return s.visible(), s.publishable(pending)
+	}
+	for wait := time.Duration(0); wait < unfedTwinGrace; wait += 100 * time.Millisecond {
+		visible, published := decideAfter(wait)
+		require.EqualValues(t, 10, visible, wait)
+		require.Empty(t, published, wait)
+	}
+	visible, published := decideAfter(unfedTwinGrace)
+	require.EqualValues(t, 11, visible)
+	require.Equal(t, []uint64{1}, published)
 }
