@@ -94,13 +94,13 @@ func (m *Matcher) Shown(text *Text, got []contract.Line, maxLines int) []contrac
 			isShown[text.Lines[line.Number-1]]++
 		}
 	}
-	spansLines := slices.ContainsFunc(m.positive, func(term *compiled) bool { return term.wholeText })
+	prefersOnlyNames := slices.ContainsFunc(m.positive, func(term *compiled) bool { return term.wholeText || term.Op == OpUses })
 	scores := map[int][]int{}
 	for _, line := range all {
 		switch {
-		case isDefinition[line.Number]:
+		case isDefinition[line.Number], m.hasUse(line.Text):
 			scores[line.Number] = []int{1}
-		case spansLines:
+		case prefersOnlyNames:
 			scores[line.Number] = []int{0}
 		case m.isOnePlainWord():
 			scores[line.Number] = []int{0, m.wordScore(line.Text, m.positive[0])}
@@ -112,6 +112,13 @@ func (m *Matcher) Shown(text *Text, got []contract.Line, maxLines int) []contrac
 	}
 	best := slices.SortedStableFunc(slices.Values(all), func(a, b contract.Line) int { return slices.Compare(scores[b.Number], scores[a.Number]) })
 	return slices.SortedFunc(slices.Values(best[:maxLines]), func(a, b contract.Line) int { return a.Number - b.Number })
+}
+
+func (m *Matcher) hasUse(line string) bool {
+	return slices.ContainsFunc(m.shown, func(term *compiled) bool {
+		_, isUse := useIn(line, term.Value)
+		return term.Op == OpUses && isUse
+	})
 }
 
 var plainWord = regexp.MustCompile(`[\pL\p{Nd}\pM_]+`)

@@ -127,3 +127,10 @@ func TestTheBestLinesMustBeShown(t *testing.T) {
 		require.Equal(t, c.want, shown, c.got)
 	}
 }
+
+func TestWithUsesOnlyUsesArePreferred(t *testing.T) {
+	text := Decode("// p\n// see openWidget p\nvar _ = openWidget\n")
+	uses := mustCompile(t, Query{Root: And(Term(OpUses, "openWidget"), Term(OpText, "p"))})
+	shown := uses.Shown(text, []contract.Line{{Number: 2}, {Number: 3}}, 2)
+	require.Equal(t, []int{1, 3}, []int{shown[0].Number, shown[1].Number})
+}
