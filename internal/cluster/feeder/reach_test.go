@@ -62,7 +62,7 @@ func TestAVoteThatIsCutShortGivesNoVerdict(t *testing.T) {
 	wire.RegisterFeederServer(server, walledVoter{asked: moveAway})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	go server.Serve(listener)
+	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 	_, port, err := net.SplitHostPort(listener.Addr().String())
 	require.NoError(t, err)
