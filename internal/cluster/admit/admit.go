@@ -197,6 +197,8 @@ func (q *Queue) hasPlace(a *account, k kind, urgent bool, now time.Time) bool {
 		return false
 	case urgent || !slices.ContainsFunc(q.lastLight[:], isOther):
 		return true
+	case q.policy.hasFloodedEnough(a.standing(now)) && (k == longLowPriority || !q.waiting.isOrdinary()):
+		return false
 	case k == longLowPriority:
 		return own < q.policy.longWindow()-all
 	default:

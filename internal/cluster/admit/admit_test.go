@@ -291,6 +291,21 @@ func TestAShortQueueRefusesNobody(t *testing.T) {
 	}
 }
 
+func TestAFloodOfCostlyStepsGetsHalfItsShareWhileOthersSearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const work, seconds = 30 * time.Millisecond, 10
+		q, flood := withEightCores(), new(outcomes)
+		searchLightly(t, q, time.Second)
+		for range 200 {
+			askInTurns(t, q, user("flooder"), Need{Work: work}, 5*time.Millisecond, flood)
+		}
+		searchLightly(t, q, seconds*time.Second)
+		before := flood.lowPriority.Load()
+		searchLightly(t, q, seconds*time.Second)
+		require.InEpsilon(t, q.policy.share()/2, float64(flood.lowPriority.Load()-before)*work.Seconds()/seconds, 0.1)
+	})
+}
+
 // As behind a slow network, or while a shard is silent. The shards must then be called missing, and not busy.
 func TestTheWindowOpensWhileStepsAreSlowAndCoresAreFree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

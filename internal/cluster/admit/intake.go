@@ -11,8 +11,11 @@ const (
 	// about the default timeout at p99. At the peak, the widest cluster has a third of it, or two thirds without a zone.
 	toleratedDelay = 200 * time.Millisecond
 	longDelay      = toleratedDelay * 3 / 4
+	// toleratedLine is the same for the slowest call of a round, if every recent round has met it.
+	toleratedLine = 250 * time.Millisecond
 	// The limit is at most mostGrowth times what was in flight. So a surge meets it before any answer has told of the surge.
 	mostGrowth = 4
+	shortDelay = toleratedDelay / mostGrowth
 	// The gateways share sparePlaces, which they add to what they had in flight. That evens out their parts, and leaves room for bursts.
 	sparePlaces = 24
 	// fewInFlight fill no queue.
@@ -25,6 +28,8 @@ const (
 
 	// The limit is the median of the last mostSamples. They are sampleGap apart, since all the searches that one stall has held end together.
 	mostSamples, sampleGap, sampleLasts = 15, 15 * time.Millisecond, time.Second
+	// Fewer than fewestForLine could all have met a sick machine's fits by chance.
+	fewestForLine = 12
 	// With no sign of a queue for signLasts, the limit holds a search for longestHold at most. Both are within a search's patience.
 	signLasts, longestHold = 400 * time.Millisecond, 200 * time.Millisecond
 
@@ -40,13 +45,16 @@ const (
 // A queue's delay is in proportion to what is in it. So a search that began as one of n, and was delayed by d, shows that
 // n × toleratedDelay / d would be right. No sample builds on an earlier limit, so there is nothing to wind up or to swing.
 //
+// A sick machine is hedged, or is slow by fits, and must not set everyone's rate. So the delay leaves out the slowest calls. But a
+// full machine with no twin to spare it does set the capacity. Its line never empties, so the slowest call counts if it is always slow.
+//
 // A limit on what is in flight never idles the cluster, since each search that ends lets in another. Nor does it need to know the other
 // gateways' loads: they all see the same queues. Only a search's first step waits for a place, though its later ones count.
 //
 // Work on code that the caller can't read is inside the shards' handlers, and so in no delay. Slow answers alone therefore refuse nobody.
 type intake struct {
 	gateways int
-	// samples are the recent ones, the oldest first. limit and delay are their medians.
+	// samples are the recent ones, the oldest first. limit and delay follow from them.
 	samples []sample
 	limit   float64
 	delay   time.Duration
@@ -60,58 +68,77 @@ type intake struct {
 	waitsForOwnCores bool
 }
 
-// sample is one search's delay, and the limit that it shows to be right.
+// Delays is how long a request has waited. None holds any work on the request itself.
+type Delays struct {
+	Catalog time.Duration
+	// Most calls of a round waited no longer than Shards. Slowest is the longest wait for an answer that was needed.
+	Shards, Slowest time.Duration
+}
+
+// sample is the delays of a search that began as one of inFlight.
 type sample struct {
-	at    time.Time
-	delay time.Duration
-	limit float64
+	at             time.Time
+	inFlight       int
+	delay, slowest time.Duration
 }
 
 func newIntake() intake { return intake{gateways: 1, begun: fading{memory: longestLine}} }
 
 func (in *intake) spare() float64 { return max(1, sparePlaces/float64(in.gateways)) }
 
-// observe takes the delay of a search that began as one of so many.
-func (in *intake) observe(delay time.Duration, inFlight int, coresAreFull bool, now time.Time) {
-	delay = in.withoutDistance(delay, inFlight, coresAreFull, now)
-	const short = toleratedDelay / mostGrowth
-	if delay > short {
-		in.lastSign = now
+// observe takes a sample, and sets the limit.
+func (in *intake) observe(s sample, coresAreFull bool) {
+	distance := in.learnDistance(s, coresAreFull)
+	s.delay, s.slowest = s.delay-distance, s.slowest-distance
+	if s.delay > shortDelay || in.delay >= longDelay {
+		in.lastSign = s.at
 	}
-	if len(in.samples) > 0 && now.Sub(in.samples[len(in.samples)-1].at) < sampleGap {
+	if len(in.samples) > 0 && s.at.Sub(in.samples[len(in.samples)-1].at) < sampleGap {
 		return
 	}
-	limit := (float64(inFlight) + in.spare()) * float64(toleratedDelay) / float64(max(short, delay))
-	in.samples = append(in.samples, sample{now, delay, limit})
-	in.samples = slices.DeleteFunc(in.samples[max(0, len(in.samples)-mostSamples):], func(s sample) bool { return now.Sub(s.at) > sampleLasts })
+	in.samples = append(in.samples, s)
+	in.samples = slices.DeleteFunc(in.samples[max(0, len(in.samples)-mostSamples):], func(old sample) bool { return s.at.Sub(old.at) > sampleLasts })
+	count := len(in.samples)
+	in.limit, in.delay = in.poll((count-1)/2, func(s sample) time.Duration { return s.delay })
+	if count >= fewestForLine {
+		limit, delay := in.poll(0, func(s sample) time.Duration {
+			return s.slowest * (toleratedDelay / time.Millisecond) / (toleratedLine / time.Millisecond)
+		})
+		in.limit, in.delay = min(in.limit, limit), max(in.delay, delay)
+	}
+}
+
+// poll returns the highest limit that the samples show to be right, and their shortest delay, once so many of each are left out.
+func (in *intake) poll(leftOut int, delayOf func(sample) time.Duration) (limit float64, delay time.Duration) {
 	limits, delays := make([]float64, len(in.samples)), make([]time.Duration, len(in.samples))
 	for i, s := range in.samples {
-		limits[i], delays[i] = s.limit, s.delay
+		delays[i] = delayOf(s)
+		limits[i] = (float64(s.inFlight) + in.spare()) * float64(toleratedDelay) / float64(max(shortDelay, delays[i]))
 	}
 	slices.Sort(limits)
 	slices.Sort(delays)
-	in.limit, in.delay = limits[len(limits)/2], delays[(len(delays)-1)/2]
+	return limits[len(limits)-1-leftOut], delays[leftOut]
 }
 
-// withoutDistance leaves out of a delay what a slow network adds at any load, and no refusal would shorten.
+// learnDistance returns what a slow network adds at any load, and no refusal would shorten.
 //
 // A queue grows little by little, as more is in flight. So a delay that leaps with little in flight, or that a nearly lone
 // search meets, is taken for distance, until a shorter one disproves that, as after a stall.
 // A short distance is left in the delay, where all gateways judge it alike.
-func (in *intake) withoutDistance(delay time.Duration, inFlight int, coresAreFull bool, now time.Time) time.Duration {
-	limit, _ := in.at(now)
-	isCalm := float64(inFlight)+in.spare() <= limit/2
-	hasLeapt := isCalm && delay-in.lastDelay >= longDelay
-	if (hasLeapt || inFlight <= fewInFlight) && !coresAreFull || delay < in.distance {
-		in.distance = delay
+func (in *intake) learnDistance(s sample, coresAreFull bool) time.Duration {
+	limit, _ := in.at(s.at)
+	isCalm := float64(s.inFlight)+in.spare() <= limit/2
+	hasLeapt := isCalm && s.delay-in.lastDelay >= longDelay
+	if (hasLeapt || s.inFlight <= fewInFlight) && !coresAreFull || s.delay < in.distance {
+		in.distance = s.delay
 	}
 	if isCalm {
-		in.lastDelay = delay
+		in.lastDelay = s.delay
 	}
 	if in.distance < longDelay {
-		return delay
+		return 0
 	}
-	return delay - in.distance
+	return in.distance
 }
 
 // at returns the limit and the delay. With no recent sample, they are those of a lone search that met no queue.
@@ -159,22 +186,21 @@ func (q *Queue) CountGateways(gateways int) {
 	q.intake.gateways = max(1, gateways)
 }
 
-// Observe takes how long the ticket's request has waited for the catalog, and in a round for the shards. Neither
-// may hold any work on the request itself. Call Report first.
-func (t *Ticket) Observe(forCatalog, forShards time.Duration) {
+// Observe takes the delays of the ticket's request, after each round. Call Report first.
+func (t *Ticket) Observe(d Delays) {
 	q, now := t.q, time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.catalogWait = forCatalog
+	q.catalogWait = d.Catalog
 	if t.step.Background {
 		return
 	}
 	// A search waits for cores several times, and a probe sees only a part of each wait.
 	const waitsPerSearch = 8
-	delay, ownWait := forCatalog+forShards, q.coreWait()
+	delay, ownWait := d.Catalog+d.Shards, q.coreWait()
 	q.intake.waitsForOwnCores = ownWait > max(gatewayWait, q.load.BusierWait)
 	coresAreFull := max(q.load.BusierWait, ownWait)*waitsPerSearch >= delay
-	q.intake.observe(delay, t.inFlight, coresAreFull, now)
+	q.intake.observe(sample{at: now, inFlight: t.inFlight, delay: delay, slowest: d.Catalog + d.Slowest}, coresAreFull)
 }
 
 // hasIntakePlace lets a light caller's search ignore those of heavy callers. If that lengthens the delay, it is they who wait.

@@ -70,6 +70,8 @@ type scene struct {
 	threads int
 	// uneven gives machines the stalls of a shared pool: 4% of the time on most, and up to 40% on some.
 	uneven bool
+	// lacksTwins says that no call can be hedged.
+	lacksTwins bool
 	// hidden is each search's time inside a shard that fills no core, and laterRound the further work of every tenth.
 	hidden, laterRound time.Duration
 
@@ -276,7 +278,7 @@ func (m *model) round(gateway int, ticket *Ticket, begin, way, further time.Dura
 	}
 	m.locked(func() {
 		for i := range m.shards {
-			s, work := &m.shards[i], m.shard.search
+			s, work := &m.shards[i], m.shards[i].search
 			if further > 0 || ticket.IsLowPriority() {
 				s.advance(m.random)
 				// Shards drop the work that is left at its deadline.
@@ -297,7 +299,7 @@ func (m *model) round(gateway int, ticket *Ticket, begin, way, further time.Dura
 	slices.Sort(waits)
 	// A few calls can be hedged, but a sick machine has no twin.
 	longest := delays[last-m.machines/32]
-	if m.sickness > 0 {
+	if m.sickness > 0 || m.lacksTwins {
 		longest = delays[last]
 	}
 	time.Sleep(min(longest+m.shard.search+m.disk.search+m.hidden, time.Until(deadline)))
@@ -318,5 +320,5 @@ func (m *model) round(gateway int, ticket *Ticket, begin, way, further time.Dura
 	load := Load{Cores: m.clusterCores(), HighPriorityWait: waits[m.machines/2], BusierWait: waits[last*19/20]}
 	load.LowPriorityWait = load.HighPriorityWait + lowWait
 	m.queues[gateway].Report(load)
-	ticket.Observe(begin, delays[last*31/32])
+	ticket.Observe(Delays{Catalog: begin, Shards: delays[last*31/32], Slowest: longest})
 }

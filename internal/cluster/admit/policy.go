@@ -80,6 +80,12 @@ func (p policy) isHeavy(caller standing) bool {
 	return floods || caller.used > p.share()
 }
 
+// hasFloodedEnough reports whether a caller's costly steps must pause while light callers search. Much of their work is in the
+// gateway, the catalog and the kernel, which know no priority. So even one at a time slows others, if it never pauses.
+func (p policy) hasFloodedEnough(caller standing) bool {
+	return caller.open > manyOpen && caller.used > p.share()/2
+}
+
 // isCrowdedOut reports whether all the callers are a crowd, and this one isn't among the few who press least. It is one of them.
 // If the crowd's searches are ordinary, enough stay at high priority to fill the cores. Addresses are easy to come by, so they crowd out no user.
 func (p policy) isCrowdedOut(caller standing, all iter.Seq[standing], ordinary bool) bool {

@@ -99,8 +99,6 @@ func TestSlownessThatIsNoOverloadRefusesNobody(t *testing.T) {
 		"the peak on noisy machines": wide,
 		"five times that":            wide.with(func(s *scene) { s.searches = 2000 }),
 		"a lost zone":                wide.with(func(s *scene) { s.gateways, s.event = 10, func(m *model) { m.distance = 80 * time.Millisecond } }),
-		"a sick machine":             wide.with(func(s *scene) { s.event = func(m *model) { m.sickness = 700 * time.Millisecond } }),
-		"a sick machine of four":     small.with(func(s *scene) { s.searches, s.event = 400, func(m *model) { m.sickness = 700 * time.Millisecond } }),
 		"a slow network":             small.with(func(s *scene) { s.searches, s.event = 400, func(m *model) { m.distance = 400 * time.Millisecond } }),
 		"a slow and wide network":    wide.with(func(s *scene) { s.event = func(m *model) { m.distance = 300 * time.Millisecond } }),
 		"a stall of all shards":      wide.with(func(s *scene) { s.event = stall }),
@@ -116,6 +114,24 @@ func TestNoisyMachinesGiveTheirCapacity(t *testing.T) {
 	// The slowest machine stands still for 40% of the time.
 	got := wide.with(func(s *scene) { s.searches, s.shard.search = 2100, takes(1, 700)*6/10 }).play(t)
 	require.Greater(t, len(got.good), 700*sceneSeconds*9/10)
+}
+
+// Its fits are random, so a long run of them may rarely pass for a line.
+func TestASickMachineWithNoTwinDoesNotSetTheRate(t *testing.T) {
+	for _, cluster := range []scene{small, wide} {
+		got := cluster.with(func(s *scene) { s.searches, s.event = 400, func(m *model) { m.sickness = 700 * time.Millisecond } }).play(t)
+		require.Less(t, len(got.refusals), len(got.good)/100)
+	}
+}
+
+func TestOneFullMachineWithNoTwinSetsTheCapacity(t *testing.T) {
+	for _, capacity := range []int{200, 350} {
+		got := wide.with(func(s *scene) {
+			s.gateways, s.lacksTwins = 10, true
+			s.event = func(m *model) { m.shards[0].search, m.shards[0].stolen = takes(1, capacity), 0 }
+		}).play(t)
+		require.Greater(t, len(got.good), capacity*sceneSeconds*9/10)
+	}
 }
 
 func TestASurgeIsRefusedInTime(t *testing.T) {

@@ -101,13 +101,14 @@ func (d *driver) stepView(view *wire.View) *wire.View {
 // observe tells the queue how long the request has waited for the catalog, and for the calls of a round.
 //
 // A round waits for its slowest call, and slow machines fill first, so the median call may meet no queue in an overload.
-// But a few sick machines are no overload. So the slowest call is left out, and one in 32 in a wide round.
+// But a few sick machines are no overload. So the slowest call is told apart, and one in 32 in a wide round.
 func (d *driver) observe(delaysUs []uint64) {
 	if len(delaysUs) == 0 {
 		return
 	}
 	slices.Sort(delaysUs)
-	d.ticket.Observe(d.catalogDelay, microseconds(delaysUs[(len(delaysUs)-1)*31/32]))
+	last := len(delaysUs) - 1
+	d.ticket.Observe(admit.Delays{Catalog: d.catalogDelay, Shards: microseconds(delaysUs[last*31/32]), Slowest: microseconds(delaysUs[last])})
 }
 
 // renew gives the request a new deadline, for a step that isn't bound by the first.

@@ -42,7 +42,7 @@ func (s swamped) Search(ctx context.Context, req *wire.SearchRequest, patience f
 			const inQueues = 300 * time.Millisecond
 			wait.Sleep(others, inQueues)
 			s.queue.Report(admit.Load{Cores: 8, BusierWait: inQueues})
-			ticket.Observe(0, inQueues)
+			ticket.Observe(admit.Delays{Shards: inQueues, Slowest: inQueues})
 		})
 		time.Sleep(time.Millisecond)
 	}
