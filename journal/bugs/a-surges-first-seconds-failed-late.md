@@ -18,5 +18,5 @@
 | 3,000 a second, twelve gateways | 1,242, 700, 1,989 | 51 |
 | 1,000 a second, twelve gateways | 34 | 41 |
 
-Beside a full front, a search past its allowance gets only a fifth of the core, so some still run out of time. `TestASurgeLeavesTimeForTheLaterRoundsOfSearchesThatHaveBegun` is marked.
+Beside a full front, a search past its allowance gets only a fifth of the core, so some still run out of time. That was [mended later](../one-overload-controller.md), by a limit that also replaced the fix above.
 We built a version in which later rounds take places too, with half as many places. Its two runs had 110 and 1, beside the 130 and 12 above. That is no clear gain, and one caller's long searches would have kept others out, so we dropped it.

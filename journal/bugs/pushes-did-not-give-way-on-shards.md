@@ -27,4 +27,4 @@ Let searches take a share s of the core, and 25 pushes a share p. If s + p is ov
 | A least rate of 8 | Built, and it passed `TestNoSearchIsHeldBackForPushesOnCoresThatWereNearlyFull`. It breaks the promised 25, and only moves the limit from s + p to s + p/3. Undone |
 | Begin a second's 25 pushes in one burst | Not built. It could pass that test, whose core forgets work after 100 ms, and would save a real core nothing |
 
-What can hold is the order: no search is held back for the cores until pushes are at their least. The marked test asks for more, and stays marked.
+What can hold is the order: no search is held back for the cores until pushes are at their least. The marked test asked for more. [The least rate is now 9 while searches wait](../one-overload-controller.md), which `TestAFloodOfPushesGetsNoSearchRefused` checks.
