@@ -48,7 +48,9 @@ func TestLostBundleCostsOnlyItsRepositoriesUntilAFullPush(t *testing.T) {
 	c.pushFull("o/secret", "1", stale)
 	folder := pushtest.Init(t, t.TempDir())
 	folder.Commit(pushtest.Files{"git.txt": "needle from git\n"})
-	w["o/git"], w["o/secret"], w["o/deleted"] = []contract.File{{Path: "git.txt"}}, files("lost", 3), files("deleted", 3)
+	committed, err := time.Parse(time.RFC3339, strings.TrimSpace(folder.Git("log", "-1", "--format=%cI")))
+	require.NoError(t, err)
+	w["o/git"], w["o/secret"], w["o/deleted"] = []contract.File{{Path: "git.txt", Date: committed}}, files("lost", 3), files("deleted", 3)
 
 	c.kill(harness.Shard)
 	c.remove(c.made("bundle", func() {
@@ -108,7 +110,7 @@ func TestLostBundleCostsOnlyItsRepositoriesUntilAFullPush(t *testing.T) {
 		require.Equal(t, copied.Blob, missing[0])
 		return none(missing[1:])
 	})
-	_, err := c.admin.Push(ctx, contract.Push{Repo: "o/secret", Commit: "4", Full: true, Files: stale})
+	_, err = c.admin.Push(ctx, contract.Push{Repo: "o/secret", Commit: "4", Full: true, Files: stale})
 	require.Equal(t, http.StatusBadRequest, contract.StatusOf(err), "that commit has other files")
 
 	before := c.search(c.admin, "needle repo:o/secret")
