@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
@@ -193,7 +194,11 @@ func (e Ref) Labels() Labels {
 	if !ok {
 		extension = NoExtension
 	}
-	labels, properties := Labels{extension, uint16(hashLabel(e.run.languages[group.language]))}, e.properties()
+	language := e.run.languages[group.language]
+	if language == "" { // Otherwise a search for a variant's language would meet every file that has none.
+		language = linguist.OfVariant(path)
+	}
+	labels, properties := Labels{extension, uint16(hashLabel(language))}, e.properties()
 	for i, kind := range labelledKinds {
 		if properties.has(kind) {
 			labels.rest |= 1 << (labelBits + i)

@@ -41,6 +41,20 @@ func TestLanguagesAndExtensionsRuleOutDocsWithoutReadingLocations(t *testing.T) 
 	}
 }
 
+func TestALanguageWithVariantsRulesOutOtherFilesThatHaveNone(t *testing.T) {
+	w, files := newWorld(t, 1), map[string]string{"Gemfile.next": "gamma\n"}
+	for i := range 300 {
+		files[fmt.Sprintf("f%d.unknown", i)] = fmt.Sprintln("alpha", i)
+		files[fmt.Sprintf("f%d.rb", i)] = fmt.Sprintln("gamma2", i)
+	}
+	w.push(1, files)
+	w.settle(w.shards[0])
+	require.Len(t, w.find("gamma lang:ruby", scan.Run{}), 301)
+	resp := w.search(all(w.now("alpha lang:ruby")), scan.Run{})
+	require.Empty(t, resp.Hits)
+	require.Less(t, resp.Work.IndexNs, 2*w.search(all(w.now("alpha lang:python")), scan.Run{}).Work.IndexNs+20_000)
+}
+
 func TestAStoredBlobGainsTheLabelsOfNewLocations(t *testing.T) {
 	w := labelledWorld(t)
 	w.push(3, map[string]string{"copy.rb": "alpha 0 7\n", "copy.\u212At": "alpha 0 8\n", "copy.md\n.txt": "alpha 0 9\n", "copy.\xff": "alpha 0 10\n"})
