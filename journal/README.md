@@ -84,7 +84,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [small-shards](small-shards.md) | What a search costs in a small shard |
 | [one-measure-of-cost](one-measure-of-cost.md) | How work is counted, shared among callers and refused |
 | [fair-refusals](fair-refusals.md) | What a search must have done before it is refused |
-| [shard-summaries](shard-summaries.md) | A summary that would let most shards skip a search: its measured prototype, and the design. **Not built** |
+| [shard-summaries](shard-summaries.md) | Why a shard rules itself out by its lists of names, and not by Bloom filters |
 | [cheap-refusals](cheap-refusals.md) | Why one hit forbids a refusal, so that an eighth of the shards can decide it |
 | [priority-for-brief-requests](priority-for-brief-requests.md) | How floods, long searches and indexing give way to ordinary searches. **Partly superseded by [pressure](pressure.md)** |
 | [pressure](pressure.md) | How a crowd of flooders is told from light users, and what yielding and very long lines cost |

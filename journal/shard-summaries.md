@@ -1,104 +1,101 @@
 # A summary that lets a shard skip a search
 
-**This is a design and a measured prototype. None of it is in the product.** The prototype is the commit "Prototype a shard's summary, and hold its bounds against searches", which the next one reverts.
-
 ## The problem
 
-An unscoped search asks all 2,000 shards for a page that 50 of them fill. If a shard could tell from memory the best key that it might have, its **bound**, then most could skip the search.
-A bound may be too good, and never too bad, so no page changes. An earlier study simulated such a summary, and built none.
+An unscoped search asks all 2,000 shards for a page that 50 of them fill. If a shard could tell cheaply the best key that it might have, its **bound**, then most could skip the search.
+A bound may be too good, and never too bad, so no page changes. And nothing that a caller can observe may depend on a file that they can't read, even one that was once public.
 
-## The prototype
+**The summary that we chose is the shard's own lists of definitions and file names.** It stores nothing. The goal was a fifth of the CPU, and a process still takes about four fifths at worst, and two fifths to a half at best.
 
-| Part | Holds |
-|---|---|
-| Grams | Bloom filters of the public text's 8-, 12- and 16-grams of letters, underscores and lone spaces |
-| Names | For each public word, definition and file name, by spelling and family of languages: the best tier, and a byte of the best id. An entry has 8 bytes |
-| Private code | For each reader list, a filter of 6-grams, and its definitions and file names. A search reads only those of its caller's lists |
+## The options
 
-It is built once from the live files, and never updated. A query with `symbol:`, `uses:` or `ref:` gets no bound.
-
-    spur-bounds -queries 3000 TERMS SHARD... > bounds.jsonl
-    python3 cmd/spur-bounds/report.py bounds.jsonl
-
-## Measurements
-
-Four replicas held 6.6 GB from 21 real repositories, and were summarized as one shard. Signed-in members asked 3,000 queries of each mix, drawn from eight other repositories. Nothing was tuned on them. This is one run, on four cores of a busy machine.
-
-**No hit beat its bound.** Each query's best hit on each replica was found with no budget, and 9,336 of those 24,000 searches had one.
-
-| | The study | Measured |
+| Option | Gain | Why, or why not |
 |---|---|---|
-| Filters of 4.3 GB of public text | 140 to 280 MB for 7 GB | 119 MB, with 34 to 40% of their bits set, so they could be smaller |
-| Names of that text | 70 to 140 MB for 7 GB | **146 MB**, or about 200 for 7 GB |
-| Private summaries, for 6,700 lists with 6.3 GB among them | 140 to 220 MB | 160 MB. A blob counts once for each list that has it |
-| Building the public part | 3 core-minutes for 7 GB | **3.6 core-minutes for 4.3 GB**. The private parts took 2.8 more |
-| Hashing a query, once for a process | | 18 µs at the median |
-| Probing the public part | 0.9 µs | **4.5 µs** at the median, and 24 at p99 |
-| Probing a caller's private parts on one replica | 52 µs for 600 files | 5 µs for 3 lists at the median, and 91 at p99 |
+| Bloom filters of long grams, and a table of each name's best key (22088c63, reverted by d57339bb) | 2 to 2.5 times in the engine, by calculation from its bounds | It takes 425 MB for 6.6 GB, and building it about as long as indexing. Its keys go stale: [see below](#stale-keys) |
+| The same, written with each immutable segment | Less, since segments share no keys | It needs no repair, but a deleted file's key stays until a merge, and is as stale |
+| The gateway gathers bounds, and chooses the shards | 4 to 6 points more than if each rules itself out | It adds a round on all processes, and a stale key decides whether there is another |
+| **Each shard asks its lists of names whether it has a candidate before the cut-off** | [Below](#each-change) | Lists are read through the caller's mask, so the verdict is exact at every epoch. It needs no memory, format, upkeep or second copy of the ranking. It rules nothing out without a cut-off |
 
-One shard can't show the cut-off of 2,000, so the shards that search are a range, and are calculated from the measured bounds. A shard with an exact bound searches as often as its form of round allows (below).
-At the worse end, every shard with a loose bound searches. At the better end, every page fills with definitions, so only a loose bound of a definition's class or better counts.
-
-| | Ordinary mix | Agents' mix |
-|---|---|---|
-| Queries with a hit | 40% | 50% |
-| **Ruled out, whatever the cut-off** | **50%** | **41%** |
-| Hits whose bound is exact | 64%; the study had 63% | 60% |
-| Shards that search, if the gateway chooses | 14 to 26%; the study had 17 to 26% | 19 to 31%; the study had 21 to 32% |
-| Shards that search, if each rules itself out | 18 to 29% | 25 to 34% |
-| The engine's CPU that remains, if the gateway chooses | 34 to 46% | 51 to 58% |
-| The same, if each rules itself out | 40 to 50% | 55 to 62% |
-
-So the study's shares of shards hold, but **the queries that remain are the costly ones.** The engine would gain 2 to 2.5 times, and 1.6 to 1.8 for agents, where the study expected about 3 for both.
-Those rows weigh each query by its first round with no cut-off, so they leave out what a cut-off saves in the shards that search. They also leave out calls and probes.
-
-| Class, in the ordinary mix | Ruled out | Exact, of those with a hit | Its CPU that remains, if each shard rules itself out |
-|---|---|---|---|
-| Absent | 100% | | 0 |
-| Rare name | 69% | 76% | 8 to 23% |
-| Common name | 34% | 81% | 14 to 34% |
-| Regex around a name | 67% | 40% | 17 to 41% |
-| Phrase | 79% | 4% | 34 to 35% |
-| Alternation | 21% | 70% | 40 to 51% |
-| `func\s+Name` | 54% | 32% | 57 to 68% |
-| Two words | 11% | 31% | 70 to 74% |
-| `a.*b` | 9% | 1% | 94 to 97% |
-
-## Which form
-
-The wide round is moving to relays: processes that pass calls on as bytes, and neither read nor merge them. So nothing between a gateway and a shard can work out a cut-off, and any form still calls every process once. This choice was made on paper, and neither form was built.
-
-| | The gateway chooses the shards | Each shard rules itself out |
-|---|---|---|
-| Rounds for a literal, which takes one today | Bounds from all; the best 80; then any other that beats the page | The sample of 36; then all, with its cut-off |
-| Rounds for a regex, which takes two today | Two or three | Two, as today |
-| Shards with exact bounds that search | 4% | 17%, since the cut-off is the sample's sixth hit |
-| Messages | A new call, with its own checks of epoch and history | None: `until` is there, and the answer is an empty scan |
-| Small clusters | Need a second path | Have no sample, and gain from "nothing" alone |
-| A stale key | Decides whether there is a third round, in which a shard may go missing | Stays inside one call, which is made anyway |
-
-**Each shard should rule itself out.** The other form's extra gain is 4 to 6 points of the CPU, and it can't keep a stale key from causing a round without always making that round.
-The price is a sample round for literals. It calls 36 processes and not 500, but its wait must be measured at width. If it is too dear, literals can go without a cut-off, and still gain from "nothing".
+The prototype ruled out 50% of ordinary queries whatever the cut-off, and 41% of agents'. None of 9,336 hits beat its bound. But the queries that remained were the costly ones: 94% of the CPU of `a.*b`, and 70% of that of two words.
 
 ## Stale keys
 
-A deleted file's key must change no round, no field of an answer and no charge. Keeping it inside one call isn't enough. A shard that a stale key sends on to search is charged for its false candidates, and may stop at its allowance, which causes a round and perhaps `budget`.
-A caller can plant such candidates for a guess at deleted text. So **whatever a caller can observe must depend only on live files that the caller can read.**
+A shard that a stale key sends on to search is charged for its false candidates, and may stop at its allowance, which causes a round and perhaps `budget`. A caller can plant such candidates for a guess at deleted text.
+So a summary is sound only if it is exact for live files, or if skipping can't be told from searching.
 
 | Option | Why not |
 |---|---|
 | Answer "search me" after a deletion, until a rebuild | At the peak a shard loses a file or two a second |
-| Cut the summary into pieces, and rebuild the one that lost a file | Pieces share no keys. By Heaps' law, 4,096 of them take about ten times the memory |
+| Cut the summary into pieces, and rebuild the one that lost a file | By Heaps' law, 4,096 pieces take about ten times the memory |
 | Counting Bloom filters | Four times the memory, and a counter that has overflowed is stale for good |
 | Turn the summary off if the sample stops at its allowance | Candidates can be planted on one shard, which the sample seldom has |
 | Never stop or charge a scan that the summary let through | Planted candidates then run until the clock stops them, which is `budget` again |
+| Use grams only where the rarest list proves that a scan would be short | Almost no scan is provably short. For 214 absent literals, that list had 110, 289 and 729 blocks at p10, p50 and p90 in a segment of 1.3 GB. Four full shards would have about 9,000, where the allowance reads 130 |
 
-The design has three parts. None is built, and the second's gain hasn't been measured.
+The lists have no such problem. A candidate is never audited before the first class whose lists have it, so a shard that they rule out would have been charged nothing.
+One test holds each search with a cut-off against the same search ended by its limit, in random histories: hits and charges must be equal. Another runs one history with and without a deleted file, beside planted candidates.
 
-1. **Names are exact.** When a public file dies, each of its names whose entry has that file's place is looked up in the posting lists again, and repaired or removed. A private list's summary is rebuilt, since it is small. The summary then holds only from that epoch on, so an older snapshot doesn't use it. During a large deletion or refiling it is off, which tells only that there was one.
-2. **Grams are used only where the scan is sure to be short.** A table counts the blocks of live public files in each slot of 6-grams, and a deletion subtracts its own. A query is *light* on a shard if those exact counts bound its candidates. A light scan runs to its end, for a flat charge, whether the filter spares it or not. So a stale gram changes only a bounded time. Any other scan ignores the filter, and is charged and stopped as today.
-3. **The sample and the survey never use the summary,** so refusals, estimates and hints don't change.
+By the clock, 80 guesses with a cut-off were put to private files, removed ones, 400 deleted definitions, and 3,000 closed files beside planted ones (`BenchmarkGuesses`, 200 turns each, on a busy machine).
+A right guess was within 5 µs of a wrong one for 66, and within 33 for all. Two wrong guesses were within 5 µs for 66 too, and within 25 for all.
 
-The test to write first runs one history twice, with and without a file that is later deleted, beside planted candidates. Every message between the gateway and the shards must be equal, but for its times.
+## The cut-off
 
-The first thing to measure is how many of the queries that grams rule out are light. If few are, the summary gains much less than the figures above.
+A bound needs a cut-off, and literals had none, since the sample that gives it is another round. They now take one round on it, but only unscoped, and with 256 shards of 512 MiB of public text.
+That size is a judgement from the shards below. **The round's wait hasn't been measured at width.** A wide cluster of tiny shards has the rounds that it had.
+
+One process can't know the cut-off of 2,000 shards, so each figure has two ends. At **worst**, the sample has hits only where this process does, and none that are better. At **best**, it also has enough definitions of every name, unless the query is for absent text.
+
+## Each change
+
+Four shards of 1.3 GB held 18 of [the usual repositories](four-shards.md), with four forks each, 30% private and 3% dead, in ten segments. Members asked 3,000 queries that nothing was tuned on, drawn from eight others.
+These are milliseconds of the engine's CPU for all four, with everything cached, in three runs of each build in turn. Hits and charges were equal in every build that got the same cut-offs.
+
+    spur-lab shard engine shard/shard-{0,1,2,3} --terms TERMS --seed 7 --mix agents --cut-offs best
+
+| After | Ordinary: worst | Best | Agents: worst | Best |
+|---|---|---|---|---|
+| Nothing (9c2aea47) | 0.46 to 0.49 | | 0.69 to 0.72 | |
+| A cut-off for literals too | 0.36 to 0.37 | 0.28 | 0.56 to 0.60 | 0.40 to 0.41 |
+| The bound (b8832c0f) | 0.33 to 0.37 | 0.20 to 0.21 | 0.51 to 0.56 | 0.30 to 0.31 |
+| No cover for a lone term before the last class (3ad4fbe5) | 0.29 to 0.31 | 0.17 | 0.48 to 0.50 | 0.24 to 0.27 |
+| Plans made when first needed (7ed60817) | 0.29 to 0.32 | 0.16 to 0.17 | 0.48 to 0.54 | 0.23 to 0.26 |
+
+The first row's literals have no cut-off at either end. The cut-off alone is the largest gain, and the bound adds little at the worst end, where only 22% of queries have a cut-off among names.
+The bound's row includes no longer looking for obstacles where there is a cut-off, and the next includes not asking the index of paths about a bare extension.
+
+The whole process had one core and 1,100 MiB of cache, which 9,000 other queries had begun to fill. It took 2,400 queries at 150 a second, beside its pushes, and the kernel's cache of its files was dropped every second. Builds took turns, and the machine was busier for the agents' first runs. These answers weren't checked.
+
+| Mix | Build and end | CPU a query, ms | Reads | p99, ms | Times 500: core-seconds | Reads |
+|---|---|---|---|---|---|---|
+| Ordinary | 9c2aea47 | 1.69, 1.82, 1.46 | 18.2, 18.8, 14.0 | 21, 18, 14 | 0.73 to 0.91 | 7,000 to 9,400 |
+| Ordinary | 7ed60817, worst | 1.44, 1.27, 1.13 | 13.2, 13.5, 10.0 | 14, 11, 10 | 0.56 to 0.72 | 5,000 to 6,800 |
+| Ordinary | 7ed60817, best | 0.87, 0.78, 0.70 | 5.4, 5.5, 4.2 | 9, 16, 8 | 0.35 to 0.43 | 2,100 to 2,800 |
+| Agents | 9c2aea47 | 3.29, 2.39, 2.02 | 26.5, 27.0, 26.1 | 114, 40, 20 | 1.01 to 1.65 | 13,000 to 13,500 |
+| Agents | 7ed60817, worst | 2.62, 1.63, 1.63 | 18.6, 19.0, 18.8 | 48, 17, 16 | 0.81 to 1.31 | 9,300 to 9,500 |
+| Agents | 7ed60817, best | 0.97, 0.97, 1.18 | 5.9, 6.3, 6.2 | 9, 9, 8 | 0.48 to 0.59 | 2,900 to 3,100 |
+
+Those are for shards with an eighth of a full one's content, and leave out the gateway. **So the goal of 0.6 core-seconds and 1,200 reads isn't shown,** and full shards will cost more.
+An earlier set of runs shared the core with other work, and many of its queries timed out. It gave 3.7 to 3.8 ms before, 2.7 to 3.2 at worst and 1.2 to 2.0 at best for the ordinary mix, and 4.2 to 4.5, 3.5 to 4.7 and 2.3 to 2.4 for agents.
+
+## What didn't pay
+
+| Idea | Result |
+|---|---|
+| No cover for two words either (91c3ac8b, reverted by d3945a9d) | Their median went from 0.62 to 0.51 ms, and the worst from 3.5 to 16. The cover is what notices that one word is rare |
+| An inner loop for a DFA's state that stays, as in `.*` | Two of seven kinds of regex were up to twice as quick, and `\b[0-9a-f]{40}\b` three times slower, in one run |
+| Keep a cover unless the cut-off precedes the words | 5% more reads from the cache than without one up to the last class |
+
+We also expected to find something in the call outside the scan. By `perf`, at the best end, the scan is 69% of the process. Writing the answer, Go's scheduler, its monitor, staging and the cache's growth are about 4% each.
+
+## What remains
+
+| At the worst end, at b8832c0f | Share of the engine's CPU: ordinary; agents | Why |
+|---|---|---|
+| Alternations | 23%; 37% | Each alternative opens its own lists in each segment and each index of paths |
+| `a.*b` | 14%; 24% | Blocks that have both words on different lines, which only positions would rule out. Its p99 is still 8 to 9 ms, and 2 to 7 at the best end |
+| Two words | 12%; 6% | Both have a cover |
+
+The slowest of all was `lang:Ruby`, at 30 ms. A variant such as `Gemfile.next` is stored with no language, so that qualifier met every file that has none. Variants now have their language's label.
+
+Tiny shards gain only where a regex has a cut-off. Their profile is flat: the terms' lists take 11% of a process, gathering 9%, audits 8%, and paths, masks, compiling and allocating about 7% each.
+That cost is by the segment and the run, so fewer and larger shards in a process are the next step at any size.
