@@ -299,9 +299,11 @@ func (m *model) round(gateway int, ticket *Ticket, begin, way, further time.Dura
 	slices.Sort(waits)
 	// A few calls can be hedged, but a sick machine has no twin.
 	longest := delays[last-m.machines/32]
-	if m.sickness > 0 || m.lacksTwins {
-		longest = delays[last]
-	}
+	m.locked(func() {
+		if m.sickness > 0 || m.lacksTwins {
+			longest = delays[last]
+		}
+	})
 	time.Sleep(min(longest+m.shard.search+m.disk.search+m.hidden, time.Until(deadline)))
 	var lowWait time.Duration
 	for waiting := true; waiting && time.Now().Before(deadline); {
