@@ -97,5 +97,5 @@ We also expected to find something in the call outside the scan. By `perf`, at t
 
 The slowest of all was `lang:Ruby`, at 30 ms. A variant such as `Gemfile.next` is stored with no language, so that qualifier met every file that has none. Variants now have their language's label.
 
-Tiny shards gain only where a regex has a cut-off. Their profile is flat: the terms' lists take 11% of a process, gathering 9%, audits 8%, and paths, masks, compiling and allocating about 7% each.
+Tiny shards can gain only where a regex has a cut-off. `BenchmarkSmallShards` sends none, and took 164 and 166 µs before and 165 and 168 after, in a shortened run. Their profile is flat: the terms' lists take 11% of a process, gathering 9%, audits 8%, and paths, masks, compiling and allocating about 7% each.
 That cost is by the segment and the run, so fewer and larger shards in a process are the next step at any size.
