@@ -21,6 +21,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/release"
+	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -52,6 +53,7 @@ type cluster struct {
 	ops     int
 	pins    map[*wire.PinRequest]context.Context
 	// What a test may change.
+	spread       sharding.Spread
 	putError     error
 	shardsDown   bool
 	damaged      bool
@@ -105,6 +107,7 @@ func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.Ge
 	now := &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, Epoch: c.epoch, Head: c.epoch, PendingBytes: c.pendingBytes}
 	now.OthersPendingBytes, now.Format = c.othersPendingBytes, cmp.Or(c.format, release.Format)
 	now.PushRate, now.FloodRate, now.Damaged, now.StoreMarker = c.pushRate, cmp.Or(c.floodRate, c.pushRate), c.damaged, c.marker
+	now.Spread = c.spread
 	if repo := c.repos[req.GetName()]; repo != nil {
 		now.Repo = &wire.Repo{Id: repo.id, Acknowledged: repo.last}
 		if c.damaged {

@@ -359,7 +359,7 @@ func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
 		p.turn.end()
 		if work.err == nil {
 			work.err = panics.Catch(func() error {
-				if err := cmp.Or(p.spreader.refuseAliases(work.files), p.settleDates(ctx, work.files)); err != nil {
+				if err := cmp.Or(p.spreader.refuseAliases(work.files), p.settleDates(ctx, work.files), p.keepAliases(ctx, work.files)); err != nil {
 					return err
 				}
 				return p.old.markUnchanged(ctx, work.files)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,6 +83,19 @@ func TestARefillIsTheSameCommitWithEveryKindOfFile(t *testing.T) {
 	require.Equal(t, last.Number, d.accept.Commit.RefillOf)
 	require.Equal(t, []any{last.Id, last.Digest, last.Number}, []any{d.accept.Commit.Id, d.accept.Commit.Digest, d.accept.PushNumber})
 	require.Equal(t, c.entriesOf(t, last), c.entriesOf(t, d.accept.Commit))
+}
+
+// A client's push may land after the refill, with removals and a tree that it made from the tree before.
+func TestARefillKeepsEachFilesAlias(t *testing.T) {
+	c := newCluster(t)
+	c.spread = blob.Empty[:]
+	c.must(full("c0"), inline("plain", "a"))
+	for i := range 8 {
+		c.must(change(fmt.Sprint("c", i), fmt.Sprint("c", i+1)), inline(fmt.Sprint("empty", i), ""))
+	}
+	d := &damagedCluster{cluster: c}
+	require.NoError(t, d.refill(t))
+	require.Equal(t, c.entriesOf(t, c.accepts[8].Commit), c.entriesOf(t, d.accept.Commit))
 }
 
 func TestARefillNeedsAllContentAndLandsOnNoLaterCommit(t *testing.T) {

@@ -27,7 +27,7 @@ type spreader struct {
 	spread sharding.Spread
 	layout sharding.Layout
 	seed   string
-	// A refill names files by their aliases, since their content may be left only in a folder of that shard.
+	// A refill moves no file: see keepAliases. It names files by their aliases, since their content may be left only in a folder of that shard.
 	refills bool
 	blobs   map[blob.ID]*spreadBlob
 	kept    int
@@ -60,10 +60,33 @@ func (s *spreader) refuseAliases(files []file) error {
 	return nil
 }
 
+// keepAliases gives the files that a refill sends with their content the aliases that they have in the tree. A client's push
+// that was resolved before the refill may land after it, and goes on from that tree. It is safe for concurrent use.
+func (p *push) keepAliases(ctx context.Context, files []file) error {
+	if !p.sender.refills || !p.replaces {
+		return nil
+	}
+	last := p.in.cfg.Trees.Open(p.last.GetTree())
+	for i := range files {
+		f := &files[i]
+		if _, isSpread := p.spreader.spread.Find(f.Blob); !isSpread || f.reference {
+			continue
+		}
+		stored, found, err := last.Get(ctx, f.Path)
+		if err != nil {
+			return err
+		}
+		if found {
+			f.Blob = stored.Blob
+		}
+	}
+	return nil
+}
+
 // place gives a file of a spread blob its alias, unless it has the old tree's. If an earlier line had its content, it is no longer a reference.
 func (s *spreader) place(f *file) {
 	id, isSpread := s.spread.Find(f.Blob)
-	if !isSpread || f.onlyDate {
+	if !isSpread || f.onlyDate || s.refills {
 		return
 	}
 	b := s.blobs[id]
@@ -80,7 +103,7 @@ func (s *spreader) place(f *file) {
 	switch {
 	case f.unchanged && f.reference && !b.isGiven && b.copies == 0:
 		b.alias = f.Blob // A later line may name the blob on the strength of this one, before any shard can find it.
-	case f.sameBlob, s.refills && f.reference && !b.isGiven:
+	case f.sameBlob:
 	case f.reference && b.isGiven && !b.isKept:
 		f.Blob = b.alias
 	default:
