@@ -9,8 +9,3 @@ One machine can't say what a packet, a stall or a zone costs on real ones, and t
 3. Do [relays on shard processes](relays-or-owners.md) beat owners there, at the peak, past it and without a zone? The simulation and the model disagree.
 
 Packets, stalls and twins all depend on the number of machines, so no smaller cluster answers that.
-
-## The second visit's question
-
-Relays lost, and an owner's round takes three times the floor. Why is the last call of a part last, why is the last part of a round last, and what do the slowest 1% of searches wait for?
-And which of nine settings shorten that? They are switched at random every two seconds, since two runs differ by more than most settings gain. The answers depend on the few slowest of 126 machines, so this takes the wide cluster again.

@@ -32,12 +32,12 @@ func newOf[T any]() *T { return new(T) }
 // call is one request to one peer.
 type call struct {
 	mux.Call
-	peer           *Peer
-	groups         []*group
-	shards         []uint32
-	view           *wire.View
-	began          time.Duration
-	hedged, denied bool
+	peer   *Peer
+	groups []*group
+	shards []uint32
+	view   *wire.View
+	began  time.Duration
+	hedged bool
 	// hadServed is the peer's count of answers when the call began.
 	hadServed int64
 

@@ -14,8 +14,6 @@ import (
 	"github.com/spur-search/spur/internal/search/advice"
 	"github.com/spur-search/spur/internal/search/follow"
 	"github.com/spur-search/spur/internal/search/query"
-
-	"github.com/spur-search/spur/internal/base/trial"
 )
 
 const (
@@ -117,10 +115,6 @@ func (j *job) firstFile(ctx context.Context, source string) follow.File {
 
 // firstHits searches at the job's snapshot. It returns nothing if that fails, since the answer is right without a hint.
 func (j *job) firstHits(ctx context.Context, source string, limit int) []follow.Hit {
-	return j.hitsAmong(ctx, source, limit, false)
-}
-
-func (j *job) hitsAmong(ctx context.Context, source string, limit int, sampleOnly bool) []follow.Hit {
 	left := lookAsideFor
 	if j.due != nil {
 		left = min(left, time.Until(*j.due))
@@ -132,7 +126,7 @@ func (j *job) hitsAmong(ctx context.Context, source string, limit int, sampleOnl
 	req := &api.SearchRequest{Query: source, Snapshot: FormatSnapshot(j.begin.Snapshot()), Limit: limit, MaxLines: 1, MaxLocations: 1, TimeoutMS: int(budgetMS(left))}
 	var found gatheredHits
 	// As a part of another answer it gets no hint, which could take this same search again.
-	_, err := j.searchFor(ctx, j.caller, req, &found, &largerAnswer{missing: roaring.New(), sampleOnly: sampleOnly})
+	_, err := j.searchFor(ctx, j.caller, req, &found, &largerAnswer{missing: roaring.New()})
 	if err != nil {
 		return nil
 	}
@@ -147,12 +141,7 @@ func (j *job) whyUnsearched(ctx context.Context) string {
 		return ""
 	}
 	// Among many repositories, some will have a submodule or a link by any common name. That is no likely cause if others have files there.
-	hasFiles := func() bool {
-		if trial.On(trial.HintOnSample) && len(j.shards) > fewShards && len(j.hitsAmong(ctx, wanted.scope+" "+wanted.term, 1, true)) > 0 {
-			return true
-		}
-		return j.firstFile(ctx, wanted.scope+" "+wanted.term).Path != ""
-	}
+	hasFiles := func() bool { return j.firstFile(ctx, wanted.scope+" "+wanted.term).Path != "" }
 	if !namesRepo && hasFiles() {
 		return ""
 	}

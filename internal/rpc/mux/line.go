@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/workers"
-
-	"github.com/spur-search/spur/internal/base/trial"
 )
 
 // lineWait is the longest that a call waits behind others. A usual packet's calls take less together.
@@ -38,10 +36,6 @@ func (l *line) add(job func()) {
 		return
 	}
 	l.waiting = append(l.waiting, job)
-	lineWait := lineWait
-	if trial.On(trial.ShortLines) {
-		lineWait = 1500 * time.Microsecond
-	}
 	switch {
 	case l.timer == nil:
 		l.timer = time.AfterFunc(lineWait, l.disband)

@@ -14,8 +14,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/spur-search/spur/internal/base/trial"
 )
 
 const (
@@ -187,11 +185,7 @@ func (c *caller) finish(ctx context.Context, answer outgoing, together *group) {
 	switch {
 	case errors.Is(ctx.Err(), context.Canceled):
 	case together.running > 0:
-		wait := groupWait
-		if trial.On(trial.ShortLines) {
-			wait = time.Millisecond
-		}
-		c.link.hold(answer, time.Now().Add(wait))
+		c.link.hold(answer, time.Now().Add(groupWait))
 	default:
 		flush = c.link.enqueue(answer)
 	}
