@@ -51,6 +51,8 @@ func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.S
 type largerAnswer struct {
 	// among, unless nil, has every blob that can match. Only their shards are asked.
 	among []blob.ID
+	// sampleSize, unless it is zero, is how many of the shards are asked at most. They are a fair sample.
+	sampleSize int
 	// missing gets the shards that the page lacks.
 	missing *roaring.Bitmap
 	names   *fixedNames
@@ -141,6 +143,10 @@ func (p *page) join(whole *largerAnswer) {
 	p.names = whole.names
 	if whole.among != nil {
 		p.keepHoldersOf(whole.among)
+	}
+	if whole.sampleSize > 0 && len(p.shards) > whole.sampleSize {
+		p.shards = p.spread(p.shards, whole.sampleSize)
+		slices.Sort(p.shards)
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	// lookAsideFor is plenty for a search of paths. A hint is worth no longer wait.
 	lookAsideFor = 2 * time.Second
 	modulesFile  = ".gitmodules"
+	// A path is common if some of commonPathShards shards have a file there.
+	commonPathShards = 12
 )
 
 // wantedPath is a path to which a query that found nothing is confined.
@@ -113,8 +115,22 @@ func (j *job) firstFile(ctx context.Context, source string) follow.File {
 	return follow.File{}
 }
 
-// firstHits searches at the job's snapshot. It returns nothing if that fails, since the answer is right without a hint.
+// pathIsCommon reports whether a few of a wide search's shards have files at its path, in its scope. The path is then no likely
+// cause of an empty answer. To rule such causes out would take up to three more searches of all shards, one after another.
+func (j *job) pathIsCommon(ctx context.Context) bool {
+	wanted := wantedPathOf(j.query)
+	if len(j.shards) <= fewShards || len(wanted.parts) == 0 {
+		return false
+	}
+	return len(j.firstHitsAmong(ctx, wanted.scope+" "+wanted.term, 1, commonPathShards)) > 0
+}
+
 func (j *job) firstHits(ctx context.Context, source string, limit int) []follow.Hit {
+	return j.firstHitsAmong(ctx, source, limit, 0)
+}
+
+// firstHitsAmong searches a sample of the shards, or with zero all, at the job's snapshot. It returns nothing if that fails, since the answer is right without a hint.
+func (j *job) firstHitsAmong(ctx context.Context, source string, limit, sampleSize int) []follow.Hit {
 	left := lookAsideFor
 	if j.due != nil {
 		left = min(left, time.Until(*j.due))
@@ -126,7 +142,7 @@ func (j *job) firstHits(ctx context.Context, source string, limit int) []follow.
 	req := &api.SearchRequest{Query: source, Snapshot: FormatSnapshot(j.begin.Snapshot()), Limit: limit, MaxLines: 1, MaxLocations: 1, TimeoutMS: int(budgetMS(left))}
 	var found gatheredHits
 	// As a part of another answer it gets no hint, which could take this same search again.
-	_, err := j.searchFor(ctx, j.caller, req, &found, &largerAnswer{missing: roaring.New()})
+	_, err := j.searchFor(ctx, j.caller, req, &found, &largerAnswer{sampleSize: sampleSize, missing: roaring.New()})
 	if err != nil {
 		return nil
 	}
@@ -134,17 +150,13 @@ func (j *job) firstHits(ctx context.Context, source string, limit int) []follow.
 }
 
 // whyUnsearched returns a hint for an empty answer whose path isn't in the index, or "".
-func (j *job) whyUnsearched(ctx context.Context) string {
+func (j *job) whyUnsearched(ctx context.Context, pathIsCommon func() bool) string {
 	wanted := wantedPathOf(j.query)
 	namesRepo := j.query.Requires(func(i int) bool { return j.query.Terms[i].Kind == query.Repo })
-	if len(wanted.parts) == 0 || len(wanted.folders) == 0 && !namesRepo {
+	if len(wanted.parts) == 0 || len(wanted.folders) == 0 && !namesRepo || pathIsCommon() {
 		return ""
 	}
-	// Among many repositories, some will have a submodule or a link by any common name. That is no likely cause if others have files there.
 	hasFiles := func() bool { return j.firstFile(ctx, wanted.scope+" "+wanted.term).Path != "" }
-	if !namesRepo && hasFiles() {
-		return ""
-	}
 	signs := fmt.Sprintf(`(path:/^\.gitmodules$/ content:/^\s*path\s*=\s*"?%s"?\s*$/)`, anyStartOf(wanted.parts))
 	if len(wanted.folders) > 0 {
 		signs = fmt.Sprintf(`(%s OR path:/^%s$/)`, signs, anyStartOf(wanted.folders))
@@ -152,15 +164,19 @@ func (j *job) whyUnsearched(ctx context.Context) string {
 	isHidden := slices.ContainsFunc(wanted.folders, func(name string) bool { return strings.HasPrefix(name, ".") })
 	found := j.firstFile(ctx, wanted.scope+" "+signs)
 	switch {
+	case found.Path == "" && !isHidden:
+		return ""
+	case !namesRepo && hasFiles():
+		// Among many repositories, some will have a submodule or a link by any common name. That is no likely cause if others have files there.
+		return ""
 	case found.Path == modulesFile:
 		return fmt.Sprintf("In %s, that path is in a submodule, whose files aren't in its parent. Search the submodule's own repository.", found.Repo)
 	case found.Path != "" && namesRepo && hasFiles(): // The path is that of a folder further down.
 		return ""
 	case found.Path != "":
 		return fmt.Sprintf("In %s, %q is a symbolic link or a file, and links aren't followed. Give the path that it leads to.", found.Repo, found.Path)
-	case isHidden:
-		found = j.firstFile(ctx, wanted.scope+" path:/./")
 	}
+	found = j.firstFile(ctx, wanted.scope+" path:/./")
 	if strings.HasPrefix(found.Commit, api.FolderCommit) {
 		return found.Repo + " came from a plain folder, whose hidden folders are left out. To index one, push its own path."
 	}

@@ -65,7 +65,7 @@ func exactPathCase(r *review, i int) *finding {
 		return nil
 	}
 	pattern, source := r.Terms[r.termOf(t)].Pattern, t.Value
-	if pattern.IgnoresCase() {
+	if pattern.IgnoresCase() || r.PathIsCommon != nil && r.PathIsCommon() {
 		return nil
 	}
 	if t.Form != query.Slashed {
