@@ -9,3 +9,8 @@ One machine can't say what a packet, a stall or a zone costs on real ones, and t
 3. Do [relays on shard processes](relays-or-owners.md) beat owners there, at the peak, past it and without a zone? The simulation and the model disagree.
 
 Packets, stalls and twins all depend on the number of machines, so no smaller cluster answers that.
+
+## The third visit's question
+
+Most of a part's wait was common to all of its calls, and so in its owner's packets. Do proxies on the shards' machines shorten it, with owners and their batches kept? The stand-ins say no, but their packets are cheap.
+And does the one overload controller hold its rate at up to three times the capacity, and through the loss of a zone?
