@@ -14,3 +14,7 @@ Packets, stalls and twins all depend on the number of machines, so no smaller cl
 
 Most of a part's wait was common to all of its calls, and so in its owner's packets. Do proxies on the shards' machines shorten it, with owners and their batches kept? The stand-ins say no, but their packets are cheap.
 And does the one overload controller hold its rate at up to three times the capacity, and through the loss of a zone?
+## The second visit's question
+
+Relays lost, and an owner's round takes three times the floor. Why is the last call of a part last, why is the last part of a round last, and what do the slowest 1% of searches wait for?
+And which of nine settings shorten that? They are switched at random every two seconds, since two runs differ by more than most settings gain. The answers depend on the few slowest of 126 machines, so this takes the wide cluster again.
