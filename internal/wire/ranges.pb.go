@@ -139,8 +139,6 @@ type PartScans struct {
 	HandlerUs uint64 `protobuf:"varint,8,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
 	// The addresses of the gateways that the owner bypasses in its own searches.
 	Bypassed      []string `protobuf:"bytes,20,rep,name=bypassed,proto3" json:"bypassed,omitempty"`
-	HopUs         uint64   `protobuf:"varint,21,opt,name=hop_us,json=hopUs,proto3" json:"hop_us,omitempty"`
-	StandsAside   bool     `protobuf:"varint,22,opt,name=stands_aside,json=standsAside,proto3" json:"stands_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,20 +236,6 @@ func (x *PartScans) GetBypassed() []string {
 	return nil
 }
 
-func (x *PartScans) GetHopUs() uint64 {
-	if x != nil {
-		return x.HopUs
-	}
-	return 0
-}
-
-func (x *PartScans) GetStandsAside() bool {
-	if x != nil {
-		return x.StandsAside
-	}
-	return false
-}
-
 // Loads is the Load of several processes: the sum of their cores, and the waits of each.
 type Loads struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -334,7 +318,7 @@ const file_ranges_proto_rawDesc = "" +
 	"SearchPart\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.spur.SearchRequestR\arequest\x12\x1d\n" +
 	"\n" +
-	"all_shards\x18\x02 \x01(\rR\tallShards\"\x87\x03\n" +
+	"all_shards\x18\x02 \x01(\rR\tallShards\"\xcd\x02\n" +
 	"\tPartScans\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12*\n" +
 	"\x05scans\x18\x02 \x03(\v2\x14.spur.SearchResponseR\x05scans\x12!\n" +
@@ -346,9 +330,7 @@ const file_ranges_proto_rawDesc = "" +
 	"\x0fgateway_wait_us\x18\a \x01(\x04R\rgatewayWaitUs\x12\x1d\n" +
 	"\n" +
 	"handler_us\x18\b \x01(\x04R\thandlerUs\x12\x1a\n" +
-	"\bbypassed\x18\x14 \x03(\tR\bbypassed\x12\x15\n" +
-	"\x06hop_us\x18\x15 \x01(\x04R\x05hopUs\x12!\n" +
-	"\fstands_aside\x18\x16 \x01(\bR\vstandsAside\"\xa3\x01\n" +
+	"\bbypassed\x18\x14 \x03(\tR\bbypassed\"\xa3\x01\n" +
 	"\x05Loads\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x01R\x05cores\x123\n" +
 	"\x16high_priority_waits_us\x18\x02 \x03(\x04R\x13highPriorityWaitsUs\x121\n" +

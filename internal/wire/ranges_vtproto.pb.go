@@ -136,25 +136,6 @@ func (m *PartScans) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StandsAside {
-		i--
-		if m.StandsAside {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
-	}
-	if m.HopUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HopUs))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa8
-	}
 	if len(m.Bypassed) > 0 {
 		for iNdEx := len(m.Bypassed) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Bypassed[iNdEx])
@@ -413,12 +394,6 @@ func (m *PartScans) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.HopUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.HopUs))
-	}
-	if m.StandsAside {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -949,45 +924,6 @@ func (m *PartScans) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Bypassed = append(m.Bypassed, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HopUs", wireType)
-			}
-			m.HopUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HopUs |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StandsAside", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.StandsAside = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

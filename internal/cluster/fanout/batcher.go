@@ -4,8 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/spur-search/spur/internal/base/trial"
 )
 
 const (
@@ -73,9 +71,6 @@ func (d *batcher) next(groups []*group) (wait time.Duration, rotation uint64) {
 // nextGap returns the time from the latest batch to the next. The caller holds mu.
 func (d *batcher) nextGap() time.Duration {
 	unbounded := time.Duration(d.routes) * gapPerRoute
-	if trial.On(trial.HalfGap) {
-		unbounded /= 2
-	}
 	if unbounded > longestGap && d.coreWait != nil && d.coreWait() > busyFrom {
 		d.stretch = min(mostStretch, d.stretch+stretchStep)
 	} else {

@@ -34,12 +34,12 @@ type call struct {
 	mux.Call
 	peer *Peer
 	// proxy is nil unless that process forwards the call.
-	proxy          *Peer
-	groups         []*group
-	shards         []uint32
-	view           *wire.View
-	began          time.Duration
-	hedged, denied bool
+	proxy  *Peer
+	groups []*group
+	shards []uint32
+	view   *wire.View
+	began  time.Duration
+	hedged bool
 	// hadServed is the peer's count of answers when the call began.
 	hadServed int64
 

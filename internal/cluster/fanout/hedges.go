@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/hedge"
-
-	"github.com/spur-search/spur/internal/base/trial"
 )
 
 // half and bulk count a request's first calls. The bulk leaves out as many as the budget of hedges can bear.
@@ -26,9 +24,6 @@ func (s *scatterer[Resp]) learnLateness(took time.Duration) {
 	case answers == s.half() && s.firstCalls != 1:
 		s.median = took
 		s.lateAfter = max(least, s.lateFactor()*took)
-		if s.brief && trial.On(trial.EarlyHedges) {
-			s.lateAfter = max(least, took*3/2)
-		}
 	case answers == s.bulk() && s.brief && s.batcher != nil:
 		fence := took + max(hedgeStep, took-s.median)
 		s.lateAfter = max(least, min(s.lateAfter, fence))
@@ -62,10 +57,7 @@ func (s *scatterer[Resp]) hedgeLate() {
 		}
 		overdue := s.lateAfter > 0 && took >= s.lateAfterFor(c)
 		stuck := took >= s.stuckFrom && c.peerServesNobody()
-		hedges := s.patience.seemsGone(h) || overdue && (stuck || c.spendHedge(float64(took)/float64(s.lateAfter)))
-		if overdue && !hedges {
-			c.denied = true
-		}
+		hedges := s.patience.seemsGone(h) || overdue && (stuck || c.spendHedge())
 		if hedges {
 			c.hedged = true
 			late = append(late, c.groups...)
@@ -106,14 +98,10 @@ func (s *scatterer[Resp]) lateAfterFor(c *call) time.Duration {
 
 // spendHedge charges a hedge to the twin, and reports whether its budget allowed that. With no twin, a hedge is only a ping, and is free.
 // A twin that is behind or down would hardly answer, and gets none.
-func (c *call) spendHedge(lateness float64) bool {
-	saved := savedHedges
-	if trial.On(trial.PricedHedges) {
-		saved = int(savedHedges * min(8, lateness))
-	}
+func (c *call) spendHedge() bool {
 	twin := c.twin()
 	if twin == nil {
 		return true
 	}
-	return twin.stateFor(c.shards, twin.read(), clock()) < behind && twin.hedges.Spend(saved)
+	return twin.stateFor(c.shards, twin.read(), clock()) < behind && twin.hedges.Spend(savedHedges)
 }

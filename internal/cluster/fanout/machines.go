@@ -8,8 +8,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/wire"
-
-	"github.com/spur-search/spur/internal/base/trial"
 )
 
 const (
@@ -66,7 +64,7 @@ func (m *machine) proxy(now time.Duration) *Peer {
 func (s *scatterer[Resp]) proxyFor(c *call, peerState state, now time.Duration) *Peer {
 	m := c.peer.machine.Load()
 	avoidsProxies := func(g *group) bool { return g.avoidsProxies }
-	if !trial.On(trial.Proxies) || m == nil || s.batcher == nil || !s.brief || peerState != healthy || c.Insist || slices.ContainsFunc(c.groups, avoidsProxies) {
+	if m == nil || s.batcher == nil || !s.brief || peerState != healthy || c.Insist || slices.ContainsFunc(c.groups, avoidsProxies) {
 		return nil
 	}
 	if proxy := m.proxy(now); proxy != c.peer {

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/wire"
-
-	"github.com/spur-search/spur/internal/base/trial"
 )
 
 // A peer whose latency is over slowerBy times its twin's gets less than its half of the calls. It keeps
@@ -75,10 +73,6 @@ func appendInOrder(peers []*Peer, byIndex []candidate, rotation uint64) []*Peer 
 // yields reports whether a peer with some latency leaves this request to its twin. Machines differ severalfold in
 // speed, and a search waits for the slowest that it asks. The twin slows as it takes more, until they are level.
 func yields(own, twins time.Duration, rotation uint64) bool {
-	slowerBy, leastKept := slowerBy, leastKept
-	if trial.On(trial.SteepYields) {
-		slowerBy, leastKept = 1.05, 1.0/32
-	}
 	if twins == 0 || float64(own) <= slowerBy*float64(twins) {
 		return false
 	}

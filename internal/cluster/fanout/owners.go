@@ -39,7 +39,6 @@ type Owners struct {
 	races hedge.Budget
 	// roster is nil before the first List.
 	roster atomic.Pointer[roster]
-	noise  noise
 
 	// mu also guards each owner's reputation.
 	mu sync.Mutex
@@ -59,8 +58,6 @@ type owner struct {
 	lastAnswer atomic.Int64
 	// bypassesThis is what it last said of this gateway.
 	bypassesThis atomic.Bool
-	hop          atomic.Int64
-	aside        atomic.Bool
 }
 
 // NewOwners returns the Shards of the gateway at an address. It is alone until List says otherwise.
@@ -230,7 +227,7 @@ func addTo(portions []portion, to *owner, shards []uint32) []portion {
 
 // cut divides a request's shards by range. It returns false if the request is to go directly.
 func (o *Owners) cut(shards []uint32, mayShare bool) (d division, isWide bool) {
-	r := o.quietRoster()
+	r := o.roster.Load()
 	if r == nil || len(r.gateways) < 2 || len(shards) < wideRoutes || !mayShare || !o.hasMap() {
 		return d, false
 	}
@@ -268,26 +265,21 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 	}
 	r.askOwner = func(ctx context.Context, to *owner, shards []uint32) (*Found, error) {
 		began := clock()
-		var hop time.Duration
 		scans, err := withView(views, func(view *wire.View) (*wire.PartScans, error) {
 			part := narrow(req, shards, len(shards))
 			part.View = view
 			return to.client.Search(ctx, &wire.SearchPart{Request: part, AllShards: uint32(len(req.Shards))})
 		})
 		if err == nil {
-			hop = clock() - began - microseconds(scans.HandlerUs)
+			hop := clock() - began - microseconds(scans.HandlerUs)
 			hopSeconds.Observe(hop.Seconds())
-			o.noteHop(hop)
-			o.hearScore(to, scans.HopUs, scans.StandsAside)
 			addHop(scans.Loads, hop)
 			to.waited.Store(int64(microseconds(scans.GatewayWaitUs)))
 			to.waitedAt.Store(int64(clock()))
 			o.line.note(scans.Loads)
 			o.hearOpinion(to, scans.Bypassed)
 		}
-		found := foundIn(scans)
-		found.hop = hop
-		return found, err
+		return foundIn(scans), err
 	}
 	answers, verdict := r.run(ctx, parts)
 	return mergeFound(answers), verdict

@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -12,8 +11,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/base/hedge"
-
-	"github.com/spur-search/spur/internal/base/trial"
 )
 
 const (
@@ -58,8 +55,6 @@ type relay[A response] struct {
 type delivery[A response] struct {
 	answers []A
 	verdict Verdict
-	owner   string
-	raced   bool
 }
 
 func (r *relay[A]) run(ctx context.Context, parts division) (answers []A, verdict Verdict) {
@@ -70,42 +65,23 @@ func (r *relay[A]) run(ctx context.Context, parts division) (answers []A, verdic
 		r.lateAfter.Store(int64(surelyLatePart))
 	}
 	r.races.Earn(1)
-	if trial.On(trial.EarlyRaces) {
-		r.races.Earn(3)
-	}
 	r.refund = hedge.CallsPerHedge * (len(portions) - 1) / len(portions)
 	deliveries := make(chan delivery[A], len(portions))
 	for _, p := range portions {
-		go func() {
-			d := r.deliver(ctx, p)
-			d.owner = "self"
-			if p.owner != nil {
-				d.owner = p.owner.address
-			}
-			deliveries <- d
-		}()
+		go func() { deliveries <- r.deliver(ctx, p) }()
 	}
 	for _, p := range parts.forgone {
 		bypassedParts.Inc()
 		r.beginTrial(ctx, p)
 	}
-	var median time.Duration
-	var d delivery[A]
 	for ended := range len(portions) {
-		d = <-deliveries
+		d := <-deliveries
 		r.anyEnded.Store(true)
 		partSeconds.Observe((clock() - r.began).Seconds())
 		answers, verdict.Late = append(answers, d.answers...), append(verdict.Late, d.verdict.Late...)
 		if isMedian := ended == (len(portions)-1)/2; isMedian {
 			r.lateAfter.Store(int64(max(leastLatePart, r.plan.lateFactor()*(clock()-r.began))))
-			median = clock() - r.began
-			if r.plan.brief && trial.On(trial.EarlyRaces) {
-				r.lateAfter.Store(int64(max(leastLatePart, median*3/2)))
-			}
 		}
-	}
-	if found, ok := any(d.answers[0]).(*Found); ok {
-		trial.Trace("R", clock()-r.began, len(portions), median, r.plan.brief, d.owner, d.raced, found.hop, found.Slowest.Took, found.Slowest.Inside, cmp.Or(found.Slowest.Process, "-"))
 	}
 	roundSeconds.Observe((clock() - r.began).Seconds())
 	return answers, verdict
@@ -141,7 +117,7 @@ func (r *relay[A]) deliver(ctx context.Context, p portion) delivery[A] {
 
 func (r *relay[A]) deliverDirectly(ctx context.Context, by plan, shards []uint32) delivery[A] {
 	answer, verdict := r.direct(ctx, by, shards)
-	return delivery[A]{answers: []A{answer}, verdict: verdict}
+	return delivery[A]{[]A{answer}, verdict}
 }
 
 // reply is what came of a call to an owner.
@@ -257,7 +233,6 @@ func (r *relay[A]) race(ctx context.Context, p portion, replies <-chan reply[A])
 				r.races.Earn(r.refund)
 				r.judgeBeaten(p.owner, r.began)
 			}
-			d.raced = true
 			return d
 		}
 	}

@@ -3,17 +3,13 @@ package fanout
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
-	"github.com/spur-search/spur/internal/wire"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"github.com/spur-search/spur/internal/base/trial"
 )
 
 const (
@@ -121,7 +117,6 @@ type scatterer[Resp answer] struct {
 	// median is the median call's time, once that is known.
 	median     time.Duration
 	firstCalls int
-	last       *call
 	// askedAgain says that some shards have had a second call.
 	askedAgain bool
 	// stuckFrom is the plan's lastChance.
@@ -193,19 +188,6 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 		s.lateAfter = s.hedge
 	}
 	s.gather(waiting)
-	if last := s.last; last != nil && p.isPart && s.brief && rand.IntN(3) == 0 {
-		other := "-"
-		for _, peer := range last.groups[0].route.Peers {
-			if peer != last.peer {
-				other = peer.name
-			}
-		}
-		var inside time.Duration
-		if scans, ok := any(s.parts[len(s.parts)-1].resp).(*wire.Scans); ok {
-			inside = microseconds(scans.Load.GetHandlerUs())
-		}
-		trial.Trace("P", wait, clock()-now-wait, s.firstCalls, s.median, s.lateAfter, last.peer.name, other, max(0, last.began-now-wait), last.took, inside, last.hedged, last.denied)
-	}
 	s.abandon()
 	if batches != nil {
 		batchSeconds.Observe(wait.Seconds())
@@ -265,9 +247,6 @@ func groupByRoute(spread *Spread, shards []uint32) []*group {
 		groups, byRoute[route] = append(groups, g), g
 		for _, peer := range route.Peers {
 			peer.hedges.Earn(1)
-			if trial.On(trial.MoreHedges) {
-				peer.hedges.Earn(2)
-			}
 		}
 	}
 	return groups
@@ -437,6 +416,5 @@ func (s *scatterer[Resp]) take(c *call, resp Resp) {
 	if s.brief {
 		c.peer.time(c.took)
 	}
-	s.last = c
 	s.learnLateness(c.took)
 }

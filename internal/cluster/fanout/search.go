@@ -18,7 +18,6 @@ type Found struct {
 	Loads *wire.Loads
 	// Slowest is the call that took longest.
 	Slowest Wait
-	hop     time.Duration
 }
 
 // Wait is the time that a call to a process took, and how much of that was inside its handler.

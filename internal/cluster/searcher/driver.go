@@ -2,7 +2,6 @@ package searcher
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -45,7 +44,6 @@ type driver struct {
 	work             wire.Work
 	stages           stages
 	hasLeft          bool
-	rounds           string
 }
 
 // newDriver starts a request's clock. Its caller must call leave.
@@ -170,7 +168,6 @@ var errLate = api.Errorf(api.CodeUnavailable, "Try again, through another gatewa
 // If others are late, the error is errLate, and the answer still holds for the rest. If the cluster
 // is so busy that they are likely to have waited for other work, it is admit.ErrOverloaded.
 func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func(context.Context, Req, fanout.Patience) (A, fanout.Verdict), req Req) (A, *roaring.Bitmap, error) {
-	d.rounds += fmt.Sprint("/", in, ":", len(asked))
 	defer d.stages.time(in)()
 	ctx, cancel := context.WithTimeout(d.ctx, max(d.timeToWork()+fanout.WayBack, leastRound))
 	defer cancel()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -16,8 +15,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
-
-	"github.com/spur-search/spur/internal/base/trial"
 )
 
 const (
@@ -81,22 +78,6 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 		delivery: delivery{out: out, began: began, commits: map[string]string{}},
 		detail:   &wire.Detail{MaxLines: uint32(req.MaxLines), MaxLocations: uint32(req.MaxLocations), Context: uint32(req.Context)},
 	}
-	entered := time.Now()
-	var answered time.Time
-	defer func() {
-		if p.job == nil {
-			return
-		}
-		kind, hint := "S", time.Duration(0)
-		if whole != nil {
-			kind = "N"
-		}
-		if !answered.IsZero() {
-			hint = time.Since(answered)
-		}
-		trial.Trace(kind, time.Since(entered), entered.Sub(began), p.stages[inQueue], p.stages[inBegin], p.stages[inSample], p.stages[inHits], p.stages[inLines], p.stages[inNames], hint,
-			"r"+p.rounds, p.results, p.pastAllowance, p.slowest.Inside, strconv.Quote(req.Query[:min(70, len(req.Query))]))
-	}()
 	p.driver = s.newDriver(ctx, time.Duration(req.TimeoutMS)*time.Millisecond)
 	defer p.leave()
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch, RankedAt: cursor.RankedAt}
@@ -145,7 +126,6 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 	if err != nil {
 		return nil, err
 	}
-	answered = time.Now()
 	if whole != nil {
 		whole.missing.Or(p.gaps.missing)
 		return resp, nil

@@ -14,8 +14,6 @@ import (
 	"github.com/spur-search/spur/internal/search/advice"
 	"github.com/spur-search/spur/internal/search/follow"
 	"github.com/spur-search/spur/internal/search/query"
-
-	"github.com/spur-search/spur/internal/base/trial"
 )
 
 const (
@@ -121,7 +119,7 @@ func (j *job) firstFile(ctx context.Context, source string) follow.File {
 // cause of an empty answer. To rule such causes out would take up to three more searches of all shards, one after another.
 func (j *job) pathIsCommon(ctx context.Context) bool {
 	wanted := wantedPathOf(j.query)
-	if !trial.On(trial.HintOnSample) || len(j.shards) <= fewShards || len(wanted.parts) == 0 {
+	if len(j.shards) <= fewShards || len(wanted.parts) == 0 {
 		return false
 	}
 	return len(j.firstHitsAmong(ctx, wanted.scope+" "+wanted.term, 1, commonPathShards)) > 0
