@@ -56,7 +56,6 @@ func shardCommand() *cobra.Command {
 			disk.LimitCache(int64(cacheMiB) << 20)
 			n := node.New(config)
 			n.Register(p.Server)
-			p.Server.Forward(p.Pool.Caller)
 			if math.Round(config.Cores) <= 1 {
 				p.Server.AnswerInTurn()
 			}

@@ -45,9 +45,6 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 // AnswerInTurn is as in package mux.
 func (s *Server) AnswerInTurn() { s.mux.AnswerInTurn() }
 
-// Forward is as in package mux.
-func (s *Server) Forward(dial func(address string) mux.Caller) { s.mux.Forward(dial) }
-
 // Stop closes every connection.
 func (s *Server) Stop() {
 	s.cancel()
@@ -117,7 +114,7 @@ type abrupt struct {
 // muxConn sends unary calls through package mux, and leaves streams to gRPC.
 type muxConn struct {
 	*grpc.ClientConn
-	client mux.Caller
+	client *mux.Client
 }
 
 func (c muxConn) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
@@ -130,13 +127,10 @@ func (p *Pool) Mux(addr string) grpc.ClientConnInterface {
 }
 
 // Caller returns the client behind Mux, for making many calls without a goroutine for each.
-func (p *Pool) Caller(addr string) mux.Caller {
-	if client, ok := p.muxes.Load(addr); ok {
-		return client.(mux.Caller)
-	}
+func (p *Pool) Caller(addr string) *mux.Client {
 	dial := func(ctx context.Context) (io.ReadWriteCloser, error) { return p.dialMux(ctx, addr) }
 	client, _ := p.muxes.LoadOrStore(addr, mux.NewClient(p.ctx, dial))
-	return client.(mux.Caller)
+	return client.(*mux.Client)
 }
 
 func (p *Pool) dialMux(ctx context.Context, addr string) (io.ReadWriteCloser, error) {

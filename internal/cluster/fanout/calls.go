@@ -32,9 +32,7 @@ func newOf[T any]() *T { return new(T) }
 // call is one request to one peer.
 type call struct {
 	mux.Call
-	peer *Peer
-	// proxy is nil unless that process forwards the call.
-	proxy  *Peer
+	peer   *Peer
 	groups []*group
 	shards []uint32
 	view   *wire.View
@@ -109,25 +107,15 @@ func (s *scatterer[Resp]) start(c *call, view *wire.View) {
 		c.took = max(0, clock()-c.began) // It may have left early, with a call that didn't wait.
 		if err == nil {
 			c.peer.serve()
-			if c.proxy != nil {
-				c.proxy.hear()
-			}
 			s.lastAnswer.Store(int64(clock()))
 		}
 		s.inbox.put(c)
 	}
-	c.link().caller.Start(&c.Call)
+	c.peer.caller.Start(&c.Call)
 }
 
 // receive handles a call that has ended. If its peer lacks a long set, it is sent again with the whole view.
 func (s *scatterer[Resp]) receive(c *call) {
-	if _, isInFlight := s.inFlight[c]; !isInFlight {
-		return // Its proxy was bypassed just as it ended.
-	}
-	if rest := c.restAfterFailure(); rest > 0 && s.ctx.Err() == nil {
-		s.askAgain(s.bypassProxy(c, rest))
-		return
-	}
 	if c.err != nil && status.Code(c.err) == status.Code(ErrUnknownLists) && c.view != s.views.whole {
 		c.SendAt = time.Time{}
 		s.start(c, s.views.whole)

@@ -48,10 +48,6 @@ func (s *scatterer[Resp]) hedgeLate() {
 		if min(took, quiet) >= pingAfter {
 			c.peer.ping()
 		}
-		if c.needed() && c.proxySeemsStuck(now) {
-			late = append(late, s.bypassProxy(c, suspicion)...)
-			continue
-		}
 		if c.hedged || !c.needed() {
 			continue
 		}

@@ -33,12 +33,9 @@ type Peer struct {
 	name, address string
 	caller        mux.Caller
 	// hedges bounds the calls that it gets because its twin is late.
-	hedges hedge.Budget
-	lag    lag
-	// machine is nil unless it shares its host with several others. It may forward their calls from proxiesFrom on, which is a reading of clock.
-	machine     atomic.Pointer[machine]
-	proxiesFrom atomic.Int64
-	failureLog  rate.Sometimes
+	hedges     hedge.Budget
+	lag        lag
+	failureLog rate.Sometimes
 }
 
 // NewPeer returns a Peer of which nothing is known yet.
@@ -89,7 +86,6 @@ func (m *monitor) update(event func(*health)) {
 	event(&m.health)
 }
 
-func (m *monitor) hear()                   { m.update(func(h *health) { h.hear(clock()) }) }
 func (m *monitor) serve()                  { m.update(func(h *health) { h.serve(clock()) }) }
 func (m *monitor) fail()                   { m.update(func(h *health) { h.fail(clock()) }) }
 func (m *monitor) list(isDown bool)        { m.update(func(h *health) { h.list(isDown, clock()) }) }

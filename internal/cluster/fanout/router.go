@@ -64,7 +64,6 @@ func (r *Router) Adopt(m *wire.Map) {
 		peers[key] = peer
 	}
 	Introduce(slices.Collect(maps.Values(peers)))
-	groupByMachine(m.Nodes, peers)
 	replicas := topology.Replicas(m)
 	routes := sharding.NewTable[*Route](replicas.Span())
 	var distinct []*Route

@@ -88,8 +88,6 @@ type group struct {
 	unlinked []*Peer
 	// declined lists the peers that have failed for good, or have answered without the shards.
 	declined []*Peer
-	// avoidsProxies says that a proxy has failed one of its calls.
-	avoidsProxies bool
 }
 
 // scatterer is one request's progress. Only scatter's goroutine touches it.
@@ -256,8 +254,7 @@ func groupByRoute(spread *Spread, shards []uint32) []*group {
 func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 	s.askedAgain = s.firstCalls > 0
 	calls, byPeer := make([]call, 0, len(groups)), make(map[*Peer]*call, len(groups))
-	now := clock()
-	began, sendAt := now+wait, time.Now().Add(wait)
+	began, sendAt := clock()+wait, time.Now().Add(wait)
 	for i, g := range groups {
 		if len(g.shards) == 0 || len(g.untried) == 0 {
 			continue
@@ -267,7 +264,7 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		c := byPeer[peer]
 		if c == nil {
 			// It shares both lists, which are cut to their lengths so that nothing is appended in place.
-			calls = append(calls, call{peer: peer, groups: groups[i : i+1 : i+1], shards: slices.Clip(g.shards), began: began})
+			calls = append(calls, call{peer: peer, groups: groups[i : i+1 : i+1], shards: slices.Clip(g.shards), began: began, hadServed: peer.read().served})
 			c = &calls[len(calls)-1]
 			byPeer[peer] = c
 		} else {
@@ -277,12 +274,7 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 	}
 	for i := range calls {
 		c := &calls[i]
-		h := c.peer.read()
-		c.hadServed, c.proxy = h.served, s.proxyFor(c, h.stateAt(now), now)
-		if c.proxy != nil {
-			c.To = c.peer.address
-		}
-		if s.batcher != nil && !c.Insist {
+		if wait > 0 && !c.Insist {
 			c.SendAt = sendAt
 		}
 		s.inFlight[c] = struct{}{}
@@ -305,7 +297,7 @@ var errSilent = errors.New("no answer in time")
 // abandon cancels the calls that are still in flight. They count against their peers, unless the request's caller has gone.
 func (s *scatterer[Resp]) abandon() {
 	for c := range s.inFlight {
-		c.link().caller.Abandon(&c.Call)
+		c.peer.caller.Abandon(&c.Call)
 	}
 	if errors.Is(s.ctx.Err(), context.Canceled) {
 		return

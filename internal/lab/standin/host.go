@@ -2,16 +2,13 @@ package standin
 
 import (
 	"context"
-	"io"
 	"net"
-	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/rpc"
-	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -48,10 +45,6 @@ func (h Host) Run(ctx context.Context) error {
 	for name, hardware := range h.Hardware {
 		machines[name] = NewMachine(hardware)
 	}
-	processes := map[string]*process{}
-	for _, node := range h.Nodes {
-		processes[node.Address] = &process{hits: hits, probe: &probe, machine: machines[node.Machine]}
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range h.Nodes {
 		group.Go(func() error {
@@ -59,11 +52,10 @@ func (h Host) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			p, server, pool := processes[node.Address], trust.NewServer(), trust.NewPool()
+			p, server, pool := &process{hits: hits, probe: &probe, machine: machines[node.Machine]}, trust.NewServer(), trust.NewPool()
 			defer pool.Close()
 			wire.RegisterShardsServer(server, p)
 			wire.RegisterTablesServer(server, p)
-			server.Forward(p.neighbours(ctx, processes, pool))
 			context.AfterFunc(ctx, server.Stop)
 			f := &follower{process: p, self: node, pool: pool, feeders: h.Gateways}
 			go f.run(ctx)
@@ -74,26 +66,4 @@ func (h Host) Run(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
-}
-
-// neighbours returns the way by which a stand-in forwards. Within one program it is a Pipe, since real sockets would fill the real machine.
-func (p *process) neighbours(ctx context.Context, processes map[string]*process, pool *rpc.Pool) func(address string) mux.Caller {
-	var clients sync.Map
-	return func(address string) mux.Caller {
-		other := processes[address]
-		if other == nil {
-			return pool.Caller(address)
-		}
-		client, isKnown := clients.Load(address)
-		if !isKnown {
-			client, _ = clients.LoadOrStore(address, mux.NewClient(ctx, func(context.Context) (io.ReadWriteCloser, error) {
-				near, far := Pipe(p.machine, other.machine)
-				server := mux.NewServer(nil)
-				wire.RegisterShardsServer(server, other)
-				go server.Serve(ctx, far)
-				return near, nil
-			}))
-		}
-		return client.(mux.Caller)
-	}
 }

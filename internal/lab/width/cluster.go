@@ -236,11 +236,11 @@ func (c *cluster) nodes() []*wire.Node {
 	return nodes
 }
 
-// startStandIns deals machines out to programs, so that a call to neighbouring ones isn't one program's work. It returns the last program.
+// startStandIns deals stand-ins out to programs, so that a call to neighbours isn't one program's work. It returns the last program.
 func (c *cluster) startStandIns(nodes []*wire.Node) (last local.Process) {
 	hosts := make([]standin.Host, (len(nodes)+processesPerHost-1)/processesPerHost)
 	for i, node := range nodes {
-		host := &hosts[i/processesPerMachine%len(hosts)]
+		host := &hosts[i%len(hosts)]
 		host.Nodes = append(host.Nodes, node)
 	}
 	hostThreads := fmt.Sprint("GOMAXPROCS=", max(leastThreads, int(c.Traffic.Searches/searchesPerThread)))

@@ -11,12 +11,9 @@ import (
 type Call struct {
 	Method  string
 	Request Message
-	// To, unless it is empty, is the address of the process that is to answer. The peer forwards the call there. See Server.Forward.
-	To string
 	// Deadline, unless it is zero, is passed on to the handler. It is for the caller to abandon the call then.
 	Deadline time.Time
 	// SendAt, unless it is zero, is when the call is to leave, so that those for one peer share a packet, as do their answers.
-	// If that time has come, it leaves at once, with all that wait.
 	SendAt time.Time
 	// Insist has the call wait for another dial, where it would fail because the link was
 	// lost or an earlier dial failed. It is for a caller with nobody else to ask.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -61,19 +60,13 @@ func NewClient(ctx context.Context, dial func(context.Context) (io.ReadWriteClos
 
 // Start implements Caller.
 func (c *Client) Start(call *Call) {
-	nameLength := len(call.To) + len(call.Method)
-	if nameLength > math.MaxUint8 {
-		call.Done(nil, grpcstatus.Errorf(codes.Unimplemented, "the address %q is too long to forward to", call.To))
-		return
-	}
-	encoded, err := encode(requestPrefix+nameLength, call.Request)
+	encoded, err := encode(requestPrefix+len(call.Method), call.Request)
 	if err != nil {
 		call.Done(nil, err)
 		return
 	}
-	encoded.bytes[requestPrefix-1] = byte(nameLength)
-	copy(encoded.bytes[requestPrefix:], call.To)
-	copy(encoded.bytes[requestPrefix+len(call.To):], call.Method)
+	encoded.bytes[requestPrefix-1] = byte(len(call.Method))
+	copy(encoded.bytes[requestPrefix:], call.Method)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	call.encoded, c.called = encoded, true

@@ -33,8 +33,7 @@ type kind byte
 const (
 	// kindAlive is empty, and shows that its sender is running.
 	kindAlive kind = iota
-	// kindRequest holds a timeout in nanoseconds (8 bytes, 0 for none), a name and its length before it (1), and the request.
-	// The name is the method's, after an address if the call is to be forwarded.
+	// kindRequest holds a timeout in nanoseconds (8 bytes, 0 for none), the method's name and its length before it (1), and the request.
 	kindRequest
 	kindAnswer
 	// kindFailure holds a google.rpc.Status.
@@ -96,10 +95,6 @@ func (l *link) post(m outgoing) {
 
 // hold queues a message to go at some time, or with the first that goes sooner.
 func (l *link) hold(m outgoing, until time.Time) {
-	if !until.After(time.Now()) {
-		l.post(m)
-		return
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = append(l.queue, m)

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -36,8 +34,6 @@ type Server struct {
 	intercept grpc.UnaryServerInterceptor
 	methods   map[string]method
 	inTurn    bool
-	// dial is nil unless the server forwards.
-	dial func(address string) Caller
 }
 
 type method struct {
@@ -69,9 +65,8 @@ func (s *Server) Serve(ctx context.Context, conn io.ReadWriteCloser) {
 	defer context.AfterFunc(ctx, func() { c.link.close(ctx.Err()) })()
 	_ = c.link.run(c.receive) // The client reports it.
 	c.mu.Lock()
-	cancels := slices.Collect(maps.Values(c.running))
-	c.mu.Unlock()
-	for _, cancel := range cancels {
+	defer c.mu.Unlock()
+	for _, cancel := range c.running {
 		cancel()
 	}
 }
@@ -82,7 +77,7 @@ type caller struct {
 	link *link
 	line line
 
-	// mu comes before the link's lock, and after that of a Client which forwards.
+	// mu comes before the link's lock.
 	mu      sync.Mutex
 	running map[uint32]context.CancelFunc
 	// group is the latest group of held requests.
@@ -101,87 +96,49 @@ func (c *caller) isEngaged(spokeLast bool) bool {
 	return !spokeLast || len(c.running) > 0
 }
 
-// request is a call as it has arrived.
-type request struct {
-	id         uint32
-	isHeld     bool
-	timeout    time.Duration
-	name, body []byte
-}
-
-// parseRequest reports false unless a message is a request that holds its prefix and its name.
-func parseRequest(k kind, id uint32, message []byte) (request, bool) {
-	if k != kindRequest && k != kindHeldRequest || len(message) < requestPrefix {
-		return request{}, false
-	}
-	nameEnd := requestPrefix + int(message[requestPrefix-1])
-	if len(message) < nameEnd {
-		return request{}, false
-	}
-	timeout := time.Duration(binary.BigEndian.Uint64(message))
-	return request{id: id, isHeld: k == kindHeldRequest, timeout: timeout, name: message[requestPrefix:nameEnd], body: message[nameEnd:]}, true
-}
-
-func (c *caller) receive(k kind, id uint32, message []byte) {
-	if k == kindCancel {
-		c.cancel(id)
-		return
-	}
-	r, isRequest := parseRequest(k, id, message)
-	address, method := splitName(r.name)
-	switch {
-	case !isRequest:
-		c.link.close(errors.New("a request is malformed"))
-	case len(address) > 0 && c.dial != nil:
-		c.forward(r, address, method)
-	default:
-		c.serve(r)
-	}
-}
-
-func (c *caller) cancel(id uint32) {
-	c.mu.Lock()
-	cancel := c.running[id]
-	c.mu.Unlock()
-	if cancel != nil {
-		cancel()
-	} else if _, begun := c.link.withdraw(id); begun {
-		c.link.post(outgoing{kind: kindCancel, id: id})
-	}
-}
-
-func (c *caller) serve(r request) {
-	ctx, cancel := within(r.timeout)
-	together := c.begin(r, cancel)
-	if together == nil {
-		cancel()
-		return
-	}
-	job := func() {
-		defer cancel()
-		answer := c.answer(ctx, r.id, r.name, r.body)
-		// This goroutine has nothing else to do, so it writes the answer and wakes no other.
-		if c.finish(answer, together, !errors.Is(ctx.Err(), context.Canceled)) {
-			c.link.flush()
-		}
-	}
-	if r.isHeld && c.inTurn {
-		c.line.add(job)
-	} else {
-		c.link.workers.Go(job)
-	}
-}
-
-// begin counts a request among those that it came with. If the link has too many, it refuses the request and returns nil.
-func (c *caller) begin(r request, cancel func()) *group {
+func (c *caller) receive(k kind, id uint32, body []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.running) >= maxCalls {
-		c.link.post(failure(r.id, errBusy))
-		return nil
+	switch {
+	case k == kindCancel:
+		if cancel := c.running[id]; cancel != nil {
+			cancel()
+		} else if _, begun := c.link.withdraw(id); begun {
+			c.link.post(outgoing{kind: kindCancel, id: id})
+		}
+	case !isRequest(k, body):
+		c.link.close(errors.New("a request is malformed"))
+	case len(c.running) >= maxCalls:
+		c.link.post(failure(id, errBusy))
+	default:
+		ctx, cancel := within(time.Duration(binary.BigEndian.Uint64(body)))
+		c.running[id] = cancel
+		nameEnd := requestPrefix + int(body[requestPrefix-1])
+		together := c.join(k)
+		job := func() {
+			defer cancel()
+			answer := c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:])
+			c.finish(ctx, answer, together)
+		}
+		if k == kindHeldRequest && c.inTurn {
+			c.line.add(job)
+		} else {
+			c.link.workers.Go(job)
+		}
 	}
-	c.running[r.id] = cancel
-	if !r.isHeld {
+}
+
+// isRequest reports whether a message is a request that holds its prefix and its method's name.
+func isRequest(k kind, body []byte) bool {
+	if k != kindRequest && k != kindHeldRequest {
+		return false
+	}
+	return len(body) >= requestPrefix && len(body) >= requestPrefix+int(body[requestPrefix-1])
+}
+
+// join counts a request among those that it came with. The caller holds mu.
+func (c *caller) join(k kind) *group {
+	if k != kindHeldRequest {
 		return &group{running: 1}
 	}
 	if c.group == nil || time.Since(c.group.arrived) > groupSpan {
@@ -219,23 +176,22 @@ func (c *caller) answer(ctx context.Context, id uint32, name, request []byte) ou
 	return outgoing{kind: kindAnswer, id: id, buffer: encoded}
 }
 
-// finish ends a call, unless it has ended, and queues its answer if that is still wanted. It reports whether its caller must see to it that the link is flushed.
-func (c *caller) finish(answer outgoing, together *group, isWanted bool) (flush bool) {
+// finish writes the answer on this goroutine, which has nothing else to do, and so wakes no other.
+func (c *caller) finish(ctx context.Context, answer outgoing, together *group) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.running[answer.id] == nil {
-		return false
-	}
 	delete(c.running, answer.id)
 	together.running--
+	flush := false
 	switch {
-	case !isWanted:
-		return false
+	case errors.Is(ctx.Err(), context.Canceled):
 	case together.running > 0:
 		c.link.hold(answer, time.Now().Add(groupWait))
-		return false
 	default:
-		return c.link.enqueue(answer)
+		flush = c.link.enqueue(answer)
+	}
+	c.mu.Unlock()
+	if flush {
+		c.link.flush()
 	}
 }
 
