@@ -27,6 +27,7 @@ type OwnerState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long ago a shard process last answered one of its calls.
 	QuietUs       uint64 `protobuf:"varint,1,opt,name=quiet_us,json=quietUs,proto3" json:"quiet_us,omitempty"`
+	Noise         *Noise `protobuf:"bytes,2,opt,name=noise,proto3" json:"noise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,6 +69,68 @@ func (x *OwnerState) GetQuietUs() uint64 {
 	return 0
 }
 
+func (x *OwnerState) GetNoise() *Noise {
+	if x != nil {
+		return x.Noise
+	}
+	return nil
+}
+
+// Noise is what a gateway makes of its own machine.
+type Noise struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long its parts usually spend on the way to their owners and back, or zero if it has sent too few.
+	UsualHopUs uint64 `protobuf:"varint,1,opt,name=usual_hop_us,json=usualHopUs,proto3" json:"usual_hop_us,omitempty"`
+	// It asks to be given no range.
+	StandsAside   bool `protobuf:"varint,2,opt,name=stands_aside,json=standsAside,proto3" json:"stands_aside,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Noise) Reset() {
+	*x = Noise{}
+	mi := &file_ranges_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Noise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Noise) ProtoMessage() {}
+
+func (x *Noise) ProtoReflect() protoreflect.Message {
+	mi := &file_ranges_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Noise.ProtoReflect.Descriptor instead.
+func (*Noise) Descriptor() ([]byte, []int) {
+	return file_ranges_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Noise) GetUsualHopUs() uint64 {
+	if x != nil {
+		return x.UsualHopUs
+	}
+	return 0
+}
+
+func (x *Noise) GetStandsAside() bool {
+	if x != nil {
+		return x.StandsAside
+	}
+	return false
+}
+
 type SearchPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It has the part's shards, and the whole search's limits.
@@ -80,7 +143,7 @@ type SearchPart struct {
 
 func (x *SearchPart) Reset() {
 	*x = SearchPart{}
-	mi := &file_ranges_proto_msgTypes[1]
+	mi := &file_ranges_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -92,7 +155,7 @@ func (x *SearchPart) String() string {
 func (*SearchPart) ProtoMessage() {}
 
 func (x *SearchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_ranges_proto_msgTypes[1]
+	mi := &file_ranges_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -105,7 +168,7 @@ func (x *SearchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchPart.ProtoReflect.Descriptor instead.
 func (*SearchPart) Descriptor() ([]byte, []int) {
-	return file_ranges_proto_rawDescGZIP(), []int{1}
+	return file_ranges_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SearchPart) GetRequest() *SearchRequest {
@@ -139,13 +202,14 @@ type PartScans struct {
 	HandlerUs uint64 `protobuf:"varint,8,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
 	// The addresses of the gateways that the owner bypasses in its own searches.
 	Bypassed      []string `protobuf:"bytes,20,rep,name=bypassed,proto3" json:"bypassed,omitempty"`
+	Noise         *Noise   `protobuf:"bytes,21,opt,name=noise,proto3" json:"noise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartScans) Reset() {
 	*x = PartScans{}
-	mi := &file_ranges_proto_msgTypes[2]
+	mi := &file_ranges_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +221,7 @@ func (x *PartScans) String() string {
 func (*PartScans) ProtoMessage() {}
 
 func (x *PartScans) ProtoReflect() protoreflect.Message {
-	mi := &file_ranges_proto_msgTypes[2]
+	mi := &file_ranges_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +234,7 @@ func (x *PartScans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartScans.ProtoReflect.Descriptor instead.
 func (*PartScans) Descriptor() ([]byte, []int) {
-	return file_ranges_proto_rawDescGZIP(), []int{2}
+	return file_ranges_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PartScans) GetAnswered() []uint32 {
@@ -236,6 +300,13 @@ func (x *PartScans) GetBypassed() []string {
 	return nil
 }
 
+func (x *PartScans) GetNoise() *Noise {
+	if x != nil {
+		return x.Noise
+	}
+	return nil
+}
+
 // Loads is the Load of several processes: the sum of their cores, and the waits of each.
 type Loads struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -250,7 +321,7 @@ type Loads struct {
 
 func (x *Loads) Reset() {
 	*x = Loads{}
-	mi := &file_ranges_proto_msgTypes[3]
+	mi := &file_ranges_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +333,7 @@ func (x *Loads) String() string {
 func (*Loads) ProtoMessage() {}
 
 func (x *Loads) ProtoReflect() protoreflect.Message {
-	mi := &file_ranges_proto_msgTypes[3]
+	mi := &file_ranges_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +346,7 @@ func (x *Loads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loads.ProtoReflect.Descriptor instead.
 func (*Loads) Descriptor() ([]byte, []int) {
-	return file_ranges_proto_rawDescGZIP(), []int{3}
+	return file_ranges_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Loads) GetCores() float64 {
@@ -310,15 +381,20 @@ var File_ranges_proto protoreflect.FileDescriptor
 
 const file_ranges_proto_rawDesc = "" +
 	"\n" +
-	"\franges.proto\x12\x04spur\x1a\rcluster.proto\x1a\fsearch.proto\"'\n" +
+	"\franges.proto\x12\x04spur\x1a\rcluster.proto\x1a\fsearch.proto\"J\n" +
 	"\n" +
 	"OwnerState\x12\x19\n" +
-	"\bquiet_us\x18\x01 \x01(\x04R\aquietUs\"Z\n" +
+	"\bquiet_us\x18\x01 \x01(\x04R\aquietUs\x12!\n" +
+	"\x05noise\x18\x02 \x01(\v2\v.spur.NoiseR\x05noise\"L\n" +
+	"\x05Noise\x12 \n" +
+	"\fusual_hop_us\x18\x01 \x01(\x04R\n" +
+	"usualHopUs\x12!\n" +
+	"\fstands_aside\x18\x02 \x01(\bR\vstandsAside\"Z\n" +
 	"\n" +
 	"SearchPart\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.spur.SearchRequestR\arequest\x12\x1d\n" +
 	"\n" +
-	"all_shards\x18\x02 \x01(\rR\tallShards\"\xcd\x02\n" +
+	"all_shards\x18\x02 \x01(\rR\tallShards\"\xf0\x02\n" +
 	"\tPartScans\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12*\n" +
 	"\x05scans\x18\x02 \x03(\v2\x14.spur.SearchResponseR\x05scans\x12!\n" +
@@ -330,7 +406,8 @@ const file_ranges_proto_rawDesc = "" +
 	"\x0fgateway_wait_us\x18\a \x01(\x04R\rgatewayWaitUs\x12\x1d\n" +
 	"\n" +
 	"handler_us\x18\b \x01(\x04R\thandlerUs\x12\x1a\n" +
-	"\bbypassed\x18\x14 \x03(\tR\bbypassed\"\xa3\x01\n" +
+	"\bbypassed\x18\x14 \x03(\tR\bbypassed\x12!\n" +
+	"\x05noise\x18\x15 \x01(\v2\v.spur.NoiseR\x05noise\"\xa3\x01\n" +
 	"\x05Loads\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x01R\x05cores\x123\n" +
 	"\x16high_priority_waits_us\x18\x02 \x03(\x04R\x13highPriorityWaitsUs\x121\n" +
@@ -354,37 +431,40 @@ func file_ranges_proto_rawDescGZIP() []byte {
 	return file_ranges_proto_rawDescData
 }
 
-var file_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_ranges_proto_goTypes = []any{
 	(*OwnerState)(nil),     // 0: spur.OwnerState
-	(*SearchPart)(nil),     // 1: spur.SearchPart
-	(*PartScans)(nil),      // 2: spur.PartScans
-	(*Loads)(nil),          // 3: spur.Loads
-	(*SearchRequest)(nil),  // 4: spur.SearchRequest
-	(*SearchResponse)(nil), // 5: spur.SearchResponse
-	(*CountRequest)(nil),   // 6: spur.CountRequest
-	(*LookupRequest)(nil),  // 7: spur.LookupRequest
-	(*Empty)(nil),          // 8: spur.Empty
-	(*CountResponse)(nil),  // 9: spur.CountResponse
-	(*LookupResponse)(nil), // 10: spur.LookupResponse
+	(*Noise)(nil),          // 1: spur.Noise
+	(*SearchPart)(nil),     // 2: spur.SearchPart
+	(*PartScans)(nil),      // 3: spur.PartScans
+	(*Loads)(nil),          // 4: spur.Loads
+	(*SearchRequest)(nil),  // 5: spur.SearchRequest
+	(*SearchResponse)(nil), // 6: spur.SearchResponse
+	(*CountRequest)(nil),   // 7: spur.CountRequest
+	(*LookupRequest)(nil),  // 8: spur.LookupRequest
+	(*Empty)(nil),          // 9: spur.Empty
+	(*CountResponse)(nil),  // 10: spur.CountResponse
+	(*LookupResponse)(nil), // 11: spur.LookupResponse
 }
 var file_ranges_proto_depIdxs = []int32{
-	4,  // 0: spur.SearchPart.request:type_name -> spur.SearchRequest
-	5,  // 1: spur.PartScans.scans:type_name -> spur.SearchResponse
-	3,  // 2: spur.PartScans.loads:type_name -> spur.Loads
-	1,  // 3: spur.Ranges.Search:input_type -> spur.SearchPart
-	6,  // 4: spur.Ranges.Count:input_type -> spur.CountRequest
-	7,  // 5: spur.Ranges.Lookup:input_type -> spur.LookupRequest
-	8,  // 6: spur.Ranges.Ping:input_type -> spur.Empty
-	2,  // 7: spur.Ranges.Search:output_type -> spur.PartScans
-	9,  // 8: spur.Ranges.Count:output_type -> spur.CountResponse
-	10, // 9: spur.Ranges.Lookup:output_type -> spur.LookupResponse
-	0,  // 10: spur.Ranges.Ping:output_type -> spur.OwnerState
-	7,  // [7:11] is the sub-list for method output_type
-	3,  // [3:7] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	1,  // 0: spur.OwnerState.noise:type_name -> spur.Noise
+	5,  // 1: spur.SearchPart.request:type_name -> spur.SearchRequest
+	6,  // 2: spur.PartScans.scans:type_name -> spur.SearchResponse
+	4,  // 3: spur.PartScans.loads:type_name -> spur.Loads
+	1,  // 4: spur.PartScans.noise:type_name -> spur.Noise
+	2,  // 5: spur.Ranges.Search:input_type -> spur.SearchPart
+	7,  // 6: spur.Ranges.Count:input_type -> spur.CountRequest
+	8,  // 7: spur.Ranges.Lookup:input_type -> spur.LookupRequest
+	9,  // 8: spur.Ranges.Ping:input_type -> spur.Empty
+	3,  // 9: spur.Ranges.Search:output_type -> spur.PartScans
+	10, // 10: spur.Ranges.Count:output_type -> spur.CountResponse
+	11, // 11: spur.Ranges.Lookup:output_type -> spur.LookupResponse
+	0,  // 12: spur.Ranges.Ping:output_type -> spur.OwnerState
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_ranges_proto_init() }
@@ -400,7 +480,7 @@ func file_ranges_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ranges_proto_rawDesc), len(file_ranges_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,6 +42,10 @@ var (
 	}, []string{"way"})
 	sentParts, racedParts, bypassedParts = partsDone.WithLabelValues("sent"), partsDone.WithLabelValues("raced"), partsDone.WithLabelValues("bypassed")
 
+	standsAside = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "spur_fanout_stands_aside", Help: "1 while this gateway's machine is so much noisier than the others' that it owns no range of shards.",
+	})
+
 	bypassedOwners = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "spur_fanout_bypassed_gateways", Help: "Other gateways that have failed or been slow, so that this one has the rest ask their ranges of shards.",
 	})

@@ -29,7 +29,7 @@ const leastRange = wideRoutes / 2
 // For the same reason nobody has to agree on the ranges. Any gateway serves any shards, and an old list or map costs only packets.
 //
 // Narrow requests, exports, fetches and lookups of text go directly, as do all requests of a lone gateway. See relay
-// for the course of one part, reputation for when an owner is bypassed, and RangeServer for the owner's side.
+// for the course of one part, reputation and noise for when an owner is bypassed, and RangeServer for the owner's side.
 type Owners struct {
 	*Spread
 	self string
@@ -40,10 +40,11 @@ type Owners struct {
 	// roster is nil before the first List.
 	roster atomic.Pointer[roster]
 
-	// mu also guards each owner's reputation.
+	// mu also guards each owner's reputation and noise.
 	mu sync.Mutex
 	// gateways is in order of address, with nil for this one. It is replaced, never changed.
 	gateways []*owner
+	noise    noise
 }
 
 // owner is another gateway.
@@ -52,6 +53,8 @@ type owner struct {
 	address    string
 	client     wire.RangesClient
 	reputation reputation
+	// noise is what it last said of its machine, or nil.
+	noise *wire.Noise
 	// waited is how long work waited for its cores, as it said at the reading of clock in waitedAt.
 	waited, waitedAt atomic.Int64
 	// lastAnswer is the reading of clock at which a shard process last answered it, as of its last ping.
@@ -91,6 +94,7 @@ func (o *Owners) ownerAt(address string) *owner {
 		state, err := added.client.Ping(ctx, &wire.Empty{})
 		if err == nil {
 			added.lastAnswer.Store(int64(clock() - microseconds(state.QuietUs)))
+			o.hearNoise(added, state.Noise)
 		}
 		return err
 	}
@@ -135,6 +139,47 @@ func (o *Owners) hearOpinion(of *owner, bypassed []string) {
 	o.publish()
 }
 
+// hearNoise takes what another gateway says of its machine.
+func (o *Owners) hearNoise(of *owner, said *wire.Noise) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	stoodAside := of.noise.GetStandsAside()
+	of.noise = said
+	if said.GetStandsAside() != stoodAside {
+		o.publish()
+	}
+}
+
+// noteHop takes the time that a part spent on the way to its owner and back.
+func (o *Owners) noteHop(hop time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if isDue := o.noise.note(hop, clock()); !isDue {
+		return
+	}
+	var others []time.Duration
+	for _, other := range o.gateways {
+		if other != nil && other.reputation.use != bypassedAsFailed && other.noise.GetUsualHopUs() > 0 {
+			others = append(others, microseconds(other.noise.UsualHopUs))
+		}
+	}
+	wasNoisy := o.noise.isNoisy
+	o.noise.compare(others)
+	if o.noise.isNoisy != wasNoisy {
+		standsAside.Set(0)
+		if o.noise.isNoisy {
+			standsAside.Set(1)
+		}
+		o.publish()
+	}
+}
+
+func (o *Owners) ownNoise() *wire.Noise {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return &wire.Noise{UsualHopUs: uint64(o.noise.reported().Microseconds()), StandsAside: o.noise.isNoisy}
+}
+
 // judge changes an owner's reputation.
 func (o *Owners) judge(judged *owner, event func(*reputation)) {
 	o.mu.Lock()
@@ -163,6 +208,7 @@ func (o *Owners) judgeBeaten(beaten *owner, began time.Duration) {
 }
 
 // maySpareAnother lets a third of the gateways, rounded up, be bypassed as slow. Like the three below, it needs the lock.
+// Those that stand aside aren't counted, since an owner that loses races is worse than they are.
 func (o *Owners) maySpareAnother() bool { return 3*o.countWith(bypassedAsSlow) < len(o.gateways) }
 
 func (o *Owners) countWith(u use) (owners int) {
@@ -191,9 +237,9 @@ func (o *Owners) publish() {
 	for i, other := range o.gateways {
 		switch {
 		case other == nil:
-			r.inUse[i] = !o.isBypassedByMost()
+			r.inUse[i] = !o.noise.isNoisy && !o.isBypassedByMost()
 		case other.reputation.use == inUse:
-			r.inUse[i] = true
+			r.inUse[i] = !other.noise.GetStandsAside()
 		default:
 			r.bypassed = append(r.bypassed, other.address)
 		}
@@ -276,6 +322,8 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 			addHop(scans.Loads, hop)
 			to.waited.Store(int64(microseconds(scans.GatewayWaitUs)))
 			to.waitedAt.Store(int64(clock()))
+			o.noteHop(hop)
+			o.hearNoise(to, scans.Noise)
 			o.line.note(scans.Loads)
 			o.hearOpinion(to, scans.Bypassed)
 		}

@@ -69,8 +69,8 @@ type wideGateway struct {
 	*Owners
 	router *Router
 	server *RangeServer
-	// in leads to it from other gateways, and out from it to the processes.
-	in, out way
+	// in leads to it from other gateways, out from it to the processes, and toOwners is what its parts pass first.
+	in, out, toOwners way
 	// calls counts those that it made to processes, and parts and wholeLists what it was sent.
 	calls, parts, wholeLists atomic.Int64
 	// lookedUp counts the blobs that it asked processes for.
@@ -95,7 +95,7 @@ func newWideCluster() *wideCluster {
 			return fanouttest.Caller(processLink{from: g, to: &c.processes[number(address)]})
 		})
 		g.router.Adopt(c.layout)
-		g.Owners = NewOwners(&g.router.Spread, fmt.Sprint(i), &sched.Probe{}, func(address string) wire.RangesClient { return gatewayLink{&c.gateways[number(address)]} })
+		g.Owners = NewOwners(&g.router.Spread, fmt.Sprint(i), &sched.Probe{}, func(address string) wire.RangesClient { return gatewayLink{g, &c.gateways[number(address)]} })
 		g.server = NewRangeServer(g.Owners)
 		g.List([]string{"0", "1", "2", "3"})
 	}
@@ -168,10 +168,13 @@ func (l processLink) Lookup(ctx context.Context, req *wire.LookupRequest, _ ...g
 	return resp, l.pass(ctx)
 }
 
-type gatewayLink struct{ to *wideGateway }
+type gatewayLink struct{ from, to *wideGateway }
 
 func (l gatewayLink) Search(ctx context.Context, part *wire.SearchPart, _ ...grpc.CallOption) (*wire.PartScans, error) {
 	l.to.parts.Add(1)
+	if err := l.from.toOwners.pass(ctx); err != nil {
+		return nil, err
+	}
 	if len(part.Request.View.Reader.GetLists()) > 0 {
 		l.to.wholeLists.Add(1)
 	}

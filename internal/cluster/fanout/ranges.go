@@ -74,7 +74,7 @@ func (s *RangeServer) Search(ctx context.Context, part *wire.SearchPart) (*wire.
 		Answered: found.Answered, Scans: found.Scans, Loads: found.Loads, SlowestProcess: found.Slowest.Process,
 		SlowestUs: uint64(found.Slowest.Took.Microseconds()), SlowestInsideUs: uint64(found.Slowest.Inside.Microseconds()),
 		GatewayWaitUs: uint64(s.spread.batcher.backlog().Microseconds()), HandlerUs: uint64((clock() - began).Microseconds()),
-		Bypassed: s.owners.bypassed(),
+		Bypassed: s.owners.bypassed(), Noise: s.owners.ownNoise(),
 	}, nil
 }
 
@@ -110,5 +110,5 @@ func (s *RangeServer) Lookup(ctx context.Context, req *wire.LookupRequest) (*wir
 // Ping implements wire.RangesServer.
 func (s *RangeServer) Ping(context.Context, *wire.Empty) (*wire.OwnerState, error) {
 	quiet := clock() - time.Duration(s.spread.lastAnswer.Load())
-	return &wire.OwnerState{QuietUs: uint64(quiet.Microseconds())}, nil
+	return &wire.OwnerState{QuietUs: uint64(quiet.Microseconds()), Noise: s.owners.ownNoise()}, nil
 }

@@ -246,6 +246,10 @@ func (r *relay[A]) beginTrial(ctx context.Context, p portion) {
 	if !due {
 		return
 	}
+	if onlyStandsAside := p.owner.reputation.use == inUse; onlyStandsAside {
+		p.owner.ping() // Its answer says when it is quiet again, and costs the shards nothing.
+		return
+	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), trialTimeout)
 		defer cancel()

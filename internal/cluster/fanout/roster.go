@@ -4,9 +4,9 @@ package fanout
 type roster struct {
 	// gateways is in order of address, with nil for this one.
 	gateways []*owner
-	// inUse says for each that it isn't bypassed.
+	// inUse says for each that it is neither bypassed nor standing aside.
 	inUse []bool
-	// bypassed has the addresses of the other gateways that are.
+	// bypassed has the addresses of the other gateways that are bypassed.
 	bypassed []string
 }
 

@@ -14,7 +14,7 @@ func TestAGatewayWithNoRangeIsUsedAgainOnceItHasRecovered(t *testing.T) {
 		defer time.Sleep(2 * pingTimeout)
 		c := newWideCluster()
 		first := c.gateways[0].Owners
-		first.dial = func(string) wire.RangesClient { return gatewayLink{&c.gateways[3]} }
+		first.dial = func(string) wire.RangesClient { return gatewayLink{&c.gateways[0], &c.gateways[3]} }
 		first.List([]string{"0", "1", "2", "3", "spare"})
 		first.judge(first.ownerAt("spare"), (*reputation).fail)
 		require.True(t, first.Bypasses("spare"))

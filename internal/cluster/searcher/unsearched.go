@@ -156,7 +156,11 @@ func (j *job) whyUnsearched(ctx context.Context, pathIsCommon func() bool) strin
 	if len(wanted.parts) == 0 || len(wanted.folders) == 0 && !namesRepo || pathIsCommon() {
 		return ""
 	}
+	// Among many repositories, some will have a submodule or a link by any common name. That is no likely cause if others have files there.
 	hasFiles := func() bool { return j.firstFile(ctx, wanted.scope+" "+wanted.term).Path != "" }
+	if !namesRepo && hasFiles() {
+		return ""
+	}
 	signs := fmt.Sprintf(`(path:/^\.gitmodules$/ content:/^\s*path\s*=\s*"?%s"?\s*$/)`, anyStartOf(wanted.parts))
 	if len(wanted.folders) > 0 {
 		signs = fmt.Sprintf(`(%s OR path:/^%s$/)`, signs, anyStartOf(wanted.folders))
@@ -164,19 +168,15 @@ func (j *job) whyUnsearched(ctx context.Context, pathIsCommon func() bool) strin
 	isHidden := slices.ContainsFunc(wanted.folders, func(name string) bool { return strings.HasPrefix(name, ".") })
 	found := j.firstFile(ctx, wanted.scope+" "+signs)
 	switch {
-	case found.Path == "" && !isHidden:
-		return ""
-	case !namesRepo && hasFiles():
-		// Among many repositories, some will have a submodule or a link by any common name. That is no likely cause if others have files there.
-		return ""
 	case found.Path == modulesFile:
 		return fmt.Sprintf("In %s, that path is in a submodule, whose files aren't in its parent. Search the submodule's own repository.", found.Repo)
 	case found.Path != "" && namesRepo && hasFiles(): // The path is that of a folder further down.
 		return ""
 	case found.Path != "":
 		return fmt.Sprintf("In %s, %q is a symbolic link or a file, and links aren't followed. Give the path that it leads to.", found.Repo, found.Path)
+	case isHidden:
+		found = j.firstFile(ctx, wanted.scope+" path:/./")
 	}
-	found = j.firstFile(ctx, wanted.scope+" path:/./")
 	if strings.HasPrefix(found.Commit, api.FolderCommit) {
 		return found.Repo + " came from a plain folder, whose hidden folders are left out. To index one, push its own path."
 	}

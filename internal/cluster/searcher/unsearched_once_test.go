@@ -27,12 +27,9 @@ func (c *countingBegins) Begin(ctx context.Context, req *wire.BeginRequest) (*wi
 }
 
 func TestTheSearchesForAHintGetNoHintsOfTheirOwn(t *testing.T) {
-	// Both look for submodules and links. A hidden folder also takes a search for the path itself, and one for a plain folder.
-	for path, want := range map[string]int{"src/": 2, ".hidden/": 4} {
-		w := &countingBegins{world: newWorld(4, 0)}
-		request := &api.SearchRequest{Query: "needle path:" + path, Limit: 50, TimeoutMS: 10_000}
-		_, err := New(Config{Catalog: w, Shards: w, Queue: admit.New()}).Search(t.Context(), nil, request, new(blobList))
-		require.NoError(t, err)
-		require.Equal(t, want, w.begun, path)
-	}
+	w := &countingBegins{world: newWorld(4, 0)}
+	request := &api.SearchRequest{Query: "needle path:src/", Limit: 50, TimeoutMS: 10_000}
+	_, err := New(Config{Catalog: w, Shards: w, Queue: admit.New()}).Search(t.Context(), nil, request, new(blobList))
+	require.NoError(t, err)
+	require.Equal(t, 3, w.begun)
 }

@@ -38,8 +38,8 @@ func (n *needleless) Search(ctx context.Context, req *wire.SearchRequest, patien
 }
 
 func TestAnEmptyAnswerTakesMoreWideRoundsOnlyIfItsPathIsRare(t *testing.T) {
-	// A rare path takes one search for submodules and links, and one for the path in another case.
-	for hasPath, want := range map[bool]int{true: 1, false: 3} {
+	// A rare path takes searches for the path alone, for submodules and links, and for the path in another case.
+	for hasPath, want := range map[bool]int{true: 1, false: 4} {
 		synctest.Test(t, func(t *testing.T) {
 			w := &needleless{world: newWorld(200, 2000), hasPath: hasPath}
 			request := &api.SearchRequest{Query: "needle case:yes path:src/", Limit: 50, TimeoutMS: 1000}
