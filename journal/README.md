@@ -117,7 +117,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [waits-of-a-wide-search](waits-of-a-wide-search.md) | Where a wide search's time goes, and what earlier hedges and races gained |
 | [stuttering-gateways](stuttering-gateways.md) | What caused the slow spells on real machines, and how such an owner loses its range |
 | [simulated-machines](simulated-machines.md) | How one machine shows the tail, the overload and the lost zone of the full width |
-| [relays-or-owners](relays-or-owners.md) | Two kinds of relay against owners, why owners stay for now, and what a better relay must do |
+| [relays-or-owners](relays-or-owners.md) | Two kinds of relay against owners, and why owners stay |
 | [where-the-time-goes](where-the-time-goes.md) | The full width on real machines: the limit, each phase, what machines did, and why the last were last |
 | [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
 | [one-overload-controller](one-overload-controller.md) | How one limit on searches in flight replaced the throttles and the ramp, and what each old controller was worth |

@@ -1,6 +1,6 @@
 # Relays against owners
 
-**Owners stay, for now.** Relays on the shard processes are quicker at the peak with eight processes on a machine, and slower in most other runs. This page has both kinds of relay, and what a better one must do.
+**Owners stay.** [On real machines](where-the-time-goes.md) they beat relays in every scene, and noisy gateways now own no range. In simulation, relays on the shard processes are quicker at the peak with eight processes on a machine, and slower in most other runs. This page has both kinds of relay, and what a better one must do.
 
 ## The problem
 
