@@ -979,8 +979,8 @@ type Command struct {
 	Pass uint64 `protobuf:"varint,155,opt,name=pass,proto3" json:"pass,omitempty"`
 	// For an Accept that a leader of format 6 may refuse for want of memory. The leader takes it out, so it is never in the log.
 	Growth *TableGrowth `protobuf:"bytes,230,opt,name=growth,proto3" json:"growth,omitempty"`
-	// For an Accept that its owner's quota may refuse. The leader takes it out, so it is never in the log.
-	NeedsRoom     bool `protobuf:"varint,665,opt,name=needs_room,json=needsRoom,proto3" json:"needs_room,omitempty"`
+	// What an Accept counts for against its owner's quota, or zero if that may not refuse it. The leader takes it out, so it is never in the log.
+	NeededBytes   uint64 `protobuf:"varint,665,opt,name=needed_bytes,json=neededBytes,proto3" json:"needed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,11 +1326,11 @@ func (x *Command) GetGrowth() *TableGrowth {
 	return nil
 }
 
-func (x *Command) GetNeedsRoom() bool {
+func (x *Command) GetNeededBytes() uint64 {
 	if x != nil {
-		return x.NeedsRoom
+		return x.NeededBytes
 	}
-	return false
+	return 0
 }
 
 type isCommand_Kind interface {
@@ -7271,7 +7271,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Growth\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x19\n" +
 	"\basked_ms\x18\x02 \x01(\x03R\aaskedMs\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"\x87\x0e\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"\x8b\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -7319,9 +7319,8 @@ const file_log_proto_rawDesc = "" +
 	"madeAtHash\x12\x19\n" +
 	"\x05store\x18x \x01(\x06H\x01R\x05store\x88\x01\x01\x12\x13\n" +
 	"\x04pass\x18\x9b\x01 \x01(\x04R\x04pass\x12*\n" +
-	"\x06growth\x18\xe6\x01 \x01(\v2\x11.spur.TableGrowthR\x06growth\x12\x1e\n" +
-	"\n" +
-	"needs_room\x18\x99\x05 \x01(\bR\tneedsRoomB\x06\n" +
+	"\x06growth\x18\xe6\x01 \x01(\v2\x11.spur.TableGrowthR\x06growth\x12\"\n" +
+	"\fneeded_bytes\x18\x99\x05 \x01(\x04R\vneededBytesB\x06\n" +
 	"\x04kindB\b\n" +
 	"\x06_storeJ\x06\b\xe7\x01\x10\xe8\x01\"\xf0\x01\n" +
 	"\vProcessRoom\x12\x12\n" +

@@ -933,13 +933,8 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.NeedsRoom {
-		i--
-		if m.NeedsRoom {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.NeededBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeededBytes))
 		i--
 		dAtA[i] = 0x29
 		i--
@@ -7101,8 +7096,8 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Growth.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.NeedsRoom {
-		n += 3
+	if m.NeededBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeededBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13018,9 +13013,9 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 665:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsRoom", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NeededBytes", wireType)
 			}
-			var v int
+			m.NeededBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13030,12 +13025,11 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.NeededBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.NeedsRoom = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,6 +22,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [An origin was asked without the clone's login](an-origin-was-asked-without-its-login.md)
 - [A work tree in which git hung stopped `spur up` from starting](a-hung-work-tree-stopped-discovery.md)
 - [`spur up` kept a commit that its origin had dropped](a-dropped-commit-passed-for-a-named-one.md)
+- [A quota confirmed a guess](a-quota-confirmed-a-guess.md)
 - [A remote that was added before sharing was taken for a fork's](a-first-remote-was-taken-for-a-fork.md)
 - [A secret stayed if it was scrubbed before the first shared push](a-secret-stayed-after-an-early-scrub.md)
 - [A push that waited for its origin told only its own user](a-waiting-push-told-only-its-user.md)

@@ -80,7 +80,7 @@ func (q *quotas) hasHoldings() bool {
 }
 
 // admit counts a push, or returns why it is refused. The refusal tells no more than which limit it met.
-func (q *quotas) admit(id []byte, push *wire.Accept, owner uint32) *wire.Refusal {
+func (q *quotas) admit(id []byte, repo string, bytes uint64, owner uint32) *wire.Refusal {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, verdicts := range q.verdicts {
@@ -90,7 +90,7 @@ func (q *quotas) admit(id []byte, push *wire.Accept, owner uint32) *wire.Refusal
 	}
 	var refusal *wire.Refusal
 	if q.space != nil {
-		refusal = q.take(leader.DiskPerByte*float64(push.Bytes), repos.OwnerOf(push.Name), q.space.Holdings[owner])
+		refusal = q.take(leader.DiskPerByte*float64(bytes), repos.OwnerOf(repo), q.space.Holdings[owner])
 	}
 	if q.verdicts[0] == nil {
 		q.verdicts[0] = map[string]*wire.Refusal{}
@@ -157,18 +157,19 @@ func (r *replica) watchSpace() {
 
 // checkQuota returns the result of a push that the disks have no room for, or nil. It takes the gateway's mark out of the command.
 func (r *replica) checkQuota(cmd *wire.Command) *wire.Result {
-	if !cmd.NeedsRoom {
+	repo, bytes := cmd.GetAccept().GetName(), cmd.NeededBytes
+	if bytes == 0 {
 		return nil
 	}
-	cmd.NeedsRoom = false
+	cmd.NeededBytes = 0
 	var owner uint32
 	if r.quotas.hasHoldings() {
 		_ = r.follower.Read(func(v *state.View) error { // If that fails, so would the command.
-			owner = v.Repos.IDOfOwnerOf(cmd.GetAccept().GetName())
+			owner = v.Repos.IDOfOwnerOf(repo)
 			return nil
 		})
 	}
-	refusal := r.quotas.admit(cmd.Id, cmd.GetAccept(), owner)
+	refusal := r.quotas.admit(cmd.Id, repo, bytes, owner)
 	if refusal == nil {
 		return nil
 	}

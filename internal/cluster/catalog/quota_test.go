@@ -46,7 +46,7 @@ func (d *fillingDisks) pass() {
 
 func (d *fillingDisks) push(owner uint32, bytes uint64) *wire.Refusal {
 	d.pushes++
-	refusal := d.admit(fmt.Append(nil, d.pushes), &wire.Accept{Name: fmt.Sprint("owner", owner, "/r"), Bytes: bytes}, owner)
+	refusal := d.admit(fmt.Append(nil, d.pushes), fmt.Sprint("owner", owner, "/r"), bytes, owner)
 	if refusal == nil {
 		d.arriving[0][owner] += float64(bytes)
 	}
@@ -94,15 +94,14 @@ func TestAsTheDisksFillTheLargestOwnersAreStoppedFirst(t *testing.T) {
 
 func TestEachTryOfAPushGetsTheSameVerdict(t *testing.T) {
 	d := newFillingDisks(1 << 20)
-	push := &wire.Accept{Name: "a/r", Bytes: 100}
-	require.Nil(t, d.admit([]byte("first"), push, 1))
+	require.Nil(t, d.admit([]byte("first"), "a/r", 100, 1))
 	d.room = 0
 	for range 60 {
 		d.pass()
-		require.Nil(t, d.admit([]byte("first"), push, 1))
+		require.Nil(t, d.admit([]byte("first"), "a/r", 100, 1))
 	}
-	require.NotNil(t, d.admit([]byte("second"), push, 1))
+	require.NotNil(t, d.admit([]byte("second"), "a/r", 100, 1))
 	d.room = 1 << 20
 	d.pass()
-	require.NotNil(t, d.admit([]byte("second"), push, 1))
+	require.NotNil(t, d.admit([]byte("second"), "a/r", 100, 1))
 }

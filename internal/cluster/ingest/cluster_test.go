@@ -50,8 +50,10 @@ type cluster struct {
 	epoch   uint64
 	repos   map[string]*repoModel
 	accepts []*wire.Accept
-	ops     int
-	pins    map[*wire.PinRequest]context.Context
+	// needed is what the last command counted for against a quota.
+	needed uint64
+	ops    int
+	pins   map[*wire.PinRequest]context.Context
 	// What a test may change.
 	spread       sharding.Spread
 	putError     error
@@ -162,6 +164,7 @@ func (c *cluster) Submit(ctx context.Context, command *wire.Command) (*wire.Resu
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	accept := command.GetAccept()
+	c.needed = command.NeededBytes
 	repo := c.repos[accept.Name]
 	if repo == nil {
 		repo = &repoModel{id: uint32(len(c.repos) + 1), files: map[string]blob.ID{}, attributes: map[string]uint64{}, dates: map[string]date.Date{}}

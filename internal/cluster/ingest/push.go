@@ -62,6 +62,8 @@ type push struct {
 	adds, removes, redates int
 	// addedBytes is the size of the adds' paths, and of the content that came with them.
 	addedBytes int
+	// sentBytes is the same for all the files that the push gives, changed or not.
+	sentBytes uint64
 	// present counts the lines so far that aren't deletions.
 	present uint64
 	// sameBlobs counts the files that were taken to have the blob that is at their path.
@@ -193,7 +195,7 @@ func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.AwaitPush
 	if p.before.Format <= 6 && p.adds > 0 && !accept.Repeat && !accept.Replaces && !p.sender.refills {
 		cmd.Growth = &p.weight.sums
 	}
-	cmd.NeedsRoom = p.before.Format >= quotasFormat && p.needsRoom()
+	cmd.NeededBytes = p.neededBytes(accept)
 	cmd.UnchangedSince, cmd.ByToken, cmd.Pass = p.before.Head, p.sender.TokenHash, p.sender.Pass
 	cmd.History, cmd.MadeAt, cmd.MadeAtHash = p.before.Cluster.History(), p.before.Head, p.before.HeadHash
 	ctx, abandon := context.WithCancelCause(ctx)
@@ -424,6 +426,7 @@ func (p *push) place(ctx context.Context, files []file) {
 		if f.Deleted {
 			continue
 		}
+		p.noteSent(f)
 		p.spreader.place(f)
 		p.references.note(ctx, *f, p.repeat)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// quotasFormat is the first format in which every leader knows Command.needs_room.
+	// quotasFormat is the first format in which every leader knows Command.needed_bytes.
 	quotasFormat = 7
 	// tidyingBytes of content may come with deletions, such as the change to .gitignore that keeps the files away.
 	tidyingBytes = 64 << 10
@@ -20,17 +20,34 @@ const (
 	roomPoll = time.Second
 )
 
-// needsRoom reports whether the push counts against its owner's quota. Deleting is the way out of full disks, and healing brings back only what they had.
-func (p *push) needsRoom() bool {
+// neededBytes returns what the push counts for against its owner's quota. Deleting is the way out of full disks, and healing brings back only what they had.
+//
+// A token that can only push pays for all that it sends, stored or not. Otherwise a refusal would tell a wrong guess at a file from a right one.
+func (p *push) neededBytes(accept *wire.Accept) uint64 {
 	isTidying := p.removes > p.adds && p.addedBytes <= tidyingBytes
-	return p.adds > 0 && !isTidying && !p.repeat && !p.replaces && !p.sender.refills
+	switch {
+	case p.before.Format < quotasFormat, p.repeat, p.replaces, p.sender.refills:
+		return 0
+	case p.sender.Owners != nil:
+		return p.sentBytes
+	case p.adds == 0, isTidying:
+		return 0
+	}
+	return max(1, accept.Bytes)
+}
+
+// noteSent counts a line that isn't a deletion, before anything that is stored has had a bearing on it.
+func (p *push) noteSent(f *file) {
+	if !f.onlyDate {
+		p.sentBytes += uint64(len(f.Path) + len(f.content))
+	}
 }
 
 // writeWithinQuota lands a command. If the leader can't tell whether it fits until earlier pushes are indexed, it waits for that.
 func (p *push) writeWithinQuota(ctx context.Context, cmd *wire.Command) (*wire.Result, error) {
 	for began := time.Now(); ; {
 		result, err := caller.Write(ctx, p.in.cfg.Catalog, cmd, p.confirm)
-		if !cmd.NeedsRoom || !api.HasCode(err, api.CodeRateLimited) || time.Since(began) >= limits.PushQueueTime || !wait.Sleep(ctx, roomPoll) {
+		if cmd.NeededBytes == 0 || !api.HasCode(err, api.CodeRateLimited) || time.Since(began) >= limits.PushQueueTime || !wait.Sleep(ctx, roomPoll) {
 			return result, err
 		}
 	}

@@ -1,0 +1,48 @@
+package ingest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+)
+
+func TestAQuotaCountsARightGuessAsItDoesAWrongOne(t *testing.T) {
+	deleted := func(path string) api.PushLine { return api.PushLine{Path: path, Delete: true} }
+	for name, guessing := range map[string]struct {
+		header api.PushHeader
+		lines  func(guess string) []api.PushLine
+	}{
+		"at content": {change("c1", "c2"), func(guess string) []api.PushLine { return []api.PushLine{inline("env", guess)} }},
+		"at content, beside a new file": {change("c1", "c2"), func(guess string) []api.PushLine {
+			return []api.PushLine{inline("env", guess), inline("new", "text")}
+		}},
+		"at content, in a full push": {full("c2"), func(guess string) []api.PushLine { return []api.PushLine{inline("env", guess)} }},
+		"at a path": {change("c1", "c2"), func(guess string) []api.PushLine {
+			return []api.PushLine{deleted(guess), deleted("env"), inline("new", "text")}
+		}},
+	} {
+		needed := map[string]uint64{}
+		for _, guess := range []string{"right", "wrong"} {
+			c := newCluster(t)
+			c.must(full("c1"), inline("env", "right"), inline("right", "known"))
+			result, _ := c.pushWithToken(guessing.header, guessing.lines(guess)...)
+			require.Equal(t, "ok", result, name)
+			needed[guess] = c.needed
+		}
+		require.Positive(t, needed["wrong"], name)
+		require.Equal(t, needed["wrong"], needed["right"], name)
+	}
+}
+
+func TestNoQuotaCountsADeletionOrTheAdminsTidying(t *testing.T) {
+	c := newCluster(t)
+	c.must(full("c1"), inline("a", "1"), inline("b", "2"), inline("c", "3"), inline("d", "4"))
+	require.Positive(t, c.needed)
+	result, _ := c.pushWithToken(change("c1", "c2"), api.PushLine{Path: "a", Delete: true})
+	require.Equal(t, "ok", result)
+	require.Zero(t, c.needed)
+	c.must(full("c3"), inline("d", "4"), inline(".gitignore", "*"))
+	require.Zero(t, c.needed)
+}
