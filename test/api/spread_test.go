@@ -228,6 +228,10 @@ func TestOnlyPublicCopiesMakeABlobPopularAndAllItsLocationsAreFound(t *testing.T
 	alias[32] = map[bool]byte{true: '8', false: '0'}[alias[32] == '0']
 	_, err = w.admin.Push(t.Context(), w.next("copies", contract.File{Path: "alias", Blob: string(alias)}))
 	require.Equal(t, []string{string(alias)}, w.refused(err, "missing_blobs").Blobs)
+	asked := []string{contract.BlobID("absent"), string(alias), contract.BlobID(popular[0]), string(alias)}
+	missing, err := w.admin.MissingBlobs(t.Context(), asked...)
+	require.NoError(t, err)
+	require.Equal(t, asked[:2], missing)
 	w.remove("copies")
 	harness.Eventually(t, "the last copy to go", func(ctx context.Context) error {
 		missing, err := w.admin.MissingBlobs(ctx, contract.BlobID(popular[0]))

@@ -175,7 +175,7 @@ func errMissingBlobs(blobs []string) error {
 	return refusal
 }
 
-// Missing returns those of ids whose content a push must carry, each once, in their order.
+// Missing returns those of ids whose content a push must carry, each once, in their order. No push may name an alias, so those are among them.
 func (in *Ingester) Missing(ctx context.Context, owners Owners, ids []blob.ID) ([]string, error) {
 	beginCtx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
@@ -186,6 +186,10 @@ func (in *Ingester) Missing(ctx context.Context, owners Owners, ids []blob.ID) (
 	r := in.newReferences(Sender{Owners: owners}, now.Snapshot())
 	r.mayWait = false
 	for _, id := range ids {
+		if isAlias := r.at.Spread.Blob(id) != id; isAlias && !r.known[id] {
+			r.lookUp(ctx) // That keeps the order.
+			r.known[id], r.missing = true, append(r.missing, id.String())
+		}
 		r.need(ctx, named{id: id})
 	}
 	r.lookUp(ctx)
