@@ -1,18 +1,13 @@
 // Package release says which version of Spur this binary is, and which formats it knows.
 package release
 
-import (
-	"runtime/debug"
-	"sync"
-)
+import "cmp"
 
-// linked is set by the linker in a release.
+// Number is the version that this tree is released as. The chart, the Compose file, the Dockerfile and the changelog repeat it.
+const Number = "0.7.0"
+
+// linked is set by the linker, to tell a snapshot or a test's build from the release.
 var linked string
 
-// Version returns the release's version, or else the one that Go derives from the module or the checkout.
-var Version = sync.OnceValue(func() string {
-	if build, ok := debug.ReadBuildInfo(); ok && linked == "" {
-		return build.Main.Version
-	}
-	return linked
-})
+// Version returns this binary's version.
+func Version() string { return cmp.Or(linked, Number) }
