@@ -50,8 +50,8 @@ func (s *startup) noteExit(exit supervisor.Exit) {
 	}
 }
 
-// welcome is what the user sees of `spur up`: it waits for the cluster, indexes
-// the paths and prints the link.
+// welcome is what the user sees of `spur up`: it waits for the cluster, prints the link and indexes the paths.
+// The link comes first, since each repository can be searched as soon as it is indexed.
 func (u *up) welcome(ctx context.Context, start *startup) error {
 	cluster := local.Cluster{URL: urlOf(u.listen, false), Address: u.address, TokenFile: u.tokenFile}
 	admin, err := client.New(client.Config{Server: cluster.URL, Transport: cluster.AsAdmin(cluster.Transport())})
@@ -64,15 +64,14 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 		return err
 	}
 	go finishUpgrade(ctx, admin)
-	printLink := func() { u.printLink(cluster) }
+	u.printLink(cluster)
 	if len(u.paths) == 0 {
 		gitpush.ForgetStopped(ctx, admin)
-		printLink()
 		<-ctx.Done()
 		return nil
 	}
 	return gitpush.Follow(ctx, gitpush.FollowConfig{
-		Client: admin, Paths: u.paths, Refs: u.refs, Progress: u.cmd.ErrOrStderr(), Log: u.log, Indexed: printLink,
+		Client: admin, Paths: u.paths, Refs: u.refs, Progress: u.cmd.ErrOrStderr(), Log: u.log,
 	})
 }
 

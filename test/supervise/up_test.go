@@ -86,6 +86,13 @@ func TestUpIndexesPathsAndKeepsItsFolderPrivate(t *testing.T) {
 	dir := filepath.Join(workshop.Dir, "data")
 	up := workshop.Spawn("up", "up", "--data", dir, "--listen", "127.0.0.1:0", "--nodes", "1", sources(t, "needle"))
 	server, token := awaitLink(t, up)
+	harness.Eventually(t, "the end of indexing", func(context.Context) error {
+		if !strings.Contains(up.Output(), "Indexed 1 of 1 ") {
+			return errors.New("it isn't printed")
+		}
+		return nil
+	})
+	require.Regexp(t, `(?s)#token=.*Indexing 1 repository: 0%.*Indexed 1 of 1 `, up.Output(), "the link comes first")
 	require.Contains(t, harness.Run(t, token, "search", "--server", server, "needle").Stdout, "file.txt")
 
 	for _, name := range []string{".", "admin-token", "cluster-secret", "debug-token", "logs", "objects", "etcd-0", "shard-0", "catalog-0"} {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/terminal"
 )
 
 const (
@@ -43,11 +44,9 @@ type FollowConfig struct {
 	// Paths are as for Discover.
 	Paths []string
 	Refs  Selection
-	// Progress takes the summary of the first pass, and its progress bar if it is a terminal.
+	// Progress takes the summary of the first pass, and its progress: a bar if it is a terminal, and otherwise lines.
 	Progress io.Writer
 	Log      *slog.Logger
-	// Indexed, if set, is called once the first pass is searchable.
-	Indexed func()
 }
 
 // Follow indexes the paths, and then pushes new commits, changed folders and
@@ -168,6 +167,9 @@ func (f *follower) first(ctx context.Context, found Found) {
 	began := time.Now()
 	found.Sources = f.handOver(found.Sources)
 	options := Options{Refs: f.Refs, isFollowed: true, Wait: true, turns: f.turns}
+	if !terminal.Is(f.Progress) {
+		options.Progress = printProgress(f.Progress, len(found.Sources), time.Now)
+	}
 	f.startJob(func() func() {
 		indexed, wanted := 0, 0
 		found.PushAll(ctx, f.Client, options, f.Progress, func(source *Source, result Result, err error) {
@@ -192,9 +194,6 @@ func (f *follower) first(ctx context.Context, found Found) {
 			f.reportStopped(ctx)
 			fmt.Fprintf(f.Progress, "Indexed %d of %s in %.1f s; following new commits.\n%s", indexed,
 				english.Plural(wanted, "repository", "repositories"), took.Seconds(), notice)
-			if f.Indexed != nil {
-				f.Indexed()
-			}
 		}
 	})
 }

@@ -3,6 +3,7 @@ package gitpush
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -23,6 +24,7 @@ const (
 // PushAll pushes the sources side by side, and tells done of each, one at a
 // time. One that fails doesn't stop the others. It draws a progress bar on
 // screen, if that is a terminal.
+// options.Progress is told the share of the whole, one call at a time.
 func (f *Found) PushAll(ctx context.Context, c *client.Client, options Options, screen io.Writer, done func(*Source, Result, error)) {
 	sources := f.Sources
 	if len(sources) == 0 {
@@ -40,6 +42,7 @@ func (f *Found) PushAll(ctx context.Context, c *client.Client, options Options, 
 		options.places = newPlaces(ctx, c)
 	}
 	var reporting sync.Mutex
+	overall, allSteps := options.Progress, 0
 	var group sync.WaitGroup
 	turns := cmp.Or(options.turns, newTurns())
 	pushOne := func(source *Source) {
@@ -49,7 +52,11 @@ func (f *Found) PushAll(ctx context.Context, c *client.Client, options Options, 
 				reporting.Lock()
 				defer reporting.Unlock()
 				_ = bar.Add(to - steps) // A terminal that has gone is no reason to stop.
+				allSteps += to - steps
 				steps = to
+				if overall != nil {
+					overall(float64(allSteps) / float64(barSteps*len(sources)))
+				}
 			}
 		}
 		options.Progress = func(share float64) { advance(int(share * 0.9 * barSteps)) }
@@ -78,6 +85,24 @@ func (f *Found) PushAll(ctx context.Context, c *client.Client, options Options, 
 		})
 	}
 	group.Wait()
+}
+
+// progressEvery keeps the lines of a long import few, in a log.
+const progressEvery = 2 * time.Second
+
+// printProgress says that indexing begins, and returns a function that prints how far it has come, now and then. It is for where a bar can't be drawn.
+func printProgress(log io.Writer, repositories int, now func() time.Time) func(share float64) {
+	shown, shownAt := 0, now()
+	show := func() {
+		fmt.Fprintf(log, "Indexing %s: %d%%\n", english.Plural(repositories, "repository", "repositories"), shown)
+	}
+	show()
+	return func(share float64) {
+		if percent := int(100 * share); percent > shown && now().Sub(shownAt) >= progressEvery {
+			shown, shownAt = percent, now()
+			show()
+		}
+	}
 }
 
 // ByPlace groups the sources that are ways to one folder. In each group, links come last.
