@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/probes"
 	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/mirror"
@@ -42,6 +43,7 @@ type syncFlags struct {
 	every              time.Duration
 	once               bool
 	listen, secretFile string
+	metricsListen      string
 	// orgs has the URLs that were given for each kind of host.
 	orgs          map[forge.Kind]*[]string
 	hostTokenFile string
@@ -117,6 +119,7 @@ its id. Where no host can be asked, as over ssh, it waits until you trust its so
 	// reach this machine. Its gain wasn't measured. See journal/sources.md.
 	flags.StringVar(&s.listen, "webhook-listen", "", "take GitHub, GitLab, Gitea and Bitbucket webhooks at this `ADDRESS`")
 	flags.StringVar(&s.secretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
+	flags.StringVar(&s.metricsListen, "metrics-listen", "", "serve /metrics, /healthz and /readyz at this `ADDRESS`")
 	cmd.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")
 	cmd.MarkFlagsRequiredTogether("github-app-id", "github-app-key-file")
 	cmd.MarkFlagsMutuallyExclusive("github-app-id", "host-token-file")
@@ -159,11 +162,20 @@ func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) 
 	if err := s.openPermissions(cmd.Flags()); err != nil {
 		return err
 	}
+	var readiness probes.Readiness
+	if s.metricsListen != "" {
+		stop, err := probes.Serve(s.metricsListen, probes.NewMux(&readiness))
+		if err != nil {
+			return fmt.Errorf("--metrics-listen: %w", err)
+		}
+		defer stop()
+	}
 	m, err := mirror.Open(cmd.Context(), s.config)
 	if err != nil {
 		return err
 	}
 	defer m.Close()
+	readiness.Set(m.Ready)
 	if s.once {
 		return m.Once()
 	}

@@ -36,6 +36,7 @@ func catalogCommand() *cobra.Command {
 				DialTables: func(address string) wire.TablesClient { return wire.NewTablesClient(p.Pool.Conn(address)) },
 			})
 			server.Register(p.Server)
+			p.Readiness.Set(server.Ready)
 			return p.serve(ctx, server.Run)
 		},
 	}.command()

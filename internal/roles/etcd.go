@@ -20,6 +20,7 @@ func etcdCommand() *cobra.Command {
 			}
 			config.PeerListen = cmp.Or(config.PeerListen, config.Members[config.Name])
 			config.Dir, config.Listen, config.Trust, config.Log = p.Data, p.Listen, p.Trust, p.Log
+			config.OnServing = p.Readiness.Set
 			return etcd.Run(ctx, config)
 		},
 	}.command()

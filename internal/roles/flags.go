@@ -98,6 +98,23 @@ func (a *addresses) Set(list string) error {
 	return nil
 }
 
+// urlList is a flag that may be repeated, or hold URLs separated by commas. Its reader checks them, since pflag's error would repeat a password.
+type urlList []string
+
+func (l *urlList) String() string { return strings.Join(*l, ",") }
+
+func (l *urlList) Type() string { return "URLs" }
+
+func (l *urlList) Set(list string) error {
+	// A comma in a URL's login separates nothing. Such a URL is refused later, and must be whole for its password to be hidden.
+	if strings.Contains(list, "@") {
+		*l = append(*l, list)
+		return nil
+	}
+	*l = append(*l, strings.FieldsFunc(list, func(r rune) bool { return r == ',' })...)
+	return nil
+}
+
 type logFlags struct {
 	level slog.Level
 	json  bool

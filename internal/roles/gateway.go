@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/base/headroom"
 	"github.com/spur-search/spur/internal/base/sched"
@@ -36,6 +38,8 @@ const (
 	recentBundleBytes = 96 << 20
 	// treeCacheBytes holds the trees of about 10,000 usual repositories.
 	treeCacheBytes = 96 << 20
+	// certificateRereadEvery spares each handshake the parsing of a key.
+	certificateRereadEvery = time.Second
 )
 
 type gatewayFlags struct {
@@ -76,12 +80,12 @@ func (f *gatewayFlags) addPublic(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	// It encrypts users' code and tokens. It is off because it needs a certificate, and a gateway listens on loopback unless told otherwise. Turn
 	// it on before others can reach --http. Its cost wasn't measured.
-	flags.StringVar(&f.certFile, "tls-cert-file", "", "`file` with the certificate chain, to serve HTTPS on --http")
+	flags.StringVar(&f.certFile, "tls-cert-file", "", "`file` with the certificate chain, to serve HTTPS on --http; a renewed one applies without a restart")
 	flags.StringVar(&f.keyFile, "tls-key-file", "", "`file` with that certificate's key")
 	f.identity.add(cmd)
 	// It makes every address refuse other sites' names, and lets a proxy on loopback pass its own. It is off because Spur can't know the
 	// name. Turn it on whenever users reach Spur by one. See journal/bugs/another-site-reads-by-rebinding.md.
-	flags.StringVar(&f.identity.provider.PublicURL, "public-url", "", "the `URL` at which users reach Spur; requests for other sites' names are refused")
+	flags.Var(&f.identity.publicURLs, "public-url", "a `URL` at which users reach Spur; may be repeated, and links use the first; requests for other sites' names are refused")
 	// It gives each caller behind a proxy a share of their own. It is off because anyone else could forge X-Forwarded-For. Turn it on behind a
 	// load balancer, with that one's addresses. Its gain wasn't measured; journal/pressure.md tells how callers are told apart.
 	flags.StringVar(&f.trustedProxies, "trusted-proxies", "", "`addresses` or CIDR ranges, separated by commas, whose X-Forwarded-For says where a caller is")
@@ -172,6 +176,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	cfg.GatewayStays = feed.Stays
 	feed.Register(p.Server)
 	server := gateway.New(cfg)
+	p.Readiness.Set(func(context.Context) error { return server.Ready() })
 	server.Mount(mcpserver.Handler(server, version), web.Handler())
 
 	runFeeder := func(context.Context) error { return feed.Run(backend) }
@@ -201,12 +206,12 @@ func (f *gatewayFlags) hostNames(advertised string) (names gateway.HostNames, er
 	advertisedHost, _, _ := net.SplitHostPort(advertised)
 	listeningHost, _, _ := net.SplitHostPort(f.http)
 	names.Own = []string{machine, advertisedHost, listeningHost}
-	if f.identity.provider.PublicURL == "" {
-		return names, nil
-	}
-	names.Public, err = gateway.ParsePublicURL(f.identity.provider.PublicURL)
-	if err != nil {
-		return names, fmt.Errorf("--public-url: %w", err)
+	for _, address := range f.identity.publicURLs {
+		name, err := gateway.ParsePublicURL(address)
+		if err != nil {
+			return names, fmt.Errorf("--public-url: %w", err)
+		}
+		names.Public = append(names.Public, name)
 	}
 	return names, nil
 }
@@ -224,9 +229,14 @@ func (f *gatewayFlags) tlsConfig() (*tls.Config, error) {
 	if f.certFile == "" {
 		return nil, nil
 	}
-	certificate, err := secret.KeyPair(f.certFile, f.keyFile)
+	read, err := secret.FollowKeyPair(f.certFile, f.keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("--tls-cert-file and --tls-key-file: %w", err)
 	}
-	return &tls.Config{Certificates: []tls.Certificate{*certificate}}, nil
+	var certificate atomic.Pointer[tls.Certificate]
+	rereads := rate.Sometimes{Interval: certificateRereadEvery}
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		rereads.Do(func() { certificate.Store(read()) })
+		return certificate.Load(), nil
+	}}, nil
 }

@@ -2,23 +2,18 @@ package roles
 
 import (
 	"crypto/subtle"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/pflag"
 
+	"github.com/spur-search/spur/internal/base/probes"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/secret"
 )
-
-// metricsTimeout drops a connection that sends no request.
-const metricsTimeout = time.Minute
 
 // buildInfo tells the roles apart in a query. They are one binary, so each exports some of the others' metrics, as zeros.
 var buildInfo = promauto.NewGaugeVec(prometheus.GaugeOpts{
@@ -28,20 +23,19 @@ var buildInfo = promauto.NewGaugeVec(prometheus.GaugeOpts{
 type metricsFlags struct{ listen, tokenFile string }
 
 func (f *metricsFlags) add(flags *pflag.FlagSet) {
-	flags.StringVar(&f.listen, "metrics-listen", "", "`address` for Prometheus's /metrics (default none)")
+	flags.StringVar(&f.listen, "metrics-listen", "", "`address` for /metrics, /healthz and /readyz (default none)")
 	// It serves profiles of a running process. It is off because they show the process's insides, and take CPU. Give a token when you need to find
 	// what is slow.
 	flags.StringVar(&f.tokenFile, "debug-token-file", "", "`file` with the token for /debug/pprof/ on that address, which is off without one")
 }
 
-// serve serves the default Prometheus registry, and profiles to holders of the token.
-func (f *metricsFlags) serve(role string) (stop func(), err error) {
+// serve serves metrics and probes, and profiles to holders of the token.
+func (f *metricsFlags) serve(role string, readiness *probes.Readiness) (stop func(), err error) {
 	if f.listen == "" {
 		return func() {}, nil
 	}
 	buildInfo.WithLabelValues(role, release.Version()).Set(1)
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.Handler())
+	mux := probes.NewMux(readiness)
 	if f.tokenFile != "" {
 		token, err := secret.Token(f.tokenFile)
 		if err != nil {
@@ -51,13 +45,7 @@ func (f *metricsFlags) serve(role string) (stop func(), err error) {
 		mux.Handle("/debug/pprof/profile", withToken(token, pprof.Profile))
 		mux.Handle("/debug/pprof/trace", withToken(token, pprof.Trace))
 	}
-	listener, err := net.Listen("tcp", f.listen)
-	if err != nil {
-		return nil, err
-	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: metricsTimeout, IdleTimeout: metricsTimeout}
-	go func() { _ = server.Serve(listener) }() // It ends at Close.
-	return func() { _ = server.Close() }, nil
+	return probes.Serve(f.listen, mux)
 }
 
 // withToken takes the token as a bearer token, or as the password in a URL,

@@ -17,6 +17,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/headroom"
 	"github.com/spur-search/spur/internal/base/pages"
+	"github.com/spur-search/spur/internal/base/probes"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/search/linguist"
@@ -52,6 +53,8 @@ type process struct {
 	Store objstore.Store
 	// CreateStore is for the one who begins a cluster.
 	CreateStore func() error
+	// Readiness is where the role puts its check for /readyz.
+	Readiness *probes.Readiness
 }
 
 // roleFlags are the flags that all roles share.
@@ -111,7 +114,7 @@ func unlessStopped(ctx context.Context, err error) error {
 func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err error) {
 	slog.SetDefault(log)
 	r.tuneRuntime()
-	p := &process{Log: log, Listen: f.listen, Data: f.data, CreateStore: f.store.create}
+	p := &process{Log: log, Listen: f.listen, Data: f.data, CreateStore: f.store.create, Readiness: new(probes.Readiness)}
 	p.Addr, err = advertised(f.listen, f.advertise)
 	if err != nil {
 		return err
@@ -133,7 +136,7 @@ func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err er
 			return err
 		}
 	}
-	stopMetrics, err := f.metrics.serve(r.use)
+	stopMetrics, err := f.metrics.serve(r.use, p.Readiness)
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,7 @@ func shardCommand() *cobra.Command {
 			disk.LimitCache(int64(cacheMiB) << 20)
 			n := node.New(config)
 			n.Register(p.Server)
+			p.Readiness.Set(n.Ready)
 			if math.Round(config.Cores) <= 1 {
 				p.Server.AnswerInTurn()
 			}

@@ -19,6 +19,7 @@ import (
 type identityFlags struct {
 	jwt                          auth.JWTConfig
 	provider                     auth.ProviderConfig
+	publicURLs                   urlList
 	clientSecretFile             string
 	required                     bool
 	oauthRedirects, oauthClients string
@@ -53,7 +54,7 @@ func (f *identityFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsRequiredTogether("sign-in", "sign-in-url", "client-id", "client-secret-file")
 }
 
-// check also opens the files, so that a supervisor finds a missing one before it starts anything.
+// check completes the provider's settings. It also opens the files, so that a supervisor finds a missing one before it starts anything.
 func (f *identityFlags) check() error {
 	if _, err := f.openAuditLog(); err != nil {
 		return err
@@ -68,6 +69,9 @@ func (f *identityFlags) check() error {
 	}
 	if f.provider.Kind == "" {
 		return nil
+	}
+	if len(f.publicURLs) > 0 {
+		f.provider.PublicURL = f.publicURLs[0]
 	}
 	if err := cmp.Or(f.provider.Check(), f.clientRules().Check()); err != nil {
 		return err

@@ -74,7 +74,9 @@ func Token(path string) (string, error) {
 
 // FollowToken returns a function that gives a file's first token as it is then. While the file is
 // empty or unreadable, as when it is being replaced, that is the last one read. It is safe for concurrent use.
-func FollowToken(path string) (func() string, error) { return follow(path, Token) }
+func FollowToken(path string) (func() string, error) {
+	return follow(func() (string, error) { return Token(path) })
+}
 
 // Password is Token for a secret that someone else has chosen. If all lines begin with #, it is the one that has no space after that.
 func Password(path string) (string, error) {
@@ -91,16 +93,23 @@ func Password(path string) (string, error) {
 }
 
 // FollowPassword is to Password as FollowToken is to Token.
-func FollowPassword(path string) (func() string, error) { return follow(path, Password) }
+func FollowPassword(path string) (func() string, error) {
+	return follow(func() (string, error) { return Password(path) })
+}
 
-func follow(path string, read func(path string) (string, error)) (func() string, error) {
-	last, err := read(path)
+// FollowKeyPair is to KeyPair as FollowToken is to Token. So while only one of the two files has been renewed, it gives the old pair.
+func FollowKeyPair(certFile, keyFile string) (func() *tls.Certificate, error) {
+	return follow(func() (*tls.Certificate, error) { return KeyPair(certFile, keyFile) })
+}
+
+func follow[T any](read func() (T, error)) (func() T, error) {
+	last, err := read()
 	var mu sync.Mutex
-	return func() string {
+	return func() T {
 		mu.Lock()
 		defer mu.Unlock()
-		if token, err := read(path); err == nil {
-			last = token
+		if current, err := read(); err == nil {
+			last = current
 		}
 		return last
 	}, err

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -25,6 +26,14 @@ func (s *Server) Health(ctx context.Context, _ *wire.Empty) (*wire.CatalogHealth
 	health.Etcd = describeMembers(s.config.Log.Members(ctx))
 	asking.Wait()
 	return health, nil
+}
+
+// Ready returns nil if this replica could stand in for any other.
+func (s *Server) Ready(ctx context.Context) error {
+	if !s.answersUsers(ctx) {
+		return errors.New("this catalog hasn't caught up with the log, or has yet to hear from the shard processes")
+	}
+	return nil
 }
 
 // answersUsers reports whether anyone's search could begin here now. Only then can this replica stand in for another.

@@ -18,8 +18,8 @@ import (
 // Host, which has the other site's name. No other site can have an IP address or localhost there, so those always pass.
 // Any other name must be one that the gateway knows, on every address, and through a proxy too.
 type HostNames struct {
-	// Public is the name in the URL that users are given, or "".
-	Public string
+	// Public are the names in the URLs that users are given.
+	Public []string
 	// Own are the machine's.
 	Own []string
 }
@@ -43,7 +43,7 @@ func (names HostNames) has(host string) bool {
 		return true
 	}
 	isName := func(known string) bool { return known != "" && plain(known) == name }
-	return isName(names.Public) || slices.ContainsFunc(names.Own, isName)
+	return slices.ContainsFunc(names.Public, isName) || slices.ContainsFunc(names.Own, isName)
 }
 
 // checkHost refuses a request that was meant for another site.

@@ -30,7 +30,7 @@ func TestAnotherSitesNameReadsNothingOnLoopback(t *testing.T) {
 func TestWhichNamesAGatewayAnswersTo(t *testing.T) {
 	const loopback, network = "127.0.0.1", "192.0.2.7"
 	proxied := Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}}
-	named := Config{Names: HostNames{Public: "Spur.example.com", Own: []string{"host1", ""}}, TrustedProxies: proxied.TrustedProxies}
+	named := Config{Names: HostNames{Public: []string{"spur.search.svc", "Spur.example.com"}, Own: []string{"host1", ""}}, TrustedProxies: proxied.TrustedProxies}
 	for _, c := range []struct {
 		cfg              Config
 		at               string

@@ -135,16 +135,21 @@ func (s *Server) verify(c *call) error {
 
 func (s *Server) healthz(c *call) error { return c.answer(nothing) }
 
-// readyz first succeeds when every shard answers this gateway. From then on it
-// needs only the catalog: with shards missing, searches and pushes still work.
 func (s *Server) readyz(c *call) error {
-	if s.draining.Load() {
-		return api.Errorf(api.CodeUnavailable, "Use another gateway.", "this gateway is shutting down")
-	}
-	if _, err, _ := s.readiness.Do("", func() (any, error) { return nil, s.checkReady() }); err != nil {
+	if err := s.Ready(); err != nil {
 		return err
 	}
 	return c.answer(nothing)
+}
+
+// Ready first succeeds when every shard answers this gateway. From then on it
+// needs only the catalog: with shards missing, searches and pushes still work.
+func (s *Server) Ready() error {
+	if s.draining.Load() {
+		return api.Errorf(api.CodeUnavailable, "Use another gateway.", "this gateway is shutting down")
+	}
+	_, err, _ := s.readiness.Do("", func() (any, error) { return nil, s.checkReady() })
+	return err
 }
 
 func (s *Server) checkReady() error {

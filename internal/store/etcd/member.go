@@ -61,6 +61,8 @@ type Config struct {
 	// Unchecked is the operator's word that this disk is current.
 	Unchecked bool
 	Log       *slog.Logger
+	// OnServing, if set, is called as the client port opens, with a check of whether the member is part of a quorum.
+	OnServing func(ready func(context.Context) error)
 
 	// fakeSync lets a test say how slow the disk is.
 	fakeSync func() time.Duration
@@ -191,6 +193,9 @@ func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer
 	failed := make(chan error, 1)
 	go func() { failed <- clients.Serve(listener) }()
 	m.Log.Info("serving", "listen", listener.Addr().String())
+	if m.OnServing != nil {
+		m.OnServing(func(context.Context) error { return checkVotes(server) })
+	}
 	checks := time.NewTicker(headCheck)
 	defer checks.Stop()
 	for {
@@ -207,6 +212,16 @@ func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer
 			return ctx.Err()
 		}
 	}
+}
+
+func checkVotes(server *etcdserver.EtcdServer) error {
+	if server.Lead() == 0 {
+		return errors.New("this member knows of no leader")
+	}
+	if self := server.Cluster().Member(server.MemberID()); self == nil || self.IsLearner {
+		return errors.New("this member doesn't vote yet")
+	}
+	return nil
 }
 
 // newClientServer returns a server whose Stop waits for its calls, since one that read etcd's database once that

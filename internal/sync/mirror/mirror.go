@@ -94,7 +94,9 @@ type Mirror struct {
 	hasRenewed atomic.Bool
 	// hasPlanned says that a pass has made its deletions and renames.
 	hasPlanned atomic.Bool
-	checks     *checks
+	// hadGoodPass says that a pass has listed every source, and compared those with the server.
+	hadGoodPass atomic.Bool
+	checks      *checks
 	// These belong to the passes of permissions. owesGrants says that the last left some for lack of time.
 	grantTimes grantTimes
 	fetchWait  time.Duration
@@ -259,6 +261,14 @@ func (m *Mirror) Run(every time.Duration) {
 			return
 		}
 	}
+}
+
+// Ready returns nil from the first good pass on. It ignores single repositories, since one that can't be fetched must not cost the others their webhooks.
+func (m *Mirror) Ready(context.Context) error {
+	if !m.hadGoodPass.Load() {
+		return errors.New("no pass has yet listed every source and reached the server")
+	}
+	return nil
 }
 
 // listingTime is how far apart passes must be, for their listings to leave some of the host's rate limit for all else.

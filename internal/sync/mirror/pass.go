@@ -107,6 +107,8 @@ func (m *Mirror) withdrawDeparted(listed []target) {
 	if err != nil {
 		m.fail("deleting nothing in this pass", err)
 		clear(gone)
+	} else if !slices.ContainsFunc(m.sources, func(s *source) bool { return s.err != nil }) {
+		m.hadGoodPass.Store(true)
 	}
 	var jobs []job
 	for _, from := range m.sources {
