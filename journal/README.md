@@ -141,6 +141,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [limits-on-real-processes](limits-on-real-processes.md) | What each path took at its limit, and what came of the testers' leads |
 | [overload-on-real-processes](overload-on-real-processes.md) | What surges and floods of pushes did to a small cluster, and which changes helped |
 | [one-door](one-door.md) | How every route is admitted, and how a slow client gives up its memory |
+| [shipping](shipping.md) | How pods get their zones and restart in turn, and how that is tested without containers |
 | [processes](processes.md) | How processes trust each other, and are supervised |
 | **Pushes** | |
 | [bundles-and-group-commit](bundles-and-group-commit.md) | How pushes share writes to the object store |

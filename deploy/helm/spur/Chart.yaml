@@ -1,0 +1,6 @@
+apiVersion: v2
+name: spur
+description: Regex code search, in three zones
+type: application
+version: 0.7.0
+appVersion: 0.7.0
