@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -13,12 +14,17 @@ const MaxWebURL = 1024
 // https://github.com/acme/api/blob/{commit}/{path}#L{line}. It is empty if there are none.
 type WebURL string
 
+// linePart is the end of a pattern that a link to a whole file leaves out: the fragment, or the parameters from the first that names the line.
+var linePart = regexp.MustCompile(`(#|&[^&#]*\{line\}).*`)
+
+func (w WebURL) ofWholeFile() string { return linePart.ReplaceAllString(string(w), "") }
+
 // Check returns an *Error unless the pattern is empty, or makes http or https links to one host.
 func (w WebURL) Check() error {
 	if w == "" {
 		return nil
 	}
-	page, _, _ := strings.Cut(string(w), "#")
+	page := w.ofWholeFile()
 	u, err := url.Parse(string(w))
 	switch {
 	case len(w) > MaxWebURL, err != nil, strings.ContainsAny(string(w), ` "<>\`):
@@ -28,14 +34,14 @@ func (w WebURL) Check() error {
 		return nil
 	}
 	return Errorf(CodeInvalidRequest, "Write it like https://HOST/OWNER/NAME/blob/{commit}/{path}#L{line}.",
-		"web_url must be an http or https URL of at most %d bytes, with no login, with {path}, and with {line} only after the #", MaxWebURL)
+		"web_url must be an http or https URL of at most %d bytes, with no login, with {path}, and with {line} only after that, behind a # or an &", MaxWebURL)
 }
 
 // Link returns the link to a line of a file, or with a line of 0 to the whole file. It is "" if the pattern is.
 func (w WebURL) Link(commit, path string, line int) string {
 	pattern := string(w)
 	if line == 0 {
-		pattern, _, _ = strings.Cut(pattern, "#")
+		pattern = w.ofWholeFile()
 	}
 	return strings.NewReplacer("{commit}", escapePath(commit), "{path}", escapePath(path), "{line}", strconv.Itoa(line)).Replace(pattern)
 }

@@ -15,9 +15,15 @@ func TestWebURL(t *testing.T) {
 	require.Equal(t, "https://example.com/o/r/blob/9f2c/a", pattern.Link("9f2c", "a", 0))
 	require.Empty(t, api.WebURL("").Link("9f2c", "a", 7))
 
+	const inQuery api.WebURL = "https://example.com/r?path=/{path}&at={commit}&line={line}&end={line}&column=1"
+	require.NoError(t, inQuery.Check())
+	require.Equal(t, "https://example.com/r?path=/a%26b&at=9f2c&line=7&end=7&column=1", inQuery.Link("9f2c", "a&b", 7))
+	require.Equal(t, "https://example.com/r?path=/a&at=9f2c", inQuery.Link("9f2c", "a", 0))
+
 	for _, bad := range []api.WebURL{
 		"javascript:alert(1)//{path}", "file:///{path}", "//example.com/{path}", "https://{path}", "https://example.com{path}",
 		"https://user:secret@example.com/{path}", "https://example.com/o/r", "https://example.com/{path}?l={line}", "https://example.com/\n{path}",
+		"https://example.com/r?at=1&line={line}&path={path}",
 	} {
 		require.Error(t, bad.Check(), bad)
 	}

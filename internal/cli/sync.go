@@ -117,7 +117,7 @@ its id. Where no host can be asked, as over ssh, it waits until you trust its so
 	flags.IntVar(&s.config.MaxDelete, "max-delete", defaultMaxDelete, "delete nothing if more than `N` repositories have left at once")
 	// It follows a push at once, and not at the next pass. It is off because it opens a port and needs a secret. Turn it on if the code host can
 	// reach this machine. Its gain wasn't measured. See journal/sources.md.
-	flags.StringVar(&s.listen, "webhook-listen", "", "take GitHub, GitLab, Gitea and Bitbucket webhooks at this `ADDRESS`")
+	flags.StringVar(&s.listen, "webhook-listen", "", "take code hosts' webhooks at this `ADDRESS`")
 	flags.StringVar(&s.secretFile, "webhook-secret-file", "", "the `FILE` with the webhooks' secret")
 	flags.StringVar(&s.metricsListen, "metrics-listen", "", "serve /metrics, /healthz and /readyz at this `ADDRESS`")
 	cmd.MarkFlagsRequiredTogether("webhook-listen", "webhook-secret-file")

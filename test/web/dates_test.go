@@ -44,6 +44,9 @@ func datesAndBlame(b *tab, c *harness.Cluster) {
 		"/src/{commit}/{path}#lines-", "/+/{commit}/{path}#", "/browse/{path}?at={commit}#"]
 		.map((form) => m.blameURL("https://h" + form + "{line}", {commit: "c", bytes: "a"}, 2, 4).slice("https://h".length)))`
 	require.Equal(b.t, "/-/blame/c/a#L2-4,/blame/commit/c/a#L2-L4,/annotate/c/a#lines-2:4,/+blame/c/a#2-4,", b.eval(forms))
+	const azure = `import("/assets/dates.js").then((m) => [2, 0].map((line) =>
+		m.blameURL("https://h?path=/{path}&_a=contents&line={line}&lineEnd={line}&lineStartColumn=1", {commit: "c", bytes: "a"}, line, 4)))`
+	require.Equal(b.t, "https://h?path=/a&_a=blame&line=2&lineEnd=4&lineStartColumn=1,https://h?path=/a&_a=blame", b.eval(azure))
 
 	b.do(chromedp.EmulateViewport(360, 740))
 	b.open(search("Aging after:2025-03-02 before:2025-03-09"))

@@ -63,6 +63,22 @@ type payload struct {
 		WebURL          string      `json:"web_url"`
 		VisibilityLevel *int        `json:"visibility_level"`
 	} `json:"project"`
+
+	// Azure DevOps.
+	EventType string        `json:"eventType"`
+	Resource  azureResource `json:"resource"`
+
+	// Gerrit.
+	ProjectName string `json:"projectName"`
+	RefUpdate   struct{ Project, RefName string }
+}
+
+// gerritProject returns the project whose branches or tags may have changed, or "". Every comment on a change updates a ref too.
+func (p *payload) gerritProject() string {
+	if strings.HasPrefix(p.RefUpdate.RefName, "refs/changes/") {
+		return ""
+	}
+	return cmp.Or(p.RefUpdate.Project, p.ProjectName)
 }
 
 type repository struct {
@@ -116,11 +132,14 @@ func parseEvent(header http.Header, body []byte) (event, error) {
 	if _, otherType := errors.AsType[*json.UnmarshalTypeError](err); err != nil && !otherType {
 		return event{}, err
 	}
+	if strings.HasPrefix(p.EventType, "git.") {
+		return p.Resource.event(p.EventType), nil
+	}
 	if p.Repository.path() == "" && p.New.path() != "" {
 		p.Repository = p.New
 	}
 	e := event{
-		path: cmp.Or(p.Repository.path(), p.Project.Path, p.Path),
+		path: cmp.Or(p.Repository.path(), p.Project.Path, p.Path, p.gerritProject()),
 		id:   cmp.Or(p.Repository.UUID, p.Repository.ID.String(), p.Project.ID.String(), p.ProjectID.String()),
 	}
 	e.from, e.private = p.oldPath(), p.private()
@@ -139,18 +158,24 @@ func parseEvent(header http.Header, body []byte) (event, error) {
 	case "group_destroy":
 		e = event{group: true, path: p.GroupPath, deleted: true}
 	}
-	site := cmp.Or(p.Repository.HTMLURL, p.Repository.Links.HTML.Href, p.Project.WebURL, header.Get("X-Gitlab-Instance"))
-	if u, err := url.Parse(site); err == nil {
-		e.host = strings.ToLower(u.Hostname())
-		if u.Port() != usualPorts[u.Scheme] {
-			e.port = u.Port()
-		}
-		e.prefix = strings.Trim(strings.TrimSuffix(strings.ToLower(u.Path), strings.ToLower(e.path)), "/")
-	}
+	e.noteSite(cmp.Or(p.Repository.HTMLURL, p.Repository.Links.HTML.Href, p.Project.WebURL, header.Get("X-Gitlab-Instance")))
 	if header.Get("X-Gitlab-Token") != "" {
 		e.noteSetAside(cmp.Or(e.id, p.GroupID.String()))
 	}
 	return e, nil
+}
+
+// noteSite takes the host from the address of the repository's page, or of the host itself.
+func (e *event) noteSite(address string) {
+	u, err := url.Parse(address)
+	if err != nil {
+		return
+	}
+	e.host = strings.ToLower(u.Hostname())
+	if u.Port() != usualPorts[u.Scheme] {
+		e.port = u.Port()
+	}
+	e.prefix = strings.Trim(strings.TrimSuffix(strings.ToLower(u.Path), strings.ToLower(e.path)), "/")
 }
 
 // The events that may change who can read: GitHub's and Gitea's by their kind, and GitLab's by the start of their name.
@@ -196,7 +221,7 @@ func (e event) isAt(t target, at string) bool {
 	if at == "" {
 		return false
 	}
-	own, at := strings.ToLower(t.hostPath()), strings.ToLower(at)
+	own, at := strings.ToLower(t.pathInEvents()), strings.ToLower(at)
 	if e.group {
 		own, at = own+"/", at+"/"
 		return strings.HasPrefix(own, at) || strings.HasPrefix(own, path.Join(e.prefix, at)+"/")
@@ -204,13 +229,13 @@ func (e event) isAt(t target, at string) bool {
 	if t.remote.host == "" {
 		return strings.HasSuffix("/"+own, "/"+at)
 	}
-	// Bitbucket Data Center serves git under /scm.
-	return own == at || own == path.Join(e.prefix, at) || own == "scm/"+at
+	// Bitbucket Data Center serves git under /scm, after a root that its events don't give.
+	return own == at || own == path.Join(e.prefix, at) || strings.HasSuffix("/"+own, "/scm/"+at)
 }
 
 // mayConcern reports whether a target's path ends as the event's does. That is reason enough for a fetch.
 func (e event) mayConcern(t target) bool {
-	return strings.HasSuffix(strings.ToLower("/"+t.hostPath()), strings.ToLower("/"+e.path))
+	return strings.HasSuffix(strings.ToLower("/"+t.pathInEvents()), strings.ToLower("/"+e.path))
 }
 
 func (e event) hasID(known state) bool { return e.id != "" && e.id == known.News.ID }

@@ -30,7 +30,7 @@ const (
 //go:embed post-receive
 var PostReceiveHook string
 
-// Webhooks returns the handler for GitHub, GitLab, Gitea and Bitbucket, which refuses everything
+// Webhooks returns the handler for GitHub, GitLab, Gitea, Bitbucket, Azure DevOps and Gerrit, which refuses everything
 // while the secret is empty. An event can hide or delete a repository, and never opens one or says whose commits are at a URL.
 // What is fetched, and from where, never comes from a request.
 func (m *Mirror) Webhooks(currentSecret func() []byte) http.Handler {
@@ -44,8 +44,8 @@ func (m *Mirror) Webhooks(currentSecret func() []byte) http.Handler {
 		// A form's signature is of the whole body at GitHub, and of the JSON alone at Gitea.
 		payload, isForm := formPayload(body)
 		secret := currentSecret()
-		signed := authentic(r.Header, body, secret) || (isForm && authentic(r.Header, payload, secret))
-		if !signed {
+		signed := isSigned(r.Header, body, secret) || (isForm && isSigned(r.Header, payload, secret))
+		if len(secret) == 0 || (!signed && !bearsSecret(r, secret)) {
 			m.config.Log.Warn("refused a webhook whose signature is wrong or absent", "from", r.RemoteAddr)
 			http.Error(w, "Set this webhook's secret to the one in spur sync's --webhook-secret-file.", http.StatusUnauthorized)
 			return
@@ -71,15 +71,23 @@ func (m *Mirror) Webhooks(currentSecret func() []byte) http.Handler {
 	return mux
 }
 
-func authentic(header http.Header, body, secret []byte) bool {
+func isSigned(header http.Header, body, secret []byte) bool {
 	mac := hmac.New(sha256.New, secret)
 	mac.Write(body)
 	// X-Hub-Signature is Bitbucket's. GitHub and Gitea put an SHA-1 there, so it comes last.
 	signed := cmp.Or(header.Get("X-Hub-Signature-256"), header.Get("X-Gitea-Signature"), header.Get("X-Hub-Signature"))
 	signature, _ := hex.DecodeString(strings.TrimPrefix(signed, "sha256="))
-	// GitLab sends the secret itself. Hashing it first hides its length.
-	token, want := sha256.Sum256([]byte(header.Get("X-Gitlab-Token"))), sha256.Sum256(secret)
-	return len(secret) > 0 && (hmac.Equal(signature, mac.Sum(nil)) || hmac.Equal(token[:], want[:]))
+	return hmac.Equal(signature, mac.Sum(nil))
+}
+
+// bearsSecret is for hosts that sign nothing. GitLab sends the secret in a header, Azure DevOps as a password, and Gerrit only in the URL.
+func bearsSecret(r *http.Request, secret []byte) bool {
+	_, password, _ := r.BasicAuth()
+	want := sha256.Sum256(secret) // Comparing hashes hides the length.
+	return slices.ContainsFunc([]string{r.Header.Get("X-Gitlab-Token"), password, r.URL.Query().Get("token")}, func(given string) bool {
+		hash := sha256.Sum256([]byte(given))
+		return hmac.Equal(hash[:], want[:])
+	})
 }
 
 // formPayload returns the JSON of a form that has it in one field. Any other body is the JSON itself.

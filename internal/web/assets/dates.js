@@ -10,10 +10,11 @@ export function dateOf({ date }) {
   return !!date && h("time", { datetime: date, title: `Last changed ${date.replace("T", " ").replace("Z", " UTC")}` }, date.slice(0, 10));
 }
 
-// What a host's address of a file has, and what that of its blame has instead: GitHub and GitLab, Gitea, Bitbucket, and Gitiles.
+// What a host's address of a file has, and what that of its blame has instead: GitHub and GitLab, Gitea, Bitbucket, Gitiles, and Azure DevOps.
 const blameForms = [
   ["/blob/{commit}/", "/blame/{commit}/"], ["/src/commit/{commit}/", "/blame/commit/{commit}/"],
   ["/src/{commit}/{path}#lines-", "/annotate/{commit}/{path}#lines-"], ["/+/{commit}/", "/+blame/{commit}/"],
+  ["&_a=contents", "&_a=blame"],
 ];
 
 /**

@@ -79,6 +79,9 @@ export const treeURL = (place) => `/tree?${placeQuery({ ...place, blob: "" })}`;
 /** @param {string} bytes */
 const escapeBytes = (bytes) => bytes.replace(/[^\w./~-]/g, (byte) => `%${byte.charCodeAt(0).toString(16).toUpperCase().padStart(2, "0")}`);
 
+// The end of a pattern that a link to a whole file leaves out.
+const linePart = /(#|&[^&#]*\{line\}).*/;
+
 // How each host goes on from a range's first line to its last, by the fragment of its pattern.
 const rangeJoints = new Map([["L{line}", "-L"], ["lines-{line}", ":"], ["{line}", "-"]]);
 
@@ -91,10 +94,10 @@ const rangeJoints = new Map([["L{line}", "-L"], ["lines-{line}", ":"], ["{line}"
  */
 export function hostURL(pattern, { commit = "", bytes }, line, last = line, toOtherView = (same) => same) {
   if (!pattern || !/^https?:/i.test(pattern)) return "";
-  const [page, fragment] = pattern.split("#");
+  const [page, fragment] = [pattern.replace(linePart, ""), pattern.split("#")[1]];
   const joint = page.includes("/-/blob/") ? "-" : rangeJoints.get(fragment); // GitLab writes #L1-2.
   const lines = last > line && joint ? `${line}${joint}${last}` : `${line}`;
-  return toOtherView(line ? pattern : page)
+  return toOtherView(line ? pattern : page).replace("&lineEnd={line}", `&lineEnd=${last}`) // Azure DevOps names both ends.
     .replaceAll("{commit}", escapeBytes(toBytes(commit))).replaceAll("{path}", escapeBytes(bytes)).replaceAll("{line}", lines);
 }
 
