@@ -108,6 +108,10 @@ type Status struct {
 	NextEtcd []EtcdMember `json:"next_etcd,omitempty"`
 	// NeededHosts must not be stopped now. Any one other host may be.
 	NeededHosts []NeededHost `json:"needed_hosts"`
+	// Batches divides all other hosts. Those of one batch, or any part of it, may be stopped together now.
+	Batches [][]string `json:"batches"`
+	// Processes lists those that run, of every role.
+	Processes []Process `json:"processes"`
 }
 
 // EtcdMember is one of the servers that hold the log.
@@ -187,6 +191,9 @@ type Machine struct {
 	Shards  int `json:"shards"`
 	Serving int `json:"serving"`
 }
+
+// IsWell reports whether the process is up, can be called, and serves all its replicas.
+func (m Machine) IsWell() bool { return m.Up && !m.Unreachable && m.Serving == m.Shards }
 
 // SlowQuery is one of the slowest recent searches on the gateway that answered.
 type SlowQuery struct {

@@ -1379,6 +1379,11 @@ components:
           type: array
           description: The hosts that must not be stopped now. Any one other may be.
           items: {$ref: "#/components/schemas/NeededHost"}
+        batches:
+          type: array
+          description: All other hosts. Those of one batch, or any part of it, may be stopped together now.
+          items: {type: array, items: {type: string}}
+        processes: {type: array, items: {$ref: "#/components/schemas/Process"}, description: "Those that run, of every role."}
     Upgrade:
       type: object
       description: Present while some process runs a release with a later format than the cluster's.
@@ -1391,6 +1396,8 @@ components:
         role: {type: string, enum: [etcd, catalog, gateway, shard]}
         name: {type: string, description: "A shard process's name, and any other's address."}
         version: {type: string, description: Empty if it has yet to be heard.}
+        host: {type: string}
+        started: {type: string, format: date-time, description: "By its own clock. Absent if it, or the catalog's leader, is of a release that doesn't tell."}
     FinishedUpgrade:
       type: object
       properties:

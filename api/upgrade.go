@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Upgrade is one that has begun: some process runs a release with a later format than the cluster's.
@@ -20,7 +21,19 @@ type Process struct {
 	Name string `json:"name"`
 	// Version is empty if it has yet to be heard.
 	Version string `json:"version"`
+	// Host is that of its address.
+	Host string `json:"host"`
+	// Started is by its own clock. It is zero if the process, or for a shard process the catalog's leader, is of a release that doesn't tell.
+	Started time.Time `json:"started,omitzero"`
 }
+
+// The roles of a Process.
+const (
+	RoleEtcd    = "etcd"
+	RoleCatalog = "catalog"
+	RoleGateway = "gateway"
+	RoleShard   = "shard"
+)
 
 // String says what the upgrade waits for.
 func (u *Upgrade) String() string {

@@ -100,6 +100,9 @@ func New(config Config) (*Client, error) {
 // Server returns the server's URL, without any password.
 func (c *Client) Server() string { return c.server.Redacted() }
 
+// CloseIdleConnections has the next call make a new connection.
+func (c *Client) CloseIdleConnections() { c.http.CloseIdleConnections() }
+
 // request is one call to the API.
 type request struct {
 	// retryFor, if set, takes the place of defaultRetryFor.

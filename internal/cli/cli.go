@@ -54,7 +54,7 @@ func New(version string, roles ...*cobra.Command) *cobra.Command {
 	}{
 		{"Searching:", []*cobra.Command{searchCommand(), countCommand(), exportCommand(), catCommand(), outlineCommand(), definitionsCommand(), explainCommand(), mcpCommand(), loginCommand(), logoutCommand()}},
 		{"Indexing:", []*cobra.Command{pushCommand(), syncCommand(), mirrorCommand(), hookCommand()}},
-		{"Administering:", []*cobra.Command{repoCommand(), teamCommand(), accessCommand(), tokenCommand(), statusCommand(), verifyCommand(), drainCommand(), resizeCommand(), weighCommand(), upgradeCommand()}},
+		{"Administering:", []*cobra.Command{repoCommand(), teamCommand(), accessCommand(), tokenCommand(), statusCommand(), verifyCommand(), drainCommand(), resizeCommand(), weighCommand(), restartCommand(), upgradeCommand()}},
 		{"Running a cluster:", roles},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -26,12 +25,14 @@ const (
 )
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's shards, size and lag, and whether a host may be stopped", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's shards, size and lag, and which hosts may be stopped", Args: cobra.NoArgs}
 	// Off, since people read text. Turn it on for a script.
 	asJSON := cmd.Flags().Bool("json", false, "print the API's answer")
 	// It shows why searches were slow, in place of the cluster's state. Turn it on when users complain. It only chooses a view, so there is no
 	// gain to measure. See journal/monitoring.md.
 	slow := cmd.Flags().Bool("slow", false, "list this gateway's slowest searches of the last 15 minutes")
+	// Off, since a wide cluster has a thousand. Turn it on to find one that is well. It only chooses a view.
+	all := cmd.Flags().Bool("all", false, "list every shard process, and not only the first of those in trouble")
 	// Whoever asks during an outage wants to hear of it, and not to wait for its end.
 	const noRetries = -1
 	return callingWithRetries(cmd, noRetries, func(cmd *cobra.Command, c *client.Client, _ []string) error {
@@ -51,15 +52,18 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			notef(cmd.ErrOrStderr(), "can't tell which mirrors wait for trust: %v", err)
 		}
-		return printStatus(cmd.OutOrStdout(), status, untrusted)
+		return printStatus(cmd.OutOrStdout(), status, untrusted, *all)
 	})
 }
 
-func printStatus(w io.Writer, s *api.Status, untrusted []string) error {
+func printStatus(w io.Writer, s *api.Status, untrusted []string, all bool) error {
 	table := newTable(w)
 	table.row("shards", fmt.Sprintf("%d of %d serving, %d fully replicated", s.Shards.Serving, s.Shards.Total, s.Shards.Replicated))
 	printGrowth(table, s.Shards)
 	table.row("replicas", fmt.Sprintf("%d of each shard", s.Replicas))
+	if len(s.Zones) == 0 {
+		table.row("processes", describeUp(countUp(s.Machines), len(s.Machines)))
+	}
 	for _, zone := range s.Zones {
 		table.row("zone", describeZone(zone))
 	}
@@ -111,28 +115,9 @@ func printStatus(w io.Writer, s *api.Status, untrusted []string) error {
 		table.row("next etcd", api.DescribeEtcd(s.NextEtcd)+"; `spur etcd move` moves the log there")
 	}
 	table.row("catalogs", strings.Join(s.Catalogs, ", "))
-	if len(s.NeededHosts) == 0 {
-		table.row("restart", "any one host may be stopped")
-	}
-	for _, needed := range s.NeededHosts {
-		table.row("restart", fmt.Sprintf("don't stop %s: %s", needed.Host, needed.Reason))
-	}
-	table.row("versions", fmt.Sprintf("gateway %s; catalog's leader %s", s.Version, s.Log.LeaderVersion))
-	table.row()
-	table.row("PROCESS", "MACHINE", "STATE", "SHARDS SERVING", "ADDRESS", "VERSION", "ZONE", "WEIGHT")
-	for _, m := range s.Machines {
-		state := "up"
-		if !m.Up {
-			state = "down"
-		}
-		if m.Unreachable {
-			state += ", but gateways can't call it"
-		}
-		if m.Draining {
-			state += ", draining"
-		}
-		table.row(m.Name, m.Machine, state, fmt.Sprintf("%d of %d", m.Serving, m.Shards), m.Address, cmp.Or(m.Version, "-"), cmp.Or(m.Zone, "-"), fmt.Sprint(m.Weight))
-	}
+	printRestart(table, s, all)
+	table.row("versions", fmt.Sprintf("gateway %s; catalog's leader %s%s", s.Version, s.Log.LeaderVersion, describeVersions(s.Machines)))
+	printProcesses(table, s.Machines, all)
 	return table.flush()
 }
 

@@ -16,7 +16,7 @@ func TestTheStatusNamesAZoneThatIsDownAndNotOnlySpace(t *testing.T) {
 		Machines: []api.Machine{{Machine: "a1", Zone: "a"}, {Machine: "b1", Zone: "b", Up: true}},
 	}
 	var out strings.Builder
-	require.NoError(t, printStatus(&out, status, nil))
+	require.NoError(t, printStatus(&out, status, nil, false))
 	require.Contains(t, out.String(), "its zone's share; start those that are down, such as a1,")
 	require.NotContains(t, out.String(), "add machines or disk")
 }

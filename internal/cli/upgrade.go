@@ -12,8 +12,9 @@ func upgradeCommand() *cobra.Command {
 	finish := &cobra.Command{
 		Use:   "finish",
 		Short: "Turn on the new release's formats, once no process runs the old one",
-		Long: "Until this is run, machines may be restarted one at a time in either release. Afterwards there is no way back,\n" +
-			"and a process of the old release ends as it starts. `spur status` says which processes are still old.",
+		Long: "Until this is run, machines may be restarted in either release, as `spur restart run --to VERSION` does.\n" +
+			"Afterwards there is no way back, and a process of the old release ends as it starts.\n" +
+			"`spur status` says which processes are still old.",
 		Args: cobra.NoArgs,
 	}
 	calling(finish, func(cmd *cobra.Command, c *client.Client, _ []string) error {
@@ -28,5 +29,5 @@ func upgradeCommand() *cobra.Command {
 		}
 		return err
 	})
-	return parent("upgrade", "Finish an upgrade that was made one machine at a time", finish)
+	return parent("upgrade", "Finish an upgrade that was made while the cluster served", finish)
 }

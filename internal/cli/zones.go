@@ -51,7 +51,7 @@ func printWeights(w io.Writer, weights *api.Weights) error {
 
 // describeZone says how a zone stands, and what its operator should do about that.
 func describeZone(zone api.Zone) string {
-	up := fmt.Sprintf("%s: %d of %s up", zone.Name, zone.Up, english.Plural(zone.Processes, "shard process", "shard processes"))
+	up := zone.Name + ": " + describeUp(zone.Up, zone.Processes)
 	switch {
 	case zone.Name == "":
 		return "no --zone was given to " + english.Plural(zone.Processes, "shard process", "shard processes") + "; each such machine counts as a zone of its own"

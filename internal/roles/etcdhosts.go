@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/spur-search/spur/internal/base/limits"
 )
 
 // otherEtcdPort is the one to suggest for a host's second member. Neither it nor the next is any other role's.
@@ -49,7 +51,7 @@ func (e *etcdHosts) Set(list string) error {
 			h.host = host
 			h.port, _ = strconv.Atoi(port) // Zero is refused below.
 		}
-		if !hostPattern.MatchString(h.host) || h.port < 1 || h.port+metricsOffset > 65535 {
+		if !limits.IsHost(h.host) || h.port < 1 || h.port+metricsOffset > 65535 {
 			return fmt.Errorf("%q is neither a host's name or IP address, nor HOST:PORT", item)
 		}
 		if slices.ContainsFunc(*e, func(listed etcdHost) bool { return listed.host == h.host }) {

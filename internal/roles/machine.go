@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/rpc"
 )
@@ -97,13 +97,10 @@ func (m *machine) run(ctx context.Context, cmd *cobra.Command) error {
 	return m.supervisor(family, lock, log).Run(ctx)
 }
 
-// hostPattern admits DNS names and IP addresses. A host also names folders.
-var hostPattern = regexp.MustCompile(`^(\w[\w.-]*|[0-9a-fA-F]*:[0-9a-fA-F]*:[0-9a-fA-F:.]*)$`)
-
 func (m *machine) validate() error {
 	for _, hosts := range [][]string{{m.host}, m.catalogHosts} {
 		for i, host := range hosts {
-			if !hostPattern.MatchString(host) || slices.Contains(hosts[:i], host) {
+			if !limits.IsHost(host) || slices.Contains(hosts[:i], host) {
 				return fmt.Errorf("%q is listed twice, or isn't a host's name or IP address (with no port)", host)
 			}
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/durable"
@@ -145,7 +146,7 @@ func (r *recovering) settleMachines() error {
 		return errors.New("a recovery on machines needs this one's name, and those of all that have etcd or a catalog; " +
 			"give --host, --catalog-hosts and any --etcd-hosts as for spur machine, or put the settings of spur.env in the environment")
 	}
-	if r.machines.Host != "" && !hostPattern.MatchString(r.machines.Host) {
+	if r.machines.Host != "" && !limits.IsHost(r.machines.Host) {
 		return fmt.Errorf("--host %q isn't a host's name or IP address (with no port)", r.machines.Host)
 	}
 	return nil

@@ -4034,6 +4034,7 @@ type NodeReport struct {
 	BusyUs    uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
 	// As in Release.
 	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	Started       int64  `protobuf:"varint,75,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4141,6 +4142,13 @@ func (x *NodeReport) GetBusyUs() uint64 {
 func (x *NodeReport) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *NodeReport) GetStarted() int64 {
+	if x != nil {
+		return x.Started
 	}
 	return 0
 }
@@ -5212,6 +5220,7 @@ type NodeStatus struct {
 	BusyUs    uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
 	// As in its report, or zero.
 	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	Started       int64  `protobuf:"varint,75,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5305,6 +5314,13 @@ func (x *NodeStatus) GetBusyUs() uint64 {
 func (x *NodeStatus) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetStarted() int64 {
+	if x != nil {
+		return x.Started
 	}
 	return 0
 }
@@ -5654,7 +5670,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05zones\x18\x03 \x03(\tR\x05zones\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
 	"standingIn\x12\x1b\n" +
-	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xab\x03\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xc5\x03\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -5670,7 +5686,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
 	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
-	"\x06format\x18\xc8\x01 \x01(\rR\x06formatB\r\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12\x18\n" +
+	"\astarted\x18K \x01(\x03R\astartedB\r\n" +
 	"\v_free_bytesJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\x9c\x04\x10\x9d\x04J\x06\b\xb0\x04\x10\xb1\x04J\x06\b\xb5\x04\x10\xb6\x04J\x06\b\xb6\x04\x10\xb7\x04J\x06\b\xb7\x04\x10\xb8\x04J\x06\b\x94\x05\x10\x95\x05\"\x87\x06\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
@@ -5789,7 +5806,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"has_leader\x18\x03 \x01(\bR\thasLeader\x12\x14\n" +
 	"\x05leads\x18\x04 \x01(\bR\x05leads\x12(\n" +
-	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\x8d\x02\n" +
+	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\xa7\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -5802,7 +5819,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
 	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
-	"\x06format\x18\xc8\x01 \x01(\rR\x06format*F\n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12\x18\n" +
+	"\astarted\x18K \x01(\x03R\astarted*F\n" +
 	"\tPushState\x12\n" +
 	"\n" +
 	"\x06STAGED\x10\x00\x12\r\n" +

@@ -7120,7 +7120,9 @@ type Release struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version string                 `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The newest format of a cluster that it knows.
-	Format        uint32 `protobuf:"varint,2,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,2,opt,name=format,proto3" json:"format,omitempty"`
+	// When the process began, in microseconds since 1970 by its own clock. It only tells one run from the next.
+	Started       int64 `protobuf:"varint,75,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7165,6 +7167,13 @@ func (x *Release) GetVersion() string {
 func (x *Release) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *Release) GetStarted() int64 {
+	if x != nil {
+		return x.Started
 	}
 	return 0
 }
@@ -7845,10 +7854,11 @@ const file_log_proto_rawDesc = "" +
 	"SpreadBlob\x12\x12\n" +
 	"\x04blob\x18\x01 \x01(\fR\x04blob\"'\n" +
 	"\rFinishUpgrade\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\";\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"U\n" +
 	"\aRelease\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
-	"\x06format\x18\x02 \x01(\rR\x06formatB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\x06format\x18\x02 \x01(\rR\x06format\x12\x18\n" +
+	"\astarted\x18K \x01(\x03R\astartedB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once

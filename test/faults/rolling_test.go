@@ -69,16 +69,24 @@ func inEachUpgrade(t *testing.T, seed uint64, test func(*testing.T, *rolling)) {
 
 const thisRelease = ""
 
+func rollingShape() harness.Shape {
+	shape := redundant()
+	shape.Members = map[string]int{harness.Etcd: 3, harness.Catalog: 3, harness.Gateway: 3, harness.Shard: 3}
+	// The default ages keep a cursor, and the log's whole archive, to the end.
+	shape.Flags[harness.Catalog] = []string{"--checkpoint-every", "2s", "--snapshot-age", "1h"}
+	return shape
+}
+
 func beginRolling(t *testing.T, seed uint64, pair releases) *rolling {
+	return beginRollingIn(t, seed, pair, rollingShape())
+}
+
+func beginRollingIn(t *testing.T, seed uint64, pair releases, shape harness.Shape) *rolling {
 	t.Parallel()
 	harness.Binary(t) // A member that had to build it would hold up the fleet's network meanwhile.
 	r := &rolling{store: t.TempDir(), releases: pair}
-	shape := redundant()
 	shape.Binary = pair.old
-	shape.Members = map[string]int{harness.Etcd: 3, harness.Catalog: 3, harness.Gateway: 3, harness.Shard: 3}
 	shape.StoreFlags = []string{"--store", r.store}
-	// The default ages keep a cursor, and the log's whole archive, to the end.
-	shape.Flags[harness.Catalog] = []string{"--checkpoint-every", "2s", "--snapshot-age", "1h"}
 	fleet := harness.NewFleet(t, shape)
 	r.balancer = newBalancer(t, fleet.Members(harness.Gateway))
 	r.trial = beginOn(t, seed, fleet, shape.Shards, func(c *checker.Config) {

@@ -22,8 +22,9 @@ func TestStatusShowsVersions(t *testing.T) {
 	c := harness.Up(t, "--shards", "2", "--nodes", "2", "--replicas", "1")
 	version := strings.TrimSpace(strings.TrimPrefix(harness.Run(t, "", "--version").Stdout, "spur version"))
 	require.NotEmpty(t, version)
-	status := harness.Run(t, c.AdminToken, "status", "--server", c.URL).Stdout
-	require.Equal(t, 4, strings.Count(status, version), "the gateway, the leader and two shard processes:\n%s", status)
+	status := harness.Run(t, c.AdminToken, "status", "--all", "--server", c.URL).Stdout
+	require.Contains(t, status, "2 shard processes "+version)
+	require.Equal(t, 5, strings.Count(status, version), "the gateway, the leader, that sum and two shard processes:\n%s", status)
 }
 
 func TestASlowSearchIsLoggedWithItsCallerAndWithoutItsQuery(t *testing.T) {

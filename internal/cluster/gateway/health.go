@@ -110,6 +110,16 @@ func (h health) outage() error {
 	return api.Errorf(api.CodeUnavailable, "Wait, or see the catalogs' logs.", "no catalog leads, though etcd has a quorum: %s", api.DescribeEtcd(h.etcd))
 }
 
+// processes lists those that run, but for gateways that are stopping.
+func (h health) processes(now *wire.ClusterStatus) (running []api.Process) {
+	for _, p := range runningProcesses(now, h.answers) {
+		if p.Role != api.RoleGateway || slices.Contains(h.gateways, p.Name) {
+			running = append(running, p.Process)
+		}
+	}
+	return running
+}
+
 // neededHosts returns the hosts that the cluster can't do without just now.
 func (h health) neededHosts(nodes []*wire.NodeStatus, shards []fanout.Holders) []api.NeededHost {
 	reasons := map[string][]string{}

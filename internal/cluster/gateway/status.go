@@ -78,6 +78,8 @@ func (s *Server) status(c *call) error {
 	status.Replicas, status.Zones = int(now.Cluster.GetReplicas()), zonesOf(now)
 	status.Outage, status.NextEtcd = now.Outage, found.nextEtcd
 	status.Format, status.Upgrade = int(now.Format), upgradeOf(now, found.answers)
+	status.Processes = found.processes(now)
+	status.Batches = batchesOf(&status, now.Nodes, shards)
 	if now.LastBackup != 0 {
 		status.LastBackup = time.Unix(now.LastBackup, 0).UTC()
 		status.BackupStale = time.Since(status.LastBackup) > backupStaleAfter

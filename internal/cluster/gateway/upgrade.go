@@ -19,27 +19,31 @@ type runningProcess struct {
 }
 
 func runningProcesses(now *wire.ClusterStatus, catalogs []*wire.CatalogHealth) (running []runningProcess) {
-	add := func(role, name string, r *wire.Release) {
-		running = append(running, runningProcess{api.Process{Role: role, Name: name, Version: r.GetVersion()}, r.GetFormat()})
+	add := func(role, name, address string, r *wire.Release) {
+		process := api.Process{Role: role, Name: name, Version: r.GetVersion(), Host: hostOf(address)}
+		if r.GetStarted() != 0 {
+			process.Started = time.UnixMicro(r.Started).UTC()
+		}
+		running = append(running, runningProcess{process, r.GetFormat()})
 	}
 	members := map[string]*wire.Release{}
 	for _, catalog := range catalogs {
-		add("catalog", catalog.Address, catalog.Release)
-		for _, member := range catalog.Etcd {
+		add(api.RoleCatalog, catalog.Address, catalog.Address, catalog.Release)
+		for _, member := range slices.Concat(catalog.Etcd, catalog.NextEtcd) {
 			if member.Release != nil {
 				members[member.Address] = member.Release
 			}
 		}
 	}
 	for _, address := range slices.Sorted(maps.Keys(members)) {
-		add("etcd", address, members[address])
+		add(api.RoleEtcd, address, address, members[address])
 	}
 	for _, address := range slices.Sorted(maps.Keys(now.Gateways)) {
-		add("gateway", address, now.Gateways[address])
+		add(api.RoleGateway, address, address, now.Gateways[address])
 	}
 	for _, n := range now.Nodes {
 		if !n.Node.GetDown() {
-			add("shard", n.Node.GetName(), &wire.Release{Version: n.Version, Format: n.Format})
+			add(api.RoleShard, n.Node.GetName(), n.Node.GetAddress(), &wire.Release{Version: n.Version, Format: n.Format, Started: n.Started})
 		}
 	}
 	return running
@@ -75,7 +79,7 @@ func (s *Server) finishUpgrade(c *call) error {
 		return c.answer(api.FinishedUpgrade{Format: int(now.Format)})
 	}
 	if len(upgrade.Waiting) > 0 {
-		return api.Errorf(api.CodeInvalidRequest, "Restart those with the new release, one machine at a time, and try again.",
+		return api.Errorf(api.CodeInvalidRequest, "Restart those with the new release, as `spur restart run --to VERSION` does, and try again.",
 			"the upgrade can't be finished: %s", upgrade)
 	}
 	if mayBeReindexing(now) && !s.reindexingEnds(ctx) {

@@ -98,7 +98,7 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 }
 
 func (n *Node) emptyReport() *wire.NodeReport {
-	return &wire.NodeReport{Node: n.Self, Version: release.Version(), Format: release.Format}
+	return &wire.NodeReport{Node: n.Self, Version: release.Version(), Format: release.Format, Started: release.Started()}
 }
 
 func (n *Node) tick() time.Duration { return topology.Tick(int(n.briefing.Load().GetProcesses())) }

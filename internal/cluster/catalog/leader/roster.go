@@ -39,6 +39,7 @@ type node struct {
 	excused  time.Duration
 	version  string
 	format   uint32
+	started  int64
 	replicas map[uint32]*wire.ReplicaReport
 	// troubled lists the shards that it can't restore, or of which it can't read a push.
 	troubled []uint32
@@ -92,6 +93,7 @@ func (r *roster) follow(layout *wire.Map) {
 func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n := l.roster.node(report.Node.Name)
 	n.reported, n.heard, n.version, n.format = report.Node, now, report.Version, report.Format
+	n.started = report.Started
 	n.excused, n.freeBytes = 0, report.FreeBytes
 	n.chargedUs, n.busyUs = report.ChargedUs, report.BusyUs
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
@@ -238,7 +240,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	for _, n := range v.Placement.Map().Nodes {
 		heard := l.roster.node(n.Name)
 		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: heard.version, Format: heard.format, ChargedUs: heard.chargedUs, BusyUs: heard.busyUs}
-		byNode[n.Name].Unreached = heard.unreached
+		byNode[n.Name].Unreached, byNode[n.Name].Started = heard.unreached, heard.started
 	}
 	for shard, nodes := range l.roster.placed.All() {
 		var outdated uint64

@@ -1,0 +1,245 @@
+// Package rolling restarts or upgrades a cluster's hosts, a batch at a time, while it serves.
+//
+// It stops hosts only on the word of a status that shows the cluster whole, and that has them in one batch. It believes
+// the status and not the operator's hook: a host is done once each of its processes tells of a new start, or of the
+// wanted version. So a restart may be cut short at any point, and go on later.
+package rolling
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/wait"
+)
+
+const (
+	// poll is long beside the cost of a status, which asks every process.
+	poll = 500 * time.Millisecond
+	// complainEvery spaces out the lines that say what a restart waits for.
+	complainEvery = 10 * time.Second
+	// defaultParts makes 1,000 hosts about a dozen batches, which take under an hour at four minutes each.
+	defaultParts = 10
+)
+
+// Config describes a restart.
+type Config struct {
+	// Status asks a gateway.
+	Status func(context.Context) (*api.Status, error)
+	// Notef tells the operator of progress.
+	Notef func(format string, args ...any)
+	// StateFile is where the restart's record is kept until it ends.
+	StateFile string
+	// Version, if set, makes it an upgrade: only hosts with a process of another version are restarted.
+	Version string
+	// AtOnce limits the hosts in a batch. Zero means a tenth of all.
+	AtOnce int
+	// Skip lists hosts that are left alone.
+	Skip []string
+	// First has a gateway, and is upgraded first if the one that answers gives no batches. Asked is the name by which that one is called.
+	First, Asked string
+	// Timeout bounds each hook, and each wait for the cluster to be whole. Settle is a pause once it is, before it is checked again.
+	Timeout, Settle time.Duration
+}
+
+// Restart is one that has begun. It is not safe for concurrent use.
+type Restart struct {
+	Config
+	record *record
+}
+
+// Open goes on with the restart in the state file, or else begins one.
+func Open(config Config) (*Restart, error) {
+	record, err := readRecord(config.StateFile)
+	return &Restart{config, record}, err
+}
+
+// Run calls the hook for each host that is due, for all of a batch at once, and returns when the cluster is whole after the last.
+func (r *Restart) Run(ctx context.Context, hook func(ctx context.Context, host string) error) error {
+	if len(r.record.Processes) > 0 {
+		r.Notef("going on with the restart in %s", r.StateFile)
+	}
+	batches, err := r.Plan(ctx)
+	for err == nil && len(batches) > 0 {
+		batch := batches[0]
+		r.Notef("restarting %s, with %d more to go: %s", english.Plural(len(batch), "host", ""), len(slices.Concat(batches[1:]...)), strings.Join(batch, " "))
+		if err := r.callHooks(ctx, hook, batch); err != nil {
+			return r.halted(err)
+		}
+		batches, err = r.Await(ctx, batch)
+	}
+	return err
+}
+
+func (r *Restart) callHooks(ctx context.Context, hook func(context.Context, string) error, batch []string) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, r.Timeout, fmt.Errorf("it didn't end within %s", r.Timeout))
+	defer cancel()
+	failures := make([]error, len(batch))
+	var running sync.WaitGroup
+	for i, host := range batch {
+		// One failure cancels no other hook, which might then leave its host stopped.
+		running.Go(func() {
+			if err := hook(ctx, host); err != nil {
+				failures[i] = fmt.Errorf("the hook failed for %s: %w", host, cmp.Or(context.Cause(ctx), err))
+			}
+		})
+	}
+	running.Wait()
+	return errors.Join(failures...)
+}
+
+// Plan waits until the cluster is whole, and returns the batches that are left. Only the first may be stopped on its word.
+func (r *Restart) Plan(ctx context.Context) ([][]string, error) {
+	status, err := r.awaitWhole(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return r.plan(status)
+}
+
+// Await waits until some hosts have been restarted and the cluster is whole, and returns the batches that are left.
+func (r *Restart) Await(ctx context.Context, hosts []string) ([][]string, error) {
+	for _, host := range hosts {
+		if !r.knows(host) {
+			return nil, fmt.Errorf("%s has no host %q; `spur restart plan` lists the hosts, and writes that file", r.StateFile, host)
+		}
+	}
+	if _, err := r.awaitWhole(ctx, hosts); err != nil {
+		return nil, err
+	}
+	if !wait.Sleep(ctx, r.Settle) {
+		return nil, ctx.Err()
+	}
+	status, err := r.awaitWhole(ctx, hosts)
+	if err != nil {
+		return nil, err
+	}
+	return r.plan(status)
+}
+
+func (r *Restart) knows(host string) bool {
+	return host == r.First && host != "" || slices.ContainsFunc(r.record.Processes, func(p api.Process) bool { return p.Host == host })
+}
+
+// awaitWhole returns the first status in which the cluster is whole, and some hosts are back.
+func (r *Restart) awaitWhole(ctx context.Context, hosts []string) (*api.Status, error) {
+	began := time.Now()
+	complained := began
+	for {
+		status, why := r.Status(ctx)
+		refusal, isRefusal := errors.AsType[*api.Error](why)
+		if isRefusal && (refusal.Code == api.CodeUnauthenticated || refusal.Code == api.CodeForbidden) {
+			return nil, why
+		}
+		if why == nil {
+			why = cmp.Or(r.whyNotBack(status, hosts), r.whyNotWhole(status), r.whyNotFirst(status, hosts))
+		}
+		switch {
+		case why == nil:
+			return status, nil
+		case time.Since(began) >= r.Timeout:
+			return nil, r.halted(fmt.Errorf("the cluster isn't whole after %s: %w", r.Timeout, why))
+		case time.Since(complained) >= complainEvery:
+			complained = time.Now()
+			r.Notef("waiting, since %v", why)
+		}
+		if !wait.Sleep(ctx, poll) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// whyNotFirst returns nil unless First has been restarted, and its gateway has yet to answer. No earlier gateway may know of that host.
+func (r *Restart) whyNotFirst(s *api.Status, restarted []string) error {
+	if listsProcesses(s) || !slices.Contains(restarted, r.First) {
+		return nil
+	}
+	return fmt.Errorf("a gateway of the old release still answers, though %s was restarted", r.First)
+}
+
+func (r *Restart) halted(err error) error {
+	if errors.Is(err, context.Canceled) {
+		return err
+	}
+	return &api.Error{Message: err.Error(), Hint: "No more hosts were stopped. Mend that, or --skip a host that is gone, and run the same command to go on."}
+}
+
+// due returns the hosts that have yet to be restarted, each with a process that shows it.
+func (r *Restart) due(s *api.Status) map[string]api.Process {
+	due, before := map[string]api.Process{}, r.record.byID()
+	for _, p := range processesOf(s) {
+		isDue := p.Version != r.Version
+		if r.Version == "" {
+			recorded, isRecorded := before[processID{p.Role, p.Name}]
+			isDue = isRecorded && (p.Started.IsZero() || p.Started.Equal(recorded.Started))
+		}
+		if isDue && !slices.Contains(r.Skip, p.Host) {
+			due[p.Host] = p
+		}
+	}
+	return due
+}
+
+// plan brings the state file up to date, or removes it if nothing is left to do.
+func (r *Restart) plan(s *api.Status) ([][]string, error) {
+	running := processesOf(s)
+	if i := slices.IndexFunc(running, func(p api.Process) bool { return p.Started.IsZero() }); i >= 0 && r.Version == "" {
+		return nil, &api.Error{
+			Message: fmt.Sprintf("the %s process %s doesn't tell when it started, so its restart couldn't be confirmed", running[i].Role, running[i].Name),
+			Hint:    "To upgrade the cluster, give --to VERSION.",
+		}
+	}
+	r.record.learn(running)
+	for _, host := range r.Skip {
+		if !r.knows(host) {
+			r.Notef("--skip names %s, where no process is known to run", host)
+		}
+	}
+	due := r.due(s)
+	if len(due) == 0 {
+		return nil, removeRecord(r.StateFile)
+	}
+	batches := r.singly(running, due)
+	if listsProcesses(s) {
+		batches = r.cut(s.Batches, due)
+	} else {
+		r.Notef("the gateway that answered gives no batches, so hosts go one at a time until an upgraded one answers")
+	}
+	return batches, r.record.write(r.StateFile)
+}
+
+// cut returns the hosts of the batches that are due, in even parts of at most AtOnce.
+func (r *Restart) cut(batches [][]string, due map[string]api.Process) (parts [][]string) {
+	most := cmp.Or(r.AtOnce, (len(slices.Concat(batches...))+defaultParts-1)/defaultParts)
+	for _, batch := range batches {
+		batch = slices.DeleteFunc(slices.Clone(batch), func(host string) bool { return due[host].Host == "" })
+		for left := (len(batch) + most - 1) / most; left > 0; left-- {
+			size := (len(batch) + left - 1) / left
+			parts, batch = append(parts, batch[:size]), batch[size:]
+		}
+	}
+	return parts
+}
+
+// singly returns each host that is due as a batch of its own, in the order that soonest has an upgraded gateway answer.
+func (r *Restart) singly(running []api.Process, due map[string]api.Process) (batches [][]string) {
+	hosts := slices.Collect(maps.Keys(due))
+	if r.First != "" && !slices.Contains(hosts, r.First) {
+		hosts = append(hosts, r.First)
+	}
+	posts := postsOf(running)
+	rank := func(host string) int {
+		return slices.Index([]bool{host == r.First, host == r.Asked, posts[post{api.RoleGateway, host}], posts[post{api.RoleShard, host}], true}, true)
+	}
+	slices.SortFunc(hosts, func(a, b string) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a, b)) })
+	return slices.Collect(slices.Chunk(hosts, 1))
+}

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// hostWork is what stops with a host.
+type hostWork struct {
+	name, zone string
+	// roles counts its processes.
+	roles map[string]int
+	// replicas counts those that it holds, and twins the shards that it shares with each other host.
+	replicas int
+	twins    map[*hostWork]int
+}
+
+// batch is a set of hosts that may stop together, if none of them is needed alone.
+//
+// No two of its hosts share a shard, and it has at most one host with a catalog and one with a member of etcd. So whatever
+// stands in for one of its hosts is outside it, and stopping them all loses no more shards or quorums than stopping one.
+// The other rules are for capacity, and a single host is exempt from them: a batch has at most a quarter of the gateways and
+// a third of the shard processes, and gives no other host the searches of over half its replicas again.
+// Every rule also holds for any part of a batch.
+type batch struct {
+	hosts []*hostWork
+	roles map[string]int
+	// inherited counts, for each host outside, the shards whose searches it takes over.
+	inherited map[*hostWork]int
+}
+
+// admits reports whether the batch may have one more host. most limits its processes of each role.
+func (b *batch) admits(h *hostWork, most map[string]int) bool {
+	for role, count := range h.roles {
+		if b.roles[role] > 0 && b.roles[role]+count > most[role] {
+			return false
+		}
+	}
+	for twin, shared := range h.twins {
+		if b.inherited[twin] > 0 && b.inherited[twin]+shared > (twin.replicas+1)/2 {
+			return false
+		}
+	}
+	return b.inherited[h] == 0
+}
+
+func (b *batch) add(h *hostWork) {
+	b.hosts = append(b.hosts, h)
+	for role, count := range h.roles {
+		b.roles[role] += count
+	}
+	for twin, shared := range h.twins {
+		b.inherited[twin] += shared
+	}
+}
+
+// batchesOf divides the hosts of a status's processes, but for its needed hosts. Each joins the first batch that admits it,
+// zone by zone, so an unchanged cluster always gets the same batches.
+func batchesOf(status *api.Status, nodes []*wire.NodeStatus, shards []fanout.Holders) [][]string {
+	hosts, total := workOf(status.Processes, nodes, shards), map[string]int{}
+	for _, p := range status.Processes {
+		total[p.Role]++
+	}
+	most := map[string]int{api.RoleEtcd: 1, api.RoleCatalog: 1, api.RoleGateway: total[api.RoleGateway] / 4, api.RoleShard: (total[api.RoleShard] + 2) / 3}
+	var batches []*batch
+	for _, h := range hosts {
+		first := slices.IndexFunc(batches, func(b *batch) bool { return b.admits(h, most) })
+		if first < 0 {
+			first = len(batches)
+			batches = append(batches, &batch{roles: map[string]int{}, inherited: map[*hostWork]int{}})
+		}
+		batches[first].add(h)
+	}
+	isNeeded := map[string]bool{}
+	for _, needed := range status.NeededHosts {
+		isNeeded[needed.Host] = true
+	}
+	named := [][]string{}
+	for _, b := range batches {
+		var names []string
+		for _, h := range b.hosts {
+			if len(h.roles) > 0 && !isNeeded[h.name] {
+				names = append(names, h.name)
+			}
+		}
+		if len(names) > 0 {
+			named = append(named, names)
+		}
+	}
+	return named
+}
+
+// workOf returns the hosts in order of zone and name.
+func workOf(processes []api.Process, nodes []*wire.NodeStatus, shards []fanout.Holders) []*hostWork {
+	byName := map[string]*hostWork{}
+	named := func(name string) *hostWork {
+		if byName[name] == nil {
+			byName[name] = &hostWork{name: name, roles: map[string]int{}, twins: map[*hostWork]int{}}
+		}
+		return byName[name]
+	}
+	for _, p := range processes {
+		named(p.Host).roles[p.Role]++
+	}
+	for _, n := range nodes {
+		named(hostOf(n.Node.GetAddress())).zone = n.Node.GetZone()
+	}
+	for _, holders := range shards {
+		hosts := countByHost(slices.Concat(holders.Answering, holders.Silent))
+		for host := range hosts {
+			named(host).replicas++
+			for twin := range hosts {
+				if twin != host {
+					named(host).twins[named(twin)]++
+				}
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(byName), func(a, b *hostWork) int { return cmp.Or(cmp.Compare(a.zone, b.zone), cmp.Compare(a.name, b.name)) })
+}
