@@ -131,7 +131,7 @@ func TestARestoreOfAnEarlierStateFailsIfThatIsRemovedMeanwhile(t *testing.T) {
 			}
 			return err
 		}}
-		_, err := restore(t, recovery.AtEpoch(slow, earlier.Epoch), memstore.New())
+		_, err := restore(t, recovery.AtEpoch(readOnly{slow}, earlier.Epoch), memstore.New())
 		require.ErrorContains(t, err, "the backup has no state of epoch")
 	})
 }
@@ -166,7 +166,7 @@ func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) 
 					c.lose("o/a")
 				}
 			}}
-			_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: slow, To: c.backup, Work: t.TempDir()})
+			_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: readOnly{slow}, To: c.backup, Work: t.TempDir()})
 			require.NoError(t, err)
 			c.backUpKeeping(0)
 		})
@@ -176,7 +176,7 @@ func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) 
 			c.backUpKeeping()
 			c.part = c.checkpointShard(c.part)
 			var overtaken atomic.Bool
-			_, err := c.backUp(hookedStore{c.backup, func(kind string) error {
+			_, err := c.backUpUnpinned(hookedStore{c.backup, func(kind string) error {
 				if kind == checkpoint.Kind && !overtaken.Swap(true) {
 					c.lose("o/a")
 					c.backUpKeeping(0)
@@ -191,7 +191,7 @@ func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) 
 		runLosing(t, func(t *testing.T, c *losingCluster) {
 			c.backUpKeeping()
 			var kept recovery.EarlierState
-			_, err := c.backUp(hookedStore{c.backup, func(kind string) error {
+			_, err := c.backUpUnpinned(hookedStore{c.backup, func(kind string) error {
 				if storesMark(kind) && kept.Epoch == 0 {
 					c.lose("o/a")
 					kept = c.backUpKeeping(0)[0]
@@ -211,7 +211,7 @@ func TestABackupEndsThoughOthersKeepOvertakingIt(t *testing.T) {
 		const most = 30
 		overtakers := 0
 		var overtaking sync.Mutex // Parts are stored side by side, and one overtaker at a time is enough.
-		_, err := c.backUp(hookedStore{c.backup, func(kind string) error {
+		_, err := c.backUpUnpinned(hookedStore{c.backup, func(kind string) error {
 			if kind != checkpoint.Kind || !overtaking.TryLock() {
 				return nil
 			}
@@ -235,7 +235,7 @@ func TestABackupThatIsOvertakenAsItStoresItsMarkLeavesOnlyStatesThatRestore(t *t
 		c.backUpKeeping()
 		c.part = c.checkpointShard(c.part)
 		var overtaken atomic.Bool
-		said, err := c.backUp(hookedStore{c.backup, func(kind string) error {
+		said, err := c.backUpUnpinned(hookedStore{c.backup, func(kind string) error {
 			if storesMark(kind) && !overtaken.Swap(true) {
 				c.lose("o/a")
 				c.backUpKeeping(0)

@@ -246,29 +246,38 @@ func TestABackupNeverReplacesOneWithWritesThatItLacks(t *testing.T) {
 	})
 }
 
-func TestARestoreThatABackupOvertakesMovesOn(t *testing.T) {
+func TestARestoreThatABackupOvertakesKeepsItsStateOrFails(t *testing.T) {
 	tier.Integration(t)
-	run(t, 1, func(t *testing.T, c *cluster) {
-		c.report()
-		backup, first, last := memstore.New(), c.checkpointShard(""), ""
-		_, err := c.backUp(backup)
-		require.NoError(t, err)
-		slow := hookedStore{backup, func(name string) error {
-			if name != first {
-				return nil
-			}
-			last = c.checkpointShard(c.checkpointShard(first))
-			time.Sleep(4 * objectAge)
+	for _, mayPin := range []bool{true, false} {
+		run(t, 1, func(t *testing.T, c *cluster) {
+			c.report()
+			backup, first := memstore.New(), c.checkpointShard("")
 			_, err := c.backUp(backup)
-			return err
-		}}
-		restored := memstore.New()
-		result, err := restore(t, slow, restored)
-		require.NoError(t, err)
-		require.NotContains(t, backup.Names(), first)
-		require.Empty(t, result.Damaged)
-		require.Contains(t, restored.Names(), last)
-	})
+			require.NoError(t, err)
+			var overtaken atomic.Bool
+			var slow objstore.Store = hookedStore{backup, func(name string) error {
+				if name != first || overtaken.Swap(true) {
+					return nil
+				}
+				c.checkpointShard(c.checkpointShard(first))
+				time.Sleep(4 * objectAge)
+				_, err := c.backUp(backup)
+				return err
+			}}
+			restored := memstore.New()
+			if !mayPin {
+				_, err := restore(t, readOnly{slow}, restored)
+				require.ErrorContains(t, err, "a later backup has replaced the state")
+			}
+			result, err := restore(t, slow, restored)
+			require.NoError(t, err)
+			require.Empty(t, result.Damaged)
+			require.Equal(t, mayPin, slices.Contains(restored.Names(), first))
+			_, err = c.backUp(backup)
+			require.NoError(t, err)
+			require.NotContains(t, backup.Names(), first)
+		})
+	}
 }
 
 func TestAnObjectThatCannotBeReadIsReportedByABackupAndNeverGivenUpByARestore(t *testing.T) {

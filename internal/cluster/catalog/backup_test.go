@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/recovery"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
@@ -68,32 +68,79 @@ func (s hookedStore) PutAs(ctx context.Context, name string, data []byte) error 
 	return s.Store.PutAs(ctx, name, data)
 }
 
-func TestABackupThatTheCollectorOvertakesMovesOn(t *testing.T) {
-	// While one of its hosts is down, a store can't say that an object is absent.
-	for name, answer := range map[string]error{"absent": objstore.ErrNotFound, "unread": syscall.ECONNREFUSED} {
-		t.Run(name, func(t *testing.T) {
-			run(t, 1, func(t *testing.T, c *cluster) {
-				c.report()
-				first, last := c.checkpointShard(""), ""
-				slow := hookedStore{c.store, func(name string) error {
-					if name == first {
-						last = c.checkpointShard(c.checkpointShard(first))
-						time.Sleep(4 * objectAge)
-						require.NotContains(t, c.store.Names(), first)
-					}
-					if !slices.Contains(c.store.Names(), name) {
-						return answer
-					}
-					return nil
-				}}
-				backup := memstore.New()
-				_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: slow, To: backup, Work: t.TempDir()})
-				require.NoError(t, err)
-				require.Contains(t, backup.Names(), last)
-				requireWhole(t, backup)
+// readOnly is a store whose keys can't write.
+type readOnly struct{ objstore.Store }
+
+func (readOnly) Put(context.Context, string, string, uint64, []byte) (string, error) {
+	return "", syscall.EACCES
+}
+
+// outlastingCollection returns the cluster's store. When its only checkpoint of shard 0 is first read, that is replaced, and the collector gets time to take it.
+func (c *cluster) outlastingCollection() (_ objstore.Store, part string) {
+	part = c.checkpointShard("")
+	var once sync.Once
+	return hookedStore{c.store, func(name string) error {
+		if name == part {
+			once.Do(func() {
+				c.checkpointShard(c.checkpointShard(part))
+				time.Sleep(8 * objectAge)
 			})
-		})
-	}
+		}
+		return nil
+	}}, part
+}
+
+func TestABackupPinsItsStateUntilItEnds(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		slow, part := c.outlastingCollection()
+		backup := memstore.New()
+		_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: slow, To: backup, Work: t.TempDir()})
+		require.NoError(t, err)
+		require.Contains(t, backup.Names(), part)
+		requireWhole(t, backup)
+		time.Sleep(2 * objectAge)
+		require.NotContains(t, c.store.Names(), part)
+	})
+}
+
+func TestABackupThatCanTakeNoPinEndsAndSaysSo(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		slow, _ := c.outlastingCollection()
+		config := recovery.BackupConfig{From: readOnly{slow}, To: memstore.New(), Work: t.TempDir()}
+		_, err := recovery.Backup(t.Context(), config)
+		require.ErrorContains(t, err, "The state couldn't be pinned")
+		_, err = recovery.Backup(t.Context(), config)
+		require.NoError(t, err)
+		requireWhole(t, config.To)
+	})
+}
+
+func TestAPinKeepsOnlyWhatItsStateNeedsAndNotForEver(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		before := c.checkpointShard("")
+		pinned := c.checkpointShard(before)
+		last := c.checkpointShard(pinned)
+		time.Sleep(objectAge - time.Second) // The first has been released, and is too young to be collected.
+		require.Contains(t, c.store.Names(), before)
+		epoch := c.head()
+		pin, err := archive.NewPin(t.Context(), c.store, c.begin(admin, 0).Cluster.Id, epoch)
+		require.NoError(t, err)
+		defer pin.Release()
+		c.checkpointShard(c.checkpointShard(last))
+		time.Sleep(4 * objectAge)
+		require.NotContains(t, c.store.Names(), before)
+		require.Subset(t, c.store.Names(), []string{pinned, last})
+		listing, err := archive.List(t.Context(), c.store)
+		require.NoError(t, err)
+		require.Less(t, listing[0].After, epoch, "the log since is kept too")
+
+		pin.Advance(epoch, time.Now().Add(-archive.PinLimit))
+		time.Sleep(4 * objectAge)
+		require.NotContains(t, c.store.Names(), pinned)
+	})
 }
 
 // A busy shard takes checkpoints faster than a large backup makes its passes, and each lists the files that haven't changed.
@@ -170,4 +217,9 @@ func TestABackupThatIsCutShortAnywhereLeavesAWholeOne(t *testing.T) {
 		marks := strings.Count(strings.Join(backup.Names(), " "), objstore.Archive+".")
 		require.Equal(t, 2, marks, "only the last run's are left")
 	})
+}
+
+// backUpUnpinned is for a run that is stalled while the cluster loses and collects objects.
+func (c *cluster) backUpUnpinned(to objstore.Store) (*recovery.BackupResult, error) {
+	return recovery.Backup(c.t.Context(), recovery.BackupConfig{From: readOnly{c.store}, To: to, Work: c.t.TempDir()})
 }

@@ -252,7 +252,7 @@ func (h *storeHistory) backUpOverlapped() {
 		}
 		return nil
 	}}
-	go func() { ended <- h.runBackup(recovery.BackupConfig{From: h.store, To: slow}) }()
+	go func() { ended <- h.runBackup(recovery.BackupConfig{From: readOnly{h.store}, To: slow}) }()
 	<-stalled
 	h.write()
 	h.loseOrHeal()

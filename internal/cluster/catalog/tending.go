@@ -107,7 +107,7 @@ func (r *replica) claim() (holder *wire.Scrubber, err error) {
 	return callLeader(r.ctx, r, wire.CatalogClient.ClaimScrub, own)
 }
 
-// trimArchive deletes the objects of the log's archive that both checkpoints have passed, and the disks that were gathered before the cluster last started.
+// trimArchive deletes the objects of the log's archive that both checkpoints and every backup have passed, and the disks that were gathered before the cluster last started.
 // It is the leader's job, as only that knows how far the archive has come.
 func (r *replica) trimArchive() {
 	r.every(r.ObjectAge/sweepsPerAge, "collect", func(ctx context.Context) error {
@@ -119,8 +119,13 @@ func (r *replica) trimArchive() {
 		if err != nil {
 			return err
 		}
+		pinned, err := archive.PinnedFrom(ctx, r.Store, r.state.Meta().Cluster.GetId())
+		if err != nil {
+			return err
+		}
+		unpinned := listing.Where(func(o archive.Object) bool { return o.Last < pinned })
 		if err := r.follower.Read(func(v *state.View) error {
-			for _, o := range v.Outgrown(listing, r.archiver.Secured()) {
+			for _, o := range v.Outgrown(unpinned, r.archiver.Secured()) {
 				dead = append(dead, o.Name)
 			}
 			return nil

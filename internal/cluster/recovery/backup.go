@@ -23,8 +23,7 @@ import (
 // their own names, a checkpoint of the catalog at that epoch, and last a mark in the archive
 // that names the checkpoint. Until a run stores its mark, the backup is still the one before.
 //
-// It holds no horizon back. If an object is collected before it is copied, the archive
-// already has a state that doesn't need it, and the backup moves on to that.
+// A run pins its state in the source, so nothing that it needs is collected before it is copied. A restore does the same in the backup.
 
 // These stand for the writer in the names of a target's marks, as no leader wrote them.
 const (
@@ -102,6 +101,8 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 		return nil, err
 	}
 	c := newCopier(config, id)
+	c.pinSource(ctx, listing.Of(id))
+	defer c.unpin()
 	if err := c.progress.load(ctx, &c.resumed); err != nil {
 		return nil, err
 	}
@@ -125,8 +126,6 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 		case errors.Is(err, ErrOvertaken) && !wasOvertaken: // Only once, as it might never get ahead of the others.
 			wasOvertaken = true
 			slog.Info("another run has stored a later state meanwhile; going on from there")
-		case errors.Is(err, errMoveOn):
-			slog.Info("some objects are gone or damaged; going on from a later state of the cluster")
 		case err == nil && !proved && !config.Restore:
 			return c.result(), ErrUnproved
 		case err == nil && !config.Restore:
@@ -333,6 +332,11 @@ func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing,
 	// Other runs may have ended since this one began. One with a later state knows of losses that h doesn't.
 	if marks.Newest().Last > h.epoch() {
 		return ErrOvertaken
+	}
+	// A restore is reading an earlier state. A later run removes that.
+	pinned, err := archive.PinnedFrom(ctx, c.To, c.cluster)
+	if err != nil || pinned < h.epoch() {
+		return err
 	}
 	kept, err := c.marksToKeep(h, marks)
 	if err != nil {

@@ -35,9 +35,6 @@ const (
 	probeEvery = time.Second
 )
 
-// errMoveOn means that the source lacks something, and that the backup should try a later state, which may not need it.
-var errMoveOn = errors.New("some objects can't be had")
-
 // copier copies the objects that a state needs, each only once its checksums have held.
 type copier struct {
 	BackupConfig
@@ -46,6 +43,9 @@ type copier struct {
 	// archive is the source's, and summary describes the state, that is being copied.
 	archive archive.Listing
 	summary BackupResult
+	// pin holds that state in the source. It is nil if the source took none, and pinFailure then says why.
+	pin        *archive.Pin
+	pinFailure error
 
 	copied, copiedBytes, replaced, removed atomic.Int64
 
@@ -70,10 +70,6 @@ type copier struct {
 	progress  *progress
 	// vouched holds what the last complete run needed, resumed what unfinished ones have read in the target, and checked what this one has: see vouched.go.
 	vouched, resumed, checked nameSet
-	// lacked holds what the source has lacked for any state so far.
-	lacked map[string]error
-	// lackedFiles holds the ids of the checkpoints' files among that.
-	lackedFiles map[string]bool
 	// shardOf holds the shard of each checkpoint, by its name in lacking.
 	shardOf map[string]uint32
 
@@ -90,7 +86,7 @@ func newCopier(config BackupConfig, cluster string) *copier {
 	return &copier{
 		BackupConfig: config, cluster: cluster, began: time.Now(), verifying: config.Verify, spoilt: &spoilt{target: config.To, cluster: cluster},
 		progress: &progress{target: config.To, cluster: cluster, savedAt: time.Now()},
-		lacked:   map[string]error{}, salvaged: map[string]error{}, lackedFiles: map[string]bool{}, shardOf: map[string]uint32{},
+		salvaged: map[string]error{}, shardOf: map[string]uint32{},
 	}
 }
 
@@ -133,7 +129,7 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 		}
 		c.verifying = false
 		if len(c.lacking) > 0 && !c.Restore {
-			return nil, c.judgeLacking()
+			return nil, c.errLacking()
 		}
 		if err := c.judgeForRestore(ctx); err != nil {
 			return nil, err
@@ -206,46 +202,25 @@ func (emptySource) Get(context.Context, string, int64, int64) ([]byte, error) {
 	return nil, objstore.ErrNotFound
 }
 
-// judgeLacking gives up on a missing object once two successive states have both needed it.
-// Garbage collection can't explain such an absence. A busy shard has another checkpoint
-// in each state, so there it is the files that are compared.
-func (c *copier) judgeLacking() error {
-	for _, what := range slices.Sorted(maps.Keys(c.lacking)) {
-		if c.lackedBefore(what) {
-			cause := fmt.Errorf("the store lacks %d things that the cluster needs, so the backup stays as it was. One is %w", len(c.lacking), c.lacking[what])
-			return &damageError{error: cause, cluster: c.cluster, suspects: c.suspects()}
-		}
-	}
-	return c.moveOn()
-}
-
-func (c *copier) lackedBefore(what string) bool {
-	return c.lacked[what] != nil || slices.ContainsFunc(badFiles(c.lacking[what]), func(id string) bool { return c.lackedFiles[id] })
-}
-
-// moveOn remembers what this state has lacked.
-func (c *copier) moveOn() error {
-	maps.Copy(c.lacked, c.lacking)
-	for _, err := range c.lacking {
-		for _, id := range badFiles(err) {
-			c.lackedFiles[id] = true
-		}
-	}
-	return errMoveOn
+// errLacking describes what the last pass lacked.
+func (c *copier) errLacking() error {
+	first := slices.Min(slices.Collect(maps.Keys(c.lacking)))
+	cause := fmt.Errorf("the store lacks %d things that the cluster needs, so the backup stays as it was. One is %w%s", len(c.lacking), c.lacking[first], c.notePin())
+	return &damageError{error: cause, cluster: c.cluster, suspects: c.suspects()}
 }
 
 // judgeForRestore returns nil if a restore may go on without what is lacking. It must not give up what a backup
 // that ran meanwhile has pruned, or what the source's store may yet give. Only a tree can be rebuilt from the rest.
 func (c *copier) judgeForRestore(ctx context.Context) error {
-	newlyLacking := slices.ContainsFunc(slices.Collect(maps.Keys(c.lacking)), func(what string) bool { return !c.lackedBefore(what) })
-	if newlyLacking {
-		now, err := archive.List(ctx, c.From)
-		if err != nil {
-			return err
-		}
-		if now.Of(c.cluster).Newest().Last > c.archive.Newest().Last {
-			return c.moveOn()
-		}
+	if len(c.lacking) == 0 {
+		return nil
+	}
+	now, err := archive.List(ctx, c.From)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(now, c.archive.Newest()) {
+		return fmt.Errorf("a later backup has replaced the state that was being restored; run this again%s", c.notePin())
 	}
 	for what, err := range c.lacking {
 		if errors.Is(err, objstore.ErrUnread) && kindOf(what) != tree.Kind {

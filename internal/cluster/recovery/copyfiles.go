@@ -9,26 +9,6 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// checkpointDamage says that none of a folder's checkpoints is whole, or that a backup's bad file of one can't be replaced.
-type checkpointDamage struct {
-	cause error
-	// files holds the ids of those that the newest lacks.
-	files []string
-}
-
-func (d *checkpointDamage) Error() string { return d.cause.Error() }
-
-func (d *checkpointDamage) Unwrap() error { return d.cause }
-
-// badFiles returns the files that an error of copyCheckpoints blames, and none for any other error.
-func badFiles(err error) []string {
-	damage, ok := errors.AsType[*checkpointDamage](err)
-	if !ok {
-		return nil
-	}
-	return damage.files
-}
-
 // copyCheckpoints copies all that is good of one folder's checkpoints. One of them whole is enough,
 // unless a backup is left with a bad file: the cluster must hear of that before its next checkpoints share it.
 // flawed reports that some file is bad all the same.
@@ -56,13 +36,7 @@ func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) (
 	if whole && (c.Restore || !leavesBadFile) {
 		return damage != nil, nil
 	}
-	var files []string
-	for _, file := range kept[0].Files {
-		if outcomes[file.ID()] != nil {
-			files = append(files, file.ID())
-		}
-	}
-	return true, &checkpointDamage{cause: damage, files: files}
+	return true, damage
 }
 
 func (c *copier) copyFile(ctx context.Context, file *wire.CheckpointFile) error {

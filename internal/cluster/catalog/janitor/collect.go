@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -36,6 +37,7 @@ const (
 // collectGarbage deletes the objects that have lost their last hold, until ctx ends.
 func (j *Janitor) collectGarbage(ctx context.Context) {
 	for wait.Sleep(ctx, min(garbageEvery, j.SweepEvery)) {
+		unpinned := sync.OnceValues(func() (uint64, error) { return j.lastUnpinned(ctx) })
 		after, more := "", true
 		for more && ctx.Err() == nil {
 			var listed []string
@@ -46,22 +48,34 @@ func (j *Janitor) collectGarbage(ctx context.Context) {
 			if err != nil || len(listed) == 0 {
 				break
 			}
-			NoteFailure(ctx, "collect", j.collectListed(ctx, listed))
+			through, err := unpinned()
+			if err == nil {
+				err = j.collectListed(ctx, listed, through)
+			}
+			NoteFailure(ctx, "collect", err)
 			after, more = listed[len(listed)-1], len(listed) == deletesPerCheck
 		}
 	}
 }
 
-// collectListed deletes objects and takes them off the list of garbage. Those that the store
-// failed to delete stay listed.
-func (j *Janitor) collectListed(ctx context.Context, listed []string) error {
+// lastUnpinned returns an epoch such that no backup, under way or yet to begin, needs what was released by then.
+func (j *Janitor) lastUnpinned(ctx context.Context) (uint64, error) {
+	meta := j.Meta()
+	pinned, err := archive.PinnedFrom(ctx, j.Store, meta.Cluster.GetId())
+	return min(meta.Epoch, pinned), err
+}
+
+// collectListed deletes the objects that were released by an epoch, and takes them off the list of garbage. Those that
+// the store failed to delete stay listed.
+func (j *Janitor) collectListed(ctx context.Context, listed []string, through uint64) error {
 	var dead, heldAgain []string
 	if err := j.Read(func(v *state.View) error {
 		for _, name := range listed {
-			if v.Objects.Collectable(name) {
-				dead = append(dead, name)
-			} else {
+			switch {
+			case !v.Objects.Collectable(name):
 				heldAgain = append(heldAgain, name)
+			case !v.Objects.WasHeldAt(name, through):
+				dead = append(dead, name)
 			}
 		}
 		return nil

@@ -1,6 +1,8 @@
 package objects
 
 import (
+	"encoding/binary"
+
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -21,8 +23,22 @@ func (t *Txn) noteIfGarbage(object string) {
 	}
 }
 
+// datedGarbageFormat is the first in which a row has the epoch at which its object lost its last hold.
+const datedGarbageFormat = 7
+
 func (t *Txn) noteGarbage(object string) {
-	t.rows.Set(garbageKey(object), nil)
+	var released []byte
+	if t.meta.HasFormat(datedGarbageFormat) {
+		released = binary.BigEndian.AppendUint64(nil, t.meta.Epoch)
+	}
+	t.rows.Set(garbageKey(object), released)
+}
+
+// WasHeldAt reports whether an object that is listed as garbage lost its last hold after an epoch, so that a backup of that
+// state or a later one may need it. It is false for the rows of earlier formats.
+func (v *View) WasHeldAt(object string, epoch uint64) bool {
+	released, _ := v.rows.Bytes(garbageKey(object))
+	return len(released) == 8 && binary.BigEndian.Uint64(released) > epoch
 }
 
 // Garbage returns up to limit of the listed objects that the object horizon has passed, oldest first. The list starts
