@@ -109,4 +109,5 @@ We had suspected the ramp, and `lateAfterFor`, which is older than fed33ff0. The
 - **An overload is slower for those who are let in.** With full gateways, the model's median rose from 134 to 347 ms.
 - **A crowd of new users keeps high priority for about half a second.** In the model, others' p99 beside it rose from 124 to 377 ms, while their refusals fell from 70 to 12.
 - **A machine with no twin that is always over 250 ms slow, at any load, lowers the rate** as a full one does.
-- **Pushes may fall to 9 a second for each core,** where 25 was promised, while searches wait in the gateway. [No scheduler has both](bugs/pushes-did-not-give-way-on-shards.md).
+- **A least rate of 9 pushes a second for each core,** while searches wait. It broke the promised 25, and ten gateways of four cores would have taken only 360 of the peak's 500. Every scene above passes with 25 too, so it was undone. [No scheduler has both](bugs/pushes-did-not-give-way-on-shards.md) that rate and no refusal.
+- **A flood of pushes can hold searches in the gateway,** for up to 270 ms in the model, before the pushes have given way. None is refused or late.

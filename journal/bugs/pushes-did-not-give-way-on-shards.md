@@ -6,7 +6,7 @@
 
 **Fix.** It follows the shards' too, and no search is held back until pushes have given way. [On real processes](../overload-on-real-processes.md) that came too late: a flood's first second left the shards with many seconds of indexing. So beside many searches, pushes now grow step by step, and not at all while long searches wait. They can also fall further.
 
-**Test.** `TestNoSearchIsHeldBackForPushesThatFillTheShardsCores`, `TestNoSearchIsHeldBackForPushesOnCoresThatWereNearlyFull`, `TestAFloodOfPushesGrowsStepByStepAndNotAtAllOnFullShards`.
+**Test.** `TestPushesThatFillTheCoresGetWhatIsLeftAndCostNoSearch`, `TestAFloodOfPushesGetsNoSearchRefused`, `TestAFloodOfPushesGrowsStepByStepAndNotAtAllOnFullShards`.
 
 **Cost.** While searches overload the shards, pushes fall to 25 a second for each gateway core, and beside many pushes the shedding begins about a second later. On a busy cluster an import takes a second or two to reach its speed, and a flood of weak regexes holds it to 75 pushes a second for each gateway core.
 
@@ -27,4 +27,4 @@ Let searches take a share s of the core, and 25 pushes a share p. If s + p is ov
 | A least rate of 8 | Built, and it passed `TestNoSearchIsHeldBackForPushesOnCoresThatWereNearlyFull`. It breaks the promised 25, and only moves the limit from s + p to s + p/3. Undone |
 | Begin a second's 25 pushes in one burst | Not built. It could pass that test, whose core forgets work after 100 ms, and would save a real core nothing |
 
-What can hold is the order: no search is held back for the cores until pushes are at their least. The marked test asked for more. [The least rate is now 9 while searches wait](../one-overload-controller.md), which `TestAFloodOfPushesGetsNoSearchRefused` checks.
+What can hold is the order: no search is shed until pushes are at their least. `TestNoSearchIsRefusedForPushesOnCoresThatWereNearlyFull` asks for more, and is marked as a known bug. [A least rate of 9](../one-overload-controller.md) was tried too, and undone.

@@ -19,9 +19,8 @@ const (
 	lastingSteps = 3
 	// Their ceiling falls in proportion to the wait, within these bounds, and twice as fast if that doesn't help. It takes six steps from all that a core can do to the least.
 	pushesGentlestFall, pushesSteepestFall, pushesRise = 0.9, 0.5, 1.2
-	// usualPushesPerCore a second take under a tenth of it, and are the least unless the intake is full. Then even those may be what
-	// tips the cores. leastPushesPerCore still lets the gateways of the largest cluster take the peak's pushes.
-	usualPushesPerCore, leastPushesPerCore = 25, 9
+	// leastPushesPerCore a second take under a tenth of it, and let the largest cluster take the peak's pushes without a zone.
+	leastPushesPerCore = 25
 	// Beside many searches, the ceiling is at most unusedBy times what is used.
 	unusedBy = 3
 	// Those that had begun end within pushesEnd.
@@ -111,17 +110,12 @@ func (p *pushCeiling) isGivingWay(now time.Time) bool { return now.Sub(p.lastMan
 
 // endStep sets, moves or lifts the ceiling.
 func (p *pushCeiling) endStep(searches searchState, now time.Time) {
-	cores := float64(runtime.GOMAXPROCS(0))
-	usual, used := usualPushesPerCore*cores, float64(p.begun)/now.Sub(p.lastStep).Seconds()
+	least, used := float64(leastPushesPerCore*runtime.GOMAXPROCS(0)), float64(p.begun)/now.Sub(p.lastStep).Seconds()
 	p.begun, p.strains, p.lastStep = 0, p.strains[:0], now
 	// Under a ceiling a step may have fewer by chance, or because the process stood still.
 	ceiling := used
 	if p.turns != nil {
 		ceiling = float64(p.turns.Limit())
-	}
-	least := usual
-	if searches.areHeld {
-		least = leastPushesPerCore * cores
 	}
 	if min(used, ceiling) > least {
 		p.lastMany = now
@@ -130,9 +124,9 @@ func (p *pushCeiling) endStep(searches searchState, now time.Time) {
 	if searches.strain <= 1 {
 		p.longSteps = 0
 	}
-	ample := unusedBy * max(used, usual)
+	ample := unusedBy * max(used, least)
 	if searches.areMany && searches.fillCores {
-		ample = unusedBy * usual
+		ample = unusedBy * least
 	}
 	switch {
 	case p.longSteps >= lastingSteps:

@@ -32,11 +32,10 @@ func playPushes(searches func(at time.Duration) searchState) (perSecond int) {
 	return late / 5
 }
 
-func TestPushesFallBelowTheirUsualLeastRateOnlyWhileSearchesAreHeld(t *testing.T) {
-	for areHeld, least := range map[bool]int{false: usualPushesPerCore, true: leastPushesPerCore} {
-		require.InDelta(t, least, playPushes(func(time.Duration) searchState { return searchState{strain: 4, areMany: true, areHeld: areHeld} }), 1)
+func TestPushesKeepTheManualsLeastRateWhateverSearchesDo(t *testing.T) {
+	for _, searches := range []searchState{{strain: 50}, {strain: 4, areMany: true}, {strain: 4, areMany: true, areHeld: true, fillCores: true}} {
+		require.InDelta(t, 25, playPushes(func(time.Duration) searchState { return searches }), 1, "%+v", searches)
 	}
-	require.InDelta(t, usualPushesPerCore, playPushes(func(time.Duration) searchState { return searchState{strain: 50} }), 1)
 }
 
 func TestBriefStallsAndShortDelaysSlowNoPush(t *testing.T) {
@@ -96,7 +95,7 @@ func TestAFloodOfPushesGrowsStepByStepAndNotAtAllOnFullShards(t *testing.T) {
 	onFreeCores, onFullCores := pushesBySecond(0), pushesBySecond(longWait)
 	require.Less(t, onFreeCores[0], 300)
 	require.Equal(t, 1000, onFreeCores[3])
-	require.InDelta(t, unusedBy*usualPushesPerCore, onFullCores[3], 5)
+	require.InDelta(t, unusedBy*leastPushesPerCore, onFullCores[3], 5)
 }
 
 func TestPushesGiveWayToACrowdThatWaitsThoughNoCoreIsReportedFull(t *testing.T) {
@@ -125,6 +124,6 @@ func TestPushesGiveWayToACrowdThatWaitsThoughNoCoreIsReportedFull(t *testing.T) 
 			pushes++
 			time.Sleep(time.Millisecond / time.Duration(runtime.GOMAXPROCS(0)))
 		}
-		require.Less(t, pushes, 4*2*unusedBy*usualPushesPerCore*runtime.GOMAXPROCS(0))
+		require.Less(t, pushes, 4*2*unusedBy*leastPushesPerCore*runtime.GOMAXPROCS(0))
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 const sceneSeconds = 10
@@ -40,15 +42,19 @@ var bottlenecks = map[string]func(s *scene, capacity int){
 
 func TestThreeTimesTheCapacityGetsNineTenthsOfItAndQuickRefusals(t *testing.T) {
 	for where, limit := range bottlenecks {
-		for name, c := range map[string]struct{ gateways, capacity int }{"one gateway": {1, 200}, "many": {15, 700}} {
+		// quick is the share of the refusals that must be quick. One gateway of many has few searches, so its line is sometimes short.
+		for name, c := range map[string]struct {
+			gateways, capacity int
+			quick              float64
+		}{"one gateway": {1, 200, 1}, "many": {15, 700, 0.95}} {
 			t.Run(where+"/"+name, func(t *testing.T) {
 				got := small.with(func(s *scene) {
 					s.gateways, s.searches, s.users = c.gateways, 3*c.capacity, 2000
 					limit(s, c.capacity)
 				}).play(t)
 				require.Greater(t, len(got.good), c.capacity*sceneSeconds*9/10)
-				require.Less(t, got.late, len(got.good)/100)
-				require.Less(t, quantile(got.refusals, 0.9), longestLine)
+				require.Zero(t, got.late)
+				require.Less(t, quantile(got.refusals, c.quick), longestLine)
 				require.Zero(t, got.after.Delay)
 			})
 		}
@@ -104,7 +110,12 @@ func TestSlownessThatIsNoOverloadRefusesNobody(t *testing.T) {
 		"a stall of all shards":      wide.with(func(s *scene) { s.event = stall }),
 		"a gateway that stutters":    small.with(func(s *scene) { s.threads, s.before, s.searches, s.gateway.stolen = ownCores, 60, 60, 0.9 }),
 		"hidden code":                small.with(func(s *scene) { s.searches, s.hidden = 400, 600*time.Millisecond }),
-		"hidden code, widely":        wide.with(func(s *scene) { s.hidden = 500 * time.Millisecond }),
+		"slow hidden code":           small.with(func(s *scene) { s.before, s.searches, s.hidden = 0, 180, 800*time.Millisecond }),
+		"that in a surge": small.with(func(s *scene) {
+			s.before, s.searches, s.hidden = 0, 100, 800*time.Millisecond
+			s.event = func(m *model) { m.queues[0].CountGateways(20) }
+		}),
+		"hidden code, widely": wide.with(func(s *scene) { s.hidden = 500 * time.Millisecond }),
 	} {
 		t.Run(name, func(t *testing.T) { require.Empty(t, s.play(t).refusals) })
 	}
@@ -162,7 +173,7 @@ func TestAFloodOfPushesGetsNoSearchRefused(t *testing.T) {
 		"a catalog":  func(s *scene) *station { return &s.catalog },
 		"the shards": func(s *scene) *station { return &s.shard },
 	} {
-		// Pushes at their usual least rate would fill a tenth of the core.
+		// Pushes at their least rate would fill a tenth of the core.
 		for name, c := range map[string]struct{ searches, room int }{"half full": {250, 125}, "nearly full": {460, 20}} {
 			t.Run(where+"/"+name, func(t *testing.T) {
 				got := small.with(func(s *scene) {
@@ -175,6 +186,36 @@ func TestAFloodOfPushesGetsNoSearchRefused(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestPushesThatFillTheCoresGetWhatIsLeftAndCostNoSearch(t *testing.T) {
+	for _, c := range []struct {
+		room     int
+		onShards bool
+	}{{50, false}, {300, false}, {1500, false}, {300, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			got := small.with(func(s *scene) {
+				s.before, s.searches, s.pushes = 1000, 1000, 2000
+				cores := &s.gateway
+				if c.onShards {
+					cores = &s.shard
+				}
+				*cores = station{search: takes(1, 2*s.searches), push: takes(1, 2*c.room)}
+			}).play(t)
+			require.Empty(t, got.refusals)
+			require.Zero(t, got.late)
+			require.Greater(t, got.pushed, c.room*sceneSeconds/2)
+		})
+	}
+}
+
+func TestNoSearchIsRefusedForPushesOnCoresThatWereNearlyFull(t *testing.T) {
+	knownbug.Expect(t, "pushes at their least rate can tip cores that were nearly full", "searches were refused")
+	got := small.with(func(s *scene) {
+		s.before, s.searches, s.pushes, s.length = 480, 480, 2000, 3*s.length
+		s.gateway = station{search: 2 * time.Millisecond, push: 4 * time.Millisecond}
+	}).play(t)
+	require.Zero(t, len(got.refusals), "searches were refused")
 }
 
 func TestAFloodOfCostlySearchesHoldsUpNoOrdinaryOne(t *testing.T) {
