@@ -98,6 +98,25 @@ func TestARepositoryThatCannotBeFetchedKeepsOnlyItsEarlierReaders(t *testing.T) 
 	require.NotContains(t, c.s.run("repo", "show", "acme/api").Stdout, "host/earlier")
 }
 
+func TestAnExcludedRepositoryLosesReadersAndKeepsNoNewcomerOut(t *testing.T) {
+	t.Parallel()
+	c := startCompany(t)
+	c.do("PUT "+c.team+"/repos/acme/web", nil)
+	c.s.once()
+	c.requireFinds("api web", "api web", "web")
+
+	c.addUsers("dee")
+	c.do("PUT "+c.team+"/members/dee", nil)
+	c.do("DELETE "+c.team+"/members/bob", nil)
+	require.Contains(t, c.s.tryOnce("--exclude=acme/api").Stderr, "get no new readers")
+	c.requireFinds("api web", "", "web")
+	dee := c.s.tokenOf(c.people["dee"].id)
+	require.Equal(t, []string{"acme/web"}, c.s.found(dee))
+
+	c.s.once()
+	require.Equal(t, []string{"acme/api", "acme/web"}, c.s.found(dee))
+}
+
 func TestManyRepositoriesThatCannotBeFetchedKeepNoNewcomerOut(t *testing.T) {
 	t.Parallel()
 	c := startCompany(t)

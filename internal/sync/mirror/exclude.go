@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -40,5 +41,7 @@ func (m *Mirror) watchExcluded(ctx context.Context, t target) error {
 		m.config.Log.Warn(errExcluded.Error(), "repo", t.name)
 		t.from.health.noteCheck(t.name, time.Time{}, errExcluded)
 	}
+	// A grant waits for a fetch, and there will be none. So it counts as one that can't be fetched, which keeps no newcomer out of the rest.
+	_ = m.noteJob(t, cmp.Or(t.record.get().Name, t.name), time.Now(), errExcluded) // It returns that error, which fails no pass.
 	return m.follow(ctx, t, watching)
 }
