@@ -128,13 +128,15 @@ func (p *Pool) Mux(addr string) grpc.ClientConnInterface {
 
 // Caller returns the client behind Mux, for making many calls without a goroutine for each.
 func (p *Pool) Caller(addr string) *mux.Client {
-	dial := func(ctx context.Context) (io.ReadWriteCloser, error) { return p.dialMux(ctx, addr) }
+	dial := func(ctx context.Context, isWanted func() bool) (io.ReadWriteCloser, error) {
+		return p.dialMux(ctx, addr, isWanted)
+	}
 	client, _ := p.muxes.LoadOrStore(addr, mux.NewClient(p.ctx, dial))
 	return client.(*mux.Client)
 }
 
-func (p *Pool) dialMux(ctx context.Context, addr string) (io.ReadWriteCloser, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+func (p *Pool) dialMux(ctx context.Context, addr string, isWanted func() bool) (io.ReadWriteCloser, error) {
+	raw, err := knock(ctx, isWanted, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", addr) })
 	if err != nil {
 		return nil, err
 	}

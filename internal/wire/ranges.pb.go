@@ -23,6 +23,129 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ForwardRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The process, as the map has it.
+	Name    string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// A method of Shards, and its encoded request.
+	Method        string `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
+	Request       []byte `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardRequest) Reset() {
+	*x = ForwardRequest{}
+	mi := &file_ranges_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardRequest) ProtoMessage() {}
+
+func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ranges_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
+func (*ForwardRequest) Descriptor() ([]byte, []int) {
+	return file_ranges_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ForwardRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ForwardRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ForwardRequest) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *ForwardRequest) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type ForwardResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Answer []byte                 `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	// This gateway has no link to the process either.
+	Unreachable   bool `protobuf:"varint,2,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardResponse) Reset() {
+	*x = ForwardResponse{}
+	mi := &file_ranges_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardResponse) ProtoMessage() {}
+
+func (x *ForwardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ranges_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardResponse.ProtoReflect.Descriptor instead.
+func (*ForwardResponse) Descriptor() ([]byte, []int) {
+	return file_ranges_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ForwardResponse) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *ForwardResponse) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
+}
+
 type OwnerState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long ago a shard process last answered one of its calls.
@@ -34,7 +157,7 @@ type OwnerState struct {
 
 func (x *OwnerState) Reset() {
 	*x = OwnerState{}
-	mi := &file_ranges_proto_msgTypes[0]
+	mi := &file_ranges_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +169,7 @@ func (x *OwnerState) String() string {
 func (*OwnerState) ProtoMessage() {}
 
 func (x *OwnerState) ProtoReflect() protoreflect.Message {
-	mi := &file_ranges_proto_msgTypes[0]
+	mi := &file_ranges_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +182,7 @@ func (x *OwnerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerState.ProtoReflect.Descriptor instead.
 func (*OwnerState) Descriptor() ([]byte, []int) {
-	return file_ranges_proto_rawDescGZIP(), []int{0}
+	return file_ranges_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OwnerState) GetQuietUs() uint64 {
@@ -89,7 +212,7 @@ type Noise struct {
 
 func (x *Noise) Reset() {
 	*x = Noise{}
-	mi := &file_ranges_proto_msgTypes[1]
+	mi := &file_ranges_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -101,7 +224,7 @@ func (x *Noise) String() string {
 func (*Noise) ProtoMessage() {}
 
 func (x *Noise) ProtoReflect() protoreflect.Message {
-	mi := &file_ranges_proto_msgTypes[1]
+	mi := &file_ranges_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -114,7 +237,7 @@ func (x *Noise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Noise.ProtoReflect.Descriptor instead.
 func (*Noise) Descriptor() ([]byte, []int) {
-	return file_ranges_proto_rawDescGZIP(), []int{1}
+	return file_ranges_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Noise) GetUsualHopUs() uint64 {
@@ -143,7 +266,7 @@ type SearchPart struct {
 
 func (x *SearchPart) Reset() {
 	*x = SearchPart{}
-	mi := &file_ranges_proto_msgTypes[2]
+	mi := &file_ranges_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +278,7 @@ func (x *SearchPart) String() string {
 func (*SearchPart) ProtoMessage() {}
 
 func (x *SearchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_ranges_proto_msgTypes[2]
+	mi := &file_ranges_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +291,7 @@ func (x *SearchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchPart.ProtoReflect.Descriptor instead.
 func (*SearchPart) Descriptor() ([]byte, []int) {
-	return file_ranges_proto_rawDescGZIP(), []int{2}
+	return file_ranges_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SearchPart) GetRequest() *SearchRequest {
@@ -201,15 +324,17 @@ type PartScans struct {
 	// How long it had the part.
 	HandlerUs uint64 `protobuf:"varint,8,opt,name=handler_us,json=handlerUs,proto3" json:"handler_us,omitempty"`
 	// The addresses of the gateways that the owner bypasses in its own searches.
-	Bypassed      []string `protobuf:"bytes,20,rep,name=bypassed,proto3" json:"bypassed,omitempty"`
-	Noise         *Noise   `protobuf:"bytes,21,opt,name=noise,proto3" json:"noise,omitempty"`
+	Bypassed []string `protobuf:"bytes,20,rep,name=bypassed,proto3" json:"bypassed,omitempty"`
+	Noise    *Noise   `protobuf:"bytes,21,opt,name=noise,proto3" json:"noise,omitempty"`
+	// How long calls have lately taken at the slowest of the part's machines, for shards that no other could have answered for.
+	TwinlessUs    uint64 `protobuf:"varint,22,opt,name=twinless_us,json=twinlessUs,proto3" json:"twinless_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartScans) Reset() {
 	*x = PartScans{}
-	mi := &file_ranges_proto_msgTypes[3]
+	mi := &file_ranges_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -221,7 +346,7 @@ func (x *PartScans) String() string {
 func (*PartScans) ProtoMessage() {}
 
 func (x *PartScans) ProtoReflect() protoreflect.Message {
-	mi := &file_ranges_proto_msgTypes[3]
+	mi := &file_ranges_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -234,7 +359,7 @@ func (x *PartScans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartScans.ProtoReflect.Descriptor instead.
 func (*PartScans) Descriptor() ([]byte, []int) {
-	return file_ranges_proto_rawDescGZIP(), []int{3}
+	return file_ranges_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartScans) GetAnswered() []uint32 {
@@ -307,6 +432,13 @@ func (x *PartScans) GetNoise() *Noise {
 	return nil
 }
 
+func (x *PartScans) GetTwinlessUs() uint64 {
+	if x != nil {
+		return x.TwinlessUs
+	}
+	return 0
+}
+
 // Loads is the Load of several processes: the sum of their cores, and the waits of each.
 type Loads struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -321,7 +453,7 @@ type Loads struct {
 
 func (x *Loads) Reset() {
 	*x = Loads{}
-	mi := &file_ranges_proto_msgTypes[4]
+	mi := &file_ranges_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +465,7 @@ func (x *Loads) String() string {
 func (*Loads) ProtoMessage() {}
 
 func (x *Loads) ProtoReflect() protoreflect.Message {
-	mi := &file_ranges_proto_msgTypes[4]
+	mi := &file_ranges_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +478,7 @@ func (x *Loads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loads.ProtoReflect.Descriptor instead.
 func (*Loads) Descriptor() ([]byte, []int) {
-	return file_ranges_proto_rawDescGZIP(), []int{4}
+	return file_ranges_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Loads) GetCores() float64 {
@@ -381,7 +513,15 @@ var File_ranges_proto protoreflect.FileDescriptor
 
 const file_ranges_proto_rawDesc = "" +
 	"\n" +
-	"\franges.proto\x12\x04spur\x1a\rcluster.proto\x1a\fsearch.proto\"J\n" +
+	"\franges.proto\x12\x04spur\x1a\rcluster.proto\x1a\fsearch.proto\"p\n" +
+	"\x0eForwardRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06method\x18\x03 \x01(\tR\x06method\x12\x18\n" +
+	"\arequest\x18\x04 \x01(\fR\arequest\"K\n" +
+	"\x0fForwardResponse\x12\x16\n" +
+	"\x06answer\x18\x01 \x01(\fR\x06answer\x12 \n" +
+	"\vunreachable\x18\x02 \x01(\bR\vunreachable\"J\n" +
 	"\n" +
 	"OwnerState\x12\x19\n" +
 	"\bquiet_us\x18\x01 \x01(\x04R\aquietUs\x12!\n" +
@@ -394,7 +534,7 @@ const file_ranges_proto_rawDesc = "" +
 	"SearchPart\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.spur.SearchRequestR\arequest\x12\x1d\n" +
 	"\n" +
-	"all_shards\x18\x02 \x01(\rR\tallShards\"\xf0\x02\n" +
+	"all_shards\x18\x02 \x01(\rR\tallShards\"\x91\x03\n" +
 	"\tPartScans\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12*\n" +
 	"\x05scans\x18\x02 \x03(\v2\x14.spur.SearchResponseR\x05scans\x12!\n" +
@@ -407,17 +547,20 @@ const file_ranges_proto_rawDesc = "" +
 	"\n" +
 	"handler_us\x18\b \x01(\x04R\thandlerUs\x12\x1a\n" +
 	"\bbypassed\x18\x14 \x03(\tR\bbypassed\x12!\n" +
-	"\x05noise\x18\x15 \x01(\v2\v.spur.NoiseR\x05noise\"\xa3\x01\n" +
+	"\x05noise\x18\x15 \x01(\v2\v.spur.NoiseR\x05noise\x12\x1f\n" +
+	"\vtwinless_us\x18\x16 \x01(\x04R\n" +
+	"twinlessUs\"\xa3\x01\n" +
 	"\x05Loads\x12\x14\n" +
 	"\x05cores\x18\x01 \x01(\x01R\x05cores\x123\n" +
 	"\x16high_priority_waits_us\x18\x02 \x03(\x04R\x13highPriorityWaitsUs\x121\n" +
 	"\x15low_priority_waits_us\x18\x03 \x03(\x04R\x12lowPriorityWaitsUs\x12\x1c\n" +
-	"\tdelays_us\x18\xf6\x04 \x03(\x04R\bdelaysUs2\xc3\x01\n" +
+	"\tdelays_us\x18\xf6\x04 \x03(\x04R\bdelaysUs2\xfb\x01\n" +
 	"\x06Ranges\x12+\n" +
 	"\x06Search\x12\x10.spur.SearchPart\x1a\x0f.spur.PartScans\x120\n" +
 	"\x05Count\x12\x12.spur.CountRequest\x1a\x13.spur.CountResponse\x123\n" +
 	"\x06Lookup\x12\x13.spur.LookupRequest\x1a\x14.spur.LookupResponse\x12%\n" +
-	"\x04Ping\x12\v.spur.Empty\x1a\x10.spur.OwnerStateB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\x04Ping\x12\v.spur.Empty\x1a\x10.spur.OwnerState\x126\n" +
+	"\aForward\x12\x14.spur.ForwardRequest\x1a\x15.spur.ForwardResponseB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_ranges_proto_rawDescOnce sync.Once
@@ -431,37 +574,41 @@ func file_ranges_proto_rawDescGZIP() []byte {
 	return file_ranges_proto_rawDescData
 }
 
-var file_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_ranges_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_ranges_proto_goTypes = []any{
-	(*OwnerState)(nil),     // 0: spur.OwnerState
-	(*Noise)(nil),          // 1: spur.Noise
-	(*SearchPart)(nil),     // 2: spur.SearchPart
-	(*PartScans)(nil),      // 3: spur.PartScans
-	(*Loads)(nil),          // 4: spur.Loads
-	(*SearchRequest)(nil),  // 5: spur.SearchRequest
-	(*SearchResponse)(nil), // 6: spur.SearchResponse
-	(*CountRequest)(nil),   // 7: spur.CountRequest
-	(*LookupRequest)(nil),  // 8: spur.LookupRequest
-	(*Empty)(nil),          // 9: spur.Empty
-	(*CountResponse)(nil),  // 10: spur.CountResponse
-	(*LookupResponse)(nil), // 11: spur.LookupResponse
+	(*ForwardRequest)(nil),  // 0: spur.ForwardRequest
+	(*ForwardResponse)(nil), // 1: spur.ForwardResponse
+	(*OwnerState)(nil),      // 2: spur.OwnerState
+	(*Noise)(nil),           // 3: spur.Noise
+	(*SearchPart)(nil),      // 4: spur.SearchPart
+	(*PartScans)(nil),       // 5: spur.PartScans
+	(*Loads)(nil),           // 6: spur.Loads
+	(*SearchRequest)(nil),   // 7: spur.SearchRequest
+	(*SearchResponse)(nil),  // 8: spur.SearchResponse
+	(*CountRequest)(nil),    // 9: spur.CountRequest
+	(*LookupRequest)(nil),   // 10: spur.LookupRequest
+	(*Empty)(nil),           // 11: spur.Empty
+	(*CountResponse)(nil),   // 12: spur.CountResponse
+	(*LookupResponse)(nil),  // 13: spur.LookupResponse
 }
 var file_ranges_proto_depIdxs = []int32{
-	1,  // 0: spur.OwnerState.noise:type_name -> spur.Noise
-	5,  // 1: spur.SearchPart.request:type_name -> spur.SearchRequest
-	6,  // 2: spur.PartScans.scans:type_name -> spur.SearchResponse
-	4,  // 3: spur.PartScans.loads:type_name -> spur.Loads
-	1,  // 4: spur.PartScans.noise:type_name -> spur.Noise
-	2,  // 5: spur.Ranges.Search:input_type -> spur.SearchPart
-	7,  // 6: spur.Ranges.Count:input_type -> spur.CountRequest
-	8,  // 7: spur.Ranges.Lookup:input_type -> spur.LookupRequest
-	9,  // 8: spur.Ranges.Ping:input_type -> spur.Empty
-	3,  // 9: spur.Ranges.Search:output_type -> spur.PartScans
-	10, // 10: spur.Ranges.Count:output_type -> spur.CountResponse
-	11, // 11: spur.Ranges.Lookup:output_type -> spur.LookupResponse
-	0,  // 12: spur.Ranges.Ping:output_type -> spur.OwnerState
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
+	3,  // 0: spur.OwnerState.noise:type_name -> spur.Noise
+	7,  // 1: spur.SearchPart.request:type_name -> spur.SearchRequest
+	8,  // 2: spur.PartScans.scans:type_name -> spur.SearchResponse
+	6,  // 3: spur.PartScans.loads:type_name -> spur.Loads
+	3,  // 4: spur.PartScans.noise:type_name -> spur.Noise
+	4,  // 5: spur.Ranges.Search:input_type -> spur.SearchPart
+	9,  // 6: spur.Ranges.Count:input_type -> spur.CountRequest
+	10, // 7: spur.Ranges.Lookup:input_type -> spur.LookupRequest
+	11, // 8: spur.Ranges.Ping:input_type -> spur.Empty
+	0,  // 9: spur.Ranges.Forward:input_type -> spur.ForwardRequest
+	5,  // 10: spur.Ranges.Search:output_type -> spur.PartScans
+	12, // 11: spur.Ranges.Count:output_type -> spur.CountResponse
+	13, // 12: spur.Ranges.Lookup:output_type -> spur.LookupResponse
+	2,  // 13: spur.Ranges.Ping:output_type -> spur.OwnerState
+	1,  // 14: spur.Ranges.Forward:output_type -> spur.ForwardResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -480,7 +627,7 @@ func file_ranges_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ranges_proto_rawDesc), len(file_ranges_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,10 +21,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ranges_Search_FullMethodName = "/spur.Ranges/Search"
-	Ranges_Count_FullMethodName  = "/spur.Ranges/Count"
-	Ranges_Lookup_FullMethodName = "/spur.Ranges/Lookup"
-	Ranges_Ping_FullMethodName   = "/spur.Ranges/Ping"
+	Ranges_Search_FullMethodName  = "/spur.Ranges/Search"
+	Ranges_Count_FullMethodName   = "/spur.Ranges/Count"
+	Ranges_Lookup_FullMethodName  = "/spur.Ranges/Lookup"
+	Ranges_Ping_FullMethodName    = "/spur.Ranges/Ping"
+	Ranges_Forward_FullMethodName = "/spur.Ranges/Forward"
 )
 
 // RangesClient is the client API for Ranges service.
@@ -37,6 +38,8 @@ type RangesClient interface {
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LookupResponse, error)
 	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*OwnerState, error)
+	// Forward makes one call to a shard process, for a gateway that has no link to it. The process's own errors are the call's.
+	Forward(ctx context.Context, in *ForwardRequest, opts ...grpc.CallOption) (*ForwardResponse, error)
 }
 
 type rangesClient struct {
@@ -87,6 +90,16 @@ func (c *rangesClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOpt
 	return out, nil
 }
 
+func (c *rangesClient) Forward(ctx context.Context, in *ForwardRequest, opts ...grpc.CallOption) (*ForwardResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForwardResponse)
+	err := c.cc.Invoke(ctx, Ranges_Forward_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RangesServer is the server API for Ranges service.
 // All implementations must embed UnimplementedRangesServer
 // for forward compatibility.
@@ -97,6 +110,8 @@ type RangesServer interface {
 	Count(context.Context, *CountRequest) (*CountResponse, error)
 	Lookup(context.Context, *LookupRequest) (*LookupResponse, error)
 	Ping(context.Context, *Empty) (*OwnerState, error)
+	// Forward makes one call to a shard process, for a gateway that has no link to it. The process's own errors are the call's.
+	Forward(context.Context, *ForwardRequest) (*ForwardResponse, error)
 	mustEmbedUnimplementedRangesServer()
 }
 
@@ -118,6 +133,9 @@ func (UnimplementedRangesServer) Lookup(context.Context, *LookupRequest) (*Looku
 }
 func (UnimplementedRangesServer) Ping(context.Context, *Empty) (*OwnerState, error) {
 	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
+}
+func (UnimplementedRangesServer) Forward(context.Context, *ForwardRequest) (*ForwardResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Forward not implemented")
 }
 func (UnimplementedRangesServer) mustEmbedUnimplementedRangesServer() {}
 func (UnimplementedRangesServer) testEmbeddedByValue()                {}
@@ -212,6 +230,24 @@ func _Ranges_Ping_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ranges_Forward_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForwardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RangesServer).Forward(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ranges_Forward_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RangesServer).Forward(ctx, req.(*ForwardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ranges_ServiceDesc is the grpc.ServiceDesc for Ranges service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -234,6 +270,10 @@ var Ranges_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Ping",
 			Handler:    _Ranges_Ping_Handler,
+		},
+		{
+			MethodName: "Forward",
+			Handler:    _Ranges_Forward_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

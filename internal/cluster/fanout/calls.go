@@ -32,12 +32,15 @@ func newOf[T any]() *T { return new(T) }
 // call is one request to one peer.
 type call struct {
 	mux.Call
-	peer   *Peer
+	peer *Peer
+	// way is the peer's caller, or a detour.
+	way    mux.Caller
 	groups []*group
 	shards []uint32
 	view   *wire.View
 	began  time.Duration
-	hedged bool
+	// hedged says that its twin has been asked, and rerouted that its peer has been asked again by a detour.
+	hedged, rerouted bool
 	// hadServed is the peer's count of answers when the call began.
 	hadServed int64
 
@@ -105,13 +108,14 @@ func (s *scatterer[Resp]) start(c *call, view *wire.View) {
 	c.Done = func(encoded []byte, err error) {
 		c.encoded, c.err = encoded, err
 		c.took = max(0, clock()-c.began) // It may have left early, with a call that didn't wait.
-		if err == nil {
+		// An answer by a detour must not end the silence of this gateway's own way.
+		if _, isDetour := c.way.(*detour); err == nil && !isDetour {
 			c.peer.serve()
 			s.lastAnswer.Store(int64(clock()))
 		}
 		s.inbox.put(c)
 	}
-	c.peer.caller.Start(&c.Call)
+	c.way.Start(&c.Call)
 }
 
 // receive handles a call that has ended. If its peer lacks a long set, it is sent again with the whole view.

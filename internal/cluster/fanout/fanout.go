@@ -39,8 +39,19 @@ type Spread struct {
 	mapped, mapOverdue chan struct{}
 	batcher            batcher
 	line               longestLine
+	detours            detours
+	// peers has those of the map. It is replaced, never changed.
+	peers atomic.Pointer[map[peerKey]*Peer]
 	// lastAnswer is the reading of clock at which a process last answered a call.
 	lastAnswer atomic.Int64
+}
+
+// peerAt returns nil for a process that isn't in the map.
+func (s *Spread) peerAt(key peerKey) *Peer {
+	if peers := s.peers.Load(); peers != nil {
+		return (*peers)[key]
+	}
+	return nil
 }
 
 // awaitMap is hasMap, after a wait for the first map.

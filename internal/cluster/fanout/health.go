@@ -20,6 +20,8 @@ const (
 	suspect
 	// silent has been pinged because a call was late, and has said nothing since.
 	silent
+	// cutOff is up, but this gateway has no link to it. That is its caller's state, and never a health's. See detours.
+	cutOff
 	// behind is one replica's state, and never a peer's own. See lag.
 	behind
 	// down is what the catalog calls a peer that it doesn't hear.

@@ -48,7 +48,11 @@ func (s *scatterer[Resp]) hedgeLate() {
 		if min(took, quiet) >= pingAfter {
 			c.peer.ping()
 		}
-		if c.hedged || !c.needed() {
+		if !c.needed() {
+			continue
+		}
+		if c.hedged {
+			late = append(late, s.reroute(c)...)
 			continue
 		}
 		overdue := s.lateAfter > 0 && took >= s.lateAfterFor(c)
@@ -93,11 +97,11 @@ func (s *scatterer[Resp]) lateAfterFor(c *call) time.Duration {
 }
 
 // spendHedge charges a hedge to the twin, and reports whether its budget allowed that. With no twin, a hedge is only a ping, and is free.
-// A twin that is behind or down would hardly answer, and gets none.
+// A twin that is cut off, behind or down would hardly answer, and gets none.
 func (c *call) spendHedge() bool {
 	twin := c.twin()
 	if twin == nil {
 		return true
 	}
-	return twin.stateFor(c.shards, twin.read(), clock()) < behind && twin.hedges.Spend(savedHedges)
+	return twin.stateFor(c.shards, twin.read(), clock()) < cutOff && twin.hedges.Spend(savedHedges)
 }

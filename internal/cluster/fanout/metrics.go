@@ -29,9 +29,10 @@ var (
 	roundSeconds               = waitSeconds.WithLabelValues("round")
 
 	callsMade = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "spur_fanout_calls_total", Help: "Calls to shard processes: the first for their shards, or hedges of calls that were late.",
+		Name: "spur_fanout_calls_total", Help: "Calls to shard processes: the first for their shards, or hedges of calls that were late. Some of both take a detour through another gateway.",
 	}, []string{"kind"})
 	firstCalls, hedgedCalls = callsMade.WithLabelValues("first"), callsMade.WithLabelValues("hedge")
+	detouredCalls           = callsMade.WithLabelValues("detour")
 
 	failures = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "spur_fanout_failures_total", Help: "Calls to a shard process that failed or got no answer in time. The log names the peer and the cause.",

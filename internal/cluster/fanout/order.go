@@ -35,8 +35,11 @@ type candidate struct {
 
 // stateFor returns the state of the peer's replicas of some shards.
 func (p *Peer) stateFor(shards []uint32, h health, now time.Duration) state {
-	if h.state < behind && p.lag.hasAny(shards) {
+	switch {
+	case h.state < behind && p.lag.hasAny(shards):
 		return behind
+	case h.state < cutOff && p.caller.IsCutOff():
+		return cutOff
 	}
 	return h.stateAt(now)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -75,24 +76,29 @@ type wideGateway struct {
 	calls, parts, wholeLists atomic.Int64
 	// lookedUp counts the blobs that it asked processes for.
 	lookedUp atomic.Int64
+	// cuts has a cut for each process or gateway that this one can't reach.
+	cuts sync.Map
 }
 
 func newWideCluster() *wideCluster {
 	c := &wideCluster{layout: &wire.Map{Cluster: &wire.Cluster{Shards: 2 * widePairs, Replicas: 2}}}
 	for i := range c.processes {
 		c.processes[i].slowBy(time.Millisecond)
-		c.layout.Nodes = append(c.layout.Nodes, &wire.Node{Name: fmt.Sprint(i), Address: fmt.Sprint(i)})
+		c.layout.Nodes = append(c.layout.Nodes, &wire.Node{Name: fmt.Sprint(i), Address: fmt.Sprint("process", i)})
 		c.layout.Placements = append(c.layout.Placements, &wire.Placement{Shard: uint32(i), Nodes: []string{fmt.Sprint(i &^ 1), fmt.Sprint(i | 1)}})
 		c.shards = append(c.shards, uint32(i))
 	}
 	number := func(address string) int {
-		i, _ := strconv.Atoi(address)
+		i, _ := strconv.Atoi(strings.TrimPrefix(address, "process"))
 		return i
 	}
 	for i := range c.gateways {
 		g := &c.gateways[i]
 		g.router = newRouter(func(address string) mux.Caller {
-			return fanouttest.Caller(processLink{from: g, to: &c.processes[number(address)]})
+			if strings.HasPrefix(address, "process") {
+				return fanouttest.Caller(processLink{from: g, to: &c.processes[number(address)]})
+			}
+			return fanouttest.Caller(forwarderLink{link: gatewayLink{g, &c.gateways[number(address)]}})
 		})
 		g.router.Adopt(c.layout)
 		g.Owners = NewOwners(&g.router.Spread, fmt.Sprint(i), &sched.Probe{}, func(address string) wire.RangesClient { return gatewayLink{g, &c.gateways[number(address)]} })
@@ -119,13 +125,16 @@ type processLink struct {
 }
 
 func (l processLink) pass(ctx context.Context) error {
-	if err := l.from.out.pass(ctx); err != nil {
+	if err := cmp.Or(l.from.passCut(ctx, l.to), l.from.out.pass(ctx)); err != nil {
 		return err
 	}
 	return l.to.pass(ctx)
 }
 
 func (l processLink) Search(ctx context.Context, req *wire.SearchRequest, _ ...grpc.CallOption) (*wire.Scans, error) {
+	if err := l.from.passCut(ctx, l.to); err != nil {
+		return nil, err
+	}
 	l.from.calls.Add(1)
 	l.to.searches.Add(1)
 	if l.to.isBehind.Load() {
@@ -170,6 +179,10 @@ func (l processLink) Lookup(ctx context.Context, req *wire.LookupRequest, _ ...g
 
 type gatewayLink struct{ from, to *wideGateway }
 
+func (l gatewayLink) pass(ctx context.Context) error {
+	return cmp.Or(l.from.passCut(ctx, l.to), l.to.in.pass(ctx))
+}
+
 func (l gatewayLink) Search(ctx context.Context, part *wire.SearchPart, _ ...grpc.CallOption) (*wire.PartScans, error) {
 	l.to.parts.Add(1)
 	if err := l.from.toOwners.pass(ctx); err != nil {
@@ -178,28 +191,28 @@ func (l gatewayLink) Search(ctx context.Context, part *wire.SearchPart, _ ...grp
 	if len(part.Request.View.Reader.GetLists()) > 0 {
 		l.to.wholeLists.Add(1)
 	}
-	if err := l.to.in.pass(ctx); err != nil {
+	if err := l.pass(ctx); err != nil {
 		return nil, err
 	}
 	return l.to.server.Search(ctx, proto.CloneOf(part))
 }
 
 func (l gatewayLink) Count(ctx context.Context, req *wire.CountRequest, _ ...grpc.CallOption) (*wire.CountResponse, error) {
-	if err := l.to.in.pass(ctx); err != nil {
+	if err := l.pass(ctx); err != nil {
 		return nil, err
 	}
 	return l.to.server.Count(ctx, proto.CloneOf(req))
 }
 
 func (l gatewayLink) Lookup(ctx context.Context, req *wire.LookupRequest, _ ...grpc.CallOption) (*wire.LookupResponse, error) {
-	if err := l.to.in.pass(ctx); err != nil {
+	if err := l.pass(ctx); err != nil {
 		return nil, err
 	}
 	return l.to.server.Lookup(ctx, proto.CloneOf(req))
 }
 
 func (l gatewayLink) Ping(ctx context.Context, _ *wire.Empty, _ ...grpc.CallOption) (*wire.OwnerState, error) {
-	if err := l.to.in.pass(ctx); err != nil {
+	if err := l.pass(ctx); err != nil {
 		return nil, err
 	}
 	return l.to.server.Ping(ctx, nil)

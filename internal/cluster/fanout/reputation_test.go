@@ -11,6 +11,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/rpc/mux"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -109,7 +110,7 @@ func TestOnlyAnOwnerThatIsWorseThanTheRestIsBypassed(t *testing.T) {
 		"one loses three times": {slices.Concat(addresses[1:], []string{"1", "1"}), addresses[1:2]},
 	} {
 		bubble(t, func(t *testing.T) {
-			o := NewOwners(&Spread{}, "0", &sched.Probe{}, func(string) wire.RangesClient { return nil })
+			o := NewOwners(&newRouter(func(string) mux.Caller { return nil }).Spread, "0", &sched.Probe{}, func(string) wire.RangesClient { return nil })
 			o.List(addresses)
 			// Each of the losers loses one race in ten.
 			for range 100 {

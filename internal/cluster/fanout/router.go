@@ -25,8 +25,6 @@ type Router struct {
 	Spread
 	dial   func(address string) mux.Caller
 	routes atomic.Pointer[sharding.Table[*Route]]
-	// peers keeps what is known of each one's health from one map to the next.
-	peers map[peerKey]*Peer
 }
 
 type peerKey struct{ name, address string }
@@ -42,7 +40,7 @@ func newRouter(dial func(address string) mux.Caller) *Router {
 	r := &Router{dial: dial}
 	r.mapped, r.mapOverdue = make(chan struct{}), make(chan struct{})
 	time.AfterFunc(firstMapWait, func() { close(r.mapOverdue) })
-	r.Hedge = nodeHedge
+	r.Hedge, r.detours.dial = nodeHedge, dial
 	r.Route = func(shard uint32) *Route { return r.routes.Load().At(shard) }
 	return r
 }
@@ -56,7 +54,7 @@ func (r *Router) Adopt(m *wire.Map) {
 	returned := map[peerKey]bool{}
 	for _, node := range m.Nodes {
 		key := keyOf(node)
-		peer := r.peers[key]
+		peer := r.peerAt(key) // Its health is kept from one map to the next.
 		if peer == nil {
 			peer = NewPeer(node.Name, node.Address, r.dial(node.Address))
 		}
@@ -92,7 +90,7 @@ func (r *Router) Adopt(m *wire.Map) {
 	for _, node := range m.Nodes {
 		peers[keyOf(node)].list(node.Down)
 	}
-	r.peers = peers
+	r.peers.Store(&peers)
 	if isFirst := r.routes.Swap(&routes) == nil; isFirst {
 		close(r.mapped)
 	}

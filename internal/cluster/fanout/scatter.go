@@ -88,6 +88,8 @@ type group struct {
 	unlinked []*Peer
 	// declined lists the peers that have failed for good, or have answered without the shards.
 	declined []*Peer
+	// detoured lists those that have been asked through another gateway.
+	detoured []*Peer
 }
 
 // scatterer is one request's progress. Only scatter's goroutine touches it.
@@ -96,8 +98,9 @@ type scatterer[Resp answer] struct {
 	question[Resp]
 	ctx   context.Context
 	inbox inbox
-	// lastAnswer is the Spread's.
+	// lastAnswer and detours are the Spread's.
 	lastAnswer *atomic.Int64
+	detours    *detours
 	// batcher is nil unless the request is wide.
 	batcher *batcher
 	// review wakes the inbox at reviewAt, when it is time to look for late calls.
@@ -156,6 +159,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 		ctx:         ctx,
 		inbox:       inbox{woken: make(chan struct{}, 1), calls: make([]*call, 0, len(groups))},
 		lastAnswer:  &spread.lastAnswer,
+		detours:     &spread.detours,
 		batcher:     batches,
 		inFlight:    make(map[*call]struct{}, len(groups)),
 		fresh:       make([]uint32, 0, len(shards)),
@@ -277,6 +281,7 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		if wait > 0 && !c.Insist {
 			c.SendAt = sendAt
 		}
+		c.way = s.chooseWay(c)
 		s.inFlight[c] = struct{}{}
 		s.start(c, s.views.short)
 	}
@@ -297,7 +302,7 @@ var errSilent = errors.New("no answer in time")
 // abandon cancels the calls that are still in flight. They count against their peers, unless the request's caller has gone.
 func (s *scatterer[Resp]) abandon() {
 	for c := range s.inFlight {
-		c.peer.caller.Abandon(&c.Call)
+		c.way.Abandon(&c.Call)
 	}
 	if errors.Is(s.ctx.Err(), context.Canceled) {
 		return

@@ -40,6 +40,8 @@ func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
 	switch {
 	case s.waits == briefly:
 		return s.patience.seemsGone(h)
+	case now-c.began < s.work+linkGrace && s.detours.isCutOff(c.peer, h):
+		return false
 	case h.state == down:
 		return s.patience.isIgnored(h, minGiveUpAfter)
 	default:
@@ -70,7 +72,7 @@ func (s *scatterer[Resp]) worthAsking(groups []*group) []*group {
 func (s *scatterer[Resp]) isGivenUp(g *group) bool {
 	mayAnswer := func(peer *Peer) bool {
 		h := peer.read()
-		return !h.pinging || !s.patience.isIgnored(h, s.giveUpAfter)
+		return !h.pinging || !s.patience.isIgnored(h, s.giveUpAfter) || s.detours.isCutOff(peer, h)
 	}
 	return g.route.of >= wideRoutes && !slices.ContainsFunc(g.route.Peers, mayAnswer)
 }

@@ -9,6 +9,8 @@ import (
 const (
 	beat        = time.Second
 	silentBeats = 5
+	// A peer that runs says something within doubtfulBeats, however busy it is.
+	doubtfulBeats = 2
 )
 
 var errSilent = errors.New("the peer has gone silent")
@@ -29,10 +31,13 @@ type pulse struct {
 	heard, spoke, spokeLast atomic.Bool
 	// beating says that a timer will call onBeat.
 	beating atomic.Bool
+	// isDoubtful says that doubtfulBeats have passed in silence.
+	isDoubtful atomic.Bool
 }
 
 func (l *link) noteHeard() {
 	l.heard.Store(true)
+	l.isDoubtful.Store(false)
 	l.spokeLast.Store(false)
 	l.startBeats()
 }
@@ -68,6 +73,7 @@ func (l *link) onBeat(silent int) {
 	}
 	heard, spoke := l.heard.Swap(false), l.spoke.Swap(false)
 	if !l.isEngaged() {
+		l.isDoubtful.Store(false)
 		l.beating.Store(false)
 		if l.isEngaged() { // A frame has passed meanwhile, and found the link still beating.
 			l.startBeats()
@@ -78,6 +84,7 @@ func (l *link) onBeat(silent int) {
 	if heard {
 		silent = 0
 	}
+	l.isDoubtful.Store(silent >= doubtfulBeats && !l.heard.Load())
 	if silent >= silentBeats {
 		l.close(errSilent)
 		return

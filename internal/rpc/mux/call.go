@@ -31,6 +31,8 @@ type Caller interface {
 	Start(*Call)
 	// Abandon cancels a call, unless it is done.
 	Abandon(*Call)
+	// IsCutOff reports whether the link is lost or has fallen silent, and no other has been made yet.
+	IsCutOff() bool
 }
 
 // Invoke makes a call and waits for it. Its errors are gRPC statuses.

@@ -31,10 +31,13 @@ const (
 	idleLimit = 5 * time.Minute
 )
 
+// Dial connects to a peer. While it waits, it can ask whether any call has needed the link since it last asked.
+type Dial func(ctx context.Context, isWanted func() bool) (io.ReadWriteCloser, error)
+
 // Client calls one peer. It connects at its first call, and is safe for concurrent use.
 type Client struct {
 	ctx  context.Context
-	dial func(context.Context) (io.ReadWriteCloser, error)
+	dial Dial
 
 	// mu comes before the link's lock.
 	mu sync.Mutex
@@ -43,6 +46,8 @@ type Client struct {
 	// link is nil while there is none. Calls then wait for a dial, unless the last one failed.
 	link    *link
 	failure error
+	// isLost says that the last link or dial failed, and wanted that a call has found no link since isWanted last looked.
+	isLost, wanted bool
 	// refusedAt is when the last dial failed, if it failed at once. Unless that was just now, a call
 	// that insists clears failure and signals redial, which ends the pause before the next dial.
 	refusedAt time.Time
@@ -54,7 +59,7 @@ type Client struct {
 }
 
 // NewClient returns a client that works until ctx ends.
-func NewClient(ctx context.Context, dial func(context.Context) (io.ReadWriteCloser, error)) *Client {
+func NewClient(ctx context.Context, dial Dial) *Client {
 	return &Client{ctx: ctx, dial: dial, waiting: map[uint32]*Call{}, redial: make(chan struct{}, 1)}
 }
 
@@ -69,7 +74,7 @@ func (c *Client) Start(call *Call) {
 	copy(encoded.bytes[requestPrefix:], call.Method)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	call.encoded, c.called = encoded, true
+	call.encoded, c.called, c.wanted = encoded, true, c.link == nil
 	c.send(call)
 }
 
@@ -150,6 +155,21 @@ func (c *Client) Abandon(call *Call) {
 	}
 }
 
+// IsCutOff implements Caller.
+func (c *Client) IsCutOff() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.isLost || c.link != nil && c.link.isDoubtful.Load()
+}
+
+func (c *Client) isWanted() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wanted := c.wanted || len(c.parked) > 0
+	c.wanted = false
+	return wanted
+}
+
 func (c *Client) isEngaged(spokeLast bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -189,7 +209,7 @@ func (c *Client) keep() {
 		}
 	}
 	c.mu.Lock()
-	c.keeping, c.failure = false, nil
+	c.keeping, c.failure, c.isLost = false, nil, false
 	if c.ctx.Err() != nil {
 		c.failure = grpcstatus.Error(codes.Canceled, "the client is closed")
 	}
@@ -222,7 +242,7 @@ func (c *Client) stopWhenIdle(ctx context.Context, stop func()) {
 func (c *Client) connect(ctx context.Context) time.Duration {
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
 	dialled := time.Now()
-	conn, err := c.dial(dialling)
+	conn, err := c.dial(dialling, c.isWanted)
 	cancel()
 	if err != nil {
 		if time.Since(dialled) < quickRefusal {
@@ -244,7 +264,7 @@ func (c *Client) connect(ctx context.Context) time.Duration {
 // set changes the link. With the loss of one, its calls fail.
 func (c *Client) set(l *link, cause error) {
 	c.mu.Lock()
-	c.link, c.failure = l, nil
+	c.link, c.failure, c.isLost = l, nil, l == nil
 	if l != nil {
 		c.refusedAt = time.Time{}
 	}

@@ -86,7 +86,7 @@ func withPeer(t *testing.T, test func(*testing.T, *peer)) {
 	synctest.Test(t, func(t *testing.T) {
 		p, server := &peer{echo: echo{work: func(context.Context) error { return nil }}}, NewServer(nil)
 		wire.RegisterShardsServer(server, &p.echo)
-		p.Client = NewClient(t.Context(), func(context.Context) (io.ReadWriteCloser, error) {
+		p.Client = NewClient(t.Context(), func(context.Context, func() bool) (io.ReadWriteCloser, error) {
 			p.dials.Add(1)
 			if p.down.Load() {
 				return nil, errors.New("refused")
@@ -437,5 +437,34 @@ func TestALinkThatDiedWhileIdleIsFoundByOneBriefCall(t *testing.T) {
 		require.Equal(t, codes.DeadlineExceeded, status.Code(p.ping(within1s(t))))
 		time.Sleep(silentBeats * beat)
 		require.EqualValues(t, 2, p.dials.Load())
+	})
+}
+
+func TestAClientIsCutOffFromItsLinksSilenceUntilItHasAnother(t *testing.T) {
+	withPeer(t, func(t *testing.T, p *peer) {
+		require.False(t, p.IsCutOff())
+		p.work = func(context.Context) error {
+			time.Sleep(2 * silentBeats * beat)
+			return nil
+		}
+		go func() { _ = p.ping(t.Context()) }()
+		for range 20 * silentBeats {
+			time.Sleep(beat / 10)
+			require.False(t, p.IsCutOff(), "a peer that works isn't silent")
+		}
+		synctest.Wait()
+
+		resume := p.pause()
+		p.down.Store(true)
+		go func() { _ = p.ping(t.Context()) }()
+		time.Sleep((doubtfulBeats + 1) * beat)
+		for range 2 * silentBeats {
+			time.Sleep(beat)
+			require.True(t, p.IsCutOff())
+		}
+		resume()
+		p.down.Store(false)
+		time.Sleep(2 * silentBeats * beat)
+		require.False(t, p.IsCutOff())
 	})
 }
