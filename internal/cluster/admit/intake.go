@@ -2,7 +2,6 @@ package admit
 
 import (
 	"runtime"
-	"slices"
 	"time"
 )
 
@@ -26,10 +25,6 @@ const (
 	// its first ownCores can do in the widest cluster, or its part of twice the peak, since each works on all gateways' searches.
 	leastRatePerCore, ownCores, leastGatewaysRate = 30, 4, 800
 
-	// The limit is the median of the last mostSamples. They are sampleGap apart, since all the searches that one stall has held end together.
-	mostSamples, sampleGap, sampleLasts = 15, 15 * time.Millisecond, time.Second
-	// Fewer than fewestForLine could all have met a sick machine's fits by chance.
-	fewestForLine = 12
 	// With no sign of a queue for signLasts, the limit holds a search for longestHold at most. Both are within a search's patience.
 	signLasts, longestHold = 400 * time.Millisecond, 200 * time.Millisecond
 
@@ -47,6 +42,7 @@ const (
 //
 // A sick machine is hedged, or is slow by fits, and must not set everyone's rate. So the delay leaves out the slowest calls. But a
 // full machine with no twin to spare it does set the capacity. Its line never empties, so the slowest call counts if it is always slow.
+// A narrow round seldom meets the machines that fill first, and would outvote the rounds that do. So wide rounds also have a poll of their own.
 //
 // A limit on what is in flight never idles the cluster, since each search that ends lets in another. Nor does it need to know the other
 // gateways' loads: they all see the same queues. Only a search's first step waits for a place, though its later ones count.
@@ -54,12 +50,11 @@ const (
 // Work on code that the caller can't read is inside the shards' handlers, and so in no delay. Slow answers alone therefore refuse nobody.
 type intake struct {
 	gateways int
-	// samples are the recent ones, the oldest first. limit and delay follow from them.
-	samples []sample
-	limit   float64
-	delay   time.Duration
-	// distance is the least delay since the last leap, and lastDelay the latest with little in flight.
-	distance, lastDelay time.Duration
+	// all has the votes of all rounds, and wide those of the rounds on nearly all shards.
+	all, wide poll
+	// distance is the least delay since the last leap. lastDelay has the latest with little in flight, of a wide round and of any other.
+	distance  time.Duration
+	lastDelay map[bool]time.Duration
 	// lastSign is when a search last met a queue, and lastHeld when the limit last kept one waiting.
 	lastSign, lastHeld time.Time
 	// begun counts the searches as they begin.
@@ -73,51 +68,30 @@ type Delays struct {
 	Catalog time.Duration
 	// Most calls of a round waited no longer than Shards. Slowest is the longest wait for an answer that was needed.
 	Shards, Slowest time.Duration
+	// IsWide says that the round asked nearly all of the cluster's shards.
+	IsWide bool
 }
 
-// sample is the delays of a search that began as one of inFlight.
-type sample struct {
-	at             time.Time
-	inFlight       int
-	delay, slowest time.Duration
+func newIntake() intake {
+	return intake{
+		gateways: 1, begun: fading{memory: longestLine}, lastDelay: map[bool]time.Duration{},
+		all: poll{lasts: sampleLasts, quorum: 1}, wide: poll{lasts: wideSampleLasts, quorum: fewestForLine},
+	}
 }
-
-func newIntake() intake { return intake{gateways: 1, begun: fading{memory: longestLine}} }
 
 func (in *intake) spare() float64 { return max(1, sparePlaces/float64(in.gateways)) }
 
 // observe takes a sample, and sets the limit.
-func (in *intake) observe(s sample, coresAreFull bool) {
-	distance := in.learnDistance(s, coresAreFull)
+func (in *intake) observe(s sample, isWide, coresAreFull bool) {
+	distance := in.learnDistance(s, isWide, coresAreFull)
 	s.delay, s.slowest = s.delay-distance, s.slowest-distance
-	if s.delay > shortDelay || in.delay >= longDelay {
+	if _, delay := in.at(s.at); s.delay > shortDelay || delay >= longDelay {
 		in.lastSign = s.at
 	}
-	if len(in.samples) > 0 && s.at.Sub(in.samples[len(in.samples)-1].at) < sampleGap {
-		return
+	in.all.take(s, in.spare())
+	if isWide {
+		in.wide.take(s, in.spare())
 	}
-	in.samples = append(in.samples, s)
-	in.samples = slices.DeleteFunc(in.samples[max(0, len(in.samples)-mostSamples):], func(old sample) bool { return s.at.Sub(old.at) > sampleLasts })
-	count := len(in.samples)
-	in.limit, in.delay = in.poll((count-1)/2, func(s sample) time.Duration { return s.delay })
-	if count >= fewestForLine {
-		limit, delay := in.poll(0, func(s sample) time.Duration {
-			return s.slowest * (toleratedDelay / time.Millisecond) / (toleratedLine / time.Millisecond)
-		})
-		in.limit, in.delay = min(in.limit, limit), max(in.delay, delay)
-	}
-}
-
-// poll returns the highest limit that the samples show to be right, and their shortest delay, once so many of each are left out.
-func (in *intake) poll(leftOut int, delayOf func(sample) time.Duration) (limit float64, delay time.Duration) {
-	limits, delays := make([]float64, len(in.samples)), make([]time.Duration, len(in.samples))
-	for i, s := range in.samples {
-		delays[i] = delayOf(s)
-		limits[i] = (float64(s.inFlight) + in.spare()) * float64(toleratedDelay) / float64(max(shortDelay, delays[i]))
-	}
-	slices.Sort(limits)
-	slices.Sort(delays)
-	return limits[len(limits)-1-leftOut], delays[leftOut]
 }
 
 // learnDistance returns what a slow network adds at any load, and no refusal would shorten.
@@ -125,15 +99,15 @@ func (in *intake) poll(leftOut int, delayOf func(sample) time.Duration) (limit f
 // A queue grows little by little, as more is in flight. So a delay that leaps with little in flight, or that a nearly lone
 // search meets, is taken for distance, until a shorter one disproves that, as after a stall.
 // A short distance is left in the delay, where all gateways judge it alike.
-func (in *intake) learnDistance(s sample, coresAreFull bool) time.Duration {
+func (in *intake) learnDistance(s sample, isWide, coresAreFull bool) time.Duration {
 	limit, _ := in.at(s.at)
 	isCalm := float64(s.inFlight)+in.spare() <= limit/2
-	hasLeapt := isCalm && s.delay-in.lastDelay >= longDelay
+	hasLeapt := isCalm && s.delay-in.lastDelay[isWide] >= longDelay
 	if (hasLeapt || s.inFlight <= fewInFlight) && !coresAreFull || s.delay < in.distance {
 		in.distance = s.delay
 	}
 	if isCalm {
-		in.lastDelay = s.delay
+		in.lastDelay[isWide] = s.delay
 	}
 	if in.distance < longDelay {
 		return 0
@@ -143,10 +117,13 @@ func (in *intake) learnDistance(s sample, coresAreFull bool) time.Duration {
 
 // at returns the limit and the delay. With no recent sample, they are those of a lone search that met no queue.
 func (in *intake) at(now time.Time) (limit float64, delay time.Duration) {
-	if len(in.samples) == 0 || now.Sub(in.samples[len(in.samples)-1].at) > sampleLasts {
+	switch {
+	case !in.all.holds(now):
 		return (1 + in.spare()) * mostGrowth, 0
+	case !in.wide.holds(now) || in.wide.delay <= shortDelay:
+		return in.all.limit, in.all.delay
 	}
-	return in.limit, in.delay
+	return min(in.all.limit, in.wide.limit), max(in.all.delay, in.wide.delay)
 }
 
 // hasPlace reports whether a search that arrived at some time may begin beside so many.
@@ -200,7 +177,7 @@ func (t *Ticket) Observe(d Delays) {
 	delay, ownWait := d.Catalog+d.Shards, q.coreWait()
 	q.intake.waitsForOwnCores = ownWait > max(gatewayWait, q.load.BusierWait)
 	coresAreFull := max(q.load.BusierWait, ownWait)*waitsPerSearch >= delay
-	q.intake.observe(sample{at: now, inFlight: t.inFlight, delay: delay, slowest: d.Catalog + d.Slowest}, coresAreFull)
+	q.intake.observe(sample{at: now, inFlight: t.inFlight, delay: delay, slowest: d.Catalog + d.Slowest}, d.IsWide, coresAreFull)
 }
 
 // hasIntakePlace lets a light caller's search ignore those of heavy callers. If that lengthens the delay, it is they who wait.

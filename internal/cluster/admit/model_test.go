@@ -72,6 +72,8 @@ type scene struct {
 	uneven bool
 	// lacksTwins says that no call can be hedged.
 	lacksTwins bool
+	// narrow is the share of the searches that ask only one machine of the later half.
+	narrow float64
 	// hidden is each search's time inside a shard that fills no core, and laterRound the further work of every tenth.
 	hidden, laterRound time.Duration
 
@@ -247,7 +249,12 @@ func (m *model) search(number int, caller Caller, further time.Duration, counts 
 	}
 	begin := passGateway() + m.book(&m.catalog, m.catalog.search)
 	time.Sleep(begin)
-	m.round(gateway, ticket, begin, passGateway(), 0, deadline)
+	if m.isNarrow() {
+		further = 0
+		m.narrowRound(ticket, number, begin, passGateway())
+	} else {
+		m.round(gateway, ticket, begin, passGateway(), 0, deadline)
+	}
 	if further > 0 {
 		ticket.Settle(2 * time.Millisecond)
 		ctx, cancel := context.WithTimeout(context.Background(), time.Until(deadline)/2)
@@ -266,6 +273,17 @@ func (m *model) search(number int, caller Caller, further time.Duration, counts 
 			counts.late++
 		}
 	})
+}
+
+func (m *model) isNarrow() (narrow bool) {
+	m.locked(func() { narrow = m.narrow > 0 && m.random.Float64() < m.narrow })
+	return narrow
+}
+
+func (m *model) narrowRound(ticket *Ticket, number int, begin, way time.Duration) {
+	delay := way + m.book(&m.shards[m.machines/2+number%(m.machines/2)], m.shard.search)
+	time.Sleep(delay)
+	ticket.Observe(Delays{Catalog: begin, Shards: delay, Slowest: delay})
 }
 
 // round asks every machine, and reports as a searcher does. Further work has low priority, and so has all of a heavy caller's.
@@ -322,5 +340,5 @@ func (m *model) round(gateway int, ticket *Ticket, begin, way, further time.Dura
 	load := Load{Cores: m.clusterCores(), HighPriorityWait: waits[m.machines/2], BusierWait: waits[last*19/20]}
 	load.LowPriorityWait = load.HighPriorityWait + lowWait
 	m.queues[gateway].Report(load)
-	ticket.Observe(Delays{Catalog: begin, Shards: delays[last*31/32], Slowest: longest})
+	ticket.Observe(Delays{Catalog: begin, Shards: delays[last*31/32], Slowest: longest, IsWide: true})
 }

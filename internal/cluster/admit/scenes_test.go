@@ -145,6 +145,26 @@ func TestOneFullMachineWithNoTwinSetsTheCapacity(t *testing.T) {
 	}
 }
 
+// Two searches in five have a scope. Samples and hints ask few shards too.
+func TestNarrowSearchesDoNotHideAFullMachine(t *testing.T) {
+	const capacity, narrow = 300, 0.5
+	for name, c := range map[string]struct{ full, searches int }{"one with no twin": {1, 700}, "one, thrice": {1, 1800}, "a few, thrice": {4, 1800}} {
+		t.Run(name, func(t *testing.T) {
+			got := wide.with(func(s *scene) {
+				s.gateways, s.lacksTwins, s.narrow, s.searches = 10, true, narrow, c.searches
+				s.event = func(m *model) {
+					for i := range c.full {
+						m.shards[i].search, m.shards[i].stolen = takes(1, capacity), 0
+					}
+				}
+			}).play(t)
+			require.Greater(t, float64(len(got.good)), capacity/(1-narrow)*sceneSeconds*9/10)
+			// One machine's line takes half a second to show, and those who join it meanwhile may be late.
+			require.Less(t, got.late, c.searches/10)
+		})
+	}
+}
+
 func TestASurgeIsRefusedInTime(t *testing.T) {
 	for name, c := range map[string]struct{ gateways, capacity, searches int }{
 		"mild": {1, 500, 700}, "sixfold": {12, 500, 3000}, "threefold": {20, 200, 600}, "tenfold": {20, 200, 2000},

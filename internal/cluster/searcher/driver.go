@@ -102,13 +102,15 @@ func (d *driver) stepView(view *wire.View) *wire.View {
 //
 // A round waits for its slowest call, and slow machines fill first, so the median call may meet no queue in an overload.
 // But a few sick machines are no overload. So the slowest call is told apart, and one in 32 in a wide round.
-func (d *driver) observe(delaysUs []uint64) {
+func (d *driver) observe(delaysUs []uint64, isWide bool) {
 	if len(delaysUs) == 0 {
 		return
 	}
 	slices.Sort(delaysUs)
 	last := len(delaysUs) - 1
-	d.ticket.Observe(admit.Delays{Catalog: d.catalogDelay, Shards: microseconds(delaysUs[last*31/32]), Slowest: microseconds(delaysUs[last])})
+	d.ticket.Observe(admit.Delays{
+		Catalog: d.catalogDelay, Shards: microseconds(delaysUs[last*31/32]), Slowest: microseconds(delaysUs[last]), IsWide: isWide,
+	})
 }
 
 // renew gives the request a new deadline, for a step that isn't bound by the first.

@@ -198,7 +198,7 @@ func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found,
 	}
 	d.charged += time.Duration(found.Processes())*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
 	j.report(found)
-	d.observe(found.Loads.GetDelaysUs())
+	d.observe(found.Loads.GetDelaysUs(), 10*len(req.Shards) >= 9*j.begin.Cluster.Serving().Len())
 	return found, missing, err
 }
 
