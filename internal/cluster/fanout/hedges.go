@@ -84,16 +84,17 @@ func (c *call) twin() *Peer {
 }
 
 // lateAfterFor is lateAfter, unless both twins usually take longer than that. Hedges would then only lengthen
-// the lines that every search waits for, so the call is late only by their own standard.
+// the lines that every search waits for, so the call is late only by their own standard. Nor is it late before the twin's machine could answer.
 func (s *scatterer[Resp]) lateAfterFor(c *call) time.Duration {
 	twin := c.twin()
 	if twin == nil {
 		return s.lateAfter
 	}
+	lateAfter := s.lateAfter
 	if usual := min(c.peer.read().latency, twin.read().latency); usual > max(s.lateAfter, s.hedge) {
-		return longFactor * usual
+		lateAfter = longFactor * usual
 	}
-	return s.lateAfter
+	return max(lateAfter, twin.machine.twinless.at(clock()))
 }
 
 // spendHedge charges a hedge to the twin, and reports whether its budget allowed that. With no twin, a hedge is only a ping, and is free.

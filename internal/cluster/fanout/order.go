@@ -22,6 +22,14 @@ type Route struct {
 	batch uint64
 }
 
+// peers takes a nil route too.
+func (r *Route) peers() []*Peer {
+	if r == nil {
+		return nil
+	}
+	return r.Peers
+}
+
 func (r *Route) seemsGone(p Patience) bool {
 	return !slices.ContainsFunc(r.Peers, func(peer *Peer) bool { return !p.seemsGone(peer.read()) })
 }
@@ -31,6 +39,8 @@ type candidate struct {
 	peer    *Peer
 	state   state
 	latency time.Duration
+	// leastKept is zero if the latency is its machine's, which stays known without these calls.
+	leastKept float64
 }
 
 // stateFor returns the state of the peer's replicas of some shards.
@@ -48,7 +58,10 @@ func (p *Peer) stateFor(shards []uint32, h health, now time.Duration) state {
 func (g *group) appendCandidates(candidates []candidate, view *wire.View, now time.Duration) []candidate {
 	for _, peer := range g.route.Peers {
 		h := peer.read()
-		c := candidate{peer, peer.stateFor(g.shards, h, now), h.latency}
+		c := candidate{peer, peer.stateFor(g.shards, h, now), h.latency, leastKept}
+		if twinless := peer.machine.twinless.at(now); twinless > c.latency {
+			c.latency, c.leastKept = twinless, 0
+		}
 		if c.state == behind && view != nil {
 			peer.probe(view)
 		}
@@ -63,7 +76,7 @@ func appendInOrder(peers []*Peer, byIndex []candidate, rotation uint64) []*Peer 
 	first := int(rotation % uint64(len(byIndex)))
 	var room [3]candidate // It keeps the usual replicas off the heap.
 	turns := append(append(room[:0], byIndex[first:]...), byIndex[:first]...)
-	if len(turns) > 1 && yields(turns[0].latency, turns[1].latency, rotation) {
+	if len(turns) > 1 && turns[0].yields(turns[1].latency, rotation) {
 		turns[0], turns[1] = turns[1], turns[0]
 	}
 	slices.SortStableFunc(turns, func(a, b candidate) int { return cmp.Compare(a.state, b.state) })
@@ -73,14 +86,15 @@ func appendInOrder(peers []*Peer, byIndex []candidate, rotation uint64) []*Peer 
 	return peers
 }
 
-// yields reports whether a peer with some latency leaves this request to its twin. Machines differ severalfold in
+// yields reports whether a peer leaves this request to a twin with some latency. Machines differ severalfold in
 // speed, and a search waits for the slowest that it asks. The twin slows as it takes more, until they are level.
-func yields(own, twins time.Duration, rotation uint64) bool {
+func (c candidate) yields(twins time.Duration, rotation uint64) bool {
+	own := c.latency
 	if twins == 0 || float64(own) <= slowerBy*float64(twins) {
 		return false
 	}
 	ratio := slowerBy * float64(twins) / float64(own)
-	kept := max(leastKept, ratio*ratio*ratio) // The share of its requests that the peer keeps.
+	kept := max(c.leastKept, ratio*ratio*ratio) // The share of its requests that the peer keeps.
 
 	const goldenRatio = 0x9e3779b97f4a7c15 // Multiplying by it spreads neighbouring numbers evenly.
 	draw := float64(rotation*goldenRatio) / math.MaxUint64

@@ -59,6 +59,8 @@ type owner struct {
 	waited, waitedAt atomic.Int64
 	// lastAnswer is the reading of clock at which a shard process last answered it, as of its last ping.
 	lastAnswer atomic.Int64
+	// twinless is what it last said of its slowest machine.
+	twinless recent
 	// bypassesThis is what it last said of this gateway.
 	bypassesThis atomic.Bool
 }
@@ -325,7 +327,8 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 			to.waitedAt.Store(int64(clock()))
 			o.noteHop(hop)
 			o.hearNoise(to, scans.Noise)
-			o.line.note(scans.Loads)
+			to.twinless.set(microseconds(scans.TwinlessUs))
+			o.line.note(scans.Loads, microseconds(scans.TwinlessUs))
 			o.hearOpinion(to, scans.Bypassed)
 		}
 		return foundIn(scans), err

@@ -42,13 +42,14 @@ type longestLine struct {
 	asOf time.Duration
 }
 
-func (l *longestLine) note(loads *wire.Loads) {
+// note also takes the latency of the round's slowest twinless machine, for which a ping is given twice as long.
+func (l *longestLine) note(loads *wire.Loads, twinless time.Duration) {
 	if len(loads.GetHighPriorityWaitsUs()) < crowdingRoutes {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.wait, l.asOf = max(l.faded(), microseconds(slices.Max(loads.HighPriorityWaitsUs))), clock()
+	l.wait, l.asOf = max(l.faded(), 2*twinless/waitsPerPing, microseconds(slices.Max(loads.HighPriorityWaitsUs))), clock()
 }
 
 // faded needs the lock.

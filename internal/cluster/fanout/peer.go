@@ -36,13 +36,22 @@ type Peer struct {
 	hedges     hedge.Budget
 	lag        lag
 	failureLog rate.Sometimes
+	machine    *machine
+	// isTwinless is as of its last call.
+	isTwinless atomic.Bool
+	// delay is how long its last answer to a search waited in queues.
+	delay recent
 }
 
 // NewPeer returns a Peer of which nothing is known yet.
 func NewPeer(name, address string, caller mux.Caller) *Peer {
-	p := &Peer{name: name, address: address, caller: caller, failureLog: rate.Sometimes{Interval: logEvery}}
+	p := &Peer{name: name, address: address, caller: caller, machine: &machine{}, failureLog: rate.Sometimes{Interval: logEvery}}
 	p.askNothing = func(ctx context.Context) error {
+		began := clock()
 		_, err := p.lookUp(ctx, &wire.LookupRequest{})
+		if err == nil && p.isTwinless.Load() {
+			p.machine.notePing(clock() - began)
+		}
 		return err
 	}
 	return p

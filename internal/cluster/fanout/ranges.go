@@ -74,7 +74,7 @@ func (s *RangeServer) Search(ctx context.Context, part *wire.SearchPart) (*wire.
 		Answered: found.Answered, Scans: found.Scans, Loads: found.Loads, SlowestProcess: found.Slowest.Process,
 		SlowestUs: uint64(found.Slowest.Took.Microseconds()), SlowestInsideUs: uint64(found.Slowest.Inside.Microseconds()),
 		GatewayWaitUs: uint64(s.spread.batcher.backlog().Microseconds()), HandlerUs: uint64((clock() - began).Microseconds()),
-		Bypassed: s.owners.bypassed(), Noise: s.owners.ownNoise(),
+		Bypassed: s.owners.bypassed(), Noise: s.owners.ownNoise(), TwinlessUs: uint64(found.twinless.Microseconds()),
 	}, nil
 }
 

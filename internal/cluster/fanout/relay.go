@@ -87,9 +87,10 @@ func (r *relay[A]) run(ctx context.Context, parts division) (answers []A, verdic
 	return answers, verdict
 }
 
-func (r *relay[A]) isLate() bool {
-	lateAfter := time.Duration(r.lateAfter.Load())
-	return lateAfter > 0 && clock()-r.began >= lateAfter
+// isLate allows for the owner's slowest twinless machine. A race would wait in the same line, and lengthen it.
+func (r *relay[A]) isLate(o *owner) bool {
+	lateAfter, now := time.Duration(r.lateAfter.Load()), clock()
+	return lateAfter > 0 && now-r.began >= max(lateAfter, r.plan.lateFactor()*o.twinless.at(now))
 }
 
 // spendRace reports whether the budget allows a late part a race. On busy gateways many parts are a little late, and
@@ -155,7 +156,7 @@ func (r *relay[A]) deliverByOwner(ctx context.Context, p portion) delivery[A] {
 		if r.seemsLost(p.owner, hadServed) {
 			r.judge(p.owner, (*reputation).fail)
 		}
-		if r.isBypassed(p.owner) || r.isLate() && r.spendRace() {
+		if r.isBypassed(p.owner) || r.isLate(p.owner) && r.spendRace() {
 			return r.race(ctx, p, replies)
 		}
 		review.Reset(reviewPartsEvery)
@@ -201,10 +202,8 @@ func (r *relay[A]) complete(ctx context.Context, p portion, got reply[A]) delive
 // pingReplicas begins to count the silence of processes that an owner has given up, since it has used some of the time for that.
 func (r *relay[A]) pingReplicas(shards []uint32) {
 	for _, shard := range shards {
-		if route := r.Route(shard); route != nil {
-			for _, peer := range route.Peers {
-				peer.ping()
-			}
+		for _, peer := range r.Route(shard).peers() {
+			peer.ping()
 		}
 	}
 }
@@ -263,7 +262,7 @@ func (r *relay[A]) try(ctx context.Context, p portion) trialEnd {
 	switch {
 	case len(got.answer.GetAnswered()) == 0:
 		return undelivered
-	case r.isLate(), !p.isAnsweredBy(got.answer):
+	case r.isLate(p.owner), !p.isAnsweredBy(got.answer):
 		return deliveredLate
 	default:
 		return deliveredInTime

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -23,8 +24,10 @@ const (
 // Router is a Spread over the processes of a map. While it has none, every shard is late.
 type Router struct {
 	Spread
-	dial   func(address string) mux.Caller
-	routes atomic.Pointer[sharding.Table[*Route]]
+	dial func(address string) mux.Caller
+	// machines has those of the last map, by name.
+	machines map[string]*machine
+	routes   atomic.Pointer[sharding.Table[*Route]]
 }
 
 type peerKey struct{ name, address string }
@@ -51,12 +54,16 @@ func IsWide(m *wire.Map) bool { return len(m.Nodes) >= wideRoutes*int(max(1, m.C
 // Adopt routes each shard of a map to its replicas. Calls must not overlap.
 func (r *Router) Adopt(m *wire.Map) {
 	peers := make(map[peerKey]*Peer, len(m.Nodes))
-	returned := map[peerKey]bool{}
+	returned, machines := map[peerKey]bool{}, map[string]*machine{}
 	for _, node := range m.Nodes {
 		key := keyOf(node)
 		peer := r.peerAt(key) // Its health is kept from one map to the next.
 		if peer == nil {
 			peer = NewPeer(node.Name, node.Address, r.dial(node.Address))
+			peer.machine = cmp.Or(machines[node.Machine], r.machines[node.Machine], peer.machine)
+		}
+		if node.Machine != "" {
+			machines[node.Machine] = peer.machine
 		}
 		returned[key] = peer.read().state == down && !node.Down
 		peers[key] = peer
@@ -91,6 +98,7 @@ func (r *Router) Adopt(m *wire.Map) {
 		peers[keyOf(node)].list(node.Down)
 	}
 	r.peers.Store(&peers)
+	r.machines = machines
 	if isFirst := r.routes.Swap(&routes) == nil; isFirst {
 		close(r.mapped)
 	}

@@ -90,6 +90,8 @@ type group struct {
 	declined []*Peer
 	// detoured lists those that have been asked through another gateway.
 	detoured []*Peer
+	// isTwinless says that only one of its replicas was in use when the request began.
+	isTwinless bool
 }
 
 // scatterer is one request's progress. Only scatter's goroutine touches it.
@@ -152,6 +154,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	for _, g := range groups {
 		candidates = g.appendCandidates(candidates[:0], q.views.whole, now)
 		g.untried = appendInOrder(g.room[:0], candidates, p.rotation)
+		g.isTwinless = isTwinless(candidates)
 	}
 	s := &scatterer[Resp]{
 		plan:        p,
@@ -278,8 +281,13 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 	}
 	for i := range calls {
 		c := &calls[i]
-		if wait > 0 && !c.Insist {
-			c.SendAt = sendAt
+		c.peer.isTwinless.Store(c.isTwinless())
+		var held time.Duration
+		if gap := c.peer.machine.gap(began); gap > 0 && s.mayBatch && c.isTwinless() {
+			held = gap - began%gap
+		}
+		if wait+held > 0 && !c.Insist {
+			c.began, c.SendAt = began+held, sendAt.Add(held)
 		}
 		c.way = s.chooseWay(c)
 		s.inFlight[c] = struct{}{}
@@ -412,6 +420,9 @@ func (s *scatterer[Resp]) take(c *call, resp Resp) {
 	s.parts = append(s.parts, part[Resp]{resp: resp, fresh: fresh, peer: c.peer, took: c.took})
 	if s.brief {
 		c.peer.time(c.took)
+	}
+	if s.brief && c.isTwinless() {
+		c.peer.machine.twinless.blend(c.took, twinlessWindow)
 	}
 	s.learnLateness(c.took)
 }

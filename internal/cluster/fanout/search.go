@@ -18,6 +18,8 @@ type Found struct {
 	Loads *wire.Loads
 	// Slowest is the call that took longest.
 	Slowest Wait
+	// twinless is the latency of the slowest machine, in a direct round. See machine.
+	twinless time.Duration
 }
 
 // Wait is the time that a call to a process took, and how much of that was inside its handler.
@@ -73,11 +75,25 @@ func (f *Found) addProcess(p part[*wire.Scans]) {
 	// The wait for a core that a process reports is mostly before its handler begins, so the two overlap.
 	delay := max(p.took-inside, microseconds(load.GetHighPriorityWaitUs())) + microseconds(load.GetDiskWaitUs())
 	f.Loads.DelaysUs = append(f.Loads.DelaysUs, uint64(delay.Microseconds()))
+	p.peer.delay.set(delay)
 	insideSeconds.Observe(inside.Seconds())
 	outsideSeconds.Observe((p.took - inside).Seconds())
 	queuedSeconds.Observe(microseconds(load.GetHighPriorityWaitUs()).Seconds())
 	if p.took >= f.Slowest.Took {
 		f.Slowest = Wait{Process: p.peer.name, Took: p.took, Inside: inside}
+	}
+}
+
+// addLate adds a delay for each process that was too late for the round, or else the longest lines would be the ones that no delay shows.
+// It is the last that the process's answers have shown. So one that is stuck, and not full, adds nothing long.
+func (f *Found) addLate(spread *Spread, late []uint32) {
+	now := clock()
+	for route := range spread.runs(late) {
+		for _, peer := range route.peers() {
+			if delay := peer.delay.at(now); delay > 0 {
+				f.Loads.DelaysUs = append(f.Loads.DelaysUs, uint64(delay.Microseconds()))
+			}
+		}
 	}
 }
 
@@ -131,7 +147,11 @@ func (s *Spread) search(ctx context.Context, p plan, req *wire.SearchRequest, sh
 	for _, part := range parts {
 		found.addProcess(part)
 	}
-	s.line.note(found.Loads)
+	if s.hasMap() {
+		found.addLate(s, verdict.Late)
+		found.twinless = s.twinlessLatency(shards)
+	}
+	s.line.note(found.Loads, found.twinless)
 	return found, verdict
 }
 

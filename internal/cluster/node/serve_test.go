@@ -114,10 +114,26 @@ func TestNoRequestWaitsForAReplicaThatIsStillReplaying(t *testing.T) {
 		r := replicaOf(t, h, engine, head)
 		for _, wait := range []time.Duration{0, catchUpWait} {
 			began := time.Now()
-			require.False(t, r.reach(t.Context(), head+1, began))
+			require.False(t, r.reach(t.Context(), head+1, began, func() time.Duration { return 0 }))
 			require.Equal(t, wait, time.Since(began))
 			advance(t, r)
 		}
+	})
+}
+
+func TestABusyProcessGivesItsReplicasLongerToApplyAnEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHost(t.Context(), newFeed(&Node{Config: Config{Dir: t.TempDir()}}, access.NewCache("", access.NewTable()), 0), "cluster", 0)
+		engine, err := shard.Open(h.dir, h.feed.table)
+		require.NoError(t, err)
+		defer engine.Close()
+		r, reached := replicaOf(t, h, engine, 0), make(chan bool)
+		go func() {
+			reached <- r.reach(t.Context(), 1, time.Now(), func() time.Duration { return catchUpWait / 2 })
+		}()
+		time.Sleep(2 * catchUpWait)
+		advance(t, r)
+		require.True(t, <-reached)
 	})
 }
 

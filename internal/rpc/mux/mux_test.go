@@ -265,6 +265,14 @@ func TestACallThatWasCancelledInLineIsNotBegun(t *testing.T) {
 	require.Equal(t, failure(1, context.Canceled), c.answer(ctx, 1, []byte(wire.Shards_Lookup_FullMethodName), nil))
 }
 
+func TestACallThatHasWaitedForMostOfItsTimeIsStale(t *testing.T) {
+	const round = 900 * time.Millisecond
+	require.True(t, isStale(round, 800*time.Millisecond))
+	require.False(t, isStale(round, 700*time.Millisecond))
+	require.False(t, isStale(0, time.Hour), "it has no deadline")
+	require.False(t, isStale(10*time.Millisecond, 9*time.Millisecond), "it met no line")
+}
+
 func TestErrorsKeepTheirCodes(t *testing.T) {
 	withPeer(t, func(t *testing.T, p *peer) {
 		for answer, want := range map[error]codes.Code{

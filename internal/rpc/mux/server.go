@@ -111,14 +111,18 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 	case len(c.running) >= maxCalls:
 		c.link.post(failure(id, errBusy))
 	default:
-		ctx, cancel := within(time.Duration(binary.BigEndian.Uint64(body)))
+		timeout, arrived := time.Duration(binary.BigEndian.Uint64(body)), time.Now()
+		ctx, cancel := within(timeout)
 		c.running[id] = cancel
 		nameEnd := requestPrefix + int(body[requestPrefix-1])
 		together := c.join(k)
 		job := func() {
 			defer cancel()
-			answer := c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:])
-			c.finish(ctx, answer, together)
+			if isStale(timeout, time.Since(arrived)) {
+				c.finish(ctx, failure(id, context.DeadlineExceeded), together)
+				return
+			}
+			c.finish(ctx, c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:]), together)
 		}
 		if k == kindHeldRequest && c.inTurn {
 			c.line.add(job)
@@ -126,6 +130,13 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 			c.link.workers.Go(job)
 		}
 	}
+}
+
+// isStale reports whether a call has waited for most of its time. A process that is behind begins each call as late as it may.
+// If that were just before the deadline, all of its work would go into answers that come too late.
+func isStale(timeout, waited time.Duration) bool {
+	const leastWait = 100 * time.Millisecond // A shorter wait shows no line.
+	return timeout > 0 && waited > max(leastWait, timeout*5/6)
 }
 
 // isRequest reports whether a message is a request that holds its prefix and its method's name.
