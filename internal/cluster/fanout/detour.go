@@ -195,7 +195,7 @@ func (s *RangeServer) reaches(ctx context.Context, peer *Peer) bool {
 	if clock()-peer.read().heard < pingAfter {
 		return true
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(pingAfter, time.Duration(s.spread.line.patience())))
+	ctx, cancel := context.WithTimeout(ctx, min(max(pingAfter, time.Duration(s.spread.line.patience())), silentHedge))
 	defer cancel()
 	return peer.askNothing(ctx) == nil
 }

@@ -57,7 +57,7 @@ func (s *scatterer[Resp]) hedgeLate() {
 		}
 		overdue := s.lateAfter > 0 && took >= s.lateAfterFor(c)
 		stuck := took >= s.stuckFrom && c.peerServesNobody()
-		hedges := s.patience.seemsGone(h) || overdue && (stuck || c.spendHedge())
+		hedges := s.patience.seemsGone(h) || s.needsDetour(c) || overdue && (stuck || c.spendHedge())
 		if hedges {
 			c.hedged = true
 			late = append(late, c.groups...)

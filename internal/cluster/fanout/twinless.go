@@ -30,10 +30,9 @@ func (m *machine) gap(now time.Duration) time.Duration {
 }
 
 // notePing takes the time of a ping that was answered. An owner gives up the calls to a process that ignores its
-// ping, so it would otherwise never learn that the process is only slow. A long stall counts for little, or shards that are missing would seem late.
+// ping, so it would otherwise never learn that the process is only slow. A long stall doesn't count, or shards that are missing would seem late.
 func (m *machine) notePing(took time.Duration) {
-	took = min(took, leastSilence)
-	if took > m.twinless.at(clock()) {
+	if took <= leastSilence && took > m.twinless.at(clock()) {
 		m.twinless.set(took)
 	}
 }
