@@ -26,6 +26,8 @@ const (
 	localBacklog = 60 * time.Millisecond
 	// backlog is how far ahead the cluster's cores may be booked with long steps.
 	backlog = time.Second
+	// While a crowd fills the cores, long steps get only a fifth of them. They then do crowdedBacklog in a quarter of a second.
+	crowdedBacklog = 50 * time.Millisecond
 	// contention is how long after a light caller's request the heavy ones keep to their window.
 	contention = time.Second
 )
@@ -217,7 +219,7 @@ func (q *Queue) fits(a *account, s step, urgent bool, now time.Time) bool {
 		return false
 	case s.Local && !q.hasLocalPlace(a, s):
 		return false
-	case s.Background && a.held.longWork > time.Duration(q.policy.cores*float64(backlog))-q.held.longWork:
+	case s.Background && a.held.longWork > q.roomForLongWork(now)-q.held.longWork:
 		return false
 	default:
 		return !s.kind.isHeavy() || q.hasPlace(a, s.kind, urgent, now)
@@ -229,6 +231,15 @@ func (q *Queue) hasCrowd() bool { return len(q.present) > q.policy.crowd() }
 // isFilledByACrowd reports whether many callers' searches at high priority keep the shards' cores full.
 func (q *Queue) isFilledByACrowd(now time.Time) bool {
 	return q.hasCrowd() && q.highWaits.isUsual(now)
+}
+
+// roomForLongWork returns how much of it may be in flight. More would use up its time in waiting on the shards.
+func (q *Queue) roomForLongWork(now time.Time) time.Duration {
+	ahead := backlog
+	if q.isFilledByACrowd(now) {
+		ahead = crowdedBacklog
+	}
+	return time.Duration(q.policy.cores * float64(ahead))
 }
 
 // lacksMemory reports whether a caller's step must wait for memory, even once some more has been freed.

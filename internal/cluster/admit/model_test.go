@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -99,6 +100,7 @@ type model struct {
 	cores, links, shards, disks []station
 	// distance is added to each call to a shard. The last machine is slow by sickness.
 	distance, sickness time.Duration
+	calmEnds           time.Time
 	outcome
 }
 
@@ -109,6 +111,9 @@ type outcome struct {
 	late, pushed   int
 	// longestQueued is the longest that an admitted search waited for its place.
 	longestQueued time.Duration
+	// firstRefusal counts from the end of the calm time, and pushedAt has the same for each push.
+	firstRefusal time.Duration
+	pushedAt     []time.Duration
 	// after has the state of a gateway's queue, a few seconds later.
 	after State
 }
@@ -169,7 +174,7 @@ func (s scene) play(t *testing.T) (played outcome) {
 }
 
 func newModel(s scene) *model {
-	m := &model{scene: s, random: rand.New(rand.NewPCG(1, 2))}
+	m := &model{scene: s, random: rand.New(rand.NewPCG(1, 2)), calmEnds: time.Now().Add(calmTime)}
 	copies := func(of station, count int) []station { return slices.Repeat([]station{of}, count) }
 	m.cores, m.links, m.shards, m.disks = copies(s.gateway, s.gateways), copies(s.link, s.gateways), copies(s.shard, s.machines), copies(s.disk, s.machines)
 	for _, pool := range [][]station{m.cores, m.shards} {
@@ -222,7 +227,7 @@ func (m *model) push(ctx context.Context, gateway int) {
 		for i := range m.shards {
 			m.book(&m.shards[i], m.shard.push)
 		}
-		m.locked(func() { m.pushed++ })
+		m.locked(func() { m.pushed, m.pushedAt = m.pushed+1, append(m.pushedAt, time.Since(m.calmEnds)) })
 		gap := time.Second * time.Duration(m.gateways) / time.Duration(m.pushes)
 		due = due.Add(gap)
 		time.Sleep(max(gap/4, time.Until(due)))
@@ -239,7 +244,10 @@ func (m *model) search(number int, caller Caller, further time.Duration, counts 
 	defer cancel()
 	ticket, err := m.queues[gateway].Enter(ctx, caller, Need{Work: 2 * time.Millisecond, Begins: true})
 	if err != nil {
-		m.locked(func() { counts.refusals = append(counts.refusals, time.Since(began)) })
+		m.locked(func() {
+			counts.refusals = append(counts.refusals, time.Since(began))
+			counts.firstRefusal = cmp.Or(counts.firstRefusal, time.Since(m.calmEnds))
+		})
 		return
 	}
 	defer ticket.Leave()

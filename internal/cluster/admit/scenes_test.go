@@ -2,7 +2,9 @@ package admit
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -68,6 +70,7 @@ func TestAFewHundredUsersWhoOverloadACoreGetItsCapacityAndQuickRefusals(t *testi
 			got := small.with(func(s *scene) { s.searches, s.users, s.shard.search = 2000, users, takes(1, 500) }).play(t)
 			require.Greater(t, len(got.good), 500*sceneSeconds*9/10)
 			require.Less(t, quantile(got.refusals, 0.5), longestLine)
+			require.Less(t, quantile(got.good, 1), 900*time.Millisecond)
 			require.Zero(t, got.late)
 		})
 	}
@@ -227,6 +230,53 @@ func TestPushesThatFillTheCoresGetWhatIsLeftAndCostNoSearch(t *testing.T) {
 			require.Greater(t, got.pushed, c.room*sceneSeconds/2)
 		})
 	}
+}
+
+func TestSearchesAreRefusedOnlyOncePushesHaveGivenAllTheWay(t *testing.T) {
+	got := small.with(func(s *scene) {
+		s.before, s.searches, s.pushes = 400, 1500, 2000
+		s.gateway = station{search: 2 * time.Millisecond, push: 500 * time.Microsecond}
+	}).play(t)
+	require.NotEmpty(t, got.refusals)
+	later := slices.DeleteFunc(got.pushedAt, func(at time.Duration) bool { return at < got.firstRefusal || at >= got.firstRefusal+time.Second })
+	require.InDelta(t, leastPushesPerCore, len(later), 2)
+	require.LessOrEqual(t, got.firstRefusal, 1200*time.Millisecond)
+	require.Zero(t, got.late)
+}
+
+func TestADelayThatRefusalsDoNotMendLeavesTheLeastRate(t *testing.T) {
+	got := small.with(func(s *scene) { s.searches, s.shard.search = 400, takes(1, 10) }).play(t)
+	require.Greater(t, len(got.good)+got.late, leastRate*sceneSeconds*9/10)
+}
+
+// They hold many places and fill no core.
+func TestOthersSlowSearchesCostALightUserNeitherPriorityNorTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, search := withEightCores(), Need{Work: brief.Work, Begins: true}
+		for i := range 96 {
+			require.False(t, enter(t, q, user(fmt.Sprint("slow", i/2)), search).IsLowPriority())
+		}
+		began := time.Now()
+		require.False(t, enter(t, q, user("light"), search).IsLowPriority())
+		require.Zero(t, time.Since(began))
+	})
+}
+
+func TestLongStepsWaitHereWhileACrowdFillsTheCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		long := Need{Work: time.Second, Background: true}
+		report(q, longWait, time.Second)
+		enter(t, q, user("first"), long)
+		enter(t, q, user("second"), long)
+		for i := range leastCrowd - 1 {
+			enter(t, q, user(fmt.Sprint(i)), brief)
+		}
+		_, err := try(t, q, user("third"), long)
+		require.Error(t, err)
+		report(q, 0, time.Second)
+		enter(t, q, user("third"), long)
+	})
 }
 
 func TestNoSearchIsRefusedForPushesOnCoresThatWereNearlyFull(t *testing.T) {
