@@ -4,10 +4,12 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -67,5 +69,54 @@ func TestACutBetweenTheLeadersZoneAndOneOtherMovesOnlyThatZonesProcesses(t *test
 	for _, zone := range []string{leaders, cutOff, third} {
 		tr.awaitStreams(zone, processes)
 	}
+	tr.end()
+}
+
+// Its gateway hears the catalog again, and so takes searches, while it still has no link to the other zones' shard processes.
+func TestNoShardIsMissingWhileAZonesLinksReturnOneByOne(t *testing.T) {
+	tr := begin(t, 92, threeZones())
+	returning := "zone1"
+	if tr.Leader(harness.Catalog).Zone == returning {
+		returning = "zone2"
+	}
+	word := tr.newWord()
+	tr.push(spread("before/"+word, word, 100))
+	tr.finds(word, 100)
+
+	gateway, inside := tr.membersIn(returning, harness.Gateway)[0], tr.membersIn(returning)
+	outside := slices.DeleteFunc(tr.Members(), func(m *harness.Member) bool { return m.Zone == returning })
+	eachWay := func(change func(from, to string), a, b *harness.Member) {
+		change(a.Name, b.Name)
+		change(b.Name, a.Name)
+	}
+	for _, a := range inside {
+		toEach(outside, func(b *harness.Member) { eachWay(tr.Cut, a, b) })
+	}
+	tr.admin = outside[slices.IndexFunc(outside, func(m *harness.Member) bool { return m.Role == harness.Gateway })].Admin
+	tr.Await("the zone's processes to be down", func(ctx context.Context) error {
+		if slices.ContainsFunc(tr.status().Machines, func(m contract.Machine) bool { return !m.Up }) {
+			return nil
+		}
+		return errors.New("all are up")
+	})
+
+	var last []*harness.Member
+	stop := tr.neverMissing(gateway)
+	for _, a := range inside {
+		for _, b := range outside {
+			if a == gateway && b.Role == harness.Shard {
+				last = append(last, b)
+			} else {
+				eachWay(tr.Mend, a, b)
+			}
+		}
+	}
+	tr.admin = gateway.Admin
+	for _, process := range last {
+		tr.finds(word, 100)
+		eachWay(tr.Mend, gateway, process)
+	}
+	tr.AwaitHealthy()
+	stop()
 	tr.end()
 }

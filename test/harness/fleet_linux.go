@@ -195,6 +195,11 @@ func (f *Fleet) Cut(from, to string) {
 	f.network.update(func() { f.network.cuts[link{from: from, to: to}] = true })
 }
 
+// Mend undoes one Cut.
+func (f *Fleet) Mend(from, to string) {
+	f.network.update(func() { delete(f.network.cuts, link{from: from, to: to}) })
+}
+
 // BlockCalls cuts the connections that one member makes to another, and spares those made to it.
 func (f *Fleet) BlockCalls(from, to string) {
 	f.network.update(func() { f.network.cuts[link{from: from, to: to, dialled: true}] = true })
