@@ -76,6 +76,7 @@ func TestPage(t *testing.T) {
 
 		"dates and blame":                  datesAndBlame,
 		"links and repositories":           linksAndRepositories,
+		"a double click acts once":         doubleClicks,
 		"totals come back":                 totalsComeBack,
 		"lines are counted":                linesAreCounted,
 		"a sure suggestion":                sureSuggestion,

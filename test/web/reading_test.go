@@ -162,6 +162,30 @@ func clickLeadsToMatch(b *tab, _ *harness.Cluster) {
 	b.expectSays(".notice", "symbolic link")
 }
 
+func doubleClicks(b *tab, _ *harness.Cluster) {
+	b.open(search("greeting lang:go"))
+	b.click(".chip")
+	b.expect("q.value", "greeting")
+	b.expectCount(".chip", 0)
+	entries := b.eval("history.length")
+	b.secondClick(`[data-filter="is"] a`)
+	require.Equal(b.t, entries, b.eval("history.length"))
+
+	// Timers wait for the test, so that the second click is in time on any machine.
+	b.eval(`(() => {
+		let last = 1e6;
+		window.timers = new Map();
+		window.setTimeout = (run) => (timers.set(++last, run), last);
+		window.clearTimeout = (id) => timers.delete(id);
+	})()`)
+	const word = `[data-line="5"] mark`
+	b.click(word)
+	b.secondClick(word)
+	b.eval("[...timers.values()].forEach((run) => run())")
+	require.Equal(b.t, entries, b.eval("history.length"))
+	require.Equal(b.t, "greeting", b.eval("getSelection()"))
+}
+
 func (b *tab) tap(selector string) {
 	b.t.Helper()
 	var x, y float64

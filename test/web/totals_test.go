@@ -71,7 +71,9 @@ func totalsComeBack(b *tab, _ *harness.Cluster) {
 func linesAreCounted(b *tab, _ *harness.Cluster) {
 	b.open(search("greeting"))
 	b.expectSays("h1", "5 matching lines")
-	b.expectCount(".count-lines[hidden]", 1)
+	b.click(".count-lines")
+	b.expectSays(".export", "5 matching lines")
+	b.expectSays(".export table", "acme/copy")
 
 	b.open(search("echo OR numbered"))
 	b.click(".count-lines")

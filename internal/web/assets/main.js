@@ -150,8 +150,22 @@ function display(page) {
   (home ? queryBox : page.focus)?.focus();
 }
 
+let hasGoneSinceFirstClick = false;
+
+/**
+ * If a double click's first half has led elsewhere, its second would act on whatever is now under the pointer.
+ * @param {MouseEvent} event
+ */
+function dropSecondClick(event) {
+  if (event.detail <= 1) hasGoneSinceFirstClick = false;
+  if (!hasGoneSinceFirstClick) return;
+  event.preventDefault();
+  event.stopPropagation();
+}
+
 /** @param {string} url */
 function go(url) {
+  hasGoneSinceFirstClick = true;
   const target = new URL(url, location.href);
   savePosition();
   if (url.startsWith("#")) {
@@ -213,6 +227,7 @@ watchSession(() => {
   forget();
   render(false);
 });
+addEventListener("click", dropSecondClick, { capture: true });
 addEventListener("click", onClick);
 addEventListener("popstate", onHistory);
 addEventListener("resize", measureBars);

@@ -17,6 +17,8 @@ const mostLocations = 500;
 const refsInHeader = 4;
 // The server cuts a line of context at the last whole character within 1,024 bytes, and doesn't say so. One this long is taken to be cut.
 const fullContextBytes = 1021;
+// How long a click on a line waits for a second one. A page can't learn the system's own setting.
+const doubleClickMS = 300;
 
 /**
  * The search that a result came from. Its request names the snapshot.
@@ -40,15 +42,26 @@ export function resultCard(result, origin) {
     h("span", { class: "language" }, result.language), dateOf(first),
     blameLink(blameURL(origin.webURLs?.[first.repo], place, bestLine(result.lines)?.number ?? 0)), hostLinkOf(first, result.lines, origin));
   const card = h("article", { class: "card result" }, header, ...linesOf(result, origin, firstLines), alsoIn(result, origin, inHeader));
+  openOnClick(card, title);
+  return card;
+}
+
+/**
+ * A click on a line's text opens the file there. A drag or a double click selects text to copy, and opens nothing.
+ * @param {HTMLElement} card
+ * @param {HTMLElement} title takes the focus, so that Back returns to this card
+ */
+function openOnClick(card, title) {
+  let opening = 0;
+  card.addEventListener("mousedown", () => clearTimeout(opening));
   card.addEventListener("click", (event) => {
     const link = event.target instanceof Element && event.target.closest("code")?.parentElement?.querySelector("a");
-    // A drag selects text to copy, and opens nothing.
-    if (!link || !getSelection()?.isCollapsed) return;
+    if (!link || event.detail > 1 || !getSelection()?.isCollapsed) return;
     title.focus({ preventScroll: true });
+    const byMouse = event instanceof PointerEvent && event.pointerType === "mouse";
     if (event.ctrlKey || event.metaKey) window.open(link.href);
-    else navigate(link.href);
+    else opening = setTimeout(() => card.isConnected && navigate(link.href), byMouse ? doubleClickMS : 0);
   });
-  return card;
 }
 
 /**

@@ -127,7 +127,6 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
   const notices = h("div", { class: "notices" });
   const list = h("div", { class: "list typed" });
   const footer = h("footer", { tabindex: "-1" });
-  const countLines = exporting.link("Count lines", "count-lines", "count");
 
   const showNumbers = () => {
     const whole = isWhole();
@@ -140,7 +139,6 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
       !whole && "incomplete", !session.name && "public repositories only", milliseconds(first.stats.took_ms),
     ];
     fill(summary, total?.text ?? `${cursor ? "First " : ""}${count(results.length, "file")}`, ...notes.map((note) => note && h("small", {}, note)));
-    countLines.hidden = lines !== undefined;
     filters.show(results, whole && !cursor, totals);
   };
 
@@ -202,7 +200,7 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
 
   show(first, request);
   const mayHaveMatches = results.length > 0 || gapsOf(first).length > 0;
-  const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, newestFirstButton(request.query, newestFirst), countLines, exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")));
+  const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, newestFirstButton(request.query, newestFirst), exporting.link("Count lines", "count-lines", "count"), exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")));
   return { parts: [bar, exporting.report, notices, list, footer], loadAtLeast, showTotals };
 }
 
