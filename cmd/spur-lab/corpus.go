@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 func corpusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "corpus", Short: "Generate a code host's repositories"}
-	cmd.AddCommand(corpusStatsCommand(), corpusLoadCommand(), corpusWriteCommand())
+	cmd.AddCommand(corpusStatsCommand(), corpusLoadCommand(), corpusAgeCommand(), corpusWriteCommand())
 	return cmd
 }
 
@@ -90,6 +91,29 @@ func (t *target) load(cmd *cobra.Command, c *corpus.Corpus, bulk *load.Bulk, wai
 			seconds, status.Repos, status.Blobs, megabytes, float64(status.IndexBytes)/1e6, megabytes/seconds)
 	}
 	return err
+}
+
+func corpusAgeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "age", Short: "Rewrite or delete some of a freshly loaded corpus's files, as pushes do over time"}
+	var part load.Part
+	cmd.Flags().Var(&part, "part", "this machine's part, counting from 0")
+	percent := cmd.Flags().Float64("dead", 3, "the `percentage` of files to rewrite or delete")
+	concurrency := cmd.Flags().Int("concurrency", 256, "how many pushes are in flight at once")
+	return onHost(cmd, func(cmd *cobra.Command, host *load.Host, _ string) error {
+		if !(*percent > 0 && *percent <= 10) {
+			return errors.New("--dead must be over 0, and at most 10")
+		}
+		start := time.Now()
+		killed, err := host.Age(cmd.Context(), part, *percent, *concurrency)
+		if err != nil {
+			return err
+		}
+		if _, err := host.Settle(cmd.Context(), false); err != nil {
+			return err
+		}
+		cmd.Printf("rewrote or deleted %d files in %.0f s\n", killed, time.Since(start).Seconds())
+		return nil
+	})
 }
 
 func corpusWriteCommand() *cobra.Command {

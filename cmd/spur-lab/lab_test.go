@@ -80,6 +80,23 @@ func TestLoadInPartsThenPlayTrafficTwice(t *testing.T) {
 	require.Contains(t, l.run("plot --fault 1-2=pause", samples), ">pause<")
 }
 
+func TestAgeThenPlayAsAPartOfALargerCluster(t *testing.T) {
+	l, cluster := newLab(t, "--shards", "4", "--nodes", "2")
+	l.onCluster("corpus load --repos 40 --mean-files 40")
+	require.Regexp(t, `deleted [1-9]\d+ files`, l.onCluster("corpus age"))
+	_, err := l.try("load --as-part-of 3", l.source, l.target)
+	require.ErrorContains(t, err, "at least this cluster's 4 shards")
+	require.Contains(t, l.onCluster("load --seed 1 --duration 2s --searches 40 --as-part-of 200"), "\nordinary ")
+
+	inside := " --secret-file " + filepath.Join(cluster.Dir, "cluster-secret") + " --catalogs " + cluster.Processes("catalog")[0].Addr
+	timings := filepath.Join(t.TempDir(), "timings.json")
+	l.onCluster("shard twins --seed 1 --searches 40 --out " + timings + inside)
+	report := l.run("shard project", []string{timings, timings})
+	require.Regexp(t, `a call of the others +320 `, report)
+	require.Regexp(t, `with a cut-off +[1-9]`, report)
+	require.Regexp(t, `\n3\t\d+\t0\t0\t`, l.run("shard checkpoints"+inside))
+}
+
 // Each scenario fails on a wrong answer. Its goals of speed are for benchmarks.
 func TestScaleFailuresInMiniature(t *testing.T) {
 	l, _ := newLab(t, "--shards", "4", "--nodes", "2", "--restart-after", "200ms")

@@ -25,6 +25,8 @@ func rateFlags(cmd *cobra.Command, t *load.Traffic) {
 	cmd.Flags().Float64Var(&t.AccessChanges, "access-changes", t.AccessChanges, "changes of access a second")
 }
 
+const tokensUsage = "a `file` that keeps the users' tokens for later runs on the same cluster, which then start at once"
+
 // playerFlags makes a player.
 type playerFlags struct {
 	part load.Part
@@ -62,15 +64,24 @@ func loadCommand() *cobra.Command {
 	flags.Float64Var(&traffic.RampTo, "ramp-to", 0, "raise the rate of searches steadily, to this by the end")
 	flags.Float64Var(&traffic.WeakShare, "weak", 0, "add this share of weak regexes from many users, such as 0.05")
 	flags.IntVar(&traffic.Flood, "flood", 0, "add one user who sends costly searches, exports and downloads without pause, on this many connections")
+	flags.IntVar(&traffic.Share.Of, "as-part-of", 0, "give each shard the traffic that it would get in a cluster of so many `shards`, for which the rates then are")
 	startAt := flags.Int64("start-at", 0, "wait until this Unix time, so that parts start together")
 	out := flags.String("out", "", "a `folder` for samples-PART.csv (every request) and series-PART.csv (every second)")
-	tokens := flags.String("tokens", "", "a `file` that keeps the users' tokens for later runs on the same cluster, which then start at once")
+	tokens := flags.String("tokens", "", tokensUsage)
 	return onHost(cmd, func(cmd *cobra.Command, host *load.Host, _ string) error {
 		host.TokenFile = *tokens
 		if *out != "" {
 			if err := os.MkdirAll(*out, 0o755); err != nil {
 				return err
 			}
+		}
+		status, err := host.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		traffic.Share.Shards = status.Shards.Total
+		if traffic.Share.Of != 0 && traffic.Share.Of < traffic.Share.Shards {
+			return fmt.Errorf("--as-part-of must be at least this cluster's %d shards", traffic.Share.Shards)
 		}
 		player, err := f.player(cmd, host)
 		if err != nil {

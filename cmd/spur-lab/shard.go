@@ -24,7 +24,8 @@ import (
 
 func shardCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "shard", Short: "Measure one full-size replica, as one shard of 2,000"}
-	cmd.AddCommand(shardLoadCommand(), shardRunCommand(), shardEngineCommand(), shardDeepCommand(), shardEachCommand(), shardFeaturesCommand())
+	cmd.AddCommand(shardLoadCommand(), shardRunCommand(), shardEngineCommand(), shardDeepCommand(), shardEachCommand(), shardFeaturesCommand(),
+		shardTwinsCommand(), shardProjectCommand(), shardCheckpointsCommand())
 	return cmd
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/lab/corpus"
 	"github.com/spur-search/spur/internal/lab/load"
@@ -49,10 +48,7 @@ func (t *target) connect(ctx context.Context) (*load.Cluster, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	err = cluster.Admin(ctx, func(ctx context.Context, server *client.Client) error {
-		_, err := server.Status(ctx)
-		return err
-	})
+	_, err = cluster.Status(ctx)
 	if err != nil {
 		cluster.Close()
 		return nil, fmt.Errorf("reaching the cluster as its admin: %w", err)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/lab/corpus"
@@ -212,7 +213,11 @@ func (b *Bulk) repo(ctx context.Context, h *Host, repo *corpus.Repo) error {
 			return nil
 		}
 	}
-	if err := h.Import(ctx, repo); err != nil {
+	err := h.Import(ctx, repo)
+	for api.HasCode(err, api.CodeRateLimited) && ctx.Err() == nil {
+		err = h.Import(ctx, repo) // While shards are the limit, a large push can lose its turn to others for longer than any outage lasts.
+	}
+	if err != nil {
 		return fmt.Errorf("loading %s: %w", repo.Name, err)
 	}
 	b.repos.Add(1)

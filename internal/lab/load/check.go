@@ -27,7 +27,8 @@ type Search struct {
 	queries.Query
 	// Repo, Org, Language and Path are qualifiers, where they aren't "".
 	Repo, Org, Language, Path string
-	Token                     string
+	// User is the holder of Token, if that is one of the corpus's users.
+	User, Token string
 	// Limit is the size of the page, or 0 for the default.
 	Limit int
 	// Readable says whether the caller may read a repository.

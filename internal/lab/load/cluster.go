@@ -210,15 +210,21 @@ func (c *Cluster) Token(ctx context.Context, user string) (token string, err err
 	return token, err
 }
 
+// Status returns the cluster's status.
+func (c *Cluster) Status(ctx context.Context) (status *api.Status, err error) {
+	err = c.Admin(ctx, func(ctx context.Context, server *client.Client) (err error) {
+		status, err = server.Status(ctx)
+		return err
+	})
+	return status, err
+}
+
 // Settle waits until every shard serves, every earlier push is searchable and, if merged is set, no merge is left.
 func (c *Cluster) Settle(ctx context.Context, merged bool) (status *api.Status, err error) {
 	// Status trails the shards' reports, so it must say so several times running.
 	drained := false // Once is enough, since others may go on pushing.
 	for calm := 0; calm < 6; calm++ {
-		err = c.Admin(ctx, func(ctx context.Context, server *client.Client) (err error) {
-			status, err = server.Status(ctx)
-			return err
-		})
+		status, err = c.Status(ctx)
 		if err != nil {
 			return nil, err
 		}

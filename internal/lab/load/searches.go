@@ -29,7 +29,7 @@ func flips(repo *corpus.Repo) bool { return !repo.Public && repo.Index%8 == 3 }
 
 // As makes a user the caller of a search.
 func (p *Player) As(user int, s Search) Search {
-	s.Token = p.tokens[user]
+	s.User, s.Token = corpus.UserName(user), p.tokens[user]
 	s.Readable = func(repo *corpus.Repo) Right {
 		if repo.ReadableBy(user) {
 			return Granted
@@ -75,10 +75,25 @@ func (p *Player) nextSearch(random *rand.Rand) Search {
 	return p.As(user, s)
 }
 
-func (p *Player) ordinarySearch(ctx context.Context, random *rand.Rand, due time.Time) {
-	s := p.nextSearch(random)
-	time.Sleep(time.Until(due))
-	p.search(ctx, s, due)
+// WideSearches draws ordinary searches that reach every shard of a large cluster.
+func (p *Player) WideSearches(count int) (list []Search) {
+	for len(list) < count {
+		s := p.nextSearch(p.random)
+		if s.Repo == "" {
+			list = append(list, s)
+		}
+	}
+	return list
+}
+
+func (p *Player) ordinarySearches(share Share) event {
+	return func(ctx context.Context, random *rand.Rand, due time.Time) {
+		s := p.nextSearch(random)
+		if share.takes(random, p.Corpus, s) {
+			time.Sleep(time.Until(due))
+			p.search(ctx, s, due)
+		}
+	}
 }
 
 func (p *Player) weakSearch(ctx context.Context, random *rand.Rand, due time.Time) {

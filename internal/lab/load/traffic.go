@@ -39,6 +39,8 @@ type Traffic struct {
 	Flooders Flooders
 	// EvenUsers has every user search as often as any other, so that all are light.
 	EvenUsers bool
+	// Share says which part of a larger cluster's traffic is played. The rates are that cluster's.
+	Share Share
 	// Burst multiplies the rates for a part of the time.
 	Burst Burst
 	// Saturate is how many clients send ordinary searches without pause, to find what a cluster can do.
@@ -152,10 +154,12 @@ func (p *Player) Play(ctx context.Context, t Traffic) Run {
 		random := fork(p.random)
 		all.Go(func() { p.arrivals(ctx, random, start, class, e, rate) })
 	}
-	play(ClassOrdinary, p.ordinarySearch, searches)
+	play(ClassOrdinary, p.ordinarySearches(t.Share), searches)
 	play(queries.RegexWeak, p.weakSearch, func(at time.Duration) float64 { return t.WeakShare * searches(at) })
-	play(ClassPush, push, func(at time.Duration) float64 { return t.Pushes * t.Burst.factor(at, t.Burst.Pushes) })
-	play(ClassSettings, p.grantAndRevoke, func(time.Duration) float64 { return t.AccessChanges / 2 })
+	play(ClassPush, push, func(at time.Duration) float64 {
+		return t.Share.ofWrites() * t.Pushes * t.Burst.factor(at, t.Burst.Pushes)
+	})
+	play(ClassSettings, p.grantAndRevoke, func(time.Duration) float64 { return t.Share.ofWrites() * t.AccessChanges / 2 })
 	for i := 0; i < t.Flood && p.part.index == 0; i++ {
 		random := fork(p.random)
 		all.Go(func() { p.flood(ctx, random, t.Flooders, i) })
