@@ -1849,7 +1849,9 @@ type ListReadableRequest struct {
 	// The names_at of the page before.
 	NamesAt uint64 `protobuf:"varint,5,opt,name=names_at,json=namesAt,proto3" json:"names_at,omitempty"`
 	// Only names that begin with it, in any case, are listed.
-	Prefix        string `protobuf:"bytes,6,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix string `protobuf:"bytes,6,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Names that don't end with it, in any case, are left out of the page, but count toward its limit. A catalog of format 6 ignores it.
+	Suffix        string `protobuf:"bytes,7,opt,name=suffix,proto3" json:"suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1922,6 +1924,13 @@ func (x *ListReadableRequest) GetNamesAt() uint64 {
 func (x *ListReadableRequest) GetPrefix() string {
 	if x != nil {
 		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListReadableRequest) GetSuffix() string {
+	if x != nil {
+		return x.Suffix
 	}
 	return ""
 }
@@ -5494,14 +5503,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aK\n" +
 	"\rMirroredEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12$\n" +
-	"\x05value\x18\x02 \x01(\v2\x0e.spur.MirroredR\x05value:\x028\x01\"\xbf\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x0e.spur.MirroredR\x05value:\x028\x01\"\xd7\x01\n" +
 	"\x13ListReadableRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x19\n" +
 	"\bnames_at\x18\x05 \x01(\x04R\anamesAt\x12\x16\n" +
-	"\x06prefix\x18\x06 \x01(\tR\x06prefix\"\xa1\x03\n" +
+	"\x06prefix\x18\x06 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06suffix\x18\a \x01(\tR\x06suffix\"\xa1\x03\n" +
 	"\x14ListReadableResponse\x12 \n" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x18\n" +

@@ -205,3 +205,35 @@ func TestAPageOfRepositoriesIsSmallHoweverManyReadersTheyHave(t *testing.T) {
 		require.Equal(t, []int{repos, repos}, []int{byName, byID})
 	})
 }
+
+func TestASuffixThinsAPageWithoutLengtheningIt(t *testing.T) {
+	h := newHistory(t)
+	h.write(&wire.Batch{}, setReaders("a/API", "user:ann"), setReaders("b/api", "user:bob"), setReaders("c/rapi", "user:ann"), setReaders("d/api", "user:ann"))
+	req := &wire.ListReadableRequest{Suffix: "/Api", Limit: 2}
+	for _, want := range []string{"a/API", "d/api"} {
+		page := h.readablePage("ann", req, dawn)
+		require.Len(t, page.Repos, 1)
+		require.Equal(t, want, page.Repos[0].Name)
+		req.After = page.Last
+	}
+	require.Empty(t, req.After)
+}
+
+func BenchmarkListForAHint(b *testing.B) {
+	h := newHistory(b)
+	for batch := range 20 {
+		var commands []*wire.Command
+		for i := range 500 {
+			commands = append(commands, setReaders(fmt.Sprint("acme/r", i, "-", batch), "user:ann"))
+		}
+		h.write(&wire.Batch{}, commands...)
+	}
+	require.NoError(b, h.db.Flush())
+	for _, suffix := range []string{"", "/r1-1"} {
+		b.Run("suffix="+suffix, func(b *testing.B) {
+			for b.Loop() {
+				h.readablePage("ann", &wire.ListReadableRequest{Suffix: suffix, Limit: 1000}, dawn)
+			}
+		})
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
-	"github.com/spur-search/spur/internal/wire"
 )
 
 func (s listing) isListedByName() bool {
@@ -20,8 +19,10 @@ type namedID struct {
 	id   uint32
 }
 
+func byName(a, b namedID) int { return bytes.Compare(a.name, b.name) }
+
 // mergeLists returns the first readable repositories whose names' keys are in a range. An owner of "" is any.
-func (s listing) mergeLists(owner string, from, to rows.Key, wanted int) []*wire.Repo {
+func (s listing) mergeLists(owner string, from, to rows.Key, wanted int) []namedID {
 	first, ownerID := s.firstOfList(0, from, to, wanted), s.catalog.Repos.OwnerID(owner)
 	for _, list := range s.scope.then.Lists.ToArray() {
 		if owner != "" && s.catalog.Table.Owner(access.Private(list)) != ownerID {
@@ -31,18 +32,12 @@ func (s listing) mergeLists(owner string, from, to rows.Key, wanted int) []*wire
 			to = first[wanted-1].name
 		}
 		for _, repo := range s.firstOfList(list, from, to, wanted) {
-			place, _ := slices.BinarySearchFunc(first, repo, func(a, b namedID) int { return bytes.Compare(a.name, b.name) })
+			place, _ := slices.BinarySearchFunc(first, repo, byName)
 			first = slices.Insert(first, place, repo)
 		}
 		first = first[:min(len(first), wanted)]
 	}
-	var repos []*wire.Repo
-	for _, listed := range first {
-		if repo := s.catalog.Repos.Brief(listed.id, s.scope.content); repo != nil {
-			repos = append(repos, repo)
-		}
-	}
-	return repos
+	return first
 }
 
 func (s listing) firstOfList(list uint32, from, to rows.Key, wanted int) (first []namedID) {

@@ -3,7 +3,6 @@ package scope
 import (
 	"bytes"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -42,12 +41,16 @@ func (v *View) ListReadable(req *wire.ListReadableRequest, at time.Time) (*wire.
 		rowOf = v.catalog.Repos.At
 	}
 	size := 0
+	suffix := strings.ToLower(req.Suffix)
 	for i, repo := range found {
 		if i > 0 && (i == limit || size >= MaxListedBytes) {
-			resp.Last = repos.NameKey(found[i-1].Name)
+			resp.Last = found[i-1].name
 			break
 		}
-		if current := rowOf(repo.Id, rows.Now); current != nil {
+		if !strings.HasSuffix(rows.TrimText(repo.name[1:]), suffix) {
+			continue
+		}
+		if current := rowOf(repo.id, rows.Now); current != nil {
 			resp.Repos = append(resp.Repos, current)
 			size += current.SizeVT()
 		}
@@ -84,7 +87,7 @@ func listedNames(req *wire.ListReadableRequest) (from, to rows.Key) {
 	return names, names.End()
 }
 
-// listing finds a caller's repositories by their rows at the epoch that orders a list.
+// listing finds a caller's repositories by their names at the epoch that orders a list.
 type listing struct {
 	catalog *Sources
 	// scope is the caller at that epoch.
@@ -100,7 +103,7 @@ func (s listing) includes(repo uint32) bool { return s.scope.mayRead(repo) && s.
 // A walk through the names takes longer for each hidden name that it passes. A caller who could choose where the walk
 // begins could work out hidden names from its time. So a prefix is looked for only among the caller's own repositories,
 // and gateways sign the places that lists go on from.
-func (s listing) find(req *wire.ListReadableRequest, wanted int) ([]*wire.Repo, error) {
+func (s listing) find(req *wire.ListReadableRequest, wanted int) ([]namedID, error) {
 	from, to := listedNames(req)
 	if bytes.Compare(from, to) >= 0 {
 		return nil, nil
@@ -132,7 +135,7 @@ const AlwaysSorted = listGrowth * fold.MaxListed
 // Sorting all of a caller's repositories is cheap if they are few, and walking all names is cheap if most are theirs.
 // It tries both with a growing budget, and so costs a few times the cheaper. Both give the same answer.
 // Only the walk's time tells of hidden names, so nobody walks who has few enough repositories to sort.
-func (s listing) readableBetween(owner string, from, to rows.Key, wanted int) []*wire.Repo {
+func (s listing) readableBetween(owner string, from, to rows.Key, wanted int) []namedID {
 	for budget := max(AlwaysSorted, listGrowth*wanted); ; budget *= listGrowth {
 		if ids, ok := s.audienceRepos(owner, budget); ok {
 			return s.sortedBetween(ids, from, to)
@@ -144,7 +147,7 @@ func (s listing) readableBetween(owner string, from, to rows.Key, wanted int) []
 }
 
 // walkNames is not ok if it would have to read more than so many rows.
-func (s listing) walkNames(from, to rows.Key, wanted, budget int) (repos []*wire.Repo, ok bool) {
+func (s listing) walkNames(from, to rows.Key, wanted, budget int) (repos []namedID, ok bool) {
 	for k, stamped := range s.catalog.Rows.Between(from, to) {
 		if budget == 0 {
 			return nil, false
@@ -154,9 +157,7 @@ func (s listing) walkNames(from, to rows.Key, wanted, budget int) (repos []*wire
 		if id == 0 || !s.includes(id) {
 			continue
 		}
-		if repo := s.catalog.Repos.Brief(id, s.scope.content); repo != nil {
-			repos = append(repos, repo)
-		}
+		repos = append(repos, namedID{slices.Clone(k), id})
 		if len(repos) == wanted {
 			break
 		}
@@ -165,8 +166,7 @@ func (s listing) walkNames(from, to rows.Key, wanted, budget int) (repos []*wire
 }
 
 // sortedBetween returns the given repositories whose names' keys are in a range, in the order of those keys.
-func (s listing) sortedBetween(ids []uint32, from, to rows.Key) []*wire.Repo {
-	byKey := map[string]*wire.Repo{}
+func (s listing) sortedBetween(ids []uint32, from, to rows.Key) (found []namedID) {
 	for _, id := range ids {
 		repo := s.catalog.Repos.Brief(id, s.scope.content)
 		if repo == nil {
@@ -174,14 +174,11 @@ func (s listing) sortedBetween(ids []uint32, from, to rows.Key) []*wire.Repo {
 		}
 		k := repos.NameKey(repo.Name)
 		if bytes.Compare(from, k) <= 0 && bytes.Compare(k, to) < 0 {
-			byKey[string(k)] = repo
+			found = append(found, namedID{k, id})
 		}
 	}
-	var repos []*wire.Repo
-	for _, k := range slices.Sorted(maps.Keys(byKey)) {
-		repos = append(repos, byKey[k])
-	}
-	return repos
+	slices.SortFunc(found, byName)
+	return slices.CompactFunc(found, func(a, b namedID) bool { return a.id == b.id })
 }
 
 // audienceRepos returns all that the caller can read, and touches the rows of no others.
