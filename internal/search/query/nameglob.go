@@ -109,10 +109,16 @@ func cutPart(name, part string) (rest string, ok bool) {
 
 // cutLaterPart is cutPart at the first place where the part fits. The last part of a pattern fits only at the end.
 func cutLaterPart(name, part string, isLast bool) (rest string, ok bool) {
-	if isLast && part == "" {
-		return "", true
+	text, _, hasAny := strings.Cut(part, "?")
+	if isLast && !hasAny {
+		return "", strings.HasSuffix(name, text)
 	}
 	for {
+		at := strings.Index(name, text)
+		if at < 0 {
+			return "", false
+		}
+		name = name[at:]
 		rest, ok = cutPart(name, part)
 		if ok && (!isLast || rest == "") {
 			return rest, true

@@ -131,19 +131,25 @@ func (f *groupFinder) find(term *query.Term) *group {
 	var members []uint32
 	moves := moves{scope: f.scope}
 	for k, stamped := range f.catalog.Rows.UnderEach(f.prefixes(topic, term.NameStarts().Within(f.allowed))) {
-		then, newer := f.holdersOf(k, stamped)
 		isChanged := rows.WrittenAt(stamped) > f.scope.content
-		if then == 0 && !isChanged {
+		if !isChanged && len(stamped) == rows.StampLen {
 			continue // It has lately left this audience, name or topic.
 		}
 		name := rows.TrimText(k[nameAt:])
-		if then != 0 || newer != 0 {
+		matches := glob.Match(name)
+		// A row that hasn't changed is that of a repository which the caller reads, or did at the snapshot.
+		// So its name can rule it out before the access table is asked, which misses the CPU's caches.
+		var then, newer uint32
+		if matches || isChanged {
+			then, newer = f.holdersOf(k, stamped)
+		}
+		if !isChanged || then != 0 || newer != 0 {
 			f.work += cost.CatalogStep + time.Duration(len(name))*perByte
 		}
 		if f.work > cost.MostRefsWork || len(members) > api.MaxReposInGroups {
 			break
 		}
-		if !glob.Match(name) {
+		if !matches {
 			continue
 		}
 		if then != 0 {
