@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/spur-search/spur/internal/base/headroom"
 	"github.com/spur-search/spur/internal/cluster/catalog"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/wire"
@@ -37,6 +38,7 @@ func catalogCommand() *cobra.Command {
 			})
 			server.Register(p.Server)
 			p.Readiness.Set(server.Ready)
+			headroom.Widen()
 			return p.serve(ctx, server.Run)
 		},
 	}.command()

@@ -33,8 +33,8 @@ func Keep() { pace(reading{}) }
 
 var widened atomic.Bool
 
-// Widen gives a busy process more room, from its next collection on. It is for a gateway that owns a range: every wide search
-// waits for all of those, and most would meet a collection if each had one a second.
+// Widen gives a busy process more room, from its next collection on. It is for a catalog, or a gateway that owns a range: searches
+// wait for all of those, and most would meet a collection if each had one a second.
 func Widen() { widened.Store(true) }
 
 func mostRoom() uint64 {
