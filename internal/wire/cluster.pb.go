@@ -146,6 +146,59 @@ func (SplitObstacle) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_proto_rawDescGZIP(), []int{1}
 }
 
+// How much work the query's groups and refs may take. A catalog of format 6 ignores it.
+type BeginRequest_Effort int32
+
+const (
+	// Up to cost.MostRefsWork, at once. Gateways of format 6 ask so.
+	BeginRequest_FULL BeginRequest_Effort = 0
+	// Up to cost.BriefRefsWork. The refusal is then the same as past the full limit.
+	BeginRequest_BRIEF BeginRequest_Effort = 1
+	// As FULL, after a BRIEF call was refused. Such calls take turns on a part of the catalog's cores.
+	BeginRequest_LONG BeginRequest_Effort = 2
+)
+
+// Enum value maps for BeginRequest_Effort.
+var (
+	BeginRequest_Effort_name = map[int32]string{
+		0: "FULL",
+		1: "BRIEF",
+		2: "LONG",
+	}
+	BeginRequest_Effort_value = map[string]int32{
+		"FULL":  0,
+		"BRIEF": 1,
+		"LONG":  2,
+	}
+)
+
+func (x BeginRequest_Effort) Enum() *BeginRequest_Effort {
+	p := new(BeginRequest_Effort)
+	*p = x
+	return p
+}
+
+func (x BeginRequest_Effort) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BeginRequest_Effort) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_proto_enumTypes[2].Descriptor()
+}
+
+func (BeginRequest_Effort) Type() protoreflect.EnumType {
+	return &file_cluster_proto_enumTypes[2]
+}
+
+func (x BeginRequest_Effort) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BeginRequest_Effort.Descriptor instead.
+func (BeginRequest_Effort) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{6, 0}
+}
+
 // RunBytes is empty if the gateway doesn't have the run.
 type RunBytes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -508,7 +561,8 @@ type BeginRequest struct {
 	// The caller will have a provisional answer confirmed, before it shows anything that follows from it.
 	TakesProvisional bool `protobuf:"varint,300,opt,name=takes_provisional,json=takesProvisional,proto3" json:"takes_provisional,omitempty"`
 	// Asks whether that answer, to the same search, holds.
-	Confirm       *Provisional `protobuf:"bytes,301,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm       *Provisional        `protobuf:"bytes,301,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Effort        BeginRequest_Effort `protobuf:"varint,940,opt,name=effort,proto3,enum=spur.BeginRequest_Effort" json:"effort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -646,6 +700,13 @@ func (x *BeginRequest) GetConfirm() *Provisional {
 		return x.Confirm
 	}
 	return nil
+}
+
+func (x *BeginRequest) GetEffort() BeginRequest_Effort {
+	if x != nil {
+		return x.Effort
+	}
+	return BeginRequest_FULL
 }
 
 // Provisional marks an answer that a catalog gave before it had heard from the witnesses.
@@ -5360,7 +5421,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\x8b\x05\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xe8\x05\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -5377,10 +5438,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10before_refilings\x18\xe8\x01 \x01(\bR\x0fbeforeRefilings\x12&\n" +
 	"\x0eonly_deletions\x18\xb5\x04 \x01(\bR\ronlyDeletions\x12,\n" +
 	"\x11takes_provisional\x18\xac\x02 \x01(\bR\x10takesProvisional\x12,\n" +
-	"\aconfirm\x18\xad\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\x1a:\n" +
+	"\aconfirm\x18\xad\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\x122\n" +
+	"\x06effort\x18\xac\a \x01(\x0e2\x19.spur.BeginRequest.EffortR\x06effort\x1a:\n" +
 	"\fRepoIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"R\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"'\n" +
+	"\x06Effort\x12\b\n" +
+	"\x04FULL\x10\x00\x12\t\n" +
+	"\x05BRIEF\x10\x01\x12\b\n" +
+	"\x04LONG\x10\x02\"R\n" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -5901,261 +5967,263 @@ func file_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_proto_rawDescData
 }
 
-var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
-	(*RunBytes)(nil),                // 2: spur.RunBytes
-	(*Empty)(nil),                   // 3: spur.Empty
-	(*Credentials)(nil),             // 4: spur.Credentials
-	(*IdentifyRequest)(nil),         // 5: spur.IdentifyRequest
-	(*IdentifyResponse)(nil),        // 6: spur.IdentifyResponse
-	(*TokenOwner)(nil),              // 7: spur.TokenOwner
-	(*BeginRequest)(nil),            // 8: spur.BeginRequest
-	(*Provisional)(nil),             // 9: spur.Provisional
-	(*BeginResponse)(nil),           // 10: spur.BeginResponse
-	(*Lag)(nil),                     // 11: spur.Lag
-	(*Behind)(nil),                  // 12: spur.Behind
-	(*RepoName)(nil),                // 13: spur.RepoName
-	(*DescribeRequest)(nil),         // 14: spur.DescribeRequest
-	(*DescribeResponse)(nil),        // 15: spur.DescribeResponse
-	(*GetRepoRequest)(nil),          // 16: spur.GetRepoRequest
-	(*GetRepoResponse)(nil),         // 17: spur.GetRepoResponse
-	(*ListReposRequest)(nil),        // 18: spur.ListReposRequest
-	(*ListReposResponse)(nil),       // 19: spur.ListReposResponse
-	(*ListReadableRequest)(nil),     // 20: spur.ListReadableRequest
-	(*ListReadableResponse)(nil),    // 21: spur.ListReadableResponse
-	(*Mirrored)(nil),                // 22: spur.Mirrored
-	(*SyncStatus)(nil),              // 23: spur.SyncStatus
-	(*MirrorStatus)(nil),            // 24: spur.MirrorStatus
-	(*LeaseStatus)(nil),             // 25: spur.LeaseStatus
-	(*ListSyncsRequest)(nil),        // 26: spur.ListSyncsRequest
-	(*ListSyncsResponse)(nil),       // 27: spur.ListSyncsResponse
-	(*GetTeamRequest)(nil),          // 28: spur.GetTeamRequest
-	(*GetTeamResponse)(nil),         // 29: spur.GetTeamResponse
-	(*ListFormerNamesRequest)(nil),  // 30: spur.ListFormerNamesRequest
-	(*ListFormerNamesResponse)(nil), // 31: spur.ListFormerNamesResponse
-	(*ListTeamsRequest)(nil),        // 32: spur.ListTeamsRequest
-	(*ListTeamsResponse)(nil),       // 33: spur.ListTeamsResponse
-	(*ListTokensRequest)(nil),       // 34: spur.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 35: spur.ListTokensResponse
-	(*AwaitPushRequest)(nil),        // 36: spur.AwaitPushRequest
-	(*PushShards)(nil),              // 37: spur.PushShards
-	(*ShardsHaveResponse)(nil),      // 38: spur.ShardsHaveResponse
-	(*PinRequest)(nil),              // 39: spur.PinRequest
-	(*GetMapRequest)(nil),           // 40: spur.GetMapRequest
-	(*Map)(nil),                     // 41: spur.Map
-	(*RepairTreeRequest)(nil),       // 42: spur.RepairTreeRequest
-	(*Scrubber)(nil),                // 43: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),   // 44: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil),  // 45: spur.GetCheckpointsResponse
-	(*ObjectName)(nil),              // 46: spur.ObjectName
-	(*GetAccessRequest)(nil),        // 47: spur.GetAccessRequest
-	(*AccessPage)(nil),              // 48: spur.AccessPage
-	(*PastWord)(nil),                // 49: spur.PastWord
-	(*FollowRequest)(nil),           // 50: spur.FollowRequest
-	(*Updates)(nil),                 // 51: spur.Updates
-	(*Reports)(nil),                 // 52: spur.Reports
-	(*Feeders)(nil),                 // 53: spur.Feeders
-	(*NodeReport)(nil),              // 54: spur.NodeReport
-	(*ReplicaReport)(nil),           // 55: spur.ReplicaReport
-	(*Holdings)(nil),                // 56: spur.Holdings
-	(*Assignment)(nil),              // 57: spur.Assignment
-	(*SlicesRequest)(nil),           // 58: spur.SlicesRequest
-	(*SlicesResponse)(nil),          // 59: spur.SlicesResponse
-	(*ClusterStatus)(nil),           // 60: spur.ClusterStatus
-	(*PaceRequest)(nil),             // 61: spur.PaceRequest
-	(*PaceResponse)(nil),            // 62: spur.PaceResponse
-	(*CatalogHealth)(nil),           // 63: spur.CatalogHealth
-	(*MoveLogResponse)(nil),         // 64: spur.MoveLogResponse
-	(*EtcdMember)(nil),              // 65: spur.EtcdMember
-	(*NodeStatus)(nil),              // 66: spur.NodeStatus
-	nil,                             // 67: spur.BeginRequest.RepoIdsEntry
-	nil,                             // 68: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 69: spur.ListReposResponse.MirroredEntry
-	nil,                             // 70: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 71: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 72: spur.ReplicaReport.PushesEntry
-	nil,                             // 73: spur.Holdings.ByOwnerEntry
-	nil,                             // 74: spur.SlicesResponse.SlicesEntry
-	nil,                             // 75: spur.ClusterStatus.GatewaysEntry
-	nil,                             // 76: spur.ClusterStatus.ServedOnlyInEntry
-	(*Cluster)(nil),                 // 77: spur.Cluster
-	(*View)(nil),                    // 78: spur.View
-	(*Repo)(nil),                    // 79: spur.Repo
-	(*BundleRef)(nil),               // 80: spur.BundleRef
-	(*RefTotals)(nil),               // 81: spur.RefTotals
-	(*StoreMarker)(nil),             // 82: spur.StoreMarker
-	(*Sync)(nil),                    // 83: spur.Sync
-	(*Permissions)(nil),             // 84: spur.Permissions
-	(*SetTeam)(nil),                 // 85: spur.SetTeam
-	(*FormerName)(nil),              // 86: spur.FormerName
-	(*AddToken)(nil),                // 87: spur.AddToken
-	(*Node)(nil),                    // 88: spur.Node
-	(*Placement)(nil),               // 89: spur.Placement
-	(*LostPush)(nil),                // 90: spur.LostPush
-	(*Checkpoint)(nil),              // 91: spur.Checkpoint
-	(*Renewal)(nil),                 // 92: spur.Renewal
-	(*CheckpointFile)(nil),          // 93: spur.CheckpointFile
-	(*Update)(nil),                  // 94: spur.Update
-	(*Release)(nil),                 // 95: spur.Release
-	(*Command)(nil),                 // 96: spur.Command
-	(*Run)(nil),                     // 97: spur.Run
-	(*Result)(nil),                  // 98: spur.Result
-	(*Commit)(nil),                  // 99: spur.Commit
+	(BeginRequest_Effort)(0),        // 2: spur.BeginRequest.Effort
+	(*RunBytes)(nil),                // 3: spur.RunBytes
+	(*Empty)(nil),                   // 4: spur.Empty
+	(*Credentials)(nil),             // 5: spur.Credentials
+	(*IdentifyRequest)(nil),         // 6: spur.IdentifyRequest
+	(*IdentifyResponse)(nil),        // 7: spur.IdentifyResponse
+	(*TokenOwner)(nil),              // 8: spur.TokenOwner
+	(*BeginRequest)(nil),            // 9: spur.BeginRequest
+	(*Provisional)(nil),             // 10: spur.Provisional
+	(*BeginResponse)(nil),           // 11: spur.BeginResponse
+	(*Lag)(nil),                     // 12: spur.Lag
+	(*Behind)(nil),                  // 13: spur.Behind
+	(*RepoName)(nil),                // 14: spur.RepoName
+	(*DescribeRequest)(nil),         // 15: spur.DescribeRequest
+	(*DescribeResponse)(nil),        // 16: spur.DescribeResponse
+	(*GetRepoRequest)(nil),          // 17: spur.GetRepoRequest
+	(*GetRepoResponse)(nil),         // 18: spur.GetRepoResponse
+	(*ListReposRequest)(nil),        // 19: spur.ListReposRequest
+	(*ListReposResponse)(nil),       // 20: spur.ListReposResponse
+	(*ListReadableRequest)(nil),     // 21: spur.ListReadableRequest
+	(*ListReadableResponse)(nil),    // 22: spur.ListReadableResponse
+	(*Mirrored)(nil),                // 23: spur.Mirrored
+	(*SyncStatus)(nil),              // 24: spur.SyncStatus
+	(*MirrorStatus)(nil),            // 25: spur.MirrorStatus
+	(*LeaseStatus)(nil),             // 26: spur.LeaseStatus
+	(*ListSyncsRequest)(nil),        // 27: spur.ListSyncsRequest
+	(*ListSyncsResponse)(nil),       // 28: spur.ListSyncsResponse
+	(*GetTeamRequest)(nil),          // 29: spur.GetTeamRequest
+	(*GetTeamResponse)(nil),         // 30: spur.GetTeamResponse
+	(*ListFormerNamesRequest)(nil),  // 31: spur.ListFormerNamesRequest
+	(*ListFormerNamesResponse)(nil), // 32: spur.ListFormerNamesResponse
+	(*ListTeamsRequest)(nil),        // 33: spur.ListTeamsRequest
+	(*ListTeamsResponse)(nil),       // 34: spur.ListTeamsResponse
+	(*ListTokensRequest)(nil),       // 35: spur.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 36: spur.ListTokensResponse
+	(*AwaitPushRequest)(nil),        // 37: spur.AwaitPushRequest
+	(*PushShards)(nil),              // 38: spur.PushShards
+	(*ShardsHaveResponse)(nil),      // 39: spur.ShardsHaveResponse
+	(*PinRequest)(nil),              // 40: spur.PinRequest
+	(*GetMapRequest)(nil),           // 41: spur.GetMapRequest
+	(*Map)(nil),                     // 42: spur.Map
+	(*RepairTreeRequest)(nil),       // 43: spur.RepairTreeRequest
+	(*Scrubber)(nil),                // 44: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),   // 45: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil),  // 46: spur.GetCheckpointsResponse
+	(*ObjectName)(nil),              // 47: spur.ObjectName
+	(*GetAccessRequest)(nil),        // 48: spur.GetAccessRequest
+	(*AccessPage)(nil),              // 49: spur.AccessPage
+	(*PastWord)(nil),                // 50: spur.PastWord
+	(*FollowRequest)(nil),           // 51: spur.FollowRequest
+	(*Updates)(nil),                 // 52: spur.Updates
+	(*Reports)(nil),                 // 53: spur.Reports
+	(*Feeders)(nil),                 // 54: spur.Feeders
+	(*NodeReport)(nil),              // 55: spur.NodeReport
+	(*ReplicaReport)(nil),           // 56: spur.ReplicaReport
+	(*Holdings)(nil),                // 57: spur.Holdings
+	(*Assignment)(nil),              // 58: spur.Assignment
+	(*SlicesRequest)(nil),           // 59: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 60: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 61: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 62: spur.PaceRequest
+	(*PaceResponse)(nil),            // 63: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 64: spur.CatalogHealth
+	(*MoveLogResponse)(nil),         // 65: spur.MoveLogResponse
+	(*EtcdMember)(nil),              // 66: spur.EtcdMember
+	(*NodeStatus)(nil),              // 67: spur.NodeStatus
+	nil,                             // 68: spur.BeginRequest.RepoIdsEntry
+	nil,                             // 69: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 70: spur.ListReposResponse.MirroredEntry
+	nil,                             // 71: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 72: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 73: spur.ReplicaReport.PushesEntry
+	nil,                             // 74: spur.Holdings.ByOwnerEntry
+	nil,                             // 75: spur.SlicesResponse.SlicesEntry
+	nil,                             // 76: spur.ClusterStatus.GatewaysEntry
+	nil,                             // 77: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 78: spur.Cluster
+	(*View)(nil),                    // 79: spur.View
+	(*Repo)(nil),                    // 80: spur.Repo
+	(*BundleRef)(nil),               // 81: spur.BundleRef
+	(*RefTotals)(nil),               // 82: spur.RefTotals
+	(*StoreMarker)(nil),             // 83: spur.StoreMarker
+	(*Sync)(nil),                    // 84: spur.Sync
+	(*Permissions)(nil),             // 85: spur.Permissions
+	(*SetTeam)(nil),                 // 86: spur.SetTeam
+	(*FormerName)(nil),              // 87: spur.FormerName
+	(*AddToken)(nil),                // 88: spur.AddToken
+	(*Node)(nil),                    // 89: spur.Node
+	(*Placement)(nil),               // 90: spur.Placement
+	(*LostPush)(nil),                // 91: spur.LostPush
+	(*Checkpoint)(nil),              // 92: spur.Checkpoint
+	(*Renewal)(nil),                 // 93: spur.Renewal
+	(*CheckpointFile)(nil),          // 94: spur.CheckpointFile
+	(*Update)(nil),                  // 95: spur.Update
+	(*Release)(nil),                 // 96: spur.Release
+	(*Command)(nil),                 // 97: spur.Command
+	(*Run)(nil),                     // 98: spur.Run
+	(*Result)(nil),                  // 99: spur.Result
+	(*Commit)(nil),                  // 100: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
-	7,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
-	4,   // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	67,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
-	9,   // 3: spur.BeginRequest.confirm:type_name -> spur.Provisional
-	77,  // 4: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	78,  // 5: spur.BeginResponse.view:type_name -> spur.View
-	11,  // 6: spur.BeginResponse.lag:type_name -> spur.Lag
-	11,  // 7: spur.BeginResponse.stale:type_name -> spur.Lag
-	13,  // 8: spur.BeginResponse.named:type_name -> spur.RepoName
-	9,   // 9: spur.BeginResponse.provisional:type_name -> spur.Provisional
-	12,  // 10: spur.Lag.behind:type_name -> spur.Behind
-	13,  // 11: spur.DescribeResponse.repos:type_name -> spur.RepoName
-	4,   // 12: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	77,  // 13: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	79,  // 14: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	22,  // 15: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	80,  // 16: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	79,  // 17: spur.GetRepoResponse.parent:type_name -> spur.Repo
-	81,  // 18: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
-	19,  // 19: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
-	82,  // 20: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	79,  // 21: spur.ListReposResponse.repos:type_name -> spur.Repo
-	68,  // 22: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	69,  // 23: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
-	4,   // 24: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	79,  // 25: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	70,  // 26: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	71,  // 27: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	83,  // 28: spur.SyncStatus.sync:type_name -> spur.Sync
-	11,  // 29: spur.MirrorStatus.stale:type_name -> spur.Lag
-	23,  // 30: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
-	25,  // 31: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	84,  // 32: spur.LeaseStatus.permissions:type_name -> spur.Permissions
-	23,  // 33: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	85,  // 34: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	86,  // 35: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	87,  // 36: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	37,  // 37: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	77,  // 38: spur.Map.cluster:type_name -> spur.Cluster
-	88,  // 39: spur.Map.nodes:type_name -> spur.Node
-	89,  // 40: spur.Map.placements:type_name -> spur.Placement
-	90,  // 41: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	91,  // 42: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	92,  // 43: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	82,  // 44: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	93,  // 45: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	91,  // 46: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	92,  // 47: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	49,  // 48: spur.AccessPage.history:type_name -> spur.PastWord
-	94,  // 49: spur.Updates.list:type_name -> spur.Update
-	54,  // 50: spur.Reports.list:type_name -> spur.NodeReport
-	95,  // 51: spur.Reports.release:type_name -> spur.Release
-	88,  // 52: spur.NodeReport.node:type_name -> spur.Node
-	55,  // 53: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	72,  // 54: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	90,  // 55: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	56,  // 56: spur.ReplicaReport.holdings:type_name -> spur.Holdings
-	73,  // 57: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
-	77,  // 58: spur.Assignment.cluster:type_name -> spur.Cluster
-	80,  // 59: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	74,  // 60: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	77,  // 61: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	11,  // 62: spur.ClusterStatus.lag:type_name -> spur.Lag
-	24,  // 63: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	66,  // 64: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 65: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	75,  // 66: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	76,  // 67: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	65,  // 68: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	95,  // 69: spur.CatalogHealth.release:type_name -> spur.Release
-	65,  // 70: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	95,  // 71: spur.EtcdMember.release:type_name -> spur.Release
-	88,  // 72: spur.NodeStatus.node:type_name -> spur.Node
-	22,  // 73: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	22,  // 74: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 75: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	95,  // 76: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	8,   // 77: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	14,  // 78: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	16,  // 79: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	18,  // 80: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	20,  // 81: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	28,  // 82: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	32,  // 83: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	30,  // 84: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	26,  // 85: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	34,  // 86: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	5,   // 87: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	36,  // 88: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	40,  // 89: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	44,  // 90: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	47,  // 91: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	50,  // 92: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	3,   // 93: spur.Catalog.Health:input_type -> spur.Empty
-	96,  // 94: spur.Catalog.Submit:input_type -> spur.Command
-	36,  // 95: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	39,  // 96: spur.Catalog.Pin:input_type -> spur.PinRequest
-	52,  // 97: spur.Catalog.Report:input_type -> spur.Reports
-	3,   // 98: spur.Catalog.Status:input_type -> spur.Empty
-	61,  // 99: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	42,  // 100: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	43,  // 101: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	46,  // 102: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	3,   // 103: spur.Catalog.MoveLog:input_type -> spur.Empty
-	96,  // 104: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	3,   // 105: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	42,  // 106: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	39,  // 107: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	36,  // 108: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	58,  // 109: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	97,  // 110: spur.Trees.ReadRun:input_type -> spur.Run
-	10,  // 111: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	15,  // 112: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	17,  // 113: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	19,  // 114: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	21,  // 115: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	29,  // 116: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	33,  // 117: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	31,  // 118: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	27,  // 119: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	35,  // 120: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	6,   // 121: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	3,   // 122: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	41,  // 123: spur.Catalog.GetMap:output_type -> spur.Map
-	45,  // 124: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	48,  // 125: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	51,  // 126: spur.Catalog.Follow:output_type -> spur.Updates
-	63,  // 127: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	98,  // 128: spur.Catalog.Submit:output_type -> spur.Result
-	38,  // 129: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	3,   // 130: spur.Catalog.Pin:output_type -> spur.Empty
-	53,  // 131: spur.Catalog.Report:output_type -> spur.Feeders
-	60,  // 132: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	62,  // 133: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	99,  // 134: spur.Catalog.RepairTree:output_type -> spur.Commit
-	43,  // 135: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	3,   // 136: spur.Catalog.FindObject:output_type -> spur.Empty
-	64,  // 137: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	98,  // 138: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	60,  // 139: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	99,  // 140: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	3,   // 141: spur.Catalog.RelayPin:output_type -> spur.Empty
-	38,  // 142: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	59,  // 143: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	2,   // 144: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	111, // [111:145] is the sub-list for method output_type
-	77,  // [77:111] is the sub-list for method input_type
-	77,  // [77:77] is the sub-list for extension type_name
-	77,  // [77:77] is the sub-list for extension extendee
-	0,   // [0:77] is the sub-list for field type_name
+	8,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
+	5,   // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
+	68,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
+	10,  // 3: spur.BeginRequest.confirm:type_name -> spur.Provisional
+	2,   // 4: spur.BeginRequest.effort:type_name -> spur.BeginRequest.Effort
+	78,  // 5: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	79,  // 6: spur.BeginResponse.view:type_name -> spur.View
+	12,  // 7: spur.BeginResponse.lag:type_name -> spur.Lag
+	12,  // 8: spur.BeginResponse.stale:type_name -> spur.Lag
+	14,  // 9: spur.BeginResponse.named:type_name -> spur.RepoName
+	10,  // 10: spur.BeginResponse.provisional:type_name -> spur.Provisional
+	13,  // 11: spur.Lag.behind:type_name -> spur.Behind
+	14,  // 12: spur.DescribeResponse.repos:type_name -> spur.RepoName
+	5,   // 13: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
+	78,  // 14: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	80,  // 15: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	23,  // 16: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
+	81,  // 17: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	80,  // 18: spur.GetRepoResponse.parent:type_name -> spur.Repo
+	82,  // 19: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
+	20,  // 20: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
+	83,  // 21: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	80,  // 22: spur.ListReposResponse.repos:type_name -> spur.Repo
+	69,  // 23: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	70,  // 24: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	5,   // 25: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	80,  // 26: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	71,  // 27: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	72,  // 28: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	84,  // 29: spur.SyncStatus.sync:type_name -> spur.Sync
+	12,  // 30: spur.MirrorStatus.stale:type_name -> spur.Lag
+	24,  // 31: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
+	26,  // 32: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
+	85,  // 33: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	24,  // 34: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
+	86,  // 35: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	87,  // 36: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	88,  // 37: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	38,  // 38: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	78,  // 39: spur.Map.cluster:type_name -> spur.Cluster
+	89,  // 40: spur.Map.nodes:type_name -> spur.Node
+	90,  // 41: spur.Map.placements:type_name -> spur.Placement
+	91,  // 42: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	92,  // 43: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	93,  // 44: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	83,  // 45: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	94,  // 46: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	92,  // 47: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	93,  // 48: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	50,  // 49: spur.AccessPage.history:type_name -> spur.PastWord
+	95,  // 50: spur.Updates.list:type_name -> spur.Update
+	55,  // 51: spur.Reports.list:type_name -> spur.NodeReport
+	96,  // 52: spur.Reports.release:type_name -> spur.Release
+	89,  // 53: spur.NodeReport.node:type_name -> spur.Node
+	56,  // 54: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	73,  // 55: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	91,  // 56: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	57,  // 57: spur.ReplicaReport.holdings:type_name -> spur.Holdings
+	74,  // 58: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
+	78,  // 59: spur.Assignment.cluster:type_name -> spur.Cluster
+	81,  // 60: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	75,  // 61: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	78,  // 62: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	12,  // 63: spur.ClusterStatus.lag:type_name -> spur.Lag
+	25,  // 64: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	67,  // 65: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 66: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	76,  // 67: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	77,  // 68: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	66,  // 69: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	96,  // 70: spur.CatalogHealth.release:type_name -> spur.Release
+	66,  // 71: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	96,  // 72: spur.EtcdMember.release:type_name -> spur.Release
+	89,  // 73: spur.NodeStatus.node:type_name -> spur.Node
+	23,  // 74: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	23,  // 75: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 76: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	96,  // 77: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	9,   // 78: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	15,  // 79: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	17,  // 80: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	19,  // 81: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	21,  // 82: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	29,  // 83: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	33,  // 84: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	31,  // 85: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	27,  // 86: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	35,  // 87: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	6,   // 88: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	37,  // 89: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	41,  // 90: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	45,  // 91: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	48,  // 92: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	51,  // 93: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	4,   // 94: spur.Catalog.Health:input_type -> spur.Empty
+	97,  // 95: spur.Catalog.Submit:input_type -> spur.Command
+	37,  // 96: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	40,  // 97: spur.Catalog.Pin:input_type -> spur.PinRequest
+	53,  // 98: spur.Catalog.Report:input_type -> spur.Reports
+	4,   // 99: spur.Catalog.Status:input_type -> spur.Empty
+	62,  // 100: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	43,  // 101: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	44,  // 102: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	47,  // 103: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	4,   // 104: spur.Catalog.MoveLog:input_type -> spur.Empty
+	97,  // 105: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	4,   // 106: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	43,  // 107: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	40,  // 108: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	37,  // 109: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	59,  // 110: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	98,  // 111: spur.Trees.ReadRun:input_type -> spur.Run
+	11,  // 112: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	16,  // 113: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	18,  // 114: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	20,  // 115: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	22,  // 116: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	30,  // 117: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	34,  // 118: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	32,  // 119: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	28,  // 120: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	36,  // 121: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	7,   // 122: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	4,   // 123: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	42,  // 124: spur.Catalog.GetMap:output_type -> spur.Map
+	46,  // 125: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	49,  // 126: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	52,  // 127: spur.Catalog.Follow:output_type -> spur.Updates
+	64,  // 128: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	99,  // 129: spur.Catalog.Submit:output_type -> spur.Result
+	39,  // 130: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	4,   // 131: spur.Catalog.Pin:output_type -> spur.Empty
+	54,  // 132: spur.Catalog.Report:output_type -> spur.Feeders
+	61,  // 133: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	63,  // 134: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	100, // 135: spur.Catalog.RepairTree:output_type -> spur.Commit
+	44,  // 136: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	4,   // 137: spur.Catalog.FindObject:output_type -> spur.Empty
+	65,  // 138: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	99,  // 139: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	61,  // 140: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	100, // 141: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	4,   // 142: spur.Catalog.RelayPin:output_type -> spur.Empty
+	39,  // 143: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	60,  // 144: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	3,   // 145: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	112, // [112:146] is the sub-list for method output_type
+	78,  // [78:112] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -6174,7 +6242,7 @@ func file_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   3,

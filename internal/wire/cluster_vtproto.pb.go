@@ -358,6 +358,13 @@ func (m *BeginRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Effort != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Effort))
+		i--
+		dAtA[i] = 0x3a
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.PreviousEdition {
 		i--
 		if m.PreviousEdition {
@@ -5319,6 +5326,9 @@ func (m *BeginRequest) SizeVT() (n int) {
 	if m.PreviousEdition {
 		n += 3
 	}
+	if m.Effort != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Effort))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8229,6 +8239,25 @@ func (m *BeginRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PreviousEdition = bool(v != 0)
+		case 940:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Effort", wireType)
+			}
+			m.Effort = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Effort |= BeginRequest_Effort(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

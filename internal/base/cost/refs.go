@@ -14,4 +14,6 @@ const (
 	WildcardByte = 8 * time.Nanosecond
 	// MostRefsWork is as much as the catalog does for one query. It covers a million repositories, or 100,000 reader lists.
 	MostRefsWork = 250 * time.Millisecond
+	// BriefRefsWork is as much as it does beside other searches' beginnings. It covers 50,000 repositories, or 9,000 reader lists.
+	BriefRefsWork = 20 * time.Millisecond
 )

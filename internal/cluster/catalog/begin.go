@@ -35,6 +35,12 @@ func (s *Server) Begin(ctx context.Context, req *wire.BeginRequest) (_ *wire.Beg
 			return nil, err
 		}
 	}
+	if req.Effort == wire.BeginRequest_LONG {
+		if err := s.longBegins.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.longBegins.Release(1)
+	}
 	b.replica, err = s.replica()
 	if err != nil {
 		return nil, err

@@ -94,11 +94,7 @@ func (c *Client) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.Begin
 	req = proto.CloneOf(req)
 	req.KnownDamaged = damaged.GetHash()
 	req.Known, req.KnownHash = c.names.known()
-	hedgeAfter := SearchHedge
-	if req.Confirm != nil {
-		hedgeAfter = ConfirmationHedge
-	}
-	begin, err := readForSearch(ctx, c, &c.beginReplica, hedgeAfter, wire.CatalogClient.Begin, req)
+	begin, err := c.askToBegin(ctx, req)
 	if err != nil {
 		return nil, err
 	}

@@ -328,6 +328,22 @@ func TestOnlyReadableRepositoriesCountTowardsTheLimit(t *testing.T) {
 	}
 }
 
+func TestABriefBeginGivesUpWhatALongOneAnswers(t *testing.T) {
+	tier.Integration(t)
+	h := companyOf(t, 100_000)
+	begin := func(text string, effort wire.BeginRequest_Effort) error {
+		q, err := query.Parse(text)
+		require.NoError(t, err)
+		return h.Read(func(v *View) error {
+			_, err := v.Search.Begin(&wire.BeginRequest{Credentials: &wire.Credentials{User: "few"}, Query: text, Effort: effort}, q, dawn)
+			return err
+		})
+	}
+	require.NoError(t, begin("repo:acme/team001-*", wire.BeginRequest_BRIEF))
+	require.True(t, api.HasCode(begin("repo:acme/*-00*", wire.BeginRequest_BRIEF), api.CodeTooBroad))
+	require.NoError(t, begin("repo:acme/*-00*", wire.BeginRequest_LONG))
+}
+
 // BenchmarkBeginWithGroups also reports what each Begin is charged, and how many repositories it selects.
 func BenchmarkBeginWithGroups(b *testing.B) {
 	h := companyOf(b, 1_000_000)

@@ -72,7 +72,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if q, err = q.In(req.Edition(v.catalog.Meta.Format)); err != nil {
 		return nil, err
 	}
-	if err := s.resolve(q); err != nil {
+	if err := s.resolve(q, req.Effort); err != nil {
 		return nil, err
 	}
 	ranker, opening := s.ranker()
@@ -106,7 +106,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), s.stale(at)
 	if req.FirstPageEpoch >= content && req.FirstPageEpoch < s.access {
 		view.NotesLost = true
-		if err := v.catalog.newScope(who, content, req.FirstPageEpoch).widen(resp, q); err != nil {
+		if err := v.catalog.newScope(who, content, req.FirstPageEpoch).widen(resp, q, req.Effort); err != nil {
 			return nil, err
 		}
 	}
@@ -141,8 +141,8 @@ func (s *scope) addFirstPage(view *wire.View, who identity.Caller, epoch uint64)
 
 // widen has a later page ask the shards of its first, whose scope this is, since only they can tell what the caller has lost.
 // A name that was found then doesn't count as absent.
-func (s *scope) widen(later *wire.BeginResponse, q *query.Query) error {
-	if err := s.resolve(q); err != nil {
+func (s *scope) widen(later *wire.BeginResponse, q *query.Query, effort wire.BeginRequest_Effort) error {
+	if err := s.resolve(q, effort); err != nil {
 		return err
 	}
 	if q.HasRefs() {

@@ -13,7 +13,7 @@ import (
 // StaleBothWays returns a search's report of stale mirrors, and the ages that the rows alone give for the same search.
 func (v *View) StaleBothWays(who identity.Caller, snapshot uint64, q *query.Query, at time.Time) (*wire.Lag, map[string]float64) {
 	s := v.catalog.newScope(who, snapshot, v.catalog.Meta.Visible)
-	if err := s.resolve(q); err != nil {
+	if err := s.resolve(q, wire.BeginRequest_FULL); err != nil {
 		panic(err)
 	}
 	return s.stale(at), s.staleOneByOne(at)

@@ -81,7 +81,7 @@ func (f *groupFinder) checkLimits() error {
 		return api.Errorf(api.CodeTooManyRepos, "Narrow the glob, or add org: or repo:. Alone, org:OWNER searches any number of repositories.",
 			"the query's globs, subgroups and topics select over %d repositories", api.MaxReposInGroups)
 	}
-	if f.work > cost.MostRefsWork {
+	if f.work > f.scope.mostWork {
 		return api.Errorf(api.CodeTooBroad, "Begin each glob with its owner and as much of the name as you know, as in repo:acme/pay-*, or add org:.",
 			"the query's globs and topics would have to be tried on too many repositories")
 	}
@@ -146,7 +146,7 @@ func (f *groupFinder) find(term *query.Term) *group {
 		if !isChanged || then != 0 || newer != 0 {
 			f.work += cost.CatalogStep + time.Duration(len(name))*perByte
 		}
-		if f.work > cost.MostRefsWork || len(members) > api.MaxReposInGroups {
+		if f.work > f.scope.mostWork || len(members) > api.MaxReposInGroups {
 			break
 		}
 		if !matches {
@@ -204,7 +204,7 @@ func (f *groupFinder) prefixes(topic string, starts query.NameStarts) iter.Seq[r
 	return func(yield func(rows.Key) bool) {
 		seek := func(prefix rows.Key) bool {
 			f.work += cost.CatalogSeek
-			return f.work <= cost.MostRefsWork && yield(prefix)
+			return f.work <= f.scope.mostWork && yield(prefix)
 		}
 		keys, owners := make([]rows.Key, len(starts)), make([]uint32, len(starts))
 		for i, start := range starts {
@@ -215,7 +215,7 @@ func (f *groupFinder) prefixes(topic string, starts query.NameStarts) iter.Seq[r
 		}
 		for _, list := range f.lists {
 			f.work += time.Duration(len(starts)) * cost.CatalogList
-			if f.work > cost.MostRefsWork {
+			if f.work > f.scope.mostWork {
 				return
 			}
 			owner := f.catalog.Table.Owner(access.Private(list))

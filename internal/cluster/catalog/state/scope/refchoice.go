@@ -86,7 +86,7 @@ func (s *scope) chooseRefs() error {
 }
 
 func (c *refChoice) isTooMuch() bool {
-	return c.inScope > api.MaxRefsInScope || c.work > cost.MostRefsWork
+	return c.inScope > api.MaxRefsInScope || c.work > c.scope.mostWork
 }
 
 // choosesByName is false for a query whose only ref: terms are ref:HEAD.

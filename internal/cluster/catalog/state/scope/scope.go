@@ -8,6 +8,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
@@ -41,6 +42,8 @@ type scope struct {
 	repoIDs map[string]uint32
 	// hasNames says that the query has a repo:, org: or topic: term.
 	hasNames bool
+	// mostWork bounds the finding of its groups, and the choice of its refs.
+	mostWork time.Duration
 	// groupsWork is what finding its groups is charged.
 	groupsWork time.Duration
 	// choice is nil unless it has a ref: term.
@@ -125,7 +128,11 @@ func (s *scope) withholds(repo uint32) bool {
 }
 
 // resolve looks a query's names up at the content epoch, so that they mean the same on every page.
-func (s *scope) resolve(q *query.Query) (err error) {
+func (s *scope) resolve(q *query.Query, effort wire.BeginRequest_Effort) (err error) {
+	s.mostWork = cost.MostRefsWork
+	if effort == wire.BeginRequest_BRIEF {
+		s.mostWork = cost.BriefRefsWork
+	}
 	s.query, s.terms = q, make([]namedTerm, len(q.Terms))
 	s.ownersLists = s.listsByOwner(q)
 	// A name that exists takes a little longer to look up, so a query mustn't be able to multiply that.

@@ -1,0 +1,36 @@
+package catalogclient
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// longHedge outlasts the longest work, or a hedge would have every catalog repeat it.
+const longHedge = cost.MostRefsWork + readHedge
+
+// askToBegin first allows the catalog only brief work, since that call goes to the leader and is soon hedged.
+// A query that needs more is asked again of the replica that serves other reads. It changes req.
+func (c *Client) askToBegin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	hedgeAfter := SearchHedge
+	if req.Confirm != nil {
+		hedgeAfter = ConfirmationHedge
+	}
+	req.Effort = wire.BeginRequest_BRIEF
+	begin, err := readForSearch(ctx, c, &c.beginReplica, hedgeAfter, wire.CatalogClient.Begin, req)
+	if !api.HasCode(err, api.CodeTooBroad) && !api.HasCode(err, api.CodeTooManyRefs) {
+		return begin, err
+	}
+	long := proto.CloneOf(req) // A hedge may still be reading req.
+	long.Effort, long.TakesProvisional, long.Confirm = wire.BeginRequest_LONG, false, nil
+	begin, err = call(ctx, c, &c.reader, longHedge, callTimeout, wire.CatalogClient.Begin, long)
+	if err != nil {
+		return nil, err
+	}
+	begin.RefsUs += uint64(cost.BriefRefsWork.Microseconds())
+	return begin, nil
+}
