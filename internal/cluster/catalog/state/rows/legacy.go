@@ -27,6 +27,7 @@ func (w *Writer) Written(table byte) iter.Seq2[Key, []byte] {
 // LeaveOut keeps the entry's writes to a table that its format lacked from being stored.
 func (w *Writer) LeaveOut(table byte) {
 	maps.DeleteFunc(w.known, func(k string, _ knownRow) bool { return k[0] == table })
+	delete(w.unindexed, table)
 }
 
 // TakeChores removes the chores that are queued for a table, and returns them.
@@ -39,10 +40,9 @@ func (w *Writer) TakeChores(table byte) [][]byte {
 
 // WasStored reports whether a row existed before the entry.
 func (w *Writer) WasStored(k Key) bool {
-	before := Reader{from: w.db}
-	_, exists := before.read(k)
-	w.Check(before.err)
-	return exists
+	row, err := w.stored.find(k)
+	w.Check(err)
+	return row.exists
 }
 
 // MarkChores returns a function that drops the snapshot horizon's chores that were queued after this call.

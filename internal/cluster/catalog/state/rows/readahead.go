@@ -2,29 +2,30 @@ package rows
 
 // storedRows are some rows as they were before the entry.
 type storedRows struct {
-	byKey map[string]knownRow
-	err   error
+	keys []Key
+	rows []knownRow
+	err  error
 }
 
 // ReadAhead reads groups of rows on another goroutine, so that the entry finds them in memory. The caller must call next
 // once for each group, in order. Each call waits until its group has been read.
 func (w *Writer) ReadAhead(groups [][]Key) (next func()) {
-	ready, stored := make(chan storedRows, len(groups)), NewReader(w.db)
-	go func() {
+	ready, stored := make(chan storedRows, len(groups)), &finder{db: w.db}
+	w.readingAhead.Go(func() {
+		defer stored.close() //nolint:errcheck // It can only repeat an error of find.
 		for _, keys := range groups {
-			found := map[string]knownRow{}
-			for _, k := range keys {
-				value, exists := stored.read(k)
-				found[string(k)] = knownRow{value: value, exists: exists}
+			found := storedRows{keys: keys, rows: make([]knownRow, len(keys))}
+			for i := 0; i < len(keys) && found.err == nil; i++ {
+				found.rows[i], found.err = stored.find(keys[i])
 			}
-			ready <- storedRows{found, stored.err}
+			ready <- found
 		}
-	}()
+	})
 	return func() {
 		found := <-ready
 		w.Check(found.err)
-		for k, row := range found.byKey {
-			w.learn(k, row)
+		for i, k := range found.keys {
+			w.learn(string(k), found.rows[i])
 		}
 	}
 }

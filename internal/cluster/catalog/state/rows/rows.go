@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -28,8 +29,11 @@ var ErrDamaged = errors.New("the catalog's database is damaged")
 type Reader struct {
 	from pebble.Reader
 	err  error
-	// known caches the rows that an entry has read or written. It is nil unless the Reader is part of a Writer.
-	known map[string]knownRow
+	// The rest is nil unless the Reader is part of a Writer. known caches the rows that the entry has read or written, and
+	// stored reads the others. beforeScan is told the first and last tables that a scan may touch.
+	known      map[string]knownRow
+	stored     *finder
+	beforeScan func(first, last byte)
 }
 
 // NewReader returns a Reader of a database or of a snapshot.
@@ -52,7 +56,9 @@ func (r *Reader) Bytes(k Key) ([]byte, bool) {
 	}
 	row, found := r.known[string(k)]
 	if !found {
-		row.value, row.exists = r.read(k)
+		var err error
+		row, err = r.stored.find(k)
+		r.Check(err)
 		r.known[string(k)] = row
 	}
 	return row.value, row.exists
@@ -80,10 +86,26 @@ func (r *Reader) Get(k Key, into Message) bool {
 // Decode decodes a row's value. A value that can't be decoded counts as damage.
 func (r *Reader) Decode(value []byte, into Message) { r.Check(into.UnmarshalVT(value)) }
 
+// scan opens an iterator. Bounds may be nil.
+func (r *Reader) scan(bounds *pebble.IterOptions) (*pebble.Iterator, error) {
+	if r.beforeScan != nil {
+		r.beforeScan(tablesWithin(bounds.GetLowerBound(), bounds.GetUpperBound()))
+	}
+	return r.from.NewIter(bounds)
+}
+
+// tablesWithin returns the first and last tables that may have keys in [from, to). An empty bound is none.
+func tablesWithin(from, to Key) (first, last byte) {
+	if len(from) == 0 || len(to) == 0 {
+		return 0, math.MaxUint8
+	}
+	return from[0], to[0]
+}
+
 // Between yields the rows in [from, to). A key and its value last until the next.
 func (r *Reader) Between(from, to Key) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) {
-		it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+		it, err := r.scan(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 		if err != nil {
 			r.Check(err)
 			return
@@ -99,7 +121,7 @@ func (r *Reader) Between(from, to Key) iter.Seq2[Key, []byte] {
 // none may start with another. Each need last only until the next. It is several times quicker than a call of Under for each.
 func (r *Reader) UnderEach(prefixes iter.Seq[Key]) iter.Seq2[Key, []byte] {
 	return func(yield func(Key, []byte) bool) {
-		it, err := r.from.NewIter(nil)
+		it, err := r.scan(nil)
 		if err != nil {
 			r.Check(err)
 			return

@@ -1,6 +1,7 @@
 package rows_test
 
 import (
+	"iter"
 	"slices"
 	"testing"
 
@@ -80,4 +81,50 @@ func TestAnEntryThatHasMetABadRowStoresNothing(t *testing.T) {
 	w.Get(name, &wire.Repo{})
 	require.ErrorIs(t, w.Commit(), rows.ErrDamaged)
 	require.True(t, new(rows.NewReader(db)).IsEmpty(rows.TableName))
+}
+
+func TestEachScanOfAnEntrySeesTheWritesBeforeIt(t *testing.T) {
+	l := foldtest.New(t)
+	first, second := rows.In(rows.TableName), rows.In(rows.TableName+1)
+	l.Apply(func(e *fold.Entry) {
+		e.Rows.Set(first.ID(1), []byte("a"))
+		e.Rows.Set(first.ID(2), []byte("b"))
+	})
+	values := func(scan iter.Seq2[rows.Key, []byte]) (all string) {
+		for _, value := range scan {
+			all += string(value)
+		}
+		return all
+	}
+	l.Apply(func(e *fold.Entry) {
+		e.Rows.Delete(first.ID(1))
+		e.Rows.Set(first.ID(3), []byte("c"))
+		e.Rows.Set(second.ID(1), []byte("d"))
+		require.Equal(t, "bcd", values(e.Rows.Between(first, second.ID(2))))
+		e.Rows.Set(first.ID(1), []byte("e"))
+		e.Rows.Delete(first.ID(3))
+		require.Equal(t, "eb", values(e.Rows.Under(first)))
+		e.Rows.Set(second.ID(1), []byte("f"))
+		require.Equal(t, "ebf", values(e.Rows.UnderEach(slices.Values([]rows.Key{first, second}))))
+	})
+	require.Equal(t, "ebf", values(l.Rows().Between(first, second.End())))
+}
+
+func TestAnEntryFindsStoredRowsInAnyOrderAndNoneByAPrefix(t *testing.T) {
+	l := foldtest.New(t)
+	l.Apply(func(e *fold.Entry) {
+		for _, id := range []uint32{2, 4, 6} {
+			e.Rows.Set(name.ID(id), rows.IDBytes(id))
+		}
+	})
+	l.Apply(func(e *fold.Entry) { e.Rows.Delete(name.ID(4)) })
+	l.Apply(func(e *fold.Entry) {
+		var found []uint32
+		for _, k := range []rows.Key{name.ID(6), name, name.ID(1), name.ID(2), name.ID(2).ID(0), name.ID(4), name.ID(7)} {
+			if value, exists := e.Rows.Bytes(k); exists {
+				found = append(found, rows.ReadID(value))
+			}
+		}
+		require.Equal(t, []uint32{6, 2}, found)
+	})
 }

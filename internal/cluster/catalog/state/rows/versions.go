@@ -66,7 +66,7 @@ func (w *Writer) SetVersionTrimmed(k Key, value []byte, trim func(past []byte) [
 		// Without this, the row's first value would seem to have held at every earlier epoch too.
 		w.keepPast(k, nil)
 	}
-	w.Set(k, Key{}.Epoch(w.epoch).Raw(value))
+	w.keep(k, Key{}.Epoch(w.epoch).Raw(value))
 	if len(value) == 0 {
 		w.Later(historyChores(k), ChoreBury, k)
 	}

@@ -1,9 +1,10 @@
 package rows
 
 import (
+	"errors"
 	"iter"
-	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -17,30 +18,56 @@ type knownRow struct {
 	exists, written bool
 }
 
+func (row knownRow) writeTo(batch *pebble.Batch, k string) error {
+	if row.exists {
+		return batch.Set([]byte(k), row.value, nil)
+	}
+	return batch.Delete([]byte(k), nil)
+}
+
 // Writer collects the writes of one log entry, and reads them back. No other reader sees them before Commit.
 type Writer struct {
 	Reader
-	db     *pebble.DB
-	epoch  uint64
-	writes *pebble.Batch
+	db    *pebble.DB
+	epoch uint64
+	// known has the writes. Few tables are both written and scanned in one entry, so a write enters indexed, which
+	// scans read through, only when its table is next scanned. Until then its key is in unindexed, by table.
+	indexed   *pebble.Batch
+	unindexed map[byte][]string
 	// unread holds the writes of SetUnread. It is nil until there is one.
 	unread *pebble.Batch
 	// chores counts the entry's chores. queued holds the chores that are yet to be stored, by table.
 	chores uint32
 	queued map[byte][]byte
+	// readingAhead counts the goroutines of ReadAhead.
+	readingAhead sync.WaitGroup
 }
 
 // NewWriter begins the writes of the entry at an epoch. The caller must close the Writer.
 func NewWriter(db *pebble.DB, epoch uint64) *Writer {
-	writes := db.NewIndexedBatch()
-	return &Writer{
-		Reader: Reader{from: writes, known: make(map[string]knownRow, usualRows)},
-		db:     db, epoch: epoch, writes: writes, queued: map[byte][]byte{},
+	w := &Writer{db: db, epoch: epoch, indexed: db.NewIndexedBatch(), unindexed: map[byte][]string{}, queued: map[byte][]byte{}}
+	w.Reader = Reader{from: w.indexed, known: make(map[string]knownRow, usualRows), stored: &finder{db: db}, beforeScan: w.index}
+	return w
+}
+
+// index lets a scan see the writes to the tables from first to last.
+func (w *Writer) index(first, last byte) {
+	for table, keys := range w.unindexed {
+		if table < first || table > last {
+			continue
+		}
+		for _, k := range keys {
+			w.Check(w.known[k].writeTo(w.indexed, k))
+		}
+		delete(w.unindexed, table)
 	}
 }
 
 // Close frees the Writer's memory, and drops its writes unless they were committed.
-func (w *Writer) Close() error { return w.writes.Close() }
+func (w *Writer) Close() error {
+	w.readingAhead.Wait()
+	return errors.Join(w.stored.close(), w.indexed.Close())
+}
 
 // WrittenKeys yields the key of each row that the entry has set or deleted, in no order.
 func (w *Writer) WrittenKeys() iter.Seq[string] {
@@ -54,19 +81,22 @@ func (w *Writer) WrittenKeys() iter.Seq[string] {
 }
 
 // Set writes a row.
-func (w *Writer) Set(k Key, value []byte) {
-	w.Check(w.writes.Set(k, value, nil))
-	w.known[string(k)] = knownRow{value: slices.Clone(value), exists: true, written: true}
+func (w *Writer) Set(k Key, value []byte) { w.keep(k, slices.Clone(value)) }
+
+// keep is Set for a value that nothing will change.
+func (w *Writer) keep(k Key, value []byte) {
+	w.write(string(k), knownRow{value: value, exists: true, written: true})
+}
+
+func (w *Writer) write(k string, row knownRow) {
+	w.known[k], w.unindexed[k[0]] = row, append(w.unindexed[k[0]], k)
 }
 
 // Delete deletes a row.
-func (w *Writer) Delete(k Key) {
-	w.Check(w.writes.Delete(k, nil))
-	w.known[string(k)] = knownRow{written: true}
-}
+func (w *Writer) Delete(k Key) { w.write(string(k), knownRow{written: true}) }
 
 // Put writes a message as a row.
-func (w *Writer) Put(k Key, m Message) { w.Set(k, w.Encode(m)) }
+func (w *Writer) Put(k Key, m Message) { w.keep(k, w.Encode(m)) }
 
 // Encode returns a message as a row's value.
 func (w *Writer) Encode(m Message) []byte {
@@ -78,18 +108,21 @@ func (w *Writer) Encode(m Message) []byte {
 // Commit stores each row's last value, in the order of the keys, in which Pebble inserts them
 // fastest. It doesn't sync: a lost tail is replayed from the log.
 func (w *Writer) Commit() error {
-	sorted := w.db.NewBatchWithSize(w.writes.Len())
+	const framing = 8 // a record's kind and lengths
+	keys, size := make([]string, 0, len(w.known)), 0
+	for k, row := range w.known {
+		if row.written {
+			keys, size = append(keys, k), size+framing+len(k)+len(row.value)
+		}
+	}
+	slices.Sort(keys)
+	sorted := w.db.NewBatchWithSize(size)
 	defer sorted.Close()
 	if w.unread != nil {
 		w.Check(sorted.Apply(w.unread, nil))
 	}
-	maps.DeleteFunc(w.known, func(_ string, row knownRow) bool { return !row.written })
-	for _, k := range slices.Sorted(maps.Keys(w.known)) {
-		if w.known[k].exists {
-			w.Check(sorted.Set([]byte(k), w.known[k].value, nil))
-		} else {
-			w.Check(sorted.Delete([]byte(k), nil))
-		}
+	for _, k := range keys {
+		w.Check(w.known[k].writeTo(sorted, k))
 	}
 	if w.err != nil {
 		return w.err
