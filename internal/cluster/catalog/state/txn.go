@@ -148,6 +148,7 @@ func (t *txn) runCommands(judge func(*wire.Command, *wire.Result) *api.Error) ma
 		t.entry.Serial = i
 		results[string(cmd.Id)] = t.runCommand(cmd, judge)
 	}
+	takeRowsOfNext()
 	return results
 }
 

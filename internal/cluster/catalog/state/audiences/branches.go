@@ -46,6 +46,9 @@ func (t *Txn) RenameDefault(repo *wire.Repo, next *wire.Commit) {
 	if old != "" {
 		t.ListBranch(repo, old, false)
 	}
+	if repo.Indexed == nil && repo.Parent == 0 && next.Branch != "" { // It has never had a branch, and no other has had its id.
+		t.rows.LearnAbsent(branchKey(t.opened(access.Word(repo.Word)), next.Branch, repo.Id))
+	}
 	if next.Branch != "" {
 		t.ListBranch(repo, next.Branch, true)
 	}

@@ -12,7 +12,8 @@ import (
 
 func holdsOn(object string) rows.Key { return rows.In(rows.TableHold).Text(object) }
 
-func runHold(repo uint32, run *wire.Run) rows.Key {
+// RunHold returns the key of a repository's hold on a run of its tree.
+func RunHold(repo uint32, run *wire.Run) rows.Key {
 	return holdsOn(run.Object).ID(repo).Epoch(run.Offset)
 }
 
@@ -144,14 +145,14 @@ func Unshared(push *wire.PushRow, other, tree []*wire.Run) []*wire.Run {
 // HoldTree adds a repository's hold on each run of a tree.
 func (t *Txn) HoldTree(repo uint32, tree []*wire.Run) {
 	for _, run := range tree {
-		t.addHold(runHold(repo, run), &wire.Hold{Length: run.Length, ObjectSize: run.ObjectSize})
+		t.addHold(RunHold(repo, run), &wire.Hold{Length: run.Length, ObjectSize: run.ObjectSize})
 	}
 }
 
 // ReleaseTree ends the holds that HoldTree took, once the snapshot horizon has passed this entry.
 func (t *Txn) ReleaseTree(repo uint32, tree []*wire.Run) {
 	for _, run := range tree {
-		t.rows.Later(rows.TableAtHorizon, rows.ChoreRelease, runHold(repo, run))
+		t.rows.Later(rows.TableAtHorizon, rows.ChoreRelease, RunHold(repo, run))
 	}
 }
 

@@ -12,8 +12,10 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-func syncKey(name string) rows.Key   { return rows.In(rows.TableSync).Text(name) }
-func syncOfKey(repo uint32) rows.Key { return rows.In(rows.TableSyncOf).ID(repo) }
+func syncKey(name string) rows.Key { return rows.In(rows.TableSync).Text(name) }
+
+// KeyOf returns the key of the row that names a repository's sync.
+func KeyOf(repo uint32) rows.Key { return rows.In(rows.TableSyncOf).ID(repo) }
 
 // Report stores a sync's report, and changes which repositories the sync has.
 func (t *Txn) Report(c *wire.ReportSync) *api.Error {
@@ -57,12 +59,12 @@ func (t *Txn) putReport(report *wire.Sync) {
 
 // syncOf returns the name of a repository's sync, or "".
 func (t *Txn) syncOf(repo uint32) string {
-	sync, _ := t.rows.Bytes(syncOfKey(repo))
+	sync, _ := t.rows.Bytes(KeyOf(repo))
 	return string(sync)
 }
 
 func (t *Txn) join(repo uint32, sync string) {
-	t.rows.Set(syncOfKey(repo), []byte(sync))
+	t.rows.Set(KeyOf(repo), []byte(sync))
 	t.edits = append(t.edits, mirrorEdit{sync: sync, repo: repo})
 }
 
@@ -112,6 +114,6 @@ func (t *Txn) Leave(repo uint32) {
 }
 
 func (t *Txn) unassign(repo uint32) {
-	t.rows.Delete(syncOfKey(repo))
+	t.rows.Delete(KeyOf(repo))
 	t.edits = append(t.edits, mirrorEdit{repo: repo})
 }
