@@ -105,11 +105,13 @@ func (s *State) options() *pebble.Options {
 		FS:                 s.fs,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Room for the index and filter blocks of 40 M repositories. It fills only as needed.
-		CacheSize:                  512 << 20,
-		MemTableSize:               32 << 20,
-		Logger:                     quiet{},
-		EventListener:              s.listener(),
-		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
+		CacheSize:    512 << 20,
+		MemTableSize: 32 << 20,
+		// An import fills one every two seconds. At the default of two, entries and searches stop whenever a flush takes longer.
+		MemTableStopWritesThreshold: 6,
+		Logger:                      quiet{},
+		EventListener:               s.listener(),
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.TargetFileSizes[0] = 8 << 20 // Few files keep a checkpoint's listing small.
