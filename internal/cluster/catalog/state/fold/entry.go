@@ -18,6 +18,9 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// rowsPerCommand is about how many a push reads and writes, from its acceptance to its chores.
+const rowsPerCommand = 28
+
 // Entry is a log entry while it is applied.
 type Entry struct {
 	// Rows collects the entry's writes.
@@ -47,7 +50,7 @@ func Begin(db *pebble.DB, before *wire.Meta, logged log.Entry, batch *wire.Batch
 	meta := proto.CloneOf(before)
 	meta.Format, meta.Epoch, meta.Hash, meta.Leader = batch.Format, logged.Epoch, logged.Hash[:], batch.Leader
 	e := &Entry{
-		Rows: rows.NewWriter(db, logged.Epoch), Batch: batch, Before: before, Meta: meta, When: when,
+		Rows: rows.NewWriter(db, logged.Epoch, rowsPerCommand*(1+len(batch.Commands))), Batch: batch, Before: before, Meta: meta, When: when,
 		Update:     &wire.Update{Epoch: logged.Epoch, Hash: ShortHash(meta), Parent: binary.BigEndian.Uint64(logged.Parent[:])},
 		FirstPlace: firstPlace(ShortHash(meta)),
 	}

@@ -75,7 +75,7 @@ func TestAnEntryThatHasMetABadRowStoresNothing(t *testing.T) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer db.Close()
-	w := rows.NewWriter(db, 1)
+	w := rows.NewWriter(db, 1, 0)
 	defer w.Close()
 	w.Set(name, []byte{0xff})
 	w.Get(name, &wire.Repo{})

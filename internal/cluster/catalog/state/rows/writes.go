@@ -9,9 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// usualRows is about how many an entry touches at the peak.
-const usualRows = 800
-
 // knownRow is a row as an entry has read or written it. Most are read several times in one entry.
 type knownRow struct {
 	value           []byte
@@ -43,10 +40,10 @@ type Writer struct {
 	readingAhead sync.WaitGroup
 }
 
-// NewWriter begins the writes of the entry at an epoch. The caller must close the Writer.
-func NewWriter(db *pebble.DB, epoch uint64) *Writer {
+// NewWriter begins the writes of the entry at an epoch, which is expected to touch about so many rows. The caller must close the Writer.
+func NewWriter(db *pebble.DB, epoch uint64, expected int) *Writer {
 	w := &Writer{db: db, epoch: epoch, indexed: db.NewIndexedBatch(), unindexed: map[byte][]string{}, queued: map[byte][]byte{}}
-	w.Reader = Reader{from: w.indexed, known: make(map[string]knownRow, usualRows), stored: &finder{db: db}, beforeScan: w.index}
+	w.Reader = Reader{from: w.indexed, known: make(map[string]knownRow, expected), stored: &finder{db: db}, beforeScan: w.index}
 	return w
 }
 
