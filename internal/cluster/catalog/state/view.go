@@ -50,6 +50,7 @@ type edition struct {
 	moment
 	rows *pebble.Snapshot
 	memo scope.Memo
+	held objects.Memo
 	// users counts its readers, and one more while it is the newest.
 	users atomic.Int32
 }
@@ -116,7 +117,7 @@ func (v *View) bind(meta *wire.Meta) {
 	v.lists = readerlists.NewView(r, meta, s.lists)
 	v.Repos = repos.NewView(r, meta, e.changes)
 	v.Origins = origins.NewView(meta, &v.Repos)
-	v.Objects = objects.NewView(r, meta, &v.Repos)
+	v.Objects = objects.NewView(r, meta, &v.Repos, &e.held)
 	v.Checkpoints = checkpoints.NewView(r, meta, v.backlog, &v.Objects)
 	v.Damage = damage.NewView(r, meta, e.damage, &v.Repos, &v.Objects)
 	v.Placement = placement.NewView(r, meta, e.layout, &v.Checkpoints, &v.Damage)

@@ -49,7 +49,7 @@ func (f *fixture) outlastsHorizons(object string) bool {
 		f.Meta.ObjectHorizon = f.Meta.SnapshotHorizon
 		f.change(func(txn *checkpoints.Txn, _ *objects.Txn) { txn.MoveBundleHorizon() })
 	}
-	return new(objects.NewView(f.Rows(), f.Meta, nil)).IsHeld(object)
+	return new(objects.NewView(f.Rows(), f.Meta, nil, nil)).IsHeld(object)
 }
 
 func TestTheTwoNewestCheckpointsAreKept(t *testing.T) {

@@ -25,17 +25,27 @@ func (v *View) Collectable(object string) bool {
 }
 
 // IsHeld reports whether an object has any hold.
-func (v *View) IsHeld(object string) bool {
-	for range v.rows.Under(holdsOn(object)) {
-		return true
+func (v *View) IsHeld(object string) bool { return v.rows.HasAny(holdsOn(object)) }
+
+// isHeldByMemo is IsHeld for the objects of a command.
+func (v *View) isHeldByMemo(object string) bool {
+	if v.memo == nil {
+		return v.IsHeld(object)
 	}
-	return false
+	if isHeld, isKnown := v.memo.isHeld.Load(object); isKnown {
+		return isHeld.(bool)
+	}
+	isHeld := v.IsHeld(object)
+	if v.rows.Err() == nil {
+		v.memo.isHeld.Store(object, isHeld)
+	}
+	return isHeld
 }
 
 // NewObjects returns the objects that a command names, and that nothing holds yet. It leaves out collectable objects,
 // since the fold will refuse a command that names any.
 func (v *View) NewObjects(cmd *wire.Command) []string {
-	return slices.DeleteFunc(objectsOf(cmd), func(object string) bool { return v.IsHeld(object) || v.Collectable(object) })
+	return slices.DeleteFunc(objectsOf(cmd), func(object string) bool { return v.isHeldByMemo(object) || v.Collectable(object) })
 }
 
 // HeldObjectsOf returns the objects that a command named, and that are held.

@@ -17,7 +17,7 @@ func txnOf(e *fold.Entry) *objects.Txn {
 	return objects.NewTxn(e, &repos.NewTxn(e, repos.ChangeLog{}).View)
 }
 
-func view(l *foldtest.Log) *objects.View { return new(objects.NewView(l.Rows(), l.Meta, nil)) }
+func view(l *foldtest.Log) *objects.View { return new(objects.NewView(l.Rows(), l.Meta, nil, nil)) }
 
 func passHorizons(l *foldtest.Log) {
 	l.PassHorizon(func(e *fold.Entry, _ byte, hold rows.Key) { txnOf(e).EndHold(hold) })

@@ -8,6 +8,8 @@
 package objects
 
 import (
+	"sync"
+
 	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
@@ -19,11 +21,16 @@ type View struct {
 	rows  *rows.Reader
 	meta  *wire.Meta
 	repos *repos.View
+	// memo is nil in a Txn, whose rows change.
+	memo *Memo
 }
 
+// Memo keeps, for all Views of one epoch, which objects were found to be held. The hundreds of pushes in a group all ask about the same two.
+type Memo struct{ isHeld sync.Map }
+
 // NewView returns a View of some rows and of what is kept in memory about their epoch.
-func NewView(r *rows.Reader, meta *wire.Meta, repos *repos.View) View {
-	return View{rows: r, meta: meta, repos: repos}
+func NewView(r *rows.Reader, meta *wire.Meta, repos *repos.View, memo *Memo) View {
+	return View{rows: r, meta: meta, repos: repos, memo: memo}
 }
 
 // Txn changes the holds on objects within one entry. Its View includes those changes.
@@ -35,7 +42,7 @@ type Txn struct {
 // NewTxn returns the Txn of an entry.
 func NewTxn(entry *fold.Entry, repos *repos.View) *Txn {
 	return &Txn{
-		View: NewView(&entry.Rows.Reader, entry.Meta, repos),
+		View: NewView(&entry.Rows.Reader, entry.Meta, repos, nil),
 		rows: entry.Rows,
 	}
 }
