@@ -34,6 +34,7 @@ func (p *Pool) Go(job func()) {
 }
 
 func (p *Pool) work(job func()) {
+	growStack(0)
 	jobs := make(chan func(), 1)
 	for job != nil {
 		job()
@@ -42,6 +43,15 @@ func (p *Pool) work(job func()) {
 		}
 		job = <-jobs
 	}
+}
+
+// growStack takes a new goroutine's stack to 16 KB in one step, while there is only one frame to copy. Jobs that wait, such
+// as a catalog's writes, outnumber the idle goroutines, and growing in the depth of each took a tenth of an import's leader.
+//
+//go:noinline
+func growStack(zero int) byte {
+	var frame [12 << 10]byte
+	return frame[zero]
 }
 
 // rest reports whether the pool keeps a goroutine that has ended its job.
