@@ -26,6 +26,7 @@ func TestWhatPeopleMeant(t *testing.T) {
 		"the best lines are shown":                      bestLinesAreShown,
 		"the best lines are the same in pieces":         bestLinesInPieces,
 		"a message whose words are all there":           messageAmongItsWords,
+		"a message's suggestion is tried":               messagesAreTried,
 		"only a likely cause is blamed":                 onlyLikelyCauses,
 	})
 }
@@ -85,11 +86,11 @@ func pastesLeadToTheirSource(w *world) {
 		{`cart.go:12:3`, "r/shop/cart.go", false},
 		{`build/src/shop/cart.go:12`, "r/shop/cart.go", true},
 		{`level=error ts=12:00:01 msg="Checkout has failed" user=ann`, "r/log.go:1", false},
-		{`{"level":"error","msg":"Could not allocate 12 pages"}`, "r/log.go:2", true},
-		{`Error: failed to load the basket: open /var/b.db: no such file or directory`, "r/log.go:3", true},
+		{`{"level":"error","msg":"Could not allocate 12 pages"}`, "r/log.go:2", false},
+		{`Error: failed to load the basket: open /var/b.db: no such file or directory`, "r/log.go:3", false},
 		{`RuntimeError: Working outside of a basket.`, "r/app.py:1", false},
 		{`Error: reading orders from spool: Orders:12: unrecognized article: foo`, "r/parse.go:2", false},
-		{`Error: reading orders from spool: Orders:12: some library's complaint: foo`, "r/parse.go:1", true},
+		{`Error: reading orders from spool: Orders:12: some library's complaint: foo`, "r/parse.go:1", false},
 		{`BigCart.Add`, "r/shop/cart.go:3", true},
 	} {
 		var answer struct {
@@ -104,6 +105,33 @@ func pastesLeadToTheirSource(w *world) {
 			w.finds(answer.Fallback, c.want)
 		} else {
 			w.finds(answer.Suggestion, c.want)
+		}
+	}
+}
+
+func messagesAreTried(w *world) {
+	w.push("r", files{
+		"doc.go":   "// If there is no symbol it is an error.\nfail(\"no symbol %s in package %s\", name, dir)\n",
+		"move.c":   "die_errno(_(\"renaming '%s' failed\"), src);\n",
+		"split.py": "raise ValueError('Names of baskets cannot be a '\n  f'keyword: {name}')\n",
+		"async.py": "raise ValueError(\"a coroutine was expected, got {!r}\".format(main))\n",
+		"de.json":  "{\"The till has closed for today\": \"Zu\"}\n",
+	})
+	for pasted, want := range map[string]string{
+		`doc: no symbol quince in package shop`:                               "r/doc.go:2",
+		`fatal: renaming 'a' failed: No such file or directory`:               "r/move.c:1",
+		`ValueError: Names of baskets cannot be a keyword: class`:             "r/split.py:1",
+		`ValueError: a coroutine was expected, got <built-in function print>`: "r/async.py:1",
+		`Error: The till has closed for today`:                                "r/de.json:1",
+		`Error: no basket has 12 such articles or pages`:                      "",
+	} {
+		var answer advice
+		require.NoError(w, json.Unmarshal(w.lastLine("search", pasted+" repo:@/r"), &answer))
+		require.NotEmpty(w, answer.Hint, pasted)
+		if want == "" {
+			require.Empty(w, answer.Suggestion, pasted)
+		} else {
+			w.finds(answer.Suggestion, want)
 		}
 	}
 }

@@ -102,7 +102,11 @@ func anyStartOf(parts []string) string {
 func (j *job) filesFor(ctx context.Context) func(source string, limit int) []advice.File {
 	return func(source string, limit int) (files []advice.File) {
 		for _, hit := range j.firstHits(ctx, source, limit) {
-			files = append(files, advice.File{Repo: hit.Repo, Path: hit.Path, Language: hit.Language})
+			file := advice.File{Repo: hit.Repo, Path: hit.Path, Language: hit.Language}
+			if len(hit.Lines) > 0 {
+				file.Line = hit.Lines[0].Text
+			}
+			files = append(files, file)
 		}
 		return files
 	}

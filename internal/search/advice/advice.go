@@ -53,7 +53,11 @@ type Facts struct {
 }
 
 // File is one that a search has found.
-type File struct{ Repo, Path, Language string }
+type File struct {
+	Repo, Path, Language string
+	// Line is its best matching line, if it has one.
+	Line string
+}
 
 const (
 	// maxRounds bounds the parses that one suggestion takes. Mending one fault may
@@ -83,8 +87,11 @@ type finding struct {
 	confidence
 	hint  string
 	edits []edit
-	// fallback is a looser replacement for a pasted text, for when the edit's finds nothing.
+	// fallback is a looser replacement for a pasted name or place, for when the edit's finds nothing.
 	fallback string
+	// isTried says that the edit is suggested only if it finds something. If it finds no code, the source of message is looked for.
+	isTried bool
+	message string
 }
 
 func found(c confidence, hint string, edits ...edit) *finding {
@@ -202,6 +209,11 @@ func forPasted(q *query.Query, facts Facts) (Advice, bool) {
 		Suggestion: replacePassage(q, passage, f.edits[0].text),
 		Sure:       f.confidence == sure,
 		Fallback:   replacePassage(q, passage, f.fallback),
+	}
+	if f.isTried && facts.FirstFiles != nil {
+		advice.Suggestion = r.tryMessage(passage, f.edits[0].text, f.message)
+		advice.Sure = advice.Sure && advice.Suggestion != ""
+		return advice, true
 	}
 	return advice, advice.Suggestion != ""
 }

@@ -21,7 +21,7 @@ const (
 	// logPrefix is a time or a level, with threads and loggers in brackets. Redis puts its process before the time, and a sign for the level after it.
 	logPrefix = `(?:\d+:[A-Z] )?\[?` + logStamp + `\]?:? +(?:(?:\[[^\]]*\]:?|` + logStamp + `:?|[-*#.]) +)*`
 	// errorClass is known by its ending, or by the package before it.
-	errorClass = `(?:(?:\w+(?:\.|::|\\))+[A-Z]\w+|\w*(?:Error|Exception|Warning))`
+	errorClass = `(?:(?:\w+(?:\.|::|\\))+(?:[A-Z]\w+|error)|\w*(?:Error|Exception|Warning))`
 	// runtimePrefix is what runtimes, compilers and test runners print: a class, a severity, or a place in a file.
 	runtimePrefix = errorClass + `(?: \[\w+\])?: +|(?i:(?:php )?(?:fatal error|error|fatal|panic|warning|caused by))(?:\[\w+\])?: +|` +
 		`Uncaught (?:\(in promise\) )?|Unhandled exception\. |Exception in thread "[^"]*" |thread '[^']*' panicked at |E {2,}|` +

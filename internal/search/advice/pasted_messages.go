@@ -1,7 +1,6 @@
 package advice
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -18,16 +17,14 @@ const (
 	leastFixed = 8
 	// A guess at the value tries at most maxGuesses words, each with the guessContext words on either side.
 	maxGuesses, guessContext = 8, 4
-	// Fewer words or letters in a row are in too many files to stand for a message.
-	leastClauseWords, leastClauseLetters = 3, 12
+	// In a layer of no more words, none is taken for a value.
+	leastClauseWords = 3
 )
 
 var (
 	// plainValue is what no message has as its own text: a quoted string, a URL, a path, an id, an address or a number.
 	plainValue = regexp.MustCompile(`\B(?:"[^"]*"|'[^']*'|` + "`[^`]*`" + `)\B|\w+://[^\s,;)]+|(?:\B|\b[A-Z]:)[~.]*[/\\][\w./\\-]*\w|` +
 		`\b(?:0x[0-9a-fA-F]+|[0-9a-f]{8}(?:-[0-9a-f]{4,12}){4}|[0-9a-f]{12,}|[a-z]+(?:[_-][a-z]+)*[_-][a-z]*\d[\w-]*)\b|(?:\B-|\b)\d+(?:[.:,]\d+)*(?:[a-zA-Zµ]{1,3})?\b`)
-	// clauseBreak is punctuation, or a word that is written as a name and so may be a value.
-	clauseBreak  = regexp.MustCompile(`[:;.!?](?:\s|$)| - |[()\[\]]|\S*(?:\w[_.=]\w|[a-z][A-Z])\S*`)
 	messageField = regexp.MustCompile(`(?:\b(?:msg|message)=|"(?:msg|message)": ?)("(?:[^"\\]|\\.)*")`)
 	lineBreaks   = regexp.MustCompile(`\s*\n\s*`)
 	twoTerms     = regexp.MustCompile(`^\S+ (?:and|or|not|and not) \S+$`)
@@ -68,17 +65,16 @@ func pastedMessage(text string, phrase phrasePlace) *finding {
 		return nil
 	}
 	hint := "That looks like a message. If values were filled into it, the code that did so has placeholders for them."
-	suggestion, fallback, layers := withoutValues(message), partsOf(message), layersOf(message)
+	suggestion, layers := withoutValues(message), layersOf(message)
 	switch {
 	case phrase == inSource:
 	case len(layers) > 1 && strings.Count(message, ": ") > 1: // One string seldom has so many parts.
-		innermost := len(layers) - 1
 		hint = "That looks like an error that wraps others, each from another place in the source."
-		suggestion, fallback = anyLayer(layers[innermost:]), anyLayer(layers[:innermost])
+		suggestion = anyLayer(layers[len(layers)-1:])
 	case suggestion != "":
 	case isDecorated && countLetters(message) >= leastFixed:
 		hint = "That looks like a message with a prefix, such as a time, a level or a class, which is usually added as it is printed."
-		suggestion, fallback = query.Quote(message), cmp.Or(fallback, withAnyWordAsValue(message))
+		suggestion = query.Quote(message)
 	case phrase == nowhere:
 		hint, suggestion = "No result has those words in a row. If they are a message, one of them may be a value.", withAnyWordAsValue(message)
 	case phrase == inTest:
@@ -88,20 +84,9 @@ func pastedMessage(text string, phrase phrasePlace) *finding {
 	case suggestion == "":
 		return nil
 	case phrase == inSource:
-		return found(evident, hint, edit{text: suggestion})
+		return &finding{confidence: evident, hint: hint, edits: []edit{{text: suggestion}}, isTried: true}
 	}
-	return &finding{confidence: sure, hint: hint, edits: []edit{{text: suggestion}}, fallback: fallback}
-}
-
-// partsOf returns a query for the parts of a message that was put together from several strings, or "".
-func partsOf(message string) string {
-	if layers := layersOf(message); len(layers) > 0 && layers[0] != message {
-		return anyLayer(layers)
-	}
-	if clause := firstClause(message); clause != "" && clause != strings.TrimRight(message, ".!") {
-		return query.Quote(clause)
-	}
-	return ""
+	return &finding{confidence: sure, hint: hint, edits: []edit{{text: suggestion}}, isTried: true, message: message}
 }
 
 // pastedRecord finds a line of a log that has fields, in JSON or as key=value. Only its message is in the source.
@@ -115,24 +100,8 @@ func pastedRecord(text string) *finding {
 		return nil
 	}
 	f := found(sure, "That looks like a line of a log, whose source usually has only its message.", edit{text: query.Quote(message)})
-	withValues := pastedMessage(message, nowhere)
-	if withValues != nil {
-		f.fallback = withValues.edits[0].text
-	}
+	f.isTried, f.message = true, message
 	return f
-}
-
-// firstClause returns the first words in a row that are enough to search for, or "".
-func firstClause(message string) string {
-	for _, fixed := range plainValue.Split(message, -1) {
-		for _, clause := range clauseBreak.Split(fixed, -1) {
-			clause = strings.TrimSpace(clause)
-			if len(strings.Fields(clause)) >= leastClauseWords && countLetters(clause) >= leastClauseLetters && !systemError.MatchString(clause) {
-				return clause
-			}
-		}
-	}
-	return ""
 }
 
 // readsAsMessage tells a sentence from code, and from a few keywords. isDecorated says that it came with the prefix of one.
@@ -155,10 +124,10 @@ func readsAsMessage(text string, isDecorated bool) bool {
 	return (isSentence && plain >= 2 || isDecorated && len(words) >= 2) && 2*plain >= len(words) && !isCode
 }
 
-// isPlainWord reports whether a word has only letters and apostrophes, besides the punctuation around it.
+// isPlainWord reports whether a word has only letters, hyphens and apostrophes, besides the punctuation around it.
 func isPlainWord(word string) bool {
 	core := query.CoreOf(word)
-	return core != "" && !strings.ContainsFunc(core, func(r rune) bool { return !unicode.IsLetter(r) && r != '\'' })
+	return core != "" && !strings.ContainsFunc(core, func(r rune) bool { return !unicode.IsLetter(r) && r != '\'' && r != '-' })
 }
 
 // withoutValues returns a regex with a gap for each plain value, or "" if there is none, or too little else.
