@@ -120,7 +120,6 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [simulated-machines](simulated-machines.md) | How one machine shows the tail, the overload and the lost zone of the full width |
 | [relays-or-owners](relays-or-owners.md) | Two kinds of relay against owners, and why owners stay |
 | [where-the-time-goes](where-the-time-goes.md) | The full width on real machines: the limit, each phase, what machines did, and why the last were last |
-| [the-deep-cluster](the-deep-cluster.md) | What 32 full shards did on real machines. **A record** |
 | [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
 | [one-overload-controller](one-overload-controller.md) | How one limit on searches in flight replaced the throttles and the ramp, and what each old controller was worth |
 | [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung. **Superseded by [one-overload-controller](one-overload-controller.md)** |
