@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -24,8 +25,7 @@ type wideHistory struct {
 	folding time.Duration
 }
 
-func newWideHistory(b *testing.B) *wideHistory {
-	const repos = 150_000
+func newWideHistory(b *testing.B, repos int) *wideHistory {
 	w := &wideHistory{history: openAt(b, b.TempDir()), random: rand.New(rand.NewPCG(1, 2))}
 	w.write(&wire.Batch{Cluster: &wire.Cluster{Id: "example", Shards: wideShards, Replicas: 1}})
 	for range repos / importedPerEntry {
@@ -46,6 +46,7 @@ func (w *wideHistory) fold(pushes []*wire.Accept, files int, horizon uint64) {
 		for range files {
 			shards.Add(w.random.Uint32N(wideShards))
 		}
+		push.Bytes = uint64(files) * 8000
 		push.Shards, push.Bundles = wire.EncodeBitmap(shards), []*wire.BundleRef{{Object: bundle}}
 		push.Commit.Id, push.Commit.Branch = fmt.Sprintf("%040x", w.random.Uint64()), "main"
 		push.Commit.Tree = append(push.Commit.Tree, &wire.Run{Object: tree, Offset: uint64(i), Length: 1, ObjectSize: uint64(len(pushes))})
@@ -85,14 +86,14 @@ func (w *wideHistory) time(b *testing.B, perEntry int, entry func()) {
 
 // BenchmarkImport times first pushes with their settings, in the entries of a leader that is behind.
 func BenchmarkImport(b *testing.B) {
-	w := newWideHistory(b)
+	w := newWideHistory(b, 150_000)
 	w.time(b, importedPerEntry, w.importSome)
 }
 
 // BenchmarkPeak times small pushes to repositories all over the catalog, while the snapshot horizon moves.
 func BenchmarkPeak(b *testing.B) {
 	const stride, entriesKept = 7919, 300
-	w, id := newWideHistory(b), uint32(0)
+	w, id := newWideHistory(b, 150_000), uint32(0)
 	settled := w.Meta().LastRepo - 2*entriesPending*importedPerEntry
 	w.time(b, peakPerEntry, func() {
 		var pushes []*wire.Accept
@@ -105,4 +106,16 @@ func BenchmarkPeak(b *testing.B) {
 		})
 		w.fold(pushes, 7, w.Meta().Epoch-entriesKept)
 	})
+}
+
+// BenchmarkGetRepoInAnImport times the read with which each push begins, while 4,000 others are pending.
+func BenchmarkGetRepoInAnImport(b *testing.B) {
+	w := newWideHistory(b, 10_000)
+	for b.Loop() {
+		w.view(func(v *View) {
+			resp, err := v.Search.GetRepo(&wire.GetRepoRequest{Credentials: &wire.Credentials{Admin: true}, Name: "owner1/new"}, dawn)
+			require.NoError(b, err)
+			require.NotZero(b, resp.OthersPendingBytes)
+		})
+	}
 }

@@ -21,6 +21,9 @@ type Memo struct {
 	waiting atomic.Pointer[waitingList]
 	// names maps a repoAt to its name.
 	names sync.Map
+	// pendingBytes is by owner. addingUp fills it.
+	pendingBytes map[uint32]uint64
+	addingUp     sync.Once
 }
 
 type waitingList struct {

@@ -14,16 +14,18 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-func (v *Sources) pendingBytesOf(owner uint32) (bytes uint64) {
-	for repo, queue := range v.Backlog.ByRepo {
-		if v.Table.Owner(v.Table.Word(repo, rows.Now)) != owner {
-			continue
+// pendingBytesOf adds up the backlog once for each epoch, since every push of an import asks, and thousands are pending.
+func (v *Sources) pendingBytesOf(owner uint32) uint64 {
+	v.Memo.addingUp.Do(func() {
+		v.Memo.pendingBytes = map[uint32]uint64{}
+		for repo, queue := range v.Backlog.ByRepo {
+			pusher := v.Table.Owner(v.Table.Word(repo, rows.Now))
+			for _, push := range queue {
+				v.Memo.pendingBytes[pusher] += push.Push.Bytes
+			}
 		}
-		for _, push := range queue {
-			bytes += push.Push.Bytes
-		}
-	}
-	return bytes
+	})
+	return v.Memo.pendingBytes[owner]
 }
 
 // MaxListedBytes ends a page of repositories early, if they have many readers.
