@@ -140,6 +140,10 @@ func (c *Client) seekLeader(ctx context.Context) {
 
 // GetRepo reads one repository.
 func (c *Client) GetRepo(ctx context.Context, req *wire.GetRepoRequest) (*wire.GetRepoResponse, error) {
+	// In an import the leader wins the hedges, since it has each entry first, and there may be no search to move reads off it again.
+	if c.reader.Load() == c.leader.favourite.Load() {
+		c.seekLeader(ctx)
+	}
 	return read(ctx, c, wire.CatalogClient.GetRepo, req)
 }
 

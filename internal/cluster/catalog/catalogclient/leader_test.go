@@ -101,3 +101,35 @@ func TestAWriteThatGivesUpSaysWhatTheCatalogsSaid(t *testing.T) {
 		writes.Wait()
 	})
 }
+
+// repoReader answers every read of a repository, and pins only if it leads.
+type repoReader struct {
+	wire.CatalogClient
+	leads bool
+	reads atomic.Int32
+}
+
+func (r *repoReader) GetRepo(context.Context, *wire.GetRepoRequest, ...grpc.CallOption) (*wire.GetRepoResponse, error) {
+	r.reads.Add(1)
+	return &wire.GetRepoResponse{}, nil
+}
+
+func (r *repoReader) Pin(context.Context, *wire.PinRequest, ...grpc.CallOption) (*wire.Empty, error) {
+	if !r.leads {
+		return nil, rpc.Unavailable("this catalog doesn't lead")
+	}
+	return &wire.Empty{}, nil
+}
+
+func TestPushesReadsLeaveTheLeaderWithoutAnySearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := &repoReader{leads: true}
+		c := NewFromStubs([]wire.CatalogClient{leader, new(repoReader), new(repoReader)}, 0)
+		for range 10 {
+			_, err := c.GetRepo(t.Context(), &wire.GetRepoRequest{})
+			require.NoError(t, err)
+			synctest.Wait()
+		}
+		require.LessOrEqual(t, leader.reads.Load(), int32(1))
+	})
+}
