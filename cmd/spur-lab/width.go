@@ -52,8 +52,9 @@ func realWidthCommand() *cobra.Command {
 		Short: "Measure a spur up of many processes: idle, with searches, and with writes too",
 		Args:  cobra.MinimumNArgs(1),
 	}
+	overloads := cmd.Flags().Bool("overload", false, "find the capacity, and offer three times that")
 	return onTrial(cmd, width.Trial{Shards: 2000, Processes: 64, Traffic: load.Peak}, func(cmd *cobra.Command, t *width.Trial, upFlags []string) error {
-		return width.Real(cmd.Context(), t, upFlags)
+		return width.Real(cmd.Context(), t, *overloads, upFlags)
 	})
 }
 

@@ -208,20 +208,3 @@ func (c *cluster) playFault(ctx context.Context, player *load.Player, v victim) 
 	}
 	return err
 }
-
-// playOverload finds how many searches the gateways can answer. It then offers half of that, three times as many, and half again.
-func (c *cluster) playOverload(ctx context.Context, player *load.Player) error {
-	const clientsPerGateway = 64 // With fewer, the wait for batches would bound the rate.
-	length := c.Traffic.Duration
-	// The load is everyone's, so that no caller's own share bounds it.
-	saturating := load.Traffic{Saturate: clientsPerGateway * c.Gateways, EvenUsers: true}
-	samples, err := c.play(ctx, player, saturating, c.processes, phase{"capacity", length})
-	if err != nil {
-		return err
-	}
-	searches := load.Summarize(samples, load.ClassOrdinary)
-	capacity := float64(searches.Count()-searches.Bad) / length.Seconds()
-	surge := load.Traffic{Searches: capacity / 2, EvenUsers: true, Burst: load.Burst{From: onset, Until: onset + length, Searches: 5}}
-	_, err = c.play(ctx, player, surge, c.processes, phase{"half of that", onset}, phase{"three times", length}, phase{"half again", onset}, phase{"afterwards", onset})
-	return err
-}

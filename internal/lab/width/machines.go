@@ -45,6 +45,9 @@ var scenes = map[string]func(*site, context.Context, *load.Player) error{
 	"peak": (*site).playPeak,
 	"ramp": (*site).playRamp,
 	"zone": (*site).playZoneLoss,
+	overload: func(s *site, ctx context.Context, player *load.Player) error {
+		return s.cluster.playOverload(ctx, player, s.cluster.processes)
+	},
 }
 
 func (s Site) validate(t *Trial) error {

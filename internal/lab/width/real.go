@@ -17,8 +17,8 @@ const (
 	afterLoad = 15 * time.Second
 )
 
-// Real measures a `spur up`: idle, with the searches alone, and with all of the traffic.
-func Real(ctx context.Context, t *Trial, upFlags []string) error {
+// Real measures a `spur up`: idle, with the searches alone, and with all of the traffic. If it overloads, it plays that instead.
+func Real(ctx context.Context, t *Trial, overloads bool, upFlags []string) error {
 	shape := []string{"--shards", strconv.Itoa(t.Shards), "--nodes", strconv.Itoa(t.Processes)}
 	up, err := local.Start(ctx, t.Binary, t.Dir, append(shape, upFlags...)...)
 	if err != nil {
@@ -44,6 +44,9 @@ func Real(ctx context.Context, t *Trial, upFlags []string) error {
 	}
 	wait.Sleep(ctx, afterLoad)
 	t.printHeading()
+	if overloads {
+		return t.playOverload(ctx, player, processes)
+	}
 	return t.playInSteps(ctx, player, processes)
 }
 

@@ -151,3 +151,21 @@ func (t *Trial) printRow(p phase, samples []load.Sample, before, after reading) 
 		fmt.Fprintf(t.Out, "  %s; p99 of those given up %s ms\n", load.Reasons(samples, load.ClassOrdinary), load.Number(searches.BadMS(0.99)))
 	}
 }
+
+// playOverload finds how many searches the cluster can answer. It then offers half of that, three times as many, and half again.
+func (t *Trial) playOverload(ctx context.Context, player *load.Player, processes []local.Process) error {
+	const clientsPerGateway = 64 // With fewer, the wait for batches would bound the rate.
+	length := t.Traffic.Duration
+	gateways := slices.DeleteFunc(slices.Clone(processes), func(p local.Process) bool { return p.Role != roleGateway })
+	// The load is everyone's, so that no caller's own share bounds it.
+	saturating := load.Traffic{Saturate: clientsPerGateway * len(gateways), EvenUsers: true}
+	samples, err := t.play(ctx, player, saturating, processes, phase{"capacity", length})
+	if err != nil {
+		return err
+	}
+	searches := load.Summarize(samples, load.ClassOrdinary)
+	capacity := float64(searches.Count()-searches.Bad) / length.Seconds()
+	surge := load.Traffic{Searches: capacity / 2, EvenUsers: true, Burst: load.Burst{From: onset, Until: onset + length, Searches: 5}}
+	_, err = t.play(ctx, player, surge, processes, phase{"half of that", onset}, phase{"three times", length}, phase{"half again", onset}, phase{"afterwards", onset})
+	return err
+}

@@ -83,7 +83,7 @@ func StandIns(ctx context.Context, t *Trial, shape Shape) error {
 	case "":
 		return t.playInSteps(ctx, player, c.processes)
 	case overload:
-		return c.playOverload(ctx, player)
+		return c.playOverload(ctx, player, c.processes)
 	default:
 		return c.playFault(ctx, player, victim)
 	}
