@@ -108,6 +108,8 @@ type View struct {
 	Background bool `protobuf:"varint,8,opt,name=background,proto3" json:"background,omitempty"`
 	// The caller is heavy, so even a brief request runs at low priority.
 	LowPriority bool `protobuf:"varint,80,opt,name=low_priority,json=lowPriority,proto3" json:"low_priority,omitempty"`
+	// No other replica is likely to answer for some of the call's shards. So one that is a little behind the log should be waited for.
+	Twinless bool `protobuf:"varint,82,opt,name=twinless,proto3" json:"twinless,omitempty"`
 	// Repositories that count as unreadable at E, whatever their readers are. Sorted.
 	Withheld []uint32 `protobuf:"varint,9,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
 	// More of them: those that have lost data. They may be many, and are the same for all callers.
@@ -262,6 +264,13 @@ func (x *View) GetBackground() bool {
 func (x *View) GetLowPriority() bool {
 	if x != nil {
 		return x.LowPriority
+	}
+	return false
+}
+
+func (x *View) GetTwinless() bool {
+	if x != nil {
+		return x.Twinless
 	}
 	return false
 }
@@ -3219,7 +3228,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xd4\x06\n" +
+	"\fsearch.proto\x12\x04spur\"\xf0\x06\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -3239,6 +3248,7 @@ const file_search_proto_rawDesc = "" +
 	"background\x18\b \x01(\bR\n" +
 	"background\x12!\n" +
 	"\flow_priority\x18P \x01(\bR\vlowPriority\x12\x1a\n" +
+	"\btwinless\x18R \x01(\bR\btwinless\x12\x1a\n" +
 	"\bwithheld\x18\t \x03(\rR\bwithheld\x12'\n" +
 	"\adamaged\x18\n" +
 	" \x01(\v2\r.spur.RepoSetR\adamaged\x12#\n" +

@@ -145,6 +145,18 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
+	if m.Twinless {
+		i--
+		if m.Twinless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LowPriority {
 		i--
 		if m.LowPriority {
@@ -3143,6 +3155,9 @@ func (m *View) SizeVT() (n int) {
 	if m.LowPriority {
 		n += 3
 	}
+	if m.Twinless {
+		n += 3
+	}
 	if m.AccessHash != 0 {
 		n += 10
 	}
@@ -4768,6 +4783,26 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LowPriority = bool(v != 0)
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Twinless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Twinless = bool(v != 0)
 		case 90:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccessHash", wireType)

@@ -34,6 +34,13 @@ func (v *View) WithLowPriority(low bool) *View {
 	return other
 }
 
+// AsTwinless returns a view that shares every other field with v.
+func (v *View) AsTwinless() *View {
+	other := v.WithSets(v.Reader, v.Ranker, v.Damaged)
+	other.Twinless = true
+	return other
+}
+
 // StarsOfOpening returns the stars of a repository in v.Opening, and 0 for any other.
 func (v *View) StarsOfOpening(repo uint32) uint32 {
 	i, found := slices.BinarySearchFunc(v.Opening, repo, func(r *OpeningRepo, id uint32) int { return cmp.Compare(r.Id, id) })

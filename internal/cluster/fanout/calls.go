@@ -103,7 +103,7 @@ func (in *inbox) await(enough int) []*call {
 
 // start sends a call with one of the request's views.
 func (s *scatterer[Resp]) start(c *call, view *wire.View) {
-	c.view, c.Method, c.Request = view, s.method, s.request(view, c.shards)
+	c.view, c.Method, c.Request = view, s.method, s.request(s.viewFor(c, view), c.shards)
 	c.Deadline, _ = s.ctx.Deadline()
 	c.Done = func(encoded []byte, err error) {
 		c.encoded, c.err = encoded, err

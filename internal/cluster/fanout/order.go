@@ -41,6 +41,8 @@ type candidate struct {
 	latency time.Duration
 	// leastKept is zero if the latency is its machine's, which stays known without these calls.
 	leastKept float64
+	// isInUse says that it is likely to answer, if only after a stall.
+	isInUse bool
 }
 
 // stateFor returns the state of the peer's replicas of some shards.
@@ -58,7 +60,8 @@ func (p *Peer) stateFor(shards []uint32, h health, now time.Duration) state {
 func (g *group) appendCandidates(candidates []candidate, view *wire.View, now time.Duration) []candidate {
 	for _, peer := range g.route.Peers {
 		h := peer.read()
-		c := candidate{peer, peer.stateFor(g.shards, h, now), h.latency, leastKept}
+		c := candidate{peer: peer, state: peer.stateFor(g.shards, h, now), latency: h.latency, leastKept: leastKept}
+		c.isInUse = c.state < cutOff && h.silence < silentHedge
 		if twinless := peer.machine.twinless.at(now); twinless > c.latency {
 			c.latency, c.leastKept = twinless, 0
 		}

@@ -10,6 +10,8 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -90,7 +92,7 @@ type group struct {
 	declined []*Peer
 	// detoured lists those that have been asked through another gateway.
 	detoured []*Peer
-	// isTwinless says that only one of its replicas was in use when the request began.
+	// isTwinless says that at most one of its replicas was in use when the request began.
 	isTwinless bool
 }
 
@@ -108,6 +110,9 @@ type scatterer[Resp answer] struct {
 	// review wakes the inbox at reviewAt, when it is time to look for late calls.
 	review   *time.Timer
 	reviewAt time.Duration
+
+	// twinlessViews has the copies of its views that twinless calls take.
+	twinlessViews map[*wire.View]*wire.View
 
 	inFlight map[*call]struct{}
 	answered bitset.BitSet

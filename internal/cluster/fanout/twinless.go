@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -66,19 +68,33 @@ func (r *recent) blend(value, window time.Duration) {
 	r.value, r.asOf = r.value+(value-r.value)/window, now
 }
 
-// isTwinless reports whether a route has several replicas, and just one of them is in use.
+// isTwinless reports whether a route has several replicas, and at most one of them is in use.
 func isTwinless(replicas []candidate) bool {
 	inUse := 0
 	for _, c := range replicas {
-		if c.state < cutOff {
+		if c.isInUse {
 			inUse++
 		}
 	}
-	return inUse == 1 && len(replicas) > 1
+	return inUse <= 1 && len(replicas) > 1
 }
 
 func (c *call) isTwinless() bool {
 	return slices.ContainsFunc(c.groups, func(g *group) bool { return g.isTwinless })
+}
+
+// viewFor tells a twinless call's process that it is the only one to ask. The view may be nil.
+func (s *scatterer[Resp]) viewFor(c *call, view *wire.View) *wire.View {
+	if view == nil || !c.isTwinless() {
+		return view
+	}
+	if s.twinlessViews == nil {
+		s.twinlessViews = map[*wire.View]*wire.View{}
+	}
+	if s.twinlessViews[view] == nil {
+		s.twinlessViews[view] = view.AsTwinless()
+	}
+	return s.twinlessViews[view]
 }
 
 // twinlessLatency returns that of the slowest machine which has any of some shards.

@@ -62,10 +62,12 @@ func TestAMachineThatHasCaughtUpGetsItsTurnsBack(t *testing.T) {
 type departures struct {
 	mux.Caller
 	times []time.Time
+	view  *wire.View
 }
 
 func (d *departures) Start(call *mux.Call) {
 	d.times = append(d.times, call.SendAt)
+	d.view = call.Request.(*wire.SearchRequest).View
 	d.Caller.Start(call)
 }
 
@@ -83,6 +85,7 @@ func TestCallsForATwinlessMachineThatIsBehindSharePackets(t *testing.T) {
 				time.Sleep(time.Millisecond)
 			}
 			require.InDelta(t, packets, len(slices.CompactFunc(noted.times, time.Time.Equal)), 1)
+			require.True(t, noted.view.Twinless)
 		})
 	}
 }

@@ -16,16 +16,14 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// Requests wait for a replica that is behind until catchUpWait after the first of them found it so: one that
-// has just woken, or found a new feeder, takes many entries at once. Then it is left out at once, so that its twin is asked.
-const catchUpWait = 200 * time.Millisecond
-
-// An entry passes a busy process's line about waitsPerEntry times before it is applied, and a request only once. So there
-// requests wait that much longer. The process would otherwise decline for being busy, and with no twin its shards would be missing.
-const waitsPerEntry = 4
-
 // ready returns those of these shards' replicas that have applied the entry with this epoch and hash.
 func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash uint64) []*replica {
+	return n.readyAt(ctx, shards, &wire.View{History: history, AccessEpoch: epoch, AccessHash: hash})
+}
+
+// readyAt is ready for a view's access epoch.
+func (n *Node) readyAt(ctx context.Context, shards []uint32, view *wire.View) []*replica {
+	history, epoch, hash, wait := view.History, view.AccessEpoch, view.AccessHash, fanout.CatchUpWait(view.Twinless)
 	hosted, replicas := *n.hosted.Load(), make([]*replica, 0, len(shards))
 	for _, number := range shards {
 		if h := hosted[number]; h != nil && h.feed.history == history {
@@ -36,7 +34,7 @@ func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash 
 		}
 	}
 	asked := time.Now()
-	replicas = slices.DeleteFunc(replicas, func(r *replica) bool { return !r.isOpenTo(ctx) || !r.reach(ctx, epoch, asked, n.probe.Wait) })
+	replicas = slices.DeleteFunc(replicas, func(r *replica) bool { return !r.isOpenTo(ctx) || !r.reach(ctx, epoch, asked, wait) })
 	// They have one table, which is never behind any of them.
 	if len(replicas) > 0 && !replicas[0].feed.table.Has(epoch, hash) {
 		return nil
@@ -45,7 +43,7 @@ func (n *Node) ready(ctx context.Context, shards []uint32, history, epoch, hash 
 }
 
 // reach waits for the replica to apply an epoch. All the waits of a request count from when it was asked, so they don't add up.
-func (r *replica) reach(ctx context.Context, epoch uint64, asked time.Time, coreWait func() time.Duration) bool {
+func (r *replica) reach(ctx context.Context, epoch uint64, asked time.Time, wait time.Duration) bool {
 	if applied := r.position.applied.Load(); applied < epoch {
 		// It is still replaying what it missed before it was opened, so its twin is quicker.
 		if applied < r.position.firstHead {
@@ -56,7 +54,7 @@ func (r *replica) reach(ctx context.Context, epoch uint64, asked time.Time, core
 		if since == nil {
 			since = new(asked)
 		}
-		left := catchUpWait + waitsPerEntry*coreWait() - time.Since(*since)
+		left := wait - time.Since(*since)
 		if left <= 0 {
 			return false
 		}

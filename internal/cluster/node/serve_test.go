@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/panics"
+	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/index/shard"
@@ -21,6 +22,8 @@ func advance(t *testing.T, r *replica) {
 	r.feed.table.Apply(&wire.Update{Epoch: epoch})
 	require.True(t, r.apply(step{Step: shard.Step{Position: shard.Position{Cluster: r.host.cluster, Shard: r.number, Epoch: epoch}}}))
 }
+
+var catchUpWait = fanout.CatchUpWait(false)
 
 // Such a replica may not have heard that a repository became public, and its answer would lack that repository's files.
 func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
@@ -49,7 +52,17 @@ func TestReplicaBehindTheAccessEpochStaysOutOfTheAnswer(t *testing.T) {
 			answered, took := laterPage()
 			require.Equal(t, []any{[]uint32{0}, wait}, []any{answered, took})
 		}
+
+		// With nobody else to ask, it is waited for longer.
+		twinless := make(chan *wire.Scans)
+		go func() {
+			view := &wire.View{Query: "needle", ContentEpoch: 1, AccessEpoch: 2, Twinless: true}
+			resp, _ := n.Search(t.Context(), &wire.SearchRequest{View: view, Shards: []uint32{0, 1}, Limit: 1})
+			twinless <- resp
+		}()
+		time.Sleep(2 * catchUpWait)
 		advance(t, hosted[1].open.Load())
+		require.Equal(t, []uint32{0, 1}, (<-twinless).GetAnswered())
 		answered, _ := laterPage()
 		require.Equal(t, []uint32{0, 1}, answered)
 	})
@@ -114,26 +127,10 @@ func TestNoRequestWaitsForAReplicaThatIsStillReplaying(t *testing.T) {
 		r := replicaOf(t, h, engine, head)
 		for _, wait := range []time.Duration{0, catchUpWait} {
 			began := time.Now()
-			require.False(t, r.reach(t.Context(), head+1, began, func() time.Duration { return 0 }))
+			require.False(t, r.reach(t.Context(), head+1, began, catchUpWait))
 			require.Equal(t, wait, time.Since(began))
 			advance(t, r)
 		}
-	})
-}
-
-func TestABusyProcessGivesItsReplicasLongerToApplyAnEntry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h := newHost(t.Context(), newFeed(&Node{Config: Config{Dir: t.TempDir()}}, access.NewCache("", access.NewTable()), 0), "cluster", 0)
-		engine, err := shard.Open(h.dir, h.feed.table)
-		require.NoError(t, err)
-		defer engine.Close()
-		r, reached := replicaOf(t, h, engine, 0), make(chan bool)
-		go func() {
-			reached <- r.reach(t.Context(), 1, time.Now(), func() time.Duration { return catchUpWait / 2 })
-		}()
-		time.Sleep(2 * catchUpWait)
-		advance(t, r)
-		require.True(t, <-reached)
 	})
 }
 

@@ -16,8 +16,6 @@ const (
 	// that had been cut off for 45 s took over 20 s to catch up.
 	farBehind = 32
 	entryTime = 20 * time.Millisecond
-	// catchUpWait is as in a real shard process.
-	catchUpWait = 200 * time.Millisecond
 )
 
 // progress is how far a stand-in has applied the log.
@@ -33,15 +31,15 @@ func (p *progress) advance(epoch uint64) {
 	p.moved.Fire()
 }
 
-// reach waits for an epoch, until catchUpWait after the first request that had to.
-func (p *progress) reach(ctx context.Context, epoch uint64) bool {
+// reach waits for an epoch, until some time after the first request that had to.
+func (p *progress) reach(ctx context.Context, epoch uint64, within time.Duration) bool {
 	if p.epoch.Load() < epoch {
 		since := new(time.Now())
 		if earlier := p.behindSince.Load(); earlier != nil {
 			since = earlier
 		}
 		p.behindSince.Store(since)
-		ctx, cancel := context.WithDeadline(ctx, since.Add(catchUpWait))
+		ctx, cancel := context.WithDeadline(ctx, since.Add(within))
 		defer cancel()
 		if p.moved.Until(ctx, func() bool { return p.epoch.Load() >= epoch }) != nil {
 			return false

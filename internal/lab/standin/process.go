@@ -13,6 +13,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -85,8 +86,8 @@ func upkeepWait() time.Duration {
 }
 
 // hasReached reports whether it can answer at an epoch, after the short wait that a real process would make.
-func (p *process) hasReached(ctx context.Context, epoch uint64) bool {
-	return p.machine == nil || p.applied.reach(ctx, epoch)
+func (p *process) hasReached(ctx context.Context, epoch uint64, isTwinless bool) bool {
+	return p.machine == nil || p.applied.reach(ctx, epoch, fanout.CatchUpWait(isTwinless))
 }
 
 func (p *process) hitsByShard(query string, cluster *wire.Cluster) map[uint32][]key {
@@ -110,7 +111,7 @@ func (p *process) hitsByShard(query string, cluster *wire.Cluster) map[uint32][]
 // Search implements wire.ShardsServer.
 func (p *process) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans, error) {
 	assignment := p.assignment.Load()
-	if assignment == nil || !p.hasReached(ctx, req.View.AccessEpoch) {
+	if assignment == nil || !p.hasReached(ctx, req.View.AccessEpoch, req.View.Twinless) {
 		return &wire.Scans{}, nil
 	}
 	began := time.Now()
@@ -159,7 +160,7 @@ func scan(req *wire.SearchRequest, byShard map[uint32][]key) *wire.SearchRespons
 
 // Fetch implements wire.ShardsServer.
 func (p *process) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.FetchResponse, error) {
-	if !p.hasReached(ctx, req.View.AccessEpoch) {
+	if !p.hasReached(ctx, req.View.AccessEpoch, req.View.Twinless) {
 		return &wire.FetchResponse{}, nil
 	}
 	p.work()
@@ -174,7 +175,7 @@ func (p *process) Fetch(ctx context.Context, req *wire.FetchRequest) (*wire.Fetc
 
 // Lookup implements wire.ShardsServer. It finds no blob, so pushes send all of their content.
 func (p *process) Lookup(ctx context.Context, req *wire.LookupRequest) (*wire.LookupResponse, error) {
-	if len(req.Wants) > 0 && !p.hasReached(ctx, req.Epoch) {
+	if len(req.Wants) > 0 && !p.hasReached(ctx, req.Epoch, false) {
 		return &wire.LookupResponse{}, nil
 	}
 	return &wire.LookupResponse{Answered: wire.ShardsOf(req.Wants)}, nil
