@@ -75,6 +75,8 @@ type pattern struct {
 	extensions []locations.Label
 	// isOnlyExtension means that those labels say about all that the term does.
 	isOnlyExtension bool
+	// stems is stemsOf a path: term that has no extensions.
+	stems *segment.Query
 	// weakPath is the plan of a path: term that may be costly to test on many paths. That is left to an
 	// audit, so that it is charged. Until then only the plan rules a path out.
 	weakPath *planner.Plan
@@ -156,7 +158,11 @@ func (c *compiled) readsCode() bool { return c.hasSymbol || c.hasUses }
 func (p *pattern) preparePath(source *query.Pattern) {
 	p.extensions = extensionsOf(source)
 	p.isOnlyExtension = p.extensions != nil && isOnlyExtension(source)
-	if _, isLiteral := source.Literal(); p.extensions == nil && (!isLiteral || p.unplanned) {
+	if p.extensions != nil {
+		return
+	}
+	p.stems = stemsOf(source)
+	if _, isLiteral := source.Literal(); p.stems == nil && (!isLiteral || p.unplanned) {
 		p.weakPath = planner.For(source)
 		p.inPaths = sync.OnceValue(func() *segment.Query { return segment.CompileForPaths(p.weakPath, nil) })
 	}

@@ -79,6 +79,19 @@ func (c *compiled) planFileNames(class rank.Class) *segment.Query {
 	return planDefinitions(stems, class.ExactCase(), false).Rough()
 }
 
+// stemsOf finds a path: term's files by their names, or is nil unless the pattern spells out whole paths.
+// The grams of ^src$ would admit every file in any folder of that name.
+func stemsOf(p *query.Pattern) *segment.Query {
+	var stems []string
+	for _, whole := range planner.Wholes(p) {
+		stems = append(stems, string(paths.Stem([]byte(whole[strings.LastIndexByte(whole, '/')+1:]))))
+	}
+	if len(stems) == 0 || slices.Contains(stems, "") {
+		return nil
+	}
+	return planDefinitions(stems, false, false).Rough()
+}
+
 func planDefinitions(names []string, exactCase, major bool) *segment.Query {
 	if major {
 		return planAny(names, exactCase, segment.DefiningMajor)

@@ -21,3 +21,18 @@ func Endings(p *query.Pattern) []string {
 	}
 	return ends
 }
+
+// Wholes returns folded strings, one of which is the whole of every line or text that the pattern matches. It is nil if it knows none.
+func Wholes(p *query.Pattern) []string {
+	ends := Endings(p)
+	if ends == nil {
+		return nil
+	}
+	if first := p.Regexp.Sub[0]; first.Op != syntax.OpBeginText && first.Op != syntax.OpBeginLine {
+		return nil
+	}
+	if !(analyzer{view: &foldedView, multiline: p.Multiline, maxSet: narrowSet}).analyze(p.Regexp).exact {
+		return nil
+	}
+	return ends
+}
