@@ -87,6 +87,7 @@ type ownLists struct {
 }
 
 func newOwnLists(all *roaring.Bitmap) ownLists {
+	const fewLists = 512
 	own := ownLists{all: all}
 	switch {
 	case all == nil:

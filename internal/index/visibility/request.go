@@ -15,6 +15,8 @@
 package visibility
 
 import (
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/index/access"
@@ -22,6 +24,7 @@ import (
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/meter"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/index/segment/postings"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -42,13 +45,15 @@ type Request struct {
 	view    *wire.View
 	meter   *meter.Meter
 	scratch *segment.Scratch
-	// fewOwnLists has the reader lists of the Ranker, if they are at most fewLists.
-	fewOwnLists locations.List
+	// ownLists has the reader lists of the Ranker, once hasOwnLists is set.
+	ownLists    locations.List
+	hasOwnLists bool
 
-	shared    []uint32
-	seenLists map[listInRun]seenList // see View.SeenOf
+	shared []uint32
 	// What these give out lasts until Reset.
 	numbers          arena.Arena[uint32]
+	seenLists        arena.Arena[seenList]
+	seenListTables   arena.Arena[[]seenList]
 	listArena        arena.Arena[locations.List]
 	postingsArena    arena.Arena[locations.Postings]
 	seenListArena    arena.Arena[locations.SeenList]
@@ -62,15 +67,13 @@ type Request struct {
 // Start begins a request. Its masks take the scratch's memory, and their work is spent on the meter.
 func (r *Request) Start(view *wire.View, caller Caller, m *meter.Meter, scratch *segment.Scratch) {
 	r.view, r.caller, r.meter, r.scratch = view, caller, m, scratch
-	if own := caller.Ranker.Lists; own != nil && own.GetCardinality() <= fewLists {
-		r.fewOwnLists = own.ToArray()
-	}
 }
 
 // Reset ends the request. Its Views must not be used afterwards.
 func (r *Request) Reset() {
-	r.view, r.caller, r.meter, r.scratch, r.fewOwnLists = nil, Caller{}, nil, nil, nil
-	clear(r.seenLists)
+	r.view, r.caller, r.meter, r.scratch, r.hasOwnLists = nil, Caller{}, nil, nil, false
+	r.seenLists.Reset()
+	r.seenListTables.Reset()
 	r.numbers.Reset()
 	r.listArena.Reset()
 	r.seenListArena.Reset()
@@ -82,28 +85,33 @@ func (r *Request) Reset() {
 	r.outlineWords.Reset()
 }
 
-// If a caller and a run each have up to fewLists, those are compared as plain numbers. Bitmaps are quicker only for more.
-const fewLists = 512
-
 // ownListsAmong returns the caller's reader lists that are among a run's.
 func (r *Request) ownListsAmong(lives *locations.Lives) locations.List {
-	own := r.caller.Ranker.Lists
-	switch {
-	case own == nil || len(lives.Lists()) == 0:
+	// Looking for a list takes about as long as passing so many in a merge.
+	const passedPerSearch = 32
+	own, filed := r.caller.Ranker.Lists, lives.Lists()
+	if own == nil || len(filed) == 0 {
 		return nil
-	case r.fewOwnLists == nil || len(lives.Lists()) > fewLists:
-		return commonLists(own, lives.ListSet())
 	}
 	r.shared = r.shared[:0]
-	for i := range lives.Lists().IndexesIn(r.fewOwnLists) {
-		r.shared = append(r.shared, r.fewOwnLists[i])
+	switch count := int(own.GetCardinality()); {
+	case len(filed)*passedPerSearch < count && !r.hasOwnLists:
+		r.shared = slices.DeleteFunc(append(r.shared, filed...), func(list uint32) bool { return !own.Contains(list) })
+	case count*passedPerSearch < len(filed):
+		for i := range r.listOwn(count).IndexesIn(filed) {
+			r.shared = append(r.shared, filed[i])
+		}
+	default:
+		r.shared = postings.AppendShared(r.shared, r.listOwn(count), filed)
 	}
 	return r.numbers.Clone(r.shared)
 }
 
-func commonLists(a, b *roaring.Bitmap) locations.List {
-	if !a.Intersects(b) {
-		return nil
+// listOwn takes the number of the caller's reader lists, and returns them.
+func (r *Request) listOwn(count int) locations.List {
+	if !r.hasOwnLists {
+		r.ownLists, r.hasOwnLists = slices.Grow(r.ownLists[:0], count)[:count], true
+		r.caller.Ranker.Lists.ToExistingArray((*[]uint32)(&r.ownLists))
 	}
-	return roaring.And(a, b).ToArray()
+	return r.ownLists
 }

@@ -31,6 +31,8 @@ type View struct {
 	// ownLists has, by run, the reader lists there that are the caller's, less those in kept. It is nil for the admin, who has them all.
 	ownLists []locations.List
 	kept     []keptPart
+	// seenLists has, by run, what SeenOf has found.
+	seenLists [][]seenList
 	// withRefs says that JoinRefs has been called.
 	withRefs bool
 	// hasExclusions says that the masks lack some of what is filed as public.

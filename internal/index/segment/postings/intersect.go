@@ -10,6 +10,16 @@ func KeepAmong(values, others []uint32) []uint32 {
 	return appendShared(values[:0], others, values)
 }
 
+// AppendShared appends the values that two increasing lists have in common, and changes neither.
+func AppendShared(dst, a, b []uint32) []uint32 {
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	start := len(dst)
+	dst = append(dst, a...)
+	return dst[:start+len(KeepAmong(dst[start:], b))]
+}
+
 // appendSharedPlain appends those of few that are among many. dst must be empty, or end before the rest of either, in which it lies.
 func appendSharedPlain(dst, few, many []uint32) []uint32 {
 	// A binary search costs as much as so many steps of a merge.

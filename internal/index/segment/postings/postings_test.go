@@ -143,6 +143,7 @@ func TestKeepAmongAgreesWithASearchForEach(t *testing.T) {
 	for range 300 {
 		values, others := some(), some()
 		want := slices.DeleteFunc(slices.Clone(values), func(value uint32) bool { return !slices.Contains(others, value) })
+		require.Equal(t, append([]uint32{7}, want...), AppendShared([]uint32{7}, values, others))
 		require.True(t, slices.Equal(want, KeepAmong(values, others)))
 	}
 }
