@@ -1,7 +1,5 @@
 package grams
 
-import "slices"
-
 const (
 	// maxLiteral is how much of a literal is used. More would only cost time.
 	maxLiteral = 128
@@ -82,22 +80,36 @@ func newGram(slot uint32, last, length int, shares string) gram {
 func choose(slots []uint32, from []gram, count int) (_ []uint32, rest []gram) {
 	const unspanned = 1 << 10
 	var spanned [maxLiteral]uint8
+	// before[i] sums the weights of the joints before i.
+	var before [maxLiteral + 1]int32
+	joints := 0
+	if len(from) > 0 {
+		joints = int(from[len(from)-1].end)
+	}
 	for len(slots) < count && len(from) > 0 {
-		best, bestWorth := from[0], 0
-		for _, g := range from {
-			weight := 0
-			for _, times := range spanned[g.first:g.end] {
-				weight += unspanned >> (2 * times)
-			}
-			if worth := weight * int(g.worth); worth > bestWorth {
-				best, bestWorth = g, worth
-			}
+		var sum int32
+		for joint, times := range spanned[:joints] {
+			sum += unspanned >> (2 * times)
+			before[joint+1] = sum
 		}
+		// The low bits prefer the first of equals, and spare a branch that can't be predicted.
+		var highest int64
+		for i, g := range from {
+			highest = max(highest, int64(before[g.end]-before[g.first])*int64(g.worth)<<16|int64(^uint16(i)))
+		}
+		best := from[^uint16(highest)]
 		for joint := best.first; joint < best.end; joint++ {
 			spanned[joint]++
 		}
 		slots = append(slots, best.slot)
-		from = slices.DeleteFunc(from, func(g gram) bool { return g.slot == best.slot })
+		kept := 0
+		for _, g := range from {
+			from[kept] = g
+			if g.slot != best.slot {
+				kept++
+			}
+		}
+		from = from[:kept]
 	}
 	return slots, from
 }
