@@ -29,6 +29,8 @@ var compiledQueries, _ = lru.New[queryKey, *compiled](cachedQueries) // It fails
 type compiled struct {
 	*query.Query
 	patterns []pattern // by term
+	// patternCount is how many terms have one.
+	patternCount int
 	// contentTerms are the terms that read content, and lineTerms those of them that give lines.
 	contentTerms, lineTerms []int
 	alternatives            []alternative
@@ -112,6 +114,7 @@ func compile(view *wire.View) (*compiled, error) {
 	for i, term := range q.Terms {
 		if term.Pattern != nil {
 			c.patterns[i] = compilePattern(term.Pattern, matchers)
+			c.patternCount++
 		}
 		if term.Kind == query.Path {
 			c.patterns[i].preparePath(term.Pattern)

@@ -1,12 +1,8 @@
 package segment
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/spur-search/spur/internal/base/prefetch"
 	"github.com/spur-search/spur/internal/index/segment/postings"
-	"github.com/spur-search/spur/internal/search/planner"
 )
 
 // A lookahead overlaps the waits for memory of many segments.
@@ -40,57 +36,11 @@ const (
 	preloadedBytes = 384
 )
 
-// leads are what a search for a query reads first in any segment.
-type leads struct {
-	slots []lead
-	rows  []uint32
-}
-
+// lead is a list that a search for a query reads first in any segment.
 type lead struct {
 	slot uint32
 	// isFirst marks the one that its conjunction samples, whatever the others hold.
 	isFirst bool
-}
-
-// leadsIn returns them for text, or for an index of lines.
-func (q *Query) leadsIn(ofLines bool) *leads {
-	known := &q.root.leadsInText
-	if ofLines {
-		known = &q.root.leadsInLines
-	}
-	if own := known.Load(); own != nil {
-		return own
-	}
-	own := &leads{slots: make([]lead, 0, mostLeads), rows: make([]uint32, 0, mostLeads)}
-	own.add(q.root, sharesOf(ofLines))
-	known.Store(own)
-	return own
-}
-
-func (l *leads) add(c *clause, shares string) {
-	if len(l.slots) >= mostLeads {
-		return
-	}
-	if c.op == planner.Or {
-		for _, kid := range c.kids {
-			l.add(kid, shares)
-		}
-		return
-	}
-	var space [64]uint32
-	slots := append(space[:0], c.literal.Slots...)
-	rows := c.literal.Rows
-	for _, kid := range c.kids {
-		slots = append(slots, kid.literal.Slots...)
-		if len(rows) == 0 {
-			rows = kid.literal.Rows
-		}
-	}
-	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Or(cmp.Compare(shares[a], shares[b]), cmp.Compare(a, b)) })
-	for i, slot := range slots[:min(len(slots), leadsOfConjunction)] {
-		l.slots = append(l.slots, lead{slot, i == 0})
-	}
-	l.rows = append(l.rows, rows[:min(len(rows), leadingRows)]...)
 }
 
 // PreloadHeader asks the processor for what every search reads of the segment itself.
@@ -98,29 +48,22 @@ func (s *Segment) PreloadHeader() { prefetch.Value(s.stored) }
 
 // Expect notes that the request is about to ask a segment for a query's candidates.
 func (sc *Scratch) Expect(s *Segment, q *Query) {
-	first := q.leadsIn(s.stored.ofLines)
 	if s.stored.small() {
-		s.stored.prefetchRows(first.rows)
+		signatures := s.stored.signatures()
+		signatures.Preload(q)
 		return
 	}
 	if s.stored.isPaged { // Finding its lists may itself wait for the disk.
 		return
 	}
-	for _, list := range first.slots {
-		prefetch.Value(&s.stored.buckets[list.slot>>s.stored.bucketShift*4])
-		sc.ahead = append(sc.ahead, expectedList{in: s.stored, lead: list})
+	for _, list := range q.root.orderedFor(s.stored.ofLines).leads {
+		sc.expectList(s.stored, list)
 	}
 }
 
-func (st *stored) prefetchRows(rows []uint32) {
-	width := (uint64(st.blocks) + 7) / 8
-	if width == 0 || st.listBytes < width {
-		return
-	}
-	last := st.listBytes/width - 1
-	for _, row := range rows {
-		prefetch.Slice(st.rows[(uint64(row)&last)*width:][:width])
-	}
+func (sc *Scratch) expectList(in *stored, list lead) {
+	prefetch.Value(&in.buckets[list.slot>>in.bucketShift*4])
+	sc.ahead = append(sc.ahead, expectedList{in: in, lead: list})
 }
 
 // Preload brings the lists that are expected into the processor's cache. With fromDisk, it starts to read those that aren't in memory.

@@ -49,9 +49,9 @@ type clause struct {
 	kids    []*clause
 	// unusual marks the literal planner.Unusual. A filter ignores that branch of an Or, since it also has the usual spelling.
 	unusual bool
-	// These keep what leadsIn has found for a root.
-	leadsInText, leadsInLines atomic.Pointer[leads]
-	meshes                    [signatureKinds]atomic.Pointer[mesh] // see keptMesh
+	// These keep what orderedFor has found for a root.
+	inText, inLines atomic.Pointer[ordered]
+	meshes          [signatureKinds]atomic.Pointer[mesh] // see keptMesh
 }
 
 // Compile prepares a plan. Multiline says that its literals may be on different lines.

@@ -30,15 +30,22 @@ const (
 
 // Signatures is not ok for a segment that has none.
 func (s *Segment) Signatures() (_ Signatures, ok bool) {
-	width := (s.stored.blocks + 7) / 8
-	if !s.stored.small() || s.stored.listBytes < uint64(width) {
+	if !s.stored.small() || !s.stored.hasRows() {
 		return Signatures{}, false
 	}
-	if width == 0 {
-		return Signatures{}, true
+	return s.stored.signatures(), true
+}
+
+func (st *stored) hasRows() bool { return st.listBytes >= (uint64(st.blocks)+7)/8 }
+
+// signatures returns those of a small segment. They are empty unless it hasRows.
+func (st *stored) signatures() Signatures {
+	width := (st.blocks + 7) / 8
+	if width == 0 || !st.hasRows() {
+		return Signatures{}
 	}
 	// A word may be read from the last byte of a row on, and the footer follows the last row.
-	return Signatures{rows: s.stored.rows[:len(s.stored.rows)+7], width: width, lastRow: uint32(s.stored.listBytes/uint64(width)) - 1}, true
+	return Signatures{rows: st.rows[:len(st.rows)+7], width: width, lastRow: uint32(st.listBytes)/width - 1}
 }
 
 // newSieveSignatures returns blank ones for so many words of lines.

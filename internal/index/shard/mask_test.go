@@ -113,8 +113,18 @@ func (w *world) pushReadable() {
 	w.push(1, babbledFiles(random, tier.Size(2000, 700)))
 }
 
-// totalWork returns all the work of each kind of request, uncharged work too. It asks twice, since the first may fill caches.
-func (w *world) totalWork(view *wire.View, run scan.Run) (work map[string]time.Duration) {
+// totalWork returns all the work of each kind of request, uncharged work too, in both ways of reading a segment.
+func (w *world) totalWork(view *wire.View, run scan.Run) map[string]time.Duration {
+	work := w.workOfEach(view, run)
+	run.ByStretches = true
+	for kind, own := range w.workOfEach(view, run) {
+		work[kind+" by stretches"] = own
+	}
+	return work
+}
+
+// workOfEach asks twice, since the first may fill caches.
+func (w *world) workOfEach(view *wire.View, run scan.Run) (work map[string]time.Duration) {
 	for range 2 {
 		found := w.search(&wire.SearchRequest{View: view, Limit: 20, CountOversized: true}, run)
 		bounded := w.search(&wire.SearchRequest{View: view, Limit: 20, Until: before(rank.WordExactly)}, run)
@@ -598,15 +608,18 @@ func TestWorkTellsNothingOfWhetherAPrivateCopyHasAnotherExtension(t *testing.T) 
 }
 
 func TestReadsTellNothingOfGramsThatOnlyAPrivateFileHas(t *testing.T) {
-	readsBeside := func(s secret) uint64 {
+	readsBeside := func(s secret) (reads []uint64) {
 		w := newWorld(t, 1)
 		w.setWord(s.repo, access.Private(s.list))
 		w.push(s.repo, s.files())
 		w.pushReadable()
 		w.settle(w.shards[0])
-		run := scan.Run{Disk: new(disk.Meter)}
-		w.search(&wire.SearchRequest{View: w.now(guesses()["words"])}, run)
-		return run.Disk.Hits + run.Disk.Reads
+		for _, byStretches := range []bool{false, true} {
+			run := scan.Run{Disk: new(disk.Meter), ByStretches: byStretches}
+			w.search(&wire.SearchRequest{View: w.now(guesses()["words"])}, run)
+			reads = append(reads, run.Disk.Hits+run.Disk.Reads)
+		}
+		return reads
 	}
 	require.Equal(t, readsBeside(unguessed), readsBeside(guessed))
 }
@@ -655,10 +668,11 @@ func (w *world) pushMany(s secret, count int) {
 
 func TestHiddenFilesThatFillASegmentAreNotDecoded(t *testing.T) {
 	t.Parallel()
-	workBeside := func(s secret) time.Duration {
+	workBeside := func(s secret) map[string]time.Duration {
 		w := newWorld(t, 1)
 		w.pushMany(s, 3000)
-		return w.totalWork(w.now(guesses()["words"]), member(1))["a search"]
+		work := w.totalWork(w.now(guesses()["words"]), member(1))
+		return map[string]time.Duration{"whole": work["a search"], "by stretches": work["a search by stretches"]}
 	}
-	require.InDelta(t, workBeside(unguessed), workBeside(guessed), float64(5*time.Microsecond))
+	require.InDeltaMapValues(t, workBeside(unguessed), workBeside(guessed), float64(5*time.Microsecond))
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
@@ -54,6 +55,7 @@ type world struct {
 	table  *access.Table
 	shards []*Shard
 	clock  atomic.Int64
+	checks uint
 
 	log     []*wire.Update // by epoch, from 1
 	horizon uint64
@@ -317,6 +319,8 @@ func names(found []*wire.Location) (all []string) {
 // check pages through a request, and compares all that comes with the model.
 func (w *world) check(req *wire.SearchRequest, run scan.Run) {
 	t, q := w.t, w.ask(req.View)
+	w.checks++
+	run.ByStretches = bits.OnesCount(w.checks)%2 == 0 // This has no period that a test's loop could share.
 	want := slices.DeleteFunc(q.hits(run, req.Unranked), func(h modelHit) bool {
 		return bytes.Compare(h.key, req.After) <= 0 || len(req.Until) > 0 && bytes.Compare(h.key, req.Until) > 0
 	})
