@@ -66,17 +66,24 @@ func wordAt(all []wordSince, epoch uint64) (w access.Word) {
 }
 
 func (m *model) publish(repo uint32, ops []*wire.Op, epoch uint64) {
+	byPath := map[string][]*modelPlace{}
+	for _, p := range m.places {
+		if p.repo == repo {
+			byPath[p.path] = append(byPath[p.path], p)
+		}
+	}
 	for _, op := range ops {
 		id := blob.ID(op.Blob)
-		for _, p := range m.places { // An add of a live location gives it another date.
-			if p.repo == repo && p.id == id && p.path == string(op.Path) && uint64(p.attributes) == op.Attributes && p.died == latest {
+		for _, p := range byPath[string(op.Path)] { // An add of a live location gives it another date.
+			if p.id == id && uint64(p.attributes) == op.Attributes && p.died == latest {
 				p.died = epoch
 			}
 		}
 		if !op.Remove {
 			attributes := linguist.Attributes(op.Attributes)
 			class := attributes.Override(linguist.NewFile(m.contents[id].Bytes).Classify(string(op.Path)))
-			m.places = append(m.places, &modelPlace{id, repo, string(op.Path), attributes, class, op.Oversized, date.Date(op.Date), epoch, latest})
+			added := &modelPlace{id, repo, string(op.Path), attributes, class, op.Oversized, date.Date(op.Date), epoch, latest}
+			m.places, byPath[added.path] = append(m.places, added), append(byPath[added.path], added)
 		}
 	}
 }
