@@ -598,6 +598,138 @@ func (x *RecentQueriesResponse) GetQueries() []string {
 	return nil
 }
 
+// RebuiltRequest describes an outdated segment.
+type RebuiltRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// How many docs it has, and the blobs of some that are evenly spaced.
+	Docs   uint32   `protobuf:"varint,2,opt,name=docs,proto3" json:"docs,omitempty"`
+	Sample [][]byte `protobuf:"bytes,3,rep,name=sample,proto3" json:"sample,omitempty"`
+	// As in Release, for the process that asks.
+	Started       int64 `protobuf:"varint,4,opt,name=started,proto3" json:"started,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebuiltRequest) Reset() {
+	*x = RebuiltRequest{}
+	mi := &file_repair_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuiltRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuiltRequest) ProtoMessage() {}
+
+func (x *RebuiltRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuiltRequest.ProtoReflect.Descriptor instead.
+func (*RebuiltRequest) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RebuiltRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *RebuiltRequest) GetDocs() uint32 {
+	if x != nil {
+		return x.Docs
+	}
+	return 0
+}
+
+func (x *RebuiltRequest) GetSample() [][]byte {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
+func (x *RebuiltRequest) GetStarted() int64 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+type RebuiltPiece struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Data     []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	EndsFile bool                   `protobuf:"varint,2,opt,name=ends_file,json=endsFile,proto3" json:"ends_file,omitempty"`
+	// In place of any file: the replica is yet to index that text again, and the caller should ask later.
+	AtWork        bool `protobuf:"varint,3,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebuiltPiece) Reset() {
+	*x = RebuiltPiece{}
+	mi := &file_repair_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuiltPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuiltPiece) ProtoMessage() {}
+
+func (x *RebuiltPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuiltPiece.ProtoReflect.Descriptor instead.
+func (*RebuiltPiece) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RebuiltPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *RebuiltPiece) GetEndsFile() bool {
+	if x != nil {
+		return x.EndsFile
+	}
+	return false
+}
+
+func (x *RebuiltPiece) GetAtWork() bool {
+	if x != nil {
+		return x.AtWork
+	}
+	return false
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -639,13 +771,23 @@ const file_repair_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04skip\x18\x06 \x01(\rR\x04skip\"1\n" +
 	"\x15RecentQueriesResponse\x12\x18\n" +
-	"\aqueries\x18\x01 \x03(\tR\aqueries2\xad\x02\n" +
+	"\aqueries\x18\x01 \x03(\tR\aqueries\"l\n" +
+	"\x0eRebuiltRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04docs\x18\x02 \x01(\rR\x04docs\x12\x16\n" +
+	"\x06sample\x18\x03 \x03(\fR\x06sample\x12\x18\n" +
+	"\astarted\x18\x04 \x01(\x03R\astarted\"X\n" +
+	"\fRebuiltPiece\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
+	"\tends_file\x18\x02 \x01(\bR\bendsFile\x12\x17\n" +
+	"\aat_work\x18\x03 \x01(\bR\x06atWork2\xe8\x02\n" +
 	"\bReplicas\x122\n" +
 	"\tListFiles\x12\x16.spur.ListFilesRequest\x1a\v.spur.Slice0\x01\x12-\n" +
 	"\x04Lend\x12\x11.spur.LendRequest\x1a\x12.spur.LendResponse\x120\n" +
 	"\x05Offer\x12\x12.spur.OfferRequest\x1a\x13.spur.OfferResponse\x12B\n" +
 	"\vAwaitStaged\x12\x18.spur.AwaitStagedRequest\x1a\x19.spur.AwaitStagedResponse\x12H\n" +
-	"\rRecentQueries\x12\x1a.spur.RecentQueriesRequest\x1a\x1b.spur.RecentQueriesResponseB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\rRecentQueries\x12\x1a.spur.RecentQueriesRequest\x1a\x1b.spur.RecentQueriesResponse\x129\n" +
+	"\vSendRebuilt\x12\x14.spur.RebuiltRequest\x1a\x12.spur.RebuiltPiece0\x01B+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once
@@ -659,7 +801,7 @@ func file_repair_proto_rawDescGZIP() []byte {
 	return file_repair_proto_rawDescData
 }
 
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_repair_proto_goTypes = []any{
 	(*ListFilesRequest)(nil),      // 0: spur.ListFilesRequest
 	(*LendRequest)(nil),           // 1: spur.LendRequest
@@ -671,24 +813,28 @@ var file_repair_proto_goTypes = []any{
 	(*LentBlob)(nil),              // 7: spur.LentBlob
 	(*RecentQueriesRequest)(nil),  // 8: spur.RecentQueriesRequest
 	(*RecentQueriesResponse)(nil), // 9: spur.RecentQueriesResponse
-	(*Node)(nil),                  // 10: spur.Node
-	(*Slice)(nil),                 // 11: spur.Slice
+	(*RebuiltRequest)(nil),        // 10: spur.RebuiltRequest
+	(*RebuiltPiece)(nil),          // 11: spur.RebuiltPiece
+	(*Node)(nil),                  // 12: spur.Node
+	(*Slice)(nil),                 // 13: spur.Slice
 }
 var file_repair_proto_depIdxs = []int32{
 	7,  // 0: spur.LendResponse.blobs:type_name -> spur.LentBlob
-	10, // 1: spur.OfferRequest.lender:type_name -> spur.Node
+	12, // 1: spur.OfferRequest.lender:type_name -> spur.Node
 	0,  // 2: spur.Replicas.ListFiles:input_type -> spur.ListFilesRequest
 	1,  // 3: spur.Replicas.Lend:input_type -> spur.LendRequest
 	3,  // 4: spur.Replicas.Offer:input_type -> spur.OfferRequest
 	5,  // 5: spur.Replicas.AwaitStaged:input_type -> spur.AwaitStagedRequest
 	8,  // 6: spur.Replicas.RecentQueries:input_type -> spur.RecentQueriesRequest
-	11, // 7: spur.Replicas.ListFiles:output_type -> spur.Slice
-	2,  // 8: spur.Replicas.Lend:output_type -> spur.LendResponse
-	4,  // 9: spur.Replicas.Offer:output_type -> spur.OfferResponse
-	6,  // 10: spur.Replicas.AwaitStaged:output_type -> spur.AwaitStagedResponse
-	9,  // 11: spur.Replicas.RecentQueries:output_type -> spur.RecentQueriesResponse
-	7,  // [7:12] is the sub-list for method output_type
-	2,  // [2:7] is the sub-list for method input_type
+	10, // 7: spur.Replicas.SendRebuilt:input_type -> spur.RebuiltRequest
+	13, // 8: spur.Replicas.ListFiles:output_type -> spur.Slice
+	2,  // 9: spur.Replicas.Lend:output_type -> spur.LendResponse
+	4,  // 10: spur.Replicas.Offer:output_type -> spur.OfferResponse
+	6,  // 11: spur.Replicas.AwaitStaged:output_type -> spur.AwaitStagedResponse
+	9,  // 12: spur.Replicas.RecentQueries:output_type -> spur.RecentQueriesResponse
+	11, // 13: spur.Replicas.SendRebuilt:output_type -> spur.RebuiltPiece
+	8,  // [8:14] is the sub-list for method output_type
+	2,  // [2:8] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -706,7 +852,7 @@ func file_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Replicas_Offer_FullMethodName         = "/spur.Replicas/Offer"
 	Replicas_AwaitStaged_FullMethodName   = "/spur.Replicas/AwaitStaged"
 	Replicas_RecentQueries_FullMethodName = "/spur.Replicas/RecentQueries"
+	Replicas_SendRebuilt_FullMethodName   = "/spur.Replicas/SendRebuilt"
 )
 
 // ReplicasClient is the client API for Replicas service.
@@ -44,6 +45,8 @@ type ReplicasClient interface {
 	AwaitStaged(ctx context.Context, in *AwaitStagedRequest, opts ...grpc.CallOption) (*AwaitStagedResponse, error)
 	// RecentQueries returns some of what the process was lately asked, to warm a new replica. It fails unless its own replica of a shard serves.
 	RecentQueries(ctx context.Context, in *RecentQueriesRequest, opts ...grpc.CallOption) (*RecentQueriesResponse, error)
+	// SendRebuilt streams the files of the segments that a replica has in today's format, for a twin that would otherwise index the same text again.
+	SendRebuilt(ctx context.Context, in *RebuiltRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RebuiltPiece], error)
 }
 
 type replicasClient struct {
@@ -113,6 +116,25 @@ func (c *replicasClient) RecentQueries(ctx context.Context, in *RecentQueriesReq
 	return out, nil
 }
 
+func (c *replicasClient) SendRebuilt(ctx context.Context, in *RebuiltRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RebuiltPiece], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Replicas_ServiceDesc.Streams[1], Replicas_SendRebuilt_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[RebuiltRequest, RebuiltPiece]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replicas_SendRebuiltClient = grpc.ServerStreamingClient[RebuiltPiece]
+
 // ReplicasServer is the server API for Replicas service.
 // All implementations must embed UnimplementedReplicasServer
 // for forward compatibility.
@@ -129,6 +151,8 @@ type ReplicasServer interface {
 	AwaitStaged(context.Context, *AwaitStagedRequest) (*AwaitStagedResponse, error)
 	// RecentQueries returns some of what the process was lately asked, to warm a new replica. It fails unless its own replica of a shard serves.
 	RecentQueries(context.Context, *RecentQueriesRequest) (*RecentQueriesResponse, error)
+	// SendRebuilt streams the files of the segments that a replica has in today's format, for a twin that would otherwise index the same text again.
+	SendRebuilt(*RebuiltRequest, grpc.ServerStreamingServer[RebuiltPiece]) error
 	mustEmbedUnimplementedReplicasServer()
 }
 
@@ -153,6 +177,9 @@ func (UnimplementedReplicasServer) AwaitStaged(context.Context, *AwaitStagedRequ
 }
 func (UnimplementedReplicasServer) RecentQueries(context.Context, *RecentQueriesRequest) (*RecentQueriesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecentQueries not implemented")
+}
+func (UnimplementedReplicasServer) SendRebuilt(*RebuiltRequest, grpc.ServerStreamingServer[RebuiltPiece]) error {
+	return status.Error(codes.Unimplemented, "method SendRebuilt not implemented")
 }
 func (UnimplementedReplicasServer) mustEmbedUnimplementedReplicasServer() {}
 func (UnimplementedReplicasServer) testEmbeddedByValue()                  {}
@@ -258,6 +285,17 @@ func _Replicas_RecentQueries_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replicas_SendRebuilt_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(RebuiltRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ReplicasServer).SendRebuilt(m, &grpc.GenericServerStream[RebuiltRequest, RebuiltPiece]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replicas_SendRebuiltServer = grpc.ServerStreamingServer[RebuiltPiece]
+
 // Replicas_ServiceDesc is the grpc.ServiceDesc for Replicas service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -286,6 +324,11 @@ var Replicas_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ListFiles",
 			Handler:       _Replicas_ListFiles_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "SendRebuilt",
+			Handler:       _Replicas_SendRebuilt_Handler,
 			ServerStreams: true,
 		},
 	},

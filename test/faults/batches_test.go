@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -116,6 +117,18 @@ func (o *operator) finish(binary string) {
 	require.NoFileExists(o, o.path("state"))
 }
 
+// sumInShardLogs adds up the values that shard processes have logged under a key.
+func (r *rolling) sumInShardLogs(key string) (sum int) {
+	for _, m := range r.Members(harness.Shard) {
+		for _, found := range regexp.MustCompile(key+`\W+(\d+)`).FindAllStringSubmatch(m.Log(), -1) {
+			value, _ := strconv.Atoi(found[1])
+			sum += value
+		}
+	}
+	r.Log(key, sum)
+	return sum
+}
+
 func TestAnUpgradeAndARestartInBatchesFailNoRequest(t *testing.T) {
 	shape := rollingShape()
 	shape.Members[harness.Shard], shape.Zones = 9, 3
@@ -129,6 +142,7 @@ func TestAnUpgradeAndARestartInBatchesFailNoRequest(t *testing.T) {
 	turnPage()
 	r.awaitWaiting(0)
 	require.Contains(t, r.spur("upgrade", "finish").Stdout, fmt.Sprint("has format ", harness.LastFormat+1))
+	require.Positive(t, r.sumInShardLogs("bytes_from_twin"))
 	r.beginRestart().finish(thisRelease)
 	stop()
 	endPages()

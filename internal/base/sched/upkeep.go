@@ -59,3 +59,13 @@ func Pause(ctx context.Context) error {
 	}
 	return ctx.Err()
 }
+
+// Away runs something that mostly waits, such as a download. A job of Sliced gives up its core meanwhile, and must not Pause.
+func Away(ctx context.Context, work func()) {
+	t, sliced := ctx.Value(turnKey{}).(*Turn)
+	if sliced {
+		t.Rest(0)
+		defer t.awaitCore()
+	}
+	work()
+}

@@ -76,6 +76,7 @@ func newReplica(h *host, engine *shard.Shard, sliceLog *sliceLog, head uint64) *
 	r := &replica{host: h, feed: h.feed, number: h.number, engine: engine, sliceLog: sliceLog}
 	r.pending, r.unstaged = map[uint64]*staging{}, map[uint64]*staging{}
 	r.life.begin(h)
+	engine.Upgrade.SetTwins((&twinList{feed: h.feed, number: h.number}).get)
 	r.position.firstHead = head
 	r.keeper = keeper{
 		host: h, engine: engine, sliceLog: sliceLog, life: &r.life, position: &r.position, hold: &r.hold, obstacles: &r.obstacles,

@@ -97,8 +97,8 @@ func (m *merger) nextIndexing(quiet time.Duration) job {
 	if buffered := m.policy.chooseUnindexed(m.policy.unindexedLimit()); len(buffered) > 0 {
 		return m.contentMerge(m.policy.withNextMerge(buffered, quiet), quiet >= idleAfter)
 	}
-	if old, ok := m.policy.nextOutdated(); ok {
-		return m.contentMerge([]content{old}, true)
+	if old, ok := m.policy.nextOutdated(); ok && !m.policy.clock.now().Before(m.upgrader.notBefore) {
+		return m.reindex(old)
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ type merger struct {
 	state     *state
 	maker     *partMaker
 	retention *Retention
+	upgrader  *Upgrader
 	policy    *policy
 	budget    *mergeBudget
 
@@ -170,6 +171,8 @@ type mergeOutput struct {
 	// With more text than unindexedLimit, it goes to a file.
 	unindexedLimit    int64
 	quiet, ofHugePush bool
+	// asksTwins is for a merge whose one input is outdated.
+	asksTwins bool
 }
 
 func (m *merger) contentMerge(inputs []content, quiet bool) job {
@@ -186,12 +189,17 @@ func (m *merger) mergeContents(inputs []content, output mergeOutput) job {
 	isIndexedFile := func(c content) bool { return c.onDisk && c.Indexed() }
 	large := textBytes(inputs) > output.unindexedLimit || docCount(inputs) > segment.BufferedDocs || slices.ContainsFunc(inputs, isIndexedFile)
 	return m.claim(parts, contentMergeMemory(inputs), func(ctx context.Context, snap snapshot) error {
+		sources := reindexer{maker: m.maker, done: &m.reindexed, segments: segments}
+		defer sources.close()
+		if output.asksTwins {
+			if err := sources.askTwins(ctx, m.upgrader); err != nil {
+				return err
+			}
+		}
 		kept, err := m.docsToKeep(ctx, snap, inputs)
 		if err != nil {
 			return err
 		}
-		sources := reindexer{maker: m.maker, done: &m.reindexed, segments: segments}
-		defer sources.close()
 		order, err := sources.order(ctx, kept)
 		if err != nil {
 			return err

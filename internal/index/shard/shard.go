@@ -66,9 +66,11 @@ type Shard struct {
 	Folder Folder
 	// Retention keeps content that has no location.
 	Retention Retention
-	policy    policy
-	merger    merger
-	preparer  preparer
+	// Upgrade shares with twins the work of indexing again what an earlier release stored.
+	Upgrade  Upgrader
+	policy   policy
+	merger   merger
+	preparer preparer
 	// Staging indexes pushes before the log publishes them.
 	Staging Stager
 	// Repair takes content from other copies, and gives it to them.
@@ -83,7 +85,8 @@ func newShard(dir disk.Path, table *access.Table) *Shard {
 	s.Folder = Folder{state: &s.state, dir: dir, lastSave: &manifestFile{}}
 	s.Retention = Retention{state: &s.state, pins: map[blob.ID]int{}}
 	s.policy = policy{state: &s.state, clock: &s.clock, changed: time.Now(), largestMerge: largestMerge}
-	s.merger = merger{state: &s.state, maker: &s.maker, retention: &s.Retention, policy: &s.policy, budget: processBudget}
+	s.Upgrade = Upgrader{state: &s.state, maker: &s.maker}
+	s.merger = merger{state: &s.state, upgrader: &s.Upgrade, maker: &s.maker, retention: &s.Retention, policy: &s.policy, budget: processBudget}
 	s.preparer = preparer{state: &s.state}
 	s.Staging = Stager{
 		state: &s.state, maker: &s.maker, retention: &s.Retention, policy: &s.policy, merger: &s.merger, preparer: &s.preparer,
