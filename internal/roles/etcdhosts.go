@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/store/etcd"
 )
 
 // otherEtcdPort is the one to suggest for a host's second member. Neither it nor the next is any other role's.
@@ -79,8 +80,8 @@ func (e *etcdHosts) members() (members []string) {
 
 func checkEtcdHosts(present, next etcdHosts) error {
 	for flag, hosts := range map[string]etcdHosts{"--etcd-hosts": present, "--next-etcd-hosts": next} {
-		if !slices.Contains([]int{0, 1, 3}, len(hosts)) {
-			return errors.New(flag + " must list 1 or 3 hosts")
+		if len(hosts) > 0 && !etcd.IsSize(len(hosts)) {
+			return errors.New(flag + " must list 1, 3 or 5 hosts")
 		}
 	}
 	for _, h := range next {

@@ -42,7 +42,7 @@ func machineCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&m.host, "host", "", "the `name` or IP address by which the others reach this machine")
 	flags.StringVar(&m.bind, "bind", "", "the IP `address` to listen on, if not --host's")
-	flags.Var(&m.etcdHosts, "etcd-hosts", "the 1 or 3 hosts that run etcd, each as HOST or HOST:PORT, unless --etcd names an existing one")
+	flags.Var(&m.etcdHosts, "etcd-hosts", "the 1, 3 or 5 hosts that run etcd, each as HOST or HOST:PORT, unless --etcd names an existing one")
 	flags.Var(&m.nextEtcdHosts, "next-etcd-hosts", "the same for an empty etcd, to which spur etcd move may move the log")
 	flags.StringSliceVar(&m.catalogHosts, "catalog-hosts", nil, "the `hosts` that run a catalog")
 	flags.IntVar(&m.shardProcesses, "shard-processes", 1, "number of shard processes on this machine")

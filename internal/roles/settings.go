@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/durable"
+	"github.com/spur-search/spur/internal/store/etcd"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func (s *settings) add(flags *pflag.FlagSet) {
 	flags.IntVar(&s.Shards, "shards", 4, "number of shards at the first run; spur resize adds more")
 	flags.IntVar(&s.Nodes, "nodes", 4, "number of shard processes")
 	flags.IntVar(&s.Replicas, "replicas", 2, "copies of each shard, at most --nodes, at the first run; spur resize changes it")
-	flags.IntVar(&s.EtcdMembers, "etcd-members", 1, "number of etcd members, 1 or 3, fixed at the first run")
+	flags.IntVar(&s.EtcdMembers, "etcd-members", 1, "number of etcd members, 1, 3 or 5, fixed at the first run")
 	flags.IntVar(&s.Catalogs, "catalogs", 1, "number of catalogs")
 	flags.IntVar(&s.Gateways, "gateways", 1, "number of gateways; the first has --listen")
 	flags.IntVar(&s.Zones, "zones", 0, "number of zones to spread each role's processes over, to try the loss of one")
@@ -186,8 +187,8 @@ func inherit[T any](flags *pflag.FlagSet, name string, value *T, last T) {
 
 func (s *settings) validate() error {
 	switch {
-	case s.EtcdMembers != 1 && s.EtcdMembers != 3:
-		return errors.New("--etcd-members must be 1 or 3")
+	case !etcd.IsSize(s.EtcdMembers):
+		return errors.New("--etcd-members must be 1, 3 or 5")
 	case s.Catalogs < 1 || s.Gateways < 1:
 		return errors.New("--catalogs and --gateways must be at least 1")
 	case s.Zones < 0 || s.Zones > s.Nodes:

@@ -37,7 +37,7 @@ func TestFirstStartWaitsForAllThree(t *testing.T) {
 
 // rollBackBehindALostMember leaves 50 acknowledged writes on one member alone:
 // the second was down when they were made, and the third is then rolled back.
-func rollBackBehindALostMember(t *testing.T) (c *trio, current, lagging, rolledBack *member) {
+func rollBackBehindALostMember(t *testing.T) (c *cluster, current, lagging, rolledBack *member) {
 	c = startTrio(t)
 	// Ties go to the first name, so the last is the hardest place for the good disk.
 	lagging, rolledBack, current = c.members[0], c.members[1], c.members[2]
@@ -267,8 +267,8 @@ func TestADiskFromBeforeARecoveryIsRefilled(t *testing.T) {
 			t.Parallel()
 			c := startTrio(t)
 			rolledBack := c.members[0]
-			for _, m := range slices.Concat(c.members, c.members) { // Each restart raises Raft's term.
-				m.Stop()
+			for _, m := range slices.Concat(c.members, c.members) { // Each rejoin raises Raft's term.
+				m.Crash()
 				c.start(m)
 				c.write(10)
 			}

@@ -65,7 +65,7 @@ func BenchmarkRejoin(b *testing.B) {
 	b.ReportMetric(float64(c.longestWrite.Milliseconds()), "worst-write-ms")
 }
 
-func (c *trio) longestHead(during time.Duration) (longest time.Duration) {
+func (c *cluster) longestHead(during time.Duration) (longest time.Duration) {
 	for end := time.Now().Add(during); time.Now().Before(end); {
 		began := time.Now()
 		_, err := c.log.Head(c.t.Context())

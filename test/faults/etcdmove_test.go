@@ -285,6 +285,33 @@ func TestMovingTheLogFromOneMemberToThreeFailsNoRequest(t *testing.T) {
 	requireNoFailure(t, report)
 }
 
+func TestAClusterGrowsFromThreeMembersToFiveAndOutlastsTwoFaults(t *testing.T) {
+	m := beginEtcdMove(t, 122, 3, 5)
+	stop := m.staysComplete()
+	m.restartCatalogs(m.from, m.to)
+	m.Await("the move", m.ask)
+	m.restartCatalogs(m.to, "")
+	for _, old := range m.Members(m.from) {
+		old.Stop()
+	}
+	require.Len(t, m.fullStatus().Etcd, 5)
+
+	rolledBack := m.Follower(m.to)
+	old := rolledBack.Backup()
+	m.works()
+	m.Leader(m.to).Kill()
+	m.works()
+	if rolledBack.Running() {
+		rolledBack.Kill()
+	}
+	harness.ReplaceDir(t, rolledBack.Dir, old)
+	m.works()
+	rolledBack.Start()
+	m.AwaitHealthy()
+	stop()
+	m.end()
+}
+
 func TestSearchesGoOnWhileTheLogsMoveIsHeldUpAfterTheSeal(t *testing.T) {
 	m := beginEtcdMove(t, 121, 1, 3)
 	m.restartCatalogs(m.from, m.to)

@@ -217,14 +217,15 @@ func TestTheChartNamesWhatIsWrongWithItsValues(t *testing.T) {
 	}
 	for values, complaint := range map[string]string{
 		"image.repository=": "set image.repository", "store.url=": "set store.url", "store.endpoints=null": "set store.endpoints",
-		"store.url=/data": "url", "ingress.enabled=true": "needs publicURL", "replicas=1": "replicas", "etcd.pods=5": "pods",
+		"store.url=/data": "url", "ingress.enabled=true": "needs publicURL", "replicas=1": "replicas", "etcd.pods=4": "pods",
 	} {
 		output, err := render(values)
 		require.Error(t, err, values)
 		require.Contains(t, output, complaint)
 	}
-	output, err := render("store.secret=,serviceAccountName=reader")
+	output, err := render("store.secret=,serviceAccountName=reader,etcd.pods=5")
 	require.NoError(t, err, output)
+	require.Contains(t, output, ",spur-etcd-4=spur-etcd-4.")
 	require.Contains(t, output, "--s3-role")
 	require.NotContains(t, output, "secretRef")
 }

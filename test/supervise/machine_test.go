@@ -140,7 +140,7 @@ func TestMachineExplainsMistakes(t *testing.T) {
 	for want, args := range map[string][]string{
 		"with no port":              {"--catalog-hosts", "host:7073"},
 		"listed twice":              {"--catalog-hosts", s.hosts[0]},
-		"1 or 3 hosts":              {"--etcd-hosts", "fourth"},
+		"1, 3 or 5 hosts":           {"--etcd-hosts", "fourth"},
 		"either --etcd-hosts":       {"--etcd", harness.FreeAddress(t)},
 		"--shards must be":          {"--shards", "0"},
 		"at least 16 characters":    {"--secret-file", filepath.Join(s.Dir, "short")},

@@ -39,8 +39,10 @@ minReadySeconds: 35
 # Each role takes further flags in `args`, and also `env`, `nodeSelector`, `tolerations` and `podAnnotations`.
 # An empty storageClass is the cluster's default. The class must bind with WaitForFirstConsumer.
 
-# There are always three members, and their volumes are no cache.
+# The volumes of etcd are no cache.
 etcd:
+  # 3, or 5 to outlast a crash while another member is down. It can't change after the install.
+  pods: 3
   storage: 16Gi
   storageClass: ""
   resources:

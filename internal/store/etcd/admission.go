@@ -5,25 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 )
-
-// A restarting member can't tell a disk that lags from one that was rolled back
-// and has forgotten what it acknowledged. So it starts in one of two ways, each
-// of which is safe if any one disk has forgotten anything.
-//
-// If the other two have a leader, it rejoins. They change leader, which voids
-// its old votes and the leader's record of what it holds. Then each applies a
-// new write, and so holds every committed entry. Nothing now rests on this
-// disk, and the member is an ordinary follower that is behind.
-//
-// Otherwise the members that are waiting compare logs, and the one with the
-// shortest goes on waiting. The two that run hold the longest log of all three,
-// which has every committed entry, and Raft can elect only a holder of that
-// log. The third then rejoins.
 
 const (
 	// pollPause is short, since a whole cluster's restart waits on it.
@@ -32,15 +19,54 @@ const (
 	complainEvery = 5 * time.Second
 )
 
+// admission is a way in which a member may start.
+//
+// Raft assumes that a member never forgets a vote or an entry. A disk that was rolled back has forgotten both, and from the
+// inside it looks just like a clean one. So a member starts only on a proof from outside its disk. A member that runs has had
+// its proof, and is trusted. Each proof holds while fewer than a majority of the disks have forgotten anything.
+type admission int
+
+const (
+	// resume is for a disk that is exactly as the member left it, which running members attest: see farewell.
+	// Nothing was forgotten, so to Raft the restart was a pause. It needs no leader, and no answer from the other members.
+	resume admission = iota + 1
+
+	// rejoin is for any disk, while a majority runs without this member. That majority changes leader, and then commits a new write.
+	//
+	// Any quorum that counted this member's earlier life shares another member with that majority. So the new leader has every
+	// committed entry, and with the write so has a majority that excludes this disk. Every later election needs one of them.
+	// A candidate that still holds a forgotten vote lacks the write, so none of them votes for it, and a second vote in
+	// that term elects no second leader. The new leader has no record of what this member held. It is a follower that is behind.
+	//
+	// Of five members, one more may be down meanwhile. Of three, none: the one that runs can't know what the other two committed without it.
+	rejoin
+
+	// elect is for any disk, while nobody leads. Every member must answer. Those with the longest logs start until exactly a majority
+	// runs, and the rest go on waiting. A quorum then needs every member that runs, and one of those has the longest log of all.
+	// That has every committed entry, and Raft elects no shorter one. The rest then rejoin.
+	//
+	// A silent member might be running, and make a quorum without the longest log. That is why all must answer.
+	elect
+)
+
+func (a admission) String() string {
+	return [...]string{resume: "resume", rejoin: "rejoin", elect: "elect"}[a]
+}
+
 // state is what a member tells the others.
 type state struct {
 	Name    string `json:"name"`
 	Waiting bool   `json:"waiting"`
-	Leads   bool   `json:"leads"`
+	// Starting says that it no longer waits, and that etcd doesn't run yet.
+	Starting bool `json:"starting"`
+	Leads    bool `json:"leads"`
 	// Tail can't change while the member waits. Afterwards only its term is kept up.
 	Tail tail `json:"tail"`
 	// Founding names the Raft cluster that its log is of. It is "" until the member has learnt that.
 	Founding string `json:"founding"`
+	// Farewell is the one that it kept for the member that asks, if any. Ticket lets that member leave the next.
+	Farewell farewell `json:"farewell,omitzero"`
+	Ticket   string   `json:"ticket"`
 }
 
 // compare orders logs as Raft does. Names break ties, so all members agree on who waits.
@@ -48,26 +74,45 @@ func (s state) compare(other state) int {
 	return cmp.Or(cmp.Compare(s.Tail.Term, other.Tail.Term), cmp.Compare(s.Tail.Index, other.Tail.Index), cmp.Compare(other.Name, s.Name))
 }
 
-type verdict int
+func (s state) leads() bool { return s.Leads }
 
-const (
-	rejoin verdict = iota + 1
-	elect
-)
+// runningOf returns the members whose etcd runs, by name.
+func runningOf(members []state) []state {
+	running := slices.DeleteFunc(slices.Clone(members), func(s state) bool { return s.Waiting || s.Starting })
+	slices.SortFunc(running, func(a, b state) int { return cmp.Compare(a.Name, b.Name) })
+	return running
+}
 
-// judge says how a waiting member may start, or else why it may not yet.
-func judge(self state, others []state) (verdict, error) {
-	if !slices.ContainsFunc(others, func(s state) bool { return s.Waiting }) {
-		if slices.ContainsFunc(others, func(s state) bool { return s.Leads }) {
-			return rejoin, nil
+func canRejoin(others []state, members int) bool {
+	return len(runningOf(others)) > members/2 && slices.ContainsFunc(others, state.leads)
+}
+
+var errSilence = errors.New("every member must answer, unless a majority runs without this one")
+
+// judge says how one of so many members may start, or else why it may not yet. others are those that have answered.
+func judge(self state, others []state, members int) (admission, error) {
+	started, ahead := 0, 0
+	for _, other := range others {
+		if !other.Waiting {
+			started++
+		} else if other.compare(self) > 0 {
+			ahead++
 		}
+	}
+	switch {
+	case canRejoin(others, members):
+		return rejoin, nil
+	case len(others) < members-1:
+		return 0, errSilence
+	case started > members/2:
 		return 0, errors.New("the others have no leader yet")
-	}
-	if !slices.ContainsFunc(others, func(s state) bool { return s.Waiting && s.compare(self) < 0 }) {
+	case slices.ContainsFunc(others, state.leads):
+		return 0, errors.New("the leader has yet to find that it has no majority")
+	case started+ahead > members/2:
 		return 0, errors.New("a member with a longer log starts first")
-	}
-	if self.Tail == (tail{}) && slices.ContainsFunc(others, func(s state) bool { return s.Tail.used() }) {
-		return 0, errors.New("two members have lost their disks, so acknowledged writes may be gone; --unchecked accepts that, or `spur recover` goes on from the object store")
+	case self.Tail == (tail{}) && slices.ContainsFunc(others, func(s state) bool { return s.Tail.used() }):
+		return 0, fmt.Errorf("%s members have lost their disks, so acknowledged writes may be gone; --unchecked accepts that, or `spur recover` goes on from the object store",
+			map[int]string{3: "two", 5: "three"}[members])
 	}
 	return elect, nil
 }
@@ -89,7 +134,7 @@ func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 		how, err := m.admit(ctx)
 		m.admitted.Store(err == nil)
 		if err == nil {
-			m.Log.Info("starting", "rejoining", how == rejoin, "term", m.disk.tail.Term, "index", m.disk.tail.Index)
+			m.Log.Info("starting", "admission", how.String(), "term", m.disk.tail.Term, "index", m.disk.tail.Index)
 			return m.start(how == elect)
 		}
 		// The override is the last resort, as it may have been left set on a disk that is new.
@@ -111,30 +156,27 @@ func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 }
 
 // admit makes one attempt to earn the right to start.
-func (m *member) admit(ctx context.Context) (verdict, error) {
-	others, err := m.askOthers(ctx)
-	if err != nil {
-		return 0, err
+func (m *member) admit(ctx context.Context) (admission, error) {
+	if m.admitted.Load() {
+		return resume, nil // It was attested before the peer port opened.
+	}
+	others, silence := m.askOthers(ctx, func(others []state) bool { return canRejoin(others, len(m.Members)) })
+	if silence != nil && !canRejoin(others, len(m.Members)) {
+		return 0, fmt.Errorf("%w: %w", errSilence, silence)
 	}
 	members, err := discountStrangers(append([]state{m.state()}, others...))
 	if err != nil {
 		return 0, err
 	}
 	self := members[0]
-	how, err := judge(self, members[1:])
+	how, err := judge(self, members[1:], len(m.Members))
 	if how != rejoin {
 		return how, err
 	}
 	// From here on, no other member may count on this one to go on waiting.
 	m.admitted.Store(true)
-	leader := others[slices.IndexFunc(others, func(s state) bool { return s.Leads })]
-	if err := m.call(ctx, leader.Name, handOverPath, nil); err != nil {
-		return 0, fmt.Errorf("change the leader: %w", err)
-	}
-	for _, other := range others {
-		if err := m.call(ctx, other.Name, catchUpPath, nil); err != nil {
-			return 0, fmt.Errorf("write through the others: %w", err)
-		}
+	if err := m.proveMajority(ctx, runningOf(others)); err != nil {
+		return 0, err
 	}
 	if m.disk.suspect || self.Tail == (tail{}) {
 		m.founding.Store(new(""))
@@ -144,29 +186,65 @@ func (m *member) admit(ctx context.Context) (verdict, error) {
 	return rejoin, nil
 }
 
-func (m *member) askOthers(ctx context.Context) ([]state, error) {
-	var others []state
+// proveMajority has the running members change leader, and each apply a new write.
+func (m *member) proveMajority(ctx context.Context, running []state) error {
+	leader := running[slices.IndexFunc(running, state.leads)]
+	successor := running[slices.IndexFunc(running, func(s state) bool { return s.Name != leader.Name })]
+	if err := m.call(ctx, leader.Name, handOverPath, url.Values{"to": {successor.Name}}, nil); err != nil {
+		return fmt.Errorf("change the leader: %w", err)
+	}
+	for _, other := range running {
+		if err := m.call(ctx, other.Name, catchUpPath, nil, nil); err != nil {
+			return fmt.Errorf("write through the others: %w", err)
+		}
+	}
+	return nil
+}
+
+// askOthers returns the states of the members that answer, and why the rest didn't. It waits for no more once it has enough.
+func (m *member) askOthers(ctx context.Context, isEnough func([]state) bool) (others []state, silence error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		state
+		err error
+	}
+	answers := make(chan answer, len(m.Members))
 	for name := range m.Members {
 		if name == m.Name {
 			continue
 		}
-		var other state
-		if err := m.call(ctx, name, statePath, &other); err != nil {
-			return nil, fmt.Errorf("every member must answer: %w", err)
-		}
-		if other.Name != name {
-			return nil, fmt.Errorf("the address of %s is answered by %s", name, other.Name)
-		}
-		others = append(others, other)
+		go func() {
+			var other state
+			err := m.call(ctx, name, statePath, nil, &other)
+			if err == nil && other.Name != name {
+				err = fmt.Errorf("the address of %s is answered by %s", name, other.Name)
+			}
+			answers <- answer{other, err}
+		}()
 	}
-	return others, nil
+	for range len(m.Members) - 1 {
+		next := <-answers
+		if next.err != nil {
+			silence = errors.Join(silence, next.err)
+			continue
+		}
+		others = append(others, next.state)
+		if isEnough(others) {
+			break
+		}
+	}
+	return others, silence
 }
 
 func (m *member) state() state {
 	s := state{Name: m.Name, Waiting: !m.admitted.Load(), Tail: m.disk.tail, Founding: *m.founding.Load()}
-	if server := m.running.Load(); server != nil {
-		s.Leads = server.Leader() == server.MemberID()
-		s.Tail.Term = max(s.Tail.Term, server.Term())
+	server := m.running.Load()
+	if server == nil {
+		s.Starting = !s.Waiting
+		return s
 	}
+	s.Waiting, s.Leads = false, server.Leader() == server.MemberID()
+	s.Tail.Term = max(s.Tail.Term, server.Term())
 	return s
 }

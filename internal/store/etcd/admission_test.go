@@ -10,11 +10,11 @@ import (
 
 // explore lets the waiting members decide in every order, while nobody leads,
 // and calls visit with each state from which none can go on.
-func explore(members [3]state, visit func([3]state)) {
+func explore(members []state, visit func([]state)) {
 	stuck := true
 	for i, self := range members {
-		if how, _ := judge(self, []state{members[(i+1)%3], members[(i+2)%3]}); self.Waiting && how == elect {
-			next := members
+		if how, _ := judge(self, slices.Concat(members[:i], members[i+1:]), len(members)); self.Waiting && how == elect {
+			next := slices.Clone(members)
 			next[i].Waiting, stuck = false, false
 			explore(next, visit)
 		}
@@ -24,46 +24,95 @@ func explore(members [3]state, visit func([3]state)) {
 	}
 }
 
-func TestExactlyTwoStartAndOneOfThemHasTheLongestLog(t *testing.T) {
+// tuples returns every list of so many numbers below a bound.
+func tuples(length, bound int) [][]int {
+	if length == 0 {
+		return [][]int{nil}
+	}
+	var all [][]int
+	for _, rest := range tuples(length-1, bound) {
+		for first := range bound {
+			all = append(all, append([]int{first}, rest...))
+		}
+	}
+	return all
+}
+
+func TestExactlyAMajorityStartsAndOneOfThemHasTheLongestLog(t *testing.T) {
 	// In Raft's order: a later term beats a longer log.
 	tails := []tail{{}, {1, 3}, {2, 9}, {2, 10}, {3, 5}}
-	n := len(tails)
-	for choice := range n * n * n {
-		ranks := []int{choice % n, choice / n % n, choice / n / n}
-		sorted := slices.Sorted(slices.Values(ranks))
-		twoLost := sorted[1] == 0 && tails[sorted[2]].used()
-		for running := -1; running < 3; running++ {
-			var members [3]state
-			for i, rank := range ranks {
-				members[i] = state{Name: fmt.Sprint(i), Waiting: i != running, Tail: tails[rank]}
+	for _, size := range []int{3, 5} {
+		majority := size/2 + 1
+		for _, runs := range tuples(size, 2) {
+			if running := len(slices.DeleteFunc(slices.Clone(runs), func(r int) bool { return r == 0 })); running >= majority {
+				continue
 			}
-			explore(members, func(end [3]state) {
-				var started []int
-				for i, member := range end {
-					if !member.Waiting {
-						started = append(started, ranks[i])
+			for _, ranks := range tuples(size, len(tails)) {
+				// A member with an empty disk doesn't start beside a used log.
+				members, mayStart := make([]state, size), 0
+				for i, rank := range ranks {
+					members[i] = state{Name: fmt.Sprint(i), Waiting: runs[i] == 0, Tail: tails[rank]}
+					if runs[i] == 1 || rank > 0 || !tails[slices.Max(ranks)].used() {
+						mayStart++
 					}
 				}
-				if twoLost && (running < 0 || ranks[running] > 0) {
-					require.Len(t, started, 1, "%+v", members)
-				} else {
-					require.Len(t, started, 2, "%+v", members)
-				}
-				require.Equal(t, sorted[2], slices.Max(started), "%+v", members)
-			})
+				explore(members, func(end []state) {
+					var started []int
+					for i, member := range end {
+						if !member.Waiting {
+							started = append(started, ranks[i])
+						}
+					}
+					if len(started) != min(majority, mayStart) || slices.Max(started) != slices.Max(ranks) {
+						t.Fatalf("%+v led to %+v", members, end)
+					}
+				})
+			}
 		}
 	}
 }
 
 func TestTheThirdWaitsForALeader(t *testing.T) {
 	self := state{Name: "a", Waiting: true, Tail: tail{9, 99}}
-	_, err := judge(self, []state{{Name: "b"}, {Name: "c"}})
+	_, err := judge(self, []state{{Name: "b"}, {Name: "c"}}, 3)
 	require.ErrorContains(t, err, "no leader")
-	how, err := judge(self, []state{{Name: "b"}, {Name: "c", Leads: true}})
+	how, err := judge(self, []state{{Name: "b"}, {Name: "c", Leads: true}}, 3)
 	require.NoError(t, err)
 	require.Equal(t, rejoin, how)
 
 	// A leader whose followers have both restarted doesn't know yet that it is alone.
-	how, _ = judge(self, []state{{Name: "b", Waiting: true, Tail: tail{9, 100}}, {Name: "c", Leads: true}})
+	how, _ = judge(self, []state{{Name: "b", Waiting: true, Tail: tail{9, 100}}, {Name: "c", Leads: true}}, 3)
 	require.Zero(t, how)
+}
+
+func TestOnlyARunningMajorityMakesUpForASilentMember(t *testing.T) {
+	self, leader := state{Name: "a", Waiting: true, Tail: tail{9, 99}}, state{Name: "b", Leads: true}
+	for want, others := range map[admission][]state{rejoin: {leader, {Name: "c"}, {Name: "d"}}, 0: {leader, {Name: "c"}, {Name: "d", Starting: true}}} {
+		how, _ := judge(self, others, 5)
+		require.Equal(t, want, how)
+	}
+	_, err := judge(self, []state{leader}, 3)
+	require.ErrorIs(t, err, errSilence)
+	_, err = judge(self, []state{{Name: "b", Waiting: true}, {Name: "c", Waiting: true}, {Name: "d", Waiting: true}}, 5)
+	require.ErrorIs(t, err, errSilence)
+}
+
+func TestAFarewellCountsOnceAndOnlyForTheSameDisk(t *testing.T) {
+	disk := holding{"founding", tail{3, 9}, ballot{4, 1}}
+	var k keeper
+	_, stale := k.giveBack("a")
+	_, ticket := k.giveBack("a")
+	require.Error(t, k.keep("a", stale, farewell{"late", disk}))
+	require.Error(t, k.keep("b", "", farewell{"unasked", disk}))
+	require.NoError(t, k.keep("a", ticket, farewell{"one", disk}))
+	first, _ := k.giveBack("a")
+	second, _ := k.giveBack("a")
+	kept := state{Farewell: first}
+	require.True(t, attests([]state{kept}, 3, disk))
+	require.False(t, attests([]state{{Farewell: second}}, 3, disk))
+	for _, other := range []holding{{"another", disk.Tail, disk.Ballot}, {"founding", tail{3, 8}, disk.Ballot}, {"founding", disk.Tail, ballot{4, 0}}} {
+		require.False(t, attests([]state{kept}, 3, other))
+	}
+	require.True(t, attests([]state{kept, {}, kept}, 5, disk))
+	require.False(t, attests([]state{kept, {Farewell: farewell{"earlier", disk}}}, 5, disk))
 }

@@ -77,7 +77,7 @@ func (m *member) recordFounding(ctx context.Context, server *etcdserver.EtcdServ
 	return nil
 }
 
-// discountStrangers takes a disk for an empty one if both others are of another founding. It fails if it can't tell which is current.
+// discountStrangers takes a disk for an empty one if most of the members are of another founding. It fails if it can't tell which is current.
 func discountStrangers(members []state) ([]state, error) {
 	holders := map[string]int{}
 	for _, member := range members {
@@ -99,7 +99,7 @@ func discountStrangers(members []state) ([]state, error) {
 		return judged, nil
 	}
 	if len(holders) > 1 {
-		return nil, errors.New("the members' disks are from before and after a recovery, and no two agree; run `spur recover --gather` on each machine, and then `spur recover` on one")
+		return nil, errors.New("the members' disks are from before and after a recovery, and no majority agrees; run `spur recover --gather` on each machine, and then `spur recover` on one")
 	}
 	return members, nil
 }

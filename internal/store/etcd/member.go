@@ -2,8 +2,8 @@
 //
 // A stock member trusts its disk, so one restored from an old copy can help to
 // elect a leader that lacks acknowledged writes. This one is held back at every
-// start, until its vote is safe whatever its disk has lost: see admission.go.
-// No acknowledged write is lost while only one member at a time loses its disk.
+// start, until its vote is safe whatever its disk has lost: see admission.
+// No acknowledged write is lost while only one of three members, or two of five, lose their disks at a time.
 package etcd
 
 import (
@@ -32,8 +32,8 @@ import (
 const (
 	// DefaultElectionTimeout makes a lost leader stall reads for 0.4 to 0.8 s.
 	DefaultElectionTimeout = 400 * time.Millisecond
-	// DefaultQuotaMiB is etcd's advised maximum: hours of log at peak, if trimming stalls.
-	DefaultQuotaMiB = 8 << 10
+	// DefaultQuotaMiB makes etcd's own quota its advised maximum of 8 GiB. It is hours of log at peak, if trimming stalls.
+	DefaultQuotaMiB = 8 << 10 / log.QuotaFactor
 	// handOverLimit bounds a stopping leader's wait for a successor, which may be stopping too.
 	handOverLimit = 500 * time.Millisecond
 	// headCheck is how soon a member finds that its head has gone bad.
@@ -49,7 +49,7 @@ type Config struct {
 	Name string
 	// Dir must exist.
 	Dir string
-	// Members maps each name to its peer address. It has 1 or 3 entries, the same on all.
+	// Members maps each name to its peer address. It has 1, 3 or 5 entries, the same on all.
 	Members map[string]string
 	// Listen is the address for clients. PeerListen is where this member's peer address leads.
 	Listen, PeerListen string
@@ -68,12 +68,15 @@ type Config struct {
 	fakeSync func() time.Duration
 }
 
+// IsSize reports whether a cluster may have so many members.
+func IsSize(members int) bool { return members == 1 || members == 3 || members == 5 }
+
 func (c *Config) validate() error {
 	if _, ok := c.Members[c.Name]; !ok {
 		return fmt.Errorf("the name %q isn't among the members", c.Name)
 	}
-	if len(c.Members) != 1 && len(c.Members) != 3 {
-		return fmt.Errorf("there must be 1 or 3 members, not %d", len(c.Members))
+	if !IsSize(len(c.Members)) {
+		return fmt.Errorf("there must be 1, 3 or 5 members, not %d", len(c.Members))
 	}
 	for name, addr := range c.Members {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
@@ -97,6 +100,7 @@ type member struct {
 	running  atomic.Pointer[running]
 	founding atomic.Pointer[string]
 	peers    *http.Client
+	keeper   keeper
 }
 
 type running struct {
@@ -121,6 +125,7 @@ func Run(ctx context.Context, config Config) error {
 	m.founding.Store(&founding)
 	m.peers = &http.Client{Transport: &http.Transport{TLSClientConfig: config.Trust.TLS(), DisableKeepAlives: true}}
 	if len(m.Members) > 1 {
+		m.admitted.Store(m.isAttested(ctx))
 		stop, err := m.servePeers()
 		if err != nil {
 			return err
@@ -131,7 +136,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	defer stopServer(server)
+	defer m.stop(server)
 	select {
 	case <-server.ReadyNotify():
 	case <-server.StopNotify():
@@ -245,8 +250,14 @@ func (m *member) checkHead(ctx context.Context, server *etcdserver.EtcdServer) e
 	return errors.Join(fmt.Errorf("this member will be refilled when it is started again: %w", err), m.disk.markStarting())
 }
 
-func stopServer(server *etcdserver.EtcdServer) {
+func (m *member) stop(server *etcdserver.EtcdServer) {
 	limit := time.AfterFunc(handOverLimit, server.HardStop)
 	defer limit.Stop()
 	server.Stop()
+	if len(m.Members) == 1 {
+		return
+	}
+	if err := m.sayFarewell(); err != nil {
+		m.Log.Info("the next start needs a majority that runs, or else every member", "reason", err)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strings"
@@ -19,6 +20,7 @@ const (
 	statePath    = "/spur/state"
 	handOverPath = "/spur/hand-over"
 	catchUpPath  = "/spur/catch-up"
+	farewellPath = "/spur/farewell"
 	syncTimePath = "/spur/sync-time"
 )
 
@@ -29,11 +31,13 @@ const (
 	maxAnswer = 4096
 )
 
-// call asks another member, and decodes its answer into result unless that is nil.
-func (m *member) call(ctx context.Context, name, path string, result any) error {
+// call asks another member, and decodes its answer into result unless that is nil. arguments may be nil too.
+func (m *member) call(ctx context.Context, name, path string, arguments url.Values, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	target := url.URL{Scheme: "https", Host: m.Members[name], Path: path, RawQuery: "for=" + url.QueryEscape(m.Name)}
+	query := url.Values{"for": {m.Name}}
+	maps.Copy(query, arguments)
+	target := url.URL{Scheme: "https", Host: m.Members[name], Path: path, RawQuery: query.Encode()}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), nil)
 	if err != nil {
 		return err
@@ -57,11 +61,20 @@ func (m *member) call(ctx context.Context, name, path string, result any) error 
 
 func (m *member) peerHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc(statePath, func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(m.state()) // The caller asks again.
+	mux.HandleFunc(statePath, func(w http.ResponseWriter, r *http.Request) {
+		own := m.state()
+		own.Farewell, own.Ticket = m.keeper.giveBack(r.FormValue("for"))
+		_ = json.NewEncoder(w).Encode(own) // The caller asks again.
 	})
+	mux.Handle(farewellPath, m.onceRunning(func(_ *running, _ http.ResponseWriter, r *http.Request) error {
+		var f farewell
+		if err := json.Unmarshal([]byte(r.FormValue("farewell")), &f); err != nil {
+			return err
+		}
+		return m.keeper.keep(r.FormValue("for"), r.FormValue("ticket"), f)
+	}))
 	mux.Handle(handOverPath, m.onceRunning(func(server *running, _ http.ResponseWriter, r *http.Request) error {
-		return server.handOver(r.Context(), m.Members[r.FormValue("for")])
+		return server.handOver(r.Context(), m.Members[r.FormValue("for")], m.Members[r.FormValue("to")])
 	}))
 	mux.Handle(catchUpPath, m.onceRunning(func(server *running, _ http.ResponseWriter, r *http.Request) error {
 		if err := server.writeNothing(r.Context()); err != nil {
@@ -102,10 +115,9 @@ func (r *running) writeNothing(ctx context.Context) error {
 	return err
 }
 
-// handOver makes the third member, which is neither this one nor the one at
-// waiting, the leader. A leader never lowers its record of what a follower
-// holds, and a follower that holds less panics. A new leader has no such record.
-func (r *running) handOver(ctx context.Context, waiting string) error {
+// handOver makes the member at successor the leader. A leader never lowers its record of what the one at waiting holds, and a
+// follower that holds less panics. A new leader has no such record. A member of 5d20ddae is one of three, and names no successor.
+func (r *running) handOver(ctx context.Context, waiting, successor string) error {
 	if r.Leader() != r.MemberID() {
 		return errors.New("no longer the leader")
 	}
@@ -113,7 +125,8 @@ func (r *running) handOver(ctx context.Context, waiting string) error {
 		return errors.New("the cluster is still forming")
 	}
 	for _, other := range r.Cluster().Members() {
-		if other.ID != r.MemberID() && other.PeerURLs[0] != "https://"+waiting {
+		address := strings.TrimPrefix(other.PeerURLs[0], "https://")
+		if other.ID != r.MemberID() && address != waiting && (successor == "" || address == successor) {
 			return r.MoveLeader(ctx, uint64(r.MemberID()), uint64(other.ID))
 		}
 	}

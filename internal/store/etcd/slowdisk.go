@@ -67,5 +67,5 @@ func (m *member) isQuick(ctx context.Context, name string) bool {
 	ctx, cancel := context.WithTimeout(ctx, slowSync)
 	defer cancel()
 	var took time.Duration
-	return m.call(ctx, name, syncTimePath, &took) == nil && took < quickSync
+	return m.call(ctx, name, syncTimePath, nil, &took) == nil && took < quickSync
 }

@@ -25,7 +25,7 @@ var ErrNotEmpty = errors.New("the next etcd already holds a log")
 // Moving is a Log that may move from one etcd to another while it is in use. All of a log's clients must be given both first.
 //
 // Changing the members of one Raft cluster would pass through two or four of them, and both the rules of package etcd
-// and the witnesses count on one or three. So the log is copied to a fresh etcd instead:
+// and the witnesses count on a fixed, odd number. So the log is copied to a fresh etcd instead:
 //
 //  1. The new etcd is claimed, with a random id. No log can begin in a claimed etcd.
 //  2. The entries are copied, but no head. Without a head nothing can be appended, so the log can't fork.

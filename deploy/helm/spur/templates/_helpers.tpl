@@ -25,7 +25,7 @@ app.kubernetes.io/component: {{ .role }}
 {{- end }}
 
 {{- define "spur.pods" -}}
-{{ eq .role "etcd" | ternary 3 (get .root.Values .role).pods | int }}
+{{ (get .root.Values .role).pods | int }}
 {{- end }}
 
 {{/* What follows a pod's name in DNS. */}}

@@ -1,6 +1,6 @@
 //go:build stress
 
-// Package etcd_test runs three `spur etcd` processes, and takes their disks away.
+// Package etcd_test runs three or five `spur etcd` processes, and takes their disks away.
 package etcd_test
 
 import (
@@ -22,7 +22,7 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-type trio struct {
+type cluster struct {
 	t        testing.TB
 	workshop harness.Workshop
 	pool     *rpc.Pool
@@ -35,46 +35,53 @@ type trio struct {
 
 type member struct {
 	*harness.Spawned
-	trio            *trio
+	cluster         *cluster
 	name, dir, addr string
 	args            []string
 }
 
 // newTrio returns three members that have yet to be started.
-func newTrio(t testing.TB) *trio {
-	c := &trio{t: t, workshop: harness.NewWorkshop(t)}
+func newTrio(t testing.TB) *cluster { return newCluster(t, 3) }
+
+func newCluster(t testing.TB, size int) *cluster {
+	c := &cluster{t: t, workshop: harness.NewWorkshop(t)}
 	secretFile := filepath.Join(c.workshop.Dir, "secret")
 	require.NoError(t, os.WriteFile(secretFile, []byte(rpc.NewSecret()), 0o600))
 	trust, err := rpc.LoadTrust(secretFile)
 	require.NoError(t, err)
 	c.pool = trust.NewPool()
 	t.Cleanup(c.pool.Close)
-	peers := fmt.Sprintf("a=%s,b=%s,c=%s", harness.FreeAddress(t), harness.FreeAddress(t), harness.FreeAddress(t))
-	var addrs []string
-	for _, name := range []string{"a", "b", "c"} {
-		m := &member{trio: c, name: name, dir: filepath.Join(c.workshop.Dir, name), addr: harness.FreeAddress(t)}
-		m.args = []string{"etcd", "--name", name, "--data", m.dir, "--listen", m.addr, "--members", peers, "--secret-file", secretFile}
+	names := strings.Split("abcde"[:size], "")
+	var peers, addrs []string
+	for _, name := range names {
+		peers = append(peers, fmt.Sprintf("%s=%s", name, harness.FreeAddress(t)))
+	}
+	for _, name := range names {
+		m := &member{cluster: c, name: name, dir: filepath.Join(c.workshop.Dir, name), addr: harness.FreeAddress(t)}
+		m.args = []string{"etcd", "--name", name, "--data", m.dir, "--listen", m.addr, "--members", strings.Join(peers, ","), "--secret-file", secretFile}
 		c.members, addrs = append(c.members, m), append(addrs, m.addr)
 	}
 	c.log = log.NewEtcd(c.pool, addrs)
 	return c
 }
 
-func startTrio(t testing.TB) *trio {
-	c := newTrio(t)
+func startTrio(t testing.TB) *cluster { return startCluster(t, 3) }
+
+func startCluster(t testing.TB, size int) *cluster {
+	c := newCluster(t, size)
 	c.start(c.members...)
 	return c
 }
 
 // start starts members and waits until they serve.
-func (c *trio) start(members ...*member) {
+func (c *cluster) start(members ...*member) {
 	for _, m := range members {
 		m.spawn()
 	}
 	c.await(members...)
 }
 
-func (c *trio) await(members ...*member) {
+func (c *cluster) await(members ...*member) {
 	for _, m := range members {
 		harness.Eventually(c.t, m.name+" to serve", func(ctx context.Context) error {
 			require.True(c.t, m.Alive(), "%s has ended", m.name)
@@ -84,13 +91,13 @@ func (c *trio) await(members ...*member) {
 	}
 }
 
-func (c *trio) crashAll() {
+func (c *cluster) crashAll() {
 	for _, m := range c.members {
 		m.Crash()
 	}
 }
 
-func (c *trio) leader() (leader *member) {
+func (c *cluster) leader() (leader *member) {
 	harness.Eventually(c.t, "a leader", func(ctx context.Context) error {
 		for _, leader = range c.members {
 			status, err := pb.NewMaintenanceClient(c.pool.Conn(leader.addr)).Status(ctx, &pb.StatusRequest{})
@@ -104,14 +111,14 @@ func (c *trio) leader() (leader *member) {
 }
 
 func (m *member) spawn(extra ...string) {
-	m.Spawned = m.trio.workshop.Spawn(m.name, append(m.args, extra...)...)
+	m.Spawned = m.cluster.workshop.Spawn(m.name, append(m.args, extra...)...)
 	m.Dir = m.dir
 }
 
-func (m *member) setDisk(from string) { harness.ReplaceDir(m.trio.t, m.dir, from) }
+func (m *member) setDisk(from string) { harness.ReplaceDir(m.cluster.t, m.dir, from) }
 
 func (m *member) awaitOutput(text string) {
-	harness.Eventually(m.trio.t, m.name+" to say "+text, func(context.Context) error {
+	harness.Eventually(m.cluster.t, m.name+" to say "+text, func(context.Context) error {
 		if !strings.Contains(m.Output(), text) {
 			return errors.New("it hasn't")
 		}
@@ -119,7 +126,7 @@ func (m *member) awaitOutput(text string) {
 	})
 }
 
-func (c *trio) appendOne(ctx context.Context) error {
+func (c *cluster) appendOne(ctx context.Context) error {
 	head, err := c.log.Head(ctx)
 	if err != nil {
 		return err
@@ -131,14 +138,14 @@ func (c *trio) appendOne(ctx context.Context) error {
 	return err
 }
 
-func (c *trio) write(n int) {
+func (c *cluster) write(n int) {
 	for range n {
 		harness.Eventually(c.t, "a write", c.appendOne)
 	}
 }
 
 // keepWriting appends in the background until stop is called.
-func (c *trio) keepWriting() (stop func()) {
+func (c *cluster) keepWriting() (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var writer sync.WaitGroup
 	writer.Go(func() {
@@ -152,7 +159,7 @@ func (c *trio) keepWriting() (stop func()) {
 }
 
 // lost counts the acknowledged entries that a member's log lacks.
-func (c *trio) lost(m *member) (lost int) {
+func (c *cluster) lost(m *member) (lost int) {
 	source := log.NewEtcd(c.pool, []string{m.addr})
 	var head log.Position
 	harness.Eventually(c.t, "the head", func(ctx context.Context) (err error) {
@@ -177,7 +184,7 @@ func (c *trio) lost(m *member) (lost int) {
 	return lost
 }
 
-func (c *trio) requireNothingLost() {
+func (c *cluster) requireNothingLost() {
 	require.NotEmpty(c.t, c.acknowledged)
 	for _, m := range c.members {
 		require.Zero(c.t, c.lost(m), "acknowledged entries that %s lacks, of %d", m.name, len(c.acknowledged))
