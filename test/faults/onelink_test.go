@@ -93,7 +93,7 @@ func TestNoShardIsMissingWhileAZonesLinksReturnOneByOne(t *testing.T) {
 		toEach(outside, func(b *harness.Member) { eachWay(tr.Cut, a, b) })
 	}
 	tr.admin = outside[slices.IndexFunc(outside, func(m *harness.Member) bool { return m.Role == harness.Gateway })].Admin
-	tr.Await("the zone's processes to be down", func(ctx context.Context) error {
+	tr.Await("the zone's processes to be down", func(context.Context) error {
 		if slices.ContainsFunc(tr.status().Machines, func(m contract.Machine) bool { return !m.Up }) {
 			return nil
 		}
