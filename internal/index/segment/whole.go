@@ -1,5 +1,7 @@
 package segment
 
+import "github.com/spur-search/spur/internal/search/planner"
+
 // A short segment's lists take less time to intersect whole than to sample, order and read by stretches. Most segments are short:
 // all of a small shard's, and the newer ones of a full shard. So a plain query is evaluated there at once, in the order of its sequence.
 //
@@ -14,9 +16,9 @@ const (
 	MostPlainTerms, mostPlainUses, mostPlainLists = 3, mostSets / MostPlainTerms, 128
 )
 
-// evaluatesWhole reports whether the segment, the request and a clause all allow that.
+// evaluatesWhole reports whether the segment, the request and a clause all allow that. The clause may be nil.
 func (fd *finder) evaluatesWhole(c *clause) bool {
-	if !fd.scratch.IsPlain || fd.stored.blocks > mostShortBlocks {
+	if c == nil || c.op == planner.All || !fd.scratch.IsPlain || fd.stored.blocks > mostShortBlocks {
 		return false
 	}
 	if fd.stored.small() {
@@ -28,24 +30,39 @@ func (fd *finder) evaluatesWhole(c *clause) bool {
 // IsShort reports whether a query's candidates are usually found as quickly without a Within as with one.
 func (s *Segment) IsShort() bool { return s.stored.blocks <= mostShortBlocks }
 
-// whole is inOneBlock for a query that evaluatesWhole. It is not ok if there are too many blocks to begin with.
+// whole is inOneBlock for a query that can be evaluated so, and is otherwise not ok.
 func (fd *finder) whole(q *Query, within Within) (_ *Candidates, ok bool) {
+	first, second := q.root, (*clause)(nil)
+	// A weak regex's root may be a hundred alternatives, of which its refinement leaves nothing to ask.
+	beginsRefined := !fd.evaluatesWhole(first)
+	if beginsRefined {
+		if !fd.scratch.IsPlain || fd.stored.small() || fd.stored.blocks > mostShortBlocks {
+			return nil, false
+		}
+		first, second = fd.refinementOf(q), q.root
+		if !fd.evaluatesWhole(first) {
+			return nil, false
+		}
+	}
 	sc := fd.scratch
 	blocks := sc.takeBlocks()
 	defer func() { sc.giveBlocks(blocks) }()
 	if fd.stored.small() {
-		blocks, ok = fd.appendSigned(blocks, q.root), true
+		blocks, ok = fd.appendSigned(blocks, first), true
 	} else {
-		blocks, ok = fd.appendSequence(blocks, &q.root.orderedFor(fd.stored.ofLines).sequence)
+		blocks, ok = fd.appendSequence(blocks, &first.orderedFor(fd.stored.ofLines).sequence)
 	}
 	if !ok {
 		return nil, false
 	}
 	blocks = fd.keepWithin(blocks, within)
-	if len(blocks) > 0 {
-		blocks = fd.keepRefined(blocks, fd.refinementOf(q))
+	if len(blocks) == 0 {
+		return noCandidates, true
 	}
-	return fd.candidatesIn(q, blocks), true
+	if !beginsRefined {
+		second = fd.refinementOf(q)
+	}
+	return fd.candidatesIn(q, fd.keepAdmitted(blocks, second)), true
 }
 
 // candidatesIn returns those of a query whose set is known to have just some blocks. It copies them.
@@ -108,19 +125,19 @@ func (fd *finder) keepWithin(blocks []uint32, within Within) []uint32 {
 	return blocks
 }
 
-// keepRefined drops the blocks that a refinement rules out, in place. There must be some, and it may be nil.
-func (fd *finder) keepRefined(blocks []uint32, refinement *clause) []uint32 {
-	if refinement == nil {
+// keepAdmitted drops the blocks that a clause rules out, in place. There must be some, and the clause may be nil.
+func (fd *finder) keepAdmitted(blocks []uint32, c *clause) []uint32 {
+	if c == nil || c.op == planner.All {
 		return blocks
 	}
-	if !fd.stored.small() && fd.evaluatesWhole(refinement) {
-		return fd.keepSteps(blocks, refinement.orderedFor(fd.stored.ofLines).steps)
+	if !fd.stored.small() && fd.evaluatesWhole(c) {
+		return fd.keepSteps(blocks, c.orderedFor(fd.stored.ofLines).steps)
 	}
-	further := fd.bind(refinement)
-	if further == nil {
+	set := fd.bind(c)
+	if set == nil {
 		return blocks[:0]
 	}
-	return further.keep(blocks)
+	return set.keep(blocks)
 }
 
 // appendSigned appends the visible blocks of a small segment whose signatures admit a clause.

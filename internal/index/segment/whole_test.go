@@ -40,7 +40,11 @@ func TestEvaluatingWholeFindsWhatStretchesDo(t *testing.T) {
 			}
 			for range 100 {
 				seen, refinement := []*Mask{nil, &mask}[r.IntN(2)], randomPlan(r, docs, 1)
-				q := Compile(randomPlan(r, docs, r.IntN(3)), false).Refined(func() *planner.Plan { return refinement })
+				root := randomPlan(r, docs, r.IntN(3))
+				if r.IntN(4) == 0 { // This isn't plain, so its refinement goes first.
+					root = &planner.Plan{Op: planner.Or, Kids: slices.Repeat([]*planner.Plan{root}, mostPlainUses+1)}
+				}
+				q := Compile(root, false).Refined(func() *planner.Plan { return refinement })
 				other := Compile(randomPlan(r, docs, 1), false)
 				within := Within{{s.SetOf(randomDocsOf(r, s, 2)), s.SetOf(randomDocsOf(r, s, 100))}}
 				plain, lazy := s.Seeing(&Scratch{IsPlain: true}, seen), s.Seeing(new(Scratch), seen)
