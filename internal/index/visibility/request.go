@@ -95,6 +95,8 @@ func (r *Request) ownListsAmong(lives *locations.Lives) locations.List {
 	}
 	r.shared = r.shared[:0]
 	switch count := int(own.GetCardinality()); {
+	case min(count, len(filed)) >= locations.ManyLists:
+		return roaring.And(own, lives.ListSet()).ToArray()
 	case len(filed)*passedPerSearch < count && !r.hasOwnLists:
 		r.shared = slices.DeleteFunc(append(r.shared, filed...), func(list uint32) bool { return !own.Contains(list) })
 	case count*passedPerSearch < len(filed):
