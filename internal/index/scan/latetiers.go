@@ -58,7 +58,13 @@ func (p *shardScan) inLateTiers(pass []source) []source {
 		return nil
 	}
 	sources := c.sources(cover{locations: qualified})
-	if triesPerCandidate*qualified.count > candidates && !p.hasCandidates(sources, expectedInSample*triesPerHit) {
+	if triesPerCandidate*qualified.count <= candidates {
+		return sources
+	}
+	if p.lateSample == nil {
+		p.lateSample = new(p.hasCandidates(sources, expectedInSample*triesPerHit))
+	}
+	if !*p.lateSample {
 		return nil
 	}
 	return sources

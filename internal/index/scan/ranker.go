@@ -148,7 +148,7 @@ func (k *ranker) tierIn(class rank.Class, hit locations.Ref, exact bool) (tier u
 	switch {
 	case k.file.spans.OnePath():
 		return k.file.tierOf(hit), k.mayBeIn(class, hit, exact) && (!exact || k.classAt(hit) == class) && k.meter.Err() == nil
-	case class.Basis() == rank.ByDefinition && k.file.spans.HasMany() && !k.mayDefine(class):
+	case k.file.shard.lacks(class), class.Basis() == rank.ByDefinition && k.file.spans.HasMany() && !k.mayDefine(class):
 		return 0, false
 	}
 	at, ok := k.oneOfBestTier(k.matchingIn(class, readerThen, exact))
