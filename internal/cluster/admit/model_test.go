@@ -290,6 +290,7 @@ func (m *model) isNarrow() (narrow bool) {
 
 func (m *model) narrowRound(ticket *Ticket, number int, begin, way time.Duration) {
 	delay := way + m.book(&m.shards[m.machines/2+number%(m.machines/2)], m.shard.search)
+	m.locked(func() { delay += m.distance })
 	time.Sleep(delay)
 	ticket.Observe(Delays{Catalog: begin, Shards: delay, Slowest: delay})
 }

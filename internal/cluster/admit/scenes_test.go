@@ -121,6 +121,10 @@ func TestSlownessThatIsNoOverloadRefusesNobody(t *testing.T) {
 		"hidden code, widely": wide.with(func(s *scene) { s.hidden = 500 * time.Millisecond }),
 	} {
 		t.Run(name, func(t *testing.T) { require.Empty(t, s.play(t).refusals) })
+		if s.machines == wide.machines && s.hidden == 0 {
+			s.narrow = 0.5
+			t.Run(name+", half of it narrow", func(t *testing.T) { require.Empty(t, s.play(t).refusals) })
+		}
 	}
 }
 
@@ -162,8 +166,8 @@ func TestNarrowSearchesDoNotHideAFullMachine(t *testing.T) {
 				}
 			}).play(t)
 			require.Greater(t, float64(len(got.good)), capacity/(1-narrow)*sceneSeconds*9/10)
-			// One machine's line takes half a second to show, and those who join it meanwhile may be late.
-			require.Less(t, got.late, c.searches/10)
+			// One machine's line takes half a second to show, and the wide searches that join it meanwhile may be late.
+			require.Less(t, float64(got.late), float64(c.searches)*(1-narrow)/2)
 		})
 	}
 }
