@@ -135,6 +135,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [quotas](quotas.md) | How owners share the last room on the shards' disks |
 | [spreading-blobs](spreading-blobs.md) | How the empty file and popular blobs are divided among the shards, and stay one result |
 | [zones-and-weights](zones-and-weights.md) | How replicas are spread over zones and unequal machines, and how a new one is warmed |
+| [twinless-machines](twinless-machines.md) | Why one full machine failed searches without a zone, and why narrow searches hid it from the limit |
 | [losing-a-zone](losing-a-zone.md) | Where twins and feeders go, so that a lost zone costs the others only half as much again |
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |

@@ -19,6 +19,8 @@ It had two throttles on the rate, and a ramp on the searches in flight. The shar
 | At most four times what was in flight | It bounds a surge before any answer, which was the ramp's job | |
 | A shard process gives a begun search's next 25 ms four fifths of a full core | The limit keeps the cores full of first rounds, so later ones starved | Adding their wait to the delay. First rounds still filled the cores, and 51 to 399 searches a scene were late |
 
+That model had only wide searches, and [narrow ones hid a full machine](twinless-machines.md).
+
 ## The simulation
 
 `admit/model_test.go` plays open-loop traffic through real queues on a virtual clock. Gateways, links, the catalog, shards' cores and disks each queue, and machines stall.
@@ -48,7 +50,7 @@ Each old controller was then switched off alone.
 | The shards' throttle | Nothing got worse. With a sick machine of four, refusals fell from 2,852 to 0 | Deleted |
 | The ramp | A tenfold surge had 1,958 late, and none with it | Replaced |
 | The most steps at high priority | Nothing got worse | Deleted |
-| The shorter backlog of long steps in a crowd | Nothing | Deleted |
+| The shorter backlog of long steps in a crowd | Nothing | Deleted, and then restored: the manual promised it, and no scene had long steps beside a crowd of ordinary ones |
 | Crowd detection | Beside 500 flooders, others' median rose from 3 to 242 ms. But beside 50 it had crowded out the light users themselves | Kept. It spares users who pause |
 | Shedding a crowd | A refusal took 500 ms, and not 103 | Kept |
 | The wide limit on heavy callers | A lone flooder's good answers fell from 5,264 to 798 | Kept |

@@ -43,6 +43,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A later run of a recovery replaced the copy that a disk had chosen](a-later-run-replaced-the-chosen-copy.md)
 - [An interrupted recovery left a poorer seed in force](an-interrupted-recovery-left-a-poorer-seed.md)
 - [A leader that had missed a recovery took pushes while it listed the store](a-leader-that-missed-a-recovery-took-pushes.md)
+- [A gateway that returned from a cut lacked shards](a-returning-gateway-lacked-shards.md)
 - [An excluded repository kept newcomers out](an-excluded-repository-kept-newcomers-out.md)
 
 ## From fed33ff0 to 5d20ddae
