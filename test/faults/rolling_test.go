@@ -93,6 +93,7 @@ func beginRollingIn(t *testing.T, seed uint64, pair releases, shape harness.Shap
 		c.Gateways, c.Proxied = []string{r.balancer.URL}, true
 	})
 	r.admin = &contract.Client{URL: r.balancer.URL, Token: r.AdminToken}
+	r.awaitLeave()
 	return r
 }
 
@@ -122,14 +123,19 @@ func (r *rolling) restart(number int, binary string, whileStopped func(catalog *
 		}
 		r.AwaitHealthy()
 	})
-	r.Await("leave to stop the next machine", func(context.Context) error {
+	r.awaitLeave()
+	r.servesFor(brief)
+}
+
+// awaitLeave waits until the status lets any machine stop.
+func (r *rolling) awaitLeave() {
+	r.Await("leave to stop a machine", func(context.Context) error {
 		status := r.fullStatus()
-		if down := api.DescribeEtcd(status.Etcd); len(status.Catalogs) < 3 || strings.Contains(down, api.MemberDown) {
-			return fmt.Errorf("the catalogs are %v, and etcd is %s", status.Catalogs, down)
+		if etcd := api.DescribeEtcd(status.Etcd); len(status.Catalogs) < 3 || strings.Contains(etcd, api.MemberDown) {
+			return fmt.Errorf("the catalogs are %v, and etcd is %s", status.Catalogs, etcd)
 		}
 		return nil
 	})
-	r.servesFor(brief)
 }
 
 func (tr *trial) fullStatus() (status api.Status) {

@@ -273,7 +273,7 @@ func (f *Fleet) Follower(role string) *Member {
 	return slices.DeleteFunc(f.Members(role), func(m *Member) bool { return m == leader })[0]
 }
 
-// AwaitHealthy waits until the running members could take another fault: each etcd member votes,
+// AwaitHealthy waits until the running members could take another fault: each etcd member votes and serves,
 // each gateway is ready, and each shard process is up, with every replica serving.
 func (f *Fleet) AwaitHealthy() {
 	f.t.Helper()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 
@@ -119,7 +120,15 @@ func (m *Member) healthy(ctx context.Context) error {
 		if err == nil && (led != 1 || learner != 0) {
 			err = errors.New("it doesn't vote yet")
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		// It is a witness only once its client port is open, which may be seconds later.
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", m.listen)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
 	case Gateway:
 		if err := m.Admin.Ready(ctx); err != nil {
 			return err
