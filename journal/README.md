@@ -56,6 +56,8 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [lists-in-scope](lists-in-scope.md) | Why shards get only the reader lists in a query's scope |
 | [catalog-with-age](catalog-with-age.md) | How teams, late pages, ids and horizons stay bounded |
 | [old-formats](old-formats.md) | How the log of every release still folds, with no version branch in today's rules |
+| [restarting-in-batches](restarting-in-batches.md) | Which hosts may stop together, how a restart knows that they are back, and how twins index again only once |
+| [a-second-fault-in-etcd](a-second-fault-in-etcd.md) | Five members, and what three can and can't outlast |
 | [rolling-upgrades](rolling-upgrades.md) | How two releases run side by side, and how data that is too new is told from damage |
 | [moving-a-cluster](moving-a-cluster.md) | How `spur up` moves to several machines with its tokens, and the log to another etcd |
 | **The index** | |

@@ -278,6 +278,13 @@ CI failed in two tests, and only the end of its log was kept. It now ends with e
 The second passed 64 upgrades with their undoing on the commit that had failed, at load averages of 180 to 800. So did variants with three times the restarts, with downtimes under 1.5 s, and with only the leaders restarting.
 The machine was two to four times as slow as CI, so a race that needs speed may have been missed.
 
+A later reading found one assumption, in the test. Its first stop followed the cluster's start without asking the status, and the harness took an etcd member for healthy once it had a leader. A member is a witness only once its client port is open.
+In 1 of 48 starts on busy cores, the harness was satisfied 0.9 s before that, while the status rightly named both other members as needed. A scratch test that stopped a machine at once got 503 for two seconds in 1 of 83 runs, whose logs weren't kept.
+That would explain why more restarts didn't show it, since only the first was exposed. It isn't proved to be what CI met. The harness now waits for the port, and the test for the status.
+
+A wrong guess came first: that a sole replica declines after 200 ms while its feeder stalls. With one machine down, pausing a gateway or a catalog for up to 1.5 s made none of about 3,000 answers partial.
+Pausing the sole replica, or one of the two etcd members, for 0.9 s or more does fail requests that have a timeout of a second. So the test can still fail on a machine that stalls for so long.
+
 ## What the checker didn't know of spread blobs and dates
 
 `TestAnswersStayRightWhileDataIsLostForGood` failed in both of its cases once those two had been added, and so did the test of spread blobs under faults. The checker was wrong twice.

@@ -27,7 +27,7 @@ const (
 	poll = 500 * time.Millisecond
 	// complainEvery spaces out the lines that say what a restart waits for.
 	complainEvery = 10 * time.Second
-	// defaultParts makes 1,000 hosts about a dozen batches, which take under an hour at four minutes each.
+	// defaultParts makes 1,000 hosts about 14 batches, which take under an hour at four minutes each.
 	defaultParts = 10
 )
 
