@@ -99,6 +99,8 @@ type Status struct {
 	// LastBackup is the moment that the newest backup holds, or zero if none is known. BackupStale means that it is over a day old.
 	LastBackup  time.Time `json:"last_backup,omitzero"`
 	BackupStale bool      `json:"backup_stale"`
+	// BackupFollower is nil unless a backup follows the cluster, or did in the last week.
+	BackupFollower *BackupFollower `json:"backup_follower,omitempty"`
 	// AuditFailing means that the gateway which answered couldn't write its last audit line, and so refuses reads.
 	AuditFailing bool `json:"audit_failing,omitzero"`
 	// Catalogs are the addresses of those that are up, and have caught up with the log.
@@ -253,4 +255,11 @@ type ErrorResponse struct {
 type MovedEtcd struct {
 	// Etcd has the addresses of the members that now hold the log.
 	Etcd []string `json:"etcd"`
+}
+
+// BackupFollower describes a backup that follows the cluster.
+type BackupFollower struct {
+	// LagSeconds is at least the age of the oldest write that it lacks. Behind means that this is over a minute.
+	LagSeconds int  `json:"lag_seconds"`
+	Behind     bool `json:"behind"`
 }

@@ -1363,8 +1363,9 @@ components:
         outage: {type: boolean, description: Over half of the machines are down. Their replicas aren't rebuilt unless they are drained.}
         format: {type: integer, description: "The cluster's format, which finishing an upgrade raises."}
         upgrade: {$ref: "#/components/schemas/Upgrade"}
-        last_backup: {type: string, format: date-time, description: "The moment that the newest backup holds, if there is one. A new backup shows within 5 minutes."}
+        last_backup: {type: string, format: date-time, description: "The moment that the newest backup holds, if there is one. A new backup shows within a minute."}
         backup_stale: {type: boolean, description: That moment is over 26 hours ago.}
+        backup_follower: {$ref: "#/components/schemas/BackupFollower"}
         audit_failing: {type: boolean, description: "The gateway that answered couldn't write its last audit line, and so refuses reads."}
         lag: {$ref: "#/components/schemas/Lag"}
         stale: {$ref: "#/components/schemas/Stale"}
@@ -1384,6 +1385,13 @@ components:
           description: All other hosts. Those of one batch, or any part of it, may be stopped together now.
           items: {type: array, items: {type: string}}
         processes: {type: array, items: {$ref: "#/components/schemas/Process"}, description: "Those that run, of every role."}
+    BackupFollower:
+      description: A backup that follows the cluster, or did in the last week.
+      type: object
+      required: [lag_seconds, behind]
+      properties:
+        lag_seconds: {type: integer, description: At least the age of the oldest write that it lacks.}
+        behind: {type: boolean, description: That is over a minute.}
     Upgrade:
       type: object
       description: Present while some process runs a release with a later format than the cluster's.

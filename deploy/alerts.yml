@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: No backup has succeeded for over a day.
           description: Run `spur backup` by hand; it says why it fails. If it succeeds, check that its keys may write to the store. This never fires for a cluster that has had no backup and no restore.
+      - alert: SpurBackupBehind
+        expr: max(spur_catalog_backup_lag_seconds) > 60
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The backup that follows the cluster is over a minute behind.
+          description: A loss of the store would lose all writes since. See that `spur backup --follow` runs, and read its log. If it only copies too slowly, add machines with --assist.
       - alert: SpurStoreShared
         expr: spur_catalog_store_shared > 0
         labels: {severity: page}

@@ -111,6 +111,15 @@ tests:
         exp_samples:
           - {labels: '{}', value: 1}
 
+  - name: a follower fires once it stays behind
+    interval: 1m
+    input_series:
+      - {series: 'spur_catalog_backup_lag_seconds{instance="leader"}', values: 10x9 90 10x9 70+60x20}
+      - {series: 'spur_catalog_backup_lag_seconds{instance="other"}', values: 0x41}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="SpurBackupBehind", alertstate="firing"})', eval_time: 20m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="SpurBackupBehind", alertstate="firing"})', eval_time: 27m, exp_samples: [{labels: '{}', value: 1}]}
+
   - name: a log floor that stands still fires
     interval: 1m
     input_series:

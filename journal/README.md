@@ -44,6 +44,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [provisional-begin](provisional-begin.md) | How shards are asked before the witnesses have answered |
 | [etcd-rejoin](etcd-rejoin.md) | How an etcd member returns when its disk can't be trusted |
 | [recovery](recovery.md) | How a cluster outlives etcd, knows that a store is its own, and is backed up. **Partly superseded by [what-proves-a-store](what-proves-a-store.md)** |
+| [following-backups](following-backups.md) | How a backup pins its state, divides its copying, and follows the cluster |
 | [a-recovery-decides-once](a-recovery-decides-once.md) | How a recovery gathers every disk, and decides once |
 | [history-has-an-identity](history-has-an-identity.md) | How a process proves its history, why silence proves nothing, and how recoveries are tested at random |
 | [store-has-an-identity](store-has-an-identity.md) | How a process proves that its object store is the cluster's. **Partly superseded by [what-proves-a-store](what-proves-a-store.md)** |

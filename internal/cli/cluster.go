@@ -105,10 +105,8 @@ func printStatus(w io.Writer, s *api.Status, untrusted []string, all bool) error
 	if s.AuditFailing {
 		table.row("audit", "this gateway can't write its audit log, so it refuses all reads; its own log has the cause")
 	}
-	if s.BackupStale {
-		table.row("backup", "stale: the newest is from "+humanize.Time(s.LastBackup)+"; `spur backup` says why it fails")
-	} else if !s.LastBackup.IsZero() {
-		table.row("backup", "from "+humanize.Time(s.LastBackup))
+	if !s.LastBackup.IsZero() {
+		table.row("backup", describeBackup(s))
 	}
 	table.row("etcd", api.DescribeEtcd(s.Etcd))
 	if len(s.NextEtcd) > 0 {

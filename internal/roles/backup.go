@@ -28,6 +28,8 @@ type backingUp struct {
 	to     storeFlags
 	work   string
 	verify bool
+	follow bool
+	assist bool
 	logs   logFlags
 }
 
@@ -38,7 +40,8 @@ func backupCommand() *cobra.Command {
 			"Only a cluster that runs, or the --data of a stopped `spur up`, can prove that. Otherwise it copies, and fails.\n"+
 			"Run again with the same --to, it copies only what is new, and removes what is no longer needed.\n"+
 			"While a repository is damaged, the states from before that are kept too.\n"+
-			"`spur recover --from` restores it. It holds all code, so guard it as you do the store.")
+			"With --follow it then keeps the copy seconds behind the cluster. Other machines share the copying with --assist.\n"+
+			"`spur recover` restores it, or starts a cluster on it. It holds all code, so guard it as you do the store.")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		slog.SetDefault(b.logs.logger(cmd.ErrOrStderr()))
 		return b.run(cmd.Context(), cmd)
@@ -50,6 +53,13 @@ func backupCommand() *cobra.Command {
 	// It finds and replaces damage in the backup. It is off because it reads the whole backup, where a run otherwise copies only what is new; its
 	// cost wasn't measured. Turn it on now and then. See journal/recovery.md.
 	flags.BoolVar(&b.verify, "verify", false, "also read all that the backup already has, and replace what is damaged")
+	// It cuts what a loss of the store loses to seconds. It is off because the command then never ends, and copies every checkpoint that the
+	// cluster takes. Turn it on, under a supervisor, where a day's writes matter. See journal/following-backups.md.
+	flags.BoolVar(&b.follow, "follow", false, "keep the backup current until stopped")
+	// Each assistant adds one machine's rate. It is a role and no setting. See journal/following-backups.md.
+	flags.BoolVar(&b.assist, "assist", false, "only copy for the runs that another machine makes to the same --to, until stopped")
+	cmd.MarkFlagsMutuallyExclusive("assist", "follow")
+	cmd.MarkFlagsMutuallyExclusive("assist", "verify")
 	b.logs.add(flags)
 	markRequired(cmd, "to")
 	return cmd
@@ -71,33 +81,58 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 	if err := b.to.createBeside(b.store); err != nil {
 		return err
 	}
+	switch {
+	case b.assist:
+		err = recovery.Assist(ctx, config)
+	case b.follow:
+		err = recovery.Follow(ctx, config, func(result *recovery.BackupResult) {
+			b.report(ctx, cmd.OutOrStdout(), config.To, result)
+			fmt.Fprintln(cmd.OutOrStdout(), "Following the cluster. `spur status` shows how far the backup is behind.")
+		})
+	default:
+		err = b.once(ctx, cmd.OutOrStdout(), config)
+	}
+	if errors.Is(err, objstore.ErrNoStore) && !cmd.Flags().Changed("store") {
+		return fmt.Errorf("%w\nName the store with --store, or the cluster's folder with --data", err)
+	}
+	return recovery.ReportDamage(ctx, config.From, err)
+}
+
+func (b *backingUp) once(ctx context.Context, out io.Writer, config recovery.BackupConfig) (err error) {
 	config.StoppedLog, err = b.readStoppedLog()
 	if err != nil {
 		slog.Warn("etcd's folder can't show that the store is current", "error", err)
 	}
 	result, err := recovery.Backup(ctx, config)
-	if errors.Is(err, objstore.ErrNoStore) && !cmd.Flags().Changed("store") {
-		return fmt.Errorf("%w\nName the store with --store, or the cluster's folder with --data", err)
-	}
-	if err != nil && !errors.Is(err, recovery.ErrUnproved) {
-		return recovery.ReportDamage(ctx, config.From, err)
-	}
-	fmt.Fprintf(cmd.OutOrStdout(), "The backup has %s as of %s.\nCopied %d objects (%.1f MB), of which %d replace damaged ones. Removed %d.\n",
-		repositories(int(result.Repos)), recovery.Moment(result.AsOf), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
-	if result.DamagedRepos > 0 {
-		const shown = 10
-		fmt.Fprintf(cmd.OutOrStdout(), "%s had lost data in the cluster, and will need a full push after a restore too, such as:\n  %s\n",
-			repositories(int(result.DamagedRepos)), strings.Join(result.DamagedNames[:min(shown, len(result.DamagedNames))], "\n  "))
-		tellOfEarlierStates(ctx, cmd.OutOrStdout(), config.To, b.work)
+	if err == nil || errors.Is(err, recovery.ErrUnproved) {
+		b.report(ctx, out, config.To, result)
 	}
 	if err != nil {
 		return err
 	}
 	// Keys that can only read the store are enough for the backup itself.
-	if err := archive.WriteReceipt(ctx, config.From, result.Cluster, result.AsOf); err != nil {
+	err = archive.WriteReceipt(ctx, config.From, result.Cluster, result.AsOf)
+	if err == nil && result.WasFollowed {
+		err = archive.DropFollowerReceipts(ctx, config.From, result.Cluster)
+	}
+	if err != nil {
 		slog.Warn("can't note this backup in the store, so the cluster's metrics won't show it", "error", err)
 	}
 	return nil
+}
+
+func (b *backingUp) report(ctx context.Context, out io.Writer, backup objstore.Store, result *recovery.BackupResult) {
+	fmt.Fprintf(out, "The backup has %s as of %s.\nCopied %d objects (%.1f MB), of which %d replace damaged ones. Removed %d.\n",
+		repositories(int(result.Repos)), recovery.Moment(result.AsOf), result.Copied, float64(result.CopiedBytes)/1e6, result.Replaced, result.Removed)
+	if result.Assistants > 0 {
+		fmt.Fprintf(out, "%s shared the copying.\n", english.Plural(result.Assistants, "assistant", ""))
+	}
+	if result.DamagedRepos > 0 {
+		const shown = 10
+		fmt.Fprintf(out, "%s had lost data in the cluster, and will need a full push after a restore too, such as:\n  %s\n",
+			repositories(int(result.DamagedRepos)), strings.Join(result.DamagedNames[:min(shown, len(result.DamagedNames))], "\n  "))
+		tellOfEarlierStates(ctx, out, backup, b.work)
+	}
 }
 
 // readStoppedLog returns nothing unless --data is that of a `spur up` which isn't running. Only that has every member of its etcd.

@@ -47,6 +47,7 @@ func recoverCommand() *cobra.Command {
 		"It goes on from the store's copy of the log, and from any catalog's disk in --data. Without etcd nothing\n"+
 			"proves that no answered write is missing, so it says what may be, changes nothing without --accept-loss,\n"+
 			"and ends all tokens. Then start the cluster as usual.\n\n"+
+			"A backup that is given as --store becomes the cluster's store, with no copying. --from copies one, and leaves it as it is.\n\n"+
 			"On several machines, first run it with --gather on each that has etcd or a catalog, and then once without.\n"+
 			"docs/recovery.md has the steps. --accept-loss, --gather, --keep and --lost count only on the command line.")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -176,6 +177,9 @@ func (r *recovering) handIn(ctx context.Context, config recovery.Config) error {
 	return nil
 }
 
+const takesBackup = "THE BACKUP BECOMES THE CLUSTER'S STORE. It is then no backup any more, and any earlier states in it are removed.\n" +
+	"If the old cluster still runs, nothing that it answers reaches this one: stop it, or keep its users off it."
+
 // decide is the run without --gather.
 func (r *recovering) decide(ctx context.Context, config recovery.Config) error {
 	if r.from.location != "" {
@@ -188,11 +192,19 @@ func (r *recovering) decide(ctx context.Context, config recovery.Config) error {
 		return err
 	}
 	defer plan.Close()
+	if plan.TakesBackup {
+		plan.Loss += "\n" + takesBackup
+	}
 	if !r.acceptLoss {
 		return errLoss(plan.Loss + r.noteEtcd())
 	}
 	if err := plan.Commit(ctx); err != nil {
 		return err
+	}
+	if plan.TakesBackup {
+		if err := plan.LeaveReceipt(ctx); err != nil {
+			return err
+		}
 	}
 	if err := r.emptyEtcd(plan.Cluster.Id); err != nil {
 		return err
@@ -228,7 +240,7 @@ func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) err
 		tellOfEarlierStates(ctx, r.cmd.OutOrStdout(), backup, config.Work)
 	}
 	if !r.acceptLoss {
-		plan, err := recovery.Prepare(ctx, recovery.Config{Store: backup, Cluster: r.cluster, Work: config.Work})
+		plan, err := recovery.Prepare(ctx, recovery.Config{Store: backup, Cluster: r.cluster, Work: config.Work, OnlyAssess: true})
 		if err != nil {
 			return err
 		}

@@ -194,6 +194,7 @@ declare namespace API {
     pending_pushes: number;
     last_backup?: string;
     backup_stale: boolean;
+    backup_follower?: { lag_seconds: number; behind: boolean };
     audit_failing?: boolean;
     outage: boolean;
     repairing: number;

@@ -4681,6 +4681,8 @@ type ClusterStatus struct {
 	LeaderVersion string `protobuf:"bytes,60,opt,name=leader_version,json=leaderVersion,proto3" json:"leader_version,omitempty"`
 	// The moment that the newest backup holds, in seconds since 1970, or 0 if the leader knows of none.
 	LastBackup int64 `protobuf:"varint,61,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`
+	// Likewise for the backup that follows the cluster, or 0 if none does.
+	FollowedUntil int64 `protobuf:"varint,64,opt,name=followed_until,json=followedUntil,proto3" json:"followed_until,omitempty"`
 	// The content of the largest serving shard.
 	LargestShardBytes uint64 `protobuf:"varint,210,opt,name=largest_shard_bytes,json=largestShardBytes,proto3" json:"largest_shard_bytes,omitempty"`
 	// What keeps the next step of a split from being taken, if it isn't only time.
@@ -4910,6 +4912,13 @@ func (x *ClusterStatus) GetLeaderVersion() string {
 func (x *ClusterStatus) GetLastBackup() int64 {
 	if x != nil {
 		return x.LastBackup
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetFollowedUntil() int64 {
+	if x != nil {
+		return x.FollowedUntil
 	}
 	return 0
 }
@@ -5813,7 +5822,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x8f\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb6\n" +
 	"\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
@@ -5847,7 +5856,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eoutdated_bytes\x18) \x01(\x04R\routdatedBytes\x12%\n" +
 	"\x0eleader_version\x18< \x01(\tR\rleaderVersion\x12\x1f\n" +
 	"\vlast_backup\x18= \x01(\x03R\n" +
-	"lastBackup\x12/\n" +
+	"lastBackup\x12%\n" +
+	"\x0efollowed_until\x18@ \x01(\x03R\rfollowedUntil\x12/\n" +
 	"\x13largest_shard_bytes\x18\xd2\x01 \x01(\x04R\x11largestShardBytes\x12;\n" +
 	"\x0esplit_obstacle\x18\xd3\x01 \x01(\x0e2\x13.spur.SplitObstacleR\rsplitObstacle\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12>\n" +

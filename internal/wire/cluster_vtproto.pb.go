@@ -4550,6 +4550,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.FollowedUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowedUntil))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Outage {
 		i--
 		if m.Outage {
@@ -6903,6 +6910,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.Outage {
 		n += 3
+	}
+	if m.FollowedUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowedUntil))
 	}
 	if m.Refs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Refs))
@@ -18711,6 +18721,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Outage = bool(v != 0)
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowedUntil", wireType)
+			}
+			m.FollowedUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowedUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refs", wireType)

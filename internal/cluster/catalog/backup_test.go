@@ -24,7 +24,10 @@ import (
 
 // storeFile uploads a file for a checkpoint, as one object.
 func (c *cluster) storeFile(name, text string) *wire.CheckpointFile {
-	begin := c.begin(admin, 0)
+	return c.storeFileAt(c.begin(admin, 0), name, text)
+}
+
+func (c *cluster) storeFileAt(begin *wire.BeginResponse, name, text string) *wire.CheckpointFile {
 	part, err := c.store.Put(c.t.Context(), begin.Cluster.Id, checkpoint.Kind, begin.Head, []byte(text))
 	require.NoError(c.t, err)
 	sum := sha256.Sum256([]byte(text))

@@ -173,13 +173,12 @@ type replica struct {
 	leaderHealth leaderHealth
 	sought       sought
 	gateways     knownGateways
+	backups      backups
 
 	// termStart is the first epoch of this replica's latest term as the leader.
 	termStart atomic.Uint64
 	// foundHead is where the log ended when this replica first caught up.
 	foundHead atomic.Uint64
-	// lastBackup is as in wire.ClusterStatus.
-	lastBackup atomic.Int64
 	// founding says that the log and the store were both found empty, so a cluster may be begun.
 	founding bool
 

@@ -46,6 +46,12 @@ func (c *cluster) recoverFrom(store *memstore.Store) {
 	require.NoError(c.t, err)
 	defer plan.Close()
 	require.NoError(c.t, plan.Commit(c.t.Context()))
+	c.recoverFromSeed(store)
+}
+
+// recoverFromSeed starts the only member anew, on a store in which a recovery has been committed.
+func (c *cluster) recoverFromSeed(store *memstore.Store) {
+	require.NoError(c.t, c.members[0].stop())
 	c.log, c.store = memlog.New(), store
 	c.members[0].start()
 	time.Sleep(time.Second)

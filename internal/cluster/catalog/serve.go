@@ -358,7 +358,7 @@ func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.Cluste
 	describe := func(l *leader.Leader) {
 		err = r.follower.Read(func(v *state.View) error {
 			status = l.Status(time.Now(), v)
-			status.LastBackup = r.lastBackup.Load()
+			status.LastBackup, status.FollowedUntil = r.backups.last.Load(), r.backups.followed.Load()
 			status.Format, status.Gateways = v.Meta().Format, r.gateways.releases(l.Feeders(time.Now(), ""))
 			return nil
 		})

@@ -26,6 +26,8 @@ const (
 	startGrace = 2 * time.Minute
 	// backupStaleAfter is that of the alert SpurBackupStale. It leaves a daily backup time to run.
 	backupStaleAfter = 26 * time.Hour
+	// backupBehindAfter is that of the alert SpurBackupBehind.
+	backupBehindAfter = time.Minute
 )
 
 func (s *Server) status(c *call) error {
@@ -83,6 +85,10 @@ func (s *Server) status(c *call) error {
 	if now.LastBackup != 0 {
 		status.LastBackup = time.Unix(now.LastBackup, 0).UTC()
 		status.BackupStale = time.Since(status.LastBackup) > backupStaleAfter
+	}
+	if now.FollowedUntil != 0 {
+		lag := max(0, time.Since(time.Unix(now.FollowedUntil, 0)))
+		status.BackupFollower = &api.BackupFollower{LagSeconds: int(lag.Seconds()), Behind: lag > backupBehindAfter}
 	}
 	for _, n := range now.Nodes {
 		status.Machines = append(status.Machines, api.Machine{

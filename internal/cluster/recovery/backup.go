@@ -22,6 +22,7 @@ import (
 // A backup is a store of its own: the objects that the catalog needed at one epoch, under
 // their own names, a checkpoint of the catalog at that epoch, and last a mark in the archive
 // that names the checkpoint. Until a run stores its mark, the backup is still the one before.
+// A follower adds later states to that: see follow.go.
 //
 // A run pins its state in the source, so nothing that it needs is collected before it is copied. A restore does the same in the backup.
 
@@ -45,6 +46,10 @@ type BackupConfig struct {
 	Verify bool
 	// Restore fills a store for a recovery. From may be damaged, and needn't be current, since there is no better copy to wait for.
 	Restore bool
+
+	// follower is the id of the call of Follow that the run belongs to, and moves says that it belongs to a Move.
+	follower string
+	moves    bool
 }
 
 func (c BackupConfig) writer() uint64 {
@@ -54,11 +59,13 @@ func (c BackupConfig) writer() uint64 {
 	return backupWriter
 }
 
+var errTaken = errors.New("the destination is a cluster's own store, or another cluster's backup; give an empty folder or bucket")
+
 func (c BackupConfig) errTaken() error {
 	if c.Restore {
 		return errors.New("it holds a cluster or a backup, and is left as it is; give an empty folder or bucket as --store")
 	}
-	return errors.New("the destination is a cluster's own store, or another cluster's backup; give an empty folder or bucket")
+	return errTaken
 }
 
 // BackupResult describes a backup that is complete.
@@ -75,74 +82,102 @@ type BackupResult struct {
 	DamagedNames []string
 	// These count what this run did.
 	Copied, CopiedBytes, Replaced, Removed int64
+	// WasFollowed says that a follower had made the state that this run has replaced.
+	WasFollowed bool
+	// Assistants counts the other machines that copied some of it.
+	Assistants int
 }
 
 // Backup brings a backup up to date with every write that was answered before the call. It may run
 // while the cluster does. If the cluster doesn't show that the store has them all, the backup still gets what
 // the store has, and the result comes with ErrUnproved.
 func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
-	listing, err := archive.List(ctx, config.From)
+	c, earlier, err := config.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if len(listing) == 0 {
-		return nil, errors.New("the store has no copy of the log; check --store, and that this release has run on it")
-	}
-	id, err := pickCluster(config.Cluster, listing, nil)
-	if err != nil {
-		return nil, err
-	}
-	earlier, err := config.claimTarget(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	config.From, err = withStandIns(ctx, config.From, listing)
-	if err != nil {
-		return nil, err
-	}
-	c := newCopier(config, id)
-	c.pinSource(ctx, listing.Of(id))
 	defer c.unpin()
-	if err := c.progress.load(ctx, &c.resumed); err != nil {
-		return nil, err
+	h, proved, err := c.backUp(ctx, earlier)
+	if err != nil {
+		return c.result(), err
 	}
-	if err := c.spoilt.load(ctx); err != nil {
-		return nil, err
+	h.close()
+	if !proved && !config.Restore {
+		return c.result(), ErrUnproved
+	}
+	return c.result(), nil
+}
+
+// begin claims the target and pins the source, and returns the target's marks. The caller must unpin.
+func (c BackupConfig) begin(ctx context.Context) (_ *copier, earlier archive.Listing, _ error) {
+	listing, id, err := c.listSource(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	earlier, err = c.claimTarget(ctx, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := checkUnfollowed(ctx, c.To, id, c.follower); err != nil {
+		return nil, nil, err
+	}
+	c.From, err = withStandIns(ctx, c.From, listing)
+	if err != nil {
+		return nil, nil, err
+	}
+	run := newCopier(c, id)
+	run.pinSource(ctx, listing)
+	return run, earlier, nil
+}
+
+// backUp makes the target a backup of the source's newest state. It returns that state, which the caller must close, and whether it is proved current.
+func (c *copier) backUp(ctx context.Context, earlier archive.Listing) (_ *history, proved bool, _ error) {
+	if err := cmp.Or(c.progress.load(ctx, &c.resumed), c.spoilt.load(ctx)); err != nil {
+		return nil, false, err
 	}
 	if err := c.loadVouched(ctx, earlier); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	for wasOvertaken := false; ; {
+	for wasOvertaken := false; ; wasOvertaken = true {
 		h, proved, err := c.foldCurrent(ctx)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		err = c.finish(ctx, h, earlier)
+		if err == nil {
+			c.reportFlawed(ctx)
+			return h, proved, nil
+		}
 		if errors.Is(err, errNotGivenBack) { // A run with a later state may have pruned it.
 			err = cmp.Or(c.checkNotOvertaken(ctx, h), err)
 		}
 		h.close()
-		switch {
-		case errors.Is(err, ErrOvertaken) && !wasOvertaken: // Only once, as it might never get ahead of the others.
-			wasOvertaken = true
-			slog.Info("another run has stored a later state meanwhile; going on from there")
-		case err == nil && !proved && !config.Restore:
-			return c.result(), ErrUnproved
-		case err == nil && !config.Restore:
-			c.reportFlawed(ctx)
-			return c.result(), nil
-		default:
-			return c.result(), err
+		if !errors.Is(err, ErrOvertaken) || wasOvertaken { // It goes on only once, as it might never get ahead of the others.
+			return nil, false, err
 		}
-		earlier, err = config.claimTarget(ctx, id)
+		slog.Info("another run has stored a later state meanwhile; going on from there")
+		earlier, err = c.claimTarget(ctx, c.cluster)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
 }
 
-// claimTarget refuses a target that is anything but empty or an earlier run's for this cluster, and returns its marks.
-func (c BackupConfig) claimTarget(ctx context.Context, cluster string) (archive.Listing, error) {
+// listSource returns the source's archive, and the cluster to copy.
+func (c BackupConfig) listSource(ctx context.Context) (_ archive.Listing, cluster string, _ error) {
+	listing, err := archive.List(ctx, c.From)
+	if err != nil {
+		return nil, "", err
+	}
+	if len(listing) == 0 {
+		return nil, "", errors.New("the store has no copy of the log; check --store, and that this release has run on it")
+	}
+	cluster, err = pickCluster(c.Cluster, listing, nil)
+	return listing, cluster, err
+}
+
+// listMarks returns the target's marks, and fails if its archive has anything but an earlier run's for this cluster.
+func (c BackupConfig) listMarks(ctx context.Context, cluster string) (archive.Listing, error) {
 	marks, err := archive.List(ctx, c.To)
 	if err != nil {
 		return nil, err
@@ -156,8 +191,14 @@ func (c BackupConfig) claimTarget(ctx context.Context, cluster string) (archive.
 			return nil, c.errTaken()
 		}
 	}
-	if len(marks) > 0 {
-		return marks, nil
+	return marks, nil
+}
+
+// claimTarget refuses a target that is anything but empty or an earlier run's for this cluster, and returns its marks.
+func (c BackupConfig) claimTarget(ctx context.Context, cluster string) (archive.Listing, error) {
+	marks, err := c.listMarks(ctx, cluster)
+	if err != nil || len(marks) > 0 {
+		return marks, err
 	}
 	_, err = archive.ForEmptyLog(ctx, c.To)
 	if errors.Is(err, archive.ErrUsed) {
@@ -179,7 +220,8 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if err := c.checkSupersedes(ctx, h, earlier); err != nil {
 		return err
 	}
-	c.summary = BackupResult{Cluster: c.cluster, AsOf: h.asOf, Repos: meta.Repos}
+	c.summary = BackupResult{Cluster: c.cluster, AsOf: h.asOf, Repos: meta.Repos, WasFollowed: slices.ContainsFunc(earlier, archive.Object.IsIncrement)}
+	c.basedAt = meta.Epoch
 	err := h.Read(func(v *state.View) error {
 		c.summary.DamagedRepos, c.summary.DamagedNames = v.Search.DamagedRepos()
 		return nil
@@ -197,38 +239,58 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if meta.Epoch == earlier.Newest().Last && c.copied.Load() == 0 && !c.Verify && c.targetHasCatalog(ctx, earlier) {
 		return c.trimNotes(ctx, h)
 	}
-	uploaded, err := h.checkpoint(ctx, readingBack{c.To}, parent)
+	mark, err := c.storeCatalog(ctx, h, new([2]checkpoint.Uploader), parent, c.earlierSpare(ctx, earlier))
 	if err != nil {
 		return err
 	}
-	// Without the catalog all the rest is of no use, so there is a spare that shares no object with it, and no bytes.
-	spare, err := h.checkpoint(ctx, checkpoint.Inverting(readingBack{c.To}), c.earlierSpare(ctx, earlier))
-	if err != nil {
-		return err
-	}
-	mark := &wire.LogTail{Cluster: meta.Cluster, After: meta.Epoch, Parent: meta.Hash, Anchor: []*wire.Checkpoint{uploaded, spare}, TimeMs: h.asOf.UnixMilli()}
-	mark.Leader = lineage.RecordedLeader(meta)
 	if err := c.checkNotOvertaken(ctx, h); err != nil {
 		return err
 	}
 	if err := c.dropSeeds(ctx); err != nil {
 		return err
 	}
-	if err := archive.WriteTwice(ctx, c.To, archive.Backup, c.writer(), mark); err != nil {
+	if err := c.storeMark(ctx, mark); err != nil {
 		return err
 	}
 	standIns, err := c.storeStandIns(ctx, h)
 	if err != nil {
 		return err
 	}
-	lastCopies, err := c.releaseStandIns(ctx, h, standIns)
-	if err != nil {
-		return err
-	}
-	if err := c.prune(ctx, h, earlier, slices.AppendSeq(append(standIns, lastCopies...), spare.Parts())); err != nil {
+	if err := c.releaseAndPrune(ctx, h, earlier, slices.AppendSeq(standIns, mark.Anchor[1].Parts())); err != nil {
 		return err
 	}
 	return c.trimNotes(ctx, h)
+}
+
+// storeCatalog returns the base that names two new checkpoints of h. Each shares what it can with its parent, which may be nil.
+func (c *copier) storeCatalog(ctx context.Context, h *history, uploaders *[2]checkpoint.Uploader, parent, parentSpare *wire.Checkpoint) (*wire.LogTail, error) {
+	// Without the catalog all the rest is of no use, so there is a spare that shares no object with it, and no bytes.
+	uploaders[0].Store, uploaders[1].Store = readingBack{c.To}, checkpoint.Inverting(readingBack{c.To})
+	uploaded, err := h.checkpointWith(ctx, &uploaders[0], parent)
+	if err != nil {
+		return nil, err
+	}
+	spare, err := h.checkpointWith(ctx, &uploaders[1], parentSpare)
+	if err != nil {
+		return nil, err
+	}
+	meta := h.Meta()
+	return &wire.LogTail{
+		Cluster: meta.Cluster, After: meta.Epoch, Parent: meta.Hash, Anchor: []*wire.Checkpoint{uploaded, spare},
+		TimeMs: h.asOf.UnixMilli(), Leader: lineage.RecordedLeader(meta),
+	}, nil
+}
+
+// releaseAndPrune removes what no state from h on needs, but for the objects in keep. The target must have h's mark.
+func (c *copier) releaseAndPrune(ctx context.Context, h *history, earlier archive.Listing, keep []string) error {
+	if err := c.checkNotRecovering(ctx); err != nil {
+		return err
+	}
+	lastCopies, err := c.releaseStandIns(ctx, h, keep)
+	if err != nil {
+		return err
+	}
+	return c.prune(ctx, h, earlier, append(keep, lastCopies...))
 }
 
 // copyAndGuard is copyAll with stand-ins. Only those that are stored after the mark miss no note. These are for a run that is killed just then.
@@ -263,7 +325,7 @@ var ErrOvertaken = errors.New("other runs keep storing later states in the desti
 
 func (c *copier) checkNotOvertaken(ctx context.Context, h *history) error {
 	marks, err := c.claimTarget(ctx, c.cluster)
-	if err == nil && marks.Newest().Last > h.epoch() {
+	if err == nil && c.isOvertaken(marks, h) {
 		return ErrOvertaken
 	}
 	return err
@@ -271,7 +333,7 @@ func (c *copier) checkNotOvertaken(ctx context.Context, h *history) error {
 
 // trimNotes forgets the bad objects that no later state can need. A restore has no later run, and its cluster would take the notes for its own.
 func (c *copier) trimNotes(ctx context.Context, h *history) error {
-	if err := c.progress.clear(ctx); err != nil {
+	if err := errors.Join(c.progress.clear(ctx), c.dropOldNotices(ctx)); err != nil {
 		return err
 	}
 	return h.Read(func(v *state.View) error {
@@ -298,9 +360,9 @@ func (c *copier) checkSupersedes(ctx context.Context, h *history, earlier archiv
 	})
 }
 
-// targetHasCatalog reports whether the last listing showed both checkpoints that the newest of these marks names.
+// targetHasCatalog reports whether the last listing showed both checkpoints that the newest base among these marks names.
 func (c *copier) targetHasCatalog(ctx context.Context, marks archive.Listing) bool {
-	mark, err := archive.ReadNewest(ctx, c.To, marks)
+	mark, err := archive.ReadNewest(ctx, c.To, basesOf(marks))
 	for _, saved := range mark.GetAnchor() {
 		for part := range saved.Parts() {
 			if !c.targetHas(part) {
@@ -313,12 +375,18 @@ func (c *copier) targetHasCatalog(ctx context.Context, marks archive.Listing) bo
 
 // earlierSpare returns what can be used again of the last run's spare, or nil.
 func (c *copier) earlierSpare(ctx context.Context, earlier archive.Listing) *wire.Checkpoint {
-	mark, err := archive.ReadNewest(ctx, c.To, earlier)
+	mark, err := archive.ReadNewest(ctx, c.To, basesOf(earlier))
 	if err != nil || len(mark.Anchor) < 2 || c.Verify {
 		return nil
 	}
-	spare := mark.Anchor[1]
-	spare.Files = slices.DeleteFunc(spare.Files, func(file *wire.CheckpointFile) bool { return !checkpoint.IsInverted(file) || !c.targetHasAll(file) })
+	spare := onlyInverted(mark.Anchor[1])
+	spare.Files = slices.DeleteFunc(spare.Files, func(file *wire.CheckpointFile) bool { return !c.targetHasAll(file) })
+	return spare
+}
+
+// onlyInverted takes from a spare the files that an early release stored as they are.
+func onlyInverted(spare *wire.Checkpoint) *wire.Checkpoint {
+	spare.Files = slices.DeleteFunc(spare.Files, func(file *wire.CheckpointFile) bool { return !checkpoint.IsInverted(file) })
 	return spare
 }
 
@@ -330,7 +398,7 @@ func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing,
 		return err
 	}
 	// Other runs may have ended since this one began. One with a later state knows of losses that h doesn't.
-	if marks.Newest().Last > h.epoch() {
+	if c.isOvertaken(marks, h) {
 		return ErrOvertaken
 	}
 	// A restore is reading an earlier state. A later run removes that.
@@ -350,7 +418,7 @@ func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing,
 	}
 	spared := setOf(keep)
 	deletes, ctx := errgroup.WithContext(ctx)
-	deletes.SetLimit(parallelCopies)
+	deletes.SetLimit(objectsInFlight)
 	err = c.To.List(ctx, func(name string) error {
 		var dead bool
 		err := h.Read(func(v *state.View) error {
@@ -359,6 +427,7 @@ func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing,
 		})
 		if dead && err == nil && !spared.has(name) && !mayNeed(kept, name) {
 			c.removed.Add(1)
+			c.onRemoved(name)
 			deletes.Go(func() error { return c.To.Delete(ctx, name) })
 		}
 		return err

@@ -17,7 +17,6 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
-	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -25,7 +24,7 @@ import (
 )
 
 const (
-	// parallelCopies leaves a small store room for its cluster. Most objects are under 24 MiB.
+	// parallelCopies is for the objects that are read again, mended or removed. Most are under 24 MiB.
 	parallelCopies = 8
 	// heldPage is how many names are read from the catalog at a time.
 	heldPage = 1000
@@ -48,22 +47,36 @@ type copier struct {
 	pinFailure error
 
 	copied, copiedBytes, replaced, removed atomic.Int64
+	transfers                              *transfers
+	// assistants has the ids of those that have copied anything.
+	assistants sync.Map
 
 	// lastGiven is when the source was last seen to work.
 	lastGiven atomic.Pointer[time.Time]
 
-	// listed is what the target had at its last listing.
+	// listed is what the target had at its last listing, and added what has been copied since.
 	listed objstore.Inventory
+	added  nameSet
 	// marksAtListing are those that it had just before. reliedOn holds the good copies that the pass since then has found or made,
 	// and unanswered the objects with a write that may still be on its way: see overlap.go.
 	marksAtListing       archive.Listing
 	reliedOn, unanswered nameSet
 	// hollow holds the listed names that count as absent, since their bytes are cut short or erased.
 	hollow nameSet
+	// changes narrows the passes of a follower. It is nil while all of a state is looked at.
+	changes *changes
+	// ownMarks holds the spans of the marks that this run has stored, and basedAt is the epoch of its last base.
+	ownMarks *nameSet
+	basedAt  uint64
+	// reliesOnAll stands in for reliedOn in a follower's base, which makes no pass. onRemoved is told of each object that is pruned.
+	reliesOnAll bool
+	onRemoved   func(name string)
 	// onlyLists is set by lackIn, which vouches for nothing, and so reads no copy.
 	onlyLists bool
 	// standIns count for their objects. Only lackIn is given any.
 	standIns standIns
+	// storedStandIns are those that the target is known to have.
+	storedStandIns standIns
 	// verifying is set for the first pass of a run with Verify.
 	verifying bool
 	spoilt    *spoilt
@@ -85,8 +98,9 @@ type copier struct {
 func newCopier(config BackupConfig, cluster string) *copier {
 	return &copier{
 		BackupConfig: config, cluster: cluster, began: time.Now(), verifying: config.Verify, spoilt: &spoilt{target: config.To, cluster: cluster},
-		progress: &progress{target: config.To, cluster: cluster, savedAt: time.Now()},
-		salvaged: map[string]error{}, shardOf: map[string]uint32{},
+		progress: &progress{target: config.To, cluster: cluster, began: time.Now(), savedAt: time.Now()},
+		ownMarks: &nameSet{}, onRemoved: func(string) {}, storedStandIns: standIns{},
+		transfers: newTransfers(config.From), salvaged: map[string]error{}, shardOf: map[string]uint32{},
 	}
 }
 
@@ -98,11 +112,14 @@ func (c *copier) result() *BackupResult {
 		result.Damaged = slices.Sorted(maps.Keys(damaged))
 	}
 	result.Copied, result.CopiedBytes, result.Replaced, result.Removed = c.copied.Load(), c.copiedBytes.Load(), c.replaced.Load(), c.removed.Load()
+	for range c.assistants.Range {
+		result.Assistants++
+	}
 	return &result
 }
 
 func (c *copier) targetHas(name string) bool {
-	return c.listed.Has(name) && !c.hollow.has(name) || len(c.standIns.of(name)) > 0
+	return (c.listed.Has(name) || c.added.has(name)) && !c.hollow.has(name) || len(c.standIns.of(name)) > 0
 }
 
 func (c *copier) wasGoodBefore(name string) bool { return c.vouched.has(name) || c.resumed.has(name) }
@@ -122,6 +139,9 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 		before := c.copied.Load()
 		own, err = c.listAndCopy(ctx, h)
 		for errors.Is(err, errListingOutdated) {
+			if err := checkUnfollowed(ctx, c.To, c.cluster, c.follower); err != nil {
+				return nil, err
+			}
 			own, err = c.listAndCopy(ctx, h)
 		}
 		if err != nil {
@@ -143,7 +163,7 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 
 // listAndCopy makes one pass, and leaves in lacking what h needs and neither store has.
 func (c *copier) listAndCopy(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
-	c.lacking, c.flawed, c.reliedOn = map[string]error{}, nil, nameSet{}
+	c.reliedOn, c.added = nameSet{}, nameSet{}
 	c.marksAtListing, err = archive.List(ctx, c.To)
 	if err != nil {
 		return nil, err
@@ -152,7 +172,16 @@ func (c *copier) listAndCopy(ctx context.Context, h *history) (own *wire.Checkpo
 	if err != nil {
 		return nil, err
 	}
+	return c.copyState(ctx, h)
+}
+
+// copyState is listAndCopy, by what is known of the target already.
+func (c *copier) copyState(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
+	c.lacking, c.flawed, c.shardOf = map[string]error{}, nil, map[string]uint32{}
 	err = h.Read(func(v *state.View) (err error) {
+		if err := c.copyAbsent(ctx, v); err != nil {
+			return err
+		}
 		own, err = c.pass(ctx, v)
 		if err != nil {
 			return err
@@ -274,10 +303,9 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 func (c *copier) copyAllCheckpoints(ctx context.Context, v *state.View) (own *wire.Checkpoint, err error) {
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(parallelCopies)
-	// The catalog's own checkpoint only saves storing its files anew each time, so the backup can do without it.
-	if kept := v.Checkpoints.Of(nil); len(kept) > 0 {
+	if kept := c.catalogToCopy(v); len(kept) > 0 {
 		copies.Go(func() error {
-			_, err := c.copyCheckpoints(ctx, kept[:1])
+			_, err := c.copyCheckpoints(ctx, kept)
 			if err == nil {
 				own = kept[0]
 			}
@@ -289,9 +317,13 @@ func (c *copier) copyAllCheckpoints(ctx context.Context, v *state.View) (own *wi
 	}
 	for shard := range v.Meta().Cluster.Live().All() {
 		c.noteUnstored(v, shard)
+	}
+	for shard := range c.shardsToCopy(v) {
 		if kept := v.Checkpoints.Of(&shard); len(kept) > 0 {
 			what := fmt.Sprintf("checkpoint %s of shard %d", kept[0].Id, shard)
+			c.mu.Lock()
 			c.shardOf[what] = shard
+			c.mu.Unlock()
 			copies.Go(func() error {
 				flawed, err := c.copyCheckpoints(ctx, kept)
 				if flawed {
@@ -310,13 +342,13 @@ type objectChecks map[string]func([]byte) error
 
 func (c *copier) copyBundlesAndTrees(ctx context.Context, v *state.View) error {
 	pending, batch := pendingRuns(v), objectChecks{}
-	for name := range heldObjects(ctx, v) {
+	for name := range c.objectsToCopy(ctx, v) {
 		if c.targetHas(name) && c.trusts(name) {
 			c.reliedOn.add(name)
 			continue
 		}
-		if check := checkerOf(v, name, pending); check != nil {
-			batch[name] = check
+		if it, isNeeded := itemOf(v, name, pending); isNeeded {
+			batch[name] = it.check
 		}
 		if len(batch) == namesInANote {
 			if err := c.copyBatch(ctx, batch); err != nil {
@@ -363,7 +395,7 @@ func heldObjects(ctx context.Context, v *state.View) iter.Seq[string] {
 
 // copyKeptFiles copies the segments that may yet heal a repository, as far as the source gives them. Some are known to be lost.
 func (c *copier) copyKeptFiles(ctx context.Context, v *state.View) error {
-	for shard := range v.Meta().Cluster.Live().All() {
+	for shard := range c.shardsToCopy(v) {
 		for _, file := range v.Checkpoints.KeptFiles(shard) {
 			if wire.ListsFile(v.Checkpoints.Of(&shard), file.ID()) {
 				continue
@@ -376,7 +408,7 @@ func (c *copier) copyKeptFiles(ctx context.Context, v *state.View) error {
 	return nil
 }
 
-// noteUnstored has a backup go on to a later state if a shard has content that this one's objects may lack, as just after a refill.
+// noteUnstored fails a backup if a shard has content that this one's objects may lack, as just after a refill.
 func (c *copier) noteUnstored(v *state.View, shard uint32) {
 	unstored, kept := v.Checkpoints.Renewal(&shard).GetUnstored(), v.Checkpoints.Of(&shard)
 	if c.Restore || unstored == 0 || len(kept) > 0 && kept[0].Epoch >= unstored {
@@ -430,23 +462,6 @@ func checkRuns(runs []*wire.Run, data []byte) error {
 		}
 	}
 	return nil
-}
-
-// checkerOf returns the check of a held object's bytes, or nil if it isn't copied by itself.
-// A checkpoint's parts go with their file, and a tree that only old snapshots use isn't needed.
-func checkerOf(v *state.View, name string, pending treeRuns) func([]byte) error {
-	if isBundle(name) {
-		salt, _ := v.Objects.BundleSalt(name)
-		return func(data []byte) error {
-			_, err := bundle.Check(data, salt)
-			return err
-		}
-	}
-	runs := slices.Concat(slices.Collect(maps.Values(neededRuns(v, name, pending)))...)
-	if len(runs) == 0 {
-		return nil
-	}
-	return func(data []byte) error { return checkRuns(runs, data) }
 }
 
 func checkObject(ctx context.Context, store objstore.Store, name string, check func([]byte) error) error {
@@ -507,12 +522,16 @@ func (c *copier) noteSpoilt(name string, outcome error) bool {
 }
 
 // noteCopied counts an object, or a checkpoint's file, that the target has taken.
-func (c *copier) noteCopied(name string, objects int, bytes int64) {
-	c.copied.Add(int64(objects))
+func (c *copier) noteCopied(name string, objects []string, bytes int64) {
+	c.copied.Add(int64(len(objects)))
 	c.copiedBytes.Add(bytes)
 	c.checked.add(name)
 	if c.spoilt.remove(name) && c.targetHas(name) {
 		c.replaced.Add(1)
+	}
+	for _, object := range objects {
+		c.added.add(object)
+		c.hollow.remove(object)
 	}
 }
 
@@ -520,7 +539,7 @@ func (c *copier) put(ctx context.Context, name string, data []byte) error {
 	if err := c.putPart(ctx, name, name, data); err != nil {
 		return err
 	}
-	c.noteCopied(name, 1, int64(len(data)))
+	c.noteCopied(name, []string{name}, int64(len(data)))
 	return nil
 }
 
@@ -533,11 +552,18 @@ func (c *copier) putPart(ctx context.Context, what, name string, data []byte) er
 	}
 	c.vouched.remove(name)
 	c.hollow.remove(name)
-	ctx = objstore.OnUnanswered(ctx, func() { c.unanswered.add(name) })
-	err := readingBack{c.To}.PutAs(ctx, name, data)
+	err := putAndReadBack(ctx, c.To, name, data, func() { c.unanswered.add(name) })
 	if err != nil {
 		c.spoilt.add(what)
-		c.unanswered.add(name)
+	}
+	return err
+}
+
+// putAndReadBack calls unanswered if a write of the object may still be on its way.
+func putAndReadBack(ctx context.Context, to objstore.Store, name string, data []byte, unanswered func()) error {
+	err := readingBack{to}.PutAs(objstore.OnUnanswered(ctx, unanswered), name, data)
+	if err != nil {
+		unanswered()
 	}
 	return err
 }

@@ -69,7 +69,7 @@ func (c *copier) copyParts(ctx context.Context, file *wire.CheckpointFile) error
 		return checkpoint.EachPart(ctx, c.From, file, func(i int, part []byte) error { return c.putPart(ctx, file.ID(), file.Parts[i], part) })
 	})
 	if err == nil {
-		c.noteCopied(file.ID(), len(file.Parts), int64(file.Size))
+		c.noteCopied(file.ID(), file.Parts, int64(file.Size))
 		c.progress.add(file.ID())
 	}
 	return err

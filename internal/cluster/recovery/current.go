@@ -158,16 +158,25 @@ func (s *source) checkUnreadForBackup(h *history) error {
 	return nil
 }
 
-func (s *source) checkFolded(v *state.View) error {
-	reached, newest := v.Meta().Epoch, s.listing.Newest()
+func (s *source) checkOneHistory(v *state.View) error {
 	for _, o := range s.listing {
 		// A leader that is catching up may have yet to store an entry of its own.
-		if o.Last <= reached && o.Kind != archive.Partial && v.Lineage.Contradicts(o) {
+		if o.Last <= v.Meta().Epoch && o.Kind != archive.Partial && v.Lineage.Contradicts(o) {
 			return errTwoCopies
 		}
 	}
+	return nil
+}
+
+func (s *source) checkFolded(v *state.View) error {
+	if err := s.checkOneHistory(v); err != nil {
+		return err
+	}
+	// Each increment of a backup ends a whole state. If one is lost, the state before it is the best that there is.
+	listing := basesOf(s.listing)
+	reached, newest := v.Meta().Epoch, listing.Newest()
 	// The newest object has no overlap yet, so only the one before it must be reached.
-	older := s.listing.Where(func(o archive.Object) bool { return o.Last < newest.Last })
+	older := listing.Where(func(o archive.Object) bool { return o.Last < newest.Last })
 	if reached < older.Newest().Last || reached < newest.Last && newest.Kind.Final() {
 		return s.catalogDamage(fmt.Errorf("the store's copy of the log can't be followed past epoch %d", reached))
 	}

@@ -61,7 +61,7 @@ func (c *copier) noteFlawed(shard uint32) {
 
 // reportFlawed asks the cluster to repair the shards that are down to one whole checkpoint. The backup is good without that.
 func (c *copier) reportFlawed(ctx context.Context) {
-	if len(c.flawed) == 0 {
+	if len(c.flawed) == 0 || c.Restore {
 		return
 	}
 	slog.Warn("one checkpoint of some shards has a bad file in the cluster's store; the backup has the other", "shards", c.flawed)

@@ -46,10 +46,9 @@ func EarlierStates(ctx context.Context, backup objstore.Store, work string) (sta
 	if err != nil {
 		return nil, err
 	}
-	marks := listing.Where(func(o archive.Object) bool { return namesState(o) && o.Last < listing.Newest().Last })
-	for len(marks) > 0 {
-		s := &source{store: backup, work: work, listing: marks.Where(func(o archive.Object) bool { return o.Last == marks[0].Last })}
-		marks = marks[len(s.listing):]
+	epochs := lastStates(listing)
+	for _, epoch := range epochs[:max(0, len(epochs)-1)] {
+		s := &source{store: backup, work: work, listing: marksOfState(listing.Where(namesState), epoch)}
 		whole, err := s.wholeState(ctx)
 		if err != nil {
 			return nil, err
@@ -68,6 +67,10 @@ func (s *source) wholeState(ctx context.Context) (*EarlierState, error) {
 		return nil, err
 	}
 	defer h.close()
+	if h.epoch() < s.listing.Newest().Last {
+		slog.Warn("the backup has only a part of one earlier state", "epoch", s.listing.Newest().Last, "lacks", "some of the log")
+		return nil, nil
+	}
 	spare, err := listStandIns(ctx, s.store)
 	if err != nil {
 		return nil, err
@@ -81,10 +84,6 @@ func (s *source) wholeState(ctx context.Context) (*EarlierState, error) {
 		return nil, nil
 	}
 	return &EarlierState{Epoch: h.epoch(), AsOf: h.asOf}, nil
-}
-
-func namesState(o archive.Object) bool {
-	return o.Kind == archive.Backup && o.Writer == backupWriter && o.Last > 0
 }
 
 // AtEpoch returns a backup as it would be with only its state of that epoch.
@@ -101,7 +100,7 @@ func (s oneState) ListArchive(ctx context.Context, each func(name string) error)
 	if err != nil {
 		return err
 	}
-	marks := listing.Where(func(o archive.Object) bool { return namesState(o) && o.Last == s.epoch })
+	marks := marksOfState(listing.Where(namesState), s.epoch)
 	if len(marks) == 0 {
 		return fmt.Errorf("the backup has no state of epoch %d; run this without --from-epoch and --accept-loss to see its earlier ones", s.epoch)
 	}

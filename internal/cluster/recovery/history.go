@@ -34,6 +34,8 @@ type history struct {
 	disk string
 	// asOf is a time by the leader's clock up to which it has every write, or zero.
 	asOf time.Time
+	// applied, if set, takes each entry of the archive once that is folded.
+	applied func(log.Entry) error
 }
 
 func (h *history) epoch() uint64 { return h.Meta().Epoch }
@@ -43,6 +45,27 @@ func (h *history) close() {
 		_ = h.Close() // Nothing in it is needed any more.
 	}
 	_ = os.RemoveAll(h.dir)
+}
+
+func (h *history) database() string { return filepath.Join(h.dir, "db") }
+
+func (h *history) open() (err error) {
+	h.State, err = state.Open(vfs.Default, h.database())
+	return err
+}
+
+// freeze links a copy of the database as it stands into a new folder. The caller must open the copy, and close it.
+func (h *history) freeze(work string) (_ *history, err error) {
+	frozen := &history{asOf: h.asOf}
+	frozen.dir, err = os.MkdirTemp(work, "catalog-")
+	if err != nil {
+		return nil, err
+	}
+	if _, _, err := h.Snapshot(frozen.database()); err != nil {
+		frozen.close()
+		return nil, err
+	}
+	return frozen, nil
 }
 
 // source is one cluster's archive in a store.
@@ -100,10 +123,9 @@ func (s *source) fold(ctx context.Context, fill func(db string) error) (_ *histo
 	if err != nil {
 		return nil, err
 	}
-	db := filepath.Join(h.dir, "db")
-	err = fill(db)
+	err = fill(h.database())
 	if err == nil {
-		h.State, err = state.Open(vfs.Default, db)
+		err = h.open()
 	}
 	if err == nil {
 		err = s.replay(ctx, h)
@@ -119,7 +141,7 @@ func (s *source) fold(ctx context.Context, fill func(db string) error) (_ *histo
 // log's first entry. It returns nil if the store has neither.
 func (s *source) fromStore(ctx context.Context) (*history, error) {
 	tried := map[string]bool{}
-	for _, o := range slices.Backward(s.listing) {
+	for _, o := range slices.Backward(basesOf(s.listing)) {
 		tail, err := s.read(ctx, o)
 		if err != nil {
 			return nil, err
@@ -158,22 +180,26 @@ func (s *source) read(ctx context.Context, o archive.Object) (*wire.LogTail, err
 // replay applies the archived entries that continue h's chain of hashes.
 func (s *source) replay(ctx context.Context, h *history) error {
 	for _, o := range s.listing {
-		if o.After > h.epoch() || o.Last < h.epoch() {
-			continue
-		}
-		tail, err := s.read(ctx, o)
-		if err != nil {
+		if err := s.replayObject(ctx, h, o); err != nil {
 			return err
 		}
-		if tail == nil {
-			continue
-		}
-		if err := h.apply(archive.Entries(tail)); err != nil {
-			return err
-		}
-		if h.epoch() == o.Last {
-			h.asOf = time.UnixMilli(tail.TimeMs)
-		}
+	}
+	return nil
+}
+
+func (s *source) replayObject(ctx context.Context, h *history, o archive.Object) error {
+	if o.After > h.epoch() || o.Last < h.epoch() {
+		return nil
+	}
+	tail, err := s.read(ctx, o)
+	if tail == nil {
+		return err
+	}
+	if err := h.apply(archive.Entries(tail)); err != nil {
+		return err
+	}
+	if h.epoch() == o.Last {
+		h.asOf = time.UnixMilli(tail.TimeMs)
 	}
 	return nil
 }
@@ -184,7 +210,11 @@ func (h *history) apply(entries []log.Entry) error {
 		if entry.Epoch != at.Epoch+1 || entry.Parent != at.Hash {
 			continue
 		}
-		if _, err := h.Apply(entry, asStamped); err != nil {
+		_, err := h.Apply(entry, asStamped)
+		if err == nil && h.applied != nil {
+			err = h.applied(entry)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -196,18 +226,22 @@ func asStamped(stamp time.Time) time.Time { return stamp }
 
 // checkpoint uploads the database as it stands. It shares what it can with parent, which may be nil.
 func (h *history) checkpoint(ctx context.Context, store objstore.Store, parent *wire.Checkpoint) (*wire.Checkpoint, error) {
+	return h.checkpointWith(ctx, &checkpoint.Uploader{Store: store}, parent)
+}
+
+func (h *history) checkpointWith(ctx context.Context, uploader *checkpoint.Uploader, parent *wire.Checkpoint) (*wire.Checkpoint, error) {
 	dir := filepath.Join(h.dir, "outgoing")
 	defer os.RemoveAll(dir)
 	epoch, files, err := h.Snapshot(dir)
 	if err != nil {
 		return nil, err
 	}
-	uploaded, err := (&checkpoint.Uploader{Store: store}).Upload(ctx, h.Meta().Cluster.Id, epoch, epoch, dir, files, parent)
+	uploaded, err := uploader.Upload(ctx, h.Meta().Cluster.Id, epoch, epoch, dir, files, parent)
 	if err != nil {
 		return nil, fmt.Errorf("store the catalog: %w", err)
 	}
 	if err := h.Verify(dir, uploaded, parent); err != nil {
 		return nil, err
 	}
-	return uploaded, checkpoint.AddListing(ctx, store, h.Meta().Cluster.Id, epoch, uploaded)
+	return uploaded, checkpoint.AddListing(ctx, uploader.Store, h.Meta().Cluster.Id, epoch, uploaded)
 }

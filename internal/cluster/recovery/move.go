@@ -58,7 +58,7 @@ func Move(ctx context.Context, config MoveConfig) (*wire.Cluster, error) {
 	}
 	if config.To != nil {
 		// The original is about to be given up, and what an earlier backup copied may have gone bad since.
-		_, err := Backup(ctx, BackupConfig{From: config.From, To: config.To, Cluster: id, Work: config.Work, StoppedLog: config.StoppedLog, Verify: true})
+		_, err := Backup(ctx, BackupConfig{From: config.From, To: config.To, Cluster: id, Work: config.Work, StoppedLog: config.StoppedLog, Verify: true, moves: true})
 		if errors.Is(err, ErrUnproved) {
 			return nil, ErrNotCurrent
 		}
@@ -101,8 +101,17 @@ func findMoved(ctx context.Context, store objstore.Store, id string, stopped []l
 // copyReceipt lets the moved cluster tell how old its last backup is. Scheduled backups fail from the move on, until they are given the new store.
 func copyReceipt(ctx context.Context, from, to objstore.Store, cluster string) error {
 	receipts, err := archive.ListReceipts(ctx, from, cluster)
-	if err != nil || len(receipts) == 0 {
+	if err != nil {
 		return err
 	}
-	return archive.WriteReceipt(ctx, to, cluster, receipts[len(receipts)-1].AsOf)
+	for _, receipt := range receipts {
+		write := archive.WriteReceipt
+		if receipt.OfFollower {
+			write = archive.WriteFollowerReceipt
+		}
+		if err := write(ctx, to, cluster, receipt.AsOf); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -59,12 +59,12 @@ func (c *copier) announcing(ctx context.Context, names []string, write func() er
 }
 
 func (c *copier) checkListingCurrent(ctx context.Context) error {
-	marks, err := archive.List(ctx, c.To)
+	marks, err := c.listMarks(ctx, c.cluster)
 	if err != nil {
 		return err
 	}
 	for _, mark := range marks.Where(namesState) {
-		if !slices.Contains(c.marksAtListing, mark) {
+		if !slices.Contains(c.marksAtListing, mark) && !c.isOwnMark(mark) {
 			return errListingOutdated
 		}
 	}

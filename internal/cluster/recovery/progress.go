@@ -9,13 +9,21 @@ import (
 	"github.com/spur-search/spur/internal/store/objstore"
 )
 
-// saveProgressEvery is about the most work of a killed run that the next does again.
-const saveProgressEvery = 5 * time.Second
+// The next run reads again what a killed one has copied in its last saveProgressEvery, or in the last 1/progressShare of its time if that is more.
+// So a run of many hours leaves only a few hundred notes, which every listing of the archive has to pass.
+const (
+	saveProgressEvery = 5 * time.Second
+	progressShare     = 50
+)
 
 // progress notes in a backup what a run has checked there, so runs that are all cut short still get to the end.
 type progress struct {
 	target  objstore.Store
 	cluster string
+	began   time.Time
+
+	// isOff is set between passes, for a follower, whose marks come as often as notes would.
+	isOff bool
 
 	mu      sync.Mutex
 	unsaved []string
@@ -26,13 +34,15 @@ type progress struct {
 func (p *progress) add(name string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.unsaved = append(p.unsaved, name)
+	if !p.isOff {
+		p.unsaved = append(p.unsaved, name)
+	}
 }
 
 func (p *progress) saveIfDue(ctx context.Context) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.unsaved) == 0 || time.Since(p.savedAt) < saveProgressEvery {
+	if len(p.unsaved) == 0 || time.Since(p.savedAt) < max(saveProgressEvery, time.Since(p.began)/progressShare) {
 		return nil
 	}
 	_, err := archive.Checked.Write(ctx, p.target, p.cluster, p.unsaved)
@@ -53,6 +63,7 @@ func (p *progress) load(ctx context.Context, into *nameSet) error {
 
 // clear removes all notes, once a mark says as much.
 func (p *progress) clear(ctx context.Context) error {
+	p.unsaved = nil
 	notes, err := archive.Checked.ReadAll(ctx, p.target, p.cluster)
 	if err != nil {
 		return err

@@ -66,8 +66,8 @@ func (r *copyReading) readArchive(ctx context.Context, v *state.View, own archiv
 func (r *copyReading) readBundlesAndTrees(ctx context.Context, v *state.View) {
 	pending := pendingRuns(v)
 	for name := range heldObjects(ctx, v) {
-		if check := checkerOf(v, name, pending); check != nil {
-			r.start(ctx, name, func() error { return checkObject(ctx, r.store, name, check) })
+		if it, isNeeded := itemOf(v, name, pending); isNeeded {
+			r.start(ctx, name, func() error { return checkObject(ctx, r.store, name, it.check) })
 		}
 	}
 }

@@ -43,6 +43,8 @@ type Config struct {
 	Work string
 	// OnOtherMachines has all shards placed anew. They always are in a store that was filled from a backup.
 	OnOtherMachines bool
+	// OnlyAssess is for a backup that will be copied, and not recovered in place. So backups to it may go on, and Commit must not be called.
+	OnlyAssess bool
 }
 
 // Recovery is a decision on how a cluster goes on. It changes nothing until Commit.
@@ -55,8 +57,12 @@ type Recovery struct {
 	Repos uint64
 	// Loss says which answered writes may be missing, and what the store lacks. The operator must accept it before Commit.
 	Loss string
+	// TakesBackup says that the store is a backup, which will be the cluster's store and no backup any more.
+	TakesBackup bool
 
-	survey *survey
+	// standIns are that backup's.
+	standIns standIns
+	survey   *survey
 	// usable are the disks of this machine that the recovery could go on from, and current are the notes since the cluster last ran.
 	usable     []disk
 	current    []archive.Gathered
@@ -79,6 +85,12 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 	}
 	fromBackup := s.listing.Newest().Kind == archive.Backup
 	r := &Recovery{survey: found, placesAnew: config.OnOtherMachines || fromBackup}
+	r.TakesBackup = namesState(s.listing.Newest())
+	if r.TakesBackup {
+		if err := r.surveyBackup(ctx); err != nil {
+			return nil, err
+		}
+	}
 	r.current = slices.DeleteFunc(slices.Clone(found.notes), func(note archive.Gathered) bool { return !note.Seen.Cover(s.listing) })
 	if missing := checkAllGathered(config, r.current); missing != nil && !fromBackup {
 		return nil, r.refuse(ctx, missing)
@@ -91,6 +103,26 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 		return nil, err
 	}
 	return r, nil
+}
+
+func (r *Recovery) surveyBackup(ctx context.Context) (err error) {
+	config := r.survey.config
+	if !config.OnlyAssess {
+		if err := checkUnfollowed(ctx, config.Store, r.survey.cluster, ""); err != nil {
+			return err
+		}
+	}
+	r.standIns, err = listStandIns(ctx, config.Store)
+	return err
+}
+
+// LeaveReceipt has a cluster that has taken its backup for its store count as backed up until then, and no further. So the alerts ask for a new backup.
+func (r *Recovery) LeaveReceipt(ctx context.Context) error {
+	write := archive.WriteReceipt
+	if slices.ContainsFunc(r.survey.listing, archive.Object.IsIncrement) {
+		write = archive.WriteFollowerReceipt
+	}
+	return write(ctx, r.survey.config.Store, r.Cluster.Id, r.history.asOf)
 }
 
 // refuse returns a reason not to decide, unless the cluster still runs, which the operator needs to hear first.
@@ -140,7 +172,7 @@ func (r *Recovery) assess(ctx context.Context, s *source) (err error) {
 	if lost := r.survey.config.Lost; len(lost) > 0 {
 		r.Loss += fmt.Sprintf("\nDon't let Spur run on %s with the old etcd folder: while it can't reach the store, it would answer from the old state.", strings.Join(lost, " and "))
 	}
-	lack, err := r.history.lackIn(ctx, s.store, nil)
+	lack, err := r.history.lackIn(ctx, s.store, r.standIns)
 	if lack.Count > 0 {
 		r.Loss += fmt.Sprintf("\nTHE STORE ISN'T WHOLE. It lacks %v.\n"+
 			"If it is a copy that wasn't finished, finish that first. Otherwise the cluster repairs what it can.", lack)
@@ -164,6 +196,9 @@ func (r *Recovery) Commit(ctx context.Context) error {
 	}
 	marker, err := r.claim(ctx)
 	if err != nil {
+		return err
+	}
+	if err := r.standIns.putBack(ctx, r.survey.config.Store, r.history); err != nil {
 		return err
 	}
 	seed, err := r.beginGeneration(ctx, name, marker)

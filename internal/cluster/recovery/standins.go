@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -30,10 +31,13 @@ func (c *copier) storeStandIns(ctx context.Context, h *history) (keep []string, 
 	if len(notes) == 0 || err != nil {
 		return nil, err
 	}
-	stored, err := listStandIns(ctx, c.To)
+	if c.changes == nil { // A follower's round can't afford the listing.
+		c.storedStandIns, err = listStandIns(ctx, c.To)
+	}
 	if err != nil {
 		return nil, err
 	}
+	stored := c.storedStandIns
 	endangered, err := c.endangered(ctx, h, notes, stored)
 	if err != nil {
 		return nil, err
@@ -49,12 +53,40 @@ func (c *copier) storeStandIns(ctx context.Context, h *history) (keep []string, 
 	if slices.ContainsFunc(endangered, c.hollow.has) {
 		return nil, errErased
 	}
+	for i, name := range endangered {
+		stored[standInKind(name)] = keep[i : i+1]
+	}
+	return keep, c.dropDeadNotes(ctx, notes)
+}
+
+func (c *copier) dropDeadNotes(ctx context.Context, notes map[string]archive.RunNote) error {
 	for name, note := range notes {
 		if c.began.Sub(note.Written) < noteLifetime {
 			continue
 		}
 		if err := c.To.Delete(ctx, name); err != nil {
-			return nil, err
+			return err
+		}
+	}
+	return nil
+}
+
+// standInsOfNotes returns the stand-ins that must stay because a note names their objects, or can't be read.
+func (c *copier) standInsOfNotes(ctx context.Context) (keep []string, _ error) {
+	notes, err := archive.Writing.ReadAll(ctx, c.To, c.cluster)
+	if len(notes) == 0 || err != nil {
+		return nil, err
+	}
+	stored, err := listStandIns(ctx, c.To)
+	if err != nil {
+		return nil, err
+	}
+	for _, note := range notes {
+		if note.Illegible {
+			return slices.Concat(slices.Collect(maps.Values(stored))...), nil
+		}
+		for _, name := range note.Names {
+			keep = append(keep, stored.of(name)...)
 		}
 	}
 	return keep, nil
@@ -88,8 +120,8 @@ func (c *copier) endangered(ctx context.Context, h *history, notes map[string]ar
 // copiesWhere picks from those that the last pass relied on.
 func (c *copier) copiesWhere(ctx context.Context, h *history, pick func(name string) bool) (names []string, _ error) {
 	err := h.Read(func(v *state.View) error {
-		for name := range heldObjects(ctx, v) {
-			if c.reliedOn.has(name) && pick(name) {
+		for name := range c.objectsToCopy(ctx, v) {
+			if (c.reliesOnAll || c.reliedOn.has(name)) && pick(name) {
 				names = append(names, name)
 			}
 		}
@@ -199,6 +231,38 @@ func withStandIns(ctx context.Context, store objstore.Store, listing archive.Lis
 	}
 	listed, err := listStandIns(ctx, store)
 	return standingIn{store, listed}, err
+}
+
+// putBack stores again each object of h that a backup gives only by its stand-in, since a cluster reads none.
+func (s standIns) putBack(ctx context.Context, backup objstore.Store, h *history) error {
+	if len(s) == 0 {
+		return nil
+	}
+	var guarded []string
+	err := h.Read(func(v *state.View) error {
+		for name := range heldObjects(ctx, v) {
+			if len(s.of(name)) > 0 {
+				guarded = append(guarded, name)
+			}
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, guarded, func(ctx context.Context, _ int, name string) error {
+		if _, err := backup.Get(ctx, name, 0, -1); err == nil {
+			return nil
+		}
+		data, err := standingIn{backup, s}.Get(ctx, name, 0, -1)
+		if objstore.IsDamage(err) {
+			return nil // The cluster repairs what it can.
+		}
+		if err != nil {
+			return err
+		}
+		return readingBack{backup}.PutAs(ctx, name, data)
+	})
 }
 
 type standingIn struct {

@@ -129,6 +129,9 @@ func checkHolds(ctx context.Context, store objstore.Store, cluster string) error
 
 // checkStopped fails if any leader has extended the archive since it was listed.
 func (s *survey) checkStopped(ctx context.Context) error {
+	if s.config.OnlyAssess && s.listing.Newest().Kind == archive.Backup {
+		return nil
+	}
 	if !s.listing.Newest().Kind.Final() && !wait.Sleep(ctx, quietFor-time.Since(s.listed)) {
 		return ctx.Err()
 	}
@@ -137,10 +140,13 @@ func (s *survey) checkStopped(ctx context.Context) error {
 		return err
 	}
 	entries := now.Of(s.cluster).Where(func(o archive.Object) bool { return o.Kind != archive.Seed })
-	if !s.listing.Ends().Cover(entries) {
-		return errRunning
+	switch {
+	case s.listing.Ends().Cover(entries):
+		return nil
+	case entries.Newest().Kind == archive.Backup:
+		return errors.New("a backup to this store has ended meanwhile; stop all backups to it, and run this again")
 	}
-	return nil
+	return errRunning
 }
 
 // withoutUnusedSeeds returns the archive less the seeds at its end that are to be decided again, since more disks may have been gathered.

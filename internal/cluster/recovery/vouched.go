@@ -60,7 +60,7 @@ func (c *copier) loadVouched(ctx context.Context, marks archive.Listing) error {
 	if last == 0 {
 		return nil
 	}
-	s := &source{store: c.To, work: c.Work, listing: marks.Where(func(o archive.Object) bool { return o.Last == last })}
+	s := &source{store: c.To, work: c.Work, listing: marksOfState(marks, last)}
 	h, err := s.fromStore(ctx)
 	if h == nil {
 		c.Verify = true // So the catalog's checkpoints are stored anew too.

@@ -38,7 +38,7 @@ const (
 	Partial Kind = "partial"
 	// Seed is the start of a generation, from which a catalog fills an empty etcd.
 	Seed Kind = "seed"
-	// Backup names the checkpoint of a complete backup, and holds no entries.
+	// Backup ends a complete state of a backup. It names a checkpoint and holds no entries, or else is an increment.
 	Backup Kind = "backup"
 )
 
@@ -55,6 +55,9 @@ type Object struct {
 	// It holds the entries in (After, Last].
 	After, Last uint64
 }
+
+// IsIncrement reports whether an object is a backup's mark that holds the entries since the mark before.
+func (o Object) IsIncrement() bool { return o.Kind == Backup && o.After < o.Last }
 
 // WriterOf returns the Object.Writer of the catalog that has this name in the log.
 func WriterOf(leader string) uint64 { return xxhash.Sum64String(leader) }

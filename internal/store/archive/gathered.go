@@ -62,7 +62,8 @@ func ReadGathered(ctx context.Context, store objstore.Store, cluster string, nee
 		return nil, err
 	}
 	for _, name := range names {
-		note, err := readGathered(ctx, store, name)
+		note := Gathered{Name: name}
+		err := ReadJSON(ctx, store, name, &note)
 		_, _, epoch, _ := objstore.ParseName(name)
 		switch {
 		case err == nil:
@@ -74,19 +75,6 @@ func ReadGathered(ctx context.Context, store objstore.Store, cluster string, nee
 		}
 	}
 	return notes, nil
-}
-
-func readGathered(ctx context.Context, store objstore.Store, name string) (Gathered, error) {
-	note := Gathered{Name: name}
-	data, err := objstore.Read(ctx, store, name, 0, -1)
-	if err != nil {
-		return note, err
-	}
-	data, err = frame.Unseal(data)
-	if err != nil {
-		return note, err
-	}
-	return note, json.Unmarshal(data, &note)
 }
 
 // GatheredBefore returns the names of the notes and disks that were stored before the archive reached an epoch.

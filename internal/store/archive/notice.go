@@ -2,11 +2,13 @@ package archive
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"strings"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/store/objstore"
 )
 
@@ -23,10 +25,32 @@ type Notice struct {
 // NoticeKind says what a Notice is about.
 type NoticeKind string
 
-// Post stores a notice. subject holds only letters, digits and "-".
-func (k NoticeKind) Post(ctx context.Context, store objstore.Store, cluster, subject string, body []byte) (name string, _ error) {
+// post stores a notice. subject holds only letters, digits and "-".
+func (k NoticeKind) post(ctx context.Context, store objstore.Store, cluster, subject string, body []byte) (name string, _ error) {
 	label := strings.Join([]string{cluster, string(k), subject}, "_")
 	return store.Put(ctx, objstore.Archive, label, uint64(time.Now().UnixMilli()), body)
+}
+
+// PostJSON stores a notice whose body is a value and its checksum.
+func (k NoticeKind) PostJSON(ctx context.Context, store objstore.Store, cluster, subject string, value any) (name string, _ error) {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return "", err
+	}
+	return k.post(ctx, store, cluster, subject, frame.Seal(body, 0))
+}
+
+// ReadJSON reads an object that holds JSON and its checksum.
+func ReadJSON(ctx context.Context, store objstore.Store, name string, into any) error {
+	data, err := objstore.Read(ctx, store, name, 0, -1)
+	if err != nil {
+		return err
+	}
+	data, err = frame.Unseal(data)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, into)
 }
 
 // ListNotices returns a cluster's notices of every kind.
@@ -50,7 +74,7 @@ const withdrawTime = 3 * time.Second
 // Keep posts a notice, and again at each interval with the subject of that moment, until withdraw is called.
 // It fails only if the first can't be posted.
 func (k NoticeKind) Keep(ctx context.Context, store objstore.Store, cluster string, every time.Duration, subject func() string) (withdraw func(), _ error) {
-	first, err := k.Post(ctx, store, cluster, subject(), []byte(magic))
+	first, err := k.post(ctx, store, cluster, subject(), []byte(magic))
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +84,7 @@ func (k NoticeKind) Keep(ctx context.Context, store objstore.Store, cluster stri
 	go func() {
 		defer close(stopped)
 		for wait.Sleep(renewing, every) {
-			name, err := k.Post(renewing, store, cluster, subject(), []byte(magic))
+			name, err := k.post(renewing, store, cluster, subject(), []byte(magic))
 			if err != nil {
 				slog.Debug("can't renew a notice", "kind", k, "error", err)
 				continue

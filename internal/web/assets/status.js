@@ -29,6 +29,7 @@ export async function statusView({ signal }) {
     !!status.lease && status.lease.seconds_left < status.lease.ttl_seconds / 2 && notice("warning",
       status.lease.seconds_left > 0 ? "Over half of the lease on permissions has passed" : "The lease on permissions has ended, so the code host's users can't search",
       `They were last copied from ${status.lease.host} at ${status.lease.copied_at}. Check spur sync --permissions.`),
+    status.backup_follower?.behind && notice("warning", "The backup is falling behind", `It lacks up to ${status.backup_follower.lag_seconds} seconds of writes.`),
     status.backup_stale && notice("warning", "No backup has succeeded for over a day", `The newest is from ${status.last_backup}.`),
     !!shards.split && notice("info", `Growing from ${number(shards.total)} to ${count(shards.target, "shard")}`, splitProgress(shards.split)),
     !!shards.advised && notice("warning", `The largest shard holds ${size(shards.largest_bytes)}`, `Searches slow down past 10 GB. Run: spur resize --shards ${shards.advised}`),

@@ -1,0 +1,184 @@
+package recovery
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// Nearly all of a run's work is to copy good objects that the target has never had. copyAbsent does that in batches, which this
+// machine and any assistants take in turn. It judges nothing: what it leaves, the pass that follows mends, does without, or reports.
+
+const (
+	// batchesAtOnce keeps a machine busy while others of its batches wait for their notes.
+	batchesAtOnce = 4
+	// A batch has a share of the bytes so far, within these bounds. So a little work is spread too, and a lot needs few notes.
+	leastBatchBytes, mostBatchBytes, batchShare = 64 << 20, 1 << 30, 32
+)
+
+// dealer hands batches to whoever is free.
+type dealer struct {
+	batches chan []item
+	takers  sync.WaitGroup
+	// dealing ends when there are no more batches, or with the first failure. Batches that are under way then go on.
+	dealing context.Context
+	stop    context.CancelFunc
+
+	mu      sync.Mutex
+	failure error
+}
+
+// addTaker has take called with one batch after another, for as long as it asks for more.
+func (d *dealer) addTaker(take func([]item) (more bool, _ error)) {
+	d.takers.Go(func() {
+		for more := true; more; {
+			select {
+			case <-d.dealing.Done():
+				return
+			case batch := <-d.batches:
+				var err error
+				more, err = take(batch)
+				d.fail(err)
+			}
+		}
+	})
+}
+
+func (d *dealer) fail(err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err != nil && d.failure == nil {
+		d.failure = err
+		d.stop()
+	}
+}
+
+func (d *dealer) deal(batch []item) bool {
+	select {
+	case <-d.dealing.Done():
+		return false
+	case d.batches <- batch:
+		return true
+	}
+}
+
+func (c *copier) copyAbsent(ctx context.Context, v *state.View) error {
+	next, stop := iter.Pull(inBatches(c.absentItems(ctx, v)))
+	defer stop()
+	batch, more := next()
+	if !more {
+		return nil
+	}
+	d := &dealer{batches: make(chan []item)}
+	d.dealing, d.stop = context.WithCancel(ctx)
+	crew := c.watchAssistants(ctx, d)
+	for more && d.deal(batch) {
+		batch, more = next()
+	}
+	d.stop()
+	crew.finish()
+	if d.failure != nil {
+		return d.failure
+	}
+	return ctx.Err()
+}
+
+// absentItems yields those that a state needs, of which the target has no trace.
+func (c *copier) absentItems(ctx context.Context, v *state.View) iter.Seq[item] {
+	return func(yield func(item) bool) {
+		var yielded nameSet // The halves of a shard share files, and so do its checkpoints.
+		isNew := func(it item) bool {
+			known := yielded.has(it.Name) || c.wasGoodBefore(it.Name) || c.checked.has(it.Name) || c.spoilt.has(it.Name)
+			return !known && len(it.objects()) > 0 && !slices.ContainsFunc(it.objects(), c.targetHas)
+		}
+		for file := range c.checkpointFiles(v) {
+			it := item{Name: file.ID(), File: file}
+			if isNew(it) && !yield(it) {
+				return
+			}
+			yielded.add(it.Name)
+		}
+		pending := pendingRuns(v)
+		for name := range c.objectsToCopy(ctx, v) {
+			if !isNew(item{Name: name}) {
+				continue
+			}
+			if it, isNeeded := itemOf(v, name, pending); isNeeded && !yield(it) {
+				return
+			}
+		}
+	}
+}
+
+func (c *copier) checkpointFiles(v *state.View) iter.Seq[*wire.CheckpointFile] {
+	return func(yield func(*wire.CheckpointFile) bool) {
+		yieldAll := func(kept []*wire.Checkpoint) bool {
+			for _, one := range kept {
+				if slices.ContainsFunc(one.Files, func(file *wire.CheckpointFile) bool { return !yield(file) }) {
+					return false
+				}
+			}
+			return true
+		}
+		if !yieldAll(c.catalogToCopy(v)) {
+			return
+		}
+		for shard := range c.shardsToCopy(v) {
+			if !yieldAll(v.Checkpoints.Of(&shard)) {
+				return
+			}
+		}
+	}
+}
+
+func inBatches(items iter.Seq[item]) iter.Seq[[]item] {
+	return func(yield func([]item) bool) {
+		var batch []item
+		var objects int
+		var bytes, allBytes uint64
+		for it := range items {
+			batch, objects = append(batch, it), objects+len(it.objects())
+			bytes, allBytes = bytes+it.File.GetSize(), allBytes+it.File.GetSize()
+			if objects < namesInANote && bytes < min(max(leastBatchBytes, allBytes/batchShare), mostBatchBytes) {
+				continue
+			}
+			if !yield(batch) {
+				return
+			}
+			batch, objects, bytes = nil, 0, 0
+		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
+}
+
+func objectsIn(batch []item) (names []string) {
+	for _, it := range batch {
+		names = append(names, it.objects()...)
+	}
+	return names
+}
+
+// copyHere copies a batch on this machine.
+func (c *copier) copyHere(ctx context.Context, batch []item) error {
+	return c.announcing(ctx, objectsIn(batch), func() error {
+		return c.transfers.copyAll(ctx, batch, destination{
+			put: func(it item, name string, data []byte) error { return c.putPart(ctx, it.Name, name, data) },
+			copied: func(i int, size int64) error {
+				c.noteItem(batch[i], size)
+				return c.progress.saveIfDue(ctx)
+			},
+			skips: func(err error) bool { return c.isObjectsFault(ctx, err) },
+		})
+	})
+}
+
+func (c *copier) noteItem(it item, size int64) {
+	c.noteCopied(it.Name, it.objects(), size)
+	c.progress.add(it.Name)
+}
