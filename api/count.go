@@ -73,6 +73,7 @@ type CountResponse struct {
 	PartialReasons []string `json:"partial_reasons"`
 	Damaged        []string `json:"damaged,omitempty"`
 	DamagedRepos   int      `json:"damaged_repos,omitzero"`
+	Withheld       []string `json:"withheld,omitempty"`
 	OversizedFiles int      `json:"oversized_files,omitzero"`
 	Hint           string   `json:"hint,omitempty"`
 	Suggestion     string   `json:"suggestion,omitempty"`

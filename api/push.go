@@ -8,7 +8,7 @@ import (
 
 // PushHeader is the first line of POST /api/v1/push.
 type PushHeader struct {
-	// Repo is a repository's name, for its default branch, or the LongName of another branch or a tag.
+	// Repo is a repository's name, for its default branch, or the LongName of another branch, a tag or HistoryRef.
 	Repo string `json:"repo"`
 	// Branch names the default branch, such as "main". Without it the name stays. A push to a ref has none.
 	Branch string `json:"branch,omitempty"`
@@ -16,11 +16,18 @@ type PushHeader struct {
 	Commit string `json:"commit"`
 	// Base must be the last acknowledged commit, or "" for none yet. Only a
 	// full push may leave it out, and then overwrites whatever is there.
+	// A push to a history keeps it up to Base, which is any of its mainline commits or "", and replaces the rest.
 	Base *string `json:"base,omitzero"`
 	// Full says that the lines are the whole tree, not changes to Base.
 	Full bool `json:"full"`
 	// Files counts the lines that follow, so that a cut-off body is refused.
 	Files int `json:"files"`
+	// FastForward is the sender's word that the commit which this push replaces on the default branch is an ancestor of Commit,
+	// by first parents. Any other new commit withholds the repository's history, until that is pushed again.
+	FastForward bool `json:"fast_forward,omitzero"`
+	// Unfinished says that a history's commits stop short of Commit, since one push can't hold them all.
+	// The history is withheld until a later push, whose Base is the last of them, reaches Commit.
+	Unfinished bool `json:"unfinished,omitzero"`
 	// Date is that of each line which has none.
 	Date time.Time `json:"date,omitzero"`
 	// Dates is the sender's word that no date is left out. Without it, Repo.NeedsDates is set.
@@ -64,11 +71,19 @@ type FirstSettings struct {
 	Fork     bool     `json:"fork,omitzero"`
 	Archived bool     `json:"archived,omitzero"`
 	WebURL   *WebURL  `json:"web_url,omitzero"`
+	History  History  `json:"history,omitempty"`
 }
 
 // PushLine is one file of a push. It has Path or PathBase64, may have Attributes and a Date, and has exactly one of the other fields.
 // In a push that isn't full it may instead have only a Date, which it gives to the file at that path, if there is one.
+//
+// In a push to a history, each file is a patch, and follows a line that has its Commit and no path.
 type PushLine struct {
+	// Commit is on the mainline, with its Date and its first Parent, if it has one. Or it is a Side commit of the next that is.
+	Commit string `json:"commit,omitempty"`
+	Parent string `json:"parent,omitempty"`
+	Side   bool   `json:"side,omitzero"`
+
 	Path       string `json:"path,omitempty"`
 	PathBase64 []byte `json:"path_base64,omitempty"`
 
@@ -103,6 +118,8 @@ type PushResponse struct {
 	Commit string `json:"commit"`
 	// Searchable says that every later search sees the push.
 	Searchable bool `json:"searchable"`
+	// HistoryCommit is as in Repo.
+	HistoryCommit *string `json:"history_commit,omitzero"`
 }
 
 // MaxBlobList bounds a BlobList sent to the server, to about 4 MB of JSON.

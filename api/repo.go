@@ -27,6 +27,8 @@ type RepoSettings struct {
 	Origin *Origin `json:"origin,omitzero"`
 	// WebURL, too, is kept if it is nil.
 	WebURL *WebURL `json:"web_url,omitzero"`
+	// History, too, is kept if it is empty.
+	History History `json:"history,omitempty"`
 	RefFate
 }
 
@@ -49,6 +51,7 @@ type RepoPatch struct {
 	Source   *string   `json:"source,omitzero"`
 	Origin   *Origin   `json:"origin,omitzero"`
 	WebURL   *WebURL   `json:"web_url,omitzero"`
+	History  *History  `json:"history,omitzero"`
 	RefFate
 }
 
@@ -85,6 +88,12 @@ type Repo struct {
 	Damaged bool `json:"damaged,omitzero"`
 	// NeedsDates says that the cluster would store dates, and that no push has vouched for all of them. It is shown to those who may push.
 	NeedsDates bool `json:"needs_dates,omitzero"`
+	// History is empty if it is off, or the caller can neither read nor push it.
+	History History `json:"history,omitempty"`
+	// HistoryCommit comes with History. It is the last mainline commit that the history has, or "" if it has none yet.
+	HistoryCommit *string `json:"history_commit,omitzero"`
+	// HistoryWithheld says that the history needs a push, even if HistoryCommit is the branch's.
+	HistoryWithheld bool `json:"history_withheld,omitzero"`
 	// LastChecked is when a sync last found it in step with its source. Stale says that this is longer ago than the sync allows.
 	LastChecked time.Time `json:"last_checked,omitzero"`
 	Stale       bool      `json:"stale,omitzero"`

@@ -97,6 +97,8 @@ type SearchResponse struct {
 	// Damaged names the first MaxDamaged repositories that go with ReasonDamaged, and DamagedRepos counts them all.
 	Damaged      []string `json:"damaged,omitempty"`
 	DamagedRepos int      `json:"damaged_repos,omitzero"`
+	// Withheld names the first MaxWithheld repositories that go with ReasonHistory.
+	Withheld []string `json:"withheld,omitempty"`
 	// OversizedFiles is the count that goes with ReasonOversizedFiles.
 	OversizedFiles int    `json:"oversized_files,omitzero"`
 	Hint           string `json:"hint,omitempty"`
@@ -148,13 +150,17 @@ type Location struct {
 	PathBase64 []byte `json:"path_base64,omitempty"`
 	// Date is when the file's content last changed, in UTC. It is zero if that is unknown.
 	Date time.Time `json:"date,omitzero"`
+	// Mainline is set exactly for a patch, whose Commit made the change. It is false for a side commit.
+	Mainline *bool `json:"mainline,omitzero"`
 }
 
 // Line is a matching line.
 type Line struct {
 	// Number counts from 1.
-	Number int    `json:"number"`
-	Text   string `json:"text"`
+	Number int `json:"number"`
+	// Sign is set in a patch. Number is in the new file with SignAdded, and in the old with SignRemoved.
+	Sign string `json:"sign,omitempty"`
+	Text string `json:"text"`
 	// Offset is where Text starts in a line that was cut to a window.
 	Offset int `json:"offset"`
 	// Truncated says that the line goes on after Text.
@@ -262,6 +268,7 @@ type ExportFile struct {
 	Path       string    `json:"path"`
 	PathBase64 []byte    `json:"path_base64,omitempty"`
 	Date       time.Time `json:"date,omitzero"`
+	Mainline   *bool     `json:"mainline,omitzero"`
 	Blob       string    `json:"blob"`
 	Lines      []Line    `json:"lines"`
 	Lossy      bool      `json:"lossy,omitzero"`
@@ -278,6 +285,7 @@ type ExportDone struct {
 	PartialReasons []string `json:"partial_reasons"`
 	Damaged        []string `json:"damaged,omitempty"`
 	DamagedRepos   int      `json:"damaged_repos,omitzero"`
+	Withheld       []string `json:"withheld,omitempty"`
 	OversizedFiles int      `json:"oversized_files,omitzero"`
 	Hint           string   `json:"hint,omitempty"`
 	Suggestion     string   `json:"suggestion,omitempty"`
