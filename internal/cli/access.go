@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 // parent returns a command that only holds others.
@@ -116,8 +117,21 @@ func repoShowCommand() *cobra.Command {
 			table.row("branch", repo.Branch)
 		}
 		table.row("indexed", short(repo.IndexedCommit)+", "+indexing(*repo))
+		if repo.HistoryCommit != nil {
+			table.row("history", historyState(repo))
+		}
 		return table.flush()
 	})
+}
+
+func historyState(repo *api.Repo) string {
+	switch {
+	case *repo.HistoryCommit == "":
+		return fmt.Sprintf("%s, waiting for its first push", repo.History)
+	case repo.HistoryWithheld:
+		return fmt.Sprintf("%s, withheld until its next push", repo.History)
+	}
+	return fmt.Sprintf("%s, up to %s", repo.History, short(*repo.HistoryCommit))
 }
 
 func settingsFlags(flags *pflag.FlagSet) *api.RepoSettings {
@@ -130,6 +144,7 @@ func settingsFlags(flags *pflag.FlagSet) *api.RepoSettings {
 	flags.BoolVar(&s.Fork, "fork", false, "it matches is:fork")
 	flags.BoolVar(&s.Archived, "archived", false, "it matches is:archived")
 	flags.StringSliceVar(&s.Topics, "topics", nil, "all that topic: finds it by, such as payments,go")
+	gitpush.AddHistoryFlag(flags, &s.History)
 	return &s
 }
 
@@ -160,7 +175,7 @@ func repoSetCommand() *cobra.Command {
 	// It keeps a shared repository fresh where no host confirms its commits. It is off because a fork that takes the source's place would reach
 	// the readers. There is no gain to measure. See journal/mirror-identity.md.
 	trust := cmd.Flags().Bool("trust-source", false, "whatever is at its URL or path is this repository, so its readers may get those commits")
-	cmd.MarkFlagsOneRequired("public", "readers", "stars", "fork", "archived", "topics", "web-url", "trust-source")
+	cmd.MarkFlagsOneRequired("public", "readers", "stars", "fork", "archived", "topics", "history", "web-url", "trust-source")
 	return calling(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		if err := reviewReaders(cmd, c, s.Readers); err != nil {
 			return err
@@ -173,6 +188,7 @@ func repoSetCommand() *cobra.Command {
 			Fork:     changed(cmd, "fork", s.Fork),
 			Archived: changed(cmd, "archived", s.Archived),
 			Topics:   changed(cmd, "topics", s.Topics),
+			History:  changed(cmd, "history", s.History),
 		}
 		return changeRepos(cmd, c, args, func(name string) error { return setRepo(cmd, c, name, patch, changed(cmd, "trust-source", *trust)) })
 	})
@@ -205,6 +221,11 @@ func setRepo(cmd *cobra.Command, c *client.Client, name string, patch api.RepoPa
 			return err
 		}
 		tellIfPending(cmd, name, change)
+	}
+	if patch.History != nil && patch.History.On() {
+		if repo, err := c.Repo(cmd.Context(), name); err == nil && gitpush.LacksHistory(repo) {
+			notef(cmd.ErrOrStderr(), "%s gets its history from the next 'spur push' or pass of 'spur sync', with no flag", name)
+		}
 	}
 	if trust != nil {
 		return setTrust(cmd.Context(), c, name, *trust)

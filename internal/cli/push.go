@@ -24,6 +24,7 @@ type pushFlags struct {
 	public, wait, json bool
 	refs               gitpush.Selection
 	fate               api.RefFate
+	history            api.History
 }
 
 func pushCommand() *cobra.Command {
@@ -35,6 +36,7 @@ func pushCommand() *cobra.Command {
 plain folder, its other files become one more repository, without hidden folders
 and what git ignores. Only what the server lacks is uploaded. --branch and --tag
 add other refs, and delete those that match if the repository no longer has them.
+--history adds the changes of all past commits, and later pushes keep those in step.
 
 A repository under a folder is named by its path from there, and any other by the
 last two parts of its path. It starts private. A name that came from another
@@ -50,6 +52,7 @@ that others can read needs --repo each time it has changed.`,
 	}
 	cmd.Flags().StringVar(&p.repo, "repo", "", "push the one PATH as the repository `OWNER/NAME`, even if that came from another source")
 	p.refs.AddFlags(cmd.Flags())
+	gitpush.AddHistoryFlag(cmd.Flags(), &p.history)
 	// Both are off, since a push mostly proves which is right. Give one when a refusal asks for it. See journal/doubt-never-deletes.md.
 	cmd.Flags().BoolVar(&p.fate.KeepRefs, "keep-refs", false, "PATH has the same projects as before, so keep their indexed branches and tags, and follow bare repositories that were copied")
 	cmd.Flags().BoolVar(&p.fate.DropRefs, "drop-refs", false, "PATH is another project now, so delete the indexed branches and tags as it lands")
@@ -66,7 +69,7 @@ that others can read needs --repo each time it has changed.`,
 }
 
 func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) error {
-	options := gitpush.Options{Refs: p.refs, RefFate: p.fate, Wait: p.wait, Public: changed(cmd, "public", p.public)}
+	options := gitpush.Options{Refs: p.refs, RefFate: p.fate, History: p.history, Wait: p.wait, Public: changed(cmd, "public", p.public)}
 	found, err := p.find(cmd.Context(), c, paths, options)
 	if err != nil {
 		return err
@@ -92,6 +95,9 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 		case err == nil && p.public && p.repo == "" && !source.IsGit():
 			notef(cmd.ErrOrStderr(), "%q is a plain folder that others can read, so its later pushes need --repo %s.\n", source.Path, result.Repo)
 		}
+		if err == nil && p.history.On() && !source.IsGit() && !source.IsRest {
+			notef(cmd.ErrOrStderr(), "--history doesn't apply to %q, since it is a plain folder.\n", source.Path)
+		}
 		if err == nil && closes {
 			status = cmp.Or(closeUnreached(cmd, c, found.OtherNames(source)), status)
 		}
@@ -110,7 +116,7 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 				notef(cmd.ErrOrStderr(), "Nothing in %q matches %s. Only a clone's own branches count, and not those of its remotes.\n",
 					source.Path, english.WordSeries(result.Unmatched, "or"))
 			}
-			err = cmp.Or(err, p.print(cmd, result))
+			err = cmp.Or(err, p.print(cmd, result), result.HistoryErr)
 		}
 		if err != nil && cmd.Context().Err() == nil {
 			report(cmd, fmt.Errorf("%s: %w", source.Name, err))
@@ -174,6 +180,9 @@ func (p *pushFlags) print(cmd *cobra.Command, result gitpush.Result) error {
 	for _, pushed := range result.PushedRefs {
 		lines = append(lines, describePush(pushed))
 	}
+	if result.History != nil {
+		lines = append(lines, describeHistory(result))
+	}
 	_, err := fmt.Fprintln(cmd.OutOrStdout(), safeLines(strings.Join(lines, "\n")))
 	return outputError(err)
 }
@@ -205,6 +214,20 @@ func describePush(result gitpush.Result) string {
 		what += "; public once it is searchable"
 	}
 	return terminal.Safe(fmt.Sprintf("%s %s: %s", result.Repo, short(result.Commit), what))
+}
+
+func describeHistory(result gitpush.Result) string {
+	sent, what := result.History, "up to date"
+	if sent.Commits > 0 {
+		what = fmt.Sprintf("%s, %s (%s uploaded)", english.Plural(sent.Commits, "commit", ""), english.Plural(sent.Patches, "patch", "patches"), humanize.Bytes(uint64(sent.Bytes)))
+	}
+	if sent.Oversized > 0 {
+		what += fmt.Sprintf(", %d over 100 MiB and not searched", sent.Oversized)
+	}
+	if sent.LeftOut > 0 {
+		what += fmt.Sprintf(", %d left out for a path that is too long or malformed", sent.LeftOut)
+	}
+	return fmt.Sprintf("%s %s: %s", api.LongName(result.Repo, api.HistoryRef), short(result.Commit), what)
 }
 
 // short abbreviates a commit.

@@ -22,6 +22,7 @@ import (
 	"github.com/spur-search/spur/internal/base/probes"
 	"github.com/spur-search/spur/internal/base/secret"
 	"github.com/spur-search/spur/internal/sync/forge"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/mirror"
 )
 
@@ -98,6 +99,7 @@ its id. Where no host can be asked, as over ssh, it waits until you trust its so
 	flags.DurationVar(&s.config.Permissions.TTL, "permissions-ttl", api.DefaultPermissionsTTL, "how long the host's users may go on reading if copying stops")
 	flags.StringVar(&s.linkProvider, "link-provider", "", "if users sign in with OIDC, the host's `ID` for that provider")
 	s.config.Refs.AddFlags(flags)
+	gitpush.AddHistoryFlag(flags, &s.config.History)
 	flags.Func("exclude", "leave out the repositories whose whole names match this `GLOB`, such as 'acme/old-*', and delete none; may be repeated", s.config.Exclude.Add)
 	flags.DurationVar(&s.every, "every", time.Minute, "how often to poll")
 	flags.DurationVar(&s.config.StaleAfter, "stale-after", api.DefaultStaleAfter,

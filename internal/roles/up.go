@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/roles/supervisor"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/etcd"
@@ -29,6 +30,7 @@ type up struct {
 	listen, tokenFile string
 	paths             []string
 	refs              gitpush.Selection
+	history           api.History
 	// socket listens at the IP address and port in address, for as long as the cluster is announced.
 	socket  *os.File
 	address string
@@ -51,6 +53,7 @@ func upCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&u.listen, "listen", hostPort(loopback, httpPort), "`address` of the web page and the API")
 	u.refs.AddFlags(cmd.Flags())
+	gitpush.AddHistoryFlag(cmd.Flags(), &u.history)
 	u.superviseFlags.add(cmd, defaultData())
 	cmd.Flag("tls-cert-file").Hidden, cmd.Flag("tls-key-file").Hidden = true, true
 	u.settings.add(cmd.Flags())
@@ -60,6 +63,9 @@ func upCommand() *cobra.Command {
 func (u *up) run(ctx context.Context) error {
 	if u.cmd.Flags().Changed("tls-cert-file") {
 		return errors.New("spur up serves plain HTTP; for HTTPS run `spur machine`, or put a proxy in front")
+	}
+	if len(u.paths) == 0 && u.history != "" {
+		return errors.New("--history applies to the repositories at each PATH, so give one")
 	}
 	if len(u.paths) == 0 && !u.refs.IsEmpty() {
 		return errors.New("--branch and --tag choose among the refs at each PATH, so give one")

@@ -71,7 +71,7 @@ func (u *up) welcome(ctx context.Context, start *startup) error {
 		return nil
 	}
 	return gitpush.Follow(ctx, gitpush.FollowConfig{
-		Client: admin, Paths: u.paths, Refs: u.refs, Progress: u.cmd.ErrOrStderr(), Log: u.log,
+		Client: admin, Paths: u.paths, Refs: u.refs, History: u.history, Progress: u.cmd.ErrOrStderr(), Log: u.log,
 	})
 }
 

@@ -98,3 +98,21 @@ func (m *mainline) fork(ctx context.Context, other string) (own int, theirs []Co
 	}
 	return 0, nil, false, nil
 }
+
+// Fork returns the newest commit that is on the mainlines of both head and other, or "" if the repository shows none. other may be any text.
+func (r Repo) Fork(ctx context.Context, head, other string) (string, error) {
+	if other == head {
+		return head, nil
+	}
+	if !IsID(other) {
+		return "", nil
+	}
+	_, theirs, ok, err := (&mainline{repo: r, next: head}).fork(ctx, other)
+	switch {
+	case !ok:
+		return "", err
+	case len(theirs) == 0:
+		return other, nil
+	}
+	return theirs[len(theirs)-1].Parent, nil
+}

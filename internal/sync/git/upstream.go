@@ -54,11 +54,10 @@ func (r Repo) OpenUpstream(ctx context.Context, dir, url string) (*Upstream, err
 func (u *Upstream) Close() { _ = os.RemoveAll(u.Dir) }
 
 func (u *Upstream) borrowFrom(ctx context.Context, clone Repo) error {
-	format, formatErr := clone.Run(ctx, "rev-parse", "--show-object-format")
-	objects, objectsErr := clone.Run(ctx, "rev-parse", "--git-path", "objects")
-	_, err := u.Run(ctx, "init", "--quiet", "--bare", "--template=", "--object-format="+format)
-	_, aliasErr := u.Run(ctx, "config", "url."+u.url+".insteadOf", urlAlias)
-	if err := errors.Join(formatErr, objectsErr, err, aliasErr); err != nil {
+	if err := u.BorrowObjects(ctx, clone); err != nil {
+		return err
+	}
+	if _, err := u.Run(ctx, "config", "url."+u.url+".insteadOf", urlAlias); err != nil {
 		return err
 	}
 	if err := u.borrowSettings(ctx, clone); err != nil {
@@ -73,7 +72,7 @@ func (u *Upstream) borrowFrom(ctx context.Context, clone Repo) error {
 		// A partial clone has commits without their files, so git must fetch those as they are read.
 		u.Config = append(u.Config, "remote.origin.url="+urlAlias, "remote.origin.promisor=true")
 	}
-	return os.WriteFile(filepath.Join(u.Dir, "objects/info/alternates"), []byte(objects+"\n"), 0o600)
+	return nil
 }
 
 // List asks the remote for its branches and tags.

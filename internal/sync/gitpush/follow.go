@@ -26,6 +26,8 @@ const (
 	longestPause = withdrawAfter
 	// retryEvery keeps a source that can't be pushed from being uploaded over and over.
 	retryEvery = 30 * time.Second
+	// retryHistoryEvery does the same for a history that is too large, or that a shallow clone lacks.
+	retryHistoryEvery = 10 * time.Minute
 	// compareEvery is how often the server is asked what it has. It may have lost data, or have had another push.
 	compareEvery = 30 * time.Second
 	// askOriginEvery is how often a shared clone's origin is asked while nothing changes in the clone.
@@ -44,6 +46,8 @@ type FollowConfig struct {
 	// Paths are as for Discover.
 	Paths []string
 	Refs  Selection
+	// History is as in Options.
+	History api.History
 	// Progress takes the summary of the first pass, and its progress: a bar if it is a terminal, and otherwise lines.
 	Progress io.Writer
 	Log      *slog.Logger
@@ -166,7 +170,7 @@ func (f *follower) start(ctx context.Context) error {
 func (f *follower) first(ctx context.Context, found Found) {
 	began := time.Now()
 	found.Sources = f.handOver(found.Sources)
-	options := Options{Refs: f.Refs, isFollowed: true, Wait: true, turns: f.turns}
+	options := Options{Refs: f.Refs, History: f.History, isFollowed: true, Wait: true, turns: f.turns}
 	if !terminal.Is(f.Progress) {
 		options.Progress = printProgress(f.Progress, len(found.Sources), time.Now)
 	}
@@ -205,7 +209,7 @@ func (f *follower) push(ctx context.Context, sources []*Source) {
 	changed := Found{Sources: f.handOver(sources)}
 	now := f.now
 	began := now()
-	options := Options{Refs: f.Refs, isFollowed: true, turns: f.turns, yields: func() bool { return now().Sub(began) >= refsPerPush }}
+	options := Options{Refs: f.Refs, History: f.History, isFollowed: true, turns: f.turns, yields: func() bool { return now().Sub(began) >= refsPerPush }}
 	f.startJob(func() func() {
 		changed.PushAll(ctx, f.Client, options, io.Discard, func(source *Source, result Result, err error) {
 			f.outcomes <- func() {
@@ -253,6 +257,13 @@ func (f *follower) recordSuccess(state *followed, source *Source, result Result)
 	if result.Stale != "" {
 		warnings = append(warnings, fmt.Sprintf("answers say that %s is stale, since %s", result.Repo, result.Stale))
 	}
+	var historyAt time.Time
+	if result.HistoryErr != nil {
+		warnings = append(warnings, fmt.Sprintf("%s: %v", result.Repo, result.HistoryErr))
+	}
+	if IsHopeless(result.HistoryErr) {
+		historyAt = f.now().Add(retryHistoryEvery)
+	}
 	for _, line := range warnings {
 		if !slices.Contains(state.warnings, line) {
 			f.Log.Warn(line)
@@ -261,7 +272,7 @@ func (f *follower) recordSuccess(state *followed, source *Source, result Result)
 	*state = followed{
 		source: source, pushed: result.Commit, refs: result.listed, needsPush: result.hasYielded, warnings: warnings, audience: result.audience,
 		cue: result.cue, askOriginAt: f.now().Add(askOriginEvery), needsAnswer: result.needsAnswer,
-		stoppedAt: state.stoppedAt, whyStopped: state.whyStopped,
+		stoppedAt: state.stoppedAt, whyStopped: state.whyStopped, historyAt: historyAt,
 	}
 	if result.needsAnswer {
 		state.askOriginAt = f.now().Add(retryEvery)
@@ -358,5 +369,6 @@ func (f *follower) compareWith(state *followed, repo api.Repo) {
 	// A shallow clone can't give them, so it is tried once.
 	triesDates := isGit && repo.NeedsDates && !state.triedDates
 	state.triedDates = repo.NeedsDates
-	state.needsPush = state.needsPush || repo.Damaged || triesDates || comparesRefs || (isGit && audienceOf(&repo) != state.audience)
+	triesHistory := isGit && LacksHistory(&repo) && !f.now().Before(state.historyAt)
+	state.needsPush = state.needsPush || repo.Damaged || triesDates || triesHistory || comparesRefs || (isGit && audienceOf(&repo) != state.audience)
 }

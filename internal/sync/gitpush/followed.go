@@ -19,7 +19,9 @@ import (
 type followed struct {
 	// triedDates says that a push has been made due for the dates that the server lacks.
 	triedDates bool
-	source     *Source
+	// historyAt is the earliest time to push it for the sake of its history.
+	historyAt time.Time
+	source    *Source
 	// pushingSince is when a job began to push it, or zero if none is. Until that ends, looks pass it over.
 	pushingSince time.Time
 	// pushed is the server's commit, as last known.

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spur-search/spur/internal/base/blob"
@@ -202,9 +201,6 @@ func ask(ctx context.Context, git io.Writer, files iter.Seq2[file, error], wante
 	}
 }
 
-// ErrNoContent means that a git repository lacks a file of its own HEAD.
-var ErrNoContent = errors.New("git lacks its content; the repository is damaged, or a partial clone")
-
 // errStopped means that the consumer of an iterator wants no more.
 var errStopped = errors.New("stopped")
 
@@ -235,24 +231,16 @@ func (o *objectReader) answer(requests <-chan request, yield func(loaded, error)
 	return nil
 }
 
-// next reads "OBJECT blob SIZE\nCONTENT\n". It returns io.EOF if git has died.
+// next returns io.EOF if git has died.
 func (o *objectReader) next(f file) ([]byte, error) {
-	header, err := o.out.ReadString('\n')
-	if err != nil {
-		return nil, err
-	}
-	size, err := strconv.Atoi(strings.TrimSpace(strings.TrimPrefix(header, f.object+" blob ")))
-	if err != nil || size < 0 {
-		return nil, fmt.Errorf("%q: %w", f.path, ErrNoContent)
-	}
-	if size > blob.MaxSize {
+	content, err := git.ReadBlob(o.out, f.object, blob.MaxSize, o.buffer)
+	switch {
+	case errors.Is(err, git.ErrNoContent):
+		return nil, fmt.Errorf("%q: %w", f.path, err)
+	case content == nil:
 		o.tooLarge[f.object] = true
-		_, err := o.out.Discard(size + 1)
-		return nil, err
+	default:
+		o.buffer = content
 	}
-	o.buffer = slices.Grow(o.buffer[:0], size+1)[:size+1]
-	if _, err := io.ReadFull(o.out, o.buffer); err != nil {
-		return nil, io.EOF
-	}
-	return o.buffer[:size], nil
+	return content, err
 }

@@ -15,6 +15,8 @@ type Options struct {
 	Public *bool
 	// CreatePublic makes the repository public if this push creates it.
 	CreatePublic bool
+	// History, if set, changes that setting. A source that is pushed again and again does so once, so that the admin's later word stands.
+	History api.History
 	// Base, if set, is the only commit that may be replaced, or "" for none. It is for a caller that
 	// has checked the source against that commit. If the server has another, the push fails with ErrMoved.
 	// Such a caller has also located the source, and calls Push through Patiently.
@@ -30,7 +32,7 @@ type Options struct {
 	api.RefFate
 	// Refs are pushed after the default branch. A caller that gives Base pushes them itself, with RefPush.
 	Refs Selection
-	// Wait returns only once the commit and the refs are searchable.
+	// Wait returns only once the commit, the refs and the history are searchable.
 	Wait bool
 	// Progress, if set, is told the share of files sent so far, from 0 to 1.
 	Progress func(share float64)
@@ -89,6 +91,9 @@ type Result struct {
 	// Stale says why the repository is behind its clone, and what ends that. It is "" if it isn't behind.
 	Stale string `json:"stale,omitempty"`
 	RefOutcome
+	// History is nil if the repository has none. HistoryErr is why that isn't up to date. The rest of the push stands all the same.
+	History    *HistoryResult `json:"history,omitzero"`
+	HistoryErr error          `json:"-"`
 
 	// cue is Source.cueToAsk from before the origin was asked, or "" if it wasn't. It is set after an error too.
 	cue string

@@ -102,6 +102,9 @@ func (s *Source) AskOrigin(ctx context.Context, repo *api.Repo) (_ *Offer, err e
 	return offer, nil
 }
 
+// Repo can read the offer's commits.
+func (o *Offer) Repo() git.Repo { return o.upstream.Repo }
+
 // Close has the source send its own commits again. The offer may be nil.
 func (o *Offer) Close() {
 	if o != nil {

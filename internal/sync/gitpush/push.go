@@ -12,7 +12,7 @@
 // push that only guesses at its repository never reaches readers: see whyGuess.
 // The readers of a clone get what its origin lists: see Offer.
 //
-// Branches and tags follow the default branch: see RefFacts and RefPush.
+// Branches and tags follow the default branch: see RefFacts and RefPush. So does the history: see PushHistory.
 //
 // Memory is one file's content, some 100 bytes for each distinct blob, and the paths that get a date. A
 // plain folder's list of files is held too, and so are the paths that have attributes.
@@ -157,11 +157,20 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 			return Result{}, err
 		}
 	}
+	p.hasLanded = false
+	if err := p.narrowHistory(ctx); err != nil {
+		return Result{}, err
+	}
 	result, err := p.pushWithRefs(ctx)
+	p.hasLanded = err == nil
 	result.RefOutcome = p.refs
 	p.source.lastBranch = p.defaultBranch
 	if IsWaiting(err) && p.before != nil && (p.before.Public || !options.publishes()) {
-		return p.waiting(result, err), nil
+		result = p.waiting(result, err)
+		if wanted := p.wantedHistory(); wanted.On() && wanted != p.before.History {
+			result.HistoryErr = fmt.Errorf("--history doesn't apply yet, since %w", err)
+		}
+		return result, nil
 	}
 	if err == nil {
 		p.noteSource(ctx, &result)
@@ -171,6 +180,13 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 	}
 	if err == nil && options.publishes() {
 		result.Pending, err = p.publish(ctx, result)
+	}
+	if err == nil {
+		err = p.widenHistory(ctx)
+	}
+	if err == nil {
+		p.source.hasSetHistory = true
+		p.followHistory(ctx, &result)
 	}
 	if err == nil && options.Wait && (!result.Searchable || result.Pending) {
 		err = await(ctx, p.client, p.source.Name, result.Commit)
@@ -239,6 +255,10 @@ type pusher struct {
 	settings *api.FirstSettings
 	// needsDates says that the server may lack the dates of files that the push leaves alone.
 	needsDates bool
+	// hasLanded says that the default branch and the refs are in step.
+	hasLanded bool
+	// hasHistory says that the answer to a push has shown the history to be on.
+	hasHistory bool
 	// uploadAll is set once the server has refused a blob that it said it had.
 	uploadAll bool
 	// unproved says that the repository has no source, and keeps none. This one has its very commit, but may be a fork.

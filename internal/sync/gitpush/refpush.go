@@ -118,7 +118,7 @@ func (o RefOutcome) errStale() error {
 // IsUnreadable reports a push that failed because git couldn't read the source.
 func IsUnreadable(err error) bool {
 	_, isGits := errors.AsType[*git.Error](err)
-	return isGits || errors.Is(err, ErrNoContent)
+	return isGits || errors.Is(err, git.ErrNoContent)
 }
 
 func (r RefPush) update(ctx context.Context, update RefUpdate, waits bool, outcome *RefOutcome) error {

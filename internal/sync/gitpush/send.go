@@ -34,7 +34,11 @@ func (p *pusher) send(ctx context.Context, header api.PushHeader, change change,
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := p.stream(ctx, header, change, attributes, found, change.dates())
+	dates := change.dates()
+	if _, ref := api.SplitLongName(header.Repo); ref == "" {
+		header.FastForward = p.isFastForward(ctx, *header.Base, change.commit)
+	}
+	result, err := p.stream(ctx, header, change, attributes, found, dates)
 	if refusesDates(err) {
 		return p.stream(ctx, header, change, attributes, found, dating{})
 	}
@@ -72,6 +76,7 @@ func (p *pusher) stream(ctx context.Context, header api.PushHeader, change chang
 	if err != nil {
 		return Result{}, markUnanswered(err)
 	}
+	p.hasHistory = answer.HistoryCommit != nil
 	result.Origin, result.Searchable = *header.Origin, answer.Searchable
 	return result, nil
 }

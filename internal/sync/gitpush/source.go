@@ -43,6 +43,8 @@ type Source struct {
 	notNamed []string
 	// lastComparison is that of its last push that had an offer.
 	lastComparison comparison
+	// hasSetHistory says that a push of it has obeyed Options.History.
+	hasSetHistory bool
 	// lastBranch is the whole name of the branch that its last push found it on, or "".
 	lastBranch string
 }

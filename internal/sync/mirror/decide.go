@@ -57,14 +57,15 @@ type facts struct {
 	identified     *identified
 	hasAskedOrigin bool
 	// changedFrom is the repository before the last change, which gave it the version changedTo.
-	changedFrom   *api.Repo
-	changedTo     string
-	renameErr     error
-	pushed        *pushed
-	held          *heldRefs
-	hasPushedRefs bool
-	hasEmptied    bool
-	hasSentTopics bool
+	changedFrom      *api.Repo
+	changedTo        string
+	renameErr        error
+	pushed           *pushed
+	held             *heldRefs
+	hasPushedRefs    bool
+	hasPushedHistory bool
+	hasEmptied       bool
+	hasSentTopics    bool
 	// trustErr is why the server hasn't stored trust.
 	trustErr error
 	// outrun has the refs that stillGives couldn't confirm. They stay as they are in this step.
@@ -126,6 +127,8 @@ type pushed struct {
 	outdatesRefs bool
 	// isProved is that of the push.
 	isProved bool
+	// history is the setting that the push has seen to, or "".
+	history api.History
 }
 
 // action is one of the types below.
@@ -204,6 +207,8 @@ type (
 	}
 	// pushRefs brings the refs in step.
 	pushRefs struct{ plan gitpush.RefPlan }
+	// pushHistory brings the history in step.
+	pushHistory struct{}
 	// setReaders replaces its readers.
 	setReaders struct{ readers []string }
 	// empty removes its files, and keeps its settings.
@@ -230,7 +235,7 @@ var (
 	mirroring = []rule{
 		rememberPush, followRename, followGates, storeCachedIdentity, readServersRefs, fetchSource, obeyDeletion, tryAsStranger, endOutage,
 		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, askHost, storeTrust, requireIdentity, askOrigin,
-		confirmFetch, requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs,
+		confirmFetch, requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs, followHistory,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
 	renaming = []rule{followRename}

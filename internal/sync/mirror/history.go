@@ -16,10 +16,15 @@ const (
 	historyPause = time.Hour
 )
 
-func (t target) historyClone(ctx context.Context) clone {
-	c := t.clone(ctx)
-	c.Dir = t.record.historyDir()
-	return c
+// historyClone has the old files too, if the repository's history is on.
+func (s *step) historyClone(ctx context.Context) (_ clone, options []string) {
+	c := s.target.clone(ctx)
+	if s.hasHistory() {
+		c.Dir = s.target.record.patchesDir()
+		return c, []string{allCommits}
+	}
+	c.Dir = s.target.record.historyDir()
+	return c, []string{allCommits, noBlobs}
 }
 
 // wholeHistory returns a repository with all of a ref's commits and trees, where the clone is too shallow to date its files.
@@ -28,21 +33,28 @@ func (s *step) wholeHistory(ctx context.Context, ref git.Ref) (_ git.Repo, ok bo
 	if s.target.path != "" || time.Now().Before(s.target.record.historyPausedUntil) {
 		return git.Repo{}, false
 	}
-	c := s.target.historyClone(ctx)
-	if local, ok := c.onThisMachine(); ok {
-		return local, true
-	}
-	s.usedHistory = true
-	if err := c.fetchHistory(ctx, ref, s.fetched.branch); err != nil && ctx.Err() == nil {
+	local, err := s.fetchWhole(ctx, ref)
+	switch {
+	case err != nil && ctx.Err() == nil:
 		s.pauseHistory(err)
-		_ = os.RemoveAll(c.Dir) // Starting afresh mends one that is damaged.
-		return git.Repo{}, false
-	}
-	local := git.Repo{Dir: c.Dir}
-	if local.IsShallow(ctx) {
+	case err == nil && s.usedHistory && local.IsShallow(ctx):
 		s.pauseHistory(errors.New("the remote is a shallow clone"))
 	}
-	return local, true
+	return local, err == nil
+}
+
+// fetchWhole returns the remote itself, if that is on this machine.
+func (s *step) fetchWhole(ctx context.Context, ref git.Ref) (git.Repo, error) {
+	c, options := s.historyClone(ctx)
+	if local, ok := c.onThisMachine(); ok {
+		return local, nil
+	}
+	s.usedHistory = true
+	err := c.fetchHistory(ctx, ref, s.fetched.branch, options)
+	if err != nil && ctx.Err() == nil {
+		_ = os.RemoveAll(c.Dir) // Starting afresh mends one that is damaged.
+	}
+	return git.Repo{Dir: c.Dir}, err
 }
 
 func (s *step) pauseHistory(why error) {
@@ -51,7 +63,7 @@ func (s *step) pauseHistory(why error) {
 }
 
 // fetchHistory takes a ref with no name for the default branch.
-func (c clone) fetchHistory(ctx context.Context, ref git.Ref, theirs git.Branch) error {
+func (c clone) fetchHistory(ctx context.Context, ref git.Ref, theirs git.Branch, options []string) error {
 	if _, exists := git.Find(c.Dir); !exists {
 		if err := c.create(ctx, ref.Commit); err != nil {
 			return err
@@ -62,18 +74,23 @@ func (c clone) fetchHistory(ctx context.Context, ref git.Ref, theirs git.Branch)
 		return nil
 	}
 	if ref.Name == "" {
-		return c.fetch(ctx, refToFetch(theirs), allCommits, noBlobs)
+		return c.fetch(ctx, refToFetch(theirs), options...)
 	}
-	return c.fetchAll(ctx, []string{"+" + ref.Name + ":" + keptName(ref.Name)}, allCommits, noBlobs)
+	return c.fetchAll(ctx, []string{"+" + ref.Name + ":" + keptName(ref.Name)}, options...)
 }
 
-// leaveHistory ends a step. The history is kept only for branches and tags, whose clone has one commit of each, and so needs it for every push.
+// leaveHistory ends a step. The clone is kept only for patches, and for branches and tags, whose own clone has one commit of each.
 func (s *step) leaveHistory(ctx context.Context) {
-	switch {
-	case !s.usedHistory:
-	case s.selection.IsEmpty():
-		_ = os.RemoveAll(s.target.record.historyDir()) // One that stays is used again.
-	default:
-		s.target.historyClone(ctx).tidy(ctx)
+	// One that can't be removed is used again.
+	record := s.target.record
+	if s.hasHistory() || s.usedHistory && s.selection.IsEmpty() {
+		_ = os.RemoveAll(record.historyDir())
+	}
+	if !s.hasHistory() && s.pushed != nil {
+		_ = os.RemoveAll(record.patchesDir())
+	}
+	if s.usedHistory && (s.hasHistory() || !s.selection.IsEmpty()) {
+		c, _ := s.historyClone(ctx)
+		c.tidy(ctx)
 	}
 }

@@ -59,6 +59,8 @@ type Config struct {
 	Exclude Exclusions
 	// Refs are mirrored beside each default branch.
 	Refs gitpush.Selection
+	// History, if set, changes that setting. A service does so once for each repository and value, so that the admin's later word stands.
+	History api.History
 	// Wait counts a push as done only once it is searchable.
 	Wait bool
 	// IsService says that it keeps running, and may be started again with no one's word. So it takes over no repository.

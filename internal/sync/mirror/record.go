@@ -26,6 +26,7 @@ const (
 	recordSuffix  = ".json"
 	cloneSuffix   = ".git"
 	historySuffix = ".history"
+	patchesSuffix = ".whole"
 	// heardSuffix ends a file that releases up to 5d20ddae kept beside those.
 	heardSuffix  = ".heard"
 	recordFormat = 4
@@ -47,6 +48,7 @@ type record struct {
 	refMemory gitpush.RefMemory
 	// historyPausedUntil is like refMemory. See historyPause.
 	historyPausedUntil time.Time
+	failedHistory      failedHistory
 }
 
 func hash(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }
@@ -120,8 +122,10 @@ func (r *record) cloneDir() string { return r.path + cloneSuffix }
 
 func (r *record) historyDir() string { return r.path + historySuffix }
 
+func (r *record) patchesDir() string { return r.path + patchesSuffix }
+
 func (r *record) removeClones() error {
-	return errors.Join(os.RemoveAll(r.cloneDir()), os.RemoveAll(r.historyDir()))
+	return errors.Join(os.RemoveAll(r.cloneDir()), os.RemoveAll(r.historyDir()), os.RemoveAll(r.patchesDir()))
 }
 
 // erase removes the record and the clones from disk.

@@ -19,6 +19,7 @@ func rememberPush(f *facts) action {
 		f.known.Key, f.known.Name, f.known.Standing = f.target.key(), f.name, ""
 		f.known.Origin, f.known.Commit, f.known.Ancestor = f.pushed.origin, f.pushed.commit, f.pushed.ancestor
 		f.known.Origin.Notes, f.known.Origin.Trusted, f.known.IsCopied = api.Notes{}, false, false
+		f.known.History = cmp.Or(f.pushed.history, f.known.History)
 		if f.target.onHost() == nil {
 			// A record has an id only from a listing, which is what a grant of the host's readers relies on.
 			f.known.Origin.HostID, f.known.Origin.Created = "", 0

@@ -39,6 +39,9 @@ type state struct {
 	// HiddenVersion is that of its settings when it was made private for what may be an outage.
 	HiddenVersion string `json:"hidden_version,omitempty"`
 
+	// History is the last Config.History that the server was given.
+	History api.History `json:"history,omitempty"`
+
 	News news `json:"news,omitzero"`
 }
 

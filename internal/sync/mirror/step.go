@@ -239,6 +239,8 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		return s.push(ctx, a)
 	case pushRefs:
 		return s.pushRefs(ctx, a.plan)
+	case pushHistory:
+		return s.pushHistory(ctx)
 	case empty:
 		if err := gitpush.Empty(ctx, s.config.Client, s.repo, s.config.Wait); err != nil {
 			return err
@@ -454,7 +456,7 @@ func (s *step) push(ctx context.Context, a push) error {
 		t.from.mayTakeOver.Store(false)
 	}
 	s.sent = result
-	s.pushed = &pushed{origin: result.Origin, commit: result.Commit, ancestor: s.ancestorAfter(ctx, result), isProved: a.isProved}
+	s.pushed = &pushed{origin: result.Origin, commit: result.Commit, ancestor: s.ancestorAfter(ctx, result), isProved: a.isProved, history: s.config.History}
 	s.pushed.outdatesRefs = s.takeOver || len(result.DeletedRefs) > 0
 	if result.DatesErr != nil {
 		s.pauseHistory(result.DatesErr)
@@ -504,6 +506,7 @@ func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
 	}
 	return gitpush.Push(ctx, s.config.Client, local, gitpush.Options{
 		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait, Refs: s.selection, WholeHistory: s.wholeHistory,
+		History:      s.wantedHistory(),
 		ContinuesAny: func(commits []string) (bool, error) { return s.continuesAny(ctx, commits) },
 		Vouches: func(commit string) bool {
 			if s.target.path == "" {

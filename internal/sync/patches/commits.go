@@ -1,0 +1,148 @@
+package patches
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/internal/sync/git"
+)
+
+// mostChecks is how many commits are asked about singly, a process each. Past that, listing the whole history is quicker.
+const mostChecks = 16
+
+// Commit is one of a history. Its Parent is the first, or "" for a root.
+type Commit struct {
+	git.Commit
+	// IsSide says that it isn't on the mainline. The next commit that is has merged it.
+	IsSide bool
+}
+
+// node is a commit with all its parents.
+type node struct {
+	parents []string
+	seconds int64
+}
+
+// Since returns what a history that ends at the commit have needs to reach head. It keeps the mainline up to base,
+// which may be "", and gains the commits, oldest first. Merges that aren't on the mainline are left out.
+func (m *Maker) Since(ctx context.Context, have, head string) (base string, commits []Commit, err error) {
+	if have == head {
+		return head, nil, nil
+	}
+	// Only the source knows where a shallow clone ends. If a graft misleads it, the mainline below doesn't reach its answer.
+	base, err = m.source.Fork(ctx, head, have)
+	if err != nil {
+		return "", nil, m.incomplete(ctx, err)
+	}
+	graph, err := m.graph(ctx, base, head)
+	if err != nil {
+		return "", nil, err
+	}
+	var mainline []string
+	id := head
+	for graph[id] != nil {
+		mainline = append(mainline, id)
+		id = graph[id].firstParent()
+	}
+	if id != base {
+		return m.Since(ctx, "", head)
+	}
+	for _, id := range slices.Backward(mainline) {
+		commits = appendUnseen(commits, graph, id)
+		commits[len(commits)-1].IsSide = false
+	}
+	return base, commits, nil
+}
+
+func (n *node) firstParent() string {
+	if len(n.parents) == 0 {
+		return ""
+	}
+	return n.parents[0]
+}
+
+// appendUnseen takes a commit and its ancestors out of the graph, and appends them as side commits, parents first. No merge but tip is among them.
+func appendUnseen(commits []Commit, graph map[string]*node, tip string) []Commit {
+	for path := []string{tip}; len(path) > 0; {
+		id := path[len(path)-1]
+		n := graph[id]
+		if i := slices.IndexFunc(n.parents, func(parent string) bool { return graph[parent] != nil }); i >= 0 {
+			path = append(path, n.parents[i])
+			continue
+		}
+		path = path[:len(path)-1]
+		delete(graph, id)
+		if len(n.parents) < 2 || id == tip {
+			commits = append(commits, Commit{git.Commit{ID: id, Parent: n.firstParent(), Time: time.Unix(n.seconds, 0).UTC()}, true})
+		}
+	}
+	return commits
+}
+
+// graph returns the ancestors of head, with head, that base lacks.
+func (m *Maker) graph(ctx context.Context, base, head string) (map[string]*node, error) {
+	graph, args := map[string]*node{}, []string{"--parents", "--timestamp", head}
+	if base != "" {
+		args = append(args, "^"+base)
+	}
+	err := revList(ctx, m.scratch, args, func(words []string) {
+		seconds, err := strconv.ParseUint(words[0], 10, 32)
+		if err != nil {
+			seconds = 0 // Git has read no sensible time either.
+		}
+		graph[words[1]] = &node{words[2:], int64(seconds)}
+	})
+	if err == nil && base != "" && m.mayHaveOld(ctx, graph, base) {
+		err = revList(ctx, m.source, []string{"--timestamp", base}, func(words []string) { delete(graph, words[1]) })
+	}
+	if err != nil {
+		return nil, m.incomplete(ctx, err)
+	}
+	return graph, nil
+}
+
+// mayHaveOld reports a graph that may hold ancestors of base. Git ends its search for those by their dates, which can be
+// wrong. If it has listed any, then one of them has no parent in the graph.
+func (m *Maker) mayHaveOld(ctx context.Context, graph map[string]*node, base string) bool {
+	var oldest []string
+	for id, n := range graph {
+		if !slices.ContainsFunc(n.parents, func(parent string) bool { return parent == base || graph[parent] != nil }) {
+			oldest = append(oldest, id)
+		}
+	}
+	return len(oldest) > mostChecks || slices.ContainsFunc(oldest, func(id string) bool { return m.source.IsAncestor(ctx, id, base) })
+}
+
+// revList visits the words of each line, of which there are two or more.
+func revList(ctx context.Context, repo git.Repo, args []string, visit func(words []string)) error {
+	repo.Env = append([]string{"GIT_FLUSH=0"}, repo.Env...)
+	cmd := repo.Command(ctx, slices.Concat([]string{"rev-list"}, args, []string{"--"})...)
+	out, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	var odd error
+	for lines := bufio.NewReader(out); ; {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			break // If git has died, its exit status says so.
+		}
+		if words := strings.Fields(line); len(words) >= 2 && git.IsID(words[1]) {
+			visit(words)
+		} else {
+			odd = fmt.Errorf("git rev-list wrote %.100q", line)
+		}
+	}
+	if err := cmd.Wait(); err != nil {
+		return err
+	}
+	return odd
+}
