@@ -816,6 +816,8 @@ type BeginResponse struct {
 	Provisional *Provisional `protobuf:"bytes,300,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// The answer that the request named holds, and no other field is set. Otherwise this one replaces it.
 	Confirms bool `protobuf:"varint,301,opt,name=confirms,proto3" json:"confirms,omitempty"`
+	// With type:diff: the first repositories in scope whose histories the caller may read, and which are withheld.
+	WithheldHistories []string `protobuf:"bytes,700,rep,name=withheld_histories,json=withheldHistories,proto3" json:"withheld_histories,omitempty"`
 	// A sharding.Spread, as of head.
 	Spread        []byte `protobuf:"bytes,664,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1025,6 +1027,13 @@ func (x *BeginResponse) GetConfirms() bool {
 		return x.Confirms
 	}
 	return false
+}
+
+func (x *BeginResponse) GetWithheldHistories() []string {
+	if x != nil {
+		return x.WithheldHistories
+	}
+	return nil
 }
 
 func (x *BeginResponse) GetSpread() []byte {
@@ -5459,7 +5468,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
-	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xbd\x06\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xed\x06\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -5489,7 +5498,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x13many_other_branches\x18\xf1\x01 \x01(\bR\x11manyOtherBranches\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x124\n" +
 	"\vprovisional\x18\xac\x02 \x01(\v2\x11.spur.ProvisionalR\vprovisional\x12\x1b\n" +
-	"\bconfirms\x18\xad\x02 \x01(\bR\bconfirms\x12\x17\n" +
+	"\bconfirms\x18\xad\x02 \x01(\bR\bconfirms\x12.\n" +
+	"\x12withheld_histories\x18\xbc\x05 \x03(\tR\x11withheldHistories\x12\x17\n" +
 	"\x06spread\x18\x98\x05 \x01(\fR\x06spread\"W\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +

@@ -595,6 +595,17 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WithheldHistories) > 0 {
+		for iNdEx := len(m.WithheldHistories) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WithheldHistories[iNdEx])
+			copy(dAtA[i:], m.WithheldHistories[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WithheldHistories[iNdEx])))
+			i--
+			dAtA[i] = 0x2b
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Spread) > 0 {
 		i -= len(m.Spread)
 		copy(dAtA[i:], m.Spread)
@@ -5473,6 +5484,12 @@ func (m *BeginResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.WithheldHistories) > 0 {
+		for _, s := range m.WithheldHistories {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9240,6 +9257,38 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 			if m.Spread == nil {
 				m.Spread = []byte{}
 			}
+			iNdEx = postIndex
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldHistories", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WithheldHistories = append(m.WithheldHistories, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -15,7 +15,8 @@ import (
 // may be joined end to end. Every number is a uvarint.
 //
 //	run   = count of lines, count of their ranges, line...
-//	line  = number, offset, 1 for a definition or 0, 1 if truncated or 0, text, count of ranges, (start, end)..., texts before, texts after
+//	line  = number, offset, kind, 1 if truncated or 0, text, count of ranges, (start, end)..., texts before, texts after
+//	kind  = 1 for a definition, the sign of a patch's line, or 0
 //	texts = count, text...
 //	text  = length, bytes
 
@@ -29,6 +30,15 @@ type Line struct {
 	Definition    bool
 	// Truncated says that the line goes on after Text.
 	Truncated bool
+	// Sign is set for a patch's line, which is no Definition.
+	Sign byte
+}
+
+func (l *Line) kind() byte {
+	if l.Definition {
+		return 1
+	}
+	return l.Sign
 }
 
 // Weight is about the bytes that a line takes in memory or in an answer.
@@ -61,7 +71,7 @@ func PackLines(lines []Line) []byte {
 	for i := range lines {
 		line := &lines[i]
 		b = appendNumber(appendNumber(b, line.Number), line.Offset)
-		b = appendFlag(appendFlag(b, line.Definition), line.Truncated)
+		b = appendFlag(append(b, line.kind()), line.Truncated)
 		b = appendText(b, line.Text)
 		b = appendNumber(b, len(line.Ranges)/2)
 		for _, bound := range line.Ranges {
@@ -101,7 +111,16 @@ func UnpackLines(packed []byte, spare []api.Line) ([]api.Line, error) {
 		ranges := make([][2]int, 0, rangeCount)
 		lines = slices.Grow(lines, count)
 		for range count {
-			line, first := api.Line{Number: u.number(), Offset: u.number(), Definition: u.number() != 0, Truncated: u.number() != 0, Text: u.nextText()}, len(ranges)
+			line, first := api.Line{Number: u.number(), Offset: u.number()}, len(ranges)
+			switch u.number() {
+			case 1:
+				line.Definition = true
+			case '+':
+				line.Sign = api.SignAdded
+			case '-':
+				line.Sign = api.SignRemoved
+			}
+			line.Truncated, line.Text = u.number() != 0, u.nextText()
 			for range u.count() {
 				ranges = append(ranges, [2]int{u.number(), u.number()})
 			}

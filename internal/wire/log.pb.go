@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// HistorySetting is api.History.
+type HistorySetting int32
+
+const (
+	HistorySetting_HISTORY_OFF     HistorySetting = 0
+	HistorySetting_HISTORY_READERS HistorySetting = 1
+	HistorySetting_HISTORY_PUBLIC  HistorySetting = 2
+)
+
+// Enum value maps for HistorySetting.
+var (
+	HistorySetting_name = map[int32]string{
+		0: "HISTORY_OFF",
+		1: "HISTORY_READERS",
+		2: "HISTORY_PUBLIC",
+	}
+	HistorySetting_value = map[string]int32{
+		"HISTORY_OFF":     0,
+		"HISTORY_READERS": 1,
+		"HISTORY_PUBLIC":  2,
+	}
+)
+
+func (x HistorySetting) Enum() *HistorySetting {
+	p := new(HistorySetting)
+	*p = x
+	return p
+}
+
+func (x HistorySetting) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HistorySetting) Descriptor() protoreflect.EnumDescriptor {
+	return file_log_proto_enumTypes[0].Descriptor()
+}
+
+func (HistorySetting) Type() protoreflect.EnumType {
+	return &file_log_proto_enumTypes[0]
+}
+
+func (x HistorySetting) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HistorySetting.Descriptor instead.
+func (HistorySetting) EnumDescriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{0}
+}
+
 // Batch is the payload of one log entry. Every catalog folds it to the same
 // state and the same results, so a command is logged first and judged after.
 type Batch struct {
@@ -2034,7 +2084,8 @@ type SetRepo struct {
 	// A leader of format 6 sets it if shards lack the room to refile the repository again now: how long that should wait.
 	PostponeRefilingUs uint64 `protobuf:"varint,565,opt,name=postpone_refiling_us,json=postponeRefilingUs,proto3" json:"postpone_refiling_us,omitempty"`
 	// From format 7.
-	Topics        *Topics `protobuf:"bytes,680,opt,name=topics,proto3" json:"topics,omitempty"`
+	Topics        *Topics         `protobuf:"bytes,680,opt,name=topics,proto3" json:"topics,omitempty"`
+	History       *HistorySetting `protobuf:"varint,700,opt,name=history,proto3,enum=spur.HistorySetting,oneof" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2179,6 +2230,13 @@ func (x *SetRepo) GetTopics() *Topics {
 		return x.Topics
 	}
 	return nil
+}
+
+func (x *SetRepo) GetHistory() HistorySetting {
+	if x != nil && x.History != nil {
+		return *x.History
+	}
+	return HistorySetting_HISTORY_OFF
 }
 
 // Topics are sorted, and each is there once.
@@ -3159,7 +3217,10 @@ type Accept struct {
 	Parent     uint32 `protobuf:"varint,50,opt,name=parent,proto3" json:"parent,omitempty"`
 	RefVersion uint64 `protobuf:"varint,51,opt,name=ref_version,json=refVersion,proto3" json:"ref_version,omitempty"`
 	// From format 6.
-	Growth        *TableGrowth `protobuf:"bytes,560,opt,name=growth,proto3" json:"growth,omitempty"`
+	Growth *TableGrowth `protobuf:"bytes,560,opt,name=growth,proto3" json:"growth,omitempty"`
+	// From format 7, as in api.PushHeader.
+	FastForward   bool `protobuf:"varint,700,opt,name=fast_forward,json=fastForward,proto3" json:"fast_forward,omitempty"`
+	Unfinished    bool `protobuf:"varint,701,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3348,6 +3409,20 @@ func (x *Accept) GetGrowth() *TableGrowth {
 	return nil
 }
 
+func (x *Accept) GetFastForward() bool {
+	if x != nil {
+		return x.FastForward
+	}
+	return false
+}
+
+func (x *Accept) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
 // Commit is a repository's state after one push.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3369,7 +3444,9 @@ type Commit struct {
 	// Each of its files has fewer bytes. It is zero if that isn't known. Only gateways of format 6 use it.
 	SizeBound uint32 `protobuf:"varint,560,opt,name=size_bound,json=sizeBound,proto3" json:"size_bound,omitempty"`
 	// From format 7: pushers have vouched for the date of every file. Only gateways read it.
-	Dated         bool `protobuf:"varint,670,opt,name=dated,proto3" json:"dated,omitempty"`
+	Dated bool `protobuf:"varint,670,opt,name=dated,proto3" json:"dated,omitempty"`
+	// From format 7: set for a history, whose id is that of its last mainline commit.
+	History       *HistoryEnd `protobuf:"bytes,700,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3474,6 +3551,192 @@ func (x *Commit) GetDated() bool {
 	return false
 }
 
+func (x *Commit) GetHistory() *HistoryEnd {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// HistoryEnd says where a push has left a history.
+type HistoryEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of its last mainline commit. Only gateways read them.
+	Place uint32 `protobuf:"varint,1,opt,name=place,proto3" json:"place,omitempty"`
+	Date  uint32 `protobuf:"fixed32,2,opt,name=date,proto3" json:"date,omitempty"`
+	// The history's Repo.rewrites and the gateway's clock, as the push began.
+	Rewrites      uint64 `protobuf:"varint,3,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
+	BegunMs       int64  `protobuf:"varint,4,opt,name=begun_ms,json=begunMs,proto3" json:"begun_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryEnd) Reset() {
+	*x = HistoryEnd{}
+	mi := &file_log_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryEnd) ProtoMessage() {}
+
+func (x *HistoryEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryEnd.ProtoReflect.Descriptor instead.
+func (*HistoryEnd) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *HistoryEnd) GetPlace() uint32 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *HistoryEnd) GetDate() uint32 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
+func (x *HistoryEnd) GetRewrites() uint64 {
+	if x != nil {
+		return x.Rewrites
+	}
+	return 0
+}
+
+func (x *HistoryEnd) GetBegunMs() int64 {
+	if x != nil {
+		return x.BegunMs
+	}
+	return 0
+}
+
+// HistoryState is what a pusher must know of a history.
+type HistoryState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its last acknowledged commit. It is empty if a push must begin at the root.
+	Commit string `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	// No acknowledged push will end its withholding.
+	Withheld      bool `protobuf:"varint,2,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryState) Reset() {
+	*x = HistoryState{}
+	mi := &file_log_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryState) ProtoMessage() {}
+
+func (x *HistoryState) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryState.ProtoReflect.Descriptor instead.
+func (*HistoryState) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *HistoryState) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *HistoryState) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
+}
+
+// Trailing is the catalog's row for a history that lacks its branch's last commit. It says since when, as a PushRow does.
+type Trailing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SinceMs       int64                  `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	SinceAgeUs    uint64                 `protobuf:"varint,2,opt,name=since_age_us,json=sinceAgeUs,proto3" json:"since_age_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trailing) Reset() {
+	*x = Trailing{}
+	mi := &file_log_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trailing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trailing) ProtoMessage() {}
+
+func (x *Trailing) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trailing.ProtoReflect.Descriptor instead.
+func (*Trailing) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Trailing) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *Trailing) GetSinceAgeUs() uint64 {
+	if x != nil {
+		return x.SinceAgeUs
+	}
+	return 0
+}
+
 // Run is a byte range that holds one sorted run of a tree. Its bytes don't
 // depend on where it lies, so it can be copied to another object.
 type Run struct {
@@ -3495,7 +3758,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3770,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3783,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Run) GetObject() string {
@@ -3600,7 +3863,7 @@ type BundleRef struct {
 
 func (x *BundleRef) Reset() {
 	*x = BundleRef{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3612,7 +3875,7 @@ func (x *BundleRef) String() string {
 func (*BundleRef) ProtoMessage() {}
 
 func (x *BundleRef) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3625,7 +3888,7 @@ func (x *BundleRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRef.ProtoReflect.Descriptor instead.
 func (*BundleRef) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BundleRef) GetObject() string {
@@ -3691,7 +3954,7 @@ type MoveTree struct {
 
 func (x *MoveTree) Reset() {
 	*x = MoveTree{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +3966,7 @@ func (x *MoveTree) String() string {
 func (*MoveTree) ProtoMessage() {}
 
 func (x *MoveTree) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +3979,7 @@ func (x *MoveTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTree.ProtoReflect.Descriptor instead.
 func (*MoveTree) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MoveTree) GetRepo() uint32 {
@@ -3765,7 +4028,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +4040,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +4053,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Checkpoint) GetId() string {
@@ -3850,7 +4113,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +4125,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +4138,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -3931,7 +4194,7 @@ type Checkpoints struct {
 
 func (x *Checkpoints) Reset() {
 	*x = Checkpoints{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3943,7 +4206,7 @@ func (x *Checkpoints) String() string {
 func (*Checkpoints) ProtoMessage() {}
 
 func (x *Checkpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3956,7 +4219,7 @@ func (x *Checkpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoints.ProtoReflect.Descriptor instead.
 func (*Checkpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Checkpoints) GetList() []*Checkpoint {
@@ -4013,7 +4276,7 @@ type CommitCheckpoint struct {
 
 func (x *CommitCheckpoint) Reset() {
 	*x = CommitCheckpoint{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4288,7 @@ func (x *CommitCheckpoint) String() string {
 func (*CommitCheckpoint) ProtoMessage() {}
 
 func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4301,7 @@ func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpoint.ProtoReflect.Descriptor instead.
 func (*CommitCheckpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CommitCheckpoint) GetShard() uint32 {
@@ -4096,7 +4359,7 @@ type ReportLostEntry struct {
 
 func (x *ReportLostEntry) Reset() {
 	*x = ReportLostEntry{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4108,7 +4371,7 @@ func (x *ReportLostEntry) String() string {
 func (*ReportLostEntry) ProtoMessage() {}
 
 func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4121,7 +4384,7 @@ func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostEntry.ProtoReflect.Descriptor instead.
 func (*ReportLostEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReportLostEntry) GetEpoch() uint64 {
@@ -4159,7 +4422,7 @@ type ReplaceKept struct {
 
 func (x *ReplaceKept) Reset() {
 	*x = ReplaceKept{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4171,7 +4434,7 @@ func (x *ReplaceKept) String() string {
 func (*ReplaceKept) ProtoMessage() {}
 
 func (x *ReplaceKept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4184,7 +4447,7 @@ func (x *ReplaceKept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceKept.ProtoReflect.Descriptor instead.
 func (*ReplaceKept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplaceKept) GetBundle() string {
@@ -4218,7 +4481,7 @@ type ForgetGarbage struct {
 
 func (x *ForgetGarbage) Reset() {
 	*x = ForgetGarbage{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4230,7 +4493,7 @@ func (x *ForgetGarbage) String() string {
 func (*ForgetGarbage) ProtoMessage() {}
 
 func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4243,7 +4506,7 @@ func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
 func (*ForgetGarbage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ForgetGarbage) GetObjects() []string {
@@ -4270,7 +4533,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4545,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4558,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -4343,7 +4606,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4618,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4631,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -4419,7 +4682,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4694,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4707,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -4485,7 +4748,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4497,7 +4760,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4510,7 +4773,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -4567,7 +4830,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4579,7 +4842,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4592,7 +4855,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -4641,7 +4904,7 @@ type SetShape struct {
 
 func (x *SetShape) Reset() {
 	*x = SetShape{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4916,7 @@ func (x *SetShape) String() string {
 func (*SetShape) ProtoMessage() {}
 
 func (x *SetShape) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4929,7 @@ func (x *SetShape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetShape.ProtoReflect.Descriptor instead.
 func (*SetShape) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetShape) GetReplicas() uint32 {
@@ -4693,7 +4956,7 @@ type SetSpeeds struct {
 
 func (x *SetSpeeds) Reset() {
 	*x = SetSpeeds{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4705,7 +4968,7 @@ func (x *SetSpeeds) String() string {
 func (*SetSpeeds) ProtoMessage() {}
 
 func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4718,7 +4981,7 @@ func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSpeeds.ProtoReflect.Descriptor instead.
 func (*SetSpeeds) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SetSpeeds) GetByMachine() map[string]float32 {
@@ -4738,7 +5001,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4750,7 +5013,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4763,7 +5026,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Drain) GetMachine() string {
@@ -4802,7 +5065,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4814,7 +5077,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4827,7 +5090,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Node) GetName() string {
@@ -4907,7 +5170,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4919,7 +5182,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4932,7 +5195,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -4976,7 +5239,7 @@ type StandIn struct {
 
 func (x *StandIn) Reset() {
 	*x = StandIn{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4988,7 +5251,7 @@ func (x *StandIn) String() string {
 func (*StandIn) ProtoMessage() {}
 
 func (x *StandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5001,7 +5264,7 @@ func (x *StandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandIn.ProtoReflect.Descriptor instead.
 func (*StandIn) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StandIn) GetNode() string {
@@ -5032,14 +5295,16 @@ type RefTotals struct {
 	// The files of their acknowledged commits.
 	Files uint64 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
 	// The latest of their Repo.pushed.
-	Pushed        uint64 `protobuf:"varint,3,opt,name=pushed,proto3" json:"pushed,omitempty"`
+	Pushed uint64 `protobuf:"varint,3,opt,name=pushed,proto3" json:"pushed,omitempty"`
+	// From format 7: it has a history, which counts in files and pushed, and not in refs.
+	HasHistory    bool `protobuf:"varint,700,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RefTotals) Reset() {
 	*x = RefTotals{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5051,7 +5316,7 @@ func (x *RefTotals) String() string {
 func (*RefTotals) ProtoMessage() {}
 
 func (x *RefTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5064,7 +5329,7 @@ func (x *RefTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefTotals.ProtoReflect.Descriptor instead.
 func (*RefTotals) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RefTotals) GetRefs() uint32 {
@@ -5086,6 +5351,13 @@ func (x *RefTotals) GetPushed() uint64 {
 		return x.Pushed
 	}
 	return 0
+}
+
+func (x *RefTotals) GetHasHistory() bool {
+	if x != nil {
+		return x.HasHistory
+	}
+	return false
 }
 
 // Repo is the catalog's row for a repository, or for one of its refs. A ref's has its long name and its
@@ -5124,14 +5396,20 @@ type Repo struct {
 	// The number of the last client's push that had drop_refs, itself or in a repeat.
 	RefsDroppedBy uint64 `protobuf:"varint,560,opt,name=refs_dropped_by,json=refsDroppedBy,proto3" json:"refs_dropped_by,omitempty"`
 	// From format 7. A ref has none of its own.
-	Topics        []string `protobuf:"bytes,680,rep,name=topics,proto3" json:"topics,omitempty"`
+	Topics []string `protobuf:"bytes,680,rep,name=topics,proto3" json:"topics,omitempty"`
+	// From format 7.
+	History HistorySetting `protobuf:"varint,700,opt,name=history,proto3,enum=spur.HistorySetting" json:"history,omitempty"`
+	// In a history's own row: how often it has been withheld.
+	Rewrites uint64 `protobuf:"varint,701,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
+	// In an answer only, if the caller can read the repository's history.
+	HistoryState  *HistoryState `protobuf:"bytes,702,opt,name=history_state,json=historyState,proto3" json:"history_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5143,7 +5421,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5156,7 +5434,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -5306,6 +5584,27 @@ func (x *Repo) GetTopics() []string {
 	return nil
 }
 
+func (x *Repo) GetHistory() HistorySetting {
+	if x != nil {
+		return x.History
+	}
+	return HistorySetting_HISTORY_OFF
+}
+
+func (x *Repo) GetRewrites() uint64 {
+	if x != nil {
+		return x.Rewrites
+	}
+	return 0
+}
+
+func (x *Repo) GetHistoryState() *HistoryState {
+	if x != nil {
+		return x.HistoryState
+	}
+	return nil
+}
+
 // Embargo is the catalog's row for a change of settings or of a team that may have added
 // readers while a push was pending. They don't see the repository until that push is published.
 type Embargo struct {
@@ -5323,7 +5622,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5335,7 +5634,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5348,7 +5647,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -5419,7 +5718,7 @@ type Refiling struct {
 
 func (x *Refiling) Reset() {
 	*x = Refiling{}
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5431,7 +5730,7 @@ func (x *Refiling) String() string {
 func (*Refiling) ProtoMessage() {}
 
 func (x *Refiling) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5444,7 +5743,7 @@ func (x *Refiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refiling.ProtoReflect.Descriptor instead.
 func (*Refiling) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{56}
+	return file_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Refiling) GetRepo() uint32 {
@@ -5565,7 +5864,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5577,7 +5876,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5590,7 +5889,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{57}
+	return file_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -5629,7 +5928,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5641,7 +5940,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5654,7 +5953,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{58}
+	return file_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -5708,7 +6007,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5720,7 +6019,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5733,7 +6032,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{59}
+	return file_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -5824,7 +6123,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5836,7 +6135,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5849,7 +6148,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{60}
+	return file_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -5944,6 +6243,8 @@ type Meta struct {
 	LastRef  uint32 `protobuf:"varint,80,opt,name=last_ref,json=lastRef,proto3" json:"last_ref,omitempty"`
 	Refs     uint64 `protobuf:"varint,81,opt,name=refs,proto3" json:"refs,omitempty"`
 	RefFiles uint64 `protobuf:"varint,82,opt,name=ref_files,json=refFiles,proto3" json:"ref_files,omitempty"`
+	// From format 7: how many of those refs are histories.
+	Histories uint64 `protobuf:"varint,700,opt,name=histories,proto3" json:"histories,omitempty"`
 	// The newest entry that changed what a search may return.
 	LastChange uint64 `protobuf:"varint,15,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"`
 	// The version of all rows.
@@ -6012,7 +6313,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6024,7 +6325,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6037,7 +6338,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{61}
+	return file_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -6155,6 +6456,13 @@ func (x *Meta) GetRefs() uint64 {
 func (x *Meta) GetRefFiles() uint64 {
 	if x != nil {
 		return x.RefFiles
+	}
+	return 0
+}
+
+func (x *Meta) GetHistories() uint64 {
+	if x != nil {
+		return x.Histories
 	}
 	return 0
 }
@@ -6421,7 +6729,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6433,7 +6741,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6446,7 +6754,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{62}
+	return file_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -6586,7 +6894,7 @@ type UpdateParent struct {
 
 func (x *UpdateParent) Reset() {
 	*x = UpdateParent{}
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6598,7 +6906,7 @@ func (x *UpdateParent) String() string {
 func (*UpdateParent) ProtoMessage() {}
 
 func (x *UpdateParent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6611,7 +6919,7 @@ func (x *UpdateParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateParent.ProtoReflect.Descriptor instead.
 func (*UpdateParent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{63}
+	return file_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *UpdateParent) GetParent() uint64 {
@@ -6637,7 +6945,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6649,7 +6957,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6662,7 +6970,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{64}
+	return file_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -6710,7 +7018,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6722,7 +7030,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6735,7 +7043,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{65}
+	return file_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -6764,7 +7072,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6776,7 +7084,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6789,7 +7097,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{66}
+	return file_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -6826,7 +7134,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6838,7 +7146,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6851,7 +7159,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{67}
+	return file_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -6915,7 +7223,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[68]
+	mi := &file_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6927,7 +7235,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[68]
+	mi := &file_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6940,7 +7248,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{68}
+	return file_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Blob) GetId() []byte {
@@ -6976,7 +7284,7 @@ type Decoded struct {
 
 func (x *Decoded) Reset() {
 	*x = Decoded{}
-	mi := &file_log_proto_msgTypes[69]
+	mi := &file_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6988,7 +7296,7 @@ func (x *Decoded) String() string {
 func (*Decoded) ProtoMessage() {}
 
 func (x *Decoded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[69]
+	mi := &file_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7001,7 +7309,7 @@ func (x *Decoded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decoded.ProtoReflect.Descriptor instead.
 func (*Decoded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{69}
+	return file_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Decoded) GetRawSize() uint32 {
@@ -7035,7 +7343,7 @@ type SpreadBlob struct {
 
 func (x *SpreadBlob) Reset() {
 	*x = SpreadBlob{}
-	mi := &file_log_proto_msgTypes[70]
+	mi := &file_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7047,7 +7355,7 @@ func (x *SpreadBlob) String() string {
 func (*SpreadBlob) ProtoMessage() {}
 
 func (x *SpreadBlob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[70]
+	mi := &file_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7060,7 +7368,7 @@ func (x *SpreadBlob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpreadBlob.ProtoReflect.Descriptor instead.
 func (*SpreadBlob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{70}
+	return file_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *SpreadBlob) GetBlob() []byte {
@@ -7080,7 +7388,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_log_proto_msgTypes[71]
+	mi := &file_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7092,7 +7400,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[71]
+	mi := &file_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7105,7 +7413,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{71}
+	return file_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *FinishUpgrade) GetFormat() uint32 {
@@ -7129,7 +7437,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_log_proto_msgTypes[72]
+	mi := &file_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7141,7 +7449,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[72]
+	mi := &file_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7154,7 +7462,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{72}
+	return file_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Release) GetVersion() string {
@@ -7372,7 +7680,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04hint\x18\x03 \x01(\tR\x04hint\x12\x18\n" +
-	"\ano_room\x18\x9c\x04 \x01(\bR\x06noRoom\"\xe3\x04\n" +
+	"\ano_room\x18\x9c\x04 \x01(\bR\x06noRoom\"\xa5\x05\n" +
 	"\aSetRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12\x1b\n" +
@@ -7389,7 +7697,8 @@ const file_log_proto_rawDesc = "" +
 	"\tkeep_refs\x18\xf0\x01 \x01(\bR\bkeepRefs\x12\x1c\n" +
 	"\tdrop_refs\x18\xf1\x01 \x01(\bR\bdropRefs\x121\n" +
 	"\x14postpone_refiling_us\x18\xb5\x04 \x01(\x04R\x12postponeRefilingUs\x12%\n" +
-	"\x06topics\x18\xa8\x05 \x01(\v2\f.spur.TopicsR\x06topicsB\t\n" +
+	"\x06topics\x18\xa8\x05 \x01(\v2\f.spur.TopicsR\x06topics\x124\n" +
+	"\ahistory\x18\xbc\x05 \x01(\x0e2\x14.spur.HistorySettingH\aR\ahistory\x88\x01\x01B\t\n" +
 	"\a_publicB\b\n" +
 	"\x06_starsB\a\n" +
 	"\x05_forkB\v\n" +
@@ -7397,7 +7706,9 @@ const file_log_proto_rawDesc = "" +
 	"\t_new_nameB\t\n" +
 	"\a_sourceB\n" +
 	"\n" +
-	"\b_web_url\"\x1e\n" +
+	"\b_web_urlB\n" +
+	"\n" +
+	"\b_history\"\x1e\n" +
 	"\x06Topics\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\xf3\x02\n" +
 	"\x06Origin\x12\x17\n" +
@@ -7476,7 +7787,7 @@ const file_log_proto_rawDesc = "" +
 	"\town_limit\x18@ \x01(\rR\bownLimit\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\xa9\x05\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\xee\x05\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -7503,7 +7814,11 @@ const file_log_proto_rawDesc = "" +
 	"\x06parent\x182 \x01(\rR\x06parent\x12\x1f\n" +
 	"\vref_version\x183 \x01(\x04R\n" +
 	"refVersion\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\x89\x02\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\x12\"\n" +
+	"\ffast_forward\x18\xbc\x05 \x01(\bR\vfastForward\x12\x1f\n" +
+	"\n" +
+	"unfinished\x18\xbd\x05 \x01(\bR\n" +
+	"unfinished\"\xb6\x02\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -7517,7 +7832,21 @@ const file_log_proto_rawDesc = "" +
 	"\x05files\x18\b \x01(\x04R\x05files\x12\x1e\n" +
 	"\n" +
 	"size_bound\x18\xb0\x04 \x01(\rR\tsizeBound\x12\x15\n" +
-	"\x05dated\x18\x9e\x05 \x01(\bR\x05dated\"\xd7\x01\n" +
+	"\x05dated\x18\x9e\x05 \x01(\bR\x05dated\x12+\n" +
+	"\ahistory\x18\xbc\x05 \x01(\v2\x10.spur.HistoryEndR\ahistory\"m\n" +
+	"\n" +
+	"HistoryEnd\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\rR\x05place\x12\x12\n" +
+	"\x04date\x18\x02 \x01(\aR\x04date\x12\x1a\n" +
+	"\brewrites\x18\x03 \x01(\x04R\brewrites\x12\x19\n" +
+	"\bbegun_ms\x18\x04 \x01(\x03R\abegunMs\"B\n" +
+	"\fHistoryState\x12\x16\n" +
+	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x1a\n" +
+	"\bwithheld\x18\x02 \x01(\bR\bwithheld\"G\n" +
+	"\bTrailing\x12\x19\n" +
+	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12 \n" +
+	"\fsince_age_us\x18\x02 \x01(\x04R\n" +
+	"sinceAgeUs\"\xd7\x01\n" +
 	"\x03Run\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
@@ -7646,11 +7975,13 @@ const file_log_proto_rawDesc = "" +
 	"\aStandIn\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\x12\x1c\n" +
-	"\tprocesses\x18\x03 \x01(\rR\tprocesses\"M\n" +
+	"\tprocesses\x18\x03 \x01(\rR\tprocesses\"o\n" +
 	"\tRefTotals\x12\x12\n" +
 	"\x04refs\x18\x01 \x01(\rR\x04refs\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x16\n" +
-	"\x06pushed\x18\x03 \x01(\x04R\x06pushed\"\xdd\x04\n" +
+	"\x06pushed\x18\x03 \x01(\x04R\x06pushed\x12 \n" +
+	"\vhas_history\x18\xbc\x05 \x01(\bR\n" +
+	"hasHistory\"\xe5\x05\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06parent\x18\x0f \x01(\rR\x06parent\x12\x12\n" +
@@ -7673,7 +8004,10 @@ const file_log_proto_rawDesc = "" +
 	"\x06pushed\x18\x0e \x01(\x04R\x06pushed\x12\x17\n" +
 	"\aweb_url\x18\x1e \x01(\tR\x06webUrl\x12'\n" +
 	"\x0frefs_dropped_by\x18\xb0\x04 \x01(\x04R\rrefsDroppedBy\x12\x17\n" +
-	"\x06topics\x18\xa8\x05 \x03(\tR\x06topics\"\x82\x01\n" +
+	"\x06topics\x18\xa8\x05 \x03(\tR\x06topics\x12/\n" +
+	"\ahistory\x18\xbc\x05 \x01(\x0e2\x14.spur.HistorySettingR\ahistory\x12\x1b\n" +
+	"\brewrites\x18\xbd\x05 \x01(\x04R\brewrites\x128\n" +
+	"\rhistory_state\x18\xbe\x05 \x01(\v2\x12.spur.HistoryStateR\fhistoryState\"\x82\x01\n" +
 	"\aEmbargo\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -7736,7 +8070,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\x9f\r\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xbe\r\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -7756,7 +8090,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05repos\x18\x0e \x01(\x04R\x05repos\x12\x19\n" +
 	"\blast_ref\x18P \x01(\rR\alastRef\x12\x12\n" +
 	"\x04refs\x18Q \x01(\x04R\x04refs\x12\x1b\n" +
-	"\tref_files\x18R \x01(\x04R\brefFiles\x12\x1f\n" +
+	"\tref_files\x18R \x01(\x04R\brefFiles\x12\x1d\n" +
+	"\thistories\x18\xbc\x05 \x01(\x04R\thistories\x12\x1f\n" +
 	"\vlast_change\x18\x0f \x01(\x04R\n" +
 	"lastChange\x12\x16\n" +
 	"\x06format\x18\x10 \x01(\rR\x06format\x12!\n" +
@@ -7858,7 +8193,11 @@ const file_log_proto_rawDesc = "" +
 	"\aRelease\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\rR\x06format\x12\x18\n" +
-	"\astarted\x18K \x01(\x03R\astartedB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\astarted\x18K \x01(\x03R\astarted*J\n" +
+	"\x0eHistorySetting\x12\x0f\n" +
+	"\vHISTORY_OFF\x10\x00\x12\x13\n" +
+	"\x0fHISTORY_READERS\x10\x01\x12\x12\n" +
+	"\x0eHISTORY_PUBLIC\x10\x02B+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -7872,178 +8211,187 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_log_proto_goTypes = []any{
-	(*Batch)(nil),            // 0: spur.Batch
-	(*StoreMarker)(nil),      // 1: spur.StoreMarker
-	(*Generation)(nil),       // 2: spur.Generation
-	(*EpochRange)(nil),       // 3: spur.EpochRange
-	(*WriterEnd)(nil),        // 4: spur.WriterEnd
-	(*LogTail)(nil),          // 5: spur.LogTail
-	(*Cluster)(nil),          // 6: spur.Cluster
-	(*Splits)(nil),           // 7: spur.Splits
-	(*Growth)(nil),           // 8: spur.Growth
-	(*Command)(nil),          // 9: spur.Command
-	(*ProcessRoom)(nil),      // 10: spur.ProcessRoom
-	(*OwnerRoom)(nil),        // 11: spur.OwnerRoom
-	(*TableGrowth)(nil),      // 12: spur.TableGrowth
-	(*Precondition)(nil),     // 13: spur.Precondition
-	(*Result)(nil),           // 14: spur.Result
-	(*AwaitedPush)(nil),      // 15: spur.AwaitedPush
-	(*Refusal)(nil),          // 16: spur.Refusal
-	(*SetRepo)(nil),          // 17: spur.SetRepo
-	(*Topics)(nil),           // 18: spur.Topics
-	(*Origin)(nil),           // 19: spur.Origin
-	(*Readers)(nil),          // 20: spur.Readers
-	(*DeleteRepo)(nil),       // 21: spur.DeleteRepo
-	(*FormerName)(nil),       // 22: spur.FormerName
-	(*SetTeam)(nil),          // 23: spur.SetTeam
-	(*DraftTeam)(nil),        // 24: spur.DraftTeam
-	(*Roster)(nil),           // 25: spur.Roster
-	(*RosterDraft)(nil),      // 26: spur.RosterDraft
-	(*ChangeTeam)(nil),       // 27: spur.ChangeTeam
-	(*AddToken)(nil),         // 28: spur.AddToken
-	(*RevokeTokens)(nil),     // 29: spur.RevokeTokens
-	(*Accept)(nil),           // 30: spur.Accept
-	(*Commit)(nil),           // 31: spur.Commit
-	(*Run)(nil),              // 32: spur.Run
-	(*BundleRef)(nil),        // 33: spur.BundleRef
-	(*MoveTree)(nil),         // 34: spur.MoveTree
-	(*Checkpoint)(nil),       // 35: spur.Checkpoint
-	(*CheckpointFile)(nil),   // 36: spur.CheckpointFile
-	(*Checkpoints)(nil),      // 37: spur.Checkpoints
-	(*CommitCheckpoint)(nil), // 38: spur.CommitCheckpoint
-	(*ReportLostEntry)(nil),  // 39: spur.ReportLostEntry
-	(*ReplaceKept)(nil),      // 40: spur.ReplaceKept
-	(*ForgetGarbage)(nil),    // 41: spur.ForgetGarbage
-	(*RenewCheckpoints)(nil), // 42: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 43: spur.Renewal
-	(*LostPush)(nil),         // 44: spur.LostPush
-	(*MarkShardRepos)(nil),   // 45: spur.MarkShardRepos
-	(*Damage)(nil),           // 46: spur.Damage
-	(*SetShape)(nil),         // 47: spur.SetShape
-	(*SetSpeeds)(nil),        // 48: spur.SetSpeeds
-	(*Drain)(nil),            // 49: spur.Drain
-	(*Node)(nil),             // 50: spur.Node
-	(*Placement)(nil),        // 51: spur.Placement
-	(*StandIn)(nil),          // 52: spur.StandIn
-	(*RefTotals)(nil),        // 53: spur.RefTotals
-	(*Repo)(nil),             // 54: spur.Repo
-	(*Embargo)(nil),          // 55: spur.Embargo
-	(*Refiling)(nil),         // 56: spur.Refiling
-	(*ReaderList)(nil),       // 57: spur.ReaderList
-	(*Hold)(nil),             // 58: spur.Hold
-	(*Push)(nil),             // 59: spur.Push
-	(*PushRow)(nil),          // 60: spur.PushRow
-	(*Meta)(nil),             // 61: spur.Meta
-	(*Update)(nil),           // 62: spur.Update
-	(*UpdateParent)(nil),     // 63: spur.UpdateParent
-	(*AccessChange)(nil),     // 64: spur.AccessChange
-	(*ListOwner)(nil),        // 65: spur.ListOwner
-	(*Slice)(nil),            // 66: spur.Slice
-	(*Op)(nil),               // 67: spur.Op
-	(*Blob)(nil),             // 68: spur.Blob
-	(*Decoded)(nil),          // 69: spur.Decoded
-	(*SpreadBlob)(nil),       // 70: spur.SpreadBlob
-	(*FinishUpgrade)(nil),    // 71: spur.FinishUpgrade
-	(*Release)(nil),          // 72: spur.Release
-	nil,                      // 73: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 74: spur.ReportSync
-	(*RetireSync)(nil),       // 75: spur.RetireSync
-	(*BeginPass)(nil),        // 76: spur.BeginPass
-	(*FinishPass)(nil),       // 77: spur.FinishPass
-	(*ResetPermissions)(nil), // 78: spur.ResetPermissions
-	(*SetWait)(nil),          // 79: spur.SetWait
-	(*Permissions)(nil),      // 80: spur.Permissions
+	(HistorySetting)(0),      // 0: spur.HistorySetting
+	(*Batch)(nil),            // 1: spur.Batch
+	(*StoreMarker)(nil),      // 2: spur.StoreMarker
+	(*Generation)(nil),       // 3: spur.Generation
+	(*EpochRange)(nil),       // 4: spur.EpochRange
+	(*WriterEnd)(nil),        // 5: spur.WriterEnd
+	(*LogTail)(nil),          // 6: spur.LogTail
+	(*Cluster)(nil),          // 7: spur.Cluster
+	(*Splits)(nil),           // 8: spur.Splits
+	(*Growth)(nil),           // 9: spur.Growth
+	(*Command)(nil),          // 10: spur.Command
+	(*ProcessRoom)(nil),      // 11: spur.ProcessRoom
+	(*OwnerRoom)(nil),        // 12: spur.OwnerRoom
+	(*TableGrowth)(nil),      // 13: spur.TableGrowth
+	(*Precondition)(nil),     // 14: spur.Precondition
+	(*Result)(nil),           // 15: spur.Result
+	(*AwaitedPush)(nil),      // 16: spur.AwaitedPush
+	(*Refusal)(nil),          // 17: spur.Refusal
+	(*SetRepo)(nil),          // 18: spur.SetRepo
+	(*Topics)(nil),           // 19: spur.Topics
+	(*Origin)(nil),           // 20: spur.Origin
+	(*Readers)(nil),          // 21: spur.Readers
+	(*DeleteRepo)(nil),       // 22: spur.DeleteRepo
+	(*FormerName)(nil),       // 23: spur.FormerName
+	(*SetTeam)(nil),          // 24: spur.SetTeam
+	(*DraftTeam)(nil),        // 25: spur.DraftTeam
+	(*Roster)(nil),           // 26: spur.Roster
+	(*RosterDraft)(nil),      // 27: spur.RosterDraft
+	(*ChangeTeam)(nil),       // 28: spur.ChangeTeam
+	(*AddToken)(nil),         // 29: spur.AddToken
+	(*RevokeTokens)(nil),     // 30: spur.RevokeTokens
+	(*Accept)(nil),           // 31: spur.Accept
+	(*Commit)(nil),           // 32: spur.Commit
+	(*HistoryEnd)(nil),       // 33: spur.HistoryEnd
+	(*HistoryState)(nil),     // 34: spur.HistoryState
+	(*Trailing)(nil),         // 35: spur.Trailing
+	(*Run)(nil),              // 36: spur.Run
+	(*BundleRef)(nil),        // 37: spur.BundleRef
+	(*MoveTree)(nil),         // 38: spur.MoveTree
+	(*Checkpoint)(nil),       // 39: spur.Checkpoint
+	(*CheckpointFile)(nil),   // 40: spur.CheckpointFile
+	(*Checkpoints)(nil),      // 41: spur.Checkpoints
+	(*CommitCheckpoint)(nil), // 42: spur.CommitCheckpoint
+	(*ReportLostEntry)(nil),  // 43: spur.ReportLostEntry
+	(*ReplaceKept)(nil),      // 44: spur.ReplaceKept
+	(*ForgetGarbage)(nil),    // 45: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 46: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 47: spur.Renewal
+	(*LostPush)(nil),         // 48: spur.LostPush
+	(*MarkShardRepos)(nil),   // 49: spur.MarkShardRepos
+	(*Damage)(nil),           // 50: spur.Damage
+	(*SetShape)(nil),         // 51: spur.SetShape
+	(*SetSpeeds)(nil),        // 52: spur.SetSpeeds
+	(*Drain)(nil),            // 53: spur.Drain
+	(*Node)(nil),             // 54: spur.Node
+	(*Placement)(nil),        // 55: spur.Placement
+	(*StandIn)(nil),          // 56: spur.StandIn
+	(*RefTotals)(nil),        // 57: spur.RefTotals
+	(*Repo)(nil),             // 58: spur.Repo
+	(*Embargo)(nil),          // 59: spur.Embargo
+	(*Refiling)(nil),         // 60: spur.Refiling
+	(*ReaderList)(nil),       // 61: spur.ReaderList
+	(*Hold)(nil),             // 62: spur.Hold
+	(*Push)(nil),             // 63: spur.Push
+	(*PushRow)(nil),          // 64: spur.PushRow
+	(*Meta)(nil),             // 65: spur.Meta
+	(*Update)(nil),           // 66: spur.Update
+	(*UpdateParent)(nil),     // 67: spur.UpdateParent
+	(*AccessChange)(nil),     // 68: spur.AccessChange
+	(*ListOwner)(nil),        // 69: spur.ListOwner
+	(*Slice)(nil),            // 70: spur.Slice
+	(*Op)(nil),               // 71: spur.Op
+	(*Blob)(nil),             // 72: spur.Blob
+	(*Decoded)(nil),          // 73: spur.Decoded
+	(*SpreadBlob)(nil),       // 74: spur.SpreadBlob
+	(*FinishUpgrade)(nil),    // 75: spur.FinishUpgrade
+	(*Release)(nil),          // 76: spur.Release
+	nil,                      // 77: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 78: spur.ReportSync
+	(*RetireSync)(nil),       // 79: spur.RetireSync
+	(*BeginPass)(nil),        // 80: spur.BeginPass
+	(*FinishPass)(nil),       // 81: spur.FinishPass
+	(*ResetPermissions)(nil), // 82: spur.ResetPermissions
+	(*SetWait)(nil),          // 83: spur.SetWait
+	(*Permissions)(nil),      // 84: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
-	6,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
-	9,  // 1: spur.Batch.commands:type_name -> spur.Command
-	50, // 2: spur.Batch.nodes:type_name -> spur.Node
-	51, // 3: spur.Batch.placements:type_name -> spur.Placement
-	10, // 4: spur.Batch.rooms:type_name -> spur.ProcessRoom
-	2,  // 5: spur.Batch.generation:type_name -> spur.Generation
-	44, // 6: spur.Batch.lost_pushes:type_name -> spur.LostPush
-	1,  // 7: spur.Batch.store_marker:type_name -> spur.StoreMarker
-	7,  // 8: spur.Batch.splits:type_name -> spur.Splits
-	4,  // 9: spur.Generation.superseded:type_name -> spur.WriterEnd
-	6,  // 10: spur.LogTail.cluster:type_name -> spur.Cluster
-	35, // 11: spur.LogTail.anchor:type_name -> spur.Checkpoint
-	7,  // 12: spur.Cluster.splits:type_name -> spur.Splits
-	8,  // 13: spur.Cluster.growth:type_name -> spur.Growth
-	17, // 14: spur.Command.set_repo:type_name -> spur.SetRepo
-	21, // 15: spur.Command.delete_repo:type_name -> spur.DeleteRepo
-	23, // 16: spur.Command.set_team:type_name -> spur.SetTeam
-	28, // 17: spur.Command.add_token:type_name -> spur.AddToken
-	29, // 18: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
-	30, // 19: spur.Command.accept:type_name -> spur.Accept
-	34, // 20: spur.Command.move_tree:type_name -> spur.MoveTree
-	38, // 21: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	49, // 22: spur.Command.drain:type_name -> spur.Drain
-	27, // 23: spur.Command.change_team:type_name -> spur.ChangeTeam
-	24, // 24: spur.Command.draft_team:type_name -> spur.DraftTeam
-	42, // 25: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	45, // 26: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	41, // 27: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
-	39, // 28: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	74, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
-	75, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
-	71, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	76, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
-	77, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
-	78, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
-	47, // 35: spur.Command.set_shape:type_name -> spur.SetShape
-	48, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
-	40, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
-	79, // 38: spur.Command.set_wait:type_name -> spur.SetWait
-	70, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
-	13, // 40: spur.Command.precondition:type_name -> spur.Precondition
-	12, // 41: spur.Command.growth:type_name -> spur.TableGrowth
-	11, // 42: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
-	11, // 43: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
-	16, // 44: spur.Result.refusal:type_name -> spur.Refusal
-	15, // 45: spur.Result.awaited:type_name -> spur.AwaitedPush
-	20, // 46: spur.SetRepo.readers:type_name -> spur.Readers
-	19, // 47: spur.SetRepo.origin:type_name -> spur.Origin
-	18, // 48: spur.SetRepo.topics:type_name -> spur.Topics
-	19, // 49: spur.FormerName.origin:type_name -> spur.Origin
-	26, // 50: spur.Roster.draft:type_name -> spur.RosterDraft
-	31, // 51: spur.Accept.commit:type_name -> spur.Commit
-	33, // 52: spur.Accept.bundles:type_name -> spur.BundleRef
-	19, // 53: spur.Accept.origin:type_name -> spur.Origin
-	17, // 54: spur.Accept.settings:type_name -> spur.SetRepo
-	12, // 55: spur.Accept.growth:type_name -> spur.TableGrowth
-	32, // 56: spur.Commit.tree:type_name -> spur.Run
-	32, // 57: spur.MoveTree.tree:type_name -> spur.Run
-	36, // 58: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	35, // 59: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	36, // 60: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	35, // 61: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	33, // 62: spur.ReplaceKept.rest:type_name -> spur.BundleRef
-	73, // 63: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	52, // 64: spur.Placement.stand_ins:type_name -> spur.StandIn
-	31, // 65: spur.Repo.acknowledged:type_name -> spur.Commit
-	31, // 66: spur.Repo.indexed:type_name -> spur.Commit
-	19, // 67: spur.Repo.origin:type_name -> spur.Origin
-	33, // 68: spur.Push.bundles:type_name -> spur.BundleRef
-	59, // 69: spur.PushRow.push:type_name -> spur.Push
-	31, // 70: spur.PushRow.commit:type_name -> spur.Commit
-	12, // 71: spur.PushRow.growth:type_name -> spur.TableGrowth
-	6,  // 72: spur.Meta.cluster:type_name -> spur.Cluster
-	80, // 73: spur.Meta.permissions:type_name -> spur.Permissions
-	3,  // 74: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	1,  // 75: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	65, // 76: spur.Update.lists:type_name -> spur.ListOwner
-	64, // 77: spur.Update.access:type_name -> spur.AccessChange
-	59, // 78: spur.Update.accepted:type_name -> spur.Push
-	67, // 79: spur.Slice.ops:type_name -> spur.Op
-	68, // 80: spur.Slice.blobs:type_name -> spur.Blob
-	69, // 81: spur.Blob.decoded:type_name -> spur.Decoded
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	7,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
+	10, // 1: spur.Batch.commands:type_name -> spur.Command
+	54, // 2: spur.Batch.nodes:type_name -> spur.Node
+	55, // 3: spur.Batch.placements:type_name -> spur.Placement
+	11, // 4: spur.Batch.rooms:type_name -> spur.ProcessRoom
+	3,  // 5: spur.Batch.generation:type_name -> spur.Generation
+	48, // 6: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	2,  // 7: spur.Batch.store_marker:type_name -> spur.StoreMarker
+	8,  // 8: spur.Batch.splits:type_name -> spur.Splits
+	5,  // 9: spur.Generation.superseded:type_name -> spur.WriterEnd
+	7,  // 10: spur.LogTail.cluster:type_name -> spur.Cluster
+	39, // 11: spur.LogTail.anchor:type_name -> spur.Checkpoint
+	8,  // 12: spur.Cluster.splits:type_name -> spur.Splits
+	9,  // 13: spur.Cluster.growth:type_name -> spur.Growth
+	18, // 14: spur.Command.set_repo:type_name -> spur.SetRepo
+	22, // 15: spur.Command.delete_repo:type_name -> spur.DeleteRepo
+	24, // 16: spur.Command.set_team:type_name -> spur.SetTeam
+	29, // 17: spur.Command.add_token:type_name -> spur.AddToken
+	30, // 18: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
+	31, // 19: spur.Command.accept:type_name -> spur.Accept
+	38, // 20: spur.Command.move_tree:type_name -> spur.MoveTree
+	42, // 21: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	53, // 22: spur.Command.drain:type_name -> spur.Drain
+	28, // 23: spur.Command.change_team:type_name -> spur.ChangeTeam
+	25, // 24: spur.Command.draft_team:type_name -> spur.DraftTeam
+	46, // 25: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	49, // 26: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	45, // 27: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	43, // 28: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
+	78, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
+	79, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
+	75, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	80, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
+	81, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
+	82, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	51, // 35: spur.Command.set_shape:type_name -> spur.SetShape
+	52, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
+	44, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
+	83, // 38: spur.Command.set_wait:type_name -> spur.SetWait
+	74, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
+	14, // 40: spur.Command.precondition:type_name -> spur.Precondition
+	13, // 41: spur.Command.growth:type_name -> spur.TableGrowth
+	12, // 42: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
+	12, // 43: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
+	17, // 44: spur.Result.refusal:type_name -> spur.Refusal
+	16, // 45: spur.Result.awaited:type_name -> spur.AwaitedPush
+	21, // 46: spur.SetRepo.readers:type_name -> spur.Readers
+	20, // 47: spur.SetRepo.origin:type_name -> spur.Origin
+	19, // 48: spur.SetRepo.topics:type_name -> spur.Topics
+	0,  // 49: spur.SetRepo.history:type_name -> spur.HistorySetting
+	20, // 50: spur.FormerName.origin:type_name -> spur.Origin
+	27, // 51: spur.Roster.draft:type_name -> spur.RosterDraft
+	32, // 52: spur.Accept.commit:type_name -> spur.Commit
+	37, // 53: spur.Accept.bundles:type_name -> spur.BundleRef
+	20, // 54: spur.Accept.origin:type_name -> spur.Origin
+	18, // 55: spur.Accept.settings:type_name -> spur.SetRepo
+	13, // 56: spur.Accept.growth:type_name -> spur.TableGrowth
+	36, // 57: spur.Commit.tree:type_name -> spur.Run
+	33, // 58: spur.Commit.history:type_name -> spur.HistoryEnd
+	36, // 59: spur.MoveTree.tree:type_name -> spur.Run
+	40, // 60: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	39, // 61: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	40, // 62: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	39, // 63: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	37, // 64: spur.ReplaceKept.rest:type_name -> spur.BundleRef
+	77, // 65: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	56, // 66: spur.Placement.stand_ins:type_name -> spur.StandIn
+	32, // 67: spur.Repo.acknowledged:type_name -> spur.Commit
+	32, // 68: spur.Repo.indexed:type_name -> spur.Commit
+	20, // 69: spur.Repo.origin:type_name -> spur.Origin
+	0,  // 70: spur.Repo.history:type_name -> spur.HistorySetting
+	34, // 71: spur.Repo.history_state:type_name -> spur.HistoryState
+	37, // 72: spur.Push.bundles:type_name -> spur.BundleRef
+	63, // 73: spur.PushRow.push:type_name -> spur.Push
+	32, // 74: spur.PushRow.commit:type_name -> spur.Commit
+	13, // 75: spur.PushRow.growth:type_name -> spur.TableGrowth
+	7,  // 76: spur.Meta.cluster:type_name -> spur.Cluster
+	84, // 77: spur.Meta.permissions:type_name -> spur.Permissions
+	4,  // 78: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	2,  // 79: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	69, // 80: spur.Update.lists:type_name -> spur.ListOwner
+	68, // 81: spur.Update.access:type_name -> spur.AccessChange
+	63, // 82: spur.Update.accepted:type_name -> spur.Push
+	71, // 83: spur.Slice.ops:type_name -> spur.Op
+	72, // 84: spur.Slice.blobs:type_name -> spur.Blob
+	73, // 85: spur.Blob.decoded:type_name -> spur.Decoded
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -8083,19 +8431,20 @@ func file_log_proto_init() {
 		(*Command_SpreadBlob)(nil),
 	}
 	file_log_proto_msgTypes[17].OneofWrappers = []any{}
-	file_log_proto_msgTypes[38].OneofWrappers = []any{}
+	file_log_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   74,
+			NumEnums:      1,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_log_proto_goTypes,
 		DependencyIndexes: file_log_proto_depIdxs,
+		EnumInfos:         file_log_proto_enumTypes,
 		MessageInfos:      file_log_proto_msgTypes,
 	}.Build()
 	File_log_proto = out.File

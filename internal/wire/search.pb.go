@@ -128,7 +128,9 @@ type View struct {
 	Refs *RefScope `protobuf:"bytes,13,opt,name=refs,proto3" json:"refs,omitempty"`
 	// For each of the query's globs of repositories, subgroups and topics, in their order: a Roaring bitmap of the repositories that it
 	// selects at E, among those that the caller could read then. It may lack those that the query's names rule out.
-	Groups        [][]byte `protobuf:"bytes,680,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups [][]byte `protobuf:"bytes,680,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The query has type:diff. Only histories' locations count, and names and groups have their ids.
+	OfHistories   bool `protobuf:"varint,700,opt,name=of_histories,json=ofHistories,proto3" json:"of_histories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *View) GetGroups() [][]byte {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *View) GetOfHistories() bool {
+	if x != nil {
+		return x.OfHistories
+	}
+	return false
 }
 
 // RefScope is what a query's names mean among branches and tags at E. A default branch has its repository's id.
@@ -3228,7 +3237,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xf0\x06\n" +
+	"\fsearch.proto\x12\x04spur\"\x94\a\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -3259,7 +3268,8 @@ const file_search_proto_rawDesc = "" +
 	"\aopening\x18\f \x03(\v2\x11.spur.OpeningRepoR\aopening\x12&\n" +
 	"\x05filed\x18\xe8\x01 \x03(\v2\x0f.spur.FiledRepoR\x05filed\x12\"\n" +
 	"\x04refs\x18\r \x01(\v2\x0e.spur.RefScopeR\x04refs\x12\x17\n" +
-	"\x06groups\x18\xa8\x05 \x03(\fR\x06groupsJ\x04\b(\x10)\"r\n" +
+	"\x06groups\x18\xa8\x05 \x03(\fR\x06groups\x12\"\n" +
+	"\fof_histories\x18\xbc\x05 \x01(\bR\vofHistoriesJ\x04\b(\x10)\"r\n" +
 	"\bRefScope\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\fR\bselected\x12%\n" +
 	"\x0eother_defaults\x18\x02 \x01(\bR\rotherDefaults\x12#\n" +

@@ -64,6 +64,8 @@ type Detail struct {
 type Access struct {
 	Public  bool     `json:"public"`
 	Readers []string `json:"readers,omitempty"`
+	// History is the setting, unless that is off.
+	History string `json:"history,omitempty"`
 }
 
 // Token describes one token, or all of a user's.

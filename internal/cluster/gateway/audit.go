@@ -217,6 +217,13 @@ func auditedReaders(stored []string) []string {
 	return replaceReader(slices.Clone(stored), identity.SignedIn, api.SignedIn)
 }
 
+func auditedHistory(setting wire.HistorySetting) string {
+	if setting == wire.HistorySetting_HISTORY_OFF {
+		return ""
+	}
+	return string(historySettings[setting])
+}
+
 // noteAccess returns a step for writeAfter, which notes who reads a repository before and after a change.
 func (s *Server) noteAccess(c *call, set *wire.SetRepo) func(context.Context) error {
 	if c.trail.log == nil {
@@ -228,7 +235,7 @@ func (s *Server) noteAccess(c *call, set *wire.SetRepo) func(context.Context) er
 		if err != nil {
 			return err
 		}
-		access := audit.Access{Public: found.Repo.GetPublic(), Readers: auditedReaders(found.Repo.GetReaders())}
+		access := audit.Access{Public: found.Repo.GetPublic(), Readers: auditedReaders(found.Repo.GetReaders()), History: auditedHistory(found.Repo.GetHistory())}
 		c.trail.Before = nil
 		if found.Repo != nil {
 			c.trail.Before = new(access)
@@ -238,6 +245,9 @@ func (s *Server) noteAccess(c *call, set *wire.SetRepo) func(context.Context) er
 		}
 		if set.Readers != nil {
 			access.Readers = auditedReaders(set.Readers.Principals)
+		}
+		if set.History != nil {
+			access.History = auditedHistory(*set.History)
 		}
 		c.trail.After = &access
 		return nil

@@ -74,7 +74,7 @@ func (e *encoder) endPage(page *api.SearchResponse) error {
 }
 
 func (e *encoder) beginFile(f *api.ExportFile) {
-	e.b = appendLocation(e.b, &api.Location{Repo: f.Repo, Ref: f.Ref, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64, Date: f.Date})
+	e.b = appendLocation(e.b, &api.Location{Repo: f.Repo, Ref: f.Ref, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64, Date: f.Date, Mainline: f.Mainline})
 	e.b = appendString(append(e.b[:len(e.b)-1], `,"blob":`...), &f.Blob)
 	e.b = append(e.b, `,"lines":[`...)
 	e.items = 0
@@ -102,11 +102,17 @@ func appendLocation(b []byte, l *api.Location) []byte {
 	if !l.Date.IsZero() {
 		b = append(l.Date.AppendFormat(append(b, `,"date":"`...), time.RFC3339), '"')
 	}
+	if l.Mainline != nil {
+		b = strconv.AppendBool(append(b, `,"mainline":`...), *l.Mainline)
+	}
 	return append(b, '}')
 }
 
 func appendLine(b []byte, l *api.Line) []byte {
 	b = appendInt(append(b, `{"number":`...), l.Number)
+	if l.Sign != "" {
+		b = appendString(append(b, `,"sign":`...), &l.Sign)
+	}
 	b = appendString(append(b, `,"text":`...), &l.Text)
 	b = appendInt(append(b, `,"offset":`...), l.Offset)
 	b = appendIf(b, l.Truncated, `,"truncated":true`)

@@ -53,11 +53,12 @@ func (c *call) firstSettings(header *api.PushHeader) (*wire.SetRepo, error) {
 	}
 	set, err := encodeSettings(api.RepoPatch{
 		Public: &given.Public, Readers: &given.Readers, Stars: &given.Stars, Fork: &given.Fork, Archived: &given.Archived, WebURL: given.WebURL,
+		History: historyIfGiven(given.History),
 	})
 	if err != nil {
 		return nil, err
 	}
-	c.trail.After = &audit.Access{Public: given.Public, Readers: auditedReaders(set.Readers.Principals)}
+	c.trail.After = &audit.Access{Public: given.Public, Readers: auditedReaders(set.Readers.Principals), History: auditedHistory(set.GetHistory())}
 	return set, nil
 }
 

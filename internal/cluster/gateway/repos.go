@@ -96,6 +96,9 @@ func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 		Name: row.Name, Public: row.Public, Stars: int(row.Stars), Fork: row.Fork, Archived: row.Archived, Branch: row.Acknowledged.GetBranch(),
 		AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(), WebURL: api.WebURL(row.WebUrl), Topics: row.Topics,
 	}
+	if state := row.HistoryState; state != nil {
+		repo.History, repo.HistoryCommit, repo.HistoryWithheld = historySettings[row.History], &state.Commit, state.Withheld
+	}
 	if caller.Admin {
 		repo.Readers, repo.Version = replaceReader(row.Readers, identity.SignedIn, api.SignedIn), formatVersion(row.Version)
 		repo.Source, repo.Origin, repo.SourceConfirmed = row.Source, origins.Of(row), row.SourceConfirmed
@@ -167,7 +170,7 @@ func (s *Server) putRepo(c *call) error {
 	}
 	return s.setRepo(c, true, api.RepoPatch{
 		Public: &all.Public, Readers: &all.Readers, Stars: &all.Stars, Fork: &all.Fork, Archived: &all.Archived, Source: all.Source,
-		Topics: &all.Topics, Origin: all.Origin, WebURL: all.WebURL, RefFate: all.RefFate,
+		Topics: &all.Topics, Origin: all.Origin, WebURL: all.WebURL, History: historyIfGiven(all.History), RefFate: all.RefFate,
 	})
 }
 
@@ -232,6 +235,12 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 			return nil, err
 		}
 	}
+	if patch.History != nil {
+		if err := patch.History.Check(); err != nil {
+			return nil, err
+		}
+		set.History = new(wire.HistorySetting(slices.Index(historySettings, *patch.History)))
+	}
 	if patch.Readers != nil {
 		set.Readers = new(wire.Readers)
 		if set.Readers.Principals, err = nameSet(*patch.Readers, "readers", limits.Readers, checkPrincipal); err != nil {
@@ -240,6 +249,16 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 		set.Readers.Principals = replaceReader(set.Readers.Principals, api.SignedIn, identity.SignedIn)
 	}
 	return set, nil
+}
+
+// historySettings is by wire.HistorySetting.
+var historySettings = []api.History{api.HistoryOff, api.HistoryReaders, api.HistoryPublic}
+
+func historyIfGiven(setting api.History) *api.History {
+	if setting == "" {
+		return nil
+	}
+	return &setting
 }
 
 func encodeTopics(names []string) (*wire.Topics, error) {

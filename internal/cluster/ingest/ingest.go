@@ -102,7 +102,7 @@ func New(cfg Config) *Ingester {
 // returns once it is durable; with wait, once it is searchable too, or
 // limits.PushWaitTime has passed.
 func (in *Ingester) Push(ctx context.Context, sender Sender, body io.Reader, encoding string, wait bool) (*api.PushResponse, error) {
-	header, landed, err := in.land(ctx, sender, body, encoding)
+	answer, landed, err := in.land(ctx, sender, body, encoding)
 	if _, refused := errors.AsType[*api.Error](err); refused {
 		return nil, err
 	} else if err != nil {
@@ -112,7 +112,6 @@ func (in *Ingester) Push(ctx context.Context, sender Sender, body io.Reader, enc
 	if sender.OnLanded != nil {
 		sender.OnLanded()
 	}
-	answer := &api.PushResponse{Repo: header.Repo, Commit: header.Commit}
 	if wait {
 		waiting, cancel := context.WithTimeout(ctx, limits.PushWaitTime)
 		defer cancel()
@@ -126,7 +125,7 @@ func (in *Ingester) Push(ctx context.Context, sender Sender, body io.Reader, enc
 	return answer, nil
 }
 
-func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, encoding string) (*api.PushHeader, *wire.AwaitPushRequest, error) {
+func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, encoding string) (*api.PushResponse, *wire.AwaitPushRequest, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	who := party{token: string(sender.TokenHash), client: admit.ClientOf(ctx), cancel: cancel}
@@ -148,36 +147,36 @@ func (in *Ingester) land(ctx context.Context, sender Sender, body io.Reader, enc
 		return nil, nil, err
 	}
 	who.owner = repos.OwnerOf(header.Repo)
-	landed, err := in.landInTurn(ctx, who, sender, header, sent)
-	return header, landed, err
+	return in.landInTurn(ctx, who, sender, header, sent)
 }
 
 // landInTurn goes on from a push's header.
-func (in *Ingester) landInTurn(ctx context.Context, who party, sender Sender, header *api.PushHeader, body *arrival) (*wire.AwaitPushRequest, error) {
+func (in *Ingester) landInTurn(ctx context.Context, who party, sender Sender, header *api.PushHeader, body *arrival) (*api.PushResponse, *wire.AwaitPushRequest, error) {
 	leave, err := in.budget.places.stay(who)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer leave()
 	turn, err := in.budget.awaitTurn(ctx, who)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer turn.end()
 	before, err := in.getRepo(ctx, header.Repo)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	in.budget.followRate(before)
 	p, err := in.newPush(sender, header, before)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := p.proveStore(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	p.body, p.turn, p.memory = body, turn, in.budget.small.claim(who)
-	return p.run(ctx)
+	landed, err := p.run(ctx)
+	return &api.PushResponse{Repo: header.Repo, Commit: header.Commit, HistoryCommit: historyCommitAfter(p)}, landed, err
 }
 
 func (in *Ingester) getRepo(ctx context.Context, name string) (*wire.GetRepoResponse, error) {

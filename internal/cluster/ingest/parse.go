@@ -37,6 +37,8 @@ type file struct {
 	sameBlob, unchanged bool
 	// hasDate says that the push gives it one, and onlyDate that its line has nothing else. redated says that it is unchanged but for that.
 	hasDate, onlyDate, redated bool
+	// commit is set if the line is one of a history's commits, and no file. Only its Date is set then.
+	commit *commitLine
 }
 
 func badLine(number int, hint string, problem any) error {
@@ -80,6 +82,9 @@ func (f *file) parse(text []byte) error {
 	line, content, err := decodeLine(text)
 	if err != nil {
 		return err
+	}
+	if line.Commit != "" || line.Parent != "" || line.Side {
+		return f.parseCommit(&line)
 	}
 	f.Path = []byte(api.DecodePath(line.Path, line.PathBase64))
 	if err := checkPath(f.Path); err != nil {

@@ -49,6 +49,9 @@ type push struct {
 	// replaces says that the push takes nothing from the repository as it was. See replaceAll.
 	replaces bool
 
+	// history is nil unless this is a client's push to a history.
+	history *historyPush
+
 	old        *oldTree
 	changes    tree.Changes
 	references *references
@@ -103,6 +106,9 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 	if refusal := p.checkEarly(); refusal != nil {
 		return nil, refusal
 	}
+	if wire.IsHistory(before.Repo.GetId()) && !sender.refills {
+		return p, p.beginHistory()
+	}
 	if !p.repeat && p.base() != last.GetId() && (header.Base != nil || !header.Full) {
 		return nil, p.errOldBase()
 	}
@@ -121,7 +127,7 @@ func (p *push) newAccept() *wire.Accept {
 	accept := &wire.Accept{
 		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(), Commit: &wire.Commit{Id: p.header.Commit},
 		Source: p.header.Source, TakeOver: p.header.TakeOver, DropRefs: p.header.DropRefs, KeepRefs: p.header.KeepRefs,
-		Guess: p.header.Guess, Settings: p.settings,
+		Guess: p.header.Guess, Settings: p.settings, FastForward: p.header.FastForward, Unfinished: p.header.Unfinished,
 	}
 	if parent := p.before.Parent; parent != nil {
 		accept.Parent, accept.RefVersion = parent.Id, p.before.Repo.GetVersion()
@@ -169,6 +175,7 @@ func (p *push) run(ctx context.Context) (*wire.AwaitPushRequest, error) {
 	accept := p.newAccept()
 	if p.sender.refills {
 		commit.Digest = p.last.Digest // The client's own push may yet be repeated.
+		commit.History = p.last.History
 		commit.RefillOf = cmp.Or(p.last.RefillOf, p.last.Number)
 	}
 	accept.Commit, accept.Replaces, accept.ReuseEpoch = commit, p.replaces, p.references.reuseEpoch
@@ -241,6 +248,12 @@ func (p *push) pin(ctx context.Context) {
 func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 	defer observe(inResolve, time.Now())
 	defer func() { p.holdOnly(p.out.open.size()) }() // A last part that is for a group has yet to be stored.
+	if p.history != nil {
+		defer p.history.waiting.close()
+		if err := p.history.findBase(ctx); err != nil {
+			return nil, err
+		}
+	}
 	first, err := p.admit(ctx)
 	if err != nil {
 		return nil, err
@@ -253,12 +266,17 @@ func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 		return nil, err
 	}
 	p.body.close()
+	commit := &wire.Commit{Id: p.header.Commit, Branch: p.header.Branch, Tree: p.last.GetTree(), Dated: p.leavesDated()}
+	if p.history != nil {
+		if err := p.history.finish(ctx, commit); err != nil {
+			return nil, err
+		}
+	}
 	if err := p.references.finish(ctx); err != nil {
 		return nil, err
 	}
 	p.references.known, p.old.fingerprints, p.old.aliases = nil, nil, nil // What follows has better use for their memory.
 
-	commit := &wire.Commit{Id: p.header.Commit, Branch: p.header.Branch, Tree: p.last.GetTree(), Dated: p.leavesDated()}
 	if commit.Digest, err = p.removeOld(ctx); err != nil {
 		return nil, err
 	}
@@ -361,7 +379,10 @@ func (p *push) startParsing(ctx context.Context, c *chunk) *parsed {
 		p.turn.end()
 		if work.err == nil {
 			work.err = panics.Catch(func() error {
-				if err := cmp.Or(p.spreader.refuseAliases(work.files), p.settleDates(ctx, work.files), p.keepAliases(ctx, work.files)); err != nil {
+				if p.history != nil {
+					return cmp.Or(p.spreader.refuseAliases(work.files), checkPatches(work.files))
+				}
+				if err := cmp.Or(refuseCommits(work.files), p.spreader.refuseAliases(work.files), p.settleDates(ctx, work.files), p.keepAliases(ctx, work.files)); err != nil {
 					return err
 				}
 				return p.old.markUnchanged(ctx, work.files)
@@ -377,8 +398,15 @@ func (p *push) take(ctx context.Context, work *parsed) error {
 	if work.err != nil {
 		return work.err
 	}
-	p.place(ctx, work.files)
-	for _, f := range work.files {
+	if p.history != nil {
+		return p.history.take(ctx, work.files)
+	}
+	return p.takeFiles(ctx, work.files)
+}
+
+func (p *push) takeFiles(ctx context.Context, files []file) error {
+	p.place(ctx, files)
+	for _, f := range files {
 		if err := p.changes.Add(f.Entry); err != nil {
 			return err
 		}

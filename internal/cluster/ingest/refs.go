@@ -13,10 +13,17 @@ import (
 
 // checkTarget checks what a header says of its repository and branch.
 func checkTarget(header *api.PushHeader) error {
-	if err := limits.CheckRepoOrRef(header.Repo); err != nil {
+	parent, ref := api.SplitLongName(header.Repo)
+	checked := header.Repo
+	if ref == api.HistoryRef {
+		checked = parent // No other request may name a history.
+	}
+	if err := limits.CheckRepoOrRef(checked); err != nil {
 		return err
 	}
-	parent, ref := api.SplitLongName(header.Repo)
+	if header.Unfinished && ref != api.HistoryRef {
+		return badLine(1, "Leave it out.", `only a push to a history may be "unfinished"`)
+	}
 	if ref != "" && (header.Branch != "" || header.TakeOver || header.DropRefs || header.KeepRefs || header.Settings != nil) {
 		return api.Errorf(api.CodeInvalidRequest, "Send those with a push to "+parent+" itself.", `a push to a branch or tag takes no "branch", "take_over", "drop_refs", "keep_refs" or "settings"`)
 	}
@@ -38,6 +45,8 @@ func (p *push) checkEarly() *api.Error {
 		return cmp.Or(state.CheckCreates(before.Repo, accept), origins.CheckSource(before.Repo, accept))
 	case before.Parent == nil:
 		return repos.ErrNoParent(parent)
+	case ref == api.HistoryRef && before.Repo == nil:
+		return repos.ErrNoHistory(parent)
 	}
 	// A full push's lines may be deletions, so its files are counted as they are read.
 	return cmp.Or(origins.CheckRefSource(before.Repo, before.Parent, accept), p.checkRefRoom(0))

@@ -69,7 +69,7 @@ func (p *push) refuseForTree(ctx context.Context, damage error) error {
 //
 // A token that can only push is held only to what it sent itself, since any other refusal would test its guess. It can replace every file anyway.
 func (p *push) checkSameFiles(ctx context.Context, digest []byte) error {
-	if p.header.Commit != p.last.GetId() || !p.sender.mayRepeat(p.last.Digest, p.header.Key) {
+	if p.history != nil || p.header.Commit != p.last.GetId() || !p.sender.mayRepeat(p.last.Digest, p.header.Key) {
 		return nil
 	}
 	if p.sender.Owners == nil {

@@ -55,7 +55,7 @@ func isCheapToBegin(source string) bool {
 		return false
 	}
 	q, err := query.Parse(source)
-	return err == nil && !q.HasRefs() && !q.HasGroups()
+	return err == nil && !q.HasRefs() && !q.HasGroups() && !q.History
 }
 
 type begunKey struct{}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/date"
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -100,7 +101,7 @@ func (p *page) answer() (resp *api.SearchResponse, err error) {
 	)
 	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
 	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
-	resp.DamagedRepos, resp.Stale = closing.DamagedRepos, closing.Stale
+	resp.DamagedRepos, resp.Stale, resp.Withheld = closing.DamagedRepos, closing.Stale, closing.Withheld
 	return resp, nil
 }
 
@@ -118,11 +119,13 @@ func (j *job) closing(reasons ...reason) *api.ExportDone {
 		Shards:   api.Shards{Total: j.begin.Cluster.Serving().Len(), Missing: int(j.gaps.missing.GetCardinality())},
 		Lag:      Lag(j.begin.Lag),
 		Stale:    api.Stale(Lag(j.begin.Stale)),
+		Withheld: j.begin.WithheldHistories,
 	}
 	reasons = append(reasons,
 		reason{api.ReasonShardsMissing, done.Shards.Missing > 0},
 		reason{api.ReasonBudget, j.gaps.outOfBudget},
 		reason{api.ReasonDamaged, len(done.Damaged) > 0},
+		reason{api.ReasonHistory, len(done.Withheld) > 0},
 		reason{api.ReasonOversizedFiles, j.gaps.oversized > 0},
 	)
 	for _, r := range reasons {
@@ -148,6 +151,11 @@ func locate(location *wire.Location, names map[uint32]*wire.RepoName) api.Locati
 	repo := names[location.Repo]
 	public := api.Location{Repo: repo.Name, Commit: repo.Commit, Date: date.Date(location.Date).Time()}
 	_, public.Ref = api.SplitLongName(repo.Name)
-	public.Path, public.PathBase64 = api.EncodePath(string(location.Path))
+	path := location.Path
+	if wire.IsHistory(location.Repo) {
+		commit := patch.CommitOf(path)
+		public.Commit, public.Mainline, path = commit.ID, new(!commit.Side), patch.Path(path)
+	}
+	public.Path, public.PathBase64 = api.EncodePath(string(path))
 	return public
 }

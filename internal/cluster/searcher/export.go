@@ -161,7 +161,7 @@ func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
 	if !more {
 		advice := e.advise(ctx, !e.state.Found)
 		done.Hint, done.Suggestion = advice.Hint, advice.Suggestion
-		if e.query.NewestFirst && e.state.Found {
+		if e.query.NewestFirst && !e.query.History && e.state.Found {
 			done.Hint = cmp.Or(done.Hint, "An export has no order, whatever sort: says. Each of its lines has its date.")
 		}
 		done.Refs, done.MoreRefs, err = e.searchedRefs(ctx)

@@ -125,7 +125,7 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 			}
 			at := locate(location, names)
 			line.Repo, line.Commit, line.Path, line.PathBase64 = at.Repo, at.Commit, at.Path, at.PathBase64
-			line.Ref, line.Date = at.Ref, at.Date
+			line.Ref, line.Date, line.Mainline = at.Ref, at.Date, at.Mainline
 			line.WebURL = api.WebURL(names[location.Repo].WebUrl)
 			if err := e.writeLine(ctx, location.Repo, &line, file); err != nil {
 				return err

@@ -54,8 +54,8 @@ func (p *page) lacksSource() bool {
 
 // adviseWith takes the facts that the hits give, and adds the rest.
 func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice {
-	facts.Obstacles, facts.Absent = j.gaps.obstacles, j.begin.Absent
-	if facts.Empty {
+	facts.Obstacles, facts.Absent, facts.HasWithheld = j.gaps.obstacles, j.begin.Absent, len(j.begin.WithheldHistories) > 0
+	if facts.Empty && !j.query.History {
 		facts.Obstacles &^= j.refutedObstacles()
 	}
 	facts.Readable = j.readable

@@ -16,7 +16,11 @@ import (
 func (j *job) lostRepos(ctx context.Context, repos *roaring.Bitmap) (*roaring.Bitmap, error) {
 	beginCtx, cancel := catalogContext(ctx, nil)
 	defer cancel()
-	begin, err := j.Catalog.Begin(beginCtx, &wire.BeginRequest{Credentials: j.caller, Query: anyQuery, Snapshot: j.begin.View.ContentEpoch})
+	req := &wire.BeginRequest{Credentials: j.caller, Query: anyQuery, Snapshot: j.begin.View.ContentEpoch}
+	if j.begin.View.OfHistories {
+		req.Query = anyHistoryQuery
+	}
+	begin, err := j.Catalog.Begin(beginCtx, req)
 	if err != nil {
 		return nil, err
 	}
@@ -27,7 +31,9 @@ func (j *job) lostRepos(ctx context.Context, repos *roaring.Bitmap) (*roaring.Bi
 	}
 	lost := repos.Clone()
 	for _, repo := range readable {
-		lost.Remove(repo.Id)
+		if !begin.View.Withholds(repo.Id) {
+			lost.Remove(repo.Id)
+		}
 	}
 	return lost, nil
 }
@@ -42,8 +48,8 @@ func (j *job) hasRegained(ctx context.Context, cursor *wire.Cursor) (bool, error
 	return len(readable) > 0, err
 }
 
-// anyQuery has the catalog work out the caller's rights, and look up no names.
-const anyQuery = "any"
+// anyQuery has the catalog work out the caller's rights, and look up no names. anyHistoryQuery has it list the withheld histories too.
+const anyQuery, anyHistoryQuery = "any", "any type:diff"
 
 // ErrLostRepo ends an answer that can't go on without a repository that its caller has lost.
 func ErrLostRepo() error {

@@ -56,7 +56,7 @@ func (c *count) answer(r round, limit int) (*api.CountResponse, error) {
 	closing := c.closing(reason{api.ReasonGroups, lacksGroups})
 	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
 	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
-	resp.DamagedRepos, resp.Stale = closing.DamagedRepos, closing.Stale
+	resp.DamagedRepos, resp.Stale, resp.Withheld = closing.DamagedRepos, closing.Stale, closing.Withheld
 	advice := c.advise(c.ctx, resp.Exact && resp.Files == 0)
 	resp.Hint, resp.Suggestion = advice.Hint, advice.Suggestion
 	return resp, nil

@@ -11,7 +11,7 @@ import (
 const wideRefsAtOnce = 12
 
 func hasWideRefs(q *query.Query) bool {
-	return (q.HasRefs() || q.HasGroups()) && !q.Requires(func(term int) bool { return q.Terms[term].Kind == query.Repo })
+	return (q.HasRefs() || q.HasGroups() || q.History) && !q.Requires(func(term int) bool { return q.Terms[term].Kind == query.Repo })
 }
 
 // beginWithinRoom is beginInTurn, once the catalogs have room for the query.

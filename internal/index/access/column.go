@@ -2,8 +2,6 @@ package access
 
 import (
 	"sync/atomic"
-
-	"github.com/spur-search/spur/internal/wire"
 )
 
 // pageLen is 256 KB of values: small for a laptop, and 610 pages for 40 M.
@@ -36,22 +34,24 @@ func (c *column) set(i, v uint32) {
 	c.all()[i/pageLen][i%pageLen].Store(v)
 }
 
-// wordColumns holds a Word for each id. Repositories and refs are numbered apart, so each has a column, chosen by wire.RefBit.
-type wordColumns [2]column
+// wordColumns holds a Word for each id. Repositories, refs and histories are numbered apart, so an id's top two bits choose its column.
+type wordColumns [4]column
 
-func (w *wordColumns) get(id uint32) uint32 { return w[id/wire.RefBit].get(id % wire.RefBit) }
+const columnLen = 1 << 30
 
-func (w *wordColumns) set(id, word uint32) { w[id/wire.RefBit].set(id%wire.RefBit, word) }
+func (w *wordColumns) get(id uint32) uint32 { return w[id/columnLen].get(id % columnLen) }
+
+func (w *wordColumns) set(id, word uint32) { w[id/columnLen].set(id%columnLen, word) }
 
 // pageStarts returns the first id of each page.
 func (w *wordColumns) pageStarts() (ids []uint32) {
 	for c := range w {
 		for i := range w[c].all() {
-			ids = append(ids, uint32(c)*wire.RefBit+uint32(i)*pageLen)
+			ids = append(ids, uint32(c)*columnLen+uint32(i)*pageLen)
 		}
 	}
 	return ids
 }
 
 // pageOf returns the page that holds an id.
-func (w *wordColumns) pageOf(id uint32) *page { return w[id/wire.RefBit].all()[id%wire.RefBit/pageLen] }
+func (w *wordColumns) pageOf(id uint32) *page { return w[id/columnLen].all()[id%columnLen/pageLen] }

@@ -22,6 +22,8 @@ type Chooser struct {
 	blocks, spareBlocks []uint32
 	names               []match.Name
 	collector           match.Collector
+	// changes has one for each line that has been collected of a patch.
+	changes []change
 }
 
 // Start begins a request. The text that lines show is charged to its meter, and all other work is spent there.
@@ -53,6 +55,9 @@ func (c *Chooser) Add(piece Piece, file File, shown Shown) (used int) {
 	want, detail := piece.Want, piece.Detail
 	options := match.Options{
 		MaxLines: detail.GetMaxLines() - want.GetLinesGiven(), AfterLine: want.GetAfterLine(), MaxBytes: max(1, piece.Room), Yield: c.scorer.yield,
+	}
+	if c.query.History {
+		return c.addPatch(piece, options)
 	}
 	wantsBest := !detail.GetUnranked()
 	if whole {
@@ -150,7 +155,11 @@ func (c *Chooser) pack(piece Piece, result match.Result, whole bool) (used int) 
 	for i := range lines {
 		used += lines[i].Weight()
 	}
-	out.Lines = wire.PackLines(lines)
+	if c.query.History {
+		out.Lines = wire.PackLines(c.inFiles(lines))
+	} else {
+		out.Lines = wire.PackLines(lines)
+	}
 	if c.meter.Err() != nil || len(lines) == len(result.Lines) && result.Place == nil {
 		out.MoreLines = result.More
 		return used
@@ -159,6 +168,9 @@ func (c *Chooser) pack(piece Piece, result match.Result, whole bool) (used int) 
 	out.Rest = &wire.Want{
 		Shard: piece.Shard, Blob: out.Blob, Part: want.GetPart(), SkipLocations: true, AfterLocation: want.GetAfterLocation(),
 		AfterLine: lines[len(lines)-1].Number, LinesGiven: want.GetLinesGiven() + uint32(len(lines)),
+	}
+	if c.query.History {
+		out.Rest.Matches = c.changes[len(lines)-1].resumption()
 	}
 	if !whole {
 		return used

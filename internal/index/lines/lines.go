@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/query"
@@ -25,6 +26,9 @@ type Query struct {
 	LineTerms []int
 	Ranking   *rank.Ranking
 	Patterns  Patterns
+	// History and Signs are the query's.
+	History bool
+	Signs   patch.Signs
 
 	// longestFirst has the LineTerms that have a matcher of lines.
 	longestFirst []int

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/spur-search/spur/internal/base/date"
+	"github.com/spur-search/spur/internal/index/table"
 )
 
 // Date returns when the location's content last changed, for as long as the event governs it.
@@ -20,15 +21,28 @@ func (e Ref) Date() date.Date {
 // HasDates reports whether any event has a date.
 func (r *Run) HasDates() bool { return r.dates.Len() > 0 }
 
-// addDate follows the adding of an event. The table stays empty until one has a date.
-func (b *builder) addDate(d date.Date) {
-	if d == date.Unknown && b.dates.Len() == 0 {
+// Arrived returns the epoch that published a history's location, whatever has changed of its access since.
+// After a repair it is that of the repair.
+func (e Ref) Arrived() uint64 { return cmp.Or(e.keptArrival(), e.epoch()) }
+
+// keptArrival returns Event.Arrived.
+func (e Ref) keptArrival() uint64 {
+	if e.run.arrivals.Len() == 0 {
+		return 0
+	}
+	return e.run.arrivals.At(e.n)
+}
+
+// addSparse follows the adding of an event, and gives it its row in a table that stays empty while all rows are zero.
+func addSparse[T comparable](b *builder, rows *table.Stream[T], row T) {
+	var zero T
+	if row == zero && rows.Len() == 0 {
 		return
 	}
-	for b.dates.Len() < b.events.Len()-1 {
-		b.dates.Append(b.spill, date.Unknown)
+	for rows.Len() < b.events.Len()-1 {
+		rows.Append(b.spill, zero)
 	}
-	b.dates.Append(b.spill, d)
+	rows.Append(b.spill, row)
 }
 
 // Newest is Best in order of date, and only then by tier, path, attributes and repository. No index has that order, so it goes through

@@ -23,7 +23,7 @@ func newFewPaths(r *Run) *fewPaths {
 		return nil
 	}
 	few := &fewPaths{none: segment.NewSubset(count)}
-	few.sieve = paths.NewSieve(count, func(position uint32) []byte { return r.At(position).Path() })
+	few.sieve = paths.NewSieve(count, func(position uint32) []byte { return r.At(position).FilePath() })
 	few.all = few.none.Fork(nil)
 	few.all.AddRange(0, count)
 	return few

@@ -14,7 +14,6 @@ import (
 	"github.com/spur-search/spur/internal/index/table"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/store/frame"
-	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
@@ -75,6 +74,7 @@ type tables struct {
 	longSums   table.Table[byte]                // only in versions 4 and 5: see longPaths
 	sieve      table.Table[uint64]              // the segment.SieveBlocks of the private postings by reader list
 	dates      table.Table[date.Date]           // of each event; empty if none has one
+	arrivals   table.Table[uint64]              // likewise, each Event.Arrived
 }
 
 // section is one of the tables, whatever its rows.
@@ -97,7 +97,7 @@ func (t *tables) sections() []section {
 		rows[summary]{&t.summaries}, rows[blobRow]{&t.blobs}, rows[uint32]{&t.fanout}, rows[groupRow]{&t.groups},
 		rows[eventRow]{&t.events}, rows[byte]{&t.paths}, rows[uint32]{&t.ranked}, rows[uint32]{&t.lines},
 		rows[keyRow]{&t.keys}, rows[uint32]{&t.postings}, rows[byte]{&t.names}, rows[linguist.Attributes]{&t.attributes},
-		rows[byte]{&t.longSums}, rows[uint64]{&t.sieve}, rows[date.Date]{&t.dates},
+		rows[byte]{&t.longSums}, rows[uint64]{&t.sieve}, rows[date.Date]{&t.dates}, rows[uint64]{&t.arrivals},
 	}
 }
 
@@ -131,12 +131,15 @@ func (r *Run) parse() error {
 		}
 		at += padded(size)
 	}
-	if at != end || r.HasDates() && r.dates.Len() != r.Len() || r.summaries.Len() != 1 || r.blobs.Len() == 0 || r.fanout.Len() < 2 || r.groups.Len() == 0 || r.keys.Len() == 0 {
+	fits := func(rows int) bool { return rows == 0 || rows == r.Len() }
+	if at != end || !fits(r.dates.Len()) || !fits(r.arrivals.Len()) || r.summaries.Len() != 1 || r.blobs.Len() == 0 || r.fanout.Len() < 2 || r.groups.Len() == 0 || r.keys.Len() == 0 {
 		return damaged("the sections don't fit together")
 	}
 	r.summary, r.attributeValues = r.summaries.At(0), whole(&r.attributes)
 	r.languages = strings.Split(string(whole(&r.names)), "\n")
-	r.holdsRefs = r.Len() > 0 && wire.IsRef(r.events.At(0).repo)
+	if r.Len() > 0 {
+		r.holding = holdingOf(r.events.At(0).repo)
+	}
 	r.Lists.init(r)
 	r.Paths.init(r)
 	r.refs.Store(1)

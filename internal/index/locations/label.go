@@ -196,7 +196,7 @@ func (e Ref) Labels() Labels {
 	}
 	language := e.run.languages[group.language]
 	if language == "" { // Otherwise a search for a variant's language would meet every file that has none.
-		language = linguist.OfVariant(path)
+		language = linguist.OfVariant(filePath(e.row.repo, path))
 	}
 	labels, properties := Labels{extension, uint16(hashLabel(language))}, e.properties()
 	for i, kind := range labelledKinds {

@@ -33,7 +33,7 @@ func (r *Run) countingOn(meter *disk.Meter) *Run {
 	}
 	t := &view.tables
 	t.blobs.Meter, t.fanout.Meter, t.groups.Meter, t.events.Meter, t.paths.Meter, t.dates.Meter = meter, meter, meter, meter, meter, meter
-	t.ranked.Meter, t.lines.Meter, t.keys.Meter, t.postings.Meter, t.sieve.Meter = meter, meter, meter, meter, meter
+	t.ranked.Meter, t.lines.Meter, t.keys.Meter, t.postings.Meter, t.sieve.Meter, t.arrivals.Meter = meter, meter, meter, meter, meter, meter
 	return view
 }
 
@@ -41,7 +41,7 @@ func (r *Run) countingOn(meter *disk.Meter) *Run {
 func (r *Run) newView() *Run {
 	view := &Run{
 		origin: r.origin, summary: r.summary, tables: r.tables, languages: r.languages, attributeValues: r.attributeValues,
-		holdsRefs: r.holdsRefs, onlyReranks: r.onlyReranks, earlierVersion: r.earlierVersion,
+		holding: r.holding, onlyReranks: r.onlyReranks, earlierVersion: r.earlierVersion,
 	}
 	view.SetStamp(r.Stamp())
 	return view

@@ -40,7 +40,7 @@ func newOwnPaths(r *Run) ownPaths {
 	}
 	all := &privatePaths{firstPosting: private.start(), noPositions: segment.NewSubset(r.Positions())}
 	if r.sieve.Len() == 0 {
-		all.sieve = paths.NewSieve(lines, func(line uint32) []byte { return r.At(all.positionOf(r, line)).Path() })
+		all.sieve = paths.NewSieve(lines, func(line uint32) []byte { return r.At(all.positionOf(r, line)).FilePath() })
 	}
 	return ownPaths{privatePaths: all, lines: segment.NewSubset(lines)}
 }

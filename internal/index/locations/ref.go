@@ -194,6 +194,6 @@ func (e Ref) Event() Event {
 	group, path := e.run.groupAndPath(e.row.group, nil)
 	return Event{
 		Blob: e.run.blobs.At(group.blob).id, Path: path, Attributes: e.run.attributeValues[group.attributes], Class: e.run.classOf(group),
-		Repo: e.Repo(), Word: e.Word(), Owner: e.Owner(), Epoch: e.epoch(), Date: e.Date(),
+		Repo: e.Repo(), Word: e.Word(), Owner: e.Owner(), Epoch: e.epoch(), Date: e.Date(), Arrived: e.keptArrival(),
 	}
 }

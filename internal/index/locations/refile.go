@@ -25,7 +25,9 @@ func (f Filing) Of(at Ref) Event {
 	e.Withdraws = !f.Word.IsPublic() && f.Word.List() != e.Word.List()
 	e.Word, e.Owner, e.Epoch = f.Word, f.Owner, f.Epoch
 	if f.Word == 0 {
-		e.Date = date.Unknown
+		e.Date, e.Arrived = date.Unknown, 0
+	} else if at.run.holding == OfHistories {
+		e.Arrived = at.Arrived()
 	}
 	return e
 }

@@ -61,12 +61,15 @@ func (b *builder) writeTo(out *output) {
 	writeStream(out, &x.postings)
 	out.section(b.names)
 	out.section(table.Bytes(b.attributes))
-	if x.sieve.Len()+b.dates.Len() > 0 {
+	if x.sieve.Len()+b.dates.Len()+b.arrivals.Len() > 0 {
 		out.section(nil)
 		writeStream(out, &x.sieve)
 	}
-	if b.dates.Len() > 0 {
+	if b.dates.Len()+b.arrivals.Len() > 0 {
 		writeStream(out, &b.dates)
+	}
+	if b.arrivals.Len() > 0 {
+		writeStream(out, &b.arrivals)
 	}
 	binary.LittleEndian.PutUint32(out.number[:], out.sum)
 	out.write(out.number[:disk.SumLen])

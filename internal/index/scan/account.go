@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/cost"
@@ -70,6 +71,16 @@ func (a *account) matches(m *match.Matcher, text []byte) bool {
 	found, steps, err := m.MatchYield(text, a.inText)
 	a.countSteps(steps)
 	return found && err == nil
+}
+
+// matchesPatch is matches for a part of a patch. The matcher sees neither headers nor signs.
+func (a *account) matchesPatch(m *match.Matcher, text []byte) bool {
+	for line := range bytes.Lines(text) {
+		if changed, isChosen := a.query.Signs.Text(line); isChosen && a.matches(m, changed) {
+			return true
+		}
+	}
+	return false
 }
 
 // yieldInText is called by matchers inside a huge text.

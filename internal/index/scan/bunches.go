@@ -86,14 +86,18 @@ func (b *bunchSorter) mayGive(e *query.Expr, value bool, bunch locations.Bunch) 
 
 func (b *bunchSorter) termMayGive(term int, value bool, bunch locations.Bunch) *roaring.Bitmap {
 	switch kind := b.query.Terms[term].Kind; {
-	case (kind == query.Path || kind.IsDate()) && value:
+	case variesInBunch(kind) && value:
 		return b.matchesIn(term, bunch)
-	case kind == query.Path || kind.IsDate():
+	case variesInBunch(kind):
 		return roaring.AndNot(bunch.Set, b.matchesIn(term, bunch))
 	case readsContent(kind) || b.shard.request.tester.holdsAt(term, b.in.At(bunch.List[0])) == value:
 		return bunch.Set
 	}
 	return noPositions
+}
+
+func variesInBunch(kind query.Kind) bool {
+	return kind == query.Path || kind.IsDate() || kind == query.Mainline
 }
 
 // bunchKey names the positions of a bunch whose paths match a term. Runs are immutable, so those never change.

@@ -48,7 +48,7 @@ func countIn(c *wire.Census, at locations.Ref, isAskedFor bool) {
 	if at.Is(locations.IsBinarySource) && matters {
 		c.BinarySources++
 	}
-	if at.Is(locations.IsLFSPointer) && matters && linguist.SuggestsText(string(at.Path()), at.Language()) {
+	if at.Is(locations.IsLFSPointer) && matters && linguist.SuggestsText(string(at.FilePath()), at.Language()) {
 		c.LfsSources++
 	}
 	if role == locations.Source {

@@ -145,8 +145,8 @@ func compile(view *wire.View) (*compiled, error) {
 		c.readsRepo = c.readsRepo || readsRepo(term.Kind)
 	}
 	c.addAlternatives(q.Root)
-	c.wantsDefinitions = c.readsCode() || len(c.ranking.Widest) > 0
-	c.forLines = lines.Query{Terms: q.Terms, LineTerms: c.lineTerms, Ranking: c.ranking, Patterns: c}
+	c.wantsDefinitions = c.readsCode() || len(c.ranking.Widest) > 0 && !q.History
+	c.forLines = lines.Query{Terms: q.Terms, LineTerms: c.lineTerms, Ranking: c.ranking, Patterns: c, History: q.History, Signs: q.Signs}
 	c.forLines.Prepare()
 	c.labels, c.lateTiers = c.labelsFor(q.Root, true), c.lateTiersOf(q.Root)
 	c.isLoneTerm = len(c.contentTerms) == 1 && c.lateTiers == nil && len(q.Terms) == 1+len(c.labels) && !slices.ContainsFunc(c.patterns, pattern.outrunsLabels)

@@ -177,7 +177,13 @@ func (f *file) readToVerify(block uint32, on *account) bool {
 }
 
 func (f *file) matches(term int, block uint32, on *account) bool {
-	return f.readToVerify(block, on) && on.matches(on.matcher(term), f.text)
+	if !f.readToVerify(block, on) {
+		return false
+	}
+	if f.query.History {
+		return on.matchesPatch(on.matcher(term), f.text)
+	}
+	return on.matches(on.matcher(term), f.text)
 }
 
 // eachMatch visits a term's matches in the text buffer, until visit returns false.

@@ -58,7 +58,7 @@ func DecodeGroups(q *query.Query, encoded [][]byte) (groups []*roaring.Bitmap, e
 
 // isInGroup tests a Group term on the id of a repository or a ref.
 func (l *locationTester) isInGroup(term int, id uint32) bool {
-	if wire.IsRef(id) {
+	if wire.IsRef(id) && !wire.IsHistory(id) {
 		return l.refScope != nil && l.refScope.holding[term].Contains(id)
 	}
 	return l.groups[term].Contains(id)

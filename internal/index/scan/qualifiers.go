@@ -5,6 +5,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/paths"
@@ -34,7 +35,7 @@ type pathBuffers struct {
 }
 
 // pathAt returns a location's path, which lasts until the next call.
-func (l *locationTester) pathAt(at locations.Ref) []byte { return at.PathIn(&l.buffers.read) }
+func (l *locationTester) pathAt(at locations.Ref) []byte { return at.FilePathIn(&l.buffers.read) }
 
 // name returns the id that a repo: or org: term names, or 0.
 func (l *locationTester) name(term int) uint32 {
@@ -71,6 +72,10 @@ func (l *locationTester) testAt(term int, at locations.Ref, on *account) (holds 
 		return slices.Contains(l.query.dialects[term], l.query.languageAt(at)), 0
 	case query.After, query.Before:
 		return t.HoldsOn(at.Date()), 0
+	case query.Patch:
+		return !patch.IsMark(at.PathIn(&l.buffers.read)), 0
+	case query.Mainline:
+		return patch.IsMainline(at.PathIn(&l.buffers.read)), 0
 	case query.Content, query.Symbol, query.Uses:
 		return false, 0
 	default:
@@ -114,7 +119,7 @@ func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 		return s.withSettings(term, in, locations.ListOf(propertyOf[t.Kind], 0))
 	case query.Language:
 		return s.withLanguage(term, in)
-	case query.After, query.Before:
+	case query.After, query.Before, query.Patch, query.Mainline:
 		return s.visible.Seen(in)
 	case query.Content, query.Symbol, query.Uses:
 		return segment.Empty

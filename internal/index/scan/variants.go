@@ -19,7 +19,7 @@ func (c *compiled) languageAt(at locations.Ref) string {
 	if language != "" || c.edition != edition.Current || at.Is(locations.IsBinary) {
 		return language
 	}
-	return linguist.OfVariant(at.Path())
+	return linguist.OfVariant(at.FilePath())
 }
 
 // variantPaths finds a superset of the paths of variants.

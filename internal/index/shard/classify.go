@@ -98,8 +98,8 @@ func (c *classifier) classify(e *locations.Event) bool {
 	} else if !c.classifyByText(e) {
 		return false
 	}
-	// A class that a run holds has had its definitions indexed, unless by an earlier release.
-	if !known || c.v.outdated || c.file != nil {
+	// A class that a run holds has had its definitions indexed, unless by an earlier release. A patch has none.
+	if !wire.IsHistory(e.Repo) && (!known || c.v.outdated || c.file != nil) {
 		c.grammars |= grammarsOf(e.Class.Language)
 	}
 	if !wire.IsRef(e.Repo) {
@@ -146,8 +146,11 @@ func (c *classifier) classifyByText(e *locations.Event) bool {
 	if c.file == nil && !c.readText() {
 		return false
 	}
-	path := string(e.Path)
-	class := e.Attributes.Override(c.file.Classify(path))
+	path, file := string(e.FilePath()), c.file
+	if wire.IsHistory(e.Repo) {
+		file = linguist.NewFile(nil) // A patch has too little of its file to go by.
+	}
+	class := e.Attributes.Override(file.Classify(path))
 	flags := c.content | flagsOf(class)
 	if flags&locations.Binary != 0 && linguist.SuggestsText(path, class.Language) {
 		flags |= locations.BinarySource

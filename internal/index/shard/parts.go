@@ -97,8 +97,7 @@ func (m *partMaker) buildRun(ctx context.Context, events []locations.Event) (run
 
 // buildRuns makes a run for each stack that some events belong to.
 func (m *partMaker) buildRuns(ctx context.Context, events []locations.Event) (built []run, err error) {
-	defaults, refs := locations.SplitEvents(events)
-	for _, own := range [][]locations.Event{defaults, refs} {
+	for _, own := range locations.SplitEvents(events) {
 		if len(own) == 0 {
 			continue
 		}

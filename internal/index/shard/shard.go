@@ -138,10 +138,14 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 	}
 	given := scan.Snapshot{Shard: snap.Shard}
 	given.Stack, given.Table = snap.defaultStack, snap.table
-	if view.GetRefs() == nil {
+	switch {
+	case view.GetOfHistories():
+		given.Holder = snap
+		given.Contents, given.Stack, given.Masks = snap.masks.OfHistories(snap.searchable)
+	case view.GetRefs() == nil:
 		given.Contents, given.Masks, given.Holder = snap.placed, snap.placedMasks, searched{snap}
 		given.Outlines = &snap.outlines
-	} else {
+	default:
 		given.Contents, given.Masks, given.Holder = snap.searchable, snap.masks, snap
 	}
 	return given, nil

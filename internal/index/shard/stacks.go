@@ -2,31 +2,20 @@ package shard
 
 import (
 	"slices"
+
+	"github.com/spur-search/spur/internal/index/locations"
 )
 
-// A version's runs form two stacks, each oldest first: those of default branches, and after them those of branches and tags.
-// No run has events of both kinds, and no merge takes runs of both. So a search without ref: is given only the first.
+// A version's runs form a stack for each locations.Holding, oldest first: those of default branches, then those of branches and
+// tags, and then those of histories. No merge takes runs of two kinds. So a search without ref: or type:diff is given only the first.
 // All that keeps, finds or repairs content reads them together, as one locations.Stack.
 
-// stacksOf returns the two stacks of a version's runs. Either may be empty.
-func stacksOf(runs []run) [2][]run {
-	defaults := len(runs)
-	for defaults > 0 && runs[defaults-1].HoldsRefs() {
-		defaults--
-	}
-	return [2][]run{runs[:defaults:defaults], slices.Clip(runs[defaults:])}
-}
+// stacksOf returns the stacks of a version's runs. Any may be empty.
+func stacksOf(runs []run) [locations.Holdings][]run { return locations.SplitBy(runs, run.Holding) }
 
 // stacked returns a version's runs with newer ones, each on top of its own stack.
 func stacked(runs, newer []run) []run {
-	stacks := stacksOf(runs)
-	for _, r := range newer {
-		if r.HoldsRefs() {
-			stacks[1] = append(stacks[1], r)
-		} else {
-			stacks[0] = append(stacks[0], r)
-		}
-	}
+	stacks := stacksOf(slices.Concat(runs, newer))
 	return slices.Concat(stacks[:]...)
 }
 

@@ -22,6 +22,9 @@ func (all *Masks) Dated(epoch uint64) *Masks {
 	if all.refs != nil {
 		dated.refs = all.refs.Dated(epoch)
 	}
+	if all.histories != nil {
+		dated.histories = all.histories.Dated(epoch)
+	}
 	return &dated
 }
 

@@ -25,10 +25,10 @@ type Glance struct {
 const costOfGlance = 100
 
 // MayGlance reports whether outlines know all that the request needs to know of who can read what. They leave
-// out refs, and which repositories are withheld. The admin has no masks to be spared. All of a request's Views agree on it.
+// out refs, histories, and which repositories are withheld. The admin has no masks to be spared. All of a request's Views agree on it.
 func (v *View) MayGlance() bool {
 	r := v.request
-	if r.view.Refs != nil || r.caller.Ranker.Admin {
+	if r.view.Refs != nil || r.view.OfHistories || r.caller.Ranker.Admin {
 		return false
 	}
 	return !v.hidesRepos()

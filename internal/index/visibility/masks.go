@@ -20,8 +20,8 @@ type Masks struct {
 	lives     []*locations.Lives
 	lastEpoch uint64
 	contents  []contentMasks
-	// All of that is for default branches. refs has the same for branches and tags, unless there are none.
-	refs *Masks
+	// All of that is for default branches. refs has the same for branches and tags, and histories for those, unless there are none.
+	refs, histories *Masks
 }
 
 // contentMasks is the part of Masks for one segment.
@@ -42,12 +42,16 @@ type contentMasks struct {
 // NewMasks returns those of some parts. For each, it goes on from the first of some earlier Masks that has it.
 // So its work follows the size of the parts that those lack.
 func NewMasks(contents []tiering.Content, stack locations.Stack, horizon uint64, pacer *sched.Pacer, earlier ...*Masks) *Masks {
-	defaults, refs := stack.Split()
+	stacks := stack.Split()
 	d := derivation{horizon: horizon, pacer: pacer, earlier: earlier}
-	all := d.derive(contents, defaults)
-	if len(refs) > 0 {
-		d.ofRefs, d.earlier = true, masksOfRefs(earlier)
+	all := d.derive(contents, stacks[locations.OfDefaults])
+	if refs := stacks[locations.OfRefs]; len(refs) > 0 {
+		d.holding, d.earlier = locations.OfRefs, masksIn(earlier, func(one *Masks) *Masks { return one.refs })
 		all.refs = d.derive(contents, refs)
+	}
+	if histories := stacks[locations.OfHistories]; len(histories) > 0 {
+		d.holding, d.earlier = locations.OfHistories, masksIn(earlier, func(one *Masks) *Masks { return one.histories })
+		all.histories = d.derive(contents, histories)
 	}
 	return all
 }
@@ -69,7 +73,7 @@ func (d *derivation) derive(contents []tiering.Content, stack locations.Stack) *
 
 // IsPlaced reports whether a doc of one of the segments may have a location. If none has, it is only staged.
 func (all *Masks) IsPlaced(index int) bool {
-	return all.IsOnDefaults(index) || all.refs != nil && all.refs.contents[index].isPlaced
+	return all.IsOnDefaults(index) || all.refs != nil && all.refs.IsPlaced(index) || all.histories != nil && all.histories.IsPlaced(index)
 }
 
 // IsOnDefaults is IsPlaced for the locations on default branches alone.
@@ -81,7 +85,7 @@ func (all *Masks) Placed(contents []tiering.Content) ([]tiering.Content, *Masks)
 		return contents, all
 	}
 	placed, own := make([]tiering.Content, 0, len(contents)), *all
-	own.contents, own.refs = make([]contentMasks, 0, len(contents)), nil
+	own.contents, own.refs, own.histories = make([]contentMasks, 0, len(contents)), nil, nil
 	for i, in := range all.contents {
 		if in.isPlaced {
 			placed, own.contents = append(placed, contents[i]), append(own.contents, in)
@@ -96,7 +100,7 @@ type derivation struct {
 	horizon uint64
 	pacer   *sched.Pacer
 	earlier []*Masks
-	ofRefs  bool
+	holding locations.Holding
 	spans   locations.Spans
 }
 
@@ -131,8 +135,11 @@ func (d *derivation) earlierOf(in *tiering.Content) (contentMasks, *Masks) {
 	// The empty range divides the refs' docs from the private ones, so that those who read the latter needn't go through the former.
 	firstOfRefs := in.FirstIn(tiering.RefPartition)
 	fresh := contentMasks{segment: in.Segment, public: in.NewMask(segment.DocRange{End: in.FirstIn(tiering.PrivatePartitions)}, segment.DocRange{First: firstOfRefs, End: firstOfRefs})}
-	if !d.ofRefs {
+	switch d.holding {
+	case locations.OfDefaults:
 		fresh.forAdmin = newAdminMask(in)
+	case locations.OfHistories:
+		fresh.forAdmin = new(in.MaskBefore(0))
 	}
 	return fresh, new(Masks)
 }
@@ -142,13 +149,13 @@ func (d *derivation) masksOf(in *tiering.Content) contentMasks {
 	next := contentMasks{segment: in.Segment, isPlaced: known.isPlaced, public: known.public.Fork(nil), private: make([]privateDocs, len(d.stack))}
 	var endings []segment.Ending
 	labels := labeller{segment: in.Segment, known: known.labelled, knownUntil: from.lastEpoch}
-	forRefs := refChanges{in: in, known: known.forRefs, ofRefs: d.ofRefs}
+	forRefs := refChanges{in: in, known: known.forRefs, ofRefs: d.holding == locations.OfRefs}
 	for i, run := range d.stack {
 		if met := slices.Index(from.stack, run); met >= 0 {
 			next.private[i] = known.private[met]
 			continue
 		}
-		if run.OnlyReranks() && !d.ofRefs {
+		if run.OnlyReranks() && d.holding != locations.OfRefs {
 			continue
 		}
 		var positions locations.Positioner

@@ -27,14 +27,23 @@ type forRefs struct {
 	joined *contentMasks
 }
 
-// masksOfRefs returns those that some Masks have.
-func masksOfRefs(all []*Masks) (refs []*Masks) {
+// masksIn returns the refs' or the histories' Masks, of those that have any.
+func masksIn(all []*Masks, part func(*Masks) *Masks) (parts []*Masks) {
 	for _, one := range all {
-		if one.refs != nil {
-			refs = append(refs, one.refs)
+		if own := part(one); own != nil {
+			parts = append(parts, own)
 		}
 	}
-	return refs
+	return parts
+}
+
+// OfHistories takes the segments that the Masks are of, and returns what a search with type:diff has in place of default branches.
+// Such a search goes by date or by id, and so needs no bounds and no promotions. Even the admin's mask has only patches.
+func (all *Masks) OfHistories(contents []tiering.Content) ([]tiering.Content, locations.Stack, *Masks) {
+	if all.histories == nil {
+		return nil, nil, new(Masks)
+	}
+	return contents, all.histories.stack, all.histories
 }
 
 // newAdminMask returns a segment's first forAdmin.

@@ -39,6 +39,8 @@ type Facts struct {
 	Obstacles query.Obstacles
 	// Absent indexes the Repo, Org and Group terms that name nothing that the caller can read.
 	Absent []uint32
+	// HasWithheld means that a history in scope was left out.
+	HasWithheld bool
 	// Readable, if set, reports which of some Repo, Org and Group terms name something that the
 	// caller can read. It chooses among readings of a mistyped name, and may return nil.
 	Readable func([]query.Term) []bool
@@ -122,6 +124,9 @@ var queryRules = []func(r *review) *finding{
 
 // For looks for the mistakes that people make: habits of other tools, and the marks that pasting leaves.
 func For(q *query.Query, facts Facts) Advice {
+	if q.History {
+		return forHistory(q, facts)
+	}
 	advice, isPasted := forPasted(q, facts)
 	if isPasted {
 		return advice

@@ -21,11 +21,16 @@ func (q *Query) UsesDates() bool {
 	return q.NewestFirst || slices.ContainsFunc(q.Terms, func(t Term) bool { return t.Kind.IsDate() })
 }
 
-// isDateQualifier reports the words that are qualifiers only with certain values. Code has them too, as in after:absolute and sort:asc.
-func isDateQualifier(name string) bool { return name == "after" || name == "before" || name == "sort" }
+// wordsOf has the values of the settings that code has too.
+var wordsOf = map[string][]string{"sort": {"updated"}, "type": {"diff"}, "select": {selectAdded, selectRemoved}}
 
-// dateValueLength returns the length of the value that a text begins with, or 0 unless the qualifier takes it.
-func dateValueLength(qualifier, text string) int {
+// needsKnownValue reports the words that are qualifiers only with certain values. Code has them too, as in after:absolute and type:string.
+func needsKnownValue(name string) bool {
+	return name == "after" || name == "before" || wordsOf[name] != nil
+}
+
+// knownValueLength returns the length of the value that a text begins with, or 0 unless the qualifier takes it.
+func knownValueLength(qualifier, text string) int {
 	end := strings.IndexAny(text, spaces+")")
 	if end < 0 {
 		end = len(text)
@@ -35,8 +40,8 @@ func dateValueLength(qualifier, text string) int {
 		value = value[1 : end-1]
 	}
 	_, isTaken := parseBound(value)
-	if qualifier == "sort" {
-		isTaken = value == "updated"
+	if words := wordsOf[qualifier]; words != nil {
+		isTaken = slices.Contains(words, value)
 	}
 	if !isTaken {
 		return 0
@@ -77,18 +82,23 @@ func (p *parser) readSort() (newestFirst bool, err error) {
 }
 
 // NewestFirst reports whether the query has sort:updated.
-func (d *Draft) NewestFirst() bool {
-	return slices.ContainsFunc(d.tokens, func(t writtenToken) bool { return t.Qualifier == "sort" })
+func (d *Draft) NewestFirst() bool { return d.hasSetting("sort") }
+
+// SetNewestFirst adds sort:updated, or removes it.
+func (d *Draft) SetNewestFirst(isOn bool) { d.switchSetting("sort", isOn) }
+
+func (d *Draft) hasSetting(qualifier string) bool {
+	return slices.ContainsFunc(d.tokens, func(t writtenToken) bool { return t.Qualifier == qualifier })
 }
 
-// SetNewestFirst adds sort:updated, or removes it. Where it stands for an operand, as in "a OR sort:updated", the case takes its place.
-func (d *Draft) SetNewestFirst(isOn bool) {
-	if isOn && !d.NewestFirst() {
-		d.tokens = append(d.tokens, settingToken("sort", "updated"))
+// switchSetting adds a setting with its first value, or removes it. Where it stands for an operand, as in "a OR sort:updated", the case takes its place.
+func (d *Draft) switchSetting(qualifier string, isOn bool) {
+	if isOn && !d.hasSetting(qualifier) {
+		d.tokens = append(d.tokens, settingToken(qualifier, wordsOf[qualifier][0]))
 	}
 	for i := len(d.tokens) - 1; i >= 0 && !isOn; i-- {
 		switch {
-		case d.tokens[i].Qualifier != "sort":
+		case d.tokens[i].Qualifier != qualifier:
 		case d.isSpare(i):
 			d.replace(i, i+1)
 		default:

@@ -187,7 +187,7 @@ func CutQualifier(s string) (name string, length int) {
 	if (isRefQualifier(name) || name == "uses" || name == "topic") && value != "" && !isSpace(value[0]) && value[0] != ')' {
 		return name, len(s) - len(value)
 	}
-	if isDateQualifier(name) && dateValueLength(name, value) > 0 {
+	if needsKnownValue(name) && knownValueLength(name, value) > 0 {
 		return name, len(s) - len(value)
 	}
 	return "", 0
@@ -196,10 +196,10 @@ func CutQualifier(s string) (name string, length int) {
 // cutQualifier is CutQualifier in the lexer's edition.
 func (l *lexer) cutQualifier(s string) (name string, length int) {
 	name, length = CutQualifier(s)
-	if l.edition == edition.Previous && (name == "topic" || isDateQualifier(name)) {
+	if l.edition == edition.Previous && (name == "topic" || needsKnownValue(name)) {
 		return "", 0
 	}
-	if isDateQualifier(name) && l.groups == 0 && strings.HasPrefix(s[length+dateValueLength(name, s[length:]):], ")") {
+	if needsKnownValue(name) && l.groups == 0 && strings.HasPrefix(s[length+knownValueLength(name, s[length:]):], ")") {
 		return "", 0 // It is an argument in pasted code.
 	}
 	return name, length
@@ -217,7 +217,7 @@ func (l *lexer) term() (Token, error) {
 		t.Qualifier, t.Negated = name, l.src[l.pos] == '-'
 		l.pos += length
 		l.codeParens = 0
-		if name == "case" || name == "sort" {
+		if name == "case" || wordsOf[name] != nil {
 			t.Kind = TokenSetting
 		}
 	}

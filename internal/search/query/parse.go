@@ -20,7 +20,7 @@ func (q *Query) In(e edition.Edition) (*Query, error) {
 	return ParseIn(q.Source, e)
 }
 
-func (q *Query) hasNewSyntax() bool { return q.HasGroups() || q.UsesDates() }
+func (q *Query) hasNewSyntax() bool { return q.HasGroups() || q.UsesDates() || q.History }
 
 // ParseIn is Parse by the rules of an edition. To the previous one, a newer qualifier is text, and every name is exact.
 func ParseIn(src string, e edition.Edition) (*Query, error) {
@@ -50,6 +50,9 @@ func ParseIn(src string, e edition.Edition) (*Query, error) {
 		return nil, p.nothingToSearch(0)
 	}
 	q := &Query{Terms: p.terms, Root: root, ExactCase: p.exactCase, NewestFirst: newestFirst, Source: src, Tokens: tokens, edition: e}
+	if err := q.readHistory(); err != nil {
+		return nil, err
+	}
 	if err := q.checkRefs(); err != nil {
 		return nil, err
 	}
@@ -66,7 +69,7 @@ func firstInvalid(s string) int {
 }
 
 // parser descends through OR, AND and NOT. Its methods return a nil *Expr for
-// a part that holds only case: or sort:, which are settings and not terms.
+// a part that holds only settings, such as case: or sort:, which are not terms.
 type parser struct {
 	src     string
 	edition edition.Edition
@@ -336,7 +339,7 @@ func (p *parser) nameTerm(t Token) (Term, error) {
 		return Term{Kind: Org, Name: name}, nil
 	case "is":
 		kind := slices.Index(kindNames[:], name)
-		if kind >= int(Vendored) {
+		if kind >= int(Vendored) || kind == int(Mainline) && p.edition == edition.Current {
 			return Term{Kind: Kind(kind)}, nil
 		}
 		return Term{}, p.fault(UnknownClass, t, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:binary-source, is:lossy, is:cr-only or is:lfs.", "is: doesn't know %q", t.Value)

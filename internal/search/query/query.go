@@ -7,6 +7,7 @@ package query
 import (
 	"strings"
 
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/search/edition"
 )
 
@@ -44,6 +45,8 @@ const (
 	Ref   // a branch or a tag
 	After // the location's date
 	Before
+	Patch    // what type:diff stands for: a history's location that isn't only a commit's mark
+	Mainline // a patch of a mainline commit
 	Vendored
 	Generated
 	Fork
@@ -57,7 +60,7 @@ const (
 )
 
 var kindNames = [...]string{
-	"text", "content", "symbol", "uses", "path", "repo", "org", "group", "language", "ref", "after", "before",
+	"text", "content", "symbol", "uses", "path", "repo", "org", "group", "language", "ref", "after", "before", "patch", "mainline",
 	"vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only", "lfs",
 }
 
@@ -113,6 +116,8 @@ func (t Term) String() string {
 		return t.Kind.String() + ":" + t.Name
 	case Ref:
 		return t.Refs.written
+	case Patch:
+		return historyQualifier
 	default:
 		return "is:" + t.Kind.String()
 	}
@@ -154,6 +159,9 @@ type Query struct {
 	ExactCase bool
 	// NewestFirst is set by sort:updated.
 	NewestFirst bool
+	// History is set by type:diff, which implies NewestFirst. Signs is set by select:.
+	History bool
+	Signs   patch.Signs
 
 	// Source and Tokens are the query as it was typed.
 	Source string

@@ -17,7 +17,7 @@ const (
 	TokenAnd
 	TokenOr
 	TokenNot
-	// TokenSetting is case: or sort:, which apply to the whole query.
+	// TokenSetting is case:, sort:, type: or select:, which apply to the whole query.
 	TokenSetting
 )
 

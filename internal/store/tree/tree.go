@@ -102,6 +102,15 @@ func (t Tree) Scan(ctx context.Context) iter.Seq2[Entry, error] {
 	return merge(ctx, t.cursors(true), func(e Entry, _ int) (bool, error) { return !e.Deleted, nil })
 }
 
+// First returns the first file in a folder that has no subfolder.
+func (t Tree) First(ctx context.Context, folder []byte) (file Entry, found bool, err error) {
+	children, _, err := t.List(ctx, folder, nil, 1)
+	if err != nil || len(children) == 0 {
+		return Entry{}, false, err
+	}
+	return t.Get(ctx, slices.Concat(folder, []byte("/"), children[0].Name))
+}
+
 // Child is a file or a folder in a folder.
 type Child struct {
 	Name   []byte

@@ -7,7 +7,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// trustFormat is the first format in which every catalog knows Origin.Trusted, SetWait, SpreadBlob and topics.
+// trustFormat is the first format in which every catalog knows Origin.Trusted, SetWait, SpreadBlob, topics and histories.
 const trustFormat = 7
 
 // checkIsUnderstood refuses a command that a catalog of the last release would fold differently.
@@ -20,6 +20,8 @@ func (c *Client) checkIsUnderstood(ctx context.Context, cmd *wire.Command) error
 		what = "a push waits"
 	case len(cmd.GetSetRepo().GetTopics().GetNames()) > 0:
 		what = "a repository has topics"
+	case cmd.GetSetRepo().GetHistory() != wire.HistorySetting_HISTORY_OFF, cmd.GetAccept().GetSettings().GetHistory() != wire.HistorySetting_HISTORY_OFF:
+		what = "a repository has a history"
 	case cmd.GetSpreadBlob() != nil:
 		what = "a blob is spread"
 	default:

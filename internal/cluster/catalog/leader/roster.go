@@ -230,7 +230,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		Cluster: meta.Cluster, Leader: meta.Leader, LeaderVersion: release.Version(), Head: meta.Epoch, Visible: meta.Visible,
 		SnapshotHorizon: meta.SnapshotHorizon, ObjectHorizon: meta.ObjectHorizon,
 		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Search.Lag(now), Renewing: v.Checkpoints.Renewing(),
-		Refs: meta.Refs, RefFiles: meta.RefFiles,
+		Refs: meta.Refs - meta.Histories, RefFiles: meta.RefFiles,
 	}
 	status.Mirrors = v.Search.Mirrors(now)
 	status.WithoutRoom, status.Outage = l.withoutRoom, s.isOutage()

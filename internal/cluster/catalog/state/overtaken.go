@@ -50,7 +50,7 @@ func (t *txn) couldUndoPush(c *wire.SetRepo) bool {
 		return false
 	}
 	moves := c.NewName != nil || c.Source != nil && (*c.Source != repo.Source || origins.ChangesSource(repo, c))
-	return repos.AddsReaders(repo, c) || moves || c.DropRefs && t.meta.HasFormat(origins.RefFateFormat)
+	return repos.AddsReaders(repo, c) || repos.OpensHistory(repo, c) || moves || c.DropRefs && t.meta.HasFormat(origins.RefFateFormat)
 }
 
 // wouldChange is false for a push that can only be refused or taken as a repeat. Such a push needn't be sent again. In

@@ -44,6 +44,9 @@ func (t *txn) publish(seq uint64) {
 	t.audiences.RenameDefault(repo, push.Commit)
 	repo.Indexed = push.Commit
 	t.repos.Put(repo)
+	if wire.IsHistory(repo.Id) {
+		t.repos.NotePublishedHistory(repo, push.PushRow)
+	}
 	t.settle(push)
 	t.finishOpening(repo)
 	t.queue.KeepForLag(push)

@@ -70,6 +70,7 @@ func (t *txn) acknowledge(repo *wire.Repo, c *wire.Accept) (*wire.PushRow, *api.
 		return nil, refusal
 	}
 	t.repos.NotePush(repo, t.meta.Epoch)
+	t.followPush(repo, c, origins.MovesSource(repo, c))
 	if !origins.MovesSource(repo, c) {
 		c.Commit.Branch = cmp.Or(c.Commit.Branch, last.GetBranch())
 	}
@@ -102,6 +103,7 @@ func (t *txn) makeRoom(repo *wire.Repo, c *wire.Accept) (*wire.Repo, *api.Error)
 	}
 	settings := &wire.SetRepo{Name: c.Name}
 	proto.Merge(settings, c.Settings)
+	t.dropEarlyHistory(settings)
 	if err := t.audiences.CheckIDs(repo, settings); err != nil {
 		return nil, err
 	}
@@ -110,6 +112,7 @@ func (t *txn) makeRoom(repo *wire.Repo, c *wire.Accept) (*wire.Repo, *api.Error)
 		t.skipReadsOfNew(repo.Id, c)
 		repos.AssignSettings(repo, settings) // Nothing of it is searchable yet, so no search has to see this soon.
 		t.audiences.SetWord(repo, t.audiences.WordOf(repo))
+		t.createHistory(repo)
 	}
 	return repo, nil
 }
@@ -193,10 +196,15 @@ func (t *txn) dropOldSource(repo *wire.Repo, c *wire.Accept) (hadRefs bool) {
 // admitToRef judges a push to a ref by its parent. ref is nil if the push is to create it.
 // It then takes out of the push what only the parent can have.
 func (t *txn) admitToRef(ref *wire.Repo, c *wire.Accept) *api.Error {
-	parentName, _ := api.SplitLongName(c.Name)
+	parentName, name := api.SplitLongName(c.Name)
 	parent := t.repos.Named(parentName)
 	if parent == nil {
 		return repos.ErrNoParent(parentName)
+	}
+	if name == api.HistoryRef {
+		if err := admitToHistory(ref, parent, c); err != nil {
+			return err
+		}
 	}
 	// Another repository may have the parent's name by now, and another ref both this one's name and its id.
 	if parent.Id != c.Parent || c.Repo != 0 && ref.GetVersion() != c.RefVersion {

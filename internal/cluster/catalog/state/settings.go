@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
@@ -18,6 +20,9 @@ func (t *txn) finishOpening(repo *wire.Repo) {
 		settings := repo
 		if repo.Parent != 0 {
 			settings = t.repos.Brief(repo.Parent, rows.Now)
+		}
+		if wire.IsHistory(repo.Id) {
+			settings = repos.SettingsOfHistory(settings)
 		}
 		t.refilings.ChangeWords([]*wire.Repo{repo}, func() { t.audiences.SetWord(repo, t.audiences.PublicWord(settings, repo.Id)) })
 		t.repos.Put(repo)
@@ -62,6 +67,7 @@ func (t *txn) freeRef(id uint32) {
 }
 
 func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire.Result) *api.Error {
+	t.dropEarlyHistory(c)
 	repo, err := t.repoToSet(c, required)
 	if err != nil {
 		return err
@@ -73,6 +79,7 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 	if repos.AddsReaders(repo, c) {
 		t.embargoes.Begin(append(refs, repo), t.meta.Epoch) // At another epoch the same list may have stood for other people.
 	}
+	history, awaitsHistory := t.prepareHistory(repo, c)
 	repo.Version = t.entry.Version()
 	result.Version, result.Repo = repo.Version, repo.Id
 	isGrant, isRemoval := repos.IsGrant(repo, c), repos.RemovesReaders(repo, c)
@@ -84,11 +91,16 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 		repo.WebUrl = ""
 	}
 	t.changeSettings(repo, c)
-	t.refilings.ChangeWordsPostponing(c.PostponeRefilingUs, append(refs, repo), func() {
+	t.refilings.ChangeWordsPostponing(c.PostponeRefilingUs, slices.Concat(refs, history, []*wire.Repo{repo}), func() {
 		t.audiences.SetWord(repo, t.audiences.WordOf(repo))
 		t.repos.Put(repo)
-		t.audiences.PassOn(repo, refs)
+		t.audiences.PassOn(repo, slices.Concat(refs, history))
 	})
+	if len(history) == 0 {
+		t.createHistory(repo)
+	} else if awaitsHistory {
+		result.Awaited = t.refilings.AppendAwaited(append(result.Awaited, t.embargoes.AwaitedAmong(history)...), history[0].Id)
+	}
 	refiled := []*wire.Repo{repo}
 	if t.meta.HasFormat(refiling.ChainFormat) {
 		refiled = append(refiled, refs...) // Theirs may end later.
@@ -163,6 +175,7 @@ func (t *txn) deleteRepo(c *wire.DeleteRepo, required *wire.Precondition) *api.E
 		return nil
 	}
 	t.deleteRefs(repo, t.repos.RefsOf(repo.Id)...)
+	t.deleteHistory(repo)
 	t.repos.DropEarlierDeletions(repo)
 	if !c.Forget {
 		t.repos.KeepFormerName(repo, true)

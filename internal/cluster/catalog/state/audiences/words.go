@@ -21,6 +21,9 @@ func openingReaders(repo uint32) []string { return []string{fmt.Sprint("opening:
 // A push counts as a change that sets nothing.
 func (t *Txn) CheckIDs(repo *wire.Repo, c *wire.SetRepo) *api.Error {
 	noRepo, noOwner, noList := t.repos.LacksRepoID(), t.repos.LacksOwnerID(), t.lists.LacksID()
+	if repos.KeepsHistory(repo, c) && t.historyLacksID(repo, c) {
+		return fold.ErrNoIDs()
+	}
 	if !noRepo && !noOwner && !noList {
 		return nil
 	}
@@ -30,6 +33,18 @@ func (t *Txn) CheckIDs(repo *wire.Repo, c *wire.SetRepo) *api.Error {
 		return nil
 	}
 	return fold.ErrNoIDs()
+}
+
+// historyLacksID is CheckIDs for the history that a change leaves a repository.
+func (t *Txn) historyLacksID(repo *wire.Repo, c *wire.SetRepo) bool {
+	if repo.GetHistory() == wire.HistorySetting_HISTORY_OFF && t.repos.LacksRefID() {
+		return true
+	}
+	if !t.lists.LacksID() {
+		return false
+	}
+	_, newList := t.needsIDs(repo, repos.ChangeToHistory(repo, c))
+	return newList
 }
 
 // needsIDs reports whether a change would leave a repository with an owner, and with a reader list, that has no id yet.
@@ -46,7 +61,13 @@ func (t *Txn) needsIDs(repo *wire.Repo, c *wire.SetRepo) (newOwner, newList bool
 
 // WordOfRef is the parent's Word, but that each of the two is opening only for its own embargoes.
 // A private ref takes no use of its reader list, since its parent has that list at the same epochs.
+// A history does, since it may be private while its parent is public.
 func (t *Txn) WordOfRef(parent *wire.Repo, ref uint32) access.Word {
+	if wire.IsHistory(ref) {
+		settings := repos.SettingsOfHistory(parent)
+		settings.Id = ref
+		return t.WordOf(settings)
+	}
 	if !parent.Public {
 		return access.Word(parent.Word)
 	}
@@ -94,7 +115,7 @@ func (t *Txn) letGoOfList(word access.Word) {
 // SetWord gives a repository a Word, and lets go of its old one's reader list.
 func (t *Txn) SetWord(repo *wire.Repo, word access.Word) {
 	old := access.Word(repo.Word)
-	if repo.Parent == 0 || old.IsOpening() { // See WordOfRef.
+	if repo.Parent == 0 || wire.IsHistory(repo.Id) || old.IsOpening() { // See WordOfRef.
 		t.letGoOfList(old)
 	}
 	if word == old {

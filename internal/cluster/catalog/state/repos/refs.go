@@ -55,7 +55,7 @@ func (v *View) RefsOf(parent uint32) (refs []*wire.Repo) {
 func WithSettings(ref, parent *wire.Repo) *wire.Repo {
 	return &wire.Repo{
 		Id: ref.GetId(), Parent: parent.Id, Name: ref.GetName(), Word: ref.GetWord(), Version: ref.GetVersion(),
-		Acknowledged: ref.GetAcknowledged(), Indexed: ref.GetIndexed(), Shards: ref.GetShards(),
+		Acknowledged: ref.GetAcknowledged(), Indexed: ref.GetIndexed(), Shards: ref.GetShards(), Rewrites: ref.GetRewrites(),
 		Public: parent.Public, Readers: parent.Readers, Stars: parent.Stars, Fork: parent.Fork, Archived: parent.Archived,
 		Source: parent.Source, Origin: parent.Origin, WebUrl: parent.WebUrl,
 	}
@@ -101,13 +101,18 @@ func (t *Txn) UncountRefs(parent uint32, refs []*wire.Repo) (remaining uint32) {
 	var ids []uint32
 	for _, ref := range refs {
 		ids = append(ids, ref.Id)
-		totals.Refs--
+		if wire.IsHistory(ref.Id) {
+			totals.HasHistory = false
+			t.forgetHistory(ref.Id)
+		} else {
+			totals.Refs--
+		}
 		totals.Files -= ref.Acknowledged.GetFiles()
 		t.meta.Refs--
 		t.meta.RefFiles -= ref.Acknowledged.GetFiles()
 	}
 	t.unlistRefs(parent, ids)
-	if totals.Refs > 0 {
+	if totals.Refs > 0 || totals.HasHistory {
 		t.rows.Put(refTotalsKey(parent), totals)
 	} else {
 		t.rows.Delete(refTotalsKey(parent))
@@ -126,7 +131,7 @@ func (t *Txn) CountRefFiles(ref *wire.Repo, files uint64) {
 // RecycleRefID lets a deleted ref's id be reused once the snapshot horizon has passed this entry. A read that began
 // before the entry may still use the id, and such a read fails at that horizon.
 func (t *Txn) RecycleRefID(id uint32) {
-	t.rows.Later(rows.TableAtHorizon, rows.ChoreSet, rows.In(rows.TableFreeRef).ID(id&^wire.RefBit))
+	t.rows.Later(rows.TableAtHorizon, rows.ChoreSet, rows.In(rows.TableFreeRef).ID(id&^wire.HistoryBits))
 }
 
 // RefsChangedBy returns at most how many refs a command will rewrite.
@@ -149,7 +154,7 @@ func (v *View) RefsChangedBy(cmd *wire.Command) int {
 
 // LacksRefID leaves out the highest id, which is NoID.
 func (t *Txn) LacksRefID() bool {
-	return t.meta.LastRef == wire.RefBit-2 && t.rows.IsEmpty(rows.TableFreeRef)
+	return t.meta.LastRef >= ^wire.HistoryBits-1 && t.rows.IsEmpty(rows.TableFreeRef)
 }
 
 // ErrNoParent refuses a push to a ref of a repository that doesn't exist.
@@ -168,7 +173,7 @@ type RefRoom struct {
 // Check refuses a push that would leave a ref with so many files, if the ref would grow past a limit. ref is nil if it
 // is new.
 func (room RefRoom) Check(name string, ref *wire.Repo, files uint64) *api.Error {
-	const hint = "Delete refs that needn't be searched, or choose fewer."
+	const hint = "Delete refs that needn't be searched, choose fewer, or turn a history off."
 	if ref == nil && room.Own.GetRefs() >= api.MaxRefs {
 		return api.Errorf(api.CodeTooLarge, hint, "%s is left out: a repository may have at most %d branches and tags", name, api.MaxRefs)
 	}
@@ -178,10 +183,10 @@ func (room RefRoom) Check(name string, ref *wire.Repo, files uint64) *api.Error 
 	}
 	added, shards := files-before, room.Cluster.Serving().Len()
 	if most := limits.RepoRefFiles(shards); room.Own.GetFiles()+added > most {
-		return api.Errorf(api.CodeTooLarge, hint, "%s is left out: a repository's branches and tags may have at most %d files together", name, most)
+		return api.Errorf(api.CodeTooLarge, hint, "%s is left out: a repository's branches, tags and history may have at most %d files and patches together", name, most)
 	}
 	if most := limits.ClusterRefFiles(shards); room.AllFiles+added > most {
-		return api.Errorf(api.CodeTooLarge, hint+" More shards raise the limit.", "%s is left out: all branches and tags of this cluster may have at most %d files together", name, most)
+		return api.Errorf(api.CodeTooLarge, hint+" More shards raise the limit.", "%s is left out: all branches, tags and histories of this cluster may have at most %d files and patches together", name, most)
 	}
 	return nil
 }

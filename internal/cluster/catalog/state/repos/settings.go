@@ -47,6 +47,7 @@ func AssignSettings(repo *wire.Repo, c *wire.SetRepo) {
 	Assign(&repo.Fork, c.Fork)
 	Assign(&repo.Archived, c.Archived)
 	Assign(&repo.WebUrl, c.WebUrl)
+	Assign(&repo.History, c.History)
 }
 
 // Assign sets a field to a command's optional value, if the command has it.

@@ -64,6 +64,8 @@ const (
 	TableRefList    = '=' // versioned
 	TableRefTotals  = '+'
 	TableFreeRef    = '-'
+	TableWithheld   = '!' // versioned
+	TableTrailing   = '^' // versioned
 )
 
 // Owned by package audiences.

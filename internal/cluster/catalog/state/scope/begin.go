@@ -75,6 +75,8 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if err := s.resolve(q, req.Effort); err != nil {
 		return nil, err
 	}
+	ofRepos := s
+	s, view.OfHistories = s.ofHistories(), q.History
 	ranker, opening := s.ranker()
 	view.Reader, view.Opening, view.Withheld, view.Filed = encodeCaller(ranker), opening, s.withheld, s.filed
 	if s.content != s.access {
@@ -82,7 +84,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	}
 	view.LinesByLocation, view.RanksByAllNames, view.Format = true, true, v.catalog.Meta.Format
 	s.addFirstPage(view, who, s.firstPageEpoch(req))
-	if req.NewQuery && len(req.RepoIds) == 0 && s.namesHaveMoved() {
+	if req.NewQuery && len(req.RepoIds) == 0 && ofRepos.namesHaveMoved() {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again, without the snapshot.", "a repository that the query names has been renamed since that snapshot")
 	}
 	if q.HasRefs() {
@@ -103,7 +105,8 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	}
 	view.Groups = s.encodeGroups()
 	s.addSelection(resp)
-	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), s.stale(at)
+	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), ofRepos.stale(at)
+	resp.WithheldHistories = s.withheldHistories()
 	if req.FirstPageEpoch >= content && req.FirstPageEpoch < s.access {
 		view.NotesLost = true
 		if err := v.catalog.newScope(who, content, req.FirstPageEpoch).widen(resp, q, req.Effort); err != nil {
@@ -145,6 +148,7 @@ func (s *scope) widen(later *wire.BeginResponse, q *query.Query, effort wire.Beg
 	if err := s.resolve(q, effort); err != nil {
 		return err
 	}
+	s = s.ofHistories()
 	if q.HasRefs() {
 		if err := s.chooseRefs(); err != nil {
 			return err

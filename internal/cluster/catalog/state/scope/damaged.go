@@ -40,7 +40,7 @@ func (s *scope) damaged() (set *wire.RepoSet, names []string, count uint64) {
 		}
 		count++
 		if len(names) < api.MaxDamaged {
-			names = append(names, s.damagedName(all, id))
+			names = append(names, s.shownName(s.damagedName(all, id)))
 		}
 	}
 	slices.Sort(names)

@@ -101,12 +101,23 @@ func (s *scope) lag(at time.Time) *wire.Lag {
 		worst.add(b)
 	}
 	refiling := s.awaitedRefilings()
-	for repo := range s.catalog.waiting(s.content) {
+	consider := func(repo waitingRepo) {
 		age := max(at.Sub(repo.since), time.Millisecond)
 		if (age > fold.LagThreshold || s.withholds(repo.id)) && s.concerns(repo.id) {
 			delete(refiling, repo.id)
 			report(behind{repo: repo.id, age: age, newer: repo.newer})
 		}
+	}
+	trailing := s.trailingHistories()
+	for repo := range s.catalog.waiting(s.content) {
+		if since, trails := trailing[repo.id]; trails {
+			repo.since = since // The branch's push came before the history's.
+			delete(trailing, repo.id)
+		}
+		consider(repo)
+	}
+	for id, since := range trailing {
+		consider(waitingRepo{id: id, since: since})
 	}
 	for _, r := range refiling {
 		if s.catalog.Repos.Brief(r.Repo, s.content).GetIndexed() == nil {
@@ -120,7 +131,7 @@ func (s *scope) lag(at time.Time) *wire.Lag {
 
 func (s *scope) nameBehind(worst *furthestBehind) (named []*wire.Behind) {
 	for _, b := range worst.cut() {
-		named = append(named, &wire.Behind{Repo: s.catalog.nameOfLate(repoAt{b.repo, s.access}), Seconds: b.age.Seconds(), Newer: b.newer})
+		named = append(named, &wire.Behind{Repo: s.shownName(s.catalog.nameOfLate(repoAt{b.repo, s.access})), Seconds: b.age.Seconds(), Newer: b.newer})
 	}
 	return named
 }
@@ -183,6 +194,8 @@ func (s *scope) isInScope(id uint32) bool {
 	switch {
 	case s.choice != nil:
 		return s.choice.selects(id)
+	case s.histories != nil:
+		return wire.IsHistory(id) && s.allowsRepo(id)
 	case wire.IsRef(id):
 		return s.query == nil
 	}

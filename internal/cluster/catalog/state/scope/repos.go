@@ -83,6 +83,7 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 func (s *scope) setWatermarks(repos []*wire.Repo, at time.Time) map[uint32]float64 {
 	lag := map[uint32]float64{}
 	for _, repo := range repos {
+		s.addHistoryState(repo)
 		repo.Indexed = nil
 		if !s.withholds(repo.Id) {
 			repo.Indexed = s.catalog.Repos.Brief(repo.Id, s.content).GetIndexed()
@@ -143,6 +144,7 @@ func (s *scope) addParent(name string, resp *wire.GetRepoResponse) {
 		return
 	}
 	resp.Parent = s.catalog.Repos.At(parent, rows.Now)
+	s.addHistoryState(resp.Parent)
 	if s.reader.Admin {
 		resp.RefTotals, resp.AllRefFiles = s.catalog.Repos.RefTotals(parent), s.catalog.Meta.RefFiles
 	}

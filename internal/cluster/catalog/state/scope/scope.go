@@ -48,6 +48,8 @@ type scope struct {
 	groupsWork time.Duration
 	// choice is nil unless it has a ref: term.
 	choice *refChoice
+	// histories is nil unless the scope came from ofHistories.
+	histories *histories
 }
 
 // namedTerm is what a repo:, org: or topic: term stands for.
@@ -190,7 +192,7 @@ func (s *scope) named() (names []*wire.RepoName) {
 		if name := s.describe(term.id); name != nil {
 			names = append(names, name)
 		} else if repo := s.catalog.Repos.Brief(term.newer, rows.Now); repo != nil {
-			names = append(names, &wire.RepoName{Id: repo.Id, Name: repo.Name})
+			names = append(names, &wire.RepoName{Id: repo.Id, Name: s.shownName(repo.Name)})
 		}
 	}
 	return names
@@ -248,6 +250,9 @@ func (s *scope) describe(id uint32) *wire.RepoName {
 		if then.GetWord() != current.Word {
 			name.FormerWord = then.GetWord()
 		}
+	}
+	if wire.IsHistory(id) {
+		name.Name, name.FormerName = nameOfParent(name.Name), nameOfParent(name.FormerName)
 	}
 	return name
 }

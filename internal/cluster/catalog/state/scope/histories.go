@@ -1,0 +1,191 @@
+package scope
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
+	"github.com/spur-search/spur/internal/search/query"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// histories is what a scope has because its query has type:diff.
+type histories struct {
+	// named is a superset of the histories in scope, or nil if the query doesn't confine them to a few.
+	named *roaring.Bitmap
+	// withheld lists those that are in scope, that the caller may know of, and that no search of the snapshot may show.
+	withheld []uint32
+}
+
+// ofHistories takes a resolved scope. For a query with type:diff, it returns one in which each name stands for the histories
+// of its repositories. From there on a history is any repository, to this package and to shards. One that the caller can't read counts as none.
+func (s *scope) ofHistories() *scope {
+	if !s.query.History {
+		return s
+	}
+	own := new(*s)
+	own.terms, own.histories = slices.Clone(s.terms), &histories{}
+	for i, term := range s.terms {
+		switch s.query.Terms[i].Kind {
+		case query.Repo:
+			own.terms[i] = own.historyOfRepo(term)
+		case query.Org:
+			own.terms[i].repos, own.terms[i].lost = nil, nil
+			for _, repo := range slices.Concat(term.repos, term.lost) {
+				then, _ := own.historyOf(repo)
+				own.addTo(&own.terms[i], then)
+			}
+		case query.Group:
+			own.terms[i] = own.termOfGroup(own.historiesOfGroup(term.group))
+		}
+	}
+	if s.query.Requires(func(i int) bool { return s.query.Terms[i].Kind == query.Repo }) {
+		own.histories.named = own.singledOut()
+	}
+	own.withholdHistories()
+	return own
+}
+
+// historyOf returns a repository's history that the caller could read at the snapshot, and a readable one that is newer. Either may be 0.
+func (s *scope) historyOf(repo uint32) (then, newer uint32) {
+	if repo == 0 {
+		return 0, 0
+	}
+	if id := s.catalog.Repos.HistoryID(repo, s.content); s.couldRead(id) {
+		then = id
+	}
+	if id := s.catalog.Repos.HistoryID(repo, rows.Now); s.catalog.Table.Word(id, s.content) == 0 && s.mayKnow(id) {
+		newer = id
+	}
+	return then, newer
+}
+
+func (s *scope) historyOfRepo(repo namedTerm) (named namedTerm) {
+	named.id, named.newer = s.historyOf(repo.id)
+	if repo.newer != 0 {
+		_, named.newer = s.historyOf(repo.newer)
+	}
+	s.addTo(&named, named.id)
+	return named
+}
+
+func (s *scope) historiesOfGroup(of *group) *group {
+	found := &group{members: roaring.New(), newer: roaring.New()}
+	for repo := range roaring.Values(roaring.Or(of.members, of.newer)) {
+		s.groupsWork += cost.CatalogRow
+		then, newer := s.historyOf(repo)
+		found.members.Add(then)
+		found.newer.Add(newer)
+	}
+	found.members.Remove(0)
+	found.newer.Remove(0)
+	return found
+}
+
+// listedHistories yields the rows that a table has for the histories in scope, as they are stored.
+func (s *scope) listedHistories(table byte) iter.Seq2[uint32, []byte] {
+	return func(yield func(uint32, []byte) bool) {
+		if named := s.histories.named; named != nil {
+			for id := range roaring.Values(named) {
+				stamped, exists := s.catalog.Rows.Bytes(rows.In(table).ID(id))
+				if exists && s.isInScope(id) && !yield(id, stamped) {
+					return
+				}
+			}
+			return
+		}
+		for k, stamped := range s.catalog.Rows.Under(rows.In(table)) {
+			id := rows.ReadID(k)
+			if !s.couldRead(id) && !s.mayKnow(id) {
+				continue
+			}
+			s.groupsWork += cost.CatalogStep
+			if s.isInScope(id) && !yield(id, stamped) {
+				return
+			}
+		}
+	}
+}
+
+// withholdHistories leaves out each history that has been withheld at any epoch from the snapshot's to the newest.
+// So a rewrite holds from its acknowledgement, which comes before it is visible, and for every earlier snapshot too.
+func (s *scope) withholdHistories() {
+	s.withheld = slices.Clone(s.withheld)
+	for id, stamped := range s.listedHistories(rows.TableWithheld) {
+		if len(stamped) == rows.StampLen && rows.WrittenAt(stamped) <= s.content {
+			continue
+		}
+		s.withheld = append(s.withheld, id)
+		if s.mayKnow(id) {
+			s.histories.withheld = append(s.histories.withheld, id)
+		}
+	}
+	slices.Sort(s.withheld)
+	s.withheld = slices.Compact(s.withheld)
+}
+
+// withheldHistories returns wire.BeginResponse.WithheldHistories.
+func (s *scope) withheldHistories() (names []string) {
+	if s.histories == nil {
+		return nil
+	}
+	for _, id := range s.histories.withheld[:min(len(s.histories.withheld), api.MaxWithheld)] {
+		names = append(names, s.shownName(s.catalog.nameOfLate(repoAt{id, s.access})))
+	}
+	slices.Sort(names)
+	return names
+}
+
+// shownName returns the name by which an answer calls a repository, a ref or a history.
+func (s *scope) shownName(name string) string {
+	if s.histories == nil {
+		return name
+	}
+	return nameOfParent(name)
+}
+
+func nameOfParent(name string) string {
+	parent, _ := api.SplitLongName(name)
+	return parent
+}
+
+// trailingHistories returns since when each history that concerns the caller has lacked a commit of its branch.
+func (s *scope) trailingHistories() map[uint32]time.Time {
+	if s.histories == nil {
+		return nil
+	}
+	since := map[uint32]time.Time{}
+	for id, stamped := range s.listedHistories(rows.TableTrailing) {
+		value := s.catalog.Rows.Version(repos.TrailingKey(id), stamped, s.content)
+		if len(value) == 0 {
+			value = stamped[rows.StampLen:]
+		}
+		if len(value) > 0 && s.mayKnow(id) {
+			row := &wire.Trailing{}
+			s.catalog.Rows.Decode(value, row)
+			since[id] = s.catalog.acceptedAt(time.UnixMilli(row.SinceMs), min(row.SinceAgeUs, s.catalog.Meta.AgeUs))
+		}
+	}
+	return since
+}
+
+// addHistoryState completes a repository's current row, and hides its setting from a caller who can't read the history.
+func (s *scope) addHistoryState(repo *wire.Repo) {
+	history := s.catalog.Repos.HistoryOf(repo)
+	if history == nil || !s.mayKnow(history.Id) {
+		repo.History = wire.HistorySetting_HISTORY_OFF
+		return
+	}
+	isLost := s.catalog.Damage.NeedsFullPush(history.Id)
+	repo.HistoryState = &wire.HistoryState{Withheld: isLost || !repos.IsUpToRewrites(history, history.Acknowledged)}
+	// A host may still serve a purged commit to whoever knows its id.
+	if !isLost && (s.reader.Admin || !repo.HistoryState.Withheld) {
+		repo.HistoryState.Commit = history.Acknowledged.GetId()
+	}
+}

@@ -1,0 +1,264 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/date"
+	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/patch"
+	"github.com/spur-search/spur/internal/store/tree"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	patchHint = `Give "path" and one of "content", "content_base64", "blob" and "oversized". A patch is like "@@ -12 +12 @@\n-old\n+new\n".`
+	chainHint = `Send the mainline's commits after "base", oldest first, each with its "parent". Side commits go just before their merge.`
+)
+
+// historyPush turns a push to a history into an ordinary one, whose paths are patch.Commit's keys and marks.
+//
+// It checks that the mainline commits form a chain from the base to the branch's commit. So all that stays of
+// the history is known to lead there, and a client never says what to delete.
+//
+// A push that goes on from the last commit only adds files, and reads nothing of the stored tree. Any
+// other becomes a full push, of its own files and of those that the tree has up to its base.
+type historyPush struct {
+	push *push
+	// base is the last mainline commit to keep, and last is the newest so far. At the root their Place is 0.
+	base, last patch.Commit
+	lastDate   date.Date
+	// current is the commit whose patches are being read, if any.
+	current *patch.Commit
+	// waiting has side commits' patches, until their merge tells their date.
+	waiting patchQueue
+	// ready has the files that are next for the ordinary push.
+	ready []file
+}
+
+// commitLine is a line that begins a commit's patches.
+type commitLine struct {
+	id, parent string
+	isSide     bool
+}
+
+func (f *file) parseCommit(line *api.PushLine) error {
+	if !reflect.DeepEqual(*line, api.PushLine{Commit: line.Commit, Parent: line.Parent, Side: line.Side, Date: line.Date}) {
+		return errors.New(`a line with "commit" may have only "parent", "date" and "side" besides`)
+	}
+	if limits.CheckName("", line.Commit) != nil || !patch.IsValidID(line.Commit) {
+		return fmt.Errorf(`"commit" must be text of 1 to %d bytes, with no slash`, patch.MaxCommitBytes)
+	}
+	f.commit, f.Date = &commitLine{line.Commit, line.Parent, line.Side}, date.Of(line.Date)
+	return nil
+}
+
+// refuseCommits is for a push of files.
+func refuseCommits(files []file) error {
+	if slices.ContainsFunc(files, func(f file) bool { return f.commit != nil }) {
+		return api.Errorf(api.CodeInvalidRequest, "Push commits and their patches to owner/name:history.", `a file's line has no "commit"`)
+	}
+	return nil
+}
+
+// checkPatches checks what doesn't depend on other lines.
+func checkPatches(files []file) error {
+	for _, f := range files {
+		var problem error
+		switch {
+		case f.commit != nil:
+		case f.Deleted || f.hasDate:
+			problem = errors.New(`it has "delete" or "date"`)
+		case len(f.Path) > patch.MaxPathBytes:
+			problem = fmt.Errorf("its path is over %d bytes", patch.MaxPathBytes)
+		default:
+			problem = patch.Check(f.content)
+		}
+		if problem != nil {
+			return api.Errorf(api.CodeInvalidRequest, patchHint, "the line for %.100q is no patch: %v", f.Path, problem)
+		}
+	}
+	return nil
+}
+
+// beginHistory checks the header of a client's push to a history.
+func (p *push) beginHistory() error {
+	header, branch := *p.header, p.before.Parent
+	if header.Full || header.FastForward || header.Dates != "" || !header.Date.IsZero() {
+		return badLine(1, `Give "base", which is "" to replace the whole history.`, `a push to a history takes no "full", "fast_forward", "date" or "dates"`)
+	}
+	if header.Commit != branch.Acknowledged.GetId() {
+		return api.Errorf(api.CodeBaseMismatch, "Push the default branch first, and then its history.",
+			"the commit is %.80q, but the last acknowledged commit of %s is %q", header.Commit, branch.Name, branch.Acknowledged.GetId())
+	}
+	h := &historyPush{push: p, base: patch.Commit{ID: p.base()}, waiting: patchQueue{push: p}}
+	p.history, p.header, p.repeat = h, &header, false
+	if p.before.NeedsFullPush && h.base.ID != "" {
+		return api.Errorf(api.CodeBaseMismatch, `Push it whole, with "base": "".`, "the history of %s has lost data", branch.Name)
+	}
+	stored := p.in.cfg.Trees.Open(p.last.GetTree())
+	header.Full = h.base.ID == "" || h.base.ID != p.last.GetId()
+	if header.Full && h.base.ID != "" {
+		header.Files += stored.Entries() // The push's memory goes by this.
+	}
+	p.old = &oldTree{tree: stored, spread: p.before.Spread}
+	if header.Full {
+		p.old = newOldTree(stored, p.before.Spread, true, header.Files)
+	}
+	if p.before.NeedsFullPush {
+		p.replaceAll()
+	}
+	return nil
+}
+
+// findBase comes before any line is read.
+func (h *historyPush) findBase(ctx context.Context) error {
+	p := h.push
+	switch {
+	case h.base.ID == "":
+	case !p.header.Full:
+		h.base.Place, h.lastDate = p.last.History.GetPlace(), date.Date(p.last.History.GetDate())
+	default:
+		mark, found, err := p.old.tree.First(ctx, patch.MarkFolder(h.base.ID))
+		if err != nil {
+			return err
+		}
+		if !found || !patch.IsValidID(h.base.ID) {
+			return api.Errorf(api.CodeBaseMismatch, `Give an earlier mainline commit as "base", or "".`,
+				"the history of %s has no mainline commit %.80q", p.before.Parent.Name, h.base.ID)
+		}
+		h.base, h.lastDate = patch.CommitOf(mark.Path), mark.Date
+	}
+	h.last = h.base
+	return nil
+}
+
+// take takes a chunk's lines, in the body's order.
+func (h *historyPush) take(ctx context.Context, lines []file) error {
+	for _, f := range lines {
+		var err error
+		if f.commit != nil {
+			err = h.takeCommit(ctx, f.commit, f.Date)
+		} else {
+			err = h.takePatch(ctx, f)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return h.flush(ctx)
+}
+
+func (h *historyPush) takeCommit(ctx context.Context, line *commitLine, dated date.Date) error {
+	h.current = &patch.Commit{ID: line.id, Place: h.last.Place + 1, Side: line.isSide}
+	if line.isSide {
+		return nil
+	}
+	if line.parent != h.last.ID || line.id == h.last.ID {
+		return api.Errorf(api.CodeInvalidRequest, chainHint, "the parent of %.80q is %.80q, but the mainline commit before it is %q", line.id, line.parent, h.last.ID)
+	}
+	h.last = *h.current
+	if dated <= date.Of(h.push.out.begun.Add(mostAhead)) {
+		h.lastDate = max(h.lastDate, dated)
+	}
+	h.ready = append(h.ready, file{Entry: tree.Entry{Path: h.last.Mark(), Blob: blob.Empty, Date: h.lastDate}, hasDate: true})
+	return h.waiting.drain(ctx, func(patches []file, isSpooled bool) error {
+		for _, f := range patches {
+			h.addDated(f)
+		}
+		if !isSpooled {
+			return nil
+		}
+		return h.flush(ctx)
+	})
+}
+
+func (h *historyPush) takePatch(ctx context.Context, f file) error {
+	if h.current == nil {
+		return api.Errorf(api.CodeInvalidRequest, chainHint, "the patch of %.100q follows no commit", f.Path)
+	}
+	f.Path = h.current.Key(f.Path)
+	if f.Oversized {
+		f.Blob = blob.Oversized(f.Path)
+	}
+	if h.current.Side {
+		return h.waiting.add(ctx, f)
+	}
+	h.addDated(f)
+	return nil
+}
+
+func (h *historyPush) addDated(f file) {
+	f.Date, f.hasDate = h.lastDate, true
+	h.ready = append(h.ready, f)
+}
+
+// flush gives the files that are ready to the ordinary push.
+func (h *historyPush) flush(ctx context.Context) error {
+	files, p := h.ready, h.push
+	h.ready = nil
+	if p.old.sweep {
+		if err := p.old.markUnchanged(ctx, files); err != nil {
+			return err
+		}
+	}
+	return p.takeFiles(ctx, files)
+}
+
+// finish follows the last line. It checks where the chain ends, and gives that to the push's commit.
+func (h *historyPush) finish(ctx context.Context, commit *wire.Commit) error {
+	p := h.push
+	switch {
+	case h.current != nil && h.current.Side:
+		return api.Errorf(api.CodeInvalidRequest, chainHint, "no mainline commit follows the side commit %.80q", h.current.ID)
+	case h.last.ID == "" || h.last.ID != p.header.Commit && !p.header.Unfinished:
+		return api.Errorf(api.CodeInvalidRequest, chainHint, "the mainline ends at %q, and not at %.80q", h.last.ID, p.header.Commit)
+	}
+	commit.Id = h.last.ID
+	commit.History = &wire.HistoryEnd{Place: h.last.Place, Date: uint32(h.lastDate), Rewrites: p.before.Repo.Rewrites, BegunMs: p.out.begun.UnixMilli()}
+	if !p.header.Full || h.base.Place == 0 {
+		return nil
+	}
+	return h.keepBase(ctx)
+}
+
+// keepBase adds the stored files up to the base to a full push, as unchanged ones.
+func (h *historyPush) keepBase(ctx context.Context) error {
+	p := h.push
+	if p.replaces {
+		return api.Errorf(api.CodeBaseMismatch, `Push it whole, with "base": "".`, "the stored tree of %s is damaged", p.header.Repo)
+	}
+	for entry, err := range p.old.tree.Scan(ctx) {
+		if err != nil {
+			return err
+		}
+		if patch.CommitOf(entry.Path).Place > h.base.Place {
+			continue
+		}
+		p.present++
+		p.sameBlobs++
+		if err := cmp.Or(p.changes.Add(entry), p.paths.add(file{Entry: entry, unchanged: true})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// historyCommitAfter returns api.PushResponse.HistoryCommit, for a push that has landed.
+func historyCommitAfter(p *push) *string {
+	switch state := cmp.Or(p.before.Parent, p.before.Repo).GetHistoryState(); {
+	case p.history != nil:
+		return &p.history.last.ID
+	case state != nil:
+		return &state.Commit
+	case p.settings.GetHistory() != wire.HistorySetting_HISTORY_OFF:
+		return new("")
+	}
+	return nil
+}
