@@ -38,3 +38,6 @@ const (
 	SignAdded   = "+"
 	SignRemoved = "-"
 )
+
+// IsPatch reports a location in a history.
+func (l Location) IsPatch() bool { return l.Mainline != nil }

@@ -20,8 +20,8 @@ func (l Line) Elide(text string) string {
 }
 
 // contextRow takes a text that fills its window as cut, since context comes with no mark.
-func contextRow(number int, text string) Row {
-	return Row{Line: Line{Number: number, Text: text, Truncated: len(text) > MaxLineBytes-utf8.UTFMax}}
+func contextRow(sign string, number int, text string) Row {
+	return Row{Line: Line{Sign: sign, Number: number, Text: text, Truncated: len(text) > MaxLineBytes-utf8.UTFMax}}
 }
 
 // Row is a line to show: one that matches, or one of its context.
@@ -39,23 +39,23 @@ func (r Row) Separator() string {
 }
 
 // Rows yields the result's lines and their context in order, each once, though
-// the contexts of neighbours overlap.
+// the contexts of neighbours overlap. In a patch, each sign has its own numbers.
 func (r Result) Rows() iter.Seq[Row] {
 	return func(yield func(Row) bool) {
-		last, more := 0, true
+		last, more := map[string]int{}, true
 		show := func(row Row) {
-			if more && row.Number > last {
-				last, more = row.Number, yield(row)
+			if more && row.Number > last[row.Sign] {
+				last[row.Sign], more = row.Number, yield(row)
 			}
 		}
 		for i, line := range r.Lines {
 			for j, text := range line.Before {
-				show(contextRow(line.Number-len(line.Before)+j, text))
+				show(contextRow(line.Sign, line.Number-len(line.Before)+j, text))
 			}
 			show(Row{Line: line, Matches: true})
 			for j, text := range line.After {
-				if number := line.Number + 1 + j; i+1 == len(r.Lines) || number < r.Lines[i+1].Number {
-					show(contextRow(number, text))
+				if number := line.Number + 1 + j; i+1 == len(r.Lines) || r.Lines[i+1].Sign != line.Sign || number < r.Lines[i+1].Number {
+					show(contextRow(line.Sign, number, text))
 				}
 			}
 		}

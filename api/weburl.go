@@ -46,6 +46,23 @@ func (w WebURL) Link(commit, path string, line int) string {
 	return strings.NewReplacer("{commit}", escapePath(commit), "{path}", escapePath(path), "{line}", strconv.Itoa(line)).Replace(pattern)
 }
 
+// commitForms has where a host's address of a file leaves that of its repository, and how that of a commit goes on:
+// for GitHub and GitLab, Gitea, Bitbucket, Bitbucket Data Center, and Gitiles.
+var commitForms = [][2]string{
+	{"/blob/{commit}/", "/commit/{commit}"}, {"/src/commit/{commit}/", "/commit/{commit}"}, {"/src/{commit}/{path}#lines-", "/commits/{commit}"},
+	{"/browse/{path}?at={commit}", "/commits/{commit}"}, {"/+/{commit}/", "/+/{commit}%5E%21"},
+}
+
+// CommitLink returns the link to the commit that made a patch. For a host whose form isn't known, it is that of the file at the commit.
+func (w WebURL) CommitLink(commit, path string) string {
+	for _, form := range commitForms {
+		if end := strings.LastIndex(string(w), form[0]); end >= 0 {
+			return (w[:end] + WebURL(form[1])).Link(commit, path, 0)
+		}
+	}
+	return w.Link(commit, path, 0)
+}
+
 var pathUnescaper = strings.NewReplacer("+", "%20", "%2F", "/")
 
 // escapePath writes text so that it keeps its meaning in a URL's path and in its query alike.

@@ -4,32 +4,40 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/terminal"
 )
 
 // csvHeadings starts with a byte-order mark, which tells Excel that the file is UTF-8.
-const csvHeadings = "\uFEFFrepo,path,line,text,commit,url\n"
+const csvHeadings = "\uFEFFrepo,path,line,text,commit,url"
+
+// patchHeadings follow those in an export of patches.
+const patchHeadings = ",change,date,mainline"
 
 // sheet writes an export as CSV, with a row for each matching line, by repository and path. The page's csv.js writes the same.
 // An export comes in no order and may outgrow memory, so the rows wait in a temporary file.
 type sheet struct {
-	spool   *os.File
-	pending *bufio.Writer
-	size    int64
-	files   []spooledFile
+	spool      *os.File
+	pending    *bufio.Writer
+	size       int64
+	files      []spooledFile
+	hasPatches bool
 }
 
 // spooledFile says where one file's rows are in the spool.
 type spooledFile struct {
-	repo, path     string
+	repo, path string
+	// when puts a path's patches in order.
+	when           string
 	offset, length int64
 	hasLines       bool
 }
@@ -61,7 +69,8 @@ func (s *sheet) add(file *api.ExportFile) error {
 		}
 		s.size += int64(written)
 	}
-	s.files = append(s.files, spooledFile{file.Repo, file.Path, offset, s.size - offset, len(file.Lines) > 0})
+	s.hasPatches = file.Mainline != nil
+	s.files = append(s.files, spooledFile{file.Repo, file.Path, file.Date.Format(time.RFC3339) + file.Commit, offset, s.size - offset, len(file.Lines) > 0})
 	return nil
 }
 
@@ -80,9 +89,13 @@ func (s *sheet) writeTo(out io.Writer) error {
 		return err
 	}
 	slices.SortStableFunc(s.files, func(a, b spooledFile) int {
-		return cmp.Or(strings.Compare(a.repo, b.repo), strings.Compare(a.path, b.path))
+		return cmp.Or(strings.Compare(a.repo, b.repo), strings.Compare(a.path, b.path), strings.Compare(a.when, b.when))
 	})
-	if _, err := io.WriteString(out, csvHeadings); err != nil {
+	headings := csvHeadings
+	if s.hasPatches {
+		headings += patchHeadings
+	}
+	if _, err := io.WriteString(out, headings+"\n"); err != nil {
 		return outputError(err)
 	}
 	for _, file := range s.files {
@@ -98,8 +111,14 @@ func csvRow(file *api.ExportFile, line api.Line) string {
 	if line.Number > 0 {
 		number = strconv.Itoa(line.Number)
 	}
-	link := file.WebURL.Link(file.Commit, api.DecodePath(file.Path, file.PathBase64), line.Number)
-	return strings.Join([]string{textCell(file.Repo), textCell(file.Path), number, textCell(line.Elide(line.Text)), textCell(file.Commit), textCell(link)}, ",") + "\n"
+	path := api.DecodePath(file.Path, file.PathBase64)
+	link, ofPatch := file.WebURL.Link(file.Commit, path, line.Number), ""
+	if file.Mainline != nil {
+		link = file.WebURL.CommitLink(file.Commit, path)
+		change := map[string]string{api.SignAdded: "added", api.SignRemoved: "removed"}[line.Sign] // A sign would begin a formula.
+		ofPatch = fmt.Sprintf(",%s,%s,%t", change, file.Date.Format(time.RFC3339), *file.Mainline)
+	}
+	return strings.Join([]string{textCell(file.Repo), textCell(file.Path), number, textCell(line.Elide(line.Text)), textCell(file.Commit), textCell(link)}, ",") + ofPatch + "\n"
 }
 
 var (

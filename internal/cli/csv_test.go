@@ -34,12 +34,12 @@ func TestRowsAreGroupedByRepository(t *testing.T) {
 	s := newStub(t, `{"repo": "o/b", "path": "w", "lines": [{"number": 7}]}
 		{"repo": "o/b", "path": "z"} {"repo": "o/a", "path": "y", "lines": [{"number": 1}, {"number": 2}]} {"repo": "o/b", "path": "x"} {"done": true, "files": 4}`)
 	stdout, stderr, status := run(t, "export", "--csv", "--server", s.url, "x")
-	require.Equal(t, csvHeadings+"o/a,y,1,,,\no/a,y,2,,,\no/b,w,7,,,\n", stdout)
+	require.Equal(t, csvHeadings+"\no/a,y,1,,,\no/a,y,2,,,\no/b,w,7,,,\n", stdout)
 	require.Contains(t, stderr, "matched by path alone, and have no row: 2")
 	require.Zero(t, status)
 
 	s = newStub(t, `{"repo": "o/b", "path": "z"} {"repo": "o/a", "path": "y"} {"repo": "o/b", "path": "x"} {"done": true, "files": 3}`)
 	stdout, _, status = run(t, "export", "--csv", "--server", s.url, "path:*")
-	require.Equal(t, csvHeadings+"o/a,y,,,,\no/b,x,,,,\no/b,z,,,,\n", stdout)
+	require.Equal(t, csvHeadings+"\no/a,y,,,,\no/b,x,,,,\no/b,z,,,,\n", stdout)
 	require.Zero(t, status)
 }

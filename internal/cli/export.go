@@ -21,14 +21,14 @@ With --csv, print a row for each matching line, by repository and path, with its
 The rows come once the export has ended. CSV has no closing line, so check the exit status.
 
 The exit status is 0 for a match, 1 for none, and 2 for an error or an export that lacks
-shards, or a repository that is damaged or was lost meanwhile.`,
+shards, a history, or a repository that is damaged or was lost meanwhile.`,
 		Example: `  spur export 'log4j path:pom.xml' > log4j.jsonl
   spur export --csv -w ioutil.ReadAll > calls.csv`,
 	}
 	takeQuery(cmd)
 	s.register(cmd.Flags())
 	// It opens in a spreadsheet. It is off because JSON Lines keeps every field as it is. There is no gain to measure. See journal/clients.md.
-	cmd.Flags().BoolVar(&s.csv, "csv", false, "print CSV for a spreadsheet: repo, path, line, text, commit and url")
+	cmd.Flags().BoolVar(&s.csv, "csv", false, "print CSV for a spreadsheet: repo, path, line, text, commit and url; for patches also change, date and mainline")
 	return calling(cmd, s.run)
 }
 

@@ -19,6 +19,7 @@ var words = present.Words{
 		api.ReasonShardsMissing:  "partial answer: {missing} of {total} shards are missing, and so are their matches",
 		api.ReasonBudget:         "partial answer: the search stopped early",
 		api.ReasonDamaged:        "partial answer: {damaged}",
+		api.ReasonHistory:        "partial answer: {withheld}",
 		api.ReasonAccessLost:     "partial answer: a repository was deleted, or closed to you, while the results were read",
 		api.ReasonOversizedFiles: "partial answer: {oversized} over 100 MiB, searched by path only (or, for symbol: and uses:, over the limit on definitions)",
 	},
@@ -54,7 +55,7 @@ func asArgument(query string) string {
 // status keeps a script from taking "couldn't look everywhere" for "isn't there".
 func (o outcome) status() error {
 	isGap := func(reason string) bool {
-		return reason == api.ReasonDamaged || reason == api.ReasonBudget || reason == api.ReasonAccessLost
+		return reason == api.ReasonDamaged || reason == api.ReasonBudget || reason == api.ReasonAccessLost || reason == api.ReasonHistory
 	}
 	switch {
 	case o.Shards.Missing > 0 || slices.ContainsFunc(o.Reasons, isGap):

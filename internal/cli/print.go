@@ -40,6 +40,7 @@ func (s style) splitsLines() bool { return s.onlyMatching || s.vimgrep }
 
 // printer writes files as grep does: NAME:NUMBER:TEXT, once for each copy. On
 // a terminal, the names of identical files stand together above their lines, each with its date.
+// A patch's name comes after its date and commit, and its lines' numbers after their signs.
 type printer struct {
 	*bufio.Writer
 	style
@@ -129,13 +130,20 @@ func (p *printer) file(result api.Result) error {
 		if !p.keepsNames {
 			name = p.paint(colorName, name)
 		}
+		if at.IsPatch() && !headed && !p.vimgrep {
+			name = changeOf(at) + name
+		}
 		switch {
 		case p.vimgrep:
-			p.places(name, result.Lines)
+			p.places(name, changeOf(at), result.Lines)
 		case p.counts:
 			fmt.Fprintf(p, "%s%d\n", p.ended(name, ":"), len(result.Lines))
 		case p.onlyMatching && !headed && len(result.Lines) == 0:
 			// Only the path matched, and a name among the matches would be taken for one.
+		case headed && at.IsPatch() && !*at.Mainline:
+			fmt.Fprintln(p, name+"  "+changeOf(at)+"(merged branch)")
+		case headed && at.IsPatch():
+			fmt.Fprintln(p, name+"  "+strings.TrimSpace(changeOf(at)))
 		case headed && !at.Date.IsZero():
 			fmt.Fprintln(p, name+"  "+at.Date.Format(time.DateOnly))
 		case p.namesOnly || headed || len(result.Lines) == 0:
@@ -155,6 +163,14 @@ func (p *printer) file(result api.Result) error {
 	return outputError(err)
 }
 
+// changeOf returns a patch's date and commit, each followed by a space. For a file it returns "".
+func changeOf(at api.Location) string {
+	if !at.IsPatch() {
+		return ""
+	}
+	return at.Date.Format(time.DateOnly) + " " + terminal.Safe(short(at.Commit)) + " "
+}
+
 // ended returns a file's name with its usual end, or with a NUL in place of that.
 func (p *printer) ended(name, usual string) string {
 	if p.null {
@@ -164,12 +180,13 @@ func (p *printer) ended(name, usual string) string {
 }
 
 // places prints NAME:LINE:COLUMN:TEXT for each match, with the column in bytes from 1. A match on the path alone is at the file's start.
-func (p *printer) places(name string, lines []api.Line) {
+// An editor must be able to read the first three, so a patch's change and sign begin its text.
+func (p *printer) places(name, change string, lines []api.Line) {
 	if len(lines) == 0 {
 		lines = []api.Line{{Number: 1, Ranges: [][2]int{{0, 0}}}}
 	}
 	for _, line := range lines {
-		number, text := p.paint(colorNumber, strconv.Itoa(line.Number)), p.marked(line)
+		number, text := p.paint(colorNumber, strconv.Itoa(line.Number)), change+terminal.Safe(line.Sign)+p.marked(line)
 		for _, match := range p.matches(line) {
 			fmt.Fprintf(p, "%s%s:%d:%s\n", p.ended(name, ":"), number, line.Offset+match[0]+1, text)
 		}
@@ -199,19 +216,19 @@ func splitFileName(name string) (repo, path string, err error) {
 }
 
 func (p *printer) rows(name string, result api.Result) {
-	last := 0
+	var last api.Row
 	result.Lines = p.trimContext(result.Lines)
 	for row := range result.Rows() {
-		if p.hasContext() && last > 0 && row.Number > last+1 {
+		if p.hasContext() && last.Number > 0 && (row.Number > last.Number+1 || row.Sign != last.Sign) {
 			fmt.Fprint(p, "--\n")
 		}
 		for _, text := range p.texts(row.Line) {
 			if name != "" {
 				fmt.Fprint(p, p.ended(name, row.Separator()))
 			}
-			fmt.Fprint(p, p.paint(colorNumber, strconv.Itoa(row.Number))+row.Separator()+text+"\n")
+			fmt.Fprint(p, p.paint(colorNumber, row.Sign+strconv.Itoa(row.Number))+row.Separator()+text+"\n")
 		}
-		last = row.Number
+		last = row
 	}
 }
 

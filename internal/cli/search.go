@@ -86,16 +86,18 @@ func searchCommand() *cobra.Command {
   repo:acme/pay-*  org:acme/platform  topic:payments     groups of repositories
   ref:v1.2  ref:release/*          branches and tags, in place of default branches
   after:2025-03-01  before:DAY     by when a file last changed; sort:updated puts the newest first
+  type:diff  select:commit.diff.added  is:mainline       the lines that commits added and removed
 
 A qualified name or a message with values in it also gets the results of the query
 that finds its source, under a heading. They don't count toward the exit status.
 
 Anything left out of the answer is said on stderr. The exit status is 0 for a
-match, 1 for none, and 2 for an error or an answer that lacks shards or a damaged
-repository, or stopped early.`,
+match, 1 for none, and 2 for an error or an answer that lacks shards, a history or a
+damaged repository, or stopped early.`,
 		Example: `  spur search '/func \w+Error\(/ lang:go'
   spur search -F 'if (a || b)' repo:git/git
   spur search --here --vimgrep uses:total
+  spur search --all 'type:diff /AKIA[0-9A-Z]{16}/'
   spur search --all -l 'log4j path:pom.xml'`,
 	}
 	takeQuery(cmd)
@@ -169,7 +171,7 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 		return err
 	}
 	outcome.tell(cmd.ErrOrStderr())
-	if here != nil {
+	if here != nil && !isHistory(written) {
 		here.tellIfElsewhere(cmd.ErrOrStderr())
 	}
 	if out.lostMatches {
@@ -179,6 +181,11 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 		notef(cmd.ErrOrStderr(), "that is a whole query, so leave out -F")
 	}
 	return outcome.status()
+}
+
+func isHistory(written string) bool {
+	parsed, err := query.Parse(written)
+	return err == nil && parsed.History
 }
 
 // resolveContext lets -A and -B override -C, as grep does. The server sends as many lines on both sides.
@@ -246,7 +253,7 @@ func (s *searchFlags) export(cmd *cobra.Command, c *client.Client, out *printer)
 		if s.json {
 			return printJSON(out, file)
 		}
-		at := api.Location{Repo: file.Repo, Commit: file.Commit, Path: file.Path, PathBase64: file.PathBase64, Date: file.Date}
+		at := api.Location{Repo: file.Repo, Commit: file.Commit, Path: file.Path, PathBase64: file.PathBase64, Date: file.Date, Mainline: file.Mainline}
 		return out.file(api.Result{Locations: []api.Location{at}, Lines: file.Lines})
 	})
 	if err != nil {

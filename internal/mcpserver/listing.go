@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/terminal"
 	"github.com/spur-search/spur/internal/present"
 )
 
@@ -34,7 +35,7 @@ func (l listing) text(room int) string {
 		}
 		files.WriteString("\n" + names(result))
 		for row := range result.Rows() {
-			line := fmt.Sprintf("%d%s%s\n", row.Number, row.Separator(), row.Elide(row.Text))
+			line := fmt.Sprintf("%s%d%s%s\n", row.Sign, row.Number, row.Separator(), row.Elide(row.Text))
 			cut = cut || row.IsCut()
 			room -= len(line)
 			if room < 0 {
@@ -59,6 +60,9 @@ func nameOf(at api.Location) string {
 	name := fmt.Sprintf("repo=%s path=%q", at.Repo, api.DecodePath(at.Path, at.PathBase64))
 	if !at.Date.IsZero() {
 		name += " date=" + at.Date.Format(time.DateOnly)
+	}
+	if at.IsPatch() {
+		name += fmt.Sprintf(" commit=%s mainline=%t", terminal.Safe(at.Commit), *at.Mainline)
 	}
 	return name + "\n"
 }
@@ -97,6 +101,9 @@ func (l listing) summary(shortened, cut bool) string {
 		state = "All distinct files"
 	}
 	text := fmt.Sprintf("%s: %s, at snapshot %s.\n%s", state, english.Plural(len(l.page.Results), "file", ""), l.page.Snapshot, notes(covered))
+	if len(l.page.Results) > 0 && len(l.page.Results[0].Locations) > 0 && l.page.Results[0].Locations[0].IsPatch() {
+		text += "- Each is one commit's change to a file: +N is a line that it added, and -N one that it removed. read_file shows only the present.\n"
+	}
 	if shortened {
 		text += "- The last files are listed without their lines, to save space. Ask for fewer files, lines or context.\n"
 	}

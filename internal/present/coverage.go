@@ -3,6 +3,7 @@
 package present
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 // Coverage is what a page, a count and an export all say of how complete they are.
 type Coverage struct {
+	Withheld                 []string
 	Reasons, Damaged         []string
 	Oversized, DamagedRepos  int
 	Shards                   api.Shards
@@ -25,7 +27,7 @@ type Coverage struct {
 // OfPage returns a page's Coverage.
 func OfPage(page *api.SearchResponse) Coverage {
 	return Coverage{
-		Reasons: page.PartialReasons, Damaged: page.Damaged, DamagedRepos: page.DamagedRepos, Oversized: page.OversizedFiles,
+		Reasons: page.PartialReasons, Withheld: page.Withheld, Damaged: page.Damaged, DamagedRepos: page.DamagedRepos, Oversized: page.OversizedFiles,
 		Shards: page.Shards, Lag: page.Lag, Stale: page.Stale, Hint: page.Hint, Suggestion: page.Suggestion, Cursor: page.Cursor,
 	}
 }
@@ -33,7 +35,7 @@ func OfPage(page *api.SearchResponse) Coverage {
 // OfCount returns a count's Coverage.
 func OfCount(count *api.CountResponse) Coverage {
 	return Coverage{
-		Reasons: count.PartialReasons, Damaged: count.Damaged, DamagedRepos: count.DamagedRepos, Oversized: count.OversizedFiles,
+		Reasons: count.PartialReasons, Withheld: count.Withheld, Damaged: count.Damaged, DamagedRepos: count.DamagedRepos, Oversized: count.OversizedFiles,
 		Shards: count.Shards, Lag: count.Lag, Stale: count.Stale, Hint: count.Hint, Suggestion: count.Suggestion,
 	}
 }
@@ -41,7 +43,7 @@ func OfCount(count *api.CountResponse) Coverage {
 // OfExport returns an export's Coverage.
 func OfExport(done *api.ExportDone) Coverage {
 	return Coverage{
-		Reasons: done.PartialReasons, Damaged: done.Damaged, DamagedRepos: done.DamagedRepos, Oversized: done.OversizedFiles,
+		Reasons: done.PartialReasons, Withheld: done.Withheld, Damaged: done.Damaged, DamagedRepos: done.DamagedRepos, Oversized: done.OversizedFiles,
 		Shards: done.Shards, Lag: done.Lag, Stale: done.Stale, Hint: done.Hint, Suggestion: done.Suggestion,
 	}
 }
@@ -60,7 +62,7 @@ func (c Coverage) Gaps() Coverage {
 // HasGap reports whether something in scope wasn't searched.
 func (c Coverage) HasGap() bool { return len(c.Gaps().Reasons) > 0 || c.Shards.Missing > 0 }
 
-// Words are the sentences in which one client, such as the command line, says what is left out. They may hold {missing}, {total}, {damaged}, {oversized}, {cursor}, {lag}, {stale} and {reason}.
+// Words are the sentences in which one client, such as the command line, says what is left out. They may hold {missing}, {total}, {damaged}, {withheld}, {oversized}, {cursor}, {lag}, {stale} and {reason}.
 type Words struct {
 	Reasons map[string]string
 	// Unknown is for a reason of a later release.
@@ -102,11 +104,21 @@ func (c Coverage) describeDamaged() string {
 	return api.DescribeDamaged(c.Damaged)
 }
 
+func (c Coverage) describeWithheld() string {
+	const named = 5
+	names := strings.Join(c.Withheld[:min(len(c.Withheld), named)], ", ")
+	if len(c.Withheld) > named {
+		names += " and others"
+	}
+	return "the history of " + cmp.Or(names, "some repositories") + " is left out until it is pushed, since it is new or its branch was rewritten"
+}
+
 func (c Coverage) fill(sentence, reason string) string {
 	return strings.NewReplacer(
 		"{missing}", strconv.Itoa(c.Shards.Missing),
 		"{total}", strconv.Itoa(c.Shards.Total),
 		"{damaged}", c.describeDamaged(),
+		"{withheld}", c.describeWithheld(),
 		"{oversized}", english.Plural(c.Oversized, "file is", "files are"),
 		"{cursor}", c.Cursor,
 		"{lag}", c.Lag.String(),

@@ -56,6 +56,7 @@ declare namespace API {
     oversized_files?: number;
     damaged?: string[];
     damaged_repos?: number;
+    withheld?: string[];
     hint?: string;
     suggestion?: string;
     shards: { total: number; missing: number };
@@ -135,10 +136,12 @@ declare namespace API {
     path: string;
     path_base64?: string;
     date?: string;
+    mainline?: boolean;
   }
 
   interface Line {
     number: number;
+    sign?: "+" | "-";
     text: string;
     offset: number;
     truncated?: boolean;

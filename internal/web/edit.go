@@ -15,6 +15,7 @@ type editedQuery struct {
 	Filters     []string `json:"filters"`
 	ExactCase   bool     `json:"exact_case"`
 	NewestFirst bool     `json:"newest_first"`
+	History     bool     `json:"history"`
 	SelectsRefs bool     `json:"selects_refs"`
 	// Facets has an entry for "lang" and for "repo", if the query is narrowed to some.
 	Facets map[string]*facet `json:"facets"`
@@ -57,7 +58,7 @@ func describe(text string, draft *query.Draft) editedQuery {
 	parsed, err := query.Parse(text)
 	return editedQuery{
 		Query: text, Filters: append([]string{}, draft.Filters()...), ExactCase: draft.ExactCase(), NewestFirst: draft.NewestFirst(), Facets: facets,
-		SelectsRefs: err == nil && parsed.HasRefs(),
+		History: draft.History(), SelectsRefs: err == nil && parsed.HasRefs(),
 	}
 }
 
@@ -75,6 +76,8 @@ func apply(draft *query.Draft, params url.Values) (string, error) {
 		draft.SetExactCase(params.Get("case") == "yes")
 	case params.Has("sort"):
 		draft.SetNewestFirst(params.Get("sort") == "updated")
+	case params.Has("type"):
+		draft.SetHistory(params.Get("type") == "diff")
 	default:
 		return params.Get("q"), nil
 	}

@@ -30,7 +30,10 @@ func (s *step) wantedHistory() api.History {
 }
 
 func (s *step) hasHistory() bool {
-	return s.repo != nil && s.repo.History.On() || s.wantedHistory().On()
+	if wanted := s.wantedHistory(); wanted != "" || s.repo == nil {
+		return wanted.On()
+	}
+	return s.repo.History.On()
 }
 
 // failedHistory is a failure that will recur, and has cost a fetch or the making of many patches.

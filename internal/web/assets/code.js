@@ -6,6 +6,7 @@ import { fill, h } from "./dom.js";
 /**
  * @typedef {object} Row
  * @property {number} number
+ * @property {string} [sign] in a patch, where each sign has its own numbers
  * @property {string} text
  * @property {[number, number][]} [ranges] in bytes; present if the line matches
  * @property {boolean} [cut] the text starts partway into the line
@@ -42,18 +43,21 @@ export const announceDrawn = (element) => element.dispatchEvent(new Event("spur:
  * Rows of numbered code. Each run of consecutive lines is coloured as one text.
  * @param {Row[]} rows
  * @param {string} language Linguist's name, or a file's extension
- * @param {(line: number) => string} linkTo
+ * @param {(line: number, sign?: string) => string} linkTo gives "" for a line that leads nowhere
  */
 export function codeBlock(rows, language, linkTo) {
   const block = h("div", { class: "code" });
   /** @type {Row[][]} */
   const runs = [];
-  rows.forEach((row, i) => (row.number - 1 === rows[i - 1]?.number ? runs[runs.length - 1].push(row) : runs.push([row])));
+  rows.forEach((row, i) => (row.number - 1 === rows[i - 1]?.number && row.sign === rows[i - 1].sign ? runs[runs.length - 1].push(row) : runs.push([row])));
   for (const run of runs) {
     const cells = run.map((row) => h("code", { class: [row.cut && "cut", row.truncated && "truncated"].filter(Boolean).join(" ") }));
     const lines = run.map((row, i) => {
-      const number = h("a", { class: "number", href: linkTo(row.number), tabindex: "-1" }, String(row.number));
-      return h("div", { class: row.ranges ? "line hit" : "line", "data-line": String(row.number) }, number, cells[i]);
+      const href = linkTo(row.number, row.sign);
+      const number = href ? h("a", { class: "number", href, tabindex: "-1" }, String(row.number)) : h("span", { class: "number" }, String(row.number));
+      const change = row.sign === "+" ? "added" : "removed";
+      const sign = !!row.sign && h("span", { class: "sign", role: "img", "aria-label": change }, row.sign);
+      return h("div", { class: ["line", row.ranges && "hit", sign && change].filter(Boolean).join(" "), "data-line": String(row.number) }, number, sign, cells[i]);
     });
     block.append(h("div", { class: "run" }, ...chunksOf(lines)));
     const draw = () => colour(run, language).forEach((pieces, i) => fill(cells[i], ...paint(pieces, run[i])));

@@ -1,9 +1,11 @@
 // Turns an export into CSV, with a row for each matching line, by repository and path. internal/cli/csv.go writes the same.
 import { eachFile } from "./jsonl.js";
 import { hostURL, toBytes } from "./links.js";
+import { commitURL, isPatch } from "./patches.js";
 
 // The byte-order mark tells Excel that the file is UTF-8.
-const headings = "\uFEFFrepo,path,line,text,commit,url\n";
+const headings = "\uFEFFrepo,path,line,text,commit,url";
+const patchHeadings = ",change,date,mainline";
 
 // What starts as a formula or an escaped cell does, and what holds only a number or a date.
 const notPlainText = /^[\s"]*[-=+@＝＋－＠]|^\s*'|^(?=\D*\d)[\d\s.,:/%$()eE+-]*$/;
@@ -26,12 +28,15 @@ function textCell(text) {
 }
 
 /** @param {API.ExportFile} file */
-function rowsOf({ repo, path, path_base64, commit, lines, web_url }) {
+function rowsOf(file) {
+  const { repo, path, path_base64, commit, lines, web_url } = file;
   const place = { repo, commit, bytes: toBytes(path, path_base64) };
   // A match on the path alone has no lines.
-  return (lines.length > 0 ? lines : [{ number: 0, text: "", offset: 0, truncated: false }]).map(({ number, text, offset, truncated }) => {
+  return (lines.length > 0 ? lines : [{ sign: undefined, number: 0, text: "", offset: 0, truncated: false }]).map(({ sign, number, text, offset, truncated }) => {
     const shown = `${offset > 0 ? "…" : ""}${text}${truncated ? "…" : ""}`;
-    const cells = [textCell(repo), textCell(path), `${number || ""}`, textCell(shown), textCell(commit), textCell(hostURL(web_url, place, number))];
+    const link = isPatch(file) ? commitURL(web_url, file) : hostURL(web_url, place, number);
+    const cells = [textCell(repo), textCell(path), `${number || ""}`, textCell(shown), textCell(commit), textCell(link)];
+    if (isPatch(file)) cells.push(sign ? { "+": "added", "-": "removed" }[sign] : "", file.date ?? "", `${file.mainline}`);
     return `${cells.join(",")}\n`;
   }).join("");
 }
@@ -42,14 +47,18 @@ function rowsOf({ repo, path, path_base64, commit, lines, web_url }) {
  * @param {AbortSignal} signal
  */
 export async function toCSV(jsonLines, signal) {
-  /** @type {{repo: string, path: string, hasLines: boolean, rows: Uint8Array<ArrayBuffer>}[]} */
+  /** @type {{repo: string, path: string, when: string, hasLines: boolean, rows: Uint8Array<ArrayBuffer>}[]} */
   const files = [];
   const encoder = new TextEncoder();
-  await eachFile(jsonLines, signal, (file) => files.push({ repo: file.repo, path: file.path, hasLines: file.lines.length > 0, rows: encoder.encode(rowsOf(file)) }));
-  files.sort((a, b) => compare(a.repo, b.repo) || compare(a.path, b.path));
+  let hasPatches = false;
+  await eachFile(jsonLines, signal, (file) => {
+    hasPatches = isPatch(file);
+    files.push({ repo: file.repo, path: file.path, when: `${file.date}${file.commit}`, hasLines: file.lines.length > 0, rows: encoder.encode(rowsOf(file)) });
+  });
+  files.sort((a, b) => compare(a.repo, b.repo) || compare(a.path, b.path) || compare(a.when, b.when));
   const withLines = files.filter(({ hasLines }) => hasLines);
   const listed = withLines.length > 0 ? withLines : files;
-  return { sheet: new Blob([headings, ...listed.map(({ rows }) => rows)], { type: "text/csv" }), withoutRow: files.length - listed.length };
+  return { sheet: new Blob([headings, hasPatches ? patchHeadings : "", "\n", ...listed.map(({ rows }) => rows)], { type: "text/csv" }), withoutRow: files.length - listed.length };
 }
 
 /** @type {(a: string, b: string) => number} */

@@ -6,8 +6,8 @@ import { hostURL, navigate, searchURL } from "./links.js";
  * The day is in UTC, as after: and before: take it.
  * @param {API.Location} location
  */
-export function dateOf({ date }) {
-  return !!date && h("time", { datetime: date, title: `Last changed ${date.replace("T", " ").replace("Z", " UTC")}` }, date.slice(0, 10));
+export function dateOf({ date, mainline }) {
+  return !!date && h("time", { datetime: date, title: `${mainline === undefined ? "Last changed" : "Changed"} ${date.replace("T", " ").replace("Z", " UTC")}` }, date.slice(0, 10));
 }
 
 // What a host's address of a file has, and what that of its blame has instead: GitHub and GitLab, Gitea, Bitbucket, Gitiles, and Azure DevOps.

@@ -28,10 +28,10 @@ const filterURL = (query, filter) => searchURL(query, /^(lang|repo|ref):/.test(f
  * @param {string} query
  * @param {string[]} active the filters that it has
  * @param {import("./query.js").Facets} narrowed
- * @param {boolean} selectsRefs then their counts come first
+ * @param {{selectsRefs: boolean, inHistory: boolean}} scope If it selects refs, their counts come first. A history has none.
  * @param {HTMLElement | false} otherRepos a control that lists more repositories
  */
-export function filterPanel(query, active, narrowed, selectsRefs, otherRepos) {
+export function filterPanel(query, active, narrowed, { selectsRefs, inHistory }, otherRepos) {
   const chips = active.map((filter) => h("a", { class: "chip", href: searchURL(query, { remove: filter }), "aria-label": `Remove ${filter}`, title: `Remove ${filter}` }, filter));
   const choice = (/** @type {string} */ filter, /** @type {string} */ label, number = "") =>
     !active.includes(filter) && h("li", {}, h("a", { href: filterURL(query, filter), title: filter }, h("span", {}, label), h("small", {}, number)));
@@ -49,9 +49,10 @@ export function filterPanel(query, active, narrowed, selectsRefs, otherRepos) {
     refList, typedFilter(query, "Branch or tag", "ref", "Name, v1.* or *"));
   const caveat = h("p", { class: "caveat" });
   const folded = h("details", {}, h("summary", {}, "Filters"), h("div", {}, caveat, selectsRefs && refSection,
-    ...facets.map(({ title, name, example }, i) => h("section", { "data-filter": name, tabindex: "-1" }, h("h2", {}, title, h("span", { class: "unit" }, "files")),
+    ...facets.map(({ title, name, example }, i) => h("section", { "data-filter": name, tabindex: "-1" }, h("h2", {}, title, h("span", { class: "unit" }, inHistory ? "patches" : "files")),
       lists[i], name === "repo" && otherRepos, typedFilter(query, title, name, example))),
-    !selectsRefs && refSection,
+    !selectsRefs && !inHistory && refSection,
+    inHistory && h("section", { "data-filter": "change", tabindex: "-1" }, h("h2", {}, "Only"), h("ul", {}, choice("is:mainline", "Mainline commits"))),
     h("section", { "data-filter": "topic", tabindex: "-1" }, h("h2", {}, "Topic"), typedFilter(query, "Topic", "topic", "A repository's topic")),
     h("section", { "data-filter": "is", tabindex: "-1" }, h("h2", {}, "Leave out"), h("ul", {}, ...exclusions.map(([kind, label]) => choice(`-is:${kind}`, label))))));
   folded.open = matchMedia("(width >= 800px)").matches;

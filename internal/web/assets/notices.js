@@ -59,7 +59,7 @@ export function refusalNotice(error, { retry = retryView, title, serversHint } =
 
 // What these leave out is a click away.
 const pagingReasons = ["limit", "lines", "locations"];
-const wordedReasons = ["shards_missing", "budget", "oversized_files", "damaged", "access_lost"];
+const wordedReasons = ["shards_missing", "budget", "oversized_files", "damaged", "access_lost", "history"];
 
 /**
  * The reasons why matches may be missing for good. One that the page doesn't know is among them.
@@ -73,7 +73,7 @@ export const gapsOf = ({ partial_reasons: reasons }) => (reasons ?? []).filter((
  * @param {() => unknown} again
  */
 export function coverageNotices(answer, job, again) {
-  const { shards, hint, suggestion, oversized_files: oversized = 0, lag, stale } = answer;
+  const { shards, hint, suggestion, oversized_files: oversized = 0, withheld = [], lag, stale } = answer;
   const gaps = gapsOf(answer);
   const stopped = gaps.includes("budget");
   const unknown = gaps.filter((reason) => !wordedReasons.includes(reason));
@@ -84,6 +84,8 @@ export function coverageNotices(answer, job, again) {
         "Part of the index is out of reach, so matches are missing. Those that were found are right. ", againButton()),
     stopped && notice("warning", `The ${job} stopped early`, "Some matches may be missing. ", hint, suggestionLink(suggestion)),
     gaps.includes("damaged") && damageNotice(answer.damaged ?? [], answer.damaged_repos),
+    gaps.includes("history") && notice("warning", "Some histories are left out",
+      `The history of ${someOf(withheld, withheld.length) || "some repositories"} is searched once it has been pushed. It is new, or its branch was rewritten. `, againButton()),
     gaps.includes("access_lost") && notice("warning", "A repository was left out", "It was deleted, or closed to you, while the results were read. ", againButton()),
     unknown.length > 0 && notice("warning", "Some matches may be missing", `The server gave this reason: ${unknown.join(", ")}. `, againButton()),
     !stopped && !!(hint || suggestion) && notice("info", "Hint", hint, suggestionLink(suggestion)),

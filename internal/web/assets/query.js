@@ -4,7 +4,7 @@ import { Refusal, request } from "./api.js";
 /**
  * One change to a query. A filter is a qualifier with its value, such as lang:go. `allow` makes it
  * an alternative to the filters of its kind, and `require` a further condition.
- * @typedef {{require?: string, allow?: string, remove?: string, case?: string, sort?: string}} Edit
+ * @typedef {{require?: string, allow?: string, remove?: string, case?: string, sort?: string, type?: string}} Edit
  */
 
 /**
@@ -13,6 +13,7 @@ import { Refusal, request } from "./api.js";
  * @property {string[]} filters those that can be removed
  * @property {boolean} exact_case
  * @property {boolean} newest_first
+ * @property {boolean} history
  * @property {boolean} selects_refs
  * @property {Facets} facets
  */
@@ -42,7 +43,7 @@ export async function editQuery(query, edit, signal) {
  * @returns {Edit | undefined}
  */
 export function editOf(params) {
-  const asked = [...params].find(([name]) => ["require", "allow", "remove", "case", "sort"].includes(name));
+  const asked = [...params].find(([name]) => ["require", "allow", "remove", "case", "sort", "type"].includes(name));
   return asked && Object.fromEntries([asked]);
 }
 

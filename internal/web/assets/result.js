@@ -5,6 +5,7 @@ import { blameLink, blameURL, dateOf } from "./dates.js";
 import { button, count, h, hostLink } from "./dom.js";
 import { fileURL, hostURL, matchFragment, navigate, placeOf, retryView, toBytes, treeURL } from "./links.js";
 import { refusalNotice } from "./notices.js";
+import { commitLabel, isPatch } from "./patches.js";
 import { editQuery, exactPath, qualifier } from "./query.js";
 import { compareRefs, parentOf, refFilter, refLabel, refOf, shortRef } from "./refs.js";
 
@@ -32,16 +33,16 @@ const doubleClickMS = 300;
 export function resultCard(result, origin) {
   const [first] = result.locations;
   const place = placeOf(first, origin.snapshot, result.blob);
-  const title = pathLink(first, matchURL(place, bestLine(result.lines)));
-  title.classList.add("stop");
+  const title = titleOf(first, result, origin);
   const inHeader = byFile(result.locations)[0].slice(0, refsInHeader);
   const header = h("header", {},
-    h("h2", {}, h("a", { class: "repo", href: treeURL({ ...place, bytes: "" }) }, parentOf(first.repo)), title, refLinks(inHeader, result, origin)),
+    h("h2", {}, h("a", { class: "repo", href: treeURL({ ...place, bytes: "", commit: isPatch(first) ? "" : place.commit }) }, parentOf(first.repo)), title, refLinks(inHeader, result, origin)),
     result.lossy && h("span", { class: "tag", title: "Invalid bytes are shown as \uFFFD" }, "not UTF-8"),
     result.lines.length === 0 && h("span", { class: "tag" }, "no matching lines"),
     h("span", { class: "language" }, result.language), dateOf(first),
-    blameLink(blameURL(origin.webURLs?.[first.repo], place, bestLine(result.lines)?.number ?? 0)), hostLinkOf(first, result.lines, origin));
+    !isPatch(first) && blameLink(blameURL(origin.webURLs?.[first.repo], place, bestLine(result.lines)?.number ?? 0)), hostLinkOf(first, result.lines, origin));
   const card = h("article", { class: "card result" }, header, ...linesOf(result, origin, firstLines), alsoIn(result, origin, inHeader));
+  (header.querySelector(".commit a") ?? title).classList.add("stop");
   openOnClick(card, title);
   return card;
 }
@@ -81,7 +82,21 @@ function differentMatches({ text, ranges }) {
  * @param {API.Line[]} lines
  * @param {Origin} origin
  */
-const hostLinkOf = (location, lines, origin) => hostLink(hostURL(origin.webURLs?.[location.repo], placeOf(location, origin.snapshot), bestLine(lines)?.number ?? 0));
+function hostLinkOf(location, lines, origin) {
+  const pattern = origin.webURLs?.[location.repo];
+  return isPatch(location) ? commitLabel(pattern, location) : hostLink(hostURL(pattern, placeOf(location, origin.snapshot), bestLine(lines)?.number ?? 0));
+}
+
+/**
+ * Spur keeps no old files, so a patch's path leads to the file as it is now.
+ * @param {API.Location} location
+ * @param {API.Result} result
+ * @param {Origin} origin
+ */
+function titleOf(location, { blob, lines }, { snapshot }) {
+  if (!isPatch(location)) return pathLink(location, matchURL(placeOf(location, snapshot, blob), bestLine(lines)));
+  return Object.assign(pathLink(location, fileURL({ ...placeOf(location, snapshot), commit: "" })), { title: "Open the file as it is now" });
+}
 
 /**
  * @param {import("./links.js").Place} place
@@ -132,12 +147,15 @@ export function pathLink({ path }, href) {
  */
 function linesOf(result, origin, shown) {
   const place = placeOf(result.locations[0], origin.snapshot, result.blob);
+  const ofPatch = isPatch(result.locations[0]);
   const linkTo = (/** @type {number} */ number) => {
+    if (ofPatch) return "";
     const line = result.lines.find((line) => line.number === number);
     return line ? matchURL(place, line) : `${fileURL(place)}#L${number}`;
   };
   const code = codeBlock(rowsOf(result.lines), result.language, linkTo);
   if (!result.more_lines) return [code];
+  if (shown === mostLines && ofPatch) return [code, origin.exporting.link("Export all, for the rest", "more")];
   if (shown === mostLines) return [code, h("a", { class: "more", href: matchURL(place, result.lines.at(-1)) }, "Open the file for the rest")];
 
   /** @param {HTMLButtonElement} more */
@@ -180,10 +198,15 @@ export async function reopen(view, { opened = [], unfolded = [], lengthened = []
  * @param {Origin} origin
  */
 async function withMoreLines(result, { request, snapshot }) {
-  const [{ repo, path }] = result.locations;
+  const [{ repo, path, date }] = result.locations;
   const inRepo = await editQuery(request.query, { require: qualifier("repo", parentOf(repo)) });
   const inRef = inRepo.selects_refs ? await editQuery(inRepo.query, { require: refFilter(refOf(repo)) }) : inRepo;
-  const { query } = await editQuery(inRef.query, { require: exactPath(path) });
+  let { query } = await editQuery(inRef.query, { require: exactPath(path) });
+  if (inRef.history && date) {
+    // A path has many patches, and few of them in one second.
+    const next = new Date(Date.parse(date) + 1000).toISOString().replace(".000", "");
+    for (const bound of [`after:${date}`, `before:${next}`]) ({ query } = await editQuery(query, { require: bound }));
+  }
   const { answer: page } = await atOrAfter(snapshot, (at) => search({ ...request, query, cursor: "", snapshot: at, max_lines: mostLines }));
   const found = page.results.find(({ blob }) => blob === result.blob);
   return found && { ...found, locations: result.locations };
@@ -194,26 +217,26 @@ async function withMoreLines(result, { request, snapshot }) {
  * @param {API.Line[]} lines
  */
 function rowsOf(lines) {
-  const matching = new Map(lines.map(({ number, text, ranges, offset, truncated }) => [number, { number, text, ranges, truncated, cut: offset > 0 }]));
-  /** @type {Map<number, import("./code.js").Row>} */
+  const matching = new Map(lines.map(({ sign, number, text, ranges, offset, truncated }) => [`${sign}${number}`, { sign, number, text, ranges, truncated, cut: offset > 0 }]));
+  /** @type {Map<string, import("./code.js").Row>} */
   const rows = new Map();
-  for (const { number, text, before = [], after = [] } of lines) {
+  for (const { sign, number, text, before = [], after = [] } of lines) {
     [...before, text, ...after].forEach((text, i) => {
       const at = number - before.length + i;
-      rows.set(at, matching.get(at) ?? { number: at, text, truncated: new TextEncoder().encode(text).length >= fullContextBytes });
+      rows.set(`${sign}${at}`, matching.get(`${sign}${at}`) ?? { sign, number: at, text, truncated: new TextEncoder().encode(text).length >= fullContextBytes });
     });
   }
   return [...rows.values()];
 }
 
 /** @type {(a: API.Location, b: API.Location) => boolean} */
-const samePlace = (a, b) => a.repo === b.repo && a.path === b.path && a.path_base64 === b.path_base64;
+const samePlace = (a, b) => a.repo === b.repo && a.path === b.path && a.path_base64 === b.path_base64 && (!isPatch(a) || a.commit === b.commit);
 
 /**
  * Groups the locations that are one path in several refs of a repository.
  * @param {API.Location[]} locations
  */
-const byFile = (locations) => [...Map.groupBy(locations, ({ repo, path, path_base64 }) => `${parentOf(repo)}:${toBytes(path, path_base64)}`).values()];
+const byFile = (locations) => [...Map.groupBy(locations, (at) => `${parentOf(at.repo)}:${isPatch(at) && at.commit}:${toBytes(at.path, at.path_base64)}`).values()];
 
 /**
  * @param {API.Location[]} copies one of byFile's groups
@@ -222,8 +245,7 @@ const byFile = (locations) => [...Map.groupBy(locations, ({ repo, path, path_bas
  */
 function placeRow(copies, result, origin) {
   const [first] = copies;
-  const href = matchURL(placeOf(first, origin.snapshot, result.blob), bestLine(result.lines));
-  return h("li", {}, h("span", { class: "repo" }, parentOf(first.repo)), pathLink(first, href), refLinks(copies, result, origin), dateOf(first), hostLinkOf(first, result.lines, origin));
+  return h("li", {}, h("span", { class: "repo" }, parentOf(first.repo)), titleOf(first, result, origin), refLinks(copies, result, origin), dateOf(first), hostLinkOf(first, result.lines, origin));
 }
 
 /**

@@ -7,6 +7,7 @@ import { exporter } from "./export.js";
 import { filterPanel } from "./filters.js";
 import { retryView, searchURL } from "./links.js";
 import { coverageNotices, gapsOf, notice, refusalNotice, signInLink } from "./notices.js";
+import { historyButton } from "./patches.js";
 import { editOf, editQuery } from "./query.js";
 import { firstLines, reopen, resultCard } from "./result.js";
 import { suggestedResults } from "./suggested.js";
@@ -25,10 +26,10 @@ export async function searchView({ params, session, signal, position, snapshot =
   const request = { query, limit: 30, max_lines: firstLines, max_locations: 10, context: 1, timeout_ms: timeoutMS };
   const [found, described] = await Promise.allSettled([atOrAfter(snapshot, (at) => firstPage({ ...request, snapshot: at }, signal)), editQuery(query, {}, signal)]);
   // The results are worth showing even if the query's filters couldn't be listed.
-  const { filters: active = [], facets = {}, selects_refs: selectsRefs = false, newest_first: newestFirst = false } = described.status === "fulfilled" ? described.value : {};
+  const { filters: active = [], facets = {}, selects_refs: selectsRefs = false, newest_first: newestFirst = false, history: inHistory = false } = described.status === "fulfilled" ? described.value : {};
   // Counting the other repositories asks every shard, where a search of one asks few. So it waits for a click, unless the reader has used the filters.
   const offersOthers = !!facets.repo?.wider && !history.state?.filtered;
-  const filters = filterPanel(query, active, facets, selectsRefs, offersOthers && button("Other repositories", "link others", countOthers));
+  const filters = filterPanel(query, active, facets, { selectsRefs, inHistory }, offersOthers && button("Other repositories", "link others", countOthers));
   const from = params.get("from");
   const wayBack = !!from && h("p", { class: "from" }, "Suggested for ", h("a", { href: searchURL(from) }, h("code", {}, from)));
   const layout = (/** @type {import("./dom.js").Child[]} */ ...parts) =>
@@ -38,7 +39,8 @@ export async function searchView({ params, session, signal, position, snapshot =
     const exporting = exporter(query, "", session);
     const refusal = refusalNotice(found.reason);
     if (isTooBroad(found.reason)) refusal.append(exporting.link("Export all", "link"));
-    if (newestFirst) refusal.append(" ", newestFirstButton(query, true));
+    if (inHistory) refusal.append(" ", historyButton(query, true));
+    else if (newestFirst) refusal.append(" ", newestFirstButton(query, true));
     return { title: "", content: layout(refusal, exporting.report), failed: true };
   }
   const { page } = found.value.answer;
@@ -48,7 +50,7 @@ export async function searchView({ params, session, signal, position, snapshot =
   const suggested = await suggestedResults(asked, page, session, signal);
   // The suggestion's box shows the hint. It is repeated below only if it also says that the search stopped early.
   const first = suggested ? { ...page, suggestion: undefined, hint: gapsOf(page).includes("budget") ? page.hint : undefined } : page;
-  const list = resultList(asked, first, { session, filters, exporting, selectsRefs, newestFirst, besideSuggestion: !!suggested });
+  const list = resultList(asked, first, { session, filters, exporting, selectsRefs, newestFirst, inHistory, besideSuggestion: !!suggested });
   const content = layout(suggested, ...list.parts);
   if (position) {
     await list.loadAtLeast(position.results, signal);
@@ -110,9 +112,9 @@ async function queryOf(params, signal) {
  * The results so far, with what is said above and below them.
  * @param {API.SearchRequest} request
  * @param {API.SearchResponse} first
- * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter, selectsRefs: boolean, newestFirst: boolean, besideSuggestion: boolean}} context
+ * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter, selectsRefs: boolean, newestFirst: boolean, inHistory: boolean, besideSuggestion: boolean}} context
  */
-function resultList(request, first, { session, filters, exporting, selectsRefs, newestFirst, besideSuggestion }) {
+function resultList(request, first, { session, filters, exporting, selectsRefs, newestFirst, inHistory, besideSuggestion }) {
   /** @type {API.Result[]} */
   const results = [];
   /** @type {API.Coverage} */
@@ -122,6 +124,8 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
   let totals = {};
   // The reader has lost a repository since the totals were counted, so later pages lack its files.
   let lostSome = false;
+  /** @type {[string, string]} */
+  const unit = inHistory ? ["patch", "patches"] : ["file", "files"];
   const isWhole = () => gapsOf(coverage).length === 0 && !lostSome;
   const summary = h("h1", { role: "status" });
   const notices = h("div", { class: "notices" });
@@ -130,7 +134,7 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
 
   const showNumbers = () => {
     const whole = isWhole();
-    const total = totals.all && headline(totals.all);
+    const total = totals.all && headline(totals.all, unit);
     const distinct = new Set(results.map(({ blob }) => blob)).size;
     const shown = cursor ? `first ${results.length} shown` : whole && totals.all?.files !== distinct && `${distinct} distinct`;
     const lines = cursor ? undefined : matchingLines(results);
@@ -138,7 +142,7 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
       besideSuggestion && "for the query as typed", total?.bounds, !!lines && count(lines, "matching line"), total ? shown : copiesOf(results),
       !whole && "incomplete", !session.name && "public repositories only", milliseconds(first.stats.took_ms),
     ];
-    fill(summary, total?.text ?? `${cursor ? "First " : ""}${count(results.length, "file")}`, ...notes.map((note) => note && h("small", {}, note)));
+    fill(summary, total?.text ?? `${cursor ? "First " : ""}${count(results.length, ...unit)}`, ...notes.map((note) => note && h("small", {}, note)));
     filters.show(results, whole && !cursor, totals);
   };
 
@@ -155,7 +159,7 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
     list.append(...page.results.map((result) => resultCard(result, { request: asked, snapshot: page.snapshot, selectsRefs, webURLs: page.web_urls, exporting })));
     showNumbers();
     fill(notices, lostSome && lossNotice(), ...coverageNotices(coverage, "search", retryView));
-    fill(footer, cursor ? button("Show more results", "stop", showMore) : !(besideSuggestion && results.length === 0) && ending(isWhole(), results.length, session));
+    fill(footer, cursor ? button("Show more results", "stop", showMore) : !(besideSuggestion && results.length === 0) && ending(isWhole(), results.length, unit[0], session));
   };
 
   /**
@@ -200,7 +204,8 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
 
   show(first, request);
   const mayHaveMatches = results.length > 0 || gapsOf(first).length > 0;
-  const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, newestFirstButton(request.query, newestFirst), exporting.link("Count lines", "count-lines", "count"), exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")));
+  const actions = [!inHistory && newestFirstButton(request.query, newestFirst), exporting.link("Count lines", "count-lines", "count"), exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")];
+  const bar = h("div", { class: "bar" }, summary, h("div", { class: "actions" }, historyButton(request.query, inHistory), ...(mayHaveMatches ? actions : [])));
   return { parts: [bar, exporting.report, notices, list, footer], loadAtLeast, showTotals };
 }
 
@@ -218,6 +223,7 @@ function combine(earlier, page) {
     ...earlier,
     partial_reasons: [...new Set([...gapsOf(earlier), ...gapsOf(page)])],
     damaged: [...new Set([...(earlier.damaged ?? []), ...(page.damaged ?? [])])],
+    withheld: [...new Set([...(earlier.withheld ?? []), ...(page.withheld ?? [])])],
     shards: page.shards.missing > earlier.shards.missing ? page.shards : earlier.shards,
     hint: page.hint ?? earlier.hint,
   };
@@ -245,12 +251,13 @@ function copiesOf(results) {
 /**
  * @param {boolean} whole
  * @param {number} found
+ * @param {string} unit
  * @param {Session} session
  */
-function ending(whole, found, session) {
+function ending(whole, found, unit, session) {
   const scope = session.ended ? " in public repositories" : "";
-  if (found > 0) return h("p", {}, whole ? `That's every file${scope}.` : "That's all that could be searched.");
+  if (found > 0) return h("p", {}, whole ? `That's every ${unit}${scope}.` : "That's all that could be searched.");
   return h("div", { class: "empty" }, h("h2", {}, whole ? `No matches${scope}` : "No matches in what could be searched"),
-    h("p", {}, "Every term must be in the same file. Use OR for either, and slashes for a /regex/."),
+    h("p", {}, `Every term must be in the same ${unit}. Use OR for either, and slashes for a /regex/.`),
     !session.name && h("p", {}, "Only public repositories were searched. ", signInLink(), " to search yours."));
 }

@@ -71,9 +71,10 @@ export const tallyText = ({ files, high }) => (high === undefined ? files.toLoca
 /**
  * The heading's text, and the bounds of an estimate.
  * @param {API.Count} all
+ * @param {[string, string]} unit what is counted, for one and for more
  */
-export function headline(all) {
-  if (!all.exact) return { text: `About ${tallyText(all).slice(1)} files`, bounds: `${all.low?.toLocaleString("en")} to ${all.high?.toLocaleString("en")} files` };
+export function headline(all, unit) {
+  if (!all.exact) return { text: `About ${tallyText(all).slice(1)} ${unit[1]}`, bounds: `${all.low?.toLocaleString("en")} to ${all.high?.toLocaleString("en")} ${unit[1]}` };
   const over = all.partial_reasons.includes("groups") ? "over " : "";
-  return { text: `${count(all.files, "file")} in ${over}${count(all.groups.length, "repository", "repositories")}`, bounds: "" };
+  return { text: `${count(all.files, ...unit)} in ${over}${count(all.groups.length, "repository", "repositories")}`, bounds: "" };
 }
