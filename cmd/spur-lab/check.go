@@ -14,7 +14,7 @@ import (
 
 func checkCommand() *cobra.Command {
 	var t target
-	var config checker.Config
+	config := checker.Config{Histories: true}
 	var duration, settle time.Duration
 	cmd := &cobra.Command{
 		Use:   "check",

@@ -74,6 +74,7 @@ func TestPage(t *testing.T) {
 		"dark mode and a phone":      darkAndNarrow,
 		"lag and an old link":        lagAndOldLink,
 
+		"history":                          historyOfChanges,
 		"dates and blame":                  datesAndBlame,
 		"links and repositories":           linksAndRepositories,
 		"a double click acts once":         doubleClicks,

@@ -24,6 +24,7 @@ const (
 	RuleToken     Rule = "token"
 	RuleVersion   Rule = "version"
 	RuleDamaged   Rule = "damaged"
+	RuleWithheld  Rule = "withheld"
 	RuleOneCommit Rule = "one-commit"
 	RuleInCommit  Rule = "in-commit"
 	RuleDate      Rule = "date"
@@ -54,7 +55,7 @@ func Check(path string) (*Report, error) {
 		report.tally(h, e)
 		checks.Go(func() error { return judge{history: h, report: report}.event(e) })
 		return nil
-	}, "write", "search", "read")
+	}, "write", "search", "read", "patches")
 	if failed := checks.Wait(); err != nil || failed != nil {
 		return nil, errors.Join(err, failed)
 	}
@@ -87,6 +88,8 @@ func (j judge) event(e *event) error {
 	case e.Read != nil:
 		r := e.Read
 		j.on(r.call, "%s by %s of %s %s at snapshot %q", r.kind(), r.User, r.Name, r.Path, r.Snapshot).read(r)
+	case e.Patches != nil:
+		j.on(e.Patches.call, "call by %s to the history of %s", e.Patches.User, e.Patches.Name).checkPatches(e.Patches)
 	case e.Search != nil:
 		return j.search(e.Search)
 	}

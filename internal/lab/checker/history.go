@@ -32,6 +32,8 @@ type history struct {
 	firstShards int
 	// pinned holds the first commit that any answer gave for a repository at a snapshot.
 	pinned map[repoAt]*commit
+	// patchStates are by the name of a repository with a history.
+	patchStates map[string][]patchState
 }
 
 type repoAt struct {
@@ -44,10 +46,10 @@ func readHistory(path string) (*history, error) {
 	h := &history{
 		byID: map[int]*repository{}, teams: map[string]register[[]string]{}, commits: map[string]*commit{},
 		teamVersions: map[string]register[version]{}, tokens: map[string]register[int]{},
-		paths: map[string]map[string]bool{},
+		paths: map[string]map[string]bool{}, patchStates: map[string][]patchState{},
 		texts: map[string]*oracle.Text{contract.BlobID(""): {}}, snapshots: map[string]window{}, pinned: map[repoAt]*commit{},
 	}
-	if err := scanRecord(path, h.addEvent, "header", "write", "recovery", "footer"); err != nil {
+	if err := scanRecord(path, h.addEvent, "header", "write", "patches", "recovery", "footer"); err != nil {
 		return nil, err
 	}
 	h.endTokens()
@@ -85,6 +87,8 @@ func (h *history) addEvent(e *event) error {
 		h.recoveries = append(h.recoveries, e.Recovery)
 	case e.Write != nil:
 		return h.addWrite(e.Write)
+	case e.Patches != nil:
+		h.addPatchWrite(e.Patches)
 	case e.Search != nil:
 		h.addSearch(e.Search)
 	case e.Read != nil && e.Read.Repo != nil:

@@ -41,6 +41,8 @@ type Config struct {
 	Refs bool
 	// Groups has them set topics, and search by those, by globs and by subgroups.
 	Groups bool
+	// Histories adds clients that push, rewrite and search histories, if the cluster has those. It allows for no loss of data, and no recovery.
+	Histories bool
 	// SpreadsShared first has the cluster spread some of the contents that many repositories hold. They stay spread, so it is for a cluster that is thrown away.
 	SpreadsShared bool
 }
@@ -56,7 +58,7 @@ const (
 	meanPatience = 2 * time.Millisecond
 	// keysFormat is the first format in which no gateway refuses a push's key.
 	keysFormat = 7
-	// datesFormat is the first that has dates.
+	// datesFormat is the first that has dates and histories.
 	datesFormat = 7
 	// Few users and teams, so that most changes of access matter to the next search.
 	userCount, teamCount = 4, 3
@@ -201,6 +203,13 @@ func (l *Load) startClients(setup client) {
 		}
 	}
 	l.clients.Go(l.newClient().keepTokens)
+	if l.config.Histories && l.takesDates && !l.config.MayLoseData {
+		for range historyWriters {
+			writer, searcher, current := l.newClient(), l.newClient(), new(atomic.Pointer[string])
+			l.clients.Go(func() { writer.keepHistories(current) })
+			l.clients.Go(func() { searcher.keepSearchingPatches(current) })
+		}
+	}
 	if l.config.Starved {
 		for slot := range l.config.Repos {
 			c := l.newClient()

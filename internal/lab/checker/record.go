@@ -30,16 +30,17 @@ import (
 )
 
 // recordVersion is the version that is written. Each one only adds fields, so older records read as they are.
-const recordVersion = 5
+const recordVersion = 6
 
 // event is one line of a record. Exactly one field is set.
 type event struct {
-	Header   *header   `json:"header,omitempty"`
-	Write    *write    `json:"write,omitempty"`
-	Search   *search   `json:"search,omitempty"`
-	Read     *read     `json:"read,omitempty"`
-	Recovery *recovery `json:"recovery,omitempty"`
-	Footer   *footer   `json:"footer,omitempty"`
+	Header   *header    `json:"header,omitempty"`
+	Write    *write     `json:"write,omitempty"`
+	Search   *search    `json:"search,omitempty"`
+	Read     *read      `json:"read,omitempty"`
+	Patches  *patchCall `json:"patches,omitempty"`
+	Recovery *recovery  `json:"recovery,omitempty"`
+	Footer   *footer    `json:"footer,omitempty"`
 }
 
 type header struct {

@@ -104,6 +104,12 @@ func (r *Report) tally(h *history, e *event) {
 		r.tallyCall(e.Read.kind(), e.Read.call)
 	case e.Search != nil:
 		r.tallySearch(h, e.Search)
+	case e.Patches != nil:
+		r.tallyCall("call to a history", e.Patches.call)
+		if page := e.Patches.Answer; page != nil {
+			r.Checked["patch"] += len(page.Results)
+			r.Checked["withheld history"] += len(page.Withheld)
+		}
 	}
 }
 

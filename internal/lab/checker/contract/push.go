@@ -18,6 +18,8 @@ type Push struct {
 	Commit string  `json:"commit"`
 	Base   *string `json:"base,omitempty"`
 	Full   bool    `json:"full"`
+	// FastForward vouches that Base is an ancestor of Commit.
+	FastForward bool `json:"fast_forward,omitempty"`
 	// Key lets a token that can only push repeat this push, and no other holder of that token.
 	Key string `json:"key,omitempty"`
 	// Date is that of each file which has none.
@@ -112,11 +114,7 @@ func (f *File) UnmarshalJSON(data []byte) error {
 
 // Push sends a push once.
 func (c *Client) Push(ctx context.Context, push Push) (*Ack, error) {
-	path := "/api/v1/push"
-	if push.Wait {
-		path += "?wait=true"
-	}
-	return decode[Ack](c.Do(ctx, http.MethodPost, path, bytes.NewReader(push.Body()), nil))
+	return c.postPush(ctx, push.Body(), push.Wait)
 }
 
 // MissingBlobs returns those of the ids that a push would have to upload.

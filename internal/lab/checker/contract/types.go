@@ -142,6 +142,7 @@ type Search struct {
 	Context      int    `json:"context,omitempty"`
 	TimeoutMS    int    `json:"timeout_ms,omitempty"`
 	Cursor       string `json:"cursor,omitempty"`
+	Snapshot     string `json:"snapshot,omitempty"`
 }
 
 // Coverage is what a page, or the closing line of an export, says about its own completeness.
@@ -158,6 +159,8 @@ type Coverage struct {
 	OversizedFiles int `json:"oversized_files,omitempty"`
 	// Damaged names the repositories that are withheld because they lost data.
 	Damaged []string `json:"damaged,omitempty"`
+	// Withheld names those whose histories are left out.
+	Withheld []string `json:"withheld,omitempty"`
 }
 
 // Has reports whether the answer gives this reason for being partial.
@@ -207,6 +210,8 @@ type Location struct {
 	Path       string    `json:"path"`
 	PathBase64 string    `json:"path_base64,omitempty"`
 	Date       time.Time `json:"date,omitzero"`
+	// Mainline is set for a patch.
+	Mainline *bool `json:"mainline,omitempty"`
 }
 
 // RawPath returns the path's exact bytes.
@@ -220,6 +225,7 @@ func (l Location) RawPath() string {
 // Line is a matching line, or a window of a long one.
 type Line struct {
 	Number int      `json:"number"`
+	Sign   string   `json:"sign,omitempty"`
 	Text   string   `json:"text"`
 	Offset int      `json:"offset,omitempty"`
 	Ranges [][2]int `json:"ranges"`
