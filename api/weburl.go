@@ -47,10 +47,10 @@ func (w WebURL) Link(commit, path string, line int) string {
 }
 
 // commitForms has where a host's address of a file leaves that of its repository, and how that of a commit goes on:
-// for GitHub and GitLab, Gitea, Bitbucket, Bitbucket Data Center, and Gitiles.
+// for GitHub and GitLab, Gitea, Bitbucket, Bitbucket Data Center, Gitiles, and Azure DevOps.
 var commitForms = [][2]string{
 	{"/blob/{commit}/", "/commit/{commit}"}, {"/src/commit/{commit}/", "/commit/{commit}"}, {"/src/{commit}/{path}#lines-", "/commits/{commit}"},
-	{"/browse/{path}?at={commit}", "/commits/{commit}"}, {"/+/{commit}/", "/+/{commit}%5E%21"},
+	{"/browse/{path}?at={commit}", "/commits/{commit}"}, {"/+/{commit}/", "/+/{commit}%5E%21"}, {"?path=/{path}&version=GC{commit}", "/commit/{commit}"},
 }
 
 // CommitLink returns the link to the commit that made a patch. For a host whose form isn't known, it is that of the file at the commit.

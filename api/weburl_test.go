@@ -33,7 +33,7 @@ func TestCommitLink(t *testing.T) {
 	for ofFile, ofCommit := range map[string]string{
 		"/blob/{commit}/{path}?plain=1#L{line}": "/commit/c", "/-/blob/{commit}/{path}#L{line}": "/-/commit/c", "/src/commit/{commit}/{path}": "/commit/c",
 		"/src/{commit}/{path}#lines-{line}": "/commits/c", "/browse/{path}?at={commit}#{line}": "/commits/c", "/+/{commit}/{path}#{line}": "/+/c%5E%21",
-		"/own/{path}?v={commit}#{line}": "/own/a?v=c",
+		"/own/{path}?v={commit}#{line}": "/own/a?v=c", "?path=/{path}&version=GC{commit}&_a=contents": "/commit/c",
 	} {
 		require.Equal(t, "https://h/o/r"+ofCommit, api.WebURL("https://h/o/r"+ofFile).CommitLink("c", "a"))
 	}

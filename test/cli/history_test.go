@@ -311,7 +311,14 @@ func TestALongHistoryGoesInPartsAndSurvivesItsPushersDeath(t *testing.T) {
 	require.NoError(t, doomed.Start())
 	pusher.Store(doomed.Process)
 	require.Error(t, doomed.Wait())
-	require.Equal(t, 2, u.run("search", "type:diff needle").ExitCode)
+	harness.Eventually(t, "a snapshot that has the history", func(context.Context) error {
+		out := u.run("search", "type:diff needle")
+		require.Empty(t, out.Stdout)
+		if out.ExitCode != 2 {
+			return fmt.Errorf("it gives %+v", out)
+		}
+		return nil
+	})
 
 	require.Contains(t, u.must("push", "--wait", repo.Path), ": 109 commits")
 	u.requireChanges(u.Admin, needles(repo))

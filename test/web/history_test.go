@@ -18,8 +18,9 @@ func historyOfChanges(b *tab, c *harness.Cluster) {
 	const repo, site = "past/app", "https://git.example.com/a/b"
 	on := func(day int) time.Time { return time.Date(2025, time.March, day, 23, 30, 0, 0, time.UTC) }
 	patch := func(path, text string) []contract.File { return []contract.File{{Path: path, Content: text}} }
-	push(b.t, c, repo, "c3", public, contract.File{Path: "app.env", Content: "clean\n"})
+	require.NoError(b.t, c.Admin.PutRepo(b.t.Context(), repo, public))
 	require.NoError(b.t, c.Admin.PatchRepo(b.t.Context(), repo, contract.Patch{"history": "public", "web_url": site + "/blob/{commit}/{path}?plain=1#L{line}"}))
+	push(b.t, c, repo, "c3", public, contract.File{Path: "app.env", Content: "clean\n"})
 	const pressed = `document.querySelector(".history")?.ariaPressed`
 
 	b.open(search("bygone repo:" + repo))

@@ -8,7 +8,7 @@ export const isPatch = ({ mainline }) => mainline !== undefined;
 // Where a host's address of a file leaves that of its repository, and how that of a commit goes on. api.WebURL.CommitLink has the same.
 const commitForms = [
   ["/blob/{commit}/", "/commit/{commit}"], ["/src/commit/{commit}/", "/commit/{commit}"], ["/src/{commit}/{path}#lines-", "/commits/{commit}"],
-  ["/browse/{path}?at={commit}", "/commits/{commit}"], ["/+/{commit}/", "/+/{commit}%5E%21"],
+  ["/browse/{path}?at={commit}", "/commits/{commit}"], ["/+/{commit}/", "/+/{commit}%5E%21"], ["?path=/{path}&version=GC{commit}", "/commit/{commit}"],
 ];
 
 /**
