@@ -27,6 +27,10 @@ func useNewestFormat(h *history) {
 	h.index(&wire.Commit{Id: "c2"}, "seven/trusted")
 	h.write(&wire.Batch{}, setPublic("seven/topical"), setTopics("seven/topical", "go", "old"))
 	h.write(&wire.Batch{}, setTopics("seven/topical", "go", "new"), renamed("seven/topical", "seven/renamed"))
+	h.write(&wire.Batch{}, setHistory("seven/trusted", wire.HistorySetting_HISTORY_READERS))
+	h.publish(h.pushPatches("seven/trusted"))
+	h.write(&wire.Batch{}, h.fastForward("seven/trusted", "c3"))
+	h.pushPending("seven/trusted", "rewritten")
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_SpreadBlob{SpreadBlob: &wire.SpreadBlob{Blob: []byte("twenty bytes of hash")}}})
 }
 
