@@ -697,7 +697,9 @@ components:
     Timeout: {type: integer, minimum: 1, maximum: 10000, default: 1000}
     Reasons:
       type: array
-      items: {type: string, enum: [limit, lines, locations, groups, shards_missing, budget, oversized_files, damaged, access_lost]}
+      items: {type: string, enum: [limit, lines, locations, groups, shards_missing, budget, oversized_files, damaged, access_lost, history]}
+    History: {type: string, enum: ["off", readers, public], description: "Who may search the repository's patches. A PUT without it keeps it, and off deletes them."}
+    Withheld: {type: array, maxItems: 100, items: {type: string}, description: Repositories whose histories are left out until they are pushed.}
     Damaged:
       type: array
       description: Repositories that have lost data, and are left out until a full push. At most 1,000 are named.
@@ -768,6 +770,7 @@ components:
         oversized_files: {type: integer}
         damaged: {$ref: "#/components/schemas/Damaged"}
         damaged_repos: {type: integer, description: "How many are damaged, named or not."}
+        withheld: {$ref: "#/components/schemas/Withheld"}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         suggestion_sure: {type: boolean, description: "The suggestion is worth running without asking. Show its results apart from these."}
@@ -802,11 +805,13 @@ components:
         path: {type: string}
         path_base64: {$ref: "#/components/schemas/Base64"}
         date: {type: string, format: date-time, description: "When the content last changed, in UTC, if that is known."}
+        mainline: {type: boolean, description: "Only for a patch, whose commit made the change. It is false for a side commit."}
     Line:
       type: object
       required: [number, text, offset, ranges]
       properties:
         number: {type: integer, minimum: 1}
+        sign: {type: string, enum: ["+", "-"], description: "Only in a patch. number is in the new file for +, and in the old for -."}
         text: {type: string}
         offset: {type: integer, description: Where text starts in a line that was cut to a window.}
         truncated: {type: boolean, description: The line goes on after text.}
@@ -884,6 +889,7 @@ components:
         path: {type: string}
         path_base64: {$ref: "#/components/schemas/Base64"}
         date: {type: string, format: date-time, description: "As in a Location."}
+        mainline: {type: boolean, description: "As in a Location."}
         blob: {$ref: "#/components/schemas/BlobID"}
         lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
         lossy: {type: boolean}
@@ -902,6 +908,7 @@ components:
         oversized_files: {type: integer}
         damaged: {$ref: "#/components/schemas/Damaged"}
         damaged_repos: {type: integer, description: "How many are damaged, named or not."}
+        withheld: {$ref: "#/components/schemas/Withheld"}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         snapshot: {type: string}
@@ -966,6 +973,7 @@ components:
         path: {type: string}
         path_base64: {$ref: "#/components/schemas/Base64"}
         date: {type: string, format: date-time, description: "Only searches and exports give it."}
+        mainline: {type: boolean, description: "Only searches and exports give it."}
         line: {type: integer}
         text: {type: string}
     CountResponse:
@@ -982,6 +990,7 @@ components:
         oversized_files: {type: integer}
         damaged: {$ref: "#/components/schemas/Damaged"}
         damaged_repos: {type: integer, description: "How many are damaged, named or not."}
+        withheld: {$ref: "#/components/schemas/Withheld"}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         snapshot: {type: string}
@@ -1032,6 +1041,8 @@ components:
         files: {type: integer, minimum: 0, description: The number of lines that follow.}
         date: {type: string, format: date-time, description: "That of each line which has none."}
         dates: {type: string, enum: [all, changed], description: "Vouches that the push gives every date, or every one that differs from the base's."}
+        fast_forward: {type: boolean, description: "The commit that this replaces is an ancestor, by first parents. Any other new commit withholds the history."}
+        unfinished: {type: boolean, description: "A history's commits stop short of commit. It is withheld until a later push gets there."}
         source: {$ref: "#/components/schemas/Source"}
         origin: {$ref: "#/components/schemas/Origin"}
         take_over: {type: boolean, description: Replace a repository that has another source.}
@@ -1047,10 +1058,11 @@ components:
         fork: {type: boolean}
         archived: {type: boolean}
         web_url: {$ref: "#/components/schemas/WebURL"}
+        history: {$ref: "#/components/schemas/History"}
     PushLine:
       type: object
       description: A path, its attributes if it has any, and exactly one of the other fields.
-      anyOf: [{required: [path]}, {required: [path_base64]}]
+      anyOf: [{required: [path]}, {required: [path_base64]}, {required: [commit]}]
       properties:
         path: {type: string}
         path_base64: {$ref: "#/components/schemas/Base64"}
@@ -1062,6 +1074,9 @@ components:
         oversized: {type: boolean}
         delete: {type: boolean}
         attributes: {$ref: "#/components/schemas/Attributes"}
+        commit: {type: string, description: "Only in a push to a history, on a line with no path. Its patches follow."}
+        parent: {type: string, description: "A mainline commit's first parent."}
+        side: {type: boolean, description: "The next mainline commit merged this one."}
     Attributes:
       type: object
       description: >-
@@ -1075,7 +1090,7 @@ components:
     PushResponse:
       type: object
       required: [repo, commit, searchable]
-      properties: {repo: {type: string}, commit: {type: string}, searchable: {type: boolean}}
+      properties: {repo: {type: string}, commit: {type: string}, searchable: {type: boolean}, history_commit: {type: string}}
     BlobList:
       type: object
       required: [blobs]
@@ -1095,6 +1110,7 @@ components:
           source: {$ref: "#/components/schemas/Source"}
           origin: {$ref: "#/components/schemas/Origin"}
           web_url: {$ref: "#/components/schemas/WebURL"}
+          history: {$ref: "#/components/schemas/History"}
         drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
         keep_refs: {type: boolean, description: Keeps the repository's branches and tags although its source changes.}
     WebURL:
@@ -1126,6 +1142,8 @@ components:
         sync_error: {type: string, description: "Its last failure, for the admin."}
         damaged: {type: boolean, description: "It has lost data, and is left out of all answers until a full push, which may be of the same commit."}
         needs_dates: {type: boolean, description: "No push has vouched for all its dates. It is shown to those who may push."}
+        history_commit: {type: string, description: "The history's last mainline commit, or empty. It is absent if the history is off or hidden from the caller."}
+        history_withheld: {type: boolean, description: The history needs a push.}
         version: {$ref: "#/components/schemas/Version"}
     RefList:
       type: object

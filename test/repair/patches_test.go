@@ -164,6 +164,7 @@ func TestAHistorysBadTreeIsRebuiltFromTheShards(t *testing.T) {
 	c.flip(c.made("tree", func() { require.NoError(t, p.pushAfter(0, true)) })...)
 	c.restart(harness.Gateway)
 	c.AwaitHealthy()
-	p.replace(7, "b")
+	p.rewrite(7, "b")
+	c.Await("the tree to be rebuilt", func(context.Context) error { return p.pushAfter(7, true) })
 	p.requireCommits()
 }

@@ -142,7 +142,7 @@ func (j *judge) page(req api.SearchRequest, page *api.SearchResponse) error {
 	for _, result := range page.Results {
 		t := j.truth.byBlob[result.Blob]
 		if t == nil || j.texts[t] || len(result.Locations) != min(len(t.places), req.MaxLocations) {
-			return fmt.Errorf("the blob %q is unknown, repeated, or has the wrong number of locations: %q", result.Blob, result.Locations)
+			return fmt.Errorf("the blob %q is unknown, repeated, or has the wrong number of locations: %v", result.Blob, result.Locations)
 		}
 		for _, at := range result.Locations {
 			if err := j.locate(result.Blob, place{at.Repo, api.DecodePath(at.Path, at.PathBase64)}); err != nil {

@@ -28,7 +28,7 @@ var synonyms = map[string]string{
 var unsupported = []struct{ names, reason string }{
 	{
 		"commit hist author committer message",
-		"Spur searches each indexed branch and tag at its latest commit, and no history.",
+		"type:diff searches the lines that commits changed. Spur has no authors or messages.",
 	},
 	{"before after since until", dateForms},
 	{"sort", "Results come best first, or with sort:updated newest first."},
@@ -155,8 +155,8 @@ func whyLeaveOut(name, value string) string {
 	switch {
 	case name == "in" && among("file", "path", "name", "content", "readme", "description"):
 		return "A term is looked for in both the content and the path. content: and path: choose one."
-	case name == "type" && among("file", "code", "path", "filename", "filematch", "repo", "diff", "commit"):
-		return "Spur searches the content and the paths of files, and nothing else."
+	case name == "type" && among("file", "code", "path", "filename", "filematch", "repo", "commit"):
+		return "Spur searches the content and the paths of files, or with type:diff the lines that commits changed."
 	case (name == "fork" || name == "archived") && among("yes", "true"):
 		return "Forks and archived repositories are searched anyway."
 	}

@@ -170,7 +170,8 @@ func TestAHistoryLeavesNoRow(t *testing.T) {
 
 func TestFormat6HasNoHistory(t *testing.T) {
 	h := replayFixture(t, fixtures[5])
-	h.write(&wire.Batch{}, setPublic("six/r"), setHistory("six/r", wire.HistorySetting_HISTORY_PUBLIC))
+	set := changeRepo(&wire.SetRepo{Name: "six/r", Create: true, History: new(wire.HistorySetting_HISTORY_PUBLIC)})
+	h.apply(h.Position().Next(encoded(&wire.Batch{Format: 6, Commands: []*wire.Command{set}})))
 	require.Zero(t, h.repo("six/r").History)
 	require.Nil(t, h.repo("six/r:history"))
 }
