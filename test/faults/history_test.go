@@ -14,5 +14,5 @@ import (
 func TestHistoriesKeepEveryPromiseThroughFaults(t *testing.T) {
 	tr := begin(t, *randomSeed, rebuilding(redundant()), withRefs, func(config *checker.Config) { config.Histories = true })
 	tr.overlapFaults(oracle.NewGenerator(*randomSeed, 0), faults)
-	require.Positive(t, tr.end().Checked["patch"])
+	require.Positive(t, tr.end().Checked["result in a history"])
 }

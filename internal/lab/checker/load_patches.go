@@ -13,7 +13,7 @@ import (
 	"github.com/spur-search/spur/internal/lab/checker/oracle"
 )
 
-// Repositories with a history have an owner of their own, and one writer each. It makes one write at a time, and leaves
+// Repositories with a history have an owner whose name the other checks take for a stranger's, and one writer each. It makes one write at a time, and leaves
 // the repository for good after any whose outcome is unknown. So a repository's states are a list: see checkPatches.
 
 const (
@@ -85,7 +85,7 @@ type historyWriter struct {
 // keepHistories tells current the name of each repository in turn.
 func (c client) keepHistories(current *atomic.Pointer[string]) {
 	for c.rest() {
-		w := &historyWriter{client: c, name: fmt.Sprintf("%s-h/n%d", c.header.Namespace, c.serial.Add(1))}
+		w := &historyWriter{client: c, name: fmt.Sprintf("h-%s/n%d", c.header.Namespace, c.serial.Add(1))}
 		current.Store(&w.name)
 		w.changeSettings("public")
 		w.pushBranch(false)

@@ -107,7 +107,7 @@ func (r *Report) tally(h *history, e *event) {
 	case e.Patches != nil:
 		r.tallyCall("call to a history", e.Patches.call)
 		if page := e.Patches.Answer; page != nil {
-			r.Checked["patch"] += len(page.Results)
+			r.Checked["result in a history"] += len(page.Results)
 			r.Checked["withheld history"] += len(page.Withheld)
 		}
 	}
