@@ -3,7 +3,6 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -23,15 +22,14 @@ type patched struct {
 	*cluster
 	api     *client.Client
 	commits []string
-	// contents has the words of the commits that don't add their own ids.
-	contents map[string]string
+	path    string
 }
 
 func (c *cluster) withPatches() *patched {
 	public, err := client.New(client.Config{Server: c.admin.URL, Token: c.AdminToken, RetryFor: time.Minute})
 	require.NoError(c.t, err)
 	require.NoError(c.t, public.PutRepo(c.t.Context(), "o/r", api.RepoSettings{History: api.HistoryReaders}))
-	return &patched{cluster: c, api: public}
+	return &patched{cluster: c, api: public, path: "f"}
 }
 
 // rewrite keeps so many commits, and gives the branch 20 new ones. The history is then withheld.
@@ -49,8 +47,8 @@ func (p *patched) pushAfter(kept int, wait bool) error {
 	header := api.PushHeader{Repo: "o/r:history", Commit: all[len(all)-1], Base: &all[kept], Files: 2 * (len(p.commits) - kept)}
 	_, err := p.api.Push(p.t.Context(), client.Push{Header: header, Wait: wait, Lines: func(yield func(api.PushLine, error) bool) {
 		for i := kept + 1; i < len(all); i++ {
-			content := "@@ -0,0 +1 @@\n+needle " + cmp.Or(p.contents[all[i]], all[i]) + "\n"
-			if !yield(api.PushLine{Commit: all[i], Parent: all[i-1], Date: time.Unix(1e9+int64(i), 0)}, nil) || !yield(api.PushLine{Path: "f", Content: &content}, nil) {
+			content := "@@ -0,0 +1 @@\n+needle " + all[i] + "\n"
+			if !yield(api.PushLine{Commit: all[i], Parent: all[i-1], Date: time.Unix(1e9+int64(i), 0)}, nil) || !yield(api.PushLine{Path: p.path, Content: &content}, nil) {
 				return
 			}
 		}
@@ -142,9 +140,8 @@ func TestARefillOfAHistoryKeepsItsEndAndItsWithholding(t *testing.T) {
 	p := c.withPatches()
 	p.replace(0, "a")
 	c.kill(harness.Shard)
-	// Its patches' content is stored already, for other commits. So the lost push can be made again.
-	p.commits = []string{"x", "a1", "a2"}
-	p.contents = map[string]string{"x": "a0"}
+	// Its patches' content is stored already, at another path. So the lost push can be made again.
+	p.commits, p.path = p.commits[:3], "g"
 	p.pushFull("o/r", "a2", nil)
 	c.remove(c.made("bundle", func() { require.NoError(t, p.pushAfter(0, false)) })...)
 	p.rewrite(3, "b")

@@ -39,8 +39,11 @@ func (c Commit) Key(path []byte) []byte {
 	return fmt.Appendf(nil, "%08x%c%s/%s", c.Place, kind, c.ID, path)
 }
 
-// Mark returns the key of the empty file that records a mainline commit, which may have no patch.
+// Mark returns the key of the file that records a mainline commit, which may have no patch.
 func (c Commit) Mark() []byte { return fmt.Appendf(MarkFolder(c.ID), "/%08x", c.Place) }
+
+// MarkText returns that file's content. An empty file would be one that default branches have too, and their searches would have to look in its segment.
+func (c Commit) MarkText() []byte { return fmt.Appendf(nil, "@@ %s @@\n", c.ID) }
 
 // MarkFolder returns the folder that has a commit's mark, and nothing else.
 func MarkFolder(id string) []byte { return append([]byte{mark}, id...) }

@@ -167,7 +167,12 @@ func (h *historyPush) takeCommit(ctx context.Context, line *commitLine, dated da
 	if dated <= date.Of(h.push.out.begun.Add(mostAhead)) {
 		h.lastDate = max(h.lastDate, dated)
 	}
-	h.ready = append(h.ready, file{Entry: tree.Entry{Path: h.last.Mark(), Blob: blob.Empty, Date: h.lastDate}, hasDate: true})
+	text := h.last.MarkText()
+	id, err := blob.Hash(text)
+	if err != nil {
+		return err
+	}
+	h.addDated(file{Entry: tree.Entry{Path: h.last.Mark(), Blob: id}, content: text})
 	return h.waiting.drain(ctx, func(patches []file, isSpooled bool) error {
 		for _, f := range patches {
 			h.addDated(f)

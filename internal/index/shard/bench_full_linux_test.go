@@ -53,7 +53,7 @@ func BenchmarkFullReplica(b *testing.B) {
 	})
 	n.phase(b, "merging content", searchesPerSecond, func(ctx context.Context) error {
 		return n.rewrite(ctx, func() job {
-			free, _ := n.policy.freeContents()
+			free, _ := n.policy.freeContents(false)
 			return n.merger.contentMerge(n.policy.fitting(free), true)
 		})
 	})

@@ -146,6 +146,6 @@ func (n *bench) loadTinyRepos(b *testing.B) {
 	_, err := relocator.Finish(b.Context(), n.epoch)
 	require.NoError(b, err)
 	require.NoError(b, n.rewrite(b.Context(), func() job { return n.merger.runMerge(slices.Clone(n.state.current.runs), true) }))
-	require.NoError(b, n.rewrite(b.Context(), func() job { return n.merger.contentMerge(n.policy.unclaimed(false), true) }))
+	require.NoError(b, n.rewrite(b.Context(), func() job { return n.merger.contentMerge(n.policy.unclaimed(false, false), true) }))
 	n.fill(b, func(context.Context) error { return nil })
 }

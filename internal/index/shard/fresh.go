@@ -39,7 +39,16 @@ func (p weight) isFresh(quiet time.Duration) bool {
 // passes limit, that is all of them, and the merge builds an index. Otherwise a merge only copies.
 // It then leaves out a segment that is far larger than the rest and its own dead bytes. The caller holds write.
 func (pol *policy) chooseUnindexed(limit int64) []content {
-	waiting, _ := pol.freeContents()
+	for _, ofPatches := range filesAndPatches {
+		if chosen := pol.chooseUnindexedOf(ofPatches, limit); len(chosen) > 0 {
+			return chosen
+		}
+	}
+	return nil
+}
+
+func (pol *policy) chooseUnindexedOf(ofPatches bool, limit int64) []content {
+	waiting, _ := pol.freeContents(ofPatches)
 	waiting = slices.DeleteFunc(waiting, content.Indexed)
 	if textBytes(waiting) > limit {
 		return waiting
@@ -64,18 +73,24 @@ func (pol *policy) chooseUnindexed(limit int64) []content {
 func (s *Shard) JoinFresh(ctx context.Context) error {
 	return s.state.call(ctx, func(ctx context.Context) error {
 		return sched.Process.Sliced(ctx, sched.Staging, func(ctx context.Context) error {
-			if join := s.merger.nextJoin(); join != nil {
-				return join(ctx)
+			for _, ofPatches := range filesAndPatches {
+				join := s.merger.nextJoin(ofPatches)
+				if join == nil {
+					continue
+				}
+				if err := join(ctx); err != nil {
+					return err
+				}
 			}
 			return nil
 		})
 	})
 }
 
-func (m *merger) nextJoin() job {
+func (m *merger) nextJoin(ofPatches bool) job {
 	m.state.write.Lock()
 	defer m.state.write.Unlock()
-	small := slices.DeleteFunc(m.policy.unclaimed(false), func(c content) bool { return c.written.Load() || c.TextBytes() > joinedText })
+	small := slices.DeleteFunc(m.policy.unclaimed(false, ofPatches), func(c content) bool { return c.written.Load() || c.TextBytes() > joinedText })
 	if len(small) < 2 || textBytes(small) > searchedText { // More would need an index.
 		return nil
 	}

@@ -33,7 +33,8 @@ type savedPart struct {
 	Made      time.Time
 	DeadSince time.Time `json:",omitzero"`
 	// Digests has one for each of the part's files. Version 1 has none.
-	Digests []string
+	Digests   []string
+	OfPatches bool `json:",omitzero"`
 }
 
 type savedSegment struct {
@@ -54,7 +55,9 @@ const (
 
 var partName = regexp.MustCompile(`^[a-z2-7]{16}$`)
 
-func (p *part) saved() savedPart { return savedPart{p.name, p.made, p.deadSince, p.digests()} }
+func (p *part) saved() savedPart {
+	return savedPart{p.name, p.made, p.deadSince, p.digests(), p.ofPatches}
+}
 
 func newManifest(snap snapshot, pending []*wire.Push) (*manifest, error) {
 	m := &manifest{progress: snap.progress}

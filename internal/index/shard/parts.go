@@ -20,10 +20,10 @@ type partMaker struct {
 
 // place says where a new part goes, and what the policy is to know of it.
 type place struct {
-	name                              string
-	base                              disk.Path // name, with its folder
-	made, deadSince                   time.Time
-	onDisk, madeWhileBusy, ofHugePush bool
+	name                                         string
+	base                                         disk.Path // name, with its folder
+	made, deadSince                              time.Time
+	onDisk, madeWhileBusy, ofHugePush, ofPatches bool
 }
 
 func randomName() string {
@@ -38,7 +38,7 @@ func (m *partMaker) newPlace(onDisk bool) place {
 }
 
 func (m *partMaker) savedPlace(saved savedPart) place {
-	return place{name: saved.Name, base: m.dir.Join(saved.Name), made: saved.Made, deadSince: saved.DeadSince, onDisk: true}
+	return place{name: saved.Name, base: m.dir.Join(saved.Name), made: saved.Made, deadSince: saved.DeadSince, onDisk: true, ofPatches: saved.OfPatches}
 }
 
 // mergedPlace is where a merge's output goes. What stays in memory is as old as its oldest input that was there.
@@ -54,7 +54,7 @@ func (m *partMaker) mergedPlace(inputs []*part, large, quiet bool) place {
 	if !at.onDisk {
 		at.made = oldest
 	}
-	at.madeWhileBusy = !quiet
+	at.madeWhileBusy, at.ofPatches = !quiet, len(inputs) > 0 && inputs[0].ofPatches
 	return at
 }
 
@@ -68,7 +68,7 @@ func (p place) target(ext string) disk.Path {
 
 func (p place) part(data partData, files []disk.Stored) *part {
 	made := &part{storedFiles: &storedFiles{files: files}, data: data, name: p.name, made: p.made, deadSince: p.deadSince, onDisk: p.onDisk, madeWhileBusy: p.madeWhileBusy}
-	made.ofHugePush = p.ofHugePush
+	made.ofHugePush, made.ofPatches = p.ofHugePush, p.ofPatches
 	made.written.Store(p.onDisk)
 	made.hold()
 	return made

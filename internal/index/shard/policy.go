@@ -228,19 +228,21 @@ func tieredSuffix(n int, size func(int) int64) int {
 }
 
 // freeContents returns the segments that Maintain may merge with each other, largest first. The caller holds write.
-func (pol *policy) freeContents() ([]content, []weight) {
-	return pol.weighed(slices.DeleteFunc(pol.unclaimed(false), pol.isFull))
+func (pol *policy) freeContents(ofPatches bool) ([]content, []weight) {
+	return pol.weighed(slices.DeleteFunc(pol.unclaimed(false, ofPatches), pol.isFull))
 }
 
 // contentGroups yields freeContents, and then each full segment alone. The caller holds write.
 func (pol *policy) contentGroups() iter.Seq2[[]content, []weight] {
 	return func(yield func([]content, []weight) bool) {
-		if !yield(pol.freeContents()) {
-			return
-		}
-		for _, c := range pol.unclaimed(false) {
-			if pol.isFull(c) && !yield(pol.weighed([]content{c})) {
+		for _, ofPatches := range filesAndPatches {
+			if !yield(pol.freeContents(ofPatches)) {
 				return
+			}
+			for _, c := range pol.unclaimed(false, ofPatches) {
+				if pol.isFull(c) && !yield(pol.weighed([]content{c})) {
+					return
+				}
 			}
 		}
 	}
@@ -300,7 +302,7 @@ func (pol *policy) withNextMerge(unindexed []content, quiet time.Duration) []con
 	}
 	var indexed []content
 	var weights []weight
-	free, freeWeights := pol.freeContents()
+	free, freeWeights := pol.freeContents(unindexed[0].ofPatches)
 	for i, c := range free {
 		if c.Indexed() && c.Size() <= largePart { // The text mustn't wait long for its index.
 			indexed, weights = append(indexed, c), append(weights, freeWeights[i])

@@ -262,7 +262,7 @@ func (s *Stager) stageBatch(ctx context.Context, lane sched.Lane, p *stagedPush,
 			return err
 		}
 		if p.isHuge {
-			return s.merger.mergeKeptApart(ctx)
+			return s.merger.mergeKeptApart(ctx, wire.IsHistory(p.repo))
 		}
 		return s.merger.mergeBuffered(ctx, lane)
 	})
@@ -286,7 +286,9 @@ func (s *Stager) indexBatch(ctx context.Context, p *stagedPush, b *batch) (uncla
 	defer snap.Release()
 
 	var events []locations.Event
-	added := newContent{store: func(ctx context.Context, docs []segment.Doc) error { return s.addSegment(ctx, docs, p.isHuge) }}
+	added := newContent{store: func(ctx context.Context, docs []segment.Doc) error {
+		return s.addSegment(ctx, docs, p.isHuge, wire.IsHistory(p.repo))
+	}}
 	index := func(id blob.ID, ops []*wire.Op) error {
 		file := newClassifier(snap.version, id)
 		defer file.free()
@@ -340,10 +342,10 @@ func (p *stagedPush) event(op *wire.Op) locations.Event {
 
 // addContent makes a segment of docs and adds it to the version.
 func (s *Stager) addContent(ctx context.Context, docs []segment.Doc) error {
-	return s.addSegment(ctx, docs, false)
+	return s.addSegment(ctx, docs, false, false)
 }
 
-func (s *Stager) addSegment(ctx context.Context, docs []segment.Doc, ofHugePush bool) error {
+func (s *Stager) addSegment(ctx context.Context, docs []segment.Doc, ofHugePush, ofPatches bool) error {
 	if len(docs) == 0 {
 		return nil
 	}
@@ -353,7 +355,7 @@ func (s *Stager) addSegment(ctx context.Context, docs []segment.Doc, ofHugePush 
 		size += len(doc.Text)
 	}
 	at := s.maker.newPlace(size > segment.BufferedText/2 || len(docs) > segment.BufferedDocs)
-	at.ofHugePush = ofHugePush
+	at.ofHugePush, at.ofPatches = ofHugePush, ofPatches
 	var seg *segment.Segment
 	var err error
 	if !at.onDisk && !ofHugePush && s.policy.isWorthKeepingSlots(size) {

@@ -22,12 +22,15 @@ func (pol *policy) isKeptApart(index int) bool {
 	return c.ofHugePush && !needsMaintain && !pol.state.current.masks.IsPlaced(index)
 }
 
-// unclaimed returns the segments that no merge has, and that are kept apart or not, largest first.
+// filesAndPatches are the values of part.ofPatches, each of which has merges of its own.
+var filesAndPatches = [...]bool{false, true}
+
+// unclaimed returns the segments that no merge has, and that are kept apart or not, and of patches or not, largest first.
 // Outdated ones have merges of their own. The caller holds write.
-func (pol *policy) unclaimed(keptApart bool) []content {
+func (pol *policy) unclaimed(keptApart, ofPatches bool) []content {
 	free := make([]content, 0, len(pol.state.current.contents))
 	for i, c := range pol.state.current.contents {
-		if !c.claimed && !c.Outdated() && pol.isKeptApart(i) == keptApart {
+		if !c.claimed && !c.Outdated() && c.ofPatches == ofPatches && pol.isKeptApart(i) == keptApart {
 			free = append(free, c)
 		}
 	}
@@ -36,9 +39,9 @@ func (pol *policy) unclaimed(keptApart bool) []content {
 }
 
 // mergeKeptApart keeps those segments few. No search pays for them, so it rewrites a byte only each time that they grow by fanIn.
-func (m *merger) mergeKeptApart(ctx context.Context) error {
+func (m *merger) mergeKeptApart(ctx context.Context, ofPatches bool) error {
 	m.state.write.Lock()
-	all := slices.DeleteFunc(m.policy.unclaimed(true), m.policy.isFull)
+	all := slices.DeleteFunc(m.policy.unclaimed(true, ofPatches), m.policy.isFull)
 	inputs := all[tieredSuffix(len(all), func(i int) int64 { return all[i].Size() }):]
 	if unindexed := slices.DeleteFunc(slices.Clone(all), content.Indexed); len(inputs) == 0 && textBytes(unindexed) > segment.BufferedText {
 		inputs = unindexed

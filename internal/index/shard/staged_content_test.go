@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -75,4 +76,20 @@ func TestAHugePushsEventsBecomeOneRunBeforeItIsPublished(t *testing.T) {
 	staged := w.shards[0].Staging.staged[p.Seq]
 	require.Less(t, len(staged.loose), maxLooseEvents)
 	require.Len(t, staged.runs, 1)
+}
+
+func TestOtherSearchesLookInNoSegmentOfPatches(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	for round := range 20 {
+		w.push(1, map[string]string{fmt.Sprint(round, ".go"): fmt.Sprintln("file", round)})
+		key := patch.Commit{ID: "c", Place: uint32(round + 1)}.Key([]byte("a.go"))
+		w.push(wire.HistoryBits|1, map[string]string{string(key): fmt.Sprintln("@@ -0,0 +1 @@\n+patch", round)})
+	}
+	w.settle(w.shards[0])
+	restored := w.open(w.checkpoint(w.shards[0]))
+	for _, s := range []*Shard{w.shards[0], restored} {
+		w.settle(s)
+		require.Equal(t, []int{2, 1}, []int{s.Stats().Segments, s.segmentsSearched(t)})
+	}
 }

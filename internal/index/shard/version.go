@@ -40,6 +40,9 @@ type part struct {
 	madeWhileBusy bool
 	// ofHugePush marks a segment that may be kept apart.
 	ofHugePush bool
+	// ofPatches marks a segment that only pushes to histories have filled. No merge joins it with one that isn't, so
+	// other searches find nothing placed in it, and skip it.
+	ofPatches bool
 
 	// Under state.write.
 	claimed bool  // by a merge

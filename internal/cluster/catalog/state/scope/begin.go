@@ -70,7 +70,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	s := v.catalog.newScope(who, content, v.catalog.Meta.Visible)
 	s.repoIDs = req.RepoIds
 	if q, err = q.In(req.Edition(v.catalog.Meta.Format)); err != nil {
-		return nil, err
+		return nil, api.Errorf(api.CodeInvalidQuery, "Run 'spur upgrade finish'.", "until its upgrade is finished, this cluster can't read the query: %v", err)
 	}
 	if err := s.resolve(q, req.Effort); err != nil {
 		return nil, err
