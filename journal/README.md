@@ -31,6 +31,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [refs-in-the-catalog](refs-in-the-catalog.md) | Why a branch or tag is a hidden repository, and how `ref:` is resolved |
 | [dates](dates.md) | Where a location keeps its date, how git gives it, and how a search sorts by it |
 | [trying-a-message](trying-a-message.md) | Why a pasted message's suggestion is tried, and how its source is found if that fails |
+| [history](history.md) | Why a history is a hidden repository of patches, how a rewrite withholds it, and what it costs other searches |
 | [editors](editors.md) | Why editors get ripgrep's format, and how `--here` finds a checkout's repository |
 | [github-api](github-api.md) | How numbered pages of paths are made from cursors over files, and what `gh` does to a query |
 | [groups-of-repositories](groups-of-repositories.md) | How globs, subgroups and topics become sets of ids without passing a hidden name |

@@ -1,0 +1,75 @@
+# History
+
+## The problem
+
+"Was this key ever committed, and by which commit?" needs every version of every file. Running `git log -G` on each repository took 17 to 27 s for one of them.
+History is also where purged secrets lie, so it can't simply be more code with the same readers.
+
+## What to store
+
+A study measured six real histories of 9 to 20 years, as multiples of their heads' text.
+
+| Option | Text | Outcome |
+|---|---|---|
+| Whole old files | 50 | It must still compare versions to name a commit |
+| Shared blocks | 8.3 | It breaks placement by blob |
+| A document for each path, with each line's lifetime | 2.9 | Each push rewrites the file's whole past |
+| **Patches** | 4.8, or 6.4 with side commits | Chosen. A patch is a blob, so forks share it |
+
+A history is a hidden repository, as [a ref](refs-in-the-catalog.md) is. Watermarks, embargoes, damage, splits, backups and collection go by id, and needed no change.
+
+## Where a patch's commit lives
+
+Its location needs the commit and its place on the mainline. New columns would have changed trees, bundles, runs, digests and every repair that copies between them.
+So both are a prefix of the stored path, which [one package](../docs/formats/history.md) reads. It costs 50 bytes a location, and the index of paths leaves it out.
+
+A push must find its base, which may have no patch. A list of commits in the catalog would grow with every history. A **mark** for each mainline commit is one more file, and so is repaired as any other is.
+
+An id that follows from the parent's would have spared a lookup for each `repo:`. But turning history off and on would then reuse an id at once, which refs' guards forbid. So histories draw on the refs' ids, and the catalog translates names.
+
+## Withholding
+
+| Option | Outcome |
+|---|---|
+| The client deletes what a force-push abandoned | An old or crashed client leaves the secret searchable |
+| The server deletes the history at each doubtful push | Any old client would cost a new import |
+| **Withhold it in the entry that accepts the push** | Chosen. Only a later push that proves its chain ends that |
+
+The history's row counts its rewrites, and each push carries the count that it began with. That refuses an upload which a rewrite has overtaken, and keeps an earlier pending push from ending the withholding.
+A search leaves out a history whose row in a small table is set, or was written after its snapshot. So old cursors lose it too, and the table needs no intervals.
+
+The second check of a page's locations doesn't look at that table. It would drop results from a search that began before the rewrite, and not say so. The check between an answer's pieces does look.
+
+A side commit takes the date of its merge, which comes later in the body. One merge can bring in another repository's whole history, so its patches wait in a temporary file past 2 MiB.
+
+## Ordinary searches beside histories
+
+Django, PostgreSQL and Rails, the last one private, were on four shards in one process. Their heads have 236 MB, and their 201,336 commits have 799,558 patches of 1.6 GB.
+A reader sent the same words to each cluster in a random order, on a busy machine, and all answers were equal. Four searches in ten had a scope. The figures are the shard process's CPU for a search, in ms.
+
+| | Before this work | Without histories | With them |
+|---|---|---|---|
+| Patches in the same segments as files | 1.77, 1.70, 1.74, 1.70 | 1.74, 1.66, 1.70, 1.67 | 2.15, 2.08, 2.14, 2.11 |
+| In segments of their own | 1.74, 1.78, 1.69, 1.74 | 1.72, 1.72, 1.69, 1.65 | 2.17, 2.10, 2.09, 2.08 |
+| The same, less what the process takes while idle | 1.60, 1.74, 1.56 | 1.59, 1.73, 1.52 | 1.75, 1.90, 1.70 |
+| The same, after a restart of the last two | 1.60, 1.55, 1.51 | 1.88, 1.62, 1.54 | 2.03, 1.67, 1.60 |
+
+So a cluster without histories pays nothing. Beside them, the aim of 5% holds once a restarted process is warm, and is missed, at 10 to 12%, in the process that made the import. We didn't find the cause of that. Gateways and catalogs were within 2%.
+
+The first row made us give patches their own segments: merges had spread the files over six of them, where the other cluster had one. The second row showed that the guess had been too quick.
+About half of the gap was the sampling of quotas, which runs on a crowded disk and goes through every doc. The first design wasn't measured without that, so the separation's own gain is unknown.
+We kept it because the files' segment is now of the very size that it has without histories, and no merge of files copies a patch.
+Marks were empty files at first. Any empty file on a default branch would then have led ordinary searches into a segment of patches.
+
+## Searching them
+
+Five names and regexes took 5 to 8 ms for a warm first page in one of those histories, and 10 to 17 ms the first time. `return` took 130 to 450 ms in Rails, since [sorting by date](dates.md#sorting) gathers every candidate.
+
+The index has a patch as it is, with signs and headers. A line without its sign is a substring of the stored one, and plans use no anchors, so no plan changed. The matcher is given one changed line at a time.
+
+## What remains
+
+- A rewrite that keeps some commits writes the history's whole tree anew.
+- A search without `repo:` reads the rows of all withheld and trailing histories, and is charged only for those that its caller can read.
+- A history that is withheld between two pages can make a patch that another history shares appear twice.
+- Each patch keeps the epoch at which it arrived, which no query reads yet.
