@@ -54,7 +54,7 @@ A reader sent the same words to each cluster in a random order, on a busy machin
 | The same, less what the process takes while idle | 1.60, 1.74, 1.56 | 1.59, 1.73, 1.52 | 1.75, 1.90, 1.70 |
 | The same, after a restart of the last two | 1.60, 1.55, 1.51 | 1.88, 1.62, 1.54 | 2.03, 1.67, 1.60 |
 
-So a cluster without histories pays nothing. Beside them, the aim of 5% holds once a restarted process is warm, and is missed, at 10 to 12%, in the process that made the import. We didn't find the cause of that. Gateways and catalogs were within 2%.
+So a cluster without histories pays nothing. Beside them, the aim of 5% holds once a restarted process is warm, and is missed, at 10 to 12%, in the process that made the import. We didn't find the cause of that. Gateways and catalogs took at most 2% more.
 
 The first row made us give patches their own segments: merges had spread the files over six of them, where the other cluster had one. The second row showed that the guess had been too quick.
 About half of the gap was the sampling of quotas, which runs on a crowded disk and goes through every doc. The first design wasn't measured without that, so the separation's own gain is unknown.
