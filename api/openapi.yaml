@@ -1062,7 +1062,7 @@ components:
     PushLine:
       type: object
       description: A path, its attributes if it has any, and exactly one of the other fields.
-      anyOf: [{required: [path]}, {required: [path_base64]}, {required: [commit]}]
+      anyOf: [{required: [path]}, {required: [path_base64]}, {required: [commit], not: {required: [repo]}}]
       properties:
         path: {type: string}
         path_base64: {$ref: "#/components/schemas/Base64"}

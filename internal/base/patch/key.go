@@ -11,10 +11,13 @@ import (
 	"strings"
 )
 
+// These keep a key within the longest path.
 const (
-	// MaxCommitBytes and MaxPathBytes keep a key within the longest path.
-	MaxCommitBytes, MaxPathBytes = 128, 3900
+	MaxCommitBytes = 128
+	MaxPathBytes   = 3900
+)
 
+const (
 	placeDigits          = 8
 	mainline, side, mark = 'm', 's', 'z'
 )

@@ -8,13 +8,19 @@ import (
 )
 
 // The signs that begin a patch's changed lines. Any other line is a hunk's header.
-const Added, Removed = '+', '-'
+const (
+	Added   = '+'
+	Removed = '-'
+)
 
 // Signs chooses among a patch's changed lines. The zero value has them all.
 type Signs uint8
 
 // The narrower choices.
-const OnlyAdded, OnlyRemoved Signs = Added, Removed
+const (
+	OnlyAdded   Signs = Added
+	OnlyRemoved Signs = Removed
+)
 
 // Text returns a line without its sign. It is not ok for a header, or for a line that isn't chosen.
 func (s Signs) Text(line []byte) (_ []byte, ok bool) {
@@ -81,7 +87,7 @@ func Check(text []byte) error {
 	number := 0
 	for line := range bytes.Lines(text) {
 		number++
-		ok := true
+		var ok bool
 		switch {
 		case old.count > 0:
 			ok = line[0] == Removed
