@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	// mostGits bounds the memory, at some 200 MB each for ordinary files. One reader can't keep up with many more.
 	mostGits = 8
 )
+
+// comparing has a place for each git that may run, however many histories are pushed at once. None of those waits for its reader.
+var comparing = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 
 // Visitor is told of each commit, and then of each of its patches. A patch's text is valid during the call.
 type Visitor interface {
@@ -81,6 +85,10 @@ func (m *Maker) compareAll(ctx context.Context, commits []Commit, gits int, batc
 }
 
 func (m *Maker) compare(ctx context.Context, b *batch) (err error) {
+	if err := comparing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer comparing.Release(1)
 	b.output, err = m.TempFile()
 	if err != nil {
 		return err
