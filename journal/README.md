@@ -29,6 +29,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [new-readers](new-readers.md) | What someone who is given access may see of the past |
 | [rights-in-time](rights-in-time.md) | When an embargo, a push and a session are judged, and how an export outlasts a leader |
 | [refs-in-the-catalog](refs-in-the-catalog.md) | Why a branch or tag is a hidden repository, and how `ref:` is resolved |
+| [making-patches](making-patches.md) | How a pusher turns commits into patches, whatever git's settings and clocks say |
 | [dates](dates.md) | Where a location keeps its date, how git gives it, and how a search sorts by it |
 | [trying-a-message](trying-a-message.md) | Why a pasted message's suggestion is tried, and how its source is found if that fails |
 | [history](history.md) | Why a history is a hidden repository of patches, how a rewrite withholds it, and what it costs other searches |

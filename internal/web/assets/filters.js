@@ -2,6 +2,7 @@
 import { dialects } from "./dialects.js";
 import { count, fill, h } from "./dom.js";
 import { foldersAbove, navigate, searchURL } from "./links.js";
+import { historyButton } from "./patches.js";
 import { qualifier, underFolder } from "./query.js";
 import { compareRefs, parentOf, refFilter, refLabel, refOf } from "./refs.js";
 import { tallyText } from "./totals.js";
@@ -83,7 +84,7 @@ export function filterPanel(query, active, narrowed, { selectsRefs, inHistory },
     });
   };
   // The chips stay in sight when the rest is folded away.
-  const element = h("aside", { class: "filters", "aria-label": "Filters", tabindex: "-1" }, chips.length > 0 && h("div", { class: "chips" }, ...chips), folded);
+  const element = h("aside", { class: "filters", "aria-label": "Filters", tabindex: "-1" }, historyButton(query, inHistory), chips.length > 0 && h("div", { class: "chips" }, ...chips), folded);
   // If the reader has just used the panel that this one replaces, the focus returns to the same part.
   const used = document.activeElement?.closest(".filters, [data-filter]");
   const samePart = [...folded.querySelectorAll("section")].find((part) => folded.open && part.dataset.filter === used?.getAttribute("data-filter"));

@@ -7,7 +7,6 @@ import { exporter } from "./export.js";
 import { filterPanel } from "./filters.js";
 import { retryView, searchURL } from "./links.js";
 import { coverageNotices, gapsOf, notice, refusalNotice, signInLink } from "./notices.js";
-import { historyButton } from "./patches.js";
 import { editOf, editQuery } from "./query.js";
 import { firstLines, reopen, resultCard } from "./result.js";
 import { suggestedResults } from "./suggested.js";
@@ -39,8 +38,7 @@ export async function searchView({ params, session, signal, position, snapshot =
     const exporting = exporter(query, "", session);
     const refusal = refusalNotice(found.reason);
     if (isTooBroad(found.reason)) refusal.append(exporting.link("Export all", "link"));
-    if (inHistory) refusal.append(" ", historyButton(query, true));
-    else if (newestFirst) refusal.append(" ", newestFirstButton(query, true));
+    if (newestFirst && !inHistory) refusal.append(" ", newestFirstButton(query, true));
     return { title: "", content: layout(refusal, exporting.report), failed: true };
   }
   const { page } = found.value.answer;
@@ -205,7 +203,7 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
   show(first, request);
   const mayHaveMatches = results.length > 0 || gapsOf(first).length > 0;
   const actions = [!inHistory && newestFirstButton(request.query, newestFirst), exporting.link("Count lines", "count-lines", "count"), exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")];
-  const bar = h("div", { class: "bar" }, summary, h("div", { class: "actions" }, historyButton(request.query, inHistory), ...(mayHaveMatches ? actions : [])));
+  const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, ...actions));
   return { parts: [bar, exporting.report, notices, list, footer], loadAtLeast, showTotals };
 }
 
