@@ -308,9 +308,10 @@ func TestALongHistoryGoesInPartsAndSurvivesItsPushersDeath(t *testing.T) {
 	}))
 	t.Cleanup(front.Close)
 	doomed := u.command("push", "--server", front.URL, "--history=readers", repo.Path)
+	doomed.Env = append(doomed.Env, "SPUR_TOKEN="+u.AdminToken)
 	require.NoError(t, doomed.Start())
 	pusher.Store(doomed.Process)
-	require.Error(t, doomed.Wait())
+	require.ErrorContains(t, doomed.Wait(), "killed")
 	harness.Eventually(t, "a snapshot that has the history", func(context.Context) error {
 		out := u.run("search", "type:diff needle")
 		require.Empty(t, out.Stdout)
