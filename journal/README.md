@@ -173,6 +173,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [rehearsals](rehearsals.md) | How a huge repository's change of access, or a huge push, holds up nobody else. **Partly superseded by [deferred-refiling](deferred-refiling.md)** |
 | [deferred-refiling](deferred-refiling.md) | How such a change holds at once, and the log waits for rehearsals |
 | [what-limits-an-import](what-limits-an-import.md) | How many writes a store gets at once, and what grew with an import's backlog |
+| [cost-of-the-leader](cost-of-the-leader.md) | What a push and a search cost the leader, and the hunt for a stall of all pushes |
 | [room-for-files](room-for-files.md) | How pushes were refused for want of memory, until tables went to disk |
 | [locations-from-trees](locations-from-trees.md) | How a shard that has lost its locations gets them back |
 | **Clients** | |
