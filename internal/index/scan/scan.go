@@ -23,8 +23,7 @@ type scan struct {
 	// passes are the classes that have lists to go through.
 	passes []rank.Class
 	// waiting counts the shards that have a pass still to begin.
-	waiting  int
-	isCommon bool
+	waiting int
 	// placed has the rank at which each blob was queued with its bounds, or ranks if it is no candidate.
 	// That spares later passes, which meet most blobs again.
 	placed map[blob.ID]Rank
