@@ -96,6 +96,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [pressure](pressure.md) | How a crowd of flooders is told from light users, and what yielding and very long lines cost |
 | [heavy-pages](heavy-pages.md) | How weak regexes were held back before that, and where it fell short. **Superseded by [one-measure-of-cost](one-measure-of-cost.md)** |
 | [cost-of-a-shard-process](cost-of-a-shard-process.md) | What a shard process spends on calls, small pushes and being idle, and why tiny shards still fill a machine. **Partly superseded by [tiny-shards](tiny-shards.md)** |
+| [short-segments](short-segments.md) | What a call costs on four shards of 22 MB, and why it fell by only a sixth |
 | [tiny-shards](tiny-shards.md) | How a search rules tiny shards out, how often they merge, and when narrower searches share packets |
 | [one-full-machine](one-full-machine.md) | Where a search waits when 64 shard processes fill one machine, and what didn't shorten that |
 | [quiet-shards](quiet-shards.md) | Upkeep in short steps, and few collections, in a busy shard process |

@@ -50,6 +50,18 @@ The label alone gave 2.6 ms for the word that no fork has. The rest came from as
 The last cell is a loss. A scan first tries to gather its candidates, and gives up at a count. With the label it reads far more of the list before it gets there.
 We guessed that it could skip to the set's first block, and that gained nothing: copies put some tests in every partition.
 
+## Work in vain
+
+Two steps were repeated for nothing (822a91b5). A class's pass tried to gather again where the cover had just failed to. And a file with two paths had its locations walked for each class, though no file of the shard was in most of them.
+
+| The word is in, ms | `is:fork` before | After, two runs | `is:test` before | After, two runs |
+|---|---|---|---|---|
+| One file of 13 | 3.7 | 3.7, 3.8 | 3.8 | 3.6, 3.7 |
+| One of 97 | 6.4 | 4.0, 4.1 | 2.7 | 2.0, 2.2 |
+| One of 10, and in no fork | 1.0 | 1.0, 1.0 | 3.6 | 2.7, 2.8 |
+
+Skipping the cover's gathering too gave `is:test` 1.5 ms in the last row. But that gathering is what proves an answer empty: without it `is:fork` took 2.5 ms there, and with a sample of forks first it did work for each file again, which a test caught.
+
 ## What remains
 
-A word in one file of 10 to 100 still takes 2.5 to 7 ms, where the aim was 2. Each try or candidate costs five dependent misses of the processor's cache, in the run's tables. `is:archived` has no label.
+A word in one file of 10 to 100 still takes 2 to 4 ms, where the aim was 2. Each try or candidate costs five dependent misses of the processor's cache, in the run's tables. `is:archived` has no label.

@@ -85,18 +85,18 @@ func (r *Request) Reset() {
 	r.outlineWords.Reset()
 }
 
-// ownListsAmong returns the caller's reader lists that are among a run's.
-func (r *Request) ownListsAmong(lives *locations.Lives) locations.List {
+// ownListsAmong returns the caller's reader lists that are among a run's, given its Lists and its ListSet.
+func (r *Request) ownListsAmong(filed locations.List, filedSet *roaring.Bitmap) locations.List {
 	// Looking for a list takes about as long as passing so many in a merge.
 	const passedPerSearch = 32
-	own, filed := r.caller.Ranker.Lists, lives.Lists()
+	own := r.caller.Ranker.Lists
 	if own == nil || len(filed) == 0 {
 		return nil
 	}
 	r.shared = r.shared[:0]
 	switch count := int(own.GetCardinality()); {
 	case min(count, len(filed)) >= locations.ManyLists:
-		return roaring.And(own, lives.ListSet()).ToArray()
+		return roaring.And(own, filedSet).ToArray()
 	case len(filed)*passedPerSearch < count && !r.hasOwnLists:
 		r.shared = slices.DeleteFunc(append(r.shared, filed...), func(list uint32) bool { return !own.Contains(list) })
 	case count*passedPerSearch < len(filed):

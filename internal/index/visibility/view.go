@@ -68,7 +68,7 @@ func (v *View) makeMasks() {
 	v.ownLists = v.request.listArena.Make(len(v.parts.Stack))
 	for i, run := range v.parts.Stack {
 		lives := v.parts.Masks.lives[i]
-		lists := v.request.ownListsAmong(lives)
+		lists := v.request.ownListsAmong(lives.Lists(), lives.ListSet())
 		if len(lists) == 0 && len(v.request.view.Withheld) == 0 && !lives.ChangedAfter(epoch) {
 			v.runMasks[i] = lives.Public()
 			continue
