@@ -149,3 +149,6 @@ func DecodePath(readable string, exact []byte) string {
 
 // FolderCommit begins the commit that `spur push` gives a plain folder.
 const FolderCommit = "folder-"
+
+// NoCommit is the commit of a repository whose last branch was deleted, as it is in git's own protocol.
+const NoCommit = "0000000000000000000000000000000000000000"

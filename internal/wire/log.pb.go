@@ -3565,8 +3565,10 @@ type HistoryEnd struct {
 	Place uint32 `protobuf:"varint,1,opt,name=place,proto3" json:"place,omitempty"`
 	Date  uint32 `protobuf:"fixed32,2,opt,name=date,proto3" json:"date,omitempty"`
 	// The history's Repo.rewrites and the gateway's clock, as the push began.
-	Rewrites      uint64 `protobuf:"varint,3,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
-	BegunMs       int64  `protobuf:"varint,4,opt,name=begun_ms,json=begunMs,proto3" json:"begun_ms,omitempty"`
+	Rewrites uint64 `protobuf:"varint,3,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
+	BegunMs  int64  `protobuf:"varint,4,opt,name=begun_ms,json=begunMs,proto3" json:"begun_ms,omitempty"`
+	// The push stopped short of the branch's commit, and so added one to Repo.rewrites itself.
+	Unfinished    bool `protobuf:"varint,5,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3629,13 +3631,22 @@ func (x *HistoryEnd) GetBegunMs() int64 {
 	return 0
 }
 
+func (x *HistoryEnd) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
 // HistoryState is what a pusher must know of a history.
 type HistoryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its last acknowledged commit. It is empty if a push must begin at the root.
 	Commit string `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
 	// No acknowledged push will end its withholding.
-	Withheld      bool `protobuf:"varint,2,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	Withheld bool `protobuf:"varint,2,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	// Its branch may have been rewritten since that commit was pushed, so it may hold purged ones.
+	Rewritten     bool `protobuf:"varint,3,opt,name=rewritten,proto3" json:"rewritten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3680,6 +3691,13 @@ func (x *HistoryState) GetCommit() string {
 func (x *HistoryState) GetWithheld() bool {
 	if x != nil {
 		return x.Withheld
+	}
+	return false
+}
+
+func (x *HistoryState) GetRewritten() bool {
+	if x != nil {
+		return x.Rewritten
 	}
 	return false
 }
@@ -7833,16 +7851,20 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"size_bound\x18\xb0\x04 \x01(\rR\tsizeBound\x12\x15\n" +
 	"\x05dated\x18\x9e\x05 \x01(\bR\x05dated\x12+\n" +
-	"\ahistory\x18\xbc\x05 \x01(\v2\x10.spur.HistoryEndR\ahistory\"m\n" +
+	"\ahistory\x18\xbc\x05 \x01(\v2\x10.spur.HistoryEndR\ahistory\"\x8d\x01\n" +
 	"\n" +
 	"HistoryEnd\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x12\n" +
 	"\x04date\x18\x02 \x01(\aR\x04date\x12\x1a\n" +
 	"\brewrites\x18\x03 \x01(\x04R\brewrites\x12\x19\n" +
-	"\bbegun_ms\x18\x04 \x01(\x03R\abegunMs\"B\n" +
+	"\bbegun_ms\x18\x04 \x01(\x03R\abegunMs\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x05 \x01(\bR\n" +
+	"unfinished\"`\n" +
 	"\fHistoryState\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x1a\n" +
-	"\bwithheld\x18\x02 \x01(\bR\bwithheld\"G\n" +
+	"\bwithheld\x18\x02 \x01(\bR\bwithheld\x12\x1c\n" +
+	"\trewritten\x18\x03 \x01(\bR\trewritten\"G\n" +
 	"\bTrailing\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12 \n" +
 	"\fsince_age_us\x18\x02 \x01(\x04R\n" +

@@ -23,6 +23,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A work tree in which git hung stopped `spur up` from starting](a-hung-work-tree-stopped-discovery.md)
 - [`spur up` kept a commit that its origin had dropped](a-dropped-commit-passed-for-a-named-one.md)
 - [A quota confirmed a guess](a-quota-confirmed-a-guess.md)
+- [A push token revived a purged history](a-push-token-revived-a-purged-history.md)
+- [An empty repository made history searches partial](an-empty-repository-made-history-searches-partial.md)
 - [A remote that was added before sharing was taken for a fork's](a-first-remote-was-taken-for-a-fork.md)
 - [A secret stayed if it was scrubbed before the first shared push](a-secret-stayed-after-an-early-scrub.md)
 - [A push that waited for its origin told only its own user](a-waiting-push-told-only-its-user.md)

@@ -28,6 +28,8 @@ func TestPatches(t *testing.T) {
 		"only type:diff shows a patch":      onlyHistorySearchShowsPatches,
 		"a rewrite withholds":               rewriteWithholdsHistory,
 		"a rewrite during the upload":       rewriteRefusesUpload,
+		"a push token revives nothing":      pushTokenRevivesNothing,
+		"a branch with no commit":           blankBranchLacksNothing,
 		"an unfinished push":                unfinishedHistoryIsWithheld,
 		"bad pushes":                        badHistoryPushesChangeNothing,
 		"off deletes, and refs leave it be": historyEndsWithItsSetting,
@@ -328,7 +330,8 @@ func historyHasItsOwnReaders(w *patchWorld) {
 	w.pushBranch("other", false)
 	sees(anyone, false) // It isn't told that anything is withheld.
 	pusher := w.clientOf(api.TokenRequest{User: "pusher", Push: []string{w.owner}})
-	require.Equal(w, "c2", *w.info(pusher).HistoryCommit)
+	require.Equal(w, "c2", *w.info(w.admin).HistoryCommit)
+	require.Empty(w, *w.info(pusher).HistoryCommit)
 	require.True(w, api.HasCode(pusher.PatchRepo(w.Context(), w.repo, api.RepoPatch{History: new(api.HistoryPublic)}), api.CodeForbidden))
 }
 
@@ -401,6 +404,60 @@ func rewriteRefusesUpload(w *patchWorld) {
 		}
 	}})
 	require.True(w, api.HasCode(err, api.CodeBaseMismatch), err)
+	w.isWithheld()
+}
+
+// The server can't check a commit's parent, so this token would otherwise hang the purged commits under the new one, and read them as anyone.
+func pushTokenRevivesNothing(w *patchWorld) {
+	w.beginWithSecret()
+	w.pushBranch("d2", false)
+	w.set(api.RepoPatch{Public: new(true), History: new(api.HistoryPublic)})
+	pusher := *w
+	pusher.admin = w.clientOf(api.TokenRequest{User: "pusher", Push: []string{w.owner}})
+	_, err := pusher.send(w.historyHeader("c2"), mainline("d2", "c2", 3))
+	w.findsAs(w.clientWith(""), "secret")
+	require.True(w, api.HasCode(err, api.CodeBaseMismatch), err)
+	pusher.refuses(api.CodeBaseMismatch, w.historyHeader("c1"), mainline("d2", "c1", 3))
+	require.Empty(w, *pusher.pushBranch("c2", false).HistoryCommit)
+	pusher.refuses(api.CodeBaseMismatch, pusher.historyHeader("c2"))
+	w.isWithheld()
+
+	// It may send the history anew, in parts, and go on from that.
+	sendFirstPart := func() {
+		header := pusher.historyHeader("")
+		header.Unfinished = true
+		_, err := pusher.send(header, mainline("c1", "", 1), added("a.go", "start"))
+		require.NoError(w, err)
+		require.Equal(w, "c1", *w.info(pusher.admin).HistoryCommit)
+	}
+	sendFirstPart()
+	pusher.pushBranch("d2", false)
+	pusher.refuses(api.CodeBaseMismatch, pusher.historyHeader("c1"), mainline("d2", "c1", 2))
+	sendFirstPart()
+	pusher.pushHistory("c1", mainline("d2", "c1", 2))
+	require.Equal(w, "d2", *pusher.pushBranch("d3", true).HistoryCommit)
+	pusher.pushHistory("d2", mainline("d3", "d2", 3), added("f", "third"))
+	w.finds("/./", "d3 f +1", "c1 a.go +1")
+}
+
+func blankBranchLacksNothing(w *patchWorld) {
+	require.NoError(w, w.admin.PutRepo(w.Context(), w.repo, api.RepoSettings{History: api.HistoryReaders}))
+	w.finds("/./")
+	w.pushBranch("c1", false)
+	w.isWithheld()
+	w.pushHistory("", mainline("c1", "", 1), added("key.env", "secret"))
+	before := w.searchAs(w.admin, "secret").Snapshot
+
+	_, err := w.send(api.PushHeader{Repo: w.repo, Commit: api.NoCommit, Full: true})
+	require.NoError(w, err)
+	w.finds("/./")
+	require.Empty(w, w.searchAs(w.admin, "secret").Lag.Behind)
+	page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "type:diff secret repo:" + w.repo, Snapshot: before})
+	require.NoError(w, err)
+	require.Empty(w, page.Results)
+	require.Equal(w, []string{w.repo}, page.Withheld)
+
+	w.pushBranch("d1", true)
 	w.isWithheld()
 }
 

@@ -85,6 +85,9 @@ func (s *Server) getRepo(c *call) error {
 	if who.Role == auth.Pusher {
 		repo.Readers = nil
 	}
+	if who.Role == auth.Pusher && found.Repo.HistoryState.GetRewritten() {
+		repo.HistoryCommit = new("") // No other base is taken from it.
+	}
 	if reader.Admin {
 		c.setETag(repo.Version)
 	}

@@ -27,6 +27,9 @@ const (
 // It checks that the mainline commits form a chain from the base to the branch's commit. So all that stays of
 // the history is known to lead there, and a client never says what to delete.
 //
+// The parents are the sender's word. So after a rewrite, a token that can only push keeps nothing: it could
+// hang the purged commits under the new one, and have them shown again.
+//
 // A push that goes on from the last commit only adds files, and reads nothing of the stored tree. Any
 // other becomes a full push, of its own files and of those that the tree has up to its base.
 type historyPush struct {
@@ -101,6 +104,9 @@ func (p *push) beginHistory() error {
 	p.history, p.header, p.repeat = h, &header, false
 	if p.before.NeedsFullPush && h.base.ID != "" {
 		return api.Errorf(api.CodeBaseMismatch, `Push it whole, with "base": "".`, "the history of %s has lost data", branch.Name)
+	}
+	if h.base.ID != "" && p.sender.Owners != nil && branch.HistoryState.GetRewritten() {
+		return api.Errorf(api.CodeBaseMismatch, `Push it whole, with "base": "".`, "this token can keep nothing of the history of %s, which is new or was rewritten", branch.Name)
 	}
 	stored := p.in.cfg.Trees.Open(p.last.GetTree())
 	header.Full = h.base.ID == "" || h.base.ID != p.last.GetId()
@@ -226,7 +232,9 @@ func (h *historyPush) finish(ctx context.Context, commit *wire.Commit) error {
 		return api.Errorf(api.CodeInvalidRequest, chainHint, "the mainline ends at %q, and not at %.80q", h.last.ID, p.header.Commit)
 	}
 	commit.Id = h.last.ID
-	commit.History = &wire.HistoryEnd{Place: h.last.Place, Date: uint32(h.lastDate), Rewrites: p.before.Repo.Rewrites, BegunMs: p.out.begun.UnixMilli()}
+	commit.History = &wire.HistoryEnd{
+		Place: h.last.Place, Date: uint32(h.lastDate), Rewrites: p.before.Repo.Rewrites, BegunMs: p.out.begun.UnixMilli(), Unfinished: p.header.Unfinished,
+	}
 	if !p.header.Full || h.base.Place == 0 {
 		return nil
 	}
@@ -255,14 +263,19 @@ func (h *historyPush) keepBase(ctx context.Context) error {
 	return nil
 }
 
+// mayRewrite reports a push that gives a default branch a new commit, and doesn't vouch for a fast-forward.
+func (p *push) mayRewrite() bool {
+	return p.before.Parent == nil && p.header.Commit != p.last.GetId() && !p.header.FastForward
+}
+
 // historyCommitAfter returns api.PushResponse.HistoryCommit, for a push that has landed.
 func historyCommitAfter(p *push) *string {
 	switch state := cmp.Or(p.before.Parent, p.before.Repo).GetHistoryState(); {
 	case p.history != nil:
 		return &p.history.last.ID
-	case state != nil:
+	case state != nil && (p.sender.Owners == nil || !state.Rewritten && !p.mayRewrite()):
 		return &state.Commit
-	case p.settings.GetHistory() != wire.HistorySetting_HISTORY_OFF:
+	case state != nil, p.settings.GetHistory() != wire.HistorySetting_HISTORY_OFF:
 		return new("")
 	}
 	return nil

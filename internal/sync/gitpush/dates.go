@@ -41,7 +41,7 @@ func (p *pusher) beginDates(ctx context.Context, repo, commit, base string) (awa
 // findDates returns those of a commit that is to replace base at the server's repo. A plain folder has none.
 func (p *pusher) findDates(ctx context.Context, repo, commit, base string) dating {
 	local, isGit := p.source.content().(gitTree)
-	if !isGit || !git.IsID(commit) || commit == noCommit || commit == base && !p.needsDates {
+	if !isGit || !git.IsID(commit) || commit == api.NoCommit || commit == base && !p.needsDates {
 		return dating{}
 	}
 	if p.needsDates {

@@ -169,7 +169,7 @@ func (s *followed) hasChanged(ctx context.Context, selection Selection) bool {
 		}
 	default:
 		commit, branch, err := s.source.head(ctx)
-		isPushed := isSameCommit(s.pushed, commit) || (commit == "" && s.pushed == noCommit)
+		isPushed := isSameCommit(s.pushed, commit) || (commit == "" && s.pushed == api.NoCommit)
 		if err != nil || !isPushed || branch.Ref != s.source.lastBranch {
 			return true
 		}

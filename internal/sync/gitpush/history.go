@@ -48,7 +48,7 @@ func LacksHistory(repo *api.Repo) bool {
 		(repo.HistoryWithheld || *repo.HistoryCommit != repo.AcknowledgedCommit)
 }
 
-func isGitCommit(commit string) bool { return git.IsID(commit) && commit != noCommit }
+func isGitCommit(commit string) bool { return git.IsID(commit) && commit != api.NoCommit }
 
 // narrowHistory comes before any content, and widenHistory after the branch's, which withholds a history that was rewritten.
 func (p *pusher) narrowHistory(ctx context.Context) error {

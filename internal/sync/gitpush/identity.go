@@ -144,12 +144,12 @@ func LastCommit(repo *api.Repo) string {
 // HasLostItsCommit reports a repository that an earlier release of `spur sync` emptied, with no note of what it held.
 func HasLostItsCommit(repo *api.Repo) bool {
 	origin := repo.Origin
-	return repo.AcknowledgedCommit == noCommit && origin.Held == "" && origin.Sync != "" && origin.Runner == ""
+	return repo.AcknowledgedCommit == api.NoCommit && origin.Held == "" && origin.Sync != "" && origin.Runner == ""
 }
 
 // IsBlank reports a repository that has no files to lose.
 func IsBlank(repo *api.Repo) bool {
-	return repo.AcknowledgedCommit == "" || repo.AcknowledgedCommit == noCommit
+	return repo.AcknowledgedCommit == "" || repo.AcknowledgedCommit == api.NoCommit
 }
 
 // Check returns an error unless this source may change the repository.

@@ -106,4 +106,6 @@ type Result struct {
 }
 
 // IsOf reports whether the server has this HEAD, which is "" if there is no branch.
-func (r Result) IsOf(head string) bool { return cmp.Or(head, noCommit) == cmp.Or(r.Commit, noCommit) }
+func (r Result) IsOf(head string) bool {
+	return cmp.Or(head, api.NoCommit) == cmp.Or(r.Commit, api.NoCommit)
+}

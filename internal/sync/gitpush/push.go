@@ -432,7 +432,7 @@ func (p *pusher) update(ctx context.Context, repo *api.Repo, commit string) (Res
 	base := repo.AcknowledgedCommit
 	switch {
 	case commit == "":
-		return p.replace(ctx, repo, change{commit: noCommit, full: true, files: each[file](nil)})
+		return p.replace(ctx, repo, change{commit: api.NoCommit, full: true, files: each[file](nil)})
 	case repo.Damaged:
 		return p.replace(ctx, repo, p.source.content().changes(ctx, "", commit))
 	case isSourceless(repo) && len(p.dropped) == 0:
@@ -521,7 +521,7 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 		return Result{}, err
 	}
 	header := p.header(repo, true)
-	if change.commit == noCommit {
+	if change.commit == api.NoCommit {
 		header.Origin.Held = LastCommit(repo) // It will tell whether what returns is the same.
 	}
 	if header.DropRefs && change.commit == repo.AcknowledgedCommit && *header.Origin == repo.Origin {
@@ -614,10 +614,7 @@ func Empty(ctx context.Context, c *client.Client, repo *api.Repo, wait bool) err
 			return err
 		}
 	}
-	header := api.PushHeader{Repo: repo.Name, Commit: noCommit, Base: &repo.AcknowledgedCommit, Full: true, Origin: &origin}
+	header := api.PushHeader{Repo: repo.Name, Commit: api.NoCommit, Base: &repo.AcknowledgedCommit, Full: true, Origin: &origin}
 	_, err := c.Push(ctx, client.Push{Header: header, Wait: wait})
 	return err
 }
-
-// noCommit stands for a repository whose last branch was deleted, as it does in git's own protocol.
-const noCommit = "0000000000000000000000000000000000000000"

@@ -71,6 +71,15 @@ func IsUpToRewrites(history *wire.Repo, commit *wire.Commit) bool {
 	return commit != nil && commit.History.GetRewrites() == history.Rewrites
 }
 
+// IsRewritten reports whether a history's branch may have been rewritten since the history's last push began.
+func IsRewritten(history *wire.Repo) bool {
+	end := history.Acknowledged.GetHistory()
+	if end.GetUnfinished() {
+		return history.Rewrites != end.Rewrites+1
+	}
+	return history.Rewrites != end.GetRewrites()
+}
+
 // ErrNoHistory refuses a push to a history that is off.
 func ErrNoHistory(parent string) *api.Error {
 	return api.Errorf(api.CodeNotFound, "Turn it on with 'spur repo set "+parent+" --history=readers'.", "the history of %s is off", parent)

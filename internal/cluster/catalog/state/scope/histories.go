@@ -122,12 +122,20 @@ func (s *scope) withholdHistories() {
 			continue
 		}
 		s.withheld = append(s.withheld, id)
-		if s.mayKnow(id) {
+		if s.mayKnow(id) && !s.isOfBlankBranch(id) {
 			s.histories.withheld = append(s.histories.withheld, id)
 		}
 	}
 	slices.Sort(s.withheld)
 	s.withheld = slices.Compact(s.withheld)
+}
+
+// isOfBlankBranch reports a history whose branch has no commit, at the snapshot or now. No push of it will come, and no answer lacks anything of it.
+func (s *scope) isOfBlankBranch(history uint32) bool {
+	s.groupsWork += cost.CatalogRow
+	parent := s.catalog.Repos.Brief(history, rows.Now).GetParent()
+	isBlank := func(commit *wire.Commit) bool { return commit == nil || commit.Id == api.NoCommit }
+	return isBlank(s.catalog.Repos.Brief(parent, rows.Now).GetAcknowledged()) && isBlank(s.catalog.Repos.Brief(parent, s.content).GetIndexed())
 }
 
 // withheldHistories returns wire.BeginResponse.WithheldHistories.
@@ -166,7 +174,7 @@ func (s *scope) trailingHistories() map[uint32]time.Time {
 		if len(value) == 0 {
 			value = stamped[rows.StampLen:]
 		}
-		if len(value) > 0 && s.mayKnow(id) {
+		if len(value) > 0 && s.mayKnow(id) && !s.isOfBlankBranch(id) {
 			row := &wire.Trailing{}
 			s.catalog.Rows.Decode(value, row)
 			since[id] = s.catalog.acceptedAt(time.UnixMilli(row.SinceMs), min(row.SinceAgeUs, s.catalog.Meta.AgeUs))
@@ -183,7 +191,7 @@ func (s *scope) addHistoryState(repo *wire.Repo) {
 		return
 	}
 	isLost := s.catalog.Damage.NeedsFullPush(history.Id)
-	repo.HistoryState = &wire.HistoryState{Withheld: isLost || !repos.IsUpToRewrites(history, history.Acknowledged)}
+	repo.HistoryState = &wire.HistoryState{Withheld: isLost || !repos.IsUpToRewrites(history, history.Acknowledged), Rewritten: repos.IsRewritten(history)}
 	// A host may still serve a purged commit to whoever knows its id.
 	if !isLost && (s.reader.Admin || !repo.HistoryState.Withheld) {
 		repo.HistoryState.Commit = history.Acknowledged.GetId()
