@@ -49,7 +49,8 @@ func TestTheLossOfTheStoreAndEveryMachine(t *testing.T) {
 	awaitCollected(t, c.anyBundleOf(c.backup))
 	c.awaitPushes()
 	require.Regexp(t, `backup +following`, harness.Run(t, c.AdminToken, "status", "--server", c.admin.URL).Stdout)
-	require.Contains(t, fail(t, "recover", "--data", t.TempDir(), "--store", c.backup, "--accept-loss"), "stop that first")
+	require.Contains(t, fail(t, "recover", "--data", t.TempDir(), "--store", c.backup), "stop that first")
+	require.Contains(t, fail(t, "recover", "--data", t.TempDir(), "--from", c.backup), "This is a backup", "a copy may be made while it follows")
 
 	var said string
 	var lostAt time.Time
