@@ -12,6 +12,8 @@ const (
 	ByRef      = "ref"
 	ByOrg      = "org"
 	ByLanguage = "language"
+	// ByMonth makes the count a trend, of the lines that mainline commits added and removed.
+	ByMonth = "month"
 )
 
 // The default and the limit of CountRequest.Limit.
@@ -28,7 +30,7 @@ type CountRequest struct {
 	Query string `json:"query"`
 	// Snapshot is as in SearchRequest.
 	Snapshot string `json:"snapshot,omitempty"`
-	// By is ByRepo, ByOrg, ByLanguage or ByRef, or empty for the total alone.
+	// By is ByRepo, ByOrg, ByLanguage, ByRef or ByMonth, or empty for the total alone.
 	By string `json:"by,omitempty"`
 	// Limit is the most groups to list.
 	Limit     int `json:"limit,omitzero"`
@@ -37,8 +39,8 @@ type CountRequest struct {
 
 // Normalize fills in the defaults, and returns an *Error if a field is out of range.
 func (r *CountRequest) Normalize() error {
-	if r.By != "" && r.By != ByRepo && r.By != ByOrg && r.By != ByLanguage && r.By != ByRef {
-		return Errorf(CodeInvalidRequest, "Leave it out for the total alone.", "by is %.40q, but must be ref, repo, org or language", r.By)
+	if r.By != "" && r.By != ByRepo && r.By != ByOrg && r.By != ByLanguage && r.By != ByRef && r.By != ByMonth {
+		return Errorf(CodeInvalidRequest, "Leave it out for the total alone.", "by is %.40q, but must be ref, repo, org, language or month", r.By)
 	}
 	const hint = "Leave it out for the default."
 	return cmp.Or(
@@ -67,7 +69,7 @@ type CountResponse struct {
 	Tally
 	// Exact is false if the numbers are estimates, or lack the files of missing shards.
 	Exact bool `json:"exact"`
-	// Groups is largest first. An estimate lists only those that its sample can measure.
+	// Groups is largest first, or by month oldest first. An estimate lists only those that its sample can measure.
 	Groups         []Group  `json:"groups"`
 	Partial        bool     `json:"partial"`
 	PartialReasons []string `json:"partial_reasons"`
@@ -90,4 +92,8 @@ type Group struct {
 	// Commit is set in a count by ref.
 	Commit string `json:"commit,omitempty"`
 	Tally
+	// These are set for a month, such as "2025-03", whose Files are patches. Lines is how many matched at its end.
+	Added   *int64 `json:"added,omitzero"`
+	Removed *int64 `json:"removed,omitzero"`
+	Lines   *int64 `json:"lines,omitzero"`
 }

@@ -41,3 +41,6 @@ const (
 
 // IsPatch reports a location in a history.
 func (l Location) IsPatch() bool { return l.Mainline != nil }
+
+// MaxPastChanges is the most added and removed lines that a query with rev:at.time may add up.
+const MaxPastChanges = 100_000

@@ -786,7 +786,7 @@ components:
         stats: {$ref: "#/components/schemas/Stats"}
     Result:
       type: object
-      required: [blob, language, locations, lines]
+      required: [language, locations, lines]
       properties:
         blob: {$ref: "#/components/schemas/BlobID"}
         language: {type: string}
@@ -808,9 +808,9 @@ components:
         mainline: {type: boolean, description: "Only for a patch, whose commit made the change. It is false for a side commit."}
     Line:
       type: object
-      required: [number, text, offset, ranges]
+      required: [text, offset, ranges]
       properties:
-        number: {type: integer, minimum: 1}
+        number: {type: integer, minimum: 1, description: Absent with rev:at.time.}
         sign: {type: string, enum: ["+", "-"], description: "Only in a patch. number is in the new file for +, and in the old for -."}
         text: {type: string}
         offset: {type: integer, description: Where text starts in a line that was cut to a window.}
@@ -881,7 +881,7 @@ components:
         timeout_ms: {type: integer, minimum: 0, maximum: 300000, default: 300000}
     ExportFile:
       type: object
-      required: [repo, commit, path, blob, lines]
+      required: [repo, commit, path, lines]
       properties:
         repo: {type: string}
         ref: {type: string, description: "Absent on a default branch. Otherwise repo is a long name, which ends with this."}
@@ -917,7 +917,7 @@ components:
         stale: {$ref: "#/components/schemas/Stale"}
         cursor: {type: string, description: Resumes an export that ended at its deadline.}
 
-    By: {type: string, enum: [repo, org, language, ref]}
+    By: {type: string, enum: [repo, org, language, ref, month]}
     GroupLimit: {type: integer, minimum: 1, maximum: 100000, default: 1000, description: The most groups to list.}
     Bound: {type: integer, format: int64, description: Given with an estimate. The true number lies between low and high 99 times in 100.}
     CountRequest:
@@ -1007,6 +1007,9 @@ components:
         files: {type: integer, format: int64}
         low: {$ref: "#/components/schemas/Bound"}
         high: {$ref: "#/components/schemas/Bound"}
+        added: {type: integer, format: int64, description: "In a month, the matching lines that mainline commits added."}
+        removed: {type: integer, format: int64}
+        lines: {type: integer, format: int64, description: "How many matched at the month's end."}
 
     Tree:
       type: object

@@ -125,7 +125,8 @@ type SearchResponse struct {
 
 // Result is one distinct file content, wherever it occurs.
 type Result struct {
-	Blob string `json:"blob"`
+	// Blob is empty with rev:at.time, where a result is one file.
+	Blob string `json:"blob,omitempty"`
 	// Language is that of the first location.
 	Language string `json:"language"`
 	// Locations are those that the caller can read and that satisfy the query, best first.
@@ -156,8 +157,8 @@ type Location struct {
 
 // Line is a matching line.
 type Line struct {
-	// Number counts from 1.
-	Number int `json:"number"`
+	// Number counts from 1. It is 0 with rev:at.time.
+	Number int `json:"number,omitzero"`
 	// Sign is set in a patch. Number is in the new file with SignAdded, and in the old with SignRemoved.
 	Sign string `json:"sign,omitempty"`
 	Text string `json:"text"`
@@ -269,7 +270,7 @@ type ExportFile struct {
 	PathBase64 []byte    `json:"path_base64,omitempty"`
 	Date       time.Time `json:"date,omitzero"`
 	Mainline   *bool     `json:"mainline,omitzero"`
-	Blob       string    `json:"blob"`
+	Blob       string    `json:"blob,omitempty"`
 	Lines      []Line    `json:"lines"`
 	Lossy      bool      `json:"lossy,omitzero"`
 	// MoreLines says that Lines stops early, because the file's shard went missing or the export failed.

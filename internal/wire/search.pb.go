@@ -30,6 +30,8 @@ const (
 	CountRequest_REPO     CountRequest_By = 1
 	CountRequest_OWNER    CountRequest_By = 2
 	CountRequest_LANGUAGE CountRequest_By = 3
+	// Only for patches. A Group's id is its date.Date's Month.
+	CountRequest_MONTH CountRequest_By = 4
 )
 
 // Enum value maps for CountRequest_By.
@@ -39,12 +41,14 @@ var (
 		1: "REPO",
 		2: "OWNER",
 		3: "LANGUAGE",
+		4: "MONTH",
 	}
 	CountRequest_By_value = map[string]int32{
 		"NOTHING":  0,
 		"REPO":     1,
 		"OWNER":    2,
 		"LANGUAGE": 3,
+		"MONTH":    4,
 	}
 )
 
@@ -2251,8 +2255,11 @@ type Group struct {
 	Id       uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Language string `protobuf:"bytes,2,opt,name=language,proto3" json:"language,omitempty"`
 	// The first repository with one of the locations. It gives an owner its name, and breaks ties.
-	Repo          uint32 `protobuf:"varint,3,opt,name=repo,proto3" json:"repo,omitempty"`
-	Files         uint64 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	Repo  uint32 `protobuf:"varint,3,opt,name=repo,proto3" json:"repo,omitempty"`
+	Files uint64 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	// For a month: the matching lines of its patches.
+	Added         uint64 `protobuf:"varint,700,opt,name=added,proto3" json:"added,omitempty"`
+	Removed       uint64 `protobuf:"varint,701,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2311,6 +2318,20 @@ func (x *Group) GetRepo() uint32 {
 func (x *Group) GetFiles() uint64 {
 	if x != nil {
 		return x.Files
+	}
+	return 0
+}
+
+func (x *Group) GetAdded() uint64 {
+	if x != nil {
+		return x.Added
+	}
+	return 0
+}
+
+func (x *Group) GetRemoved() uint64 {
+	if x != nil {
+		return x.Removed
 	}
 	return 0
 }
@@ -3432,7 +3453,7 @@ const file_search_proto_rawDesc = "" +
 	"\areading\x18\x99\x05 \x01(\v2\r.spur.ReadingR\areading\"3\n" +
 	"\aReading\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\rR\x04part\x12\x14\n" +
-	"\x05lines\x18\x02 \x01(\fR\x05lines\"\x9b\x02\n" +
+	"\x05lines\x18\x02 \x01(\fR\x05lines\"\xa6\x02\n" +
 	"\fCountRequest\x12\x1e\n" +
 	"\x04view\x18\x01 \x01(\v2\n" +
 	".spur.ViewR\x04view\x12\x16\n" +
@@ -3441,12 +3462,13 @@ const file_search_proto_rawDesc = "" +
 	"\x04rate\x18\x04 \x01(\x01R\x04rate\x12\x1b\n" +
 	"\tbudget_us\x18\x05 \x01(\x04R\bbudgetUs\x12\x1b\n" +
 	"\tbudget_ms\x18\x06 \x01(\rR\bbudgetMs\x12(\n" +
-	"\x10groups_per_shard\x18\a \x01(\rR\x0egroupsPerShard\"4\n" +
+	"\x10groups_per_shard\x18\a \x01(\rR\x0egroupsPerShard\"?\n" +
 	"\x02By\x12\v\n" +
 	"\aNOTHING\x10\x00\x12\b\n" +
 	"\x04REPO\x10\x01\x12\t\n" +
 	"\x05OWNER\x10\x02\x12\f\n" +
-	"\bLANGUAGE\x10\x03\"\xd2\x02\n" +
+	"\bLANGUAGE\x10\x03\x12\t\n" +
+	"\x05MONTH\x10\x04\"\xd2\x02\n" +
 	"\rCountResponse\x12\x1a\n" +
 	"\banswered\x18\x01 \x03(\rR\banswered\x12(\n" +
 	"\x06counts\x18\x02 \x03(\v2\x10.spur.ShardCountR\x06counts\x12\"\n" +
@@ -3463,12 +3485,14 @@ const file_search_proto_rawDesc = "" +
 	"ShardCount\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12#\n" +
-	"\x06groups\x18\x03 \x03(\v2\v.spur.GroupR\x06groups\"]\n" +
+	"\x06groups\x18\x03 \x03(\v2\v.spur.GroupR\x06groups\"\x8f\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1a\n" +
 	"\blanguage\x18\x02 \x01(\tR\blanguage\x12\x12\n" +
 	"\x04repo\x18\x03 \x01(\rR\x04repo\x12\x14\n" +
-	"\x05files\x18\x04 \x01(\x04R\x05files\"\xf6\x01\n" +
+	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x15\n" +
+	"\x05added\x18\xbc\x05 \x01(\x04R\x05added\x12\x19\n" +
+	"\aremoved\x18\xbd\x05 \x01(\x04R\aremoved\"\xf6\x01\n" +
 	"\rLookupRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12 \n" +
 	"\x05wants\x18\x02 \x03(\v2\n" +

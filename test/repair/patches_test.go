@@ -165,3 +165,17 @@ func TestAHistorysBadTreeIsRebuiltFromTheShards(t *testing.T) {
 	c.Await("the tree to be rebuilt", func(context.Context) error { return p.pushAfter(7, true) })
 	p.requireCommits()
 }
+
+func TestASumOfPatchesNeedsEveryShard(t *testing.T) {
+	t.Parallel()
+	c := launchOn(t, 1, 2, 1)
+	p := c.withPatches()
+	p.replace(0, "a")
+	c.Members(harness.Shard)[0].Kill()
+	once, err := client.New(client.Config{Server: c.admin.URL, Token: c.AdminToken, RetryFor: -1})
+	require.NoError(t, err)
+	_, trendErr := once.Count(t.Context(), api.CountRequest{Query: "needle", By: api.ByMonth})
+	_, pastErr := once.Search(t.Context(), api.SearchRequest{Query: "needle rev:at.time(2030-01-01)"})
+	require.True(t, api.HasCode(trendErr, api.CodeUnavailable), trendErr)
+	require.True(t, api.HasCode(pastErr, api.CodeUnavailable), pastErr)
+}

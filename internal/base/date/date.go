@@ -27,3 +27,12 @@ func (d Date) Time() time.Time {
 	}
 	return time.Unix(int64(d), 0).UTC()
 }
+
+// Month counts the months since the start of the year 0, in UTC. It is 0 for an Unknown date.
+func (d Date) Month() uint32 {
+	if d == Unknown {
+		return 0
+	}
+	year, month, _ := d.Time().Date()
+	return uint32(year*12 + int(month) - 1)
+}

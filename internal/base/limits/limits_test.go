@@ -39,7 +39,7 @@ func TestDocsStateTheLimitsOfTheCode(t *testing.T) {
 		blob.MaxSize, symbols.MaxDefinitions, tree.MaxPath, limits.LineBytes, limits.PushFiles, limits.PushBytes, limits.PushPathBytes, limits.ShardPathBytes, limits.RepoOverlengthBytes, limits.ZstdWindowBytes, api.MaxBlobList,
 		limits.Pushes, int64(limits.PushTime), int64(limits.PushQueueTime), int64(limits.PushLandTime), int64(limits.PushWaitTime),
 
-		limits.RepoNameBytes, api.MaxRefBytes, api.MaxRefs, limits.RepoRefFilesPerShard, limits.MostRepoRefFiles, limits.RefFilesPerShard, patch.MaxPathBytes, patch.MaxCommitBytes, api.MaxRefsInScope, api.MaxReposInGroups,
+		limits.RepoNameBytes, api.MaxRefBytes, api.MaxRefs, limits.RepoRefFilesPerShard, limits.MostRepoRefFiles, limits.RefFilesPerShard, patch.MaxPathBytes, patch.MaxCommitBytes, api.MaxPastChanges, api.MaxRefsInScope, api.MaxReposInGroups,
 		limits.NameBytes, limits.SourceBytes, limits.Readers, limits.TeamSize, limits.TeamMembers, limits.CommandBytes,
 		int64(limits.GrantWaitTime), int64(limits.RefilingTime), int64(limits.TokenLife), limits.Sessions, limits.RepoPage, limits.PrefixRepos, limits.Syncs, api.MaxSyncList,
 

@@ -30,8 +30,8 @@ const pageOpening = `{"results":[`
 
 func (e *encoder) beginResult(r *api.Result) {
 	e.b = appendIf(appendIf(e.b, e.results == 0, pageOpening), e.results > 0, ",")
-	e.b = appendString(append(e.b, `{"blob":`...), &r.Blob)
-	e.b = appendString(append(e.b, `,"language":`...), &r.Language)
+	e.b = appendBlob(append(e.b, '{'), &r.Blob)
+	e.b = appendString(append(e.b, `"language":`...), &r.Language)
 	e.b = append(e.b, `,"locations":[`...)
 	e.results++
 	e.items, e.inLocations = 0, true
@@ -75,8 +75,8 @@ func (e *encoder) endPage(page *api.SearchResponse) error {
 
 func (e *encoder) beginFile(f *api.ExportFile) {
 	e.b = appendLocation(e.b, &api.Location{Repo: f.Repo, Ref: f.Ref, Commit: f.Commit, Path: f.Path, PathBase64: f.PathBase64, Date: f.Date, Mainline: f.Mainline})
-	e.b = appendString(append(e.b[:len(e.b)-1], `,"blob":`...), &f.Blob)
-	e.b = append(e.b, `,"lines":[`...)
+	e.b = appendBlob(append(e.b[:len(e.b)-1], ','), &f.Blob)
+	e.b = append(e.b, `"lines":[`...)
 	e.items = 0
 }
 
@@ -87,6 +87,14 @@ func (e *encoder) endFile(f *api.ExportFile) {
 		e.b = appendString(append(e.b, `,"web_url":`...), (*string)(&f.WebURL))
 	}
 	e.b = append(e.b, "}\n"...)
+}
+
+// appendBlob writes the member and its comma, unless the id is empty.
+func appendBlob(b []byte, id *string) []byte {
+	if *id == "" {
+		return b
+	}
+	return append(appendString(append(b, `"blob":`...), id), ',')
 }
 
 func appendLocation(b []byte, l *api.Location) []byte {
@@ -109,11 +117,14 @@ func appendLocation(b []byte, l *api.Location) []byte {
 }
 
 func appendLine(b []byte, l *api.Line) []byte {
-	b = appendInt(append(b, `{"number":`...), l.Number)
-	if l.Sign != "" {
-		b = appendString(append(b, `,"sign":`...), &l.Sign)
+	b = append(b, '{')
+	if l.Number != 0 {
+		b = append(appendInt(append(b, `"number":`...), l.Number), ',')
 	}
-	b = appendString(append(b, `,"text":`...), &l.Text)
+	if l.Sign != "" {
+		b = append(appendString(append(b, `"sign":`...), &l.Sign), ',')
+	}
+	b = appendString(append(b, `"text":`...), &l.Text)
 	b = appendInt(append(b, `,"offset":`...), l.Offset)
 	b = appendIf(b, l.Truncated, `,"truncated":true`)
 	b = appendList(b, `,"ranges":`, l.Ranges, appendRange)

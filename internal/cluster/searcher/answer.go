@@ -82,27 +82,30 @@ func (j *job) describeIDs(ctx context.Context, ids []uint32) (all []*wire.RepoNa
 
 // answer returns what follows the results that have been delivered.
 func (p *page) answer() (resp *api.SearchResponse, err error) {
-	resp = &api.SearchResponse{Commits: p.commits, WebURLs: p.webURLs}
-	for _, repo := range p.begin.Named {
-		resp.Commits[repo.Name] = repo.Commit
-	}
 	more := len(p.hits) > p.given
-	if more {
-		resp.Cursor, err = p.cursor(p.hits[p.given-1].Key)
-		if err != nil {
-			return nil, err
-		}
-	}
-	closing := p.closing(
+	resp = pageFor(p.closing(
 		reason{api.ReasonLimit, more},
 		reason{api.ReasonLines, p.cutLines},
 		reason{api.ReasonLocations, p.cutLocations},
 		reason{api.ReasonAccessLost, p.passedReadable},
-	)
-	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
-	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
-	resp.DamagedRepos, resp.Stale, resp.Withheld = closing.DamagedRepos, closing.Stale, closing.Withheld
-	return resp, nil
+	))
+	resp.Commits, resp.WebURLs = p.commits, p.webURLs
+	for _, repo := range p.begin.Named {
+		resp.Commits[repo.Name] = repo.Commit
+	}
+	if more {
+		resp.Cursor, err = p.cursor(p.hits[p.given-1].Key)
+	}
+	return resp, err
+}
+
+// pageFor returns a page that says what a closing line does.
+func pageFor(closing *api.ExportDone) *api.SearchResponse {
+	return &api.SearchResponse{
+		Partial: closing.Partial, PartialReasons: closing.PartialReasons, OversizedFiles: closing.OversizedFiles,
+		Snapshot: closing.Snapshot, Shards: closing.Shards, Lag: closing.Lag, Stale: closing.Stale,
+		Damaged: closing.Damaged, DamagedRepos: closing.DamagedRepos, Withheld: closing.Withheld,
+	}
 }
 
 // reason is one of the API's partial_reasons, and whether it holds.

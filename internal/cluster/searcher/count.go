@@ -37,7 +37,7 @@ const (
 
 var groupings = map[string]wire.CountRequest_By{
 	api.ByRepo: wire.CountRequest_REPO, api.ByOrg: wire.CountRequest_OWNER, api.ByLanguage: wire.CountRequest_LANGUAGE,
-	api.ByRef: wire.CountRequest_REPO,
+	api.ByRef: wire.CountRequest_REPO, api.ByMonth: wire.CountRequest_MONTH,
 }
 
 // count counts in rounds. Each looks at a random part of all locations, whose size is
@@ -90,9 +90,13 @@ func (r round) rateFor(hits int, budget time.Duration) float64 {
 
 // Count answers a request whose defaults are filled in.
 func (s *Searcher) Count(ctx context.Context, who *wire.Credentials, req *api.CountRequest) (*api.CountResponse, error) {
+	source, err := queryToCount(req)
+	if err != nil {
+		return nil, err
+	}
 	d := s.newDriver(ctx, time.Duration(req.TimeoutMS)*time.Millisecond)
 	defer d.leave()
-	begin := &wire.BeginRequest{Credentials: who, Query: req.Query}
+	begin := &wire.BeginRequest{Credentials: who, Query: source}
 	j, err := s.enterAt(d, req.Snapshot, begin, admit.Need{Work: cost.Request + cost.Allowance})
 	if err != nil {
 		return nil, err
@@ -131,6 +135,9 @@ func (c *count) wantedHits() int {
 
 // run returns the best round of all shards that there was time for.
 func (c *count) run() (round, error) {
+	if c.by == wire.CountRequest_MONTH {
+		return c.runTrend()
+	}
 	best, err := c.firstRound()
 	for err == nil && best.rate < 1 && time.Until(c.deadline) > c.timeout/4 {
 		c.hasFewFiles = float64(*tally(best.hits(), best.rate).High)*best.scale <= mostGroups/2
@@ -208,7 +215,7 @@ func (c *count) shrinkToFit(rate float64, ask func(rate float64) (round, error))
 // askAll reserves the work that a round of all shards is expected to take, and sends it.
 func (c *count) askAll(rate float64, expected, within time.Duration) (round, error) {
 	need := c.needFor(max(expected, cost.Allowance))
-	if c.by == wire.CountRequest_REPO || c.by == wire.CountRequest_OWNER {
+	if c.by == wire.CountRequest_REPO || c.by == wire.CountRequest_OWNER || c.by == wire.CountRequest_MONTH {
 		need.Memory = min(int64(expected/cost.Group), mostGroups) * groupMemory
 	}
 	if err := c.reserve(need); err != nil {

@@ -69,10 +69,23 @@ type export struct {
 // Export gives out every matching location, or those that it reaches by its deadline, and returns the closing line.
 // Only the output knows that line's Files.
 func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.ExportRequest, out ExportOutput) (*api.ExportDone, error) {
+	if query.IsPast(req.Query) {
+		return s.exportPast(ctx, who, req, out)
+	}
+	var done *api.ExportDone
+	err := s.export(ctx, who, req, out, 0, func(ctx context.Context, e *export) (err error) {
+		done, err = e.close(ctx)
+		return err
+	})
+	return done, err
+}
+
+// export gives out the matches, and then calls finish. It holds memory until then, and so much more for an output that keeps them.
+func (s *Searcher) export(ctx context.Context, who *wire.Credentials, req *api.ExportRequest, out ExportOutput, kept int64, finish func(context.Context, *export) error) error {
 	deadline := time.Now().Add(time.Duration(cmp.Or(req.TimeoutMS, api.MaxExportMS)) * time.Millisecond)
 	state, err := parseExportCursor(req)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	request := ctx // The closing line is sent after this has returned.
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(exportGrace))
@@ -83,18 +96,18 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch}
 	begin.FirstPageEpoch = s.firstPageEpoch(req.Query, state.Search)
 	begin.PreviousEdition = isOfPreviousEdition(state.Search)
-	j, err := s.enterAt(memory, req.Snapshot, begin, admit.Need{Memory: exportMemory})
+	j, err := s.enterAt(memory, req.Snapshot, begin, admit.Need{Memory: exportMemory + kept})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := j.resume(state.Search); err != nil {
-		return nil, err
+		return err
 	}
 	if req.Cursor != "" && !s.Signer.Signed(admission(req.Query, state), state.Signature) {
-		return nil, errCursor("was not made by this cluster")
+		return errCursor("was not made by this cluster")
 	}
 	if state.Switched > j.begin.Cluster.GetSplits().GetSwitched() {
-		return nil, errCursor("is malformed")
+		return errCursor("is malformed")
 	}
 	j.gaps.oversized = int(state.Oversized)
 	j.begin.View.Background = true
@@ -107,16 +120,16 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 	if req.Cursor == "" {
 		state.Switched = j.begin.Cluster.GetSplits().GetSwitched()
 		if err := e.checkAffordable(ctx); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if err := e.drainAll(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	if err := e.checkStillKept(ctx, begin); err != nil {
-		return nil, err
+		return err
 	}
-	return e.close(ctx)
+	return finish(ctx, e)
 }
 
 // drainAll works through the runs of shards. They go by number, so that they are the same for every request.

@@ -127,7 +127,7 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 			line.Repo, line.Commit, line.Path, line.PathBase64 = at.Repo, at.Commit, at.Path, at.PathBase64
 			line.Ref, line.Date, line.Mainline = at.Ref, at.Date, at.Mainline
 			line.WebURL = api.WebURL(names[location.Repo].WebUrl)
-			if err := e.writeLine(ctx, location.Repo, &line, file); err != nil {
+			if err := e.writeLine(ctx, location, names[location.Repo], &line, file); err != nil {
 				return err
 			}
 			want.AfterLocation = location
@@ -145,7 +145,7 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 
 // writeLine writes one location with all the lines of its file, of which it has the first piece.
 // A line that has begun can't be taken back, so if it can't be finished, it ends with MoreLines.
-func (e *export) writeLine(ctx context.Context, repo uint32, line *api.ExportFile, piece *wire.File) error {
+func (e *export) writeLine(ctx context.Context, at *wire.Location, repo *wire.RepoName, line *api.ExportFile, piece *wire.File) error {
 	e.writing.Lock()
 	defer e.writing.Unlock()
 	if err := cmp.Or(ctx.Err(), e.checkDeadline()); err != nil {
@@ -154,7 +154,10 @@ func (e *export) writeLine(ctx context.Context, repo uint32, line *api.ExportFil
 	if err := e.payToWrite(ctx, len(line.Repo)+len(line.Path)+len(piece.Lines)); err != nil {
 		return err
 	}
-	e.out.BeginFile(repo, line)
+	if sum, isSum := e.out.(*pastSum); isSum {
+		sum.turnTo(at, repo)
+	}
+	e.out.BeginFile(at.Repo, line)
 	whole, err := e.writePieces(ctx, piece)
 	line.MoreLines = !whole
 	e.hasWritten = true

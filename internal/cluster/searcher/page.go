@@ -44,6 +44,9 @@ type page struct {
 
 // Search answers a request whose defaults are filled in. It writes the results to out, and returns the rest of the page.
 func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.SearchRequest, out PageOutput) (*api.SearchResponse, error) {
+	if query.IsPast(req.Query) {
+		return s.searchPast(ctx, who, req, out)
+	}
 	return s.searchFor(ctx, who, req, out, nil)
 }
 

@@ -46,6 +46,9 @@ func (c *count) answer(r round, limit int) (*api.CountResponse, error) {
 	if c.begin.View.Refs != nil && c.by == wire.CountRequest_REPO {
 		list = c.groupsOfRefs
 	}
+	if c.by == wire.CountRequest_MONTH {
+		list = listMonths
+	}
 	groups, hasMore, err := list(sumGroups(r.Counts), r, limit)
 	if err != nil {
 		return nil, err
@@ -70,6 +73,7 @@ func sumGroups(counts []*wire.ShardCount) []*wire.Group {
 		for _, group := range shard.Groups {
 			if sum := sums[group.Key()]; sum != nil {
 				sum.Files += group.Files
+				sum.Added, sum.Removed = sum.Added+group.Added, sum.Removed+group.Removed
 				sum.Repo = min(sum.Repo, group.Repo)
 			} else {
 				sums[group.Key()] = group

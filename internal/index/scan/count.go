@@ -170,6 +170,8 @@ type blobCount struct {
 	before time.Duration
 	// The budget has room for mostFiles.
 	files, mostFiles, groups int
+	// lines are set in a count by month, once a location matches.
+	lines changedLines
 }
 
 func (c *counter) perFile() time.Duration {
@@ -179,11 +181,14 @@ func (c *counter) perFile() time.Duration {
 func (c *counter) startBlob() { c.blob = blobCount{before: c.meter.Charged()} }
 
 func (c *counter) add(at locations.Ref) {
+	if c.blob.files == 0 && c.tally.by == wire.CountRequest_MONTH {
+		c.blob.lines = c.job.costMeter.countChanges()
+	}
 	if c.blob.files == 0 {
 		c.blob.mostFiles = int((c.budget - c.meter.Charged()) / c.perFile())
 	}
 	c.blob.files++
-	if _, owner := c.request.tester.settingsOf(at); c.tally.add(at, owner, c.request.query) {
+	if _, owner := c.request.tester.settingsOf(at); c.tally.add(at, owner, c.request.query, c.blob.lines) {
 		c.blob.groups++
 	}
 	if c.meter.Err() == nil && (c.blob.files > c.blob.mostFiles || c.tally.room < 0) {

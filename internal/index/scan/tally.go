@@ -16,8 +16,8 @@ type tally struct {
 	byKey  map[wire.GroupKey]*wire.Group
 }
 
-// add counts an owner's location, and reports whether it began a group.
-func (t *tally) add(at locations.Ref, owner uint32, query *compiled) (newGroup bool) {
+// add counts an owner's location, and reports whether it began a group. lines are its own, in a count by month.
+func (t *tally) add(at locations.Ref, owner uint32, query *compiled, lines changedLines) (newGroup bool) {
 	t.files++
 	var key wire.GroupKey
 	switch t.by {
@@ -29,16 +29,19 @@ func (t *tally) add(at locations.Ref, owner uint32, query *compiled) (newGroup b
 		key.ID = owner
 	case wire.CountRequest_LANGUAGE:
 		key.Language = query.languageAt(at)
+	case wire.CountRequest_MONTH:
+		key.ID = at.Date().Month()
 	}
 	if group := t.byKey[key]; group != nil {
 		group.Files++
+		group.Added, group.Removed = group.Added+lines.added, group.Removed+lines.removed
 		group.Repo = min(group.Repo, at.Repo())
 		return false
 	}
 	if t.byKey == nil {
 		t.byKey = map[wire.GroupKey]*wire.Group{}
 	}
-	group := &wire.Group{Id: key.ID, Language: key.Language, Repo: at.Repo(), Files: 1}
+	group := &wire.Group{Id: key.ID, Language: key.Language, Repo: at.Repo(), Files: 1, Added: lines.added, Removed: lines.removed}
 	t.byKey[key] = group
 	t.groups = append(t.groups, group)
 	t.room--

@@ -1,11 +1,26 @@
 package advice
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
+	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/query"
 )
+
+// ForTrend is query.Query.ForTrend for a text, with the errors of Parse.
+func ForTrend(src string) (string, error) {
+	q, err := Parse(src)
+	if err != nil {
+		return "", err
+	}
+	trend, err := q.ForTrend()
+	if fault, isRefused := errors.AsType[*query.Fault](err); isRefused {
+		return "", &api.Error{Code: api.CodeInvalidQuery, Message: fault.Message, Hint: fault.Hint}
+	}
+	return trend, err
+}
 
 // forHistory is For with type:diff. The likeliest cause of a miss is then a history that isn't there, and the rules for pasted text don't apply.
 // A history that the caller can't read gets the same words as none.
@@ -24,7 +39,7 @@ func forHistory(q *query.Query, facts Facts) Advice {
 	case len(absent) > 0:
 		hints = append(hints, fmt.Sprintf("There is no history that you can read in %s.", strings.Join(absent, " or ")), howToTurnOn)
 	case facts.Empty && mistakes.Hint == "":
-		hints = append(hints, "type:diff searches only the histories that you can read, and its words match changed lines, not paths.", howToTurnOn)
+		hints = append(hints, "Only the histories that you can read are searched, and words match their lines, not paths.", howToTurnOn)
 	}
 	return Advice{Hint: strings.Join(hints, " ")}.with(mistakes)
 }

@@ -32,6 +32,9 @@ func (q *Query) readHistory() error {
 			selectAt, q.Signs = t.At, signsOf[t.Value]
 		}
 	}
+	if past := slices.IndexFunc(q.Tokens, func(t Token) bool { return t.Kind == TokenSetting && t.isPastDate() }); past >= 0 {
+		return q.turnToPast(past)
+	}
 	if typeAt >= 0 {
 		return q.turnToHistory(typeAt)
 	}
@@ -60,9 +63,17 @@ func (q *Query) turnToHistory(at int) error {
 		}
 	}
 	q.History, q.NewestFirst = true, true
-	q.Root = join(And, q.Root, &Expr{Op: Leaf, Term: len(q.Terms)})
-	q.Terms = append(q.Terms, Term{Kind: Patch, Positive: true, At: at})
+	q.require(Term{Kind: Patch, Positive: true, At: at})
 	return nil
+}
+
+// require adds a term that the whole query needs, or with one that isn't Positive, its negation.
+func (q *Query) require(term Term) {
+	e := &Expr{Op: Leaf, Term: len(q.Terms)}
+	if !term.Positive {
+		e = &Expr{Op: Not, Kids: []*Expr{e}}
+	}
+	q.Root, q.Terms = join(And, q.Root, e), append(q.Terms, term)
 }
 
 // History reports whether the query has type:diff.

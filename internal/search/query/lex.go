@@ -242,6 +242,9 @@ func (l *lexer) term() (Token, error) {
 	} else {
 		t.Form, t.Value = Bare, unescape(l.word())
 	}
+	if l.edition == edition.Current && t.isPastDate() {
+		t.Kind = TokenSetting
+	}
 	return t, nil
 }
 

@@ -162,6 +162,8 @@ type Query struct {
 	// History is set by type:diff, which implies NewestFirst. Signs is set by select:.
 	History bool
 	Signs   patch.Signs
+	// IsPast is set by rev:at.time. The query is then one with History, for the patches whose sum is the answer.
+	IsPast bool
 
 	// Source and Tokens are the query as it was typed.
 	Source string

@@ -27,7 +27,7 @@ type RefSelector struct {
 }
 
 // IsRef reports whether t is a ref: term, in any spelling.
-func (t Token) IsRef() bool { return isRefQualifier(t.Qualifier) }
+func (t Token) IsRef() bool { return isRefQualifier(t.Qualifier) && t.Kind != TokenSetting }
 
 func isRefQualifier(name string) bool { return name == "ref" || name == "rev" || name == "branch" }
 

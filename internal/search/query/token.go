@@ -17,7 +17,7 @@ const (
 	TokenAnd
 	TokenOr
 	TokenNot
-	// TokenSetting is case:, sort:, type: or select:, which apply to the whole query.
+	// TokenSetting is case:, sort:, type:, select: or rev:at.time, which apply to the whole query.
 	TokenSetting
 )
 

@@ -1,0 +1,124 @@
+//go:build integration
+
+package api_test
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/api"
+)
+
+// beginWithChanges has changes on the first day of January, February and May 2020.
+func (w *patchWorld) beginWithChanges() {
+	w.begin("c4")
+	w.pushHistory("",
+		mainline("c1", "", 1), patchLine("a.go", "@@ -0,0 +1,4 @@\n+old twice\n+old once\n+old twice\n+other\n"), added("b.py", "old gone"),
+		api.PushLine{Commit: "s", Side: true}, added("c.go", "old side"),
+		mainline("c2", "c1", 32), patchLine("a.go", "@@ -2 +2 @@\n-old once\n+new once old\n"), patchLine("b.py", "@@ -1 +0,0 @@\n-old gone\n"),
+		mainline("c3", "c2", 32), added("d.go", "old gone"),
+		mainline("c4", "c3", 122), patchLine("a.go", "@@ -1 +0,0 @@\n-old twice\n"))
+}
+
+func trendAddsUpMonths(w *patchWorld) {
+	w.beginWithChanges()
+	trend := func(query string, limit int) (months []string) {
+		count, err := w.admin.Count(w.Context(), api.CountRequest{Query: query + " repo:" + w.repo, By: api.ByMonth, Limit: limit})
+		require.NoError(w, err)
+		require.True(w, count.Exact)
+		require.Equal(w, limit > 0, count.Partial)
+		for _, g := range count.Groups {
+			months = append(months, fmt.Sprintf("%s +%d -%d =%d", g.Name, *g.Added, *g.Removed, *g.Lines))
+		}
+		return months
+	}
+	all := []string{"2020-01 +4 -0 =4", "2020-02 +2 -2 =4", "2020-03 +0 -0 =4", "2020-04 +0 -0 =4", "2020-05 +0 -1 =3"}
+	require.Equal(w, all, trend("old", 0))
+	require.Equal(w, all, trend("(old OR /tw.ce/ OR new) type:diff is:mainline", 0))
+	require.Equal(w, all[3:], trend("old", 2))
+	require.Equal(w, []string{"2020-01 +1 -0 =1", "2020-02 +0 -1 =0"}, trend("old -lang:go", 0))
+	require.Empty(w, trend("OLD case:yes", 0))
+	hidden, err := w.clientWith("").Count(w.Context(), api.CountRequest{Query: "old org:" + w.owner, By: api.ByMonth})
+	require.NoError(w, err)
+	require.Empty(w, hidden.Groups)
+}
+
+func pastDateAddsUpPatches(w *patchWorld) {
+	w.beginWithChanges()
+	show := func(commit, path, blob string, lines []api.Line) string {
+		require.Empty(w, blob)
+		var texts []string
+		for _, line := range lines {
+			require.Equal(w, []any{0, "", "old"}, []any{line.Number, line.Sign, line.Text[line.Ranges[0][0]:line.Ranges[0][1]]})
+			texts = append(texts, line.Text)
+		}
+		return commit + " " + path + ": " + strings.Join(texts, ", ")
+	}
+	for day, want := range map[string][]string{
+		"2020-01-01":           nil,
+		"2020-02-01":           {"c1 a.go: old twice, old twice, old once", "c1 b.py: old gone"},
+		"2020-02-01T00:00:01Z": {"c2 a.go: old twice, old twice, new once old", "c3 d.go: old gone"},
+		"2030-01-01":           {"c4 a.go: old twice, new once old", "c3 d.go: old gone"},
+	} {
+		req := api.SearchRequest{Query: "(old rev:at.time(" + day + ")) org:" + w.owner, Limit: 1}
+		var paged, exported []string
+		for more := true; more; more = req.Cursor != "" {
+			page, err := w.admin.Search(w.Context(), req)
+			require.NoError(w, err)
+			require.Equal(w, page.Cursor != "", page.Partial)
+			for _, result := range page.Results {
+				paged = append(paged, show(result.Locations[0].Commit, result.Locations[0].Path, result.Blob, result.Lines))
+			}
+			req.Cursor = page.Cursor
+		}
+		require.Equal(w, want, paged, day)
+		done, err := w.admin.Export(w.Context(), req.Query, func(f *api.ExportFile) error {
+			exported = append(exported, show(f.Commit, f.Path, f.Blob, f.Lines))
+			return nil
+		})
+		require.NoError(w, err)
+		require.False(w, done.Partial)
+		require.Equal(w, want, exported, day)
+	}
+
+	w.pushBranch("d1", false)
+	req := api.SearchRequest{Query: "old rev:at.time(2030-01-01) repo:" + w.repo}
+	page, err := w.admin.Search(w.Context(), req)
+	require.NoError(w, err)
+	require.Empty(w, page.Results)
+	require.Equal(w, []string{w.repo}, page.Withheld)
+
+	w.pushHistory("", api.PushLine{Commit: "d1", Date: time.Now().Add(72 * time.Hour)}, added("f", "old and undated"))
+	page, err = w.admin.Search(w.Context(), req)
+	require.NoError(w, err)
+	require.Len(w, page.Results, 1)
+}
+
+func sumsAreWholeOrRefused(w *patchWorld) {
+	const past = " rev:at.time(2030-01-01)"
+	for _, query := range []string{"a b", "a NOT b", "a OR b lang:go", "path:x", "symbol:a", `/a\nb/`, "a after:2020-01-01", "a ref:v1", "a is:binary",
+		"a type:diff select:commit.diff.added", "a type:diff -is:mainline"} {
+		_, trendErr := w.admin.Count(w.Context(), api.CountRequest{Query: query, By: api.ByMonth})
+		_, pastErr := w.admin.Search(w.Context(), api.SearchRequest{Query: query + past})
+		require.True(w, api.HasCode(trendErr, api.CodeInvalidQuery) && api.HasCode(pastErr, api.CodeInvalidQuery), "%s: %v, %v", query, trendErr, pastErr)
+	}
+	for _, query := range []string{"a rev:at.time(yesterday)", "a -rev:at.time(2020-01-01)", "a" + past + past} {
+		_, err := w.admin.Search(w.Context(), api.SearchRequest{Query: query})
+		require.True(w, api.HasCode(err, api.CodeInvalidQuery), query)
+	}
+	_, err := w.admin.Count(w.Context(), api.CountRequest{Query: "a" + past})
+	require.True(w, api.HasCode(err, api.CodeInvalidQuery))
+
+	w.begin("c1")
+	w.pushHistory("", mainline("c1", "", 1), added("g", "y"),
+		patchLine("f", fmt.Sprintf("@@ -0,0 +1,%d @@\n", api.MaxPastChanges)+strings.Repeat("+x\n", api.MaxPastChanges)))
+	export := func(pattern string) error {
+		_, err := w.admin.Export(w.Context(), pattern+past+" repo:"+w.repo, func(*api.ExportFile) error { return nil })
+		return err
+	}
+	require.NoError(w, export("x"))
+	require.True(w, api.HasCode(export("/[xy]/"), api.CodeTooBroad))
+}
