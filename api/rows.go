@@ -2,6 +2,7 @@ package api
 
 import (
 	"iter"
+	"strconv"
 	"unicode/utf8"
 )
 
@@ -38,13 +39,21 @@ func (r Row) Separator() string {
 	return "-"
 }
 
+// Label is what stands before the row's text, such as "12:" or "+12-". With rev:at.time, which gives no numbers, it is "".
+func (r Row) Label() string {
+	if r.Number == 0 {
+		return ""
+	}
+	return r.Sign + strconv.Itoa(r.Number) + r.Separator()
+}
+
 // Rows yields the result's lines and their context in order, each once, though
 // the contexts of neighbours overlap. In a patch, each sign has its own numbers.
 func (r Result) Rows() iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		last, more := map[string]int{}, true
 		show := func(row Row) {
-			if more && row.Number > last[row.Sign] {
+			if more && (row.Number > last[row.Sign] || row.Number == 0) {
 				last[row.Sign], more = row.Number, yield(row)
 			}
 		}

@@ -29,23 +29,27 @@ func countCommand() *cobra.Command {
 	var f countFlags
 	cmd := &cobra.Command{
 		Use:   "count QUERY...",
-		Short: "Count the files or lines that match, in all or by repository, owner, language or ref",
+		Short: "Count the files or lines that match, in all or by repository, owner, language, ref or month",
 		Long: `Count the matching files that you may read. Each copy of a file counts.
 
 If the exact number would take too long, it prints an estimate: about N (LOW to HIGH).
 The true number lies between those 99 times in 100. The exit status is that of search.
 
-With --lines, count the matching lines too. That is always exact, and takes as long as an export.`,
+With --lines, count the matching lines too. That is always exact, and takes as long as an export.
+
+--by month prints a trend from the repositories' histories: the matching lines at each month's end, and
+those added and removed in it. It takes one literal or regex, or several with OR.`,
 		Example: `  spur count 'ioutil.ReadAll lang:go'
   spur count --by repo -w log4j
   spur count --by ref 'log4j-core repo:acme/api ref:v*'
-  spur count --lines --by repo -w ioutil.ReadAll`,
+  spur count --lines --by repo -w ioutil.ReadAll
+  spur count --by month ioutil.ReadAll`,
 	}
 	takeQuery(cmd)
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	f.register(flags)
-	flags.StringVar(&f.request.By, "by", "", "count each `GROUP` too: repo, org, language or ref")
+	flags.StringVar(&f.request.By, "by", "", "count each `GROUP` too: repo, org, language, ref or month")
 	// It counts lines as well as files. It is off because each file must then be read to its end, and not only to its first match; that cost
 	// wasn't measured. Turn it on to size a change of code. See journal/counts.md.
 	flags.BoolVar(&f.lines, "lines", false, "count matching lines, and then their files")
@@ -54,7 +58,7 @@ With --lines, count the matching lines too. That is always exact, and takes as l
 	// Off, since people read text. Turn it on for a script.
 	flags.BoolVar(&f.json, "json", false, "print the API's answer")
 	cmd.MarkFlagsMutuallyExclusive("lines", "timeout")
-	groups := []string{api.ByRepo, api.ByOrg, api.ByLanguage, api.ByRef}
+	groups := []string{api.ByRepo, api.ByOrg, api.ByLanguage, api.ByRef, api.ByMonth}
 	_ = cmd.RegisterFlagCompletionFunc("by", cobra.FixedCompletions(groups, cobra.ShellCompDirectiveNoFileComp))
 	return calling(cmd, f.run)
 }
@@ -65,7 +69,7 @@ func (f *countFlags) run(cmd *cobra.Command, c *client.Client, args []string) (e
 	if err != nil {
 		return err
 	}
-	if f.lines {
+	if f.lines && f.request.By != api.ByMonth {
 		return f.countLines(cmd, c)
 	}
 	counted, err := c.Count(cmd.Context(), f.request)
@@ -87,6 +91,8 @@ func (f *countFlags) print(out io.Writer, counted *api.CountResponse) error {
 	switch {
 	case f.json:
 		return printJSON(out, counted)
+	case f.request.By == api.ByMonth:
+		return printTrend(out, counted.Groups)
 	case f.request.By == "" && terminal.Is(out):
 		_, err := fmt.Fprintln(out, counted.Tally, english.PluralWord(int(counted.Files), "file", ""))
 		return outputError(err)
@@ -102,6 +108,28 @@ func (f *countFlags) print(out io.Writer, counted *api.CountResponse) error {
 		table.row(group.Tally, cmp.Or(group.Name, "(no language)"))
 	}
 	table.row(counted.Tally, "(total)")
+	return table.flush()
+}
+
+// barWidth leaves a trend's rows within 80 columns.
+const barWidth = 40
+
+func printTrend(out io.Writer, months []api.Group) error {
+	table, isTerminal := newTable(out), terminal.Is(out)
+	most := int64(1)
+	for _, month := range months {
+		most = max(most, *month.Lines)
+	}
+	if isTerminal && len(months) > 0 {
+		table.row("MONTH", "LINES", "ADDED", "REMOVED", "")
+	}
+	for _, month := range months {
+		cells := []any{month.Name, *month.Lines, *month.Added, *month.Removed}
+		if isTerminal {
+			cells = append(cells, strings.Repeat("█", int((max(*month.Lines, 0)*barWidth+most-1)/most)))
+		}
+		table.row(cells...)
+	}
 	return table.flush()
 }
 

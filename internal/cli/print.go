@@ -226,7 +226,10 @@ func (p *printer) rows(name string, result api.Result) {
 			if name != "" {
 				fmt.Fprint(p, p.ended(name, row.Separator()))
 			}
-			fmt.Fprint(p, p.paint(colorNumber, row.Sign+strconv.Itoa(row.Number))+row.Separator()+text+"\n")
+			if row.Number > 0 {
+				fmt.Fprint(p, p.paint(colorNumber, row.Sign+strconv.Itoa(row.Number))+row.Separator())
+			}
+			fmt.Fprintln(p, text)
 		}
 		last = row
 	}

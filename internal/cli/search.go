@@ -87,6 +87,7 @@ func searchCommand() *cobra.Command {
   ref:v1.2  ref:release/*          branches and tags, in place of default branches
   after:2025-03-01  before:DAY     by when a file last changed; sort:updated puts the newest first
   type:diff  select:commit.diff.added  is:mainline       the lines that commits added and removed
+  rev:at.time(2025-03-01)          the lines that matched then, without numbers
 
 A qualified name or a message with values in it also gets the results of the query
 that finds its source, under a heading. They don't count toward the exit status.
@@ -139,6 +140,9 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 		return err
 	}
 	s.request.Query = written
+	if s.vimgrep && query.IsPast(written) {
+		return errors.New("--vimgrep needs line numbers, and rev:at.time gives none")
+	}
 	if err := s.resolveContext(cmd.Flags()); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package mcpserver
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -35,7 +36,7 @@ func (l listing) text(room int) string {
 		}
 		files.WriteString("\n" + names(result))
 		for row := range result.Rows() {
-			line := fmt.Sprintf("%s%d%s%s\n", row.Sign, row.Number, row.Separator(), row.Elide(row.Text))
+			line := cmp.Or(row.Label(), "> ") + row.Elide(row.Text) + "\n" // No line of a file may pass for one of the answer's own.
 			cut = cut || row.IsCut()
 			room -= len(line)
 			if room < 0 {
@@ -103,6 +104,9 @@ func (l listing) summary(shortened, cut bool) string {
 	text := fmt.Sprintf("%s: %s, at snapshot %s.\n%s", state, english.Plural(len(l.page.Results), "file", ""), l.page.Snapshot, notes(covered))
 	if len(l.page.Results) > 0 && len(l.page.Results[0].Locations) > 0 && l.page.Results[0].Locations[0].IsPatch() {
 		text += "- Each is one commit's change to a file: +N is a line that it added, and -N one that it removed. read_file shows only the present.\n"
+	}
+	if len(l.page.Results) > 0 && l.page.Results[0].Blob == "" {
+		text += "- Each > is a line that the file had at that time, in no order. read_file shows only the present.\n"
 	}
 	if shortened {
 		text += "- The last files are listed without their lines, to save space. Ask for fewer files, lines or context.\n"

@@ -24,6 +24,7 @@ repo:owner/pay-*  org:owner/subgroup  topic:payments   groups of repositories; l
 ref:v1.2  ref:release/*  ref:*   indexed branches and tags; without it, only default branches are searched
 after:2025-03-01  before:2025-04-01  sort:updated   by the date of the last commit that changed a file; sort:updated gives the newest first
 type:diff   the lines that commits added (+) and removed (-), newest first, where history is on; narrow with select:commit.diff.added, select:commit.diff.removed or is:mainline
+rev:at.time(2025-03-01)   the lines that matched one literal or regex at that date, where history is on
 
 Examples: /func \w+Error\(/ lang:go     "connection refused" org:acme -path:test     repo:acme/api path:*.md
 

@@ -121,7 +121,8 @@ declare namespace API {
   }
 
   interface Result {
-    blob: string;
+    /** It is absent with rev:at.time, and so are the lines' numbers. */
+    blob?: string;
     language: string;
     locations: Location[];
     lines: Line[];

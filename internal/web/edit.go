@@ -16,6 +16,7 @@ type editedQuery struct {
 	ExactCase   bool     `json:"exact_case"`
 	NewestFirst bool     `json:"newest_first"`
 	History     bool     `json:"history"`
+	IsPast      bool     `json:"is_past"`
 	SelectsRefs bool     `json:"selects_refs"`
 	// Facets has an entry for "lang" and for "repo", if the query is narrowed to some.
 	Facets map[string]*facet `json:"facets"`
@@ -58,7 +59,7 @@ func describe(text string, draft *query.Draft) editedQuery {
 	parsed, err := query.Parse(text)
 	return editedQuery{
 		Query: text, Filters: append([]string{}, draft.Filters()...), ExactCase: draft.ExactCase(), NewestFirst: draft.NewestFirst(), Facets: facets,
-		History: draft.History(), SelectsRefs: err == nil && parsed.HasRefs(),
+		History: draft.History(), IsPast: err == nil && parsed.IsPast, SelectsRefs: err == nil && parsed.HasRefs(),
 	}
 }
 
@@ -78,6 +79,10 @@ func apply(draft *query.Draft, params url.Values) (string, error) {
 		draft.SetNewestFirst(params.Get("sort") == "updated")
 	case params.Has("type"):
 		draft.SetHistory(params.Get("type") == "diff")
+	case params.Has("month"):
+		err = keepToMonth(draft, params.Get("month"))
+	case params.Has("end"):
+		return atEndOf(draft, params.Get("end"))
 	default:
 		return params.Get("q"), nil
 	}

@@ -114,8 +114,53 @@ func TestEveryPusherAgreesWithGitsLogOnChanges(t *testing.T) {
 				}
 				u.awaitChanges(bob, want)
 			}
+			u.requireSumsOf(repo.Dir)
 		})
 	}
+}
+
+// requireSumsOf holds past dates and the trend to git grep.
+func (u user) requireSumsOf(repo pushtest.Dir) {
+	sorted := func(lines string) []string {
+		return slices.Sorted(slices.Values(strings.Split(strings.TrimSpace(lines), "\n")))
+	}
+	grep := func(commit string) []string {
+		return sorted(strings.ReplaceAll(repo.Git("-c", "core.quotePath=false", "grep", "needle", commit), commit+":", "acme/api/"))
+	}
+	// A commit that is later than all before it begins a date, at which its parent is the last.
+	var newest, parent string
+	for line := range strings.Lines(repo.Git("log", "--first-parent", "--reverse", "--format=%ct %H %cI")) {
+		words := strings.Fields(line)
+		if words[0] > newest && parent != "" {
+			require.Equal(u.t, grep(parent), sorted(u.must("search", "--all", "needle rev:at.time("+words[2]+")")), words[2])
+		}
+		newest, parent = max(newest, words[0]), words[1]
+	}
+	require.Equal(u.t, grep(parent), sorted(u.must("search", "--all", "needle rev:at.time(2025-04-01)")))
+	require.Equal(u.t, []string{"2025-03", fmt.Sprint(len(grep(parent)))}, strings.Fields(u.must("count", "--by=month", "needle"))[:2])
+}
+
+func TestTrendsAndPastDatesInEveryClient(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))
+	repo.At(day(1)).Commit(files{"a": "needle\nother\nneedle\n"})
+	repo.At(day(1).AddDate(0, 2, 0)).Commit(files{"a": "needle\nother\n"})
+	u.must("push", "--wait", "--history=readers", repo.Path)
+	require.Equal(t, "2025-03  2  2  0\n2025-04  2  0  0\n2025-05  1  0  1\n", u.must("count", "--by=month", "needle"))
+	require.Equal(t, 1, u.run("count", "--by=month", "absent").ExitCode)
+	require.Equal(t, 2, u.run("count", "--by=month", "needle other").ExitCode)
+
+	const past = "needle rev:at.time(2025-04-01)"
+	for flag, want := range map[string]string{"-n": "acme/api/a:needle\nacme/api/a:needle\n", "-C1": "acme/api/a:needle\nacme/api/a:needle\n", "-l": "acme/api/a\n", "-c": "acme/api/a:2\n"} {
+		require.Equal(t, want, u.must("search", flag, past), flag)
+	}
+	require.Contains(t, u.run("search", "--vimgrep", past).Stderr, "needs line numbers")
+	require.Contains(t, u.must("count", "--lines", past), "2 lines")
+
+	call := u.tools()
+	require.Contains(t, call("count", map[string]any{"query": "needle", "by": "month"}), "\n2025-03: 2 (+2 -0)\n2025-05: 1 (+0 -1)\n")
+	require.Contains(t, call("search", map[string]any{"query": past}), "date=2025-03-01\n> needle\n> needle\n")
 }
 
 // leak pushes acme/api, in whose history a key came, changed on a side branch, and went.

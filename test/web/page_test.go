@@ -75,6 +75,7 @@ func TestPage(t *testing.T) {
 		"lag and an old link":        lagAndOldLink,
 
 		"history":                          historyOfChanges,
+		"trend and past dates":             trendAndPastDates,
 		"dates and blame":                  datesAndBlame,
 		"links and repositories":           linksAndRepositories,
 		"a double click acts once":         doubleClicks,

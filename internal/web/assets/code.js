@@ -5,7 +5,7 @@ import { fill, h } from "./dom.js";
 
 /**
  * @typedef {object} Row
- * @property {number} number
+ * @property {number} number is 0 if it is unknown
  * @property {string} [sign] in a patch, where each sign has its own numbers
  * @property {string} text
  * @property {[number, number][]} [ranges] in bytes; present if the line matches
@@ -54,7 +54,7 @@ export function codeBlock(rows, language, linkTo) {
     const cells = run.map((row) => h("code", { class: [row.cut && "cut", row.truncated && "truncated"].filter(Boolean).join(" ") }));
     const lines = run.map((row, i) => {
       const href = linkTo(row.number, row.sign);
-      const number = href ? h("a", { class: "number", href, tabindex: "-1" }, String(row.number)) : h("span", { class: "number" }, String(row.number));
+      const number = href ? h("a", { class: "number", href, tabindex: "-1" }, String(row.number)) : h("span", { class: "number" }, String(row.number || ""));
       const change = row.sign === "+" ? "added" : "removed";
       const sign = !!row.sign && h("span", { class: "sign", role: "img", "aria-label": change }, row.sign);
       return h("div", { class: ["line", row.ranges && "hit", sign && change].filter(Boolean).join(" "), "data-line": String(row.number) }, number, sign, cells[i]);

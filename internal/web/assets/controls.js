@@ -112,7 +112,7 @@ function select(input) {
 
 function focusFilters() {
   document.querySelector(".filters details")?.setAttribute("open", "");
-  /** @type {HTMLElement | null} */ (document.querySelector(".filters :is(a, input)"))?.focus();
+  /** @type {HTMLElement | null} */ (document.querySelector(".filters :is(.chips, details) :is(a, input)"))?.focus();
 }
 
 /** The system's theme holds until the user picks the other. */

@@ -6,6 +6,7 @@ import { historyButton } from "./patches.js";
 import { qualifier, underFolder } from "./query.js";
 import { compareRefs, parentOf, refFilter, refLabel, refOf } from "./refs.js";
 import { tallyText } from "./totals.js";
+import { trendLink } from "./trend.js";
 
 const maxChoices = 6;
 
@@ -29,10 +30,10 @@ const filterURL = (query, filter) => searchURL(query, /^(lang|repo|ref):/.test(f
  * @param {string} query
  * @param {string[]} active the filters that it has
  * @param {import("./query.js").Facets} narrowed
- * @param {{selectsRefs: boolean, inHistory: boolean}} scope If it selects refs, their counts come first. A history has none.
+ * @param {{selectsRefs: boolean, inHistory: boolean, isPast: boolean}} scope If it selects refs, their counts come first. A history has none.
  * @param {HTMLElement | false} otherRepos a control that lists more repositories
  */
-export function filterPanel(query, active, narrowed, { selectsRefs, inHistory }, otherRepos) {
+export function filterPanel(query, active, narrowed, { selectsRefs, inHistory, isPast }, otherRepos) {
   const chips = active.map((filter) => h("a", { class: "chip", href: searchURL(query, { remove: filter }), "aria-label": `Remove ${filter}`, title: `Remove ${filter}` }, filter));
   const choice = (/** @type {string} */ filter, /** @type {string} */ label, number = "") =>
     !active.includes(filter) && h("li", {}, h("a", { href: filterURL(query, filter), title: filter }, h("span", {}, label), h("small", {}, number)));
@@ -52,7 +53,7 @@ export function filterPanel(query, active, narrowed, { selectsRefs, inHistory },
   const folded = h("details", {}, h("summary", {}, "Filters"), h("div", {}, caveat, selectsRefs && refSection,
     ...facets.map(({ title, name, example }, i) => h("section", { "data-filter": name, tabindex: "-1" }, h("h2", {}, title, h("span", { class: "unit" }, inHistory ? "patches" : "files")),
       lists[i], name === "repo" && otherRepos, typedFilter(query, title, name, example))),
-    !selectsRefs && !inHistory && refSection,
+    !selectsRefs && !inHistory && !isPast && refSection,
     inHistory && h("section", { "data-filter": "change", tabindex: "-1" }, h("h2", {}, "Only"), h("ul", {}, choice("is:mainline", "Mainline commits"))),
     h("section", { "data-filter": "topic", tabindex: "-1" }, h("h2", {}, "Topic"), typedFilter(query, "Topic", "topic", "A repository's topic")),
     h("section", { "data-filter": "is", tabindex: "-1" }, h("h2", {}, "Leave out"), h("ul", {}, ...exclusions.map(([kind, label]) => choice(`-is:${kind}`, label))))));
@@ -83,8 +84,9 @@ export function filterPanel(query, active, narrowed, { selectsRefs, inHistory },
       [...lists[i].querySelectorAll("a")].find((link) => link.getAttribute("href") === focused)?.focus({ preventScroll: true });
     });
   };
+  const inTime = !isPast && h("div", { class: "actions" }, historyButton(query, inHistory), trendLink(query));
   // The chips stay in sight when the rest is folded away.
-  const element = h("aside", { class: "filters", "aria-label": "Filters", tabindex: "-1" }, historyButton(query, inHistory), chips.length > 0 && h("div", { class: "chips" }, ...chips), folded);
+  const element = h("aside", { class: "filters", "aria-label": "Filters", tabindex: "-1" }, inTime, chips.length > 0 && h("div", { class: "chips" }, ...chips), folded);
   // If the reader has just used the panel that this one replaces, the focus returns to the same part.
   const used = document.activeElement?.closest(".filters, [data-filter]");
   const samePart = [...folded.querySelectorAll("section")].find((part) => folded.open && part.dataset.filter === used?.getAttribute("data-filter"));

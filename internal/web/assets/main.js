@@ -15,6 +15,7 @@ import { knownSession, saySignedOut, visitorSession, watchSession } from "./sess
 import { returnFromProvider, signInFromLink, signInView } from "./signin.js";
 import { statusView } from "./status.js";
 import { tokensView } from "./tokens.js";
+import { trendView } from "./trend.js";
 
 /** @typedef {import("./position.js").Position} Position */
 
@@ -37,7 +38,7 @@ import { tokensView } from "./tokens.js";
 /** @typedef {(request: {params: URLSearchParams, session: import("./session.js").Session, signal: AbortSignal, position?: Position, snapshot?: string, seen?: Seen}) => Promise<Page>} View */
 
 /** The server's routes, in web.go, are the same. */
-const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeView], ["/repos", reposView], ["/status", statusView],
+const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeView], ["/trend", trendView], ["/repos", reposView], ["/status", statusView],
   ["/tokens", tokensView], ["/oauth/authorize", consentView], ["/signin", signInView]]);
 
 /** @type {{url: string, page: Page} | undefined} */
@@ -70,7 +71,7 @@ async function render(returning) {
     signal.throwIfAborted();
     const dropped = dropIfForeign(session);
     const params = new URLSearchParams(location.search);
-    if (location.pathname === "/") setQuery(params.get("q") ?? "");
+    if (["/", "/trend"].includes(location.pathname)) setQuery(params.get("q") ?? "");
     if (session.required && !session.name) return signInView({ params, session, signal });
     if (dropped) return searchView({ params, session, signal });
     const view = views.get(location.pathname) ?? searchView;

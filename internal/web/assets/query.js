@@ -4,7 +4,7 @@ import { Refusal, request } from "./api.js";
 /**
  * One change to a query. A filter is a qualifier with its value, such as lang:go. `allow` makes it
  * an alternative to the filters of its kind, and `require` a further condition.
- * @typedef {{require?: string, allow?: string, remove?: string, case?: string, sort?: string, type?: string}} Edit
+ * @typedef {{require?: string, allow?: string, remove?: string, case?: string, sort?: string, type?: string, month?: string, end?: string}} Edit
  */
 
 /**
@@ -14,6 +14,7 @@ import { Refusal, request } from "./api.js";
  * @property {boolean} exact_case
  * @property {boolean} newest_first
  * @property {boolean} history
+ * @property {boolean} is_past
  * @property {boolean} selects_refs
  * @property {Facets} facets
  */
@@ -43,7 +44,7 @@ export async function editQuery(query, edit, signal) {
  * @returns {Edit | undefined}
  */
 export function editOf(params) {
-  const asked = [...params].find(([name]) => ["require", "allow", "remove", "case", "sort", "type"].includes(name));
+  const asked = [...params].find(([name]) => ["require", "allow", "remove", "case", "sort", "type", "month", "end"].includes(name));
   return asked && Object.fromEntries([asked]);
 }
 

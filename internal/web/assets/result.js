@@ -36,7 +36,7 @@ export function resultCard(result, origin) {
   const title = titleOf(first, result, origin);
   const inHeader = byFile(result.locations)[0].slice(0, refsInHeader);
   const header = h("header", {},
-    h("h2", {}, h("a", { class: "repo", href: treeURL({ ...place, bytes: "", commit: isPatch(first) ? "" : place.commit }) }, parentOf(first.repo)), title, refLinks(inHeader, result, origin)),
+    h("h2", {}, h("a", { class: "repo", href: treeURL({ ...place, bytes: "", commit: isOld(result) ? "" : place.commit }) }, parentOf(first.repo)), title, refLinks(inHeader, result, origin)),
     result.lossy && h("span", { class: "tag", title: "Invalid bytes are shown as \uFFFD" }, "not UTF-8"),
     result.lines.length === 0 && h("span", { class: "tag" }, "no matching lines"),
     h("span", { class: "language" }, result.language), dateOf(first),
@@ -46,6 +46,12 @@ export function resultCard(result, origin) {
   openOnClick(card, title);
   return card;
 }
+
+/**
+ * Whether a result is a patch, or a file at a past date.
+ * @param {API.Result} result
+ */
+const isOld = ({ blob, locations: [first] }) => !blob || isPatch(first);
 
 /**
  * A click on a line's text opens the file there. A drag or a double click selects text to copy, and opens nothing.
@@ -88,13 +94,13 @@ function hostLinkOf(location, lines, origin) {
 }
 
 /**
- * Spur keeps no old files, so a patch's path leads to the file as it is now.
+ * Spur keeps no old files, so the path of one leads to the file as it is now.
  * @param {API.Location} location
  * @param {API.Result} result
  * @param {Origin} origin
  */
-function titleOf(location, { blob, lines }, { snapshot }) {
-  if (!isPatch(location)) return pathLink(location, matchURL(placeOf(location, snapshot, blob), bestLine(lines)));
+function titleOf(location, result, { snapshot }) {
+  if (!isOld(result)) return pathLink(location, matchURL(placeOf(location, snapshot, result.blob), bestLine(result.lines)));
   return Object.assign(pathLink(location, fileURL({ ...placeOf(location, snapshot), commit: "" })), { title: "Open the file as it is now" });
 }
 
@@ -147,15 +153,14 @@ export function pathLink({ path }, href) {
  */
 function linesOf(result, origin, shown) {
   const place = placeOf(result.locations[0], origin.snapshot, result.blob);
-  const ofPatch = isPatch(result.locations[0]);
   const linkTo = (/** @type {number} */ number) => {
-    if (ofPatch) return "";
+    if (isOld(result)) return "";
     const line = result.lines.find((line) => line.number === number);
     return line ? matchURL(place, line) : `${fileURL(place)}#L${number}`;
   };
   const code = codeBlock(rowsOf(result.lines), result.language, linkTo);
   if (!result.more_lines) return [code];
-  if (shown === mostLines && ofPatch) return [code, origin.exporting.link("Export all, for the rest", "more")];
+  if (shown === mostLines && isOld(result)) return [code, origin.exporting.link("Export all, for the rest", "more")];
   if (shown === mostLines) return [code, h("a", { class: "more", href: matchURL(place, result.lines.at(-1)) }, "Open the file for the rest")];
 
   /** @param {HTMLButtonElement} more */
@@ -217,6 +222,7 @@ async function withMoreLines(result, { request, snapshot }) {
  * @param {API.Line[]} lines
  */
 function rowsOf(lines) {
+  if (lines.some(({ number }) => !number)) return lines.map(({ text, ranges, offset, truncated }) => ({ number: 0, text, ranges, truncated, cut: offset > 0 }));
   const matching = new Map(lines.map(({ sign, number, text, ranges, offset, truncated }) => [`${sign}${number}`, { sign, number, text, ranges, truncated, cut: offset > 0 }]));
   /** @type {Map<string, import("./code.js").Row>} */
   const rows = new Map();

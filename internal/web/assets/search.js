@@ -25,10 +25,10 @@ export async function searchView({ params, session, signal, position, snapshot =
   const request = { query, limit: 30, max_lines: firstLines, max_locations: 10, context: 1, timeout_ms: timeoutMS };
   const [found, described] = await Promise.allSettled([atOrAfter(snapshot, (at) => firstPage({ ...request, snapshot: at }, signal)), editQuery(query, {}, signal)]);
   // The results are worth showing even if the query's filters couldn't be listed.
-  const { filters: active = [], facets = {}, selects_refs: selectsRefs = false, newest_first: newestFirst = false, history: inHistory = false } = described.status === "fulfilled" ? described.value : {};
+  const { filters: active = [], facets = {}, selects_refs: selectsRefs = false, newest_first: newestFirst = false, history: inHistory = false, is_past: isPast = false } = described.status === "fulfilled" ? described.value : {};
   // Counting the other repositories asks every shard, where a search of one asks few. So it waits for a click, unless the reader has used the filters.
-  const offersOthers = !!facets.repo?.wider && !history.state?.filtered;
-  const filters = filterPanel(query, active, facets, { selectsRefs, inHistory }, offersOthers && button("Other repositories", "link others", countOthers));
+  const offersOthers = !!facets.repo?.wider && !isPast && !history.state?.filtered;
+  const filters = filterPanel(query, active, facets, { selectsRefs, inHistory, isPast }, offersOthers && button("Other repositories", "link others", countOthers));
   const from = params.get("from");
   const wayBack = !!from && h("p", { class: "from" }, "Suggested for ", h("a", { href: searchURL(from) }, h("code", {}, from)));
   const layout = (/** @type {import("./dom.js").Child[]} */ ...parts) =>
@@ -48,7 +48,7 @@ export async function searchView({ params, session, signal, position, snapshot =
   const suggested = await suggestedResults(asked, page, session, signal);
   // The suggestion's box shows the hint. It is repeated below only if it also says that the search stopped early.
   const first = suggested ? { ...page, suggestion: undefined, hint: gapsOf(page).includes("budget") ? page.hint : undefined } : page;
-  const list = resultList(asked, first, { session, filters, exporting, selectsRefs, newestFirst, inHistory, besideSuggestion: !!suggested });
+  const list = resultList(asked, first, { session, filters, exporting, selectsRefs, newestFirst, inHistory, isPast, besideSuggestion: !!suggested });
   const content = layout(suggested, ...list.parts);
   if (position) {
     await list.loadAtLeast(position.results, signal);
@@ -56,6 +56,7 @@ export async function searchView({ params, session, signal, position, snapshot =
   }
   // The results don't wait for the totals.
   const shown = async () => {
+    if (isPast) return; // It can't be counted.
     const queries = { all: needsCount(page) ? query : "", byRef: selectsRefs ? query : "" };
     list.showTotals(await fetchTotals(queries, offersOthers ? { lang: facets.lang } : facets, page.snapshot, signal));
   };
@@ -110,9 +111,9 @@ async function queryOf(params, signal) {
  * The results so far, with what is said above and below them.
  * @param {API.SearchRequest} request
  * @param {API.SearchResponse} first
- * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter, selectsRefs: boolean, newestFirst: boolean, inHistory: boolean, besideSuggestion: boolean}} context
+ * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter, selectsRefs: boolean, newestFirst: boolean, inHistory: boolean, isPast: boolean, besideSuggestion: boolean}} context
  */
-function resultList(request, first, { session, filters, exporting, selectsRefs, newestFirst, inHistory, besideSuggestion }) {
+function resultList(request, first, { session, filters, exporting, selectsRefs, newestFirst, inHistory, isPast, besideSuggestion }) {
   /** @type {API.Result[]} */
   const results = [];
   /** @type {API.Coverage} */
@@ -202,7 +203,7 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
 
   show(first, request);
   const mayHaveMatches = results.length > 0 || gapsOf(first).length > 0;
-  const actions = [!inHistory && newestFirstButton(request.query, newestFirst), exporting.link("Count lines", "count-lines", "count"), exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")];
+  const actions = [!inHistory && !isPast && newestFirstButton(request.query, newestFirst), exporting.link("Count lines", "count-lines", "count"), exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")];
   const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, ...actions));
   return { parts: [bar, exporting.report, notices, list, footer], loadAtLeast, showTotals };
 }
