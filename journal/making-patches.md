@@ -38,7 +38,8 @@ It applies once for each repository and value, which the sync's record remembers
 [The manual](../docs/performance/pushes.md#history) has the figures. No code was tuned on those three repositories.
 For eight patterns, `git log -G` named 11,810 commits, and Spur all of those. Without merges, Spur named six more. Five turned a file binary or back, which removes or adds all its lines. In the sixth, `git show` agrees with Spur.
 
-A warm first page was over 4,000 times quicker than git's whole log through the API and MCP, for all but the common word, where it was 430 times. The command line takes about 80 ms to start on that busy machine, so it was 400 to 2,800 times quicker.
+A warm first page was over 4,000 times quicker than git's whole log through the API and MCP, for all but the common word, where it was 430 times. The command line takes about 80 ms to start on that busy machine, so it was 400 to 2,800 times quicker. The page, at 116 ms, was about 450 times quicker. Both miss the goal of 1,000 for Rails and Django.
+On Rails, `rev:at.time` counted as many lines as `git grep` for three patterns at three dates.
 
 ## What failed
 
