@@ -105,7 +105,7 @@ func (l listing) summary(shortened, cut bool) string {
 	if len(l.page.Results) > 0 && len(l.page.Results[0].Locations) > 0 && l.page.Results[0].Locations[0].IsPatch() {
 		text += "- Each is one commit's change to a file: +N is a line that it added, and -N one that it removed. read_file shows only the present.\n"
 	}
-	if len(l.page.Results) > 0 && l.page.Results[0].Blob == "" {
+	if len(l.page.Results) > 0 && len(l.page.Results[0].Lines) > 0 && l.page.Results[0].Lines[0].Number == 0 {
 		text += "- Each > is a line that the file had at that time, in no order. read_file shows only the present.\n"
 	}
 	if shortened {
