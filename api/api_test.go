@@ -17,7 +17,7 @@ func encode(t *testing.T, v any) string {
 }
 
 func TestEmptyAnswerHasNoNull(t *testing.T) {
-	require.JSONEq(t, `{"results": [{"blob": "", "language": "", "locations": [], "lines": []}],
+	require.JSONEq(t, `{"results": [{"language": "", "locations": [], "lines": []}],
 		"partial": false, "partial_reasons": [], "cursor": "", "snapshot": "", "commits": {},
 		"shards": {"total": 0, "missing": 0}, "lag": {"repos": 0, "max_seconds": 0, "behind": []},
 		"stats": {"took_ms": 0}}`, encode(t, api.SearchResponse{Results: []api.Result{{}}}))
