@@ -67,9 +67,26 @@ Five names and regexes took 5 to 8 ms for a warm first page in one of those hist
 
 The index has a patch as it is, with signs and headers. A line without its sign is a substring of the stored one, and plans use no anchors, so no plan changed. The matcher is given one changed line at a time.
 
+## Trends and past dates
+
+The lines of a date are those that mainline commits before it added, less those that they removed. So neither needs more storage.
+That holds only if a line matches by its own text and its file's path. `AND`, `NOT` and patterns across lines are refused, since they depend on the rest of a file.
+
+A trend is a count in which shards add up lines by month. A file's patches lie on any shards, so `rev:at.time` is an export that the gateway adds up, again for each page.
+Both are whole or refused. A search that lacks a shard only misses results, but a sum that lacks one removal shows a line that wasn't there.
+
+We compared three names in each of those histories with `git grep`, at the start of 2012 and of 2020. All 18 answers had git's number of lines in each file, and the trends agreed.
+
+| | First time | Again |
+|---|---|---|
+| A whole trend | 18 to 110 ms | 8 to 73 ms |
+| An export of a past date | | 10 to 86 ms |
+| `git grep` in that one commit | 95 to 992 ms | |
+
 ## What remains
 
 - A rewrite that keeps some commits writes the history's whole tree anew.
 - A search without `repo:` reads the rows of all withheld and trailing histories, and is charged only for those that its caller can read.
 - A history that is withheld between two pages can make a patch that another history shares appear twice.
 - Each patch keeps the epoch at which it arrived, which no query reads yet.
+- A patch's language and class follow the attributes that its pusher sent. If they differ between a file's patches, a sum with `lang:` or `is:` has only some of them.
