@@ -39,7 +39,7 @@ func TestCountAndExportCallSites(t *testing.T) {
 	require.Contains(t, u.must("count", "--lines", "--json", "open"), `"lag":{"repos":0`)
 	require.Equal(t, "o/a/a.go\n", u.must("search", "-lw", "open", "lang:go"))
 	require.Equal(t, 1, u.run("count", "absent").ExitCode)
-	require.Contains(t, u.run("count", "--by=size", "open").Stderr, "repo, org or language")
+	require.Contains(t, u.run("count", "--by=size", "open").Stderr, "repo, org, language or month")
 
 	var cells []string
 	for _, row := range u.exportCSV("repo:o/b", "/open|1e5/") {
