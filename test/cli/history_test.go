@@ -369,3 +369,15 @@ func TestALongHistoryGoesInPartsAndSurvivesItsPushersDeath(t *testing.T) {
 	require.Contains(t, u.must("push", "--wait", repo.Path), ": 109 commits")
 	u.requireChanges(u.Admin, needles(repo))
 }
+
+func TestTheHookPassesItsHistorySettingOn(t *testing.T) {
+	t.Parallel()
+	repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))
+	repo.Commit(files{"a": "needle\n"})
+	u, runHook := startHook(t, repo)
+	token := pushtest.Folder(t, t.TempDir(), files{"token": u.AdminToken})
+	repo.Git("config", "spur.tokenFile", token.Join("token"))
+	repo.Git("config", "spur.history", "readers")
+	runHook()
+	u.awaitChanges(u.Admin, needles(repo))
+}
