@@ -24,6 +24,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [`spur up` kept a commit that its origin had dropped](a-dropped-commit-passed-for-a-named-one.md)
 - [A quota confirmed a guess](a-quota-confirmed-a-guess.md)
 - [A push token revived a purged history](a-push-token-revived-a-purged-history.md)
+- [A graft passed a purge for a fast-forward](a-graft-passed-a-purge-for-a-fast-forward.md)
 - [An empty repository made history searches partial](an-empty-repository-made-history-searches-partial.md)
 - [A remote that was added before sharing was taken for a fork's](a-first-remote-was-taken-for-a-fork.md)
 - [A secret stayed if it was scrubbed before the first shared push](a-secret-stayed-after-an-early-scrub.md)

@@ -248,6 +248,27 @@ func TestAPurgedSecretIsGoneThoughItsPusherCanSendNoHistory(t *testing.T) {
 	u.requireChanges(anyone, needles(repo))
 }
 
+func TestAGraftDoesNotPassAPurgeForAFastForward(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))
+	purged := repo.Commit(files{"key": "needle secret\n"})
+	u.must("push", "--wait", "--history=readers", repo.Path)
+	search := contract.Search{Query: "type:diff secret"}
+	before, err := u.Admin.Search(t.Context(), search)
+	require.NoError(t, err)
+	require.Len(t, before.Results, 1)
+
+	repo.Git("checkout", "--orphan", "clean")
+	root := repo.Commit(files{"key": "needle clean\n"})
+	repo.Write(files{".git/info/grafts": root + " " + purged + "\n"})
+	u.must("push", "--wait", "--repo=acme/api", repo.Path)
+	search.Snapshot = before.Snapshot
+	after, err := u.Admin.Search(t.Context(), search)
+	require.NoError(t, err)
+	require.Empty(t, after.Results)
+}
+
 func TestOnlyItsOwnFlagChangesWhoReadsAHistory(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)

@@ -25,6 +25,9 @@ const exitGrace = 5 * time.Second
 // window. An empty GIT_ASKPASS also overrides core.askPass and SSH_ASKPASS.
 var noPrompts = []string{"GIT_TERMINAL_PROMPT=0", "GIT_ASKPASS=", "SSH_ASKPASS_REQUIRE=never", "GCM_INTERACTIVE=never"}
 
+// noGrafts keeps a commit's parents its own, as --no-replace-objects does. It names no file, since git warns of any that it can open.
+const noGrafts = "GIT_GRAFT_FILE=" + os.DevNull + "/none"
+
 // Repo is a git directory: a bare repository, or a work tree's .git.
 type Repo struct {
 	Dir string
@@ -59,7 +62,7 @@ func (r Repo) Command(ctx context.Context, args ...string) *Command {
 		global = append(global, "-c", setting)
 	}
 	cmd := &Command{Cmd: exec.CommandContext(ctx, "git", slices.Concat(global, args)...), verb: args[0]}
-	cmd.Env = slices.Concat(slices.DeleteFunc(cmd.Environ(), isCallersOwn), r.Env, noPrompts, []string{"GIT_ALLOW_PROTOCOL=" + r.Protocols})
+	cmd.Env = slices.Concat(slices.DeleteFunc(cmd.Environ(), isCallersOwn), r.Env, noPrompts, []string{noGrafts, "GIT_ALLOW_PROTOCOL=" + r.Protocols})
 	cmd.Stderr = &cmd.stderr
 	// In a session of its own, git has no terminal for ssh to prompt on, and its helpers stop with it.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

@@ -34,7 +34,7 @@ func (m *Maker) Since(ctx context.Context, have, head string) (base string, comm
 	if have == head {
 		return head, nil, nil
 	}
-	// Only the source knows where a shallow clone ends. If a graft misleads it, the mainline below doesn't reach its answer.
+	// Only the source knows where a shallow clone ends. If it is misled, the mainline below doesn't reach its answer.
 	base, err = m.source.Fork(ctx, head, have)
 	if err != nil {
 		return "", nil, m.incomplete(ctx, err)
