@@ -129,7 +129,7 @@ A decision is current unless its row says that it is superseded. A record tells 
 | [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
 | [one-overload-controller](one-overload-controller.md) | How one limit on searches in flight replaced the throttles and the ramp, and what each old controller was worth |
 | [bounding-searches](bounding-searches.md) | What an overloaded gateway refuses, and the controllers that swung. **Superseded by [one-overload-controller](one-overload-controller.md)** |
-| [the-deep-cluster](the-deep-cluster.md) | How 32 full shards stand for a part of 2,000, and what their import takes |
+| [the-deep-cluster](the-deep-cluster.md) | How 32 full shards stand for a part of 2,000, and why their first import never finished |
 | [full-shards](full-shards.md) | How a few full shard machines collapsed a wide cluster, and what refuses the excess now |
 | [finding-the-leader](finding-the-leader.md) | Why late writes leave the follower catalogs alone |
 | [fan-out](fan-out.md) | How hedges and relays began. **Superseded by [one-measure-of-cost](one-measure-of-cost.md) and [owners-of-ranges](owners-of-ranges.md)** |

@@ -52,3 +52,59 @@ Aging by ordinary pushes would take about a million of them. `corpus age` joins 
 
 - A checkpoint goes at 8 MiB a second, so a full shard's first takes 20 minutes. The same goroutine saves the replica, which therefore isn't saved meanwhile.
 - A full shard's turn comes every 30 minutes, however much was pushed. At the peak that leaves 25 MB to replay, but after an import it can be gigabytes.
+
+## The first run
+
+**It failed: the import didn't finish, so nothing was searched.** It ran 90b51678 on 122 virtual machines with 179 cores, for 156 core-hours. [The manual](../docs/performance/import.md) has the import's size, rate, memory and disk.
+
+| Target | Result |
+|---|---|
+| 32 shards of 10 GB | **Missed.** They had 4.9 GB each when the time for the import ran out, after 2,744 s |
+| An import at 9 MB/s a shard, as planned | **Missed** by five times. Four successive spans of 7 to 19 minutes had 2.7, 1.3, 1.4 and 2.3 |
+| A p99 of 100 ms at the peak for ten minutes, under the checker | Not measured |
+| The same, projected over 2,000 shards | Not measured |
+| A p99 of 250 ms at 4,000 searches a second | Not measured |
+| A replica without its disk serves within 5 minutes | Not measured |
+
+All hosts were AMD EPYC, with 4 GB a core and 24 GB of free disk, in [the roles of deep.env](../deploy/lab/README.md). Their traffic went through tunnels that use their own cores, other tenants took 4 to 11% of the time, and such hosts' speeds can differ by two times.
+These weren't users' conditions: the text was generated, the store kept one copy with long timeouts, shards took no checkpoints, no delay was set between zones, and nobody searched.
+
+### Where the time went
+
+The limit is a role's CPU time in our processes, divided by its cores. It is that of this code, and not of the best possible. The shards' is **1,689 s, and the import took 1.62 times that** for what it took in.
+No host finished, so there are no times for half, 90% and the last. The shares are of the whole 2,744 s.
+
+| Role | Hosts | Its limit, s | Computing | Other work, such as sending | On disk | Other tenants | Waiting | Busy: median; most |
+|---|---|---|---|---|---|---|---|---|
+| Shards | 64 | 1,689 | 61% | 8% | 0% | 4% | 27% | 72%; 99% |
+| Catalogs and etcd | 3 | 1,545 | 57% | 10% | 0% | 11% | 22% | 79%; 80% |
+| Loaders | 4 | 659 | 24% | 4% | 0% | 8% | 64% | 33%; 47% |
+| Gateways | 6 | 375 | 14% | 9% | 0% | 10% | 68% | 28%; 54% |
+| Gateways for the import alone | 6 | 374 | 14% | 9% | 0% | 7% | 71% | 30%; 36% |
+| Store | 39 | 182 | 7% | 10% | 0% | 4% | 80% | 18%; 48% |
+
+The gateways' lines of pushes stood still for 83% of the time, waiting for the shards' backlog. The mean push spent 8.2 s in line, 0.9 reading its repository, 2.2 resolving, 0.3 being stored and 1.7 being accepted.
+
+### What stands in the way
+
+1. **A replica spent 343 ns of CPU on a unique byte,** with its locations and merges. That allows 2.9 MB/s, so even with no waiting the import needs 47 minutes. It wrote 60 GB for its 4.9, or twelve times as much.
+2. **One shard was the last, and all seem to have waited for it.** Both replicas of shard 12 were 99% busy, with 1.35 and 1.38 times the median's CPU. The next host was 93% busy, and the idlest 59%. Since it was both twins, it was probably more work and not slower machines. What work is unknown: no shard's text was over 1.02 times the mean, and three popular blobs had been spread by the end.
+3. **Every replica ran into its limit of 32 MB of unwritten text,** with disks that were about 3% busy. Staging then fails with "earlier pushes have yet to be written to the disk", and each bundle sleeps and retries by itself, with doubling pauses. The logs' ends alone hold 327,000 such warnings. The limit was meant for a stalled disk, but here merges were short of CPU. How much those pauses add to the waiting wasn't measured.
+4. **The catalogs are next.** At 405 pushes a second they used 15 ms of CPU a push in all, over 15 calls. Followers used 80 to 91% as much as the usual leader, and applying the log took only 515 to 703 s of each one's 5,025 to 6,313. Their hosts went from 50% busy to over 90%, at a lower rate of pushes.
+
+The scripts take no profile during an import, so the causes within 1, 2 and 4 are open.
+
+### Faults
+
+- The leader changed six times, with no fault staged and no process restarted.
+- One of five readings of the status showed 0 of 32 shards serving, and no content, while pushes went on. It was 90 s before a change of leader. Nobody searched, so it is unknown whether searches would have failed.
+- The other readings had only 18 to 29 shards with both replicas serving, and a gateway's gauge once had 13.
+- Gateways failed 268,000 calls for slices. Of those in the logs' ends, 93% were for a part of a bundle that the gateway didn't hold, which is then read from the store.
+- After a restart of all replicas during the import, one of shard 12 wasn't serving after 240 s. The other 63 were. The one that was timed took 9 s.
+- One upkeep of a catalog failed with "no catalog has marked the cluster's store yet", 16 minutes after the start and just after a change of leader.
+
+### Wrong guesses
+
+The plan's 9 MB/s was scaled from the compressor's speed, though the rehearsal had measured 4.2. The guard judged the import by its second minute, which was three times as fast as the whole.
+And the searches needed a finished import. Shards half full would have answered most of the question, but `spur-lab` was given no way to stop the import and play on what had arrived.
+A next run should import for a fixed time, take profiles meanwhile, and allow 100 minutes for full shards on one core.
