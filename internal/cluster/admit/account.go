@@ -9,8 +9,6 @@ const (
 	// usageMemory is the time over which a caller's usage is averaged. One who has waited in
 	// the queue must still count as having used more than one who seldom searches.
 	usageMemory = 2 * time.Second
-	// burstMemory is the same for a caller with several steps open. With usageMemory alone, a new flood could first take two seconds' share at once.
-	burstMemory = 200 * time.Millisecond
 	// pressureMemory is the time over which a caller's open steps are averaged.
 	pressureMemory = time.Second
 )
@@ -41,21 +39,20 @@ type account struct {
 	// open counts its steps that wait or are in flight, and openTime sums their seconds.
 	open     int
 	openTime fading
-	// work and burst are in seconds of one core.
-	work, burst fading
+	// work is in seconds of one core.
+	work fading
 	// stranger says that the caller has no token.
 	stranger bool
 }
 
 func newAccount(caller Caller, now time.Time) *account {
 	openTime := fading{memory: pressureMemory, sum: newcomerPressure * pressureMemory.Seconds(), asOf: now}
-	return &account{work: fading{memory: usageMemory}, burst: fading{memory: burstMemory}, openTime: openTime, stranger: caller.isAddress()}
+	return &account{work: fading{memory: usageMemory}, openTime: openTime, stranger: caller.isAddress()}
 }
 
 // charge takes a negative amount too, to give back what was reserved and not used.
 func (a *account) charge(work time.Duration, now time.Time) {
 	a.work.sum = max(0, a.work.at(now, 0)+work.Seconds())
-	a.burst.sum = max(0, a.burst.at(now, 0)+work.Seconds())
 }
 
 func (a *account) waiters() (count int) {
@@ -70,7 +67,6 @@ func (a *account) standing(now time.Time) standing {
 		open:        a.open - a.held.steps[long] - a.held.steps[longLowPriority],
 		usuallyOpen: a.openTime.at(now, float64(a.open)) / pressureMemory.Seconds(),
 		used:        a.work.at(now, 0) / usageMemory.Seconds(),
-		justUsed:    a.burst.at(now, 0) / burstMemory.Seconds(),
 		stranger:    a.stranger,
 	}
 }

@@ -306,21 +306,6 @@ func TestAFloodOfCostlyStepsGetsHalfItsShareWhileOthersSearch(t *testing.T) {
 	})
 }
 
-func TestANewFloodOfCostlyStepsIsHeldToItsShareFromTheStart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const work, lasting = 100 * time.Millisecond, 400 * time.Millisecond
-		q, flood := withEightCores(), new(outcomes)
-		searchLightly(t, q, time.Second)
-		for range 200 {
-			askInTurns(t, q, user("flooder"), Need{Work: work}, 5*time.Millisecond, flood)
-		}
-		searchLightly(t, q, lasting)
-		require.LessOrEqual(t, flood.highPriority.Load(), int32(fewOpen+1))
-		begun := flood.highPriority.Load() + flood.lowPriority.Load()
-		require.Less(t, float64(begun)*work.Seconds(), q.policy.share()*lasting.Seconds()+2*work.Seconds())
-	})
-}
-
 // As behind a slow network, or while a shard is silent. The shards must then be called missing, and not busy.
 func TestTheWindowOpensWhileStepsAreSlowAndCoresAreFree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -34,9 +34,9 @@ type standing struct {
 	// open counts its steps that wait, and its brief ones in flight. usuallyOpen is the average of all its steps of late.
 	open        int
 	usuallyOpen float64
-	// used is the cores that it has lately kept busy, and justUsed the same over a much shorter time.
-	used, justUsed float64
-	stranger       bool
+	// used is the cores that it has lately kept busy.
+	used     float64
+	stranger bool
 }
 
 // pressure is near 0 for a person, and 1 or more for each connection that never pauses. Unlike use, it doesn't fall when the caller is held back.
@@ -77,14 +77,13 @@ func (p policy) shortQueue() time.Duration {
 // would keep a flood's open steps down, so one who usually has many is heavy with a few.
 func (p policy) isHeavy(caller standing) bool {
 	floods := caller.open > manyOpen || caller.open > fewOpen && caller.usuallyOpen > manyOpen
-	bursts := caller.open > fewOpen && caller.justUsed > p.share()/2
-	return floods || bursts || caller.used > p.share()
+	return floods || caller.used > p.share()
 }
 
 // hasFloodedEnough reports whether a caller's costly steps must pause while light callers search. Much of their work is in the
 // gateway, the catalog and the kernel, which know no priority. So even one at a time slows others, if it never pauses.
 func (p policy) hasFloodedEnough(caller standing) bool {
-	return caller.open > manyOpen && max(caller.used, caller.justUsed) > p.share()/2
+	return caller.open > manyOpen && caller.used > p.share()/2
 }
 
 // isCrowdedOut reports whether all the callers are a crowd, and this one isn't among the few who press least. It is one of them.
