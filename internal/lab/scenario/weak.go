@@ -48,16 +48,16 @@ func (s *Stage) Weak(ctx context.Context, background load.Traffic, capacity floa
 		_, capacity = phase("capacity", func(t *load.Traffic) { t.Searches, t.Saturate = 0, saturatingClients })
 	}
 	calm, _ := phase("half of capacity", func(*load.Traffic) {})
-	unharmed := func(name string, change func(*load.Traffic)) {
+	unharmed := func(name string, goal float64, change func(*load.Traffic)) {
 		ordinary, _ := phase(name, change)
-		s.within(1.5, "ordinary p99 "+name, ordinary.MS(0.99), "before", calm.MS(0.99))
+		s.within(goal, "ordinary p99 "+name, ordinary.MS(0.99), "before", calm.MS(0.99))
 		s.goal(ordinary.Bad*1000 < ordinary.Count(), "%d of %d ordinary searches refused or cut short (goal under 0.1%%)", ordinary.Bad, ordinary.Count())
 	}
-	unharmed("with 5% weak regexes", func(t *load.Traffic) { t.WeakShare = 0.05 })
-	unharmed("with a flooding user", func(t *load.Traffic) { t.Flood = floodConnections })
+	unharmed("with 5% weak regexes", 1.5, func(t *load.Traffic) { t.WeakShare = 0.05 })
+	unharmed("with a flooding user", 1.2, func(t *load.Traffic) { t.Flood = floodConnections })
 	_, good := phase("3x capacity", func(t *load.Traffic) { t.Searches = 3 * capacity })
-	s.goal(good >= 0.8*capacity, "good answers in overload are %.0f%% of capacity (goal 80%%)", 100*good/capacity)
-	unharmed("straight after overload", func(t *load.Traffic) { t.Duration = min(t.Duration, 5*time.Second) })
+	s.goal(good >= 0.9*capacity, "good answers in overload are %.0f%% of capacity (goal 90%%)", 100*good/capacity)
+	unharmed("straight after overload", 1.5, func(t *load.Traffic) { t.Duration = min(t.Duration, 5*time.Second) })
 	return errors.Join(wrong, ctx.Err())
 }
 
