@@ -261,6 +261,9 @@ We repeated the tests that had run least, and those that kill or pause at times 
 All were refused as `too_broad`, after 800 to 860 ms. So we first inferred a stall. But two stalls in six runs and none in 60 suggest that the first search after the pushes is slower than later ones. We didn't trace that.
 At 2 to 5 threads a core, the test passed 15 of 15 runs. Spur refuses nothing on work that it had no time to do, so `budget` is allowed on a busy machine. The test is unchanged, and can still fail on one.
 
+We later traced each round. All 64 shards are still merging when the test asks. A refusal then needs a probe of about 25 ms of work to finish within 0.3 s, and a trial after it. At about ten threads a core the two processes did some 400 ms of work in the timeout, and 12 of 12 searches were refused.
+Beside 20 to 80 more busy loops on five cores they did 8 to 60 ms, the probe didn't finish, and 15 of 16 ended with `budget`. The first search was no slower than later ones. So the test needs about a twentieth of a core for each process. Refusing on less evidence would bring back [refusals that followed the clock](bugs/refusals-followed-the-clock.md).
+
 `TestAnOwnerIsKilledPausedCutOffAndSlow` failed once in another run, on three crowded cores. No catalog answered within 2 s, though no fault was active. It is unchanged too.
 
 One hazard was found by reading. `TestAListingOfEveryEndpointNamesEachObjectOnceThoughOneIsDown` counted on 250 `Put`s to leave no [second copy](#a-second-copy-of-an-object). With its process paused for 300 ms now and then, it failed in 1 of 6 runs.

@@ -89,7 +89,20 @@ These are three runs of each in turn, on 32 cores, before the rule for the slowe
 | To 15% of it | 4 | 1.9 | 1.0 to 3.4 |
 | To 1% | 4 | 1.8 | 1.5 to 2.7 |
 
-The goal of 1.2 is missed. A flood that gets next to nothing costs as much, though others' median is then as when calm. We guess at its first second, when 16 of its requests have high priority, and at the load generator, which also builds the flood's queries. Neither was tested.
+The goal of 1.2 is missed. A flood that gets next to nothing costs as much, though others' median is then as when calm. We guess at its first second, when 16 of its requests have high priority, and at the load generator, which also builds the flood's queries. Neither was tested then.
+
+Later we ran the flood from a program of its own, 7 s into 250 searches a second. **Its first second is the cause.** Others' p99 was 144 to 395 ms there, 46 to 70 afterwards, and 28 to 77 when calm.
+
+| Others' p99 over the flood's 8 s, ms | Runs |
+|---|---|
+| As it is | 101, 119, 161, 176, 179, 185, 272 |
+| A flood also pauses by its use in the last 200 ms | 107, 172, 180, 187 |
+| And a caller with over four steps open is heavy once that use passes its share | 86, 93, 150, 163 |
+| Or half of its share | 78, 84, 99, 103, 140, 145, 184 |
+
+So much of it is the flood's first 16 requests. The last row is the commit "Judge a new flood by its last 200 ms too", which the next one reverts. It takes priority from callers whom the manual promises it, and its median was still 2.4 times the calm p99, against 3.6.
+
+In two of four runs of the scenario, three times the capacity gave only 63 and 76% of it. The capacity was measured half a minute earlier on a shared host. At 1,700 searches a second, four runs gave 395 to 495 good answers, and 366 to 500 without the poll of wide rounds and the shorter backlog. We didn't find the cause.
 
 ## What the fixes since fed33ff0 had cost
 
