@@ -5,6 +5,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since 5d20ddae
 
+- [A lower quota for etcd met a large file](a-lower-quota-met-a-large-file.md)
+- [An unchecked start left its farewell standing](unchecked-start-left-its-farewell.md)
 - [A refill moved spread files, and their removals missed them](a-refill-moved-spread-files.md)
 - [A cut between two zones left a shard missing](a-cut-between-two-zones-left-a-shard-missing.md)
 - [A look-alike counted as the case that was typed](a-look-alike-counted-as-typed.md)

@@ -9,6 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/test/harness"
 )
@@ -54,4 +57,27 @@ func TestTheReserveLiesAboveTheQuotaThatWasAskedFor(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The default quota was once twice as high, and a file keeps the greatest size that it has had.
+func TestAFileThatGrewUnderAHigherQuotaStopsNoWrites(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t)
+	m, key := c.members[0], []byte("large")
+	kv := pb.NewKVClient(c.pool.Conn(m.addr))
+	var revision int64
+	for range 24 {
+		harness.Eventually(t, "a large write", func(ctx context.Context) error {
+			put, err := kv.Put(ctx, &pb.PutRequest{Key: key, Value: make([]byte, 1<<20)})
+			revision = put.GetHeader().GetRevision()
+			return err
+		})
+	}
+	_, err := kv.Compact(t.Context(), &pb.CompactionRequest{Revision: revision, Physical: true})
+	require.NoError(t, err)
+	m.Stop()
+	m.spawn("--etcd-quota-mib", "8")
+	c.await(m)
+	c.log = log.NewEtcd(c.pool, []string{m.addr})
+	c.write(5)
 }

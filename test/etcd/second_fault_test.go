@@ -3,6 +3,8 @@
 package etcd_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,6 +14,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/store/log"
+	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // withABareMajority runs a test on three members with one down, and on five with two.
@@ -72,6 +78,61 @@ func TestACopyOfAStoppedMemberIsNotAttestedTwice(t *testing.T) {
 		m.awaitOutput("held back from voting")
 		require.Equal(t, 1, strings.Count(m.Output(), "resume"))
 	})
+}
+
+// startUncheckedBehindTheKeeper stops a member cleanly, and starts it unchecked while the keeper of its farewell is paused.
+// It then has 50 writes that the keeper lacks. old is its disk as it had stopped.
+func startUncheckedBehindTheKeeper(t *testing.T) (m, keeper, third *member, old string) {
+	c := startTrio(t)
+	m, keeper, third, old = c.members[0], c.members[1], c.members[2], t.TempDir()
+	c.write(5)
+	third.Pause(t)
+	m.Stop()
+	third.Resume(t)
+	require.NoError(t, os.CopyFS(old, os.DirFS(m.dir)))
+	keeper.Pause(t)
+	m.spawn("--unchecked")
+	m.awaitOutput("starting unchecked")
+	c.await(m)
+	c.log = log.NewEtcd(c.pool, []string{m.addr})
+	c.write(50)
+	return m, keeper, third, old
+}
+
+// rollBackBesideTheKeeper requires that a member waits for the third, which may have the only copy of some writes.
+func rollBackBesideTheKeeper(t *testing.T, m *member, old string) {
+	m.setDisk(old)
+	before := len(m.Output())
+	m.spawn()
+	var said string
+	harness.Eventually(t, "its admission", func(context.Context) error {
+		said = m.Output()[before:]
+		if !strings.Contains(said, "held back from voting") && !strings.Contains(said, "admission=") {
+			return errors.New("it is undecided")
+		}
+		return nil
+	})
+	require.NotContains(t, said, "admission=", "an old disk votes")
+}
+
+func TestAnUncheckedStartEndsItsFarewellOnceTheKeeperAnswers(t *testing.T) {
+	t.Parallel()
+	m, keeper, third, old := startUncheckedBehindTheKeeper(t)
+	keeper.Resume(t)
+	m.awaitOutput("every member has answered")
+	m.Crash()
+	third.Crash()
+	rollBackBesideTheKeeper(t, m, old)
+}
+
+func TestAKeeperThatMissedAllOfAnUncheckedRunAttestsNoOldDisk(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "a member that was cut off for all of another's unchecked run admits that one's old disk", "an old disk votes")
+	m, keeper, third, old := startUncheckedBehindTheKeeper(t)
+	m.Crash()
+	third.Crash()
+	keeper.Resume(t)
+	rollBackBesideTheKeeper(t, m, old)
 }
 
 func TestOneOfFiveRejoinsWithAnyDiskWhileAnotherIsDown(t *testing.T) {

@@ -141,6 +141,7 @@ func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 		if unchecked {
 			m.Log.Warn("starting unchecked: if this disk is old, acknowledged writes may be lost", "overriding", err)
 			m.admitted.Store(true)
+			go m.endFarewells(ctx)
 			return m.start(false)
 		}
 		if time.Since(complained) >= complainEvery {

@@ -53,6 +53,8 @@ func (m *member) start(founding bool) (*etcdserver.EtcdServer, error) {
 	config.TickMs = uint(m.ElectionTimeout / heartbeats / time.Millisecond)
 	config.ElectionMs = config.TickMs * heartbeats
 	config.QuotaBackendBytes = log.QuotaFactor * int64(m.QuotaMiB) << 20
+	// The quota counts the file, which never shrinks by itself. One that grew under a higher quota would stop all writes, however little is in use.
+	config.BootstrapDefragThresholdMegabytes = uint(m.QuotaMiB)
 	config.SnapshotCount, config.SnapshotCatchUpEntries = raftEntries, raftEntries
 	// A compaction copies the pages of the keys in one batch, each of up to 1 MiB. That must fit well inside the catalog's reserve.
 	config.CompactionBatchLimit = max(2, log.QuotaFactor*int(m.QuotaMiB)/16)

@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+
+	"github.com/spur-search/spur/internal/base/wait"
 )
 
 // farewell is what a member's disk held when it stopped cleanly. It leaves that in the memory of other members, where no rollback reaches it.
@@ -21,6 +23,8 @@ import (
 //   - A member forgets it as soon as its owner asks for that member's state.
 //   - Any start has asked either all of its keepers, or over n/2 of the others, and so at least one keeper.
 //   - A keeper takes it only with the ticket from its last answer to the owner. So it can't arrive late, after the next start.
+//
+// Only an unchecked start may have asked no keeper. It goes on asking: see endFarewells.
 //
 // A crash leaves no farewell, and a keeper's restart loses it. The member is then admitted in another way.
 type farewell struct {
@@ -88,6 +92,28 @@ func (m *member) isAttested(ctx context.Context) bool {
 	disk, members := holding{*m.founding.Load(), m.disk.tail, m.disk.ballot}, len(m.Members)
 	others, _ := m.askOthers(ctx, func(others []state) bool { return attests(others, members, disk) || canRejoin(others, members) })
 	return attests(others, members, disk)
+}
+
+// endFarewells asks each other member until it has answered once, and so has forgotten this member's farewell.
+// Until then, a keeper would attest a copy of the disk from before this start.
+func (m *member) endFarewells(ctx context.Context) {
+	var asking sync.WaitGroup
+	for name := range m.Members {
+		if name == m.Name {
+			continue
+		}
+		asking.Go(func() {
+			for m.call(ctx, name, statePath, nil, nil) != nil {
+				if !wait.Sleep(ctx, pollPause) {
+					return
+				}
+			}
+		})
+	}
+	asking.Wait()
+	if ctx.Err() == nil {
+		m.Log.Info("every member has answered since the unchecked start")
+	}
 }
 
 // sayFarewell must be called only once etcd has stopped for good.
