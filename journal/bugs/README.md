@@ -26,6 +26,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [`spur up` kept a commit that its origin had dropped](a-dropped-commit-passed-for-a-named-one.md)
 - [A quota confirmed a guess](a-quota-confirmed-a-guess.md)
 - [A push token revived a purged history](a-push-token-revived-a-purged-history.md)
+- [A sum kept the lines that an oversized patch had removed](a-sum-kept-what-an-oversized-patch-removed.md)
 - [A graft passed a purge for a fast-forward](a-graft-passed-a-purge-for-a-fast-forward.md)
 - [An empty repository made history searches partial](an-empty-repository-made-history-searches-partial.md)
 - [A remote that was added before sharing was taken for a fork's](a-first-remote-was-taken-for-a-fork.md)

@@ -32,6 +32,7 @@ func TestPatches(t *testing.T) {
 		"a rewrite withholds":               rewriteWithholdsHistory,
 		"a rewrite during the upload":       rewriteRefusesUpload,
 		"a push token revives nothing":      pushTokenRevivesNothing,
+		"an oversized patch refuses sums":   oversizedPatchRefusesSums,
 		"a branch with no commit":           blankBranchLacksNothing,
 		"an unfinished push":                unfinishedHistoryIsWithheld,
 		"bad pushes":                        badHistoryPushesChangeNothing,

@@ -46,6 +46,26 @@ func trendAddsUpMonths(w *patchWorld) {
 	require.Empty(w, hidden.Groups)
 }
 
+// The oversized patch removed the first line, and nothing shows that.
+func oversizedPatchRefusesSums(w *patchWorld) {
+	w.begin("c3")
+	w.pushHistory("", mainline("c1", "", 1), added("big.go", "old first"), added("a.go", "old kept"),
+		mainline("c2", "c1", 32), api.PushLine{Path: "big.go", Oversized: true}, mainline("c3", "c2", 62), added("big.go", "old last"))
+	ask := func(scope, day string) []error {
+		query := "old repo:" + w.repo + " " + scope
+		past := query + " rev:at.time(" + day + ")"
+		_, searchErr := w.admin.Search(w.Context(), api.SearchRequest{Query: past})
+		_, exportErr := w.admin.Export(w.Context(), past, func(*api.ExportFile) error { return nil })
+		_, countErr := w.admin.Count(w.Context(), api.CountRequest{Query: query, By: api.ByMonth})
+		return []error{searchErr, exportErr, countErr}
+	}
+	for _, err := range ask("", "2021-01-01") {
+		require.True(w, api.HasCode(err, api.CodeTooBroad), err)
+	}
+	require.Equal(w, []error{nil, nil, nil}, ask("-path:big.go", "2021-01-01"))
+	require.Equal(w, []error{nil, nil}, ask("", "2020-01-15")[:2])
+}
+
 func pastDateAddsUpPatches(w *patchWorld) {
 	w.beginWithChanges()
 	show := func(commit, path, blob string, lines []api.Line) string {

@@ -25,6 +25,8 @@ func (s *Searcher) sumPast(ctx context.Context, who *wire.Credentials, req *api.
 			return api.Errorf(api.CodeInvalidQuery, "Run 'spur upgrade finish'.", "this cluster doesn't know rev:at.time until its upgrade is finished")
 		case sum.isCut || !e.gaps.missing.IsEmpty():
 			return errSumLacksShard()
+		case e.gaps.oversized > 0:
+			return errSumLacksPatch()
 		case e.state.AccessLost:
 			return rpc.Unavailable("a history was withheld or closed while its patches were added up")
 		case slices.ContainsFunc(e.state.Places, func(place *wire.ExportPlace) bool { return !place.Done }):

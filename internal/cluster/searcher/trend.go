@@ -3,6 +3,7 @@ package searcher
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/spur-search/spur/api"
@@ -41,12 +42,19 @@ func (c *count) runTrend() (round, error) {
 		return round{}, api.Errorf(api.CodeTooBroad, narrowing, "too many changed lines match to add them up in time")
 	case !unheard(c.shards, whole.Answered).IsEmpty():
 		return round{}, errSumLacksShard()
+	case slices.ContainsFunc(slices.Collect(maps.Values(whole.Oversized)), func(files uint32) bool { return files > 0 }):
+		return round{}, errSumLacksPatch()
 	}
 	return whole, nil
 }
 
 func errSumLacksShard() error {
 	return rpc.Unavailable("a shard is missing, and without its patches the sum would be wrong")
+}
+
+func errSumLacksPatch() error {
+	return api.Errorf(api.CodeTooBroad, "Leave that file out with -path:, or narrow the query with path:, lang: or repo:.",
+		"a file in scope was once too large to be searched, and without its patch the sum would be wrong")
 }
 
 // listMonths lists each month from the first of some groups to the last, or the latest of those. Undated patches are the oldest, and count in the first.
