@@ -108,3 +108,20 @@ The scripts take no profile during an import, so the causes within 1, 2 and 4 ar
 The plan's 9 MB/s was scaled from the compressor's speed, though the rehearsal had measured 4.2. The guard judged the import by its second minute, which was three times as fast as the whole.
 And the searches needed a finished import. Shards half full would have answered most of the question, but `spur-lab` was given no way to stop the import and play on what had arrived.
 A next run should import for a fixed time, take profiles meanwhile, and allow 100 minutes for full shards on one core.
+
+## Replicas that were only busy were taken for failing
+
+A replica with too much unwritten text reported its pushes as failing, which is right for a stalled disk. The leader then published them without it, so it stopped serving. That is the likely reason why only 13 to 29 shards had both replicas.
+Now a full replica waits, with its pushes under way, and fails them only after 10 s without room.
+
+One shard's two replicas each had a core of a very busy machine, and imported for 70 to 100 s. The two builds ran side by side, three times.
+
+| | Before | After |
+|---|---|---|
+| Readings of the status with both replicas serving | 16 of 49, 8 of 34, 13 of 33 | 40 of 49, 12 of 34, 19 of 33 |
+| With neither | None | One |
+| Warnings | 3,400, 2,257, 1,884 | 0, 345, 0 |
+| Text that the quicker replica took in, MB | 575, 396, 301 | 546, 392, 266 |
+
+So the twin drops out half as often, and the import is 1 to 12% slower, since it now waits for that twin. A twin on a much slower core still falls behind. This hasn't run on the deep cluster.
+The catalogs' CPU may have had a cause that was [fixed after this run's commit](cost-of-the-leader.md): each push's first read added up all pending pushes. Nothing has shown that either.

@@ -36,8 +36,9 @@ type replica struct {
 	// cold is set while it is being warmed, and neither answers nor reports: see warm.go.
 	cold atomic.Bool
 	// backedUp fires when a step is queued behind many others.
-	backedUp wait.Signal
-	space    space
+	backedUp  wait.Signal
+	space     space
+	unwritten unwrittenWait
 	// freeMergers counts the merges that may yet be begun. They and nextIdleLook are taken only by keepMerging.
 	freeMergers  atomic.Int32
 	nextIdleLook time.Time

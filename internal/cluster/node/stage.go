@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -32,8 +31,6 @@ const (
 	// deliveredBytes holds a few of the largest ticks.
 	deliveredBytes = 16 << 20
 )
-
-var errFull = errors.New("earlier pushes have yet to be written to the disk")
 
 // staging is one push on its way into one replica.
 type staging struct {
@@ -134,13 +131,10 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 		if len(unread.unsettled()) == 0 {
 			return nil
 		}
-		if err := lane.Acquire(ctx, weight); err != nil {
+		if err := r.unwritten.enter(ctx, lane, weight, r.engine.Staging.IsFull); err != nil {
 			return err
 		}
 		defer lane.Release(weight)
-		if r.engine.Staging.IsFull() {
-			return errFull
-		}
 		slice, err := r.fetch(ctx, shares[0], failures, timeout)
 		r.obstacles.noteRead(unread, shares[0].ref.Object, err)
 		if err != nil {
