@@ -192,7 +192,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The etcd member at {{ $labels.instance }} has no leader."
-          description: If two members have none, searches and pushes fail. Its log says what it waits for.
+          description: If a majority has none, searches and pushes fail. Its log says what it waits for.
       - alert: SpurEtcdFillsUp
         # The file shrinks only at a start, so this counts the part in use.
         expr: etcd_mvcc_db_total_size_in_use_in_bytes / (etcd_server_quota_backend_bytes > 0) > 0.25

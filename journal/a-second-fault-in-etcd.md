@@ -1,7 +1,7 @@
 # A second fault in etcd
 
 **The problem.** [A member that starts](etcd-rejoin.md) waited for both others. With one down, a clean restart of another failed 519 of 519 searches, until the first returned.
-The safety arguments are on the types `admission` and `farewell`.
+Five members mend that. With three it stays so. The safety arguments are on the type `admission`.
 
 ## Three members can't outlast a crash
 
@@ -10,9 +10,9 @@ B's disk and C's memory are the same in both. If B may vote in the first, it los
 
 A lease was considered: C knows that it led until a moment ago. But a restart outlasts an election timeout, and safety would then rest on clocks.
 
-## They can outlast a clean restart
+## Outlasting a clean restart was built, and removed
 
-We first meant to stop there. But a member that stops cleanly can leave the end of its log and its vote in another member's memory, where no rollback reaches. If its disk still has those, it has forgotten nothing.
+Commits 89bcd00e and 38a53072 have a third way to start, `resume`, which was never released. A member that stopped cleanly left a *farewell*: the end of its log and its vote in the memory of another member, its *keeper*, where no rollback reaches. If its disk still had those, and it hadn't run since, it had forgotten nothing.
 
 | Draft | Its flaw, found by reasoning |
 |---|---|
@@ -21,7 +21,12 @@ We first meant to stop there. But a member that stops cleanly can leave the end 
 | Ask while waiting, as for the other proofs | A member with an old disk may start because this one waits. So it asks before it opens its port |
 | One keeper of five | A rejoin asks only three of the four others. Two keepers can't both be missed |
 
-A clean restart now needs no change of leader either. The scene above has 0 of 227 searches fail, counted from five seconds after the restart. During the restart itself there is no majority, and requests wait.
+The scene above then had 0 of 227 searches fail, counted from five seconds after the restart. But a test from outside found two ways to lose acknowledged writes with one rolled-back disk:
+
+1. **[An unchecked start asks no keeper](bugs/unchecked-start-left-its-farewell.md).** The keeper later attested a copy of the stopped disk, and 50 of 50 writes were lost on real processes. 38a53072 had the member go on asking, which didn't help if the keeper was out of reach for the whole run.
+2. **An election counts on a waiting member to go on waiting.** One that had never reached its keeper could restart, resume, and make a quorum with a rolled-back member. This was found by reading, and not run.
+
+Keeping acknowledged writes outranks availability, and five members give the same without a further proof. So the mechanism is deleted whole.
 
 ## Five members
 
@@ -29,7 +34,9 @@ A rejoin needs a majority that runs, and no longer every member. A start with no
 Four of five would keep every committed entry, so that looked safe. It isn't: the silent member may have been elected with a vote that a rolled-back disk has forgotten, and the three that start could elect a second leader in the same term.
 Raising their terms first would mend that, and means writing into etcd's own log. We left it. A host that is gone is replaced by an empty one, as before.
 
-Five members in three zones are two, two and one. With a zone of two down, a clean restart costs its own length, and a crash stops searches until the zone returns.
+With five members, the scene above has 0 of 235 searches fail, counted from five seconds after the restart.
+
+Five members in three zones are two, two and one. With a zone of two down, any restart of a third stops searches until the zone returns.
 
 An existing cluster grows by `spur etcd move`, which needed no change.
 

@@ -60,8 +60,8 @@ tries every order of decisions instead, and fails at once.
 ## What it costs
 
 With two members down, one returning isn't enough, though a stock etcd would go on. That is the very case of the 50
-writes, so only an operator's `--unchecked` ends it. Five members, and a clean restart while
-another member is down, [came later](a-second-fault-in-etcd.md).
+writes, so only an operator's `--unchecked` ends it. Five members, of which one may restart while
+another is down, [came later](a-second-fault-in-etcd.md).
 
 Two things must answer before etcd runs, so Spur owns the peer port and hands Raft's requests on. And one hole showed
 only on rereading: started without `--members`, a folder of a trio would have skipped the check and still dialled its

@@ -5,12 +5,7 @@ It acknowledged 50 writes with the third member. Both crashed, and its disk was 
 
 **Cause.** A farewell counts once because every start asks a keeper. An unchecked start is the one that needs no answer, and the keeper then held the farewell for as long as it ran.
 
-**Fix.** After an unchecked start, the member asks each other one until it has answered.
+**Fix.** At first, the member asked each other one until it had answered (38a53072). But a keeper that is out of reach for the whole run sees just what it would if both others had been down.
+So [farewells were removed](../a-second-fault-in-etcd.md), and no member starts on a keeper's word.
 
-**Test.** `TestAnUncheckedStartEndsItsFarewellOnceTheKeeperAnswers`.
-
-**What is left.** A keeper that is out of reach for the whole run sees just what it would if both others had been down. Nothing that it knows tells the two apart, and a note on the disk is rolled back with the disk.
-That is a [known issue](../../docs/known-issues.md).
-
-So is a race that was only read. An election counts on a waiting member to go on waiting. If that member never reached its keeper, its farewell still stands, and a restart before the election has ended lets it resume.
-It could then make a quorum with a rolled-back member. The member that elects could first have the keepers forget the waiting ones' farewells, and then ask again.
+**Test.** `TestACopyOfAStoppedMemberWaitsForTheOnlyCurrentDisk`.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 // withABareMajority runs a test on three members with one down, and on five with two.
@@ -42,13 +41,25 @@ func withABareMajority(t *testing.T, test func(t *testing.T, c *cluster, running
 	}
 }
 
-func TestACleanRestartNeedsNoMemberThatIsDown(t *testing.T) {
-	withABareMajority(t, func(_ *testing.T, c *cluster, running, _ []*member) {
-		for _, m := range running {
-			m.Stop()
-			c.start(m)
-			c.write(5)
+// requireHeldBack starts a member, and requires that it waits for one that is down.
+func (m *member) requireHeldBack(t *testing.T) {
+	before := len(m.Output())
+	m.spawn()
+	var said string
+	harness.Eventually(t, "its admission", func(context.Context) error {
+		said = m.Output()[before:]
+		if !strings.Contains(said, "every member must answer") && !strings.Contains(said, "admission=") {
+			return errors.New("it is undecided")
 		}
+		return nil
+	})
+	require.NotContains(t, said, "admission=", "it votes")
+}
+
+func TestACleanRestartWaitsForTheMembersThatAreDown(t *testing.T) {
+	withABareMajority(t, func(t *testing.T, _ *cluster, running, _ []*member) {
+		running[0].Stop()
+		running[0].requireHeldBack(t)
 	})
 }
 
@@ -59,80 +70,32 @@ func TestARollbackAfterACleanStopWaitsForTheMembersThatAreDown(t *testing.T) {
 		c.write(50)
 		m.Stop()
 		m.setDisk(old)
-		m.spawn()
-		m.awaitOutput("held back from voting")
+		m.requireHeldBack(t)
 	})
 }
 
-// The copy matches the farewell exactly, and is rolled back to after a start that has used that.
-func TestACopyOfAStoppedMemberIsNotAttestedTwice(t *testing.T) {
-	withABareMajority(t, func(t *testing.T, c *cluster, running, _ []*member) {
-		m, old := running[0], t.TempDir()
-		m.Stop()
-		require.NoError(t, os.CopyFS(old, os.DirFS(m.dir)))
-		c.start(m)
-		c.write(50)
-		m.Crash()
-		m.setDisk(old)
-		m.spawn()
-		m.awaitOutput("held back from voting")
-		require.Equal(t, 1, strings.Count(m.Output(), "resume"))
-	})
-}
-
-// startUncheckedBehindTheKeeper stops a member cleanly, and starts it unchecked while the keeper of its farewell is paused.
-// It then has 50 writes that the keeper lacks. old is its disk as it had stopped.
-func startUncheckedBehindTheKeeper(t *testing.T) (m, keeper, third *member, old string) {
+// The copy is all that the member had when it stopped, and is rolled back to after a later run.
+func TestACopyOfAStoppedMemberWaitsForTheOnlyCurrentDisk(t *testing.T) {
+	t.Parallel()
 	c := startTrio(t)
-	m, keeper, third, old = c.members[0], c.members[1], c.members[2], t.TempDir()
+	m, lagging, current, old := c.members[0], c.members[1], c.members[2], t.TempDir()
 	c.write(5)
-	third.Pause(t)
 	m.Stop()
-	third.Resume(t)
 	require.NoError(t, os.CopyFS(old, os.DirFS(m.dir)))
-	keeper.Pause(t)
+	lagging.Pause(t)
 	m.spawn("--unchecked")
 	m.awaitOutput("starting unchecked")
 	c.await(m)
 	c.log = log.NewEtcd(c.pool, []string{m.addr})
 	c.write(50)
-	return m, keeper, third, old
-}
-
-// rollBackBesideTheKeeper requires that a member waits for the third, which may have the only copy of some writes.
-func rollBackBesideTheKeeper(t *testing.T, m *member, old string) {
+	m.Crash()
+	current.Crash()
+	lagging.Resume(t)
 	m.setDisk(old)
-	before := len(m.Output())
-	m.spawn()
-	var said string
-	harness.Eventually(t, "its admission", func(context.Context) error {
-		said = m.Output()[before:]
-		if !strings.Contains(said, "held back from voting") && !strings.Contains(said, "admission=") {
-			return errors.New("it is undecided")
-		}
-		return nil
-	})
-	require.NotContains(t, said, "admission=", "an old disk votes")
-}
-
-func TestAnUncheckedStartEndsItsFarewellOnceTheKeeperAnswers(t *testing.T) {
-	t.Parallel()
-	m, keeper, third, old := startUncheckedBehindTheKeeper(t)
-	keeper.Resume(t)
-	m.awaitOutput("every member has answered")
-	m.Crash()
-	third.Crash()
-	rollBackBesideTheKeeper(t, m, old)
-}
-
-func TestAKeeperThatMissedAllOfAnUncheckedRunAttestsNoOldDisk(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "a member that was cut off for all of another's unchecked run admits that one's old disk", "an old disk votes")
-	m, keeper, third, old := startUncheckedBehindTheKeeper(t)
-	m.Crash()
-	third.Crash()
-	keeper.Resume(t)
-	rollBackBesideTheKeeper(t, m, old)
+	m.requireHeldBack(t)
+	c.start(current)
+	c.await(c.members...)
+	c.requireNothingLost()
 }
 
 func TestOneOfFiveRejoinsWithAnyDiskWhileAnotherIsDown(t *testing.T) {
@@ -149,8 +112,13 @@ func TestOneOfFiveRejoinsWithAnyDiskWhileAnotherIsDown(t *testing.T) {
 		c.write(5)
 		c.start(m)
 	}
+	for _, end := range []func(*member){(*member).Stop, (*member).Crash} {
+		end(c.members[4])
+		c.write(5)
+		c.start(c.members[4])
+	}
 	c.members[3].Crash()
-	c.write(5) // Only if both vote again.
+	c.write(5) // Only if all three vote again.
 	down.Resume(t)
 	c.start(c.members[3])
 	c.requireNothingLost()

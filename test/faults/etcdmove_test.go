@@ -299,15 +299,22 @@ func TestAClusterGrowsFromThreeMembersToFiveAndOutlastsTwoFaults(t *testing.T) {
 	rolledBack := m.Follower(m.to)
 	old := rolledBack.Backup()
 	m.works()
-	m.Leader(m.to).Kill()
-	m.works()
-	if rolledBack.Running() {
-		rolledBack.Kill()
+	down := m.Leader(m.to)
+	if down == rolledBack {
+		down = m.Follower(m.to)
 	}
-	harness.ReplaceDir(t, rolledBack.Dir, old)
+	down.Kill()
 	m.works()
-	rolledBack.Start()
-	m.AwaitHealthy()
+	rollBack := func() {
+		rolledBack.Kill()
+		harness.ReplaceDir(t, rolledBack.Dir, old)
+	}
+	for _, end := range []func(){rollBack, rolledBack.Stop, rolledBack.Kill} {
+		end()
+		m.works()
+		rolledBack.Start()
+		m.AwaitHealthy()
+	}
 	stop()
 	m.end()
 }

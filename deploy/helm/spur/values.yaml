@@ -41,7 +41,7 @@ minReadySeconds: 35
 
 # The volumes of etcd are no cache.
 etcd:
-  # 3, or 5 to outlast a crash while another member is down. It can't change after the install.
+  # 3, or 5 to outlast a restart while another member is down. It can't change after the install.
   pods: 3
   storage: 16Gi
   storageClass: ""

@@ -104,7 +104,7 @@ func (h health) outage() error {
 	case len(h.etcd) == 0:
 		return api.Errorf(api.CodeUnavailable, "Start a catalog, or see its log.", "no catalog answers")
 	case !h.isQuorum(len(h.voters())):
-		return api.Errorf(api.CodeUnavailable, "Start every member: one that has crashed waits for the others. Stop no more hosts.",
+		return api.Errorf(api.CodeUnavailable, "Start every member: one that has restarted waits for the others. Stop no more hosts.",
 			"etcd has no quorum: %s", api.DescribeEtcd(h.etcd))
 	}
 	return api.Errorf(api.CodeUnavailable, "Wait, or see the catalogs' logs.", "no catalog leads, though etcd has a quorum: %s", api.DescribeEtcd(h.etcd))

@@ -27,10 +27,6 @@ const (
 type admission int
 
 const (
-	// resume is for a disk that is exactly as the member left it, which running members attest: see farewell.
-	// Nothing was forgotten, so to Raft the restart was a pause. It needs no leader, and no answer from the other members.
-	resume admission = iota + 1
-
 	// rejoin is for any disk, while a majority runs without this member. That majority changes leader, and then commits a new write.
 	//
 	// Any quorum that counted this member's earlier life shares another member with that majority. So the new leader has every
@@ -39,7 +35,7 @@ const (
 	// that term elects no second leader. The new leader has no record of what this member held. It is a follower that is behind.
 	//
 	// Of five members, one more may be down meanwhile. Of three, none: the one that runs can't know what the other two committed without it.
-	rejoin
+	rejoin admission = iota + 1
 
 	// elect is for any disk, while nobody leads. Every member must answer. Those with the longest logs start until exactly a majority
 	// runs, and the rest go on waiting. A quorum then needs every member that runs, and one of those has the longest log of all.
@@ -50,7 +46,7 @@ const (
 )
 
 func (a admission) String() string {
-	return [...]string{resume: "resume", rejoin: "rejoin", elect: "elect"}[a]
+	return [...]string{rejoin: "rejoin", elect: "elect"}[a]
 }
 
 // state is what a member tells the others.
@@ -64,9 +60,6 @@ type state struct {
 	Tail tail `json:"tail"`
 	// Founding names the Raft cluster that its log is of. It is "" until the member has learnt that.
 	Founding string `json:"founding"`
-	// Farewell is the one that it kept for the member that asks, if any. Ticket lets that member leave the next.
-	Farewell farewell `json:"farewell,omitzero"`
-	Ticket   string   `json:"ticket"`
 }
 
 // compare orders logs as Raft does. Names break ties, so all members agree on who waits.
@@ -141,7 +134,6 @@ func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 		if unchecked {
 			m.Log.Warn("starting unchecked: if this disk is old, acknowledged writes may be lost", "overriding", err)
 			m.admitted.Store(true)
-			go m.endFarewells(ctx)
 			return m.start(false)
 		}
 		if time.Since(complained) >= complainEvery {
@@ -158,10 +150,7 @@ func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 
 // admit makes one attempt to earn the right to start.
 func (m *member) admit(ctx context.Context) (admission, error) {
-	if m.admitted.Load() {
-		return resume, nil // It was attested before the peer port opened.
-	}
-	others, silence := m.askOthers(ctx, func(others []state) bool { return canRejoin(others, len(m.Members)) })
+	others, silence := m.askOthers(ctx)
 	if silence != nil && !canRejoin(others, len(m.Members)) {
 		return 0, fmt.Errorf("%w: %w", errSilence, silence)
 	}
@@ -202,8 +191,8 @@ func (m *member) proveMajority(ctx context.Context, running []state) error {
 	return nil
 }
 
-// askOthers returns the states of the members that answer, and why the rest didn't. It waits for no more once it has enough.
-func (m *member) askOthers(ctx context.Context, isEnough func([]state) bool) (others []state, silence error) {
+// askOthers returns the states of the members that answer, and why the rest didn't. It waits for no more once this member can rejoin.
+func (m *member) askOthers(ctx context.Context) (others []state, silence error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -231,7 +220,7 @@ func (m *member) askOthers(ctx context.Context, isEnough func([]state) bool) (ot
 			continue
 		}
 		others = append(others, next.state)
-		if isEnough(others) {
+		if canRejoin(others, len(m.Members)) {
 			break
 		}
 	}

@@ -96,23 +96,3 @@ func TestOnlyARunningMajorityMakesUpForASilentMember(t *testing.T) {
 	_, err = judge(self, []state{{Name: "b", Waiting: true}, {Name: "c", Waiting: true}, {Name: "d", Waiting: true}}, 5)
 	require.ErrorIs(t, err, errSilence)
 }
-
-func TestAFarewellCountsOnceAndOnlyForTheSameDisk(t *testing.T) {
-	disk := holding{"founding", tail{3, 9}, ballot{4, 1}}
-	var k keeper
-	_, stale := k.giveBack("a")
-	_, ticket := k.giveBack("a")
-	require.Error(t, k.keep("a", stale, farewell{"late", disk}))
-	require.Error(t, k.keep("b", "", farewell{"unasked", disk}))
-	require.NoError(t, k.keep("a", ticket, farewell{"one", disk}))
-	first, _ := k.giveBack("a")
-	second, _ := k.giveBack("a")
-	kept := state{Farewell: first}
-	require.True(t, attests([]state{kept}, 3, disk))
-	require.False(t, attests([]state{{Farewell: second}}, 3, disk))
-	for _, other := range []holding{{"another", disk.Tail, disk.Ballot}, {"founding", tail{3, 8}, disk.Ballot}, {"founding", disk.Tail, ballot{4, 0}}} {
-		require.False(t, attests([]state{kept}, 3, other))
-	}
-	require.True(t, attests([]state{kept, {}, kept}, 5, disk))
-	require.False(t, attests([]state{kept, {Farewell: farewell{"earlier", disk}}}, 5, disk))
-}

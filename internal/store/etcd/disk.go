@@ -31,17 +31,10 @@ type tail struct {
 // used reports whether the log has seen a leader. Term 1 only lists the members.
 func (t tail) used() bool { return t.Term > 1 }
 
-// ballot is a member's term, and whom it has voted for in that.
-type ballot struct {
-	Term uint64 `json:"term"`
-	Vote uint64 `json:"vote"`
-}
-
 // disk is a member's folder as it was when the process began.
 type disk struct {
-	dir    string
-	tail   tail
-	ballot ballot
+	dir  string
+	tail tail
 	// suspect means that the log is unreadable, or that the last start never
 	// finished, which is how a damaged database shows.
 	suspect bool
@@ -54,7 +47,7 @@ func readDisk(dir string, logger *slog.Logger) disk {
 	_, err := os.Stat(d.marker())
 	d.suspect = err == nil
 	if !d.empty() {
-		d.tail, d.ballot, err = readTail(datadir.ToWALDir(dir))
+		d.tail, err = readTail(datadir.ToWALDir(dir))
 		d.unbegun = d.suspect && err == nil && d.tail == tail{}
 		if err != nil {
 			logger.Error("the Raft log is damaged", "error", err)
@@ -92,10 +85,10 @@ func claim(config *Config) error {
 }
 
 // readRaftLog returns a snapshot and the entries that follow it. That is the newest one but skip, or else the oldest.
-func readRaftLog(dir string, skip int) (*walpb.Snapshot, []*raftpb.Entry, ballot, error) {
+func readRaftLog(dir string, skip int) (*walpb.Snapshot, []*raftpb.Entry, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil {
-		return nil, nil, ballot{}, err
+		return nil, nil, err
 	}
 	snapshot := &walpb.Snapshot{}
 	if len(snapshots) > 0 {
@@ -103,17 +96,17 @@ func readRaftLog(dir string, skip int) (*walpb.Snapshot, []*raftpb.Entry, ballot
 	}
 	reader, err := wal.OpenForRead(zap.NewNop(), dir, snapshot)
 	if err != nil {
-		return nil, nil, ballot{}, err
+		return nil, nil, err
 	}
 	defer reader.Close()
-	_, hard, entries, err := reader.ReadAll()
-	return snapshot, entries, ballot{hard.GetTerm(), hard.GetVote()}, err
+	_, _, entries, err := reader.ReadAll()
+	return snapshot, entries, err
 }
 
 // LastProposals reads the folder of a stopped member, and changes nothing in it. It returns the last entries
 // that the member was asked to append. Some may have been refused, but none that it took since the first is left out.
 func LastProposals(dir string) ([]log.Entry, error) {
-	_, records, _, err := readRaftLog(datadir.ToWALDir(dir), 1) // Nothing may follow the newest snapshot.
+	_, records, err := readRaftLog(datadir.ToWALDir(dir), 1) // Nothing may follow the newest snapshot.
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", dir, err)
 	}
@@ -131,16 +124,16 @@ func LastProposals(dir string) ([]log.Entry, error) {
 	return log.ProposedBy(txns)
 }
 
-func readTail(dir string) (tail, ballot, error) {
-	snapshot, entries, cast, err := readRaftLog(dir, 0)
+func readTail(dir string) (tail, error) {
+	snapshot, entries, err := readRaftLog(dir, 0)
 	if err != nil {
-		return tail{}, ballot{}, err
+		return tail{}, err
 	}
 	if len(entries) == 0 {
-		return tail{snapshot.GetTerm(), snapshot.GetIndex()}, cast, nil
+		return tail{snapshot.GetTerm(), snapshot.GetIndex()}, nil
 	}
 	last := entries[len(entries)-1]
-	return tail{last.GetTerm(), last.GetIndex()}, cast, nil
+	return tail{last.GetTerm(), last.GetIndex()}, nil
 }
 
 // HasData reports whether a member has ever run in a folder.

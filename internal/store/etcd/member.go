@@ -100,7 +100,6 @@ type member struct {
 	running  atomic.Pointer[running]
 	founding atomic.Pointer[string]
 	peers    *http.Client
-	keeper   keeper
 }
 
 type running struct {
@@ -125,7 +124,6 @@ func Run(ctx context.Context, config Config) error {
 	m.founding.Store(&founding)
 	m.peers = &http.Client{Transport: &http.Transport{TLSClientConfig: config.Trust.TLS(), DisableKeepAlives: true}}
 	if len(m.Members) > 1 {
-		m.admitted.Store(m.isAttested(ctx))
 		stop, err := m.servePeers()
 		if err != nil {
 			return err
@@ -136,7 +134,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	defer m.stop(server)
+	defer stopServer(server)
 	select {
 	case <-server.ReadyNotify():
 	case <-server.StopNotify():
@@ -250,14 +248,8 @@ func (m *member) checkHead(ctx context.Context, server *etcdserver.EtcdServer) e
 	return errors.Join(fmt.Errorf("this member will be refilled when it is started again: %w", err), m.disk.markStarting())
 }
 
-func (m *member) stop(server *etcdserver.EtcdServer) {
+func stopServer(server *etcdserver.EtcdServer) {
 	limit := time.AfterFunc(handOverLimit, server.HardStop)
 	defer limit.Stop()
 	server.Stop()
-	if len(m.Members) == 1 {
-		return
-	}
-	if err := m.sayFarewell(); err != nil {
-		m.Log.Info("the next start needs a majority that runs, or else every member", "reason", err)
-	}
 }

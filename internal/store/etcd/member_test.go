@@ -34,7 +34,7 @@ func startAlone(t *testing.T, dir string) (*member, *etcdserver.EtcdServer, net.
 	m.disk = readDisk(m.Dir, m.Log)
 	server, err := m.join(t.Context())
 	require.NoError(t, err)
-	t.Cleanup(func() { m.stop(server) })
+	t.Cleanup(func() { stopServer(server) })
 	select {
 	case <-server.ReadyNotify():
 	case <-time.After(3 * time.Minute):

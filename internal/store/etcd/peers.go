@@ -20,7 +20,6 @@ const (
 	statePath    = "/spur/state"
 	handOverPath = "/spur/hand-over"
 	catchUpPath  = "/spur/catch-up"
-	farewellPath = "/spur/farewell"
 	syncTimePath = "/spur/sync-time"
 )
 
@@ -61,18 +60,9 @@ func (m *member) call(ctx context.Context, name, path string, arguments url.Valu
 
 func (m *member) peerHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc(statePath, func(w http.ResponseWriter, r *http.Request) {
-		own := m.state()
-		own.Farewell, own.Ticket = m.keeper.giveBack(r.FormValue("for"))
-		_ = json.NewEncoder(w).Encode(own) // The caller asks again.
+	mux.HandleFunc(statePath, func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(m.state()) // The caller asks again.
 	})
-	mux.Handle(farewellPath, m.onceRunning(func(_ *running, _ http.ResponseWriter, r *http.Request) error {
-		var f farewell
-		if err := json.Unmarshal([]byte(r.FormValue("farewell")), &f); err != nil {
-			return err
-		}
-		return m.keeper.keep(r.FormValue("for"), r.FormValue("ticket"), f)
-	}))
 	mux.Handle(handOverPath, m.onceRunning(func(server *running, _ http.ResponseWriter, r *http.Request) error {
 		return server.handOver(r.Context(), m.Members[r.FormValue("for")], m.Members[r.FormValue("to")])
 	}))
