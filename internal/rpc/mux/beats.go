@@ -9,8 +9,8 @@ import (
 const (
 	beat        = time.Second
 	silentBeats = 5
-	// A peer that runs says something within doubtfulBeats, however busy it is.
-	doubtfulBeats = 2
+	// A peer that runs speaks every other beat, so two of this end's may just pass in silence, but not doubtfulBeats.
+	doubtfulBeats = 3
 )
 
 var errSilent = errors.New("the peer has gone silent")

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -451,8 +452,8 @@ func TestALinkThatDiedWhileIdleIsFoundByOneBriefCall(t *testing.T) {
 func TestAClientIsCutOffFromItsLinksSilenceUntilItHasAnother(t *testing.T) {
 	withPeer(t, func(t *testing.T, p *peer) {
 		require.False(t, p.IsCutOff())
-		p.work = func(context.Context) error {
-			time.Sleep(2 * silentBeats * beat)
+		p.work = func(ctx context.Context) error {
+			wait.Sleep(ctx, 2*silentBeats*beat)
 			return nil
 		}
 		go func() { _ = p.ping(t.Context()) }()
