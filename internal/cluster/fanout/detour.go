@@ -77,7 +77,10 @@ func (d *detours) isCutOff(peer *Peer, h health) bool {
 // needsDetour allows one for each replica. A part's sender has links of its own, so a part takes none.
 func (s *scatterer[Resp]) needsDetour(c *call) bool {
 	hasHadOne := func(g *group) bool { return slices.Contains(g.detoured, c.peer) }
-	return s.waits != briefly && s.detours.isCutOff(c.peer, c.peer.read()) && s.detours.areOpen() && !slices.ContainsFunc(c.groups, hasHadOne)
+	h := c.peer.read()
+	// A link that was idle through a cut takes seconds to be doubted. So a peer also gets one before its silence makes shards missing.
+	isLost := s.detours.isCutOff(c.peer, h) || h.state == silent && s.patience.isIgnored(h, leastSilence)
+	return s.waits != briefly && isLost && s.detours.areOpen() && !slices.ContainsFunc(c.groups, hasHadOne)
 }
 
 func (s *scatterer[Resp]) chooseWay(c *call) mux.Caller {

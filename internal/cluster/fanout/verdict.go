@@ -37,10 +37,11 @@ func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
 		return false
 	}
 	h := c.peer.read()
+	_, isDetour := c.way.(*detour)
 	switch {
 	case s.waits == briefly:
 		return s.patience.seemsGone(h)
-	case now-c.began < s.work+linkGrace && s.detours.isCutOff(c.peer, h):
+	case now-c.began < s.work+linkGrace && (isDetour || s.detours.isCutOff(c.peer, h)):
 		return false
 	case h.state == down:
 		return s.patience.isIgnored(h, minGiveUpAfter)
