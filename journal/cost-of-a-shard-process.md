@@ -37,7 +37,7 @@ A small cluster stood for the wide one: its gateway was built to send every sear
 | Save an unchanged replica less often | Saving was 22% of an idle process, besides the monitor's polls. Not timed afterwards | 4a4193eb |
 
 The first three commits weren't timed apart.
-[The manual](../docs/performance/width.md#real-shard-processes) has the sum, which includes a scan that asks early for its memory and cheaper indexing.
+[Another page](earlier-wide-runs.md#real-shard-processes) has the sum, which includes a scan that asks early for its memory and cheaper indexing.
 
 With four replicas of 11 MB on half a core, 1452e3c6 took 11 to 27% less CPU than 1b70382, in nine pairs of runs. Its p99 was lower in six of them and higher in three, by up to 28%.
 

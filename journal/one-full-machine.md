@@ -34,7 +34,7 @@ The shares are of a shard process's profile, in a cluster of an eighth or a sixt
 | Pools of buffers between 32 KB and 1 MB. Each tick of that size had cleared a megabyte, at both ends | Those were a ninth of the gateway's garbage. It now collects 36 times in a run, and not 45, with others' changes too | ec46f211 |
 | Reader lists are merged without a seek each; a sieve is signed without the extractor's tables | Not timed. They had taken up to 3% and 2% | a2cbe2f9, 2e7784fc |
 
-In all, the shards take about 16 cores. [The manual](../docs/performance/width.md#real-shard-processes) has the runs.
+In all, the shards take about 16 cores. [Another page](earlier-wide-runs.md#real-shard-processes) has the runs.
 
 ## What failed
 

@@ -88,7 +88,7 @@ One build's p99 differs twofold between seeds, which is more than the earlier pa
 Every wide search waits for the slowest of all owners, and each of those is about 60% busy on two cores, with pushes and collections of garbage beside its parts. The median call takes 6 ms, and the median round 42.
 A gateway's CPU is now 30% sockets and TLS, 15% the calls' own work, and a fifth pushes and feeding. It allocates 120 MB a second, so it collects about once a second.
 
-[Under faults](../docs/performance/width.md#under-faults), a bypassed owner raises the others' median by 30 to 40 ms. Each of them then asks its range directly, which doubles their departures and stretches the gap to its limit. Handing such a range to the remaining owners would avoid that.
+[Under faults](earlier-wide-runs.md#under-faults), a bypassed owner raises the others' median by 30 to 40 ms. Each of them then asks its range directly, which doubles their departures and stretches the gap to its limit. Handing such a range to the remaining owners would avoid that.
 A slow gateway triples the p99, for a reason that we didn't find.
 
 Next we would send one message for all of a departure's searches to a process, decode answers into reused memory, and keep pushes' compression off the cores while parts wait.

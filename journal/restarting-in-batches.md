@@ -15,6 +15,21 @@ The time for a step on real machines is not in this model. On loopback addresses
 
 We expected three batches there, one for each zone. But 5d20ddae had placed those shards, and some machines had all their twins in one zone. The limit on a survivor's load split those.
 
+## On real machines
+
+Twelve virtual machines of one core went from 5d20ddae to 05c32b9d: three with a catalog and etcd, three gateways, and six with 12 shards and 277 MB. They served 20 searches and 20 pushes a second, and the checker. Each step stopped the first line of `spur restart plan`, and ended with `spur restart wait`.
+
+| Step | Hosts | Whole again after, s |
+|---|---|---|
+| 1 | A gateway | 7 |
+| 2 | A catalog and two shard machines | 23, waiting for a shard process to serve its replicas. We don't know why |
+| 3 and 4 | A catalog, a gateway and two shard machines | 8 and 7 |
+
+`spur upgrade finish` followed, and the load went on for 54 s more. **None of 2,869 searches was given up or lacked a shard, none of 2,486 pushes failed, and the checker found no broken promise.** The p99s were 106 ms for a search, and 0.94 s to acknowledge a push.
+The load tried another gateway when one refused its connection. The checker doesn't, and had no connection to each for up to 3.7 s. `--stop-notice` and a real balancer weren't tried. A later power cut took the logs that would show whether twins downloaded.
+
+The rehearsal's checker reported broken promises, since it used topics and subgroups, which 5d20ddae lacks. It needs `--groups=false` there.
+
 ## Beginning from 5d20ddae
 
 Its status lists neither placements nor gateways. So no batch of two hosts can be proved safe from it, and hosts go singly until one upgraded gateway answers. That gateway plans from an old catalog and old shard processes.

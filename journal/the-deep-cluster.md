@@ -125,3 +125,16 @@ One shard's two replicas each had a core of a very busy machine, and imported fo
 
 So the twin drops out half as often, and the import is 1 to 12% slower, since it now waits for that twin. A twin on a much slower core still falls behind. This hasn't run on the deep cluster.
 The catalogs' CPU may have had a cause that was [fixed after this run's commit](cost-of-the-leader.md): each push's first read added up all pending pushes. Nothing has shown that either.
+
+## The power cuts
+
+The second cluster ran 05c32b9d, just after [its upgrade from 5d20ddae](restarting-in-batches.md#on-real-machines). It had 12 shards with about 460 MB and a checkpoint every 20 s, under 20 searches and 20 pushes a second and the checker.
+All 15 servers lost power at once, twice, 34 s apart. That dropped every unsynced write, Garage's too. The programs were started again about a second later.
+
+| | The first cut | The second |
+|---|---|---|
+| Every shard had both replicas, after the start | 7 s | 8 s |
+| The checker's answers lacked shards, and said so, for | 6.3 s | 5.4 s |
+
+**The checker found no broken promise** in 2,037 pushes and 13,900 pages. None of the load's 3,024 pushes failed, since it retries, and 2.9% of its searches failed or were given up. Afterwards, 337 searches of the imported corpus were all answered rightly.
+These shards were small, so no large merge was cut short.

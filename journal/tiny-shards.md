@@ -66,7 +66,7 @@ These are 64 processes with 2,000 shards on 32 cores, three runs each, in turn.
 | From 16 routes (a4fe49d7, reverted by 9c48bf37) | 11.5 to 11.7 | 5.9 to 6.1 | 89, 120, 98 | 16.3 to 16.7 | 12,500; 21,900 |
 
 No search was given up. Departures help at the peak, and double a calm search's time. So such a search now takes one only while four others are under way (b9133ad0).
-Its packets follow the first row when calm and the second at the peak: 24,600 and 23,600, with a calm p50 of 6.8 ms. **Its p99 wasn't shown,** since other tenants took much of the machine in [all three runs](../docs/performance/width.md#real-shard-processes).
+Its packets follow the first row when calm and the second at the peak: 24,600 and 23,600, with a calm p50 of 6.8 ms. **Its p99 wasn't shown,** since other tenants took much of the machine in [all three runs](earlier-wide-runs.md#real-shard-processes).
 
 ## What limits it now
 

@@ -1,9 +1,9 @@
 # Where the time goes at the full width
 
-**The shards' CPU for a call is now the limit.** It sets the capacity, and a lost zone overloads the slowest machines. At the peak, no one wait dominates: a search is a sum of several maxima.
+**[The last visit](#the-last-visit-92d8f668) missed every target of speed.** At the peak, machines are half idle, and a search waits for the slowest of them. Past it, the shards' CPU for a call sets the capacity. Adding a third replica flooded the store.
 
 All runs had 2,016 shards with two replicas, in 1,008 processes on 126 machines of four cores in three zones, with 15 gateways, and 29 million generated files. Flags were the defaults, callers were signed in, and 5% of weak regexes were added.
-Packets pass through tunnels that use the machines' cores. Other tenants took 0.1 to 0.4 of the median machine's four cores, and 1.3 to 2.6 of the worst one's. **That differs more between visits than any change of ours,** so compare figures only within a visit.
+Packets pass through tunnels that use the machines' cores. Other tenants took 0.1 to 0.6 of the median machine's four cores, and 1.3 to 2.6 of the worst one's. **That differs more between visits than any change of ours,** so compare figures only within a visit.
 
 ## The first visit: 1c6e3c90
 
@@ -104,12 +104,77 @@ Three settings that the third visit never switched "moved" by up to 22%, so only
 - **We hoped to drop TCP's acknowledgements,** which are about a third of the packets. A busy link already has few, and `TCP_QUICKACK` changed little on an idle one.
 - The model and the simulated machines both had relays ahead at the peak.
 
-## What stands in the way
-
-1. **A call takes 0.5 ms of a shard machine.** 2,000 searches a second would take all 504 cores, and the slowest machines have half of theirs. It must fall to about 0.15.
-2. **The floor's p99 beside the peak is 55 ms for one round,** and a search has three more round trips. On these machines 100 ms is within twice the limit.
-3. A gateway on a busy host is slow for its own searches: 102; 519 ms with half of its cores taken. Only a load balancer can avoid that.
-
-## The last visit's question
+## The last visit: 92d8f668
 
 What does the finished design give with default flags: at the peak for ten minutes, through a zone's loss, and past its capacity? And does a third replica carry the loss of a zone, as the traces suggest?
+[The manual](../docs/performance/width.md) has each target beside its figure. This was one run, of 322 core-hours, with the checker beside each load. The tables are from `deploy/lab/times.py`.
+
+| How long it took | Measured | The limit | How we counted the limit |
+|---|---|---|---|
+| A search at the peak: p50; p99, ms | **135; 622** | 15; 50 | The first visit's floor. It wasn't measured again, and these machines were noisier |
+| A push's acknowledgement, ms | 502; 1,513 | 335; 779 | One write to the store and one append, as they were measured |
+| Good answers a second, of 3,000 offered | 875 | 1,840 | The shard processes' measured CPU, on all of their cores |
+| The import | 257 s | 90 s | The catalogs' and etcd's measured CPU, on all of their cores. The shards' would take 83 s, and the gateways' 82 |
+
+| Phase | Half had finished | 90% | The last, or the slowest 1% |
+|---|---|---|---|
+| A search begins, ms | 9 | 30 | 91 |
+| A part's way to its owner and back | 8 | 29 | 87 |
+| Its wait for a batch | 7 | 15 | 22 |
+| One call, outside its handler; inside | 9; 0.2 | 22; 1.0 | 62; 8 |
+| All of a part's calls | 25 | 73 | 207 |
+| A part | 45 | 108 | 248 |
+| The round, which is the slowest part | 107 | 234 | 463 |
+| A push is stored; is accepted | 298; 136 | 508; 265 | 909; 735 |
+| The import's loaders end, s | 240 | 245 | 245 |
+| Its shard machines end, s | 255 | 256 | 257 |
+
+These are shares of all of a role's cores. Computing is our processes' time, with their system calls, so it isn't the first visit's column.
+
+| Machines | Computing | Other work, such as sending | On disk | Taken by other tenants | Waiting | Busy: median; most |
+|---|---|---|---|---|---|---|
+| Shards at the peak | 30% | 4% | 1% | 16% | 50% | 48%; 87% |
+| Gateways at the peak | 27% | 18% | 0 | 21% | 35% | 65%; 83% |
+| Catalogs and etcd at the peak | 38% | 11% | 0 | 12% | 39% | 62%; 66% |
+| The store at the peak | 17% | 15% | 3% | 14% | 51% | 45%; 67% |
+| Shards at 3,000 a second | 47% | 5% | 0 | 11% | 36% | 61%; 94% |
+| Gateways at 3,000 a second | 40% | 24% | 0 | 12% | 24% | 76%; 84% |
+| Shards in the import | 32% | 3% | 1% | 13% | 50% | 46%; 90% |
+| Gateways in the import | 32% | 17% | 0 | 15% | 35% | 62%; 78% |
+| Catalogs and etcd in the import | 36% | 9% | 0 | 21% | 33% | 56%; 88% |
+
+**The busiest were on slower machines.** Three of the four busiest shard machines at the peak lost 48 to 61% of their cores to other tenants, and used no more CPU than the median one. The busiest gateway lost 61%. Searches weren't traced, so only the second visit shows that such machines are the last.
+The import has no tail. Its mean push waited 819 ms for the store, 795 to be accepted and 229 to be resolved. The leader changed once in it, with no fault staged.
+
+**The peak was twice as slow as in the first visit, and the import took 45% longer.** Other tenants took over twice as much. But the peak also had the checker and ten minutes of pushes, and the code had changed. One run can't tell these apart, so a regression isn't ruled out.
+The ten minutes' p99s were from 434 to 919 ms, with no trend. Pushes never all stalled: the worst second's acknowledgements had a p99 of 4.0 s, and no catalog logged that it waited for its disk.
+
+**Overload no longer feeds itself.** Good answers stayed between 776 and 943 a second from 1,050 offered to 2,400, and were 875 of 3,000. They took about 0.55 s at p50.
+
+**A zone's return was worse than its loss:** 5.2% were given up, against 3.8%, and 1,200 of them in its first five seconds. The zone held both the catalogs' leader and etcd's, since we had moved the former there 30 s before the cut. The peak's checker was still making its closing pass.
+db019314 and 7c0db0a2 change how a silence is judged, and came after this build.
+
+### A third replica flooded the store
+
+| After `spur resize --replicas 3` | |
+|---|---|
+| Shards that had any checkpoint, 22 minutes after the import | 916 of 2,016 |
+| Shards with three replicas after two minutes, with no load | **None** |
+| The median store machine meanwhile | 90% busy, sending 67 MB/s, against 46% and 11 at the peak |
+| Garage's lines of `Could not reach quorum`, a minute | About 70,000, against at most 70 at the peak |
+| Searches given up in 15 s of the peak, before any fault | **21%** |
+| The leader's zone was then cut off for 45 s. From 10 s later until a minute after its return | **96% given up** |
+| Shards serving about 90 and 100 s after its return | **1,524, and then 605** |
+
+All 2,016 new replicas began at once. Those with no checkpoint, or an old one, evidently replayed the import's bundles: on ten machines, 99.6% of the retries in the first two minutes were for bundles from the log's first 1,300 positions, and at the end all were.
+Nearly all of those reads ran out of time and were tried again. Pushes then failed on the same store, and the gateways were 95% busy. Nothing put the serving replicas' and the pushes' reads first.
+We gave the machines back then, so it is unknown whether the cluster recovers. That checker didn't end, and gave no verdict. The load's progress showed no wrong answer, but its samples were never written.
+Our script should have waited for the resize, or skipped the fault. So **what a third replica is worth remains unmeasured.**
+
+## What stands in the way
+
+1. **A search waits for the slowest of 126 machines and 15 owners.** A call spends 0.2 ms in its handler and 9 outside it, and the round takes 107, while shard machines are half idle. The floor's p99 beside the peak was 55 ms for one round on calmer machines, and a search has three more round trips.
+2. **A call takes 0.5 ms of a shard process,** even past the capacity. 2,000 searches a second would take all 504 cores. The slowest machines have half of theirs, and were 94% busy at 875 a second, with the median at 61%. It must fall to about 0.15.
+3. **Gateways are next.** At 875 a second they were 76% busy, and a quarter of their cores went to work outside our processes, such as sending 13,000 packets a second each.
+4. **New replicas aren't paced,** and replay the log from the store where a twin has the finished files.
+5. The import waits for the store and the leader, at 0.8 s a push each, while every role is a third to a half idle.
