@@ -4,7 +4,7 @@ These runs came before [owners of ranges](owners-of-ranges.md) and [one budget f
 
 On 188 one-core shard machines, at 400 searches and 500 pushes a second, a search takes **28 ms at p50 and 95 ms at p99**, and none is refused.
 The goal is a p99 of 100 ms on full-size shards. Here **a shard holds 30 to 60 MB, not 10 GB**, and there are 480 of them, not 2,000.
-The only run of 2,000 shards on real machines that carried the peak was [on 3d6f28c](cluster-of-3d6f28c.md). [One machine stands in for that width](../docs/performance/width.md).
+The only run of 2,000 shards on real machines that carried the peak was [on 3d6f28c](cluster-of-3d6f28c.md). [One machine stands in for that width](earlier-wide-runs.md).
 
 ## Setup
 

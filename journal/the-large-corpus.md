@@ -50,7 +50,7 @@ It is the same cluster at half the width. Of the targets on one machine, the one
 
 ## The second answer
 
-**It no longer collapses, and the peak holds at a p99 of just under 100 ms. Five times the searches is still far out of reach.** This is one run of 5a69809d, on other machines. [The manual](earlier-wide-runs.md#on-real-machines) has its table.
+**It no longer collapses, and the peak holds at a p99 of just under 100 ms. Five times the searches is still far out of reach.** This is one run of 5a69809d, on other machines. [Another page](earlier-wide-runs.md#at-half-the-width) has its table.
 
 | Offered | Good answers a second: before; now | Shard machines busy now, at the median |
 |---|---|---|

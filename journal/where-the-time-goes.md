@@ -112,7 +112,7 @@ What does the finished design give with default flags: at the peak for ten minut
 | How long it took | Measured | The limit | How we counted the limit |
 |---|---|---|---|
 | A search at the peak: p50; p99, ms | **135; 622** | 15; 50 | The first visit's floor. It wasn't measured again, and these machines were noisier |
-| A push's acknowledgement, ms | 502; 1,513 | 335; 779 | One write to the store and one append, as they were measured |
+| A push's acknowledgement, ms | 502; 1,513 | 214; 779 | One write to the store and one append, as they were measured |
 | Good answers a second, of 3,000 offered | 875 | 1,840 | The shard processes' measured CPU, on all of their cores |
 | The import | 257 s | 90 s | The catalogs' and etcd's measured CPU, on all of their cores. The shards' would take 83 s, and the gateways' 82 |
 
@@ -143,7 +143,7 @@ These are shares of all of a role's cores. Computing is our processes' time, wit
 | Gateways in the import | 32% | 17% | 0 | 15% | 35% | 62%; 78% |
 | Catalogs and etcd in the import | 36% | 9% | 0 | 21% | 33% | 56%; 88% |
 
-**The busiest were on slower machines.** Three of the four busiest shard machines at the peak lost 48 to 61% of their cores to other tenants, and used no more CPU than the median one. The busiest gateway lost 61%. Searches weren't traced, so only the second visit shows that such machines are the last.
+**The busiest were on slower machines.** Three of the four busiest shard machines at the peak lost 48 to 61% of their cores to other tenants, and used 0.76 to 1.05 times the median one's CPU. The busiest gateway lost 61%. Searches weren't traced, so only the second visit shows that such machines are the last.
 The import has no tail. Its mean push waited 819 ms for the store, 795 to be accepted and 229 to be resolved. The leader changed once in it, with no fault staged.
 
 **The peak was twice as slow as in the first visit, and the import took 45% longer.** Other tenants took over twice as much. But the peak also had the checker and ten minutes of pushes, and the code had changed. One run can't tell these apart, so a regression isn't ruled out.
@@ -164,11 +164,11 @@ db019314 and 7c0db0a2 change how a silence is judged, and came after this build.
 | Garage's lines of `Could not reach quorum`, a minute | About 70,000, against at most 70 at the peak |
 | Searches given up in 15 s of the peak, before any fault | **21%** |
 | The leader's zone was then cut off for 45 s. From 10 s later until a minute after its return | **96% given up** |
-| Shards serving about 90 and 100 s after its return | **1,524, and then 605** |
+| Shards serving, by the status, about 90 and 100 s after its return | **1,524, and then 605** |
 
-All 2,016 new replicas began at once. Those with no checkpoint, or an old one, evidently replayed the import's bundles: on ten machines, 99.6% of the retries in the first two minutes were for bundles from the log's first 1,300 positions, and at the end all were.
-Nearly all of those reads ran out of time and were tried again. Pushes then failed on the same store, and the gateways were 95% busy. Nothing put the serving replicas' and the pushes' reads first.
-We gave the machines back then, so it is unknown whether the cluster recovers. That checker didn't end, and gave no verdict. The load's progress showed no wrong answer, but its samples were never written.
+The new replicas began at once: 914 logged a restore within ten seconds. Those with no checkpoint, or an old one, evidently replayed the import's bundles: on ten machines, 99.6% of the retries in the first two minutes were for bundles from the log's first 1,300 positions, and at the end all were.
+Nearly all of those reads ran out of time and were tried again. Pushes then failed on the same store, and the gateways were 95% busy.
+We gave the machines back then, so it is unknown whether the cluster recovers. Neither the checker nor the load had ended, so there is no verdict on those answers.
 Our script should have waited for the resize, or skipped the fault. So **what a third replica is worth remains unmeasured.**
 
 ## What stands in the way
@@ -176,5 +176,5 @@ Our script should have waited for the resize, or skipped the fault. So **what a 
 1. **A search waits for the slowest of 126 machines and 15 owners.** A call spends 0.2 ms in its handler and 9 outside it, and the round takes 107, while shard machines are half idle. The floor's p99 beside the peak was 55 ms for one round on calmer machines, and a search has three more round trips.
 2. **A call takes 0.5 ms of a shard process,** even past the capacity. 2,000 searches a second would take all 504 cores. The slowest machines have half of theirs, and were 94% busy at 875 a second, with the median at 61%. It must fall to about 0.15.
 3. **Gateways are next.** At 875 a second they were 76% busy, and a quarter of their cores went to work outside our processes, such as sending 13,000 packets a second each.
-4. **New replicas aren't paced,** and replay the log from the store where a twin has the finished files.
+4. **A resize's new replicas all start together,** and replay the log from the store where a twin has the finished files.
 5. The import waits for the store and the leader, at 0.8 s a push each, while every role is a third to a half idle.
