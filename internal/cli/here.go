@@ -147,7 +147,8 @@ func indexedCommits(ctx context.Context, c *client.Client, names []string) (map[
 	var terms []string
 	room := query.MaxLength - len("path:/^$/ ()")
 	for _, name := range names {
-		if room -= len(" OR repo:" + name); room >= 0 {
+		room -= len(" OR repo:" + name)
+		if room >= 0 {
 			terms = append(terms, "repo:"+name)
 		}
 	}

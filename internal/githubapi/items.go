@@ -54,7 +54,8 @@ func (s *Server) describe(ctx context.Context, site string, found *page) (items 
 	repos := map[string]*repository{}
 	for _, h := range found.hits {
 		if repos[h.Repo] == nil {
-			if repos[h.Repo], err = s.describeRepo(ctx, site, h.Repo); err != nil {
+			repos[h.Repo], err = s.describeRepo(ctx, site, h.Repo)
+			if err != nil {
 				return nil, err
 			}
 		}

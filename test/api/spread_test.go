@@ -112,7 +112,8 @@ func (w *twins) pages(caller *contract.Client, search contract.Search) (pages []
 		page, err := caller.Search(w.Context(), search)
 		require.NoError(w, err)
 		pages = append(pages, page.Results, page.Reasons)
-		if search.Cursor = page.Cursor; page.Cursor == "" {
+		search.Cursor = page.Cursor
+		if page.Cursor == "" {
 			return pages
 		}
 	}

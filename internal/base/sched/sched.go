@@ -305,7 +305,8 @@ func (s *Scheduler) review() {
 	}
 	if !now.Before(s.periodEnds) {
 		share := between(owedPerPeriod, urgentPerPeriod, s.gatherUrgency())
-		if s.full++; s.spare >= time.Duration(s.cores)*owedPerPeriod {
+		s.full++
+		if s.spare >= time.Duration(s.cores)*owedPerPeriod {
 			s.full = 0
 		}
 		if s.full >= fullPeriods && slices.ContainsFunc(s.waiting, (*Turn).isBriefSearch) {

@@ -214,7 +214,8 @@ func (p *page) fetchSpread(hits []*wire.Hit) (lost []*wire.Hit, inTime bool, err
 	var wants []*wire.Want
 	files := make([]*wire.File, len(joints))
 	for i, j := range joints {
-		if files[i] = j.file(); files[i] == nil {
+		files[i] = j.file()
+		if files[i] == nil {
 			lost = append(lost, j.hit)
 		} else {
 			wants = append(wants, files[i].Rest)

@@ -48,7 +48,8 @@ func DecodeGroups(q *query.Query, encoded [][]byte) (groups []*roaring.Bitmap, e
 		if groups == nil {
 			groups = make([]*roaring.Bitmap, len(q.Terms))
 		}
-		if groups[i], err = wire.DecodeBitmap(encoded[0]); err != nil {
+		groups[i], err = wire.DecodeBitmap(encoded[0])
+		if err != nil {
 			return nil, fmt.Errorf("the repositories of term %d: %w", i, err)
 		}
 		encoded = encoded[1:]

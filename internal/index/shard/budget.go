@@ -56,7 +56,8 @@ func (pol *policy) isFull(c content) bool {
 func (pol *policy) fitting(contents []content) []content {
 	var memory int64
 	for i := range contents {
-		if memory += contentMergeMemory(contents[i : i+1]); i > 0 && memory > pol.largestMerge {
+		memory += contentMergeMemory(contents[i : i+1])
+		if i > 0 && memory > pol.largestMerge {
 			return contents[:i]
 		}
 	}

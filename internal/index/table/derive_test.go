@@ -20,7 +20,8 @@ func TestADerivedTableIsWholeWhicheverWriteFails(t *testing.T) {
 	for failing := 1; ; failing++ {
 		fs, steps := disktest.New(), 0
 		fs.BeforeChange = func() error {
-			if steps++; steps == failing {
+			steps++
+			if steps == failing {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -64,7 +65,8 @@ func TestAnOptionalSpillLosesNoRowOnAFullDisk(t *testing.T) {
 	const count = 100_000
 	fs, steps := disktest.New(), 0
 	fs.BeforeChange = func() error {
-		if steps++; steps > 5 {
+		steps++
+		if steps > 5 {
 			return syscall.ENOSPC
 		}
 		return nil

@@ -101,7 +101,8 @@ func (b *privateDocsBuilder) finish() (p privateDocs) {
 			if n == 0 || list != p.lists[len(p.lists)-1] {
 				p.lists, p.starts = append(p.lists, list), append(p.starts, n)
 			}
-			if n++; !yield(doc) {
+			n++
+			if !yield(doc) {
 				return
 			}
 		}
