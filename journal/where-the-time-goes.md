@@ -178,3 +178,15 @@ Our script should have waited for the resize, or skipped the fault. So **what a 
 3. **Gateways are next.** At 875 a second they were 76% busy, and a quarter of their cores went to work outside our processes, such as sending 13,000 packets a second each.
 4. **A resize's new replicas all start together,** and replay the log from the store where a twin has the finished files.
 5. The import waits for the store and the leader, at 0.8 s a push each, while every role is a third to a half idle.
+
+## On one machine, across the same changes
+
+These ran in turn on 32 cores with nothing else of ours. Cells are the search p99 with writes, in ms.
+
+| | 909f68f7 | 7c0db0a2 |
+|---|---|---|
+| `width real --repos 2000 --duration 10s --processes 4 --shards 48` | 52, 54, 59 | 51, 44, 45 |
+| `width stand-ins --duration 8s --repos 600` | 260, 249, 251 | **262, 273, 288** |
+
+The stand-ins' tail was longer in each pair. We suspected the pushes' least rate, which 1893e519 put back from 9 to 25 a second for each core, so we ran that commit beside 7c0db0a2.
+They gave 294, endless, 211, 420 and 244, against endless, 380, 214, 373 and 229. Those followed the time that the host kept the cores waiting, from 1 s for the best to 78 for the worst, and not the commit. So the cause is unknown, and may be noise.
