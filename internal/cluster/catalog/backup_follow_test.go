@@ -462,17 +462,28 @@ func TestABackupDoesWhatItsAssistantsFailTo(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
 		parts, backup := c.checkpointOfFiles(6*256), memstore.New()
-		cutOff, onBadStore := &copyCounter{Store: backup, failsAfter: 40}, &copyCounter{Store: backup}
+		cutOff := &copyCounter{Store: backup, failsAfter: 40}
 		c.assist(c.store, cutOff)
 		spoilt := c.copyOfStore()
 		for _, name := range parts {
 			spoilt.Plant(name, []byte(strings.ToUpper(string(readAll(t, spoilt, name)))))
 		}
-		c.assist(spoilt, onBadStore)
+		// Its batch may have other objects too, which are sound.
+		var spoiltReads, spoiltWrites atomic.Int32
+		counting := func(store objstore.Store, count *atomic.Int32) objstore.Store {
+			return hookedStore{store, func(name string) error {
+				if slices.Contains(parts, name) {
+					count.Add(1)
+				}
+				return nil
+			}}
+		}
+		c.assist(counting(spoilt, &spoiltReads), counting(backup, &spoiltWrites))
 		_, err := c.backUp(&copyCounter{Store: backup})
 		require.NoError(t, err)
 		require.True(t, cutOff.isCutOff())
-		require.Zero(t, onBadStore.copies.Load())
+		require.Positive(t, spoiltReads.Load())
+		require.Zero(t, spoiltWrites.Load())
 		require.NotEmpty(t, namesWith(backup, ".for-"), "the writes of the one that went silent may yet land")
 		requireWhole(t, backup)
 	})
