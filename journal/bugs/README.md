@@ -30,6 +30,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A graft passed a purge for a fast-forward](a-graft-passed-a-purge-for-a-fast-forward.md)
 - [An empty repository made history searches partial](an-empty-repository-made-history-searches-partial.md)
 - [A remote that was added before sharing was taken for a fork's](a-first-remote-was-taken-for-a-fork.md)
+- [A first round ended behind all long searches](a-first-round-ended-behind-long-searches.md)
 - [A secret stayed if it was scrubbed before the first shared push](a-secret-stayed-after-an-early-scrub.md)
 - [A push that waited for its origin told only its own user](a-waiting-push-told-only-its-user.md)
 - [A shared repository that gained its first remote was refused](a-late-remote-was-refused.md)

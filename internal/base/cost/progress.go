@@ -71,8 +71,6 @@ const (
 	nearlyAll = 3.0 / 4
 	// One that runs out of time or room before that is refused only if it needs over surelyAnswered.
 	surelyAnswered = 1.0 / 3
-	// A busy machine may not get even so far. A trial of up to lateTrial is then enough, with a probe of the rest.
-	lateTrial = 1.0 / 8
 )
 
 // SurelyAnswered returns the part of a limit under which a page isn't refused.
@@ -132,10 +130,4 @@ func (p Progress) HasProof(limit time.Duration) bool {
 // SeemsHopeless reports whether the page looks too costly, however little has been tried.
 func (p Progress) SeemsHopeless(limit time.Duration) bool {
 	return p.Hits < p.Wanted-1 && p.Longest() > limit && (p.LeastToEnd() > limit || p.Spent >= limit)
-}
-
-// IsHopeless is Decide for a search that can't go on, for lack of time or room.
-// Half a trial still shows, 19 times in 20, that a page whose hits come at random needs over surelyAnswered.
-func (p Progress) IsHopeless(limit time.Duration) bool {
-	return p.SeemsHopeless(limit) && p.Spent >= min(p.trial(limit)/2, scale(limit, lateTrial))
 }

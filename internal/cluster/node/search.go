@@ -117,9 +117,7 @@ func stopTime(ctx context.Context, budget time.Duration) time.Time {
 func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans, error) {
 	began := time.Now()
 	job := jobFor(req.View)
-	if req.FurtherUs > 0 {
-		job.Allowance = 0
-	}
+	job.Allowance = allowanceOf(req)
 	job.Deadline = stopTime(ctx, time.Duration(req.BudgetMs)*time.Millisecond)
 	scans, err := n.scanAll(ctx, divide(req, int(n.Cores+0.5)), job)
 	if err != nil {
@@ -136,6 +134,15 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans
 		HighPriorityWaitUs: uint64(n.probe.Wait().Microseconds()), LowPriorityWaitUs: uint64(sched.Process.LowPriorityWait().Microseconds()),
 	}
 	return resp, nil
+}
+
+// allowanceOf returns the work that a search's scan may do at high priority. A first round and a probe get their small budgets besides
+// the usual work in the index. Otherwise one that used its budget would wait behind all long searches for its last few files.
+func allowanceOf(req *wire.SearchRequest) time.Duration {
+	if req.FurtherUs > 0 {
+		return 0
+	}
+	return cost.Allowance + time.Duration(req.BudgetUs)*time.Microsecond
 }
 
 // scanAll runs a request's scans side by side.

@@ -2,13 +2,17 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/panics"
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
@@ -132,6 +136,27 @@ func TestNoRequestWaitsForAReplicaThatIsStillReplaying(t *testing.T) {
 			advance(t, r)
 		}
 	})
+}
+
+func TestARoundWithABudgetUsesItAllWithoutWaitingForASpareCore(t *testing.T) {
+	random, text := rand.New(rand.NewPCG(1, 2)), make([]byte, 900<<10)
+	for i := range text {
+		text[i] = "abcdefghijklmnopqrstuvwxyz     \n"[random.IntN(32)]
+	}
+	h := newTestHost(t)
+	h.open.Store(replicaOf(t, h, openWith(t, h, string(text)), 0))
+	h.feed.hosted.Store(&map[uint32]*host{0: h})
+	sched.Process.SetCores(0)
+	defer sched.Process.SetCores(runtime.GOMAXPROCS(0))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	const budget = 3 * cost.Allowance
+	view := &wire.View{Query: `/[a-m][a-z ]{18}[n-z] [a-f]{3}\W{3}[a-z]{9}q/`, ContentEpoch: 1, AccessEpoch: 1, Reader: &wire.Caller{}}
+	found, err := h.feed.Search(ctx, &wire.SearchRequest{View: view, Shards: []uint32{0}, Limit: 1, BudgetUs: uint64(budget.Microseconds())})
+	require.NoError(t, err)
+	require.True(t, found.List[0].OutOfBudget)
+	require.GreaterOrEqual(t, cost.Charged(found.List[0].Work), budget)
 }
 
 func TestAPanicInAScanFailsOnlyItsRequest(t *testing.T) {

@@ -16,9 +16,7 @@ import (
 
 const (
 	// briefRound is how long a brief round takes on the caller's share of the cores.
-	briefRound = 25 * time.Millisecond
-	// An estimate of farOver times the limit needs no trial. A silent shard may have left no time for one.
-	farOver        = 8
+	briefRound     = 25 * time.Millisecond
 	defaultTimeout = time.Second
 
 	narrowing = "Add a longer literal that every match must contain, or narrow it with repo:, org:, path: or lang:."
@@ -140,8 +138,7 @@ func (p *page) refuseIfHopeless(err error) error {
 		return err
 	}
 	limit := p.affordable()
-	plainlyHopeless := outOfTime && p.timeout >= defaultTimeout && p.last.SeemsHopeless(farOver*limit)
-	if p.last.HasProof(limit) || (plainlyHopeless || p.last.IsHopeless(limit)) && p.hitsAreRare() {
+	if p.last.HasProof(limit) || p.last.SeemsHopeless(limit) && p.hitsAreRare() {
 		return p.errTooBroad(p.last)
 	}
 	return err

@@ -40,6 +40,27 @@ func TestAHopelessSearchIsRefusedInTimeHoweverFarItGets(t *testing.T) {
 	}
 }
 
+// busyInFront are shards whose cores are full of brief work, so that only rounds at high priority get anywhere.
+type busyInFront struct{ *fruitless }
+
+func (b busyInFront) Search(ctx context.Context, req *wire.SearchRequest, patience fanout.Patience) (*fanout.Found, fanout.Verdict) {
+	b.slowness = 16
+	if req.FurtherUs > 0 {
+		b.slowness = 1000
+	}
+	return b.fruitless.Search(ctx, req, patience)
+}
+
+func TestAWholeProbeIsEnoughToRefuseAHopelessSearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shards, queue := busyInFront{newFruitless(2, 2*time.Second)}, admit.New()
+		queue.Report(admit.Load{Cores: 2})
+		request := &api.SearchRequest{Query: `/\w{9}\d{9}/`, Limit: 50, TimeoutMS: 1000}
+		_, err := New(Config{Catalog: shards, Shards: shards, Queue: queue}).Search(t.Context(), nil, request, new(blobList))
+		require.True(t, api.HasCode(err, api.CodeTooBroad), "not refused: %v", err)
+	})
+}
+
 // unsampled is a haystack whose hits are all on shards that its first round didn't ask.
 type unsampled struct {
 	haystack

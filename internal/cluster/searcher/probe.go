@@ -22,9 +22,10 @@ const (
 // The files that it did read say nothing of those: the hits may begin just after them.
 //
 // The probe looks at a share of those files that would hold probeHits of the hits which the page lacks, if all of these were there.
+// One that uses all its work also shows that the whole of them would have taken the work of a proof, whatever the estimate says.
 // One that the cores were too busy to finish proves nothing, so a slow machine can cut a page short but can't have it refused.
 func (p *page) hitsAreRare() bool {
-	if p.probed == notProbed {
+	if p.probed == notProbed && p.timeout >= defaultTimeout { // Whoever asks for less wants what there is by then.
 		p.probed = p.probe(probeTime)
 	}
 	return p.probed == foundNone
