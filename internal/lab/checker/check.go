@@ -25,6 +25,7 @@ const (
 	RuleVersion   Rule = "version"
 	RuleDamaged   Rule = "damaged"
 	RuleWithheld  Rule = "withheld"
+	RuleWatch     Rule = "watch"
 	RuleOneCommit Rule = "one-commit"
 	RuleInCommit  Rule = "in-commit"
 	RuleDate      Rule = "date"
@@ -55,7 +56,7 @@ func Check(path string) (*Report, error) {
 		report.tally(h, e)
 		checks.Go(func() error { return judge{history: h, report: report}.event(e) })
 		return nil
-	}, "write", "search", "read", "patches")
+	}, "write", "search", "read", "patches", "watch")
 	if failed := checks.Wait(); err != nil || failed != nil {
 		return nil, errors.Join(err, failed)
 	}
@@ -90,6 +91,8 @@ func (j judge) event(e *event) error {
 		j.on(r.call, "%s by %s of %s %s at snapshot %q", r.kind(), r.User, r.Name, r.Path, r.Snapshot).read(r)
 	case e.Patches != nil:
 		j.on(e.Patches.call, "call by %s to the history of %s", e.Patches.User, e.Patches.Name).checkPatches(e.Patches)
+	case e.Watch != nil:
+		j.on(e.Watch.call, "read of the watch of %s on %s", e.Watch.User, e.Watch.Name).checkWatch(e.Watch)
 	case e.Search != nil:
 		return j.search(e.Search)
 	}

@@ -20,10 +20,13 @@ type patchState struct {
 	showable [][]contract.Commit
 	// searchable counts those up to the last that every reader's search must have reached.
 	searchable int
+	// pushed has the commits that this write added to the history. mayHoldBack says that it may have left new readers waiting.
+	pushed      []contract.Commit
+	mayHoldBack bool
 }
 
 func (s patchState) after(w *patchCall) patchState {
-	s.window = w.window
+	s.window, s.pushed, s.mayHoldBack = w.window, nil, false
 	if w.unknown() {
 		s.End = never
 	}
@@ -39,13 +42,13 @@ func (s patchState) after(w *patchCall) patchState {
 			s.commits, s.showable, s.searchable = nil, nil, 0
 		}
 		if w.Receipt == nil || w.Receipt.Pending {
-			s.searchable = 0
+			s.searchable, s.mayHoldBack = 0, true
 		}
 	case w.Branch != nil && !w.Branch.FastForward:
 		s.showable, s.searchable = nil, 0
 	case w.History != nil:
 		kept := 1 + slices.IndexFunc(s.commits, func(c contract.Commit) bool { return c.ID == w.History.Base })
-		s.commits = slices.Concat(s.commits[:kept], w.History.Commits)
+		s.commits, s.pushed = slices.Concat(s.commits[:kept], w.History.Commits), w.History.Commits
 		if w.History.Unfinished {
 			s.showable, s.searchable = nil, 0
 			break
@@ -145,7 +148,7 @@ func (j judge) checkShown(page *contract.Page, states []patchState, commit strin
 	for i, result := range page.Results {
 		for _, location := range result.Locations {
 			for _, line := range result.Lines {
-				match := patchMatch{location.Commit, location.Path, location.Date.Unix(), location.Mainline != nil && *location.Mainline, line.Sign, line.Number, line.Text}
+				match := matchAt(location, line)
 				if !unseen[match] {
 					j.broke(RuleInCommit, "the history at %s doesn't have %+v, or has it once", commit, match)
 				}
@@ -170,6 +173,10 @@ type patchMatch struct {
 	sign         string
 	number       int
 	text         string
+}
+
+func matchAt(location contract.Location, line contract.Line) patchMatch {
+	return patchMatch{location.Commit, location.Path, location.Date.Unix(), location.Mainline != nil && *location.Mainline, line.Sign, line.Number, line.Text}
 }
 
 // matchesOf takes the load's patches, each of which has one hunk that begins at the same line on both sides.

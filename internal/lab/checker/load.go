@@ -41,7 +41,7 @@ type Config struct {
 	Refs bool
 	// Groups has them set topics, and search by those, by globs and by subgroups.
 	Groups bool
-	// Histories adds clients that push, rewrite and search histories, if the cluster has those. It allows for no loss of data, and no recovery.
+	// Histories adds clients that push, rewrite, search and watch histories, if the cluster has those. It allows for no loss of data, and no recovery.
 	Histories bool
 	// SpreadsShared first has the cluster spread some of the contents that many repositories hold. They stay spread, so it is for a cluster that is thrown away.
 	SpreadsShared bool
@@ -203,11 +203,13 @@ func (l *Load) startClients(setup client) {
 		}
 	}
 	l.clients.Go(l.newClient().keepTokens)
+	var histories []*atomic.Pointer[string]
 	if l.config.Histories && l.takesDates && !l.config.MayLoseData {
 		for range historyWriters {
 			writer, searcher, current := l.newClient(), l.newClient(), new(atomic.Pointer[string])
 			l.clients.Go(func() { writer.keepHistories(current) })
 			l.clients.Go(func() { searcher.keepSearchingPatches(current) })
+			histories = append(histories, current)
 		}
 	}
 	if l.config.Starved {
@@ -215,6 +217,10 @@ func (l *Load) startClients(setup client) {
 			c := l.newClient()
 			l.clients.Go(func() { c.keepRegrouping(l.config.Repos + slot) })
 		}
+	}
+	for _, current := range slices.Repeat(histories, watchersOfHistory) {
+		c := l.newClient()
+		l.clients.Go(func() { c.keepWatching(current) })
 	}
 }
 

@@ -39,6 +39,7 @@ type event struct {
 	Search   *search    `json:"search,omitempty"`
 	Read     *read      `json:"read,omitempty"`
 	Patches  *patchCall `json:"patches,omitempty"`
+	Watch    *watchRead `json:"watch,omitempty"`
 	Recovery *recovery  `json:"recovery,omitempty"`
 	Footer   *footer    `json:"footer,omitempty"`
 }

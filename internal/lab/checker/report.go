@@ -104,6 +104,11 @@ func (r *Report) tally(h *history, e *event) {
 		r.tallyCall(e.Read.kind(), e.Read.call)
 	case e.Search != nil:
 		r.tallySearch(h, e.Search)
+	case e.Watch != nil:
+		r.tallyCall("read of a watch", e.Watch.call)
+		if page := e.Watch.Answer; page != nil {
+			r.Checked["event of a watch"] += len(page.Events)
+		}
 	case e.Patches != nil:
 		r.tallyCall("call to a history", e.Patches.call)
 		if page := e.Patches.Answer; page != nil {
