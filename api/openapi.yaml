@@ -492,6 +492,68 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Revocation"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/watches:
+    get:
+      operationId: listWatches
+      summary: The caller's watches
+      responses:
+        "200":
+          description: The watches, oldest first.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WatchList"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addWatch
+      summary: Save a query, to hear of the patches that match it from now on
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WatchRequest"}}}
+      responses:
+        "200":
+          description: The watch. A user may have 100.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Watch"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/watches/{id}:
+    delete:
+      operationId: deleteWatch
+      summary: End one of the caller's watches, and its feed
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: It holds for every request that begins afterwards.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Deletion"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/watches/{id}/events:
+    get:
+      operationId: watchEvents
+      summary: The matching patches that became searchable after a cursor, or after the watch was made
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: cursor, in: query, schema: {type: string}, description: "A page's or an event's. It lasts until a recovery."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: newest, in: query, schema: {type: boolean}, description: "Give the last events after the cursor, and not the first."}
+      responses:
+        "200":
+          description: Events in order of arrival, of about 4 MiB at most. A missing shard gets 503.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Events"}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/watches/{id}/feed:
+    get:
+      operationId: watchFeed
+      summary: A watch's newest 50 events, without code or the query
+      security: []
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: key, in: query, required: true, schema: {type: string}, description: "As in the watch's feed."}
+      responses:
+        "200":
+          description: An Atom feed. One that has ended gets 404.
+          content: {application/atom+xml: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/consent:
     post:
       operationId: consent
@@ -916,6 +978,61 @@ components:
         lag: {$ref: "#/components/schemas/Lag"}
         stale: {$ref: "#/components/schemas/Stale"}
         cursor: {type: string, description: Resumes an export that ended at its deadline.}
+
+    WatchRequest:
+      type: object
+      required: [query]
+      properties:
+        query: {type: string, description: "type:diff is implied."}
+    Watch:
+      type: object
+      required: [id, query, created, feed]
+      properties:
+        id: {type: string}
+        query: {type: string}
+        created: {type: string, format: date-time}
+        feed: {type: string, description: "A secret URL, or empty once the feed has ended."}
+        feed_expires: {type: string, format: date-time, description: When the feed ends at the latest.}
+    WatchList:
+      type: object
+      required: [watches]
+      properties:
+        watches: {type: array, items: {$ref: "#/components/schemas/Watch"}}
+    Event:
+      type: object
+      description: An ExportFile with an id and a cursor.
+      required: [id, cursor, repo, commit, path, lines]
+      properties:
+        id: {type: string, description: "The same whenever this history's patch is given."}
+        cursor: {type: string, description: Goes on after this event.}
+        repo: {type: string}
+        ref: {type: string, description: Always absent.}
+        commit: {type: string}
+        path: {type: string}
+        path_base64: {$ref: "#/components/schemas/Base64"}
+        date: {type: string, format: date-time, description: "As in a Location."}
+        mainline: {type: boolean, description: "As in a Location."}
+        blob: {$ref: "#/components/schemas/BlobID"}
+        lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
+        lossy: {type: boolean}
+        more_lines: {type: boolean, description: "The lines stop early, because they are more than a page holds."}
+        web_url: {$ref: "#/components/schemas/WebURL"}
+    Events:
+      type: object
+      required: [events, cursor, more, partial_reasons, withheld, lag]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        cursor: {type: string, description: "Goes on after this page, and past the events of withheld, damaged and unreadable histories."}
+        more: {type: boolean, description: Later events have arrived already.}
+        earlier: {type: boolean, description: "newest has passed over some events."}
+        partial_reasons: {$ref: "#/components/schemas/Reasons"}
+        withheld: {$ref: "#/components/schemas/Withheld"}
+        damaged: {$ref: "#/components/schemas/Damaged"}
+        damaged_repos: {type: integer}
+        oversized_files: {type: integer}
+        hint: {type: string, description: "The query names something that has no readable history."}
+        lag: {$ref: "#/components/schemas/Lag"}
+        stale: {$ref: "#/components/schemas/Stale"}
 
     By: {type: string, enum: [repo, org, language, ref, month]}
     GroupLimit: {type: integer, minimum: 1, maximum: 100000, default: 1000, description: The most groups to list.}

@@ -52,7 +52,7 @@ func New(version string, roles ...*cobra.Command) *cobra.Command {
 		title    string
 		commands []*cobra.Command
 	}{
-		{"Searching:", []*cobra.Command{searchCommand(), countCommand(), exportCommand(), catCommand(), outlineCommand(), definitionsCommand(), explainCommand(), mcpCommand(), loginCommand(), logoutCommand()}},
+		{"Searching:", []*cobra.Command{searchCommand(), countCommand(), exportCommand(), watchCommand(), catCommand(), outlineCommand(), definitionsCommand(), explainCommand(), mcpCommand(), loginCommand(), logoutCommand()}},
 		{"Indexing:", []*cobra.Command{pushCommand(), syncCommand(), mirrorCommand(), hookCommand()}},
 		{"Administering:", []*cobra.Command{repoCommand(), teamCommand(), accessCommand(), tokenCommand(), statusCommand(), verifyCommand(), drainCommand(), resizeCommand(), weighCommand(), restartCommand(), upgradeCommand()}},
 		{"Running a cluster:", roles},

@@ -257,8 +257,7 @@ func (s *searchFlags) export(cmd *cobra.Command, c *client.Client, out *printer)
 		if s.json {
 			return printJSON(out, file)
 		}
-		at := api.Location{Repo: file.Repo, Commit: file.Commit, Path: file.Path, PathBase64: file.PathBase64, Date: file.Date, Mainline: file.Mainline}
-		return out.file(api.Result{Locations: []api.Location{at}, Lines: file.Lines})
+		return out.file(api.Result{Locations: []api.Location{file.Location()}, Lines: file.Lines})
 	})
 	if err != nil {
 		return outcome{}, err

@@ -45,6 +45,7 @@ func New(c *client.Client, version string) *mcp.Server {
 	mcp.AddTool(server, &mcp.Tool{Name: "list_repos", Description: listReposDescription, Annotations: readOnly}, tools{c}.listRepos)
 	mcp.AddTool(server, &mcp.Tool{Name: "list_refs", Description: listRefsDescription, Annotations: readOnly}, tools{c}.listRefs)
 	mcp.AddTool(server, &mcp.Tool{Name: "list_folder", Description: listFolderDescription, Annotations: readOnly}, tools{c}.listFolder)
+	mcp.AddTool(server, &mcp.Tool{Name: "read_watch", Description: watchDescription, Annotations: readOnly}, tools{c}.readWatch)
 	return server
 }
 

@@ -48,6 +48,14 @@ func OfExport(done *api.ExportDone) Coverage {
 	}
 }
 
+// OfEvents returns the Coverage of a page of a watch's events.
+func OfEvents(page *api.Events) Coverage {
+	return Coverage{
+		Reasons: page.PartialReasons, Withheld: page.Withheld, Damaged: page.Damaged, DamagedRepos: page.DamagedRepos, Oversized: page.OversizedFiles,
+		Lag: page.Lag, Stale: page.Stale, Hint: page.Hint,
+	}
+}
+
 // Without drops reasons that don't apply to what is shown, such as api.ReasonLines for a list of names.
 func (c Coverage) Without(reasons ...string) Coverage {
 	c.Reasons = slices.DeleteFunc(slices.Clone(c.Reasons), func(reason string) bool { return slices.Contains(reasons, reason) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -147,6 +148,9 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	cfg.Catalog, cfg.Survey = catalogs, shards.Survey
 	searches := searcher.New(searcher.Config{Catalog: catalogs, Shards: owners, Queue: cfg.Queue, Signer: p.Trust.Signer})
 	cfg.Searcher = searches
+	if urls := f.identity.publicURLs; len(urls) > 0 {
+		cfg.PublicURL = strings.TrimSuffix(urls[0], "/")
+	}
 	idler, err := sched.NewIdler()
 	if err != nil {
 		return err

@@ -76,6 +76,26 @@ declare namespace API {
     stats: { took_ms: number };
   }
 
+  interface Watch {
+    id: string;
+    query: string;
+    created: string;
+    feed: string;
+    feed_expires?: string;
+  }
+
+  interface Event extends Location {
+    id: string;
+    lines: Line[];
+    more_lines?: boolean;
+    web_url?: string;
+  }
+
+  interface Events extends Omit<Coverage, "shards"> {
+    events: Event[];
+    earlier?: boolean;
+  }
+
   interface Tally {
     files: number;
     low?: number;

@@ -21,7 +21,7 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 func Handler() http.Handler {
 	mux := http.NewServeMux()
 	// These are the routes of assets/main.js.
-	for _, route := range []string{"/{$}", "/file", "/tree", "/trend", "/repos", "/status", "/tokens", "/oauth/authorize", "/signin", "/signin/callback"} {
+	for _, route := range []string{"/{$}", "/file", "/tree", "/trend", "/watches", "/repos", "/status", "/tokens", "/oauth/authorize", "/signin", "/signin/callback"} {
 		mux.HandleFunc("GET "+route, func(w http.ResponseWriter, r *http.Request) { serve(w, r, "index.html", askEachTime) })
 	}
 	// A browser asks for this when it shows plain text, such as a raw file.

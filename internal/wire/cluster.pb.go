@@ -2867,6 +2867,113 @@ func (x *ListTokensResponse) GetNext() []byte {
 	return nil
 }
 
+type ListWatchesRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Credentials *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	// If set, only this one of the caller's is listed.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The gateway has checked the key of that watch's feed. So it is listed whoever's it is, while its feed lasts.
+	ByFeed        bool `protobuf:"varint,3,opt,name=by_feed,json=byFeed,proto3" json:"by_feed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWatchesRequest) Reset() {
+	*x = ListWatchesRequest{}
+	mi := &file_cluster_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWatchesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWatchesRequest) ProtoMessage() {}
+
+func (x *ListWatchesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWatchesRequest.ProtoReflect.Descriptor instead.
+func (*ListWatchesRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ListWatchesRequest) GetCredentials() *Credentials {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+func (x *ListWatchesRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ListWatchesRequest) GetByFeed() bool {
+	if x != nil {
+		return x.ByFeed
+	}
+	return false
+}
+
+type ListWatchesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Watches       []*Watch `protobuf:"bytes,1,rep,name=watches,proto3" json:"watches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWatchesResponse) Reset() {
+	*x = ListWatchesResponse{}
+	mi := &file_cluster_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWatchesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWatchesResponse) ProtoMessage() {}
+
+func (x *ListWatchesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWatchesResponse.ProtoReflect.Descriptor instead.
+func (*ListWatchesResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ListWatchesResponse) GetWatches() []*Watch {
+	if x != nil {
+		return x.Watches
+	}
+	return nil
+}
+
 type AwaitPushRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Repo       uint32                 `protobuf:"varint,1,opt,name=repo,proto3" json:"repo,omitempty"`
@@ -2881,7 +2988,7 @@ type AwaitPushRequest struct {
 
 func (x *AwaitPushRequest) Reset() {
 	*x = AwaitPushRequest{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3000,7 @@ func (x *AwaitPushRequest) String() string {
 func (*AwaitPushRequest) ProtoMessage() {}
 
 func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3013,7 @@ func (x *AwaitPushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitPushRequest.ProtoReflect.Descriptor instead.
 func (*AwaitPushRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{34}
+	return file_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AwaitPushRequest) GetRepo() uint32 {
@@ -2949,7 +3056,7 @@ type PushShards struct {
 
 func (x *PushShards) Reset() {
 	*x = PushShards{}
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3068,7 @@ func (x *PushShards) String() string {
 func (*PushShards) ProtoMessage() {}
 
 func (x *PushShards) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3081,7 @@ func (x *PushShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushShards.ProtoReflect.Descriptor instead.
 func (*PushShards) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{35}
+	return file_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PushShards) GetTouched() []byte {
@@ -3002,7 +3109,7 @@ type ShardsHaveResponse struct {
 
 func (x *ShardsHaveResponse) Reset() {
 	*x = ShardsHaveResponse{}
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3121,7 @@ func (x *ShardsHaveResponse) String() string {
 func (*ShardsHaveResponse) ProtoMessage() {}
 
 func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[36]
+	mi := &file_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3134,7 @@ func (x *ShardsHaveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardsHaveResponse.ProtoReflect.Descriptor instead.
 func (*ShardsHaveResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{36}
+	return file_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardsHaveResponse) GetHave() bool {
@@ -3057,7 +3164,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3176,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[37]
+	mi := &file_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3189,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{37}
+	return file_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -3116,7 +3223,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3235,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[38]
+	mi := &file_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3248,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{38}
+	return file_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -3165,7 +3272,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3284,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3297,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{39}
+	return file_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -3232,7 +3339,7 @@ type RepairTreeRequest struct {
 
 func (x *RepairTreeRequest) Reset() {
 	*x = RepairTreeRequest{}
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3351,7 @@ func (x *RepairTreeRequest) String() string {
 func (*RepairTreeRequest) ProtoMessage() {}
 
 func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3364,7 @@ func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTreeRequest.ProtoReflect.Descriptor instead.
 func (*RepairTreeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{40}
+	return file_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RepairTreeRequest) GetRepo() uint32 {
@@ -3283,7 +3390,7 @@ type Scrubber struct {
 
 func (x *Scrubber) Reset() {
 	*x = Scrubber{}
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3402,7 @@ func (x *Scrubber) String() string {
 func (*Scrubber) ProtoMessage() {}
 
 func (x *Scrubber) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3415,7 @@ func (x *Scrubber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scrubber.ProtoReflect.Descriptor instead.
 func (*Scrubber) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{41}
+	return file_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Scrubber) GetName() string {
@@ -3333,7 +3440,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3452,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3465,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{42}
+	return file_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -3441,7 +3548,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3560,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3573,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{43}
+	return file_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -3625,7 +3732,7 @@ type ObjectName struct {
 
 func (x *ObjectName) Reset() {
 	*x = ObjectName{}
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3637,7 +3744,7 @@ func (x *ObjectName) String() string {
 func (*ObjectName) ProtoMessage() {}
 
 func (x *ObjectName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3650,7 +3757,7 @@ func (x *ObjectName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectName.ProtoReflect.Descriptor instead.
 func (*ObjectName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{44}
+	return file_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ObjectName) GetName() string {
@@ -3668,7 +3775,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3787,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3800,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{45}
+	return file_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -3715,7 +3822,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3834,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3847,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{46}
+	return file_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -3804,7 +3911,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +3923,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +3936,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{47}
+	return file_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -3864,7 +3971,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +3983,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +3996,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{48}
+	return file_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -3916,7 +4023,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +4035,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4048,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{49}
+	return file_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -3965,7 +4072,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4084,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4097,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{50}
+	return file_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -4037,7 +4144,7 @@ type Feeders struct {
 
 func (x *Feeders) Reset() {
 	*x = Feeders{}
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4156,7 @@ func (x *Feeders) String() string {
 func (*Feeders) ProtoMessage() {}
 
 func (x *Feeders) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4169,7 @@ func (x *Feeders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeders.ProtoReflect.Descriptor instead.
 func (*Feeders) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{51}
+	return file_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Feeders) GetAddresses() []string {
@@ -4120,7 +4227,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4239,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4252,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{52}
+	return file_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -4269,7 +4376,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[53]
+	mi := &file_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4281,7 +4388,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[53]
+	mi := &file_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4294,7 +4401,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{53}
+	return file_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -4433,7 +4540,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4552,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4565,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{54}
+	return file_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Holdings) GetByOwner() map[uint32]uint64 {
@@ -4484,7 +4591,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4496,7 +4603,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,7 +4616,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{55}
+	return file_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -4559,7 +4666,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[56]
+	mi := &file_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4571,7 +4678,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[56]
+	mi := &file_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4584,7 +4691,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{56}
+	return file_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -4618,7 +4725,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[57]
+	mi := &file_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4630,7 +4737,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[57]
+	mi := &file_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4643,7 +4750,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{57}
+	return file_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -4708,7 +4815,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[58]
+	mi := &file_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4720,7 +4827,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[58]
+	mi := &file_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,7 +4840,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{58}
+	return file_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -4983,7 +5090,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4995,7 +5102,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5008,7 +5115,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{59}
+	return file_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *PaceRequest) GetWritesMs() []uint32 {
@@ -5050,7 +5157,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5062,7 +5169,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5075,7 +5182,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{60}
+	return file_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *PaceResponse) GetRefused() bool {
@@ -5106,7 +5213,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5118,7 +5225,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5131,7 +5238,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{61}
+	return file_cluster_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -5179,7 +5286,7 @@ type MoveLogResponse struct {
 
 func (x *MoveLogResponse) Reset() {
 	*x = MoveLogResponse{}
-	mi := &file_cluster_proto_msgTypes[62]
+	mi := &file_cluster_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5191,7 +5298,7 @@ func (x *MoveLogResponse) String() string {
 func (*MoveLogResponse) ProtoMessage() {}
 
 func (x *MoveLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[62]
+	mi := &file_cluster_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5204,7 +5311,7 @@ func (x *MoveLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLogResponse.ProtoReflect.Descriptor instead.
 func (*MoveLogResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{62}
+	return file_cluster_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *MoveLogResponse) GetFailure() string {
@@ -5229,7 +5336,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[63]
+	mi := &file_cluster_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5241,7 +5348,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[63]
+	mi := &file_cluster_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5254,7 +5361,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{63}
+	return file_cluster_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -5315,7 +5422,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[64]
+	mi := &file_cluster_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5327,7 +5434,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[64]
+	mi := &file_cluster_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5340,7 +5447,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{64}
+	return file_cluster_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -5418,7 +5525,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\x04spur\x1a\tlog.proto\x1a\x11permissions.proto\x1a\fsearch.proto\x1a\n" +
-	"sync.proto\"\x1e\n" +
+	"sync.proto\x1a\vwatch.proto\"\x1e\n" +
 	"\bRunBytes\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\a\n" +
 	"\x05Empty\"\xa0\x01\n" +
@@ -5661,7 +5768,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"P\n" +
 	"\x12ListTokensResponse\x12&\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.spur.AddTokenR\x06tokens\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\x8d\x01\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"r\n" +
+	"\x12ListWatchesRequest\x123\n" +
+	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x17\n" +
+	"\aby_feed\x18\x03 \x01(\bR\x06byFeed\"<\n" +
+	"\x13ListWatchesResponse\x12%\n" +
+	"\awatches\x18\x01 \x03(\v2\v.spur.WatchR\awatches\"\x8d\x01\n" +
 	"\x10AwaitPushRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -5930,7 +6043,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vAWAITS_ROOM\x10\x03\x12\x13\n" +
 	"\x0fAWAITS_REQUESTS\x10\x04\x12\x15\n" +
 	"\x11AWAITS_CHECKPOINT\x10\x05\x12\x12\n" +
-	"\x0eAWAITS_UPGRADE\x10\x062\xc7\r\n" +
+	"\x0eAWAITS_UPGRADE\x10\x062\x8b\x0e\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -5942,7 +6055,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fListFormerNames\x12\x1c.spur.ListFormerNamesRequest\x1a\x1d.spur.ListFormerNamesResponse\x12<\n" +
 	"\tListSyncs\x12\x16.spur.ListSyncsRequest\x1a\x17.spur.ListSyncsResponse\x12?\n" +
 	"\n" +
-	"ListTokens\x12\x17.spur.ListTokensRequest\x1a\x18.spur.ListTokensResponse\x129\n" +
+	"ListTokens\x12\x17.spur.ListTokensRequest\x1a\x18.spur.ListTokensResponse\x12B\n" +
+	"\vListWatches\x12\x18.spur.ListWatchesRequest\x1a\x19.spur.ListWatchesResponse\x129\n" +
 	"\bIdentify\x12\x15.spur.IdentifyRequest\x1a\x16.spur.IdentifyResponse\x120\n" +
 	"\tAwaitPush\x12\x16.spur.AwaitPushRequest\x1a\v.spur.Empty\x12(\n" +
 	"\x06GetMap\x12\x13.spur.GetMapRequest\x1a\t.spur.Map\x12K\n" +
@@ -5988,7 +6102,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -6027,79 +6141,82 @@ var file_cluster_proto_goTypes = []any{
 	(*ListTeamsResponse)(nil),       // 34: spur.ListTeamsResponse
 	(*ListTokensRequest)(nil),       // 35: spur.ListTokensRequest
 	(*ListTokensResponse)(nil),      // 36: spur.ListTokensResponse
-	(*AwaitPushRequest)(nil),        // 37: spur.AwaitPushRequest
-	(*PushShards)(nil),              // 38: spur.PushShards
-	(*ShardsHaveResponse)(nil),      // 39: spur.ShardsHaveResponse
-	(*PinRequest)(nil),              // 40: spur.PinRequest
-	(*GetMapRequest)(nil),           // 41: spur.GetMapRequest
-	(*Map)(nil),                     // 42: spur.Map
-	(*RepairTreeRequest)(nil),       // 43: spur.RepairTreeRequest
-	(*Scrubber)(nil),                // 44: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),   // 45: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil),  // 46: spur.GetCheckpointsResponse
-	(*ObjectName)(nil),              // 47: spur.ObjectName
-	(*GetAccessRequest)(nil),        // 48: spur.GetAccessRequest
-	(*AccessPage)(nil),              // 49: spur.AccessPage
-	(*PastWord)(nil),                // 50: spur.PastWord
-	(*FollowRequest)(nil),           // 51: spur.FollowRequest
-	(*Updates)(nil),                 // 52: spur.Updates
-	(*Reports)(nil),                 // 53: spur.Reports
-	(*Feeders)(nil),                 // 54: spur.Feeders
-	(*NodeReport)(nil),              // 55: spur.NodeReport
-	(*ReplicaReport)(nil),           // 56: spur.ReplicaReport
-	(*Holdings)(nil),                // 57: spur.Holdings
-	(*Assignment)(nil),              // 58: spur.Assignment
-	(*SlicesRequest)(nil),           // 59: spur.SlicesRequest
-	(*SlicesResponse)(nil),          // 60: spur.SlicesResponse
-	(*ClusterStatus)(nil),           // 61: spur.ClusterStatus
-	(*PaceRequest)(nil),             // 62: spur.PaceRequest
-	(*PaceResponse)(nil),            // 63: spur.PaceResponse
-	(*CatalogHealth)(nil),           // 64: spur.CatalogHealth
-	(*MoveLogResponse)(nil),         // 65: spur.MoveLogResponse
-	(*EtcdMember)(nil),              // 66: spur.EtcdMember
-	(*NodeStatus)(nil),              // 67: spur.NodeStatus
-	nil,                             // 68: spur.BeginRequest.RepoIdsEntry
-	nil,                             // 69: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 70: spur.ListReposResponse.MirroredEntry
-	nil,                             // 71: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 72: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 73: spur.ReplicaReport.PushesEntry
-	nil,                             // 74: spur.Holdings.ByOwnerEntry
-	nil,                             // 75: spur.SlicesResponse.SlicesEntry
-	nil,                             // 76: spur.ClusterStatus.GatewaysEntry
-	nil,                             // 77: spur.ClusterStatus.ServedOnlyInEntry
-	(*Cluster)(nil),                 // 78: spur.Cluster
-	(*View)(nil),                    // 79: spur.View
-	(*Repo)(nil),                    // 80: spur.Repo
-	(*BundleRef)(nil),               // 81: spur.BundleRef
-	(*RefTotals)(nil),               // 82: spur.RefTotals
-	(*StoreMarker)(nil),             // 83: spur.StoreMarker
-	(*Sync)(nil),                    // 84: spur.Sync
-	(*Permissions)(nil),             // 85: spur.Permissions
-	(*SetTeam)(nil),                 // 86: spur.SetTeam
-	(*FormerName)(nil),              // 87: spur.FormerName
-	(*AddToken)(nil),                // 88: spur.AddToken
-	(*Node)(nil),                    // 89: spur.Node
-	(*Placement)(nil),               // 90: spur.Placement
-	(*LostPush)(nil),                // 91: spur.LostPush
-	(*Checkpoint)(nil),              // 92: spur.Checkpoint
-	(*Renewal)(nil),                 // 93: spur.Renewal
-	(*CheckpointFile)(nil),          // 94: spur.CheckpointFile
-	(*Update)(nil),                  // 95: spur.Update
-	(*Release)(nil),                 // 96: spur.Release
-	(*Command)(nil),                 // 97: spur.Command
-	(*Run)(nil),                     // 98: spur.Run
-	(*Result)(nil),                  // 99: spur.Result
-	(*Commit)(nil),                  // 100: spur.Commit
+	(*ListWatchesRequest)(nil),      // 37: spur.ListWatchesRequest
+	(*ListWatchesResponse)(nil),     // 38: spur.ListWatchesResponse
+	(*AwaitPushRequest)(nil),        // 39: spur.AwaitPushRequest
+	(*PushShards)(nil),              // 40: spur.PushShards
+	(*ShardsHaveResponse)(nil),      // 41: spur.ShardsHaveResponse
+	(*PinRequest)(nil),              // 42: spur.PinRequest
+	(*GetMapRequest)(nil),           // 43: spur.GetMapRequest
+	(*Map)(nil),                     // 44: spur.Map
+	(*RepairTreeRequest)(nil),       // 45: spur.RepairTreeRequest
+	(*Scrubber)(nil),                // 46: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),   // 47: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil),  // 48: spur.GetCheckpointsResponse
+	(*ObjectName)(nil),              // 49: spur.ObjectName
+	(*GetAccessRequest)(nil),        // 50: spur.GetAccessRequest
+	(*AccessPage)(nil),              // 51: spur.AccessPage
+	(*PastWord)(nil),                // 52: spur.PastWord
+	(*FollowRequest)(nil),           // 53: spur.FollowRequest
+	(*Updates)(nil),                 // 54: spur.Updates
+	(*Reports)(nil),                 // 55: spur.Reports
+	(*Feeders)(nil),                 // 56: spur.Feeders
+	(*NodeReport)(nil),              // 57: spur.NodeReport
+	(*ReplicaReport)(nil),           // 58: spur.ReplicaReport
+	(*Holdings)(nil),                // 59: spur.Holdings
+	(*Assignment)(nil),              // 60: spur.Assignment
+	(*SlicesRequest)(nil),           // 61: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 62: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 63: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 64: spur.PaceRequest
+	(*PaceResponse)(nil),            // 65: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 66: spur.CatalogHealth
+	(*MoveLogResponse)(nil),         // 67: spur.MoveLogResponse
+	(*EtcdMember)(nil),              // 68: spur.EtcdMember
+	(*NodeStatus)(nil),              // 69: spur.NodeStatus
+	nil,                             // 70: spur.BeginRequest.RepoIdsEntry
+	nil,                             // 71: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 72: spur.ListReposResponse.MirroredEntry
+	nil,                             // 73: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 74: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 75: spur.ReplicaReport.PushesEntry
+	nil,                             // 76: spur.Holdings.ByOwnerEntry
+	nil,                             // 77: spur.SlicesResponse.SlicesEntry
+	nil,                             // 78: spur.ClusterStatus.GatewaysEntry
+	nil,                             // 79: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 80: spur.Cluster
+	(*View)(nil),                    // 81: spur.View
+	(*Repo)(nil),                    // 82: spur.Repo
+	(*BundleRef)(nil),               // 83: spur.BundleRef
+	(*RefTotals)(nil),               // 84: spur.RefTotals
+	(*StoreMarker)(nil),             // 85: spur.StoreMarker
+	(*Sync)(nil),                    // 86: spur.Sync
+	(*Permissions)(nil),             // 87: spur.Permissions
+	(*SetTeam)(nil),                 // 88: spur.SetTeam
+	(*FormerName)(nil),              // 89: spur.FormerName
+	(*AddToken)(nil),                // 90: spur.AddToken
+	(*Watch)(nil),                   // 91: spur.Watch
+	(*Node)(nil),                    // 92: spur.Node
+	(*Placement)(nil),               // 93: spur.Placement
+	(*LostPush)(nil),                // 94: spur.LostPush
+	(*Checkpoint)(nil),              // 95: spur.Checkpoint
+	(*Renewal)(nil),                 // 96: spur.Renewal
+	(*CheckpointFile)(nil),          // 97: spur.CheckpointFile
+	(*Update)(nil),                  // 98: spur.Update
+	(*Release)(nil),                 // 99: spur.Release
+	(*Command)(nil),                 // 100: spur.Command
+	(*Run)(nil),                     // 101: spur.Run
+	(*Result)(nil),                  // 102: spur.Result
+	(*Commit)(nil),                  // 103: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	8,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	5,   // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	68,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
+	70,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
 	10,  // 3: spur.BeginRequest.confirm:type_name -> spur.Provisional
 	2,   // 4: spur.BeginRequest.effort:type_name -> spur.BeginRequest.Effort
-	78,  // 5: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	79,  // 6: spur.BeginResponse.view:type_name -> spur.View
+	80,  // 5: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	81,  // 6: spur.BeginResponse.view:type_name -> spur.View
 	12,  // 7: spur.BeginResponse.lag:type_name -> spur.Lag
 	12,  // 8: spur.BeginResponse.stale:type_name -> spur.Lag
 	14,  // 9: spur.BeginResponse.named:type_name -> spur.RepoName
@@ -6107,143 +6224,147 @@ var file_cluster_proto_depIdxs = []int32{
 	13,  // 11: spur.Lag.behind:type_name -> spur.Behind
 	14,  // 12: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	5,   // 13: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	78,  // 14: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	80,  // 15: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	80,  // 14: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	82,  // 15: spur.GetRepoResponse.repo:type_name -> spur.Repo
 	23,  // 16: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	81,  // 17: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	80,  // 18: spur.GetRepoResponse.parent:type_name -> spur.Repo
-	82,  // 19: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
+	83,  // 17: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	82,  // 18: spur.GetRepoResponse.parent:type_name -> spur.Repo
+	84,  // 19: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
 	20,  // 20: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
-	83,  // 21: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	80,  // 22: spur.ListReposResponse.repos:type_name -> spur.Repo
-	69,  // 23: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	70,  // 24: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	85,  // 21: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	82,  // 22: spur.ListReposResponse.repos:type_name -> spur.Repo
+	71,  // 23: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	72,  // 24: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
 	5,   // 25: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	80,  // 26: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	71,  // 27: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	72,  // 28: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	84,  // 29: spur.SyncStatus.sync:type_name -> spur.Sync
+	82,  // 26: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	73,  // 27: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	74,  // 28: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	86,  // 29: spur.SyncStatus.sync:type_name -> spur.Sync
 	12,  // 30: spur.MirrorStatus.stale:type_name -> spur.Lag
 	24,  // 31: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
 	26,  // 32: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	85,  // 33: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	87,  // 33: spur.LeaseStatus.permissions:type_name -> spur.Permissions
 	24,  // 34: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	86,  // 35: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	87,  // 36: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	88,  // 37: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	38,  // 38: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	78,  // 39: spur.Map.cluster:type_name -> spur.Cluster
-	89,  // 40: spur.Map.nodes:type_name -> spur.Node
-	90,  // 41: spur.Map.placements:type_name -> spur.Placement
-	91,  // 42: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	92,  // 43: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	93,  // 44: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	83,  // 45: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	94,  // 46: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	92,  // 47: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	93,  // 48: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	50,  // 49: spur.AccessPage.history:type_name -> spur.PastWord
-	95,  // 50: spur.Updates.list:type_name -> spur.Update
-	55,  // 51: spur.Reports.list:type_name -> spur.NodeReport
-	96,  // 52: spur.Reports.release:type_name -> spur.Release
-	89,  // 53: spur.NodeReport.node:type_name -> spur.Node
-	56,  // 54: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	73,  // 55: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	91,  // 56: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	57,  // 57: spur.ReplicaReport.holdings:type_name -> spur.Holdings
-	74,  // 58: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
-	78,  // 59: spur.Assignment.cluster:type_name -> spur.Cluster
-	81,  // 60: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	75,  // 61: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	78,  // 62: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	12,  // 63: spur.ClusterStatus.lag:type_name -> spur.Lag
-	25,  // 64: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	67,  // 65: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 66: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	76,  // 67: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	77,  // 68: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	66,  // 69: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	96,  // 70: spur.CatalogHealth.release:type_name -> spur.Release
-	66,  // 71: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	96,  // 72: spur.EtcdMember.release:type_name -> spur.Release
-	89,  // 73: spur.NodeStatus.node:type_name -> spur.Node
-	23,  // 74: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	23,  // 75: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 76: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	96,  // 77: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	9,   // 78: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	15,  // 79: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	17,  // 80: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	19,  // 81: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	21,  // 82: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	29,  // 83: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	33,  // 84: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	31,  // 85: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	27,  // 86: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	35,  // 87: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	6,   // 88: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	37,  // 89: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	41,  // 90: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	45,  // 91: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	48,  // 92: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	51,  // 93: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	4,   // 94: spur.Catalog.Health:input_type -> spur.Empty
-	97,  // 95: spur.Catalog.Submit:input_type -> spur.Command
-	37,  // 96: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	40,  // 97: spur.Catalog.Pin:input_type -> spur.PinRequest
-	53,  // 98: spur.Catalog.Report:input_type -> spur.Reports
-	4,   // 99: spur.Catalog.Status:input_type -> spur.Empty
-	62,  // 100: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	43,  // 101: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	44,  // 102: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	47,  // 103: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	4,   // 104: spur.Catalog.MoveLog:input_type -> spur.Empty
-	97,  // 105: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	4,   // 106: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	43,  // 107: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	40,  // 108: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	37,  // 109: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	59,  // 110: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	98,  // 111: spur.Trees.ReadRun:input_type -> spur.Run
-	11,  // 112: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	16,  // 113: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	18,  // 114: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	20,  // 115: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	22,  // 116: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	30,  // 117: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	34,  // 118: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	32,  // 119: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	28,  // 120: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	36,  // 121: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	7,   // 122: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	4,   // 123: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	42,  // 124: spur.Catalog.GetMap:output_type -> spur.Map
-	46,  // 125: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	49,  // 126: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	52,  // 127: spur.Catalog.Follow:output_type -> spur.Updates
-	64,  // 128: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	99,  // 129: spur.Catalog.Submit:output_type -> spur.Result
-	39,  // 130: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	4,   // 131: spur.Catalog.Pin:output_type -> spur.Empty
-	54,  // 132: spur.Catalog.Report:output_type -> spur.Feeders
-	61,  // 133: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	63,  // 134: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	100, // 135: spur.Catalog.RepairTree:output_type -> spur.Commit
-	44,  // 136: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	4,   // 137: spur.Catalog.FindObject:output_type -> spur.Empty
-	65,  // 138: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	99,  // 139: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	61,  // 140: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	100, // 141: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	4,   // 142: spur.Catalog.RelayPin:output_type -> spur.Empty
-	39,  // 143: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	60,  // 144: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	3,   // 145: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	112, // [112:146] is the sub-list for method output_type
-	78,  // [78:112] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	88,  // 35: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	89,  // 36: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	90,  // 37: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	5,   // 38: spur.ListWatchesRequest.credentials:type_name -> spur.Credentials
+	91,  // 39: spur.ListWatchesResponse.watches:type_name -> spur.Watch
+	40,  // 40: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	80,  // 41: spur.Map.cluster:type_name -> spur.Cluster
+	92,  // 42: spur.Map.nodes:type_name -> spur.Node
+	93,  // 43: spur.Map.placements:type_name -> spur.Placement
+	94,  // 44: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	95,  // 45: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	96,  // 46: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	85,  // 47: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	97,  // 48: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	95,  // 49: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	96,  // 50: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	52,  // 51: spur.AccessPage.history:type_name -> spur.PastWord
+	98,  // 52: spur.Updates.list:type_name -> spur.Update
+	57,  // 53: spur.Reports.list:type_name -> spur.NodeReport
+	99,  // 54: spur.Reports.release:type_name -> spur.Release
+	92,  // 55: spur.NodeReport.node:type_name -> spur.Node
+	58,  // 56: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	75,  // 57: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	94,  // 58: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	59,  // 59: spur.ReplicaReport.holdings:type_name -> spur.Holdings
+	76,  // 60: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
+	80,  // 61: spur.Assignment.cluster:type_name -> spur.Cluster
+	83,  // 62: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	77,  // 63: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	80,  // 64: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	12,  // 65: spur.ClusterStatus.lag:type_name -> spur.Lag
+	25,  // 66: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	69,  // 67: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 68: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	78,  // 69: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	79,  // 70: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	68,  // 71: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	99,  // 72: spur.CatalogHealth.release:type_name -> spur.Release
+	68,  // 73: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	99,  // 74: spur.EtcdMember.release:type_name -> spur.Release
+	92,  // 75: spur.NodeStatus.node:type_name -> spur.Node
+	23,  // 76: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	23,  // 77: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 78: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	99,  // 79: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	9,   // 80: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	15,  // 81: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	17,  // 82: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	19,  // 83: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	21,  // 84: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	29,  // 85: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	33,  // 86: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	31,  // 87: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	27,  // 88: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	35,  // 89: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	37,  // 90: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
+	6,   // 91: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	39,  // 92: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	43,  // 93: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	47,  // 94: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	50,  // 95: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	53,  // 96: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	4,   // 97: spur.Catalog.Health:input_type -> spur.Empty
+	100, // 98: spur.Catalog.Submit:input_type -> spur.Command
+	39,  // 99: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 100: spur.Catalog.Pin:input_type -> spur.PinRequest
+	55,  // 101: spur.Catalog.Report:input_type -> spur.Reports
+	4,   // 102: spur.Catalog.Status:input_type -> spur.Empty
+	64,  // 103: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	45,  // 104: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	46,  // 105: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	49,  // 106: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	4,   // 107: spur.Catalog.MoveLog:input_type -> spur.Empty
+	100, // 108: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	4,   // 109: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	45,  // 110: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	42,  // 111: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	39,  // 112: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	61,  // 113: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	101, // 114: spur.Trees.ReadRun:input_type -> spur.Run
+	11,  // 115: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	16,  // 116: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	18,  // 117: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	20,  // 118: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	22,  // 119: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	30,  // 120: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	34,  // 121: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	32,  // 122: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	28,  // 123: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	36,  // 124: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	38,  // 125: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
+	7,   // 126: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	4,   // 127: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	44,  // 128: spur.Catalog.GetMap:output_type -> spur.Map
+	48,  // 129: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	51,  // 130: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	54,  // 131: spur.Catalog.Follow:output_type -> spur.Updates
+	66,  // 132: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	102, // 133: spur.Catalog.Submit:output_type -> spur.Result
+	41,  // 134: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	4,   // 135: spur.Catalog.Pin:output_type -> spur.Empty
+	56,  // 136: spur.Catalog.Report:output_type -> spur.Feeders
+	63,  // 137: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	65,  // 138: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	103, // 139: spur.Catalog.RepairTree:output_type -> spur.Commit
+	46,  // 140: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	4,   // 141: spur.Catalog.FindObject:output_type -> spur.Empty
+	67,  // 142: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	102, // 143: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	63,  // 144: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	103, // 145: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	4,   // 146: spur.Catalog.RelayPin:output_type -> spur.Empty
+	41,  // 147: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	62,  // 148: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	3,   // 149: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	115, // [115:150] is the sub-list for method output_type
+	80,  // [80:115] is the sub-list for method input_type
+	80,  // [80:80] is the sub-list for extension type_name
+	80,  // [80:80] is the sub-list for extension extendee
+	0,   // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -6255,15 +6376,16 @@ func file_cluster_proto_init() {
 	file_permissions_proto_init()
 	file_search_proto_init()
 	file_sync_proto_init()
-	file_cluster_proto_msgTypes[35].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[52].OneofWrappers = []any{}
+	file_watch_proto_init()
+	file_cluster_proto_msgTypes[37].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   75,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -31,6 +31,7 @@ const (
 	Catalog_ListFormerNames_FullMethodName = "/spur.Catalog/ListFormerNames"
 	Catalog_ListSyncs_FullMethodName       = "/spur.Catalog/ListSyncs"
 	Catalog_ListTokens_FullMethodName      = "/spur.Catalog/ListTokens"
+	Catalog_ListWatches_FullMethodName     = "/spur.Catalog/ListWatches"
 	Catalog_Identify_FullMethodName        = "/spur.Catalog/Identify"
 	Catalog_AwaitPush_FullMethodName       = "/spur.Catalog/AwaitPush"
 	Catalog_GetMap_FullMethodName          = "/spur.Catalog/GetMap"
@@ -72,6 +73,7 @@ type CatalogClient interface {
 	ListFormerNames(ctx context.Context, in *ListFormerNamesRequest, opts ...grpc.CallOption) (*ListFormerNamesResponse, error)
 	ListSyncs(ctx context.Context, in *ListSyncsRequest, opts ...grpc.CallOption) (*ListSyncsResponse, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
+	ListWatches(ctx context.Context, in *ListWatchesRequest, opts ...grpc.CallOption) (*ListWatchesResponse, error)
 	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
 	// AwaitPush returns once the push is visible.
 	AwaitPush(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -209,6 +211,16 @@ func (c *catalogClient) ListTokens(ctx context.Context, in *ListTokensRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListTokensResponse)
 	err := c.cc.Invoke(ctx, Catalog_ListTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *catalogClient) ListWatches(ctx context.Context, in *ListWatchesRequest, opts ...grpc.CallOption) (*ListWatchesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListWatchesResponse)
+	err := c.cc.Invoke(ctx, Catalog_ListWatches_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -470,6 +482,7 @@ type CatalogServer interface {
 	ListFormerNames(context.Context, *ListFormerNamesRequest) (*ListFormerNamesResponse, error)
 	ListSyncs(context.Context, *ListSyncsRequest) (*ListSyncsResponse, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
+	ListWatches(context.Context, *ListWatchesRequest) (*ListWatchesResponse, error)
 	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
 	// AwaitPush returns once the push is visible.
 	AwaitPush(context.Context, *AwaitPushRequest) (*Empty, error)
@@ -542,6 +555,9 @@ func (UnimplementedCatalogServer) ListSyncs(context.Context, *ListSyncsRequest) 
 }
 func (UnimplementedCatalogServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
+}
+func (UnimplementedCatalogServer) ListWatches(context.Context, *ListWatchesRequest) (*ListWatchesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListWatches not implemented")
 }
 func (UnimplementedCatalogServer) Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
@@ -806,6 +822,24 @@ func _Catalog_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CatalogServer).ListTokens(ctx, req.(*ListTokensRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Catalog_ListWatches_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListWatchesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).ListWatches(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_ListWatches_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).ListWatches(ctx, req.(*ListWatchesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1238,6 +1272,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListTokens",
 			Handler:    _Catalog_ListTokens_Handler,
+		},
+		{
+			MethodName: "ListWatches",
+			Handler:    _Catalog_ListWatches_Handler,
 		},
 		{
 			MethodName: "Identify",

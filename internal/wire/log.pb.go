@@ -1010,6 +1010,8 @@ type Command struct {
 	//	*Command_ReplaceKept
 	//	*Command_SetWait
 	//	*Command_SpreadBlob
+	//	*Command_AddWatch
+	//	*Command_DeleteWatch
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If set: the command is overtaken if what it writes was written after this
 	// epoch, which was the newest while its caller was still waiting for it.
@@ -1313,6 +1315,24 @@ func (x *Command) GetSpreadBlob() *SpreadBlob {
 	return nil
 }
 
+func (x *Command) GetAddWatch() *Watch {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddWatch); ok {
+			return x.AddWatch
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeleteWatch() *DeleteWatch {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DeleteWatch); ok {
+			return x.DeleteWatch
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
@@ -1491,6 +1511,14 @@ type Command_SpreadBlob struct {
 	SpreadBlob *SpreadBlob `protobuf:"bytes,664,opt,name=spread_blob,json=spreadBlob,proto3,oneof"`
 }
 
+type Command_AddWatch struct {
+	AddWatch *Watch `protobuf:"bytes,720,opt,name=add_watch,json=addWatch,proto3,oneof"`
+}
+
+type Command_DeleteWatch struct {
+	DeleteWatch *DeleteWatch `protobuf:"bytes,721,opt,name=delete_watch,json=deleteWatch,proto3,oneof"`
+}
+
 func (*Command_SetRepo) isCommand_Kind() {}
 
 func (*Command_DeleteRepo) isCommand_Kind() {}
@@ -1542,6 +1570,10 @@ func (*Command_ReplaceKept) isCommand_Kind() {}
 func (*Command_SetWait) isCommand_Kind() {}
 
 func (*Command_SpreadBlob) isCommand_Kind() {}
+
+func (*Command_AddWatch) isCommand_Kind() {}
+
+func (*Command_DeleteWatch) isCommand_Kind() {}
 
 // ProcessRoom is what a leader of format 6 knew of the room for a shard process's tables.
 type ProcessRoom struct {
@@ -7509,7 +7541,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\x04spur\x1a\x11permissions.proto\x1a\n" +
-	"sync.proto\"\xd8\b\n" +
+	"sync.proto\x1a\vwatch.proto\"\xd8\b\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x17\n" +
@@ -7606,7 +7638,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Growth\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x19\n" +
 	"\basked_ms\x18\x02 \x01(\x03R\aaskedMs\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"\x8b\x0e\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"\xf1\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -7644,7 +7676,9 @@ const file_log_proto_rawDesc = "" +
 	"\freplace_kept\x18\x80\x05 \x01(\v2\x11.spur.ReplaceKeptH\x00R\vreplaceKept\x12+\n" +
 	"\bset_wait\x18\x9c\x01 \x01(\v2\r.spur.SetWaitH\x00R\asetWait\x124\n" +
 	"\vspread_blob\x18\x98\x05 \x01(\v2\x10.spur.SpreadBlobH\x00R\n" +
-	"spreadBlob\x12'\n" +
+	"spreadBlob\x12+\n" +
+	"\tadd_watch\x18\xd0\x05 \x01(\v2\v.spur.WatchH\x00R\baddWatch\x127\n" +
+	"\fdelete_watch\x18\xd1\x05 \x01(\v2\x11.spur.DeleteWatchH\x00R\vdeleteWatch\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
 	"\bby_token\x18< \x01(\fR\abyToken\x12\x18\n" +
@@ -8320,7 +8354,9 @@ var file_log_proto_goTypes = []any{
 	(*FinishPass)(nil),       // 81: spur.FinishPass
 	(*ResetPermissions)(nil), // 82: spur.ResetPermissions
 	(*SetWait)(nil),          // 83: spur.SetWait
-	(*Permissions)(nil),      // 84: spur.Permissions
+	(*Watch)(nil),            // 84: spur.Watch
+	(*DeleteWatch)(nil),      // 85: spur.DeleteWatch
+	(*Permissions)(nil),      // 86: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	7,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
@@ -8363,57 +8399,59 @@ var file_log_proto_depIdxs = []int32{
 	44, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
 	83, // 38: spur.Command.set_wait:type_name -> spur.SetWait
 	74, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
-	14, // 40: spur.Command.precondition:type_name -> spur.Precondition
-	13, // 41: spur.Command.growth:type_name -> spur.TableGrowth
-	12, // 42: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
-	12, // 43: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
-	17, // 44: spur.Result.refusal:type_name -> spur.Refusal
-	16, // 45: spur.Result.awaited:type_name -> spur.AwaitedPush
-	21, // 46: spur.SetRepo.readers:type_name -> spur.Readers
-	20, // 47: spur.SetRepo.origin:type_name -> spur.Origin
-	19, // 48: spur.SetRepo.topics:type_name -> spur.Topics
-	0,  // 49: spur.SetRepo.history:type_name -> spur.HistorySetting
-	20, // 50: spur.FormerName.origin:type_name -> spur.Origin
-	27, // 51: spur.Roster.draft:type_name -> spur.RosterDraft
-	32, // 52: spur.Accept.commit:type_name -> spur.Commit
-	37, // 53: spur.Accept.bundles:type_name -> spur.BundleRef
-	20, // 54: spur.Accept.origin:type_name -> spur.Origin
-	18, // 55: spur.Accept.settings:type_name -> spur.SetRepo
-	13, // 56: spur.Accept.growth:type_name -> spur.TableGrowth
-	36, // 57: spur.Commit.tree:type_name -> spur.Run
-	33, // 58: spur.Commit.history:type_name -> spur.HistoryEnd
-	36, // 59: spur.MoveTree.tree:type_name -> spur.Run
-	40, // 60: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	39, // 61: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	40, // 62: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	39, // 63: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	37, // 64: spur.ReplaceKept.rest:type_name -> spur.BundleRef
-	77, // 65: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	56, // 66: spur.Placement.stand_ins:type_name -> spur.StandIn
-	32, // 67: spur.Repo.acknowledged:type_name -> spur.Commit
-	32, // 68: spur.Repo.indexed:type_name -> spur.Commit
-	20, // 69: spur.Repo.origin:type_name -> spur.Origin
-	0,  // 70: spur.Repo.history:type_name -> spur.HistorySetting
-	34, // 71: spur.Repo.history_state:type_name -> spur.HistoryState
-	37, // 72: spur.Push.bundles:type_name -> spur.BundleRef
-	63, // 73: spur.PushRow.push:type_name -> spur.Push
-	32, // 74: spur.PushRow.commit:type_name -> spur.Commit
-	13, // 75: spur.PushRow.growth:type_name -> spur.TableGrowth
-	7,  // 76: spur.Meta.cluster:type_name -> spur.Cluster
-	84, // 77: spur.Meta.permissions:type_name -> spur.Permissions
-	4,  // 78: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	2,  // 79: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	69, // 80: spur.Update.lists:type_name -> spur.ListOwner
-	68, // 81: spur.Update.access:type_name -> spur.AccessChange
-	63, // 82: spur.Update.accepted:type_name -> spur.Push
-	71, // 83: spur.Slice.ops:type_name -> spur.Op
-	72, // 84: spur.Slice.blobs:type_name -> spur.Blob
-	73, // 85: spur.Blob.decoded:type_name -> spur.Decoded
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	84, // 40: spur.Command.add_watch:type_name -> spur.Watch
+	85, // 41: spur.Command.delete_watch:type_name -> spur.DeleteWatch
+	14, // 42: spur.Command.precondition:type_name -> spur.Precondition
+	13, // 43: spur.Command.growth:type_name -> spur.TableGrowth
+	12, // 44: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
+	12, // 45: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
+	17, // 46: spur.Result.refusal:type_name -> spur.Refusal
+	16, // 47: spur.Result.awaited:type_name -> spur.AwaitedPush
+	21, // 48: spur.SetRepo.readers:type_name -> spur.Readers
+	20, // 49: spur.SetRepo.origin:type_name -> spur.Origin
+	19, // 50: spur.SetRepo.topics:type_name -> spur.Topics
+	0,  // 51: spur.SetRepo.history:type_name -> spur.HistorySetting
+	20, // 52: spur.FormerName.origin:type_name -> spur.Origin
+	27, // 53: spur.Roster.draft:type_name -> spur.RosterDraft
+	32, // 54: spur.Accept.commit:type_name -> spur.Commit
+	37, // 55: spur.Accept.bundles:type_name -> spur.BundleRef
+	20, // 56: spur.Accept.origin:type_name -> spur.Origin
+	18, // 57: spur.Accept.settings:type_name -> spur.SetRepo
+	13, // 58: spur.Accept.growth:type_name -> spur.TableGrowth
+	36, // 59: spur.Commit.tree:type_name -> spur.Run
+	33, // 60: spur.Commit.history:type_name -> spur.HistoryEnd
+	36, // 61: spur.MoveTree.tree:type_name -> spur.Run
+	40, // 62: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	39, // 63: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	40, // 64: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	39, // 65: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	37, // 66: spur.ReplaceKept.rest:type_name -> spur.BundleRef
+	77, // 67: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	56, // 68: spur.Placement.stand_ins:type_name -> spur.StandIn
+	32, // 69: spur.Repo.acknowledged:type_name -> spur.Commit
+	32, // 70: spur.Repo.indexed:type_name -> spur.Commit
+	20, // 71: spur.Repo.origin:type_name -> spur.Origin
+	0,  // 72: spur.Repo.history:type_name -> spur.HistorySetting
+	34, // 73: spur.Repo.history_state:type_name -> spur.HistoryState
+	37, // 74: spur.Push.bundles:type_name -> spur.BundleRef
+	63, // 75: spur.PushRow.push:type_name -> spur.Push
+	32, // 76: spur.PushRow.commit:type_name -> spur.Commit
+	13, // 77: spur.PushRow.growth:type_name -> spur.TableGrowth
+	7,  // 78: spur.Meta.cluster:type_name -> spur.Cluster
+	86, // 79: spur.Meta.permissions:type_name -> spur.Permissions
+	4,  // 80: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	2,  // 81: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	69, // 82: spur.Update.lists:type_name -> spur.ListOwner
+	68, // 83: spur.Update.access:type_name -> spur.AccessChange
+	63, // 84: spur.Update.accepted:type_name -> spur.Push
+	71, // 85: spur.Slice.ops:type_name -> spur.Op
+	72, // 86: spur.Slice.blobs:type_name -> spur.Blob
+	73, // 87: spur.Blob.decoded:type_name -> spur.Decoded
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -8423,6 +8461,7 @@ func file_log_proto_init() {
 	}
 	file_permissions_proto_init()
 	file_sync_proto_init()
+	file_watch_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{}
 	file_log_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_SetRepo)(nil),
@@ -8451,6 +8490,8 @@ func file_log_proto_init() {
 		(*Command_ReplaceKept)(nil),
 		(*Command_SetWait)(nil),
 		(*Command_SpreadBlob)(nil),
+		(*Command_AddWatch)(nil),
+		(*Command_DeleteWatch)(nil),
 	}
 	file_log_proto_msgTypes[17].OneofWrappers = []any{}
 	file_log_proto_msgTypes[41].OneofWrappers = []any{}

@@ -76,7 +76,7 @@ func (x CountRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CountRequest_By.Descriptor instead.
 func (CountRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{21, 0}
+	return file_search_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // View is a query, with who asks and when.
@@ -134,7 +134,9 @@ type View struct {
 	// selects at E, among those that the caller could read then. It may lack those that the query's names rule out.
 	Groups [][]byte `protobuf:"bytes,680,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The query has type:diff. Only histories' locations count, and names and groups have their ids.
-	OfHistories   bool `protobuf:"varint,700,opt,name=of_histories,json=ofHistories,proto3" json:"of_histories,omitempty"`
+	OfHistories bool `protobuf:"varint,700,opt,name=of_histories,json=ofHistories,proto3" json:"of_histories,omitempty"`
+	// With that, for a watch: only the patches in this range count.
+	Arrivals      *Arrivals `protobuf:"bytes,720,opt,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,191 @@ func (x *View) GetOfHistories() bool {
 	return false
 }
 
+func (x *View) GetArrivals() *Arrivals {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+// Arrival is a patch's place in the order of a watch's events. Without a repo, it is before all patches of its epoch.
+type Arrival struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch that published the patch.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Repo  uint32 `protobuf:"varint,2,opt,name=repo,proto3" json:"repo,omitempty"`
+	// As its location's path.
+	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrival) Reset() {
+	*x = Arrival{}
+	mi := &file_search_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrival) ProtoMessage() {}
+
+func (x *Arrival) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
+func (*Arrival) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Arrival) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Arrival) GetRepo() uint32 {
+	if x != nil {
+		return x.Repo
+	}
+	return 0
+}
+
+func (x *Arrival) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// Arrivals is the range (after, through].
+type Arrivals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         *Arrival               `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through       *Arrival               `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrivals) Reset() {
+	*x = Arrivals{}
+	mi := &file_search_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrivals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrivals) ProtoMessage() {}
+
+func (x *Arrivals) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
+func (*Arrivals) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Arrivals) GetAfter() *Arrival {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *Arrivals) GetThrough() *Arrival {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+// WatchCursor is where a watch's events go on. Like Cursor, it carries no rights.
+type WatchCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Watch string                 `protobuf:"bytes,1,opt,name=watch,proto3" json:"watch,omitempty"`
+	// The Cluster.History that the epoch belongs to.
+	History       uint64   `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
+	After         *Arrival `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchCursor) Reset() {
+	*x = WatchCursor{}
+	mi := &file_search_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchCursor) ProtoMessage() {}
+
+func (x *WatchCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchCursor.ProtoReflect.Descriptor instead.
+func (*WatchCursor) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WatchCursor) GetWatch() string {
+	if x != nil {
+		return x.Watch
+	}
+	return ""
+}
+
+func (x *WatchCursor) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *WatchCursor) GetAfter() *Arrival {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 // RefScope is what a query's names mean among branches and tags at E. A default branch has its repository's id.
 // Each set is a Roaring bitmap, of ids that the caller could read at E.
 type RefScope struct {
@@ -367,7 +554,7 @@ type RefScope struct {
 
 func (x *RefScope) Reset() {
 	*x = RefScope{}
-	mi := &file_search_proto_msgTypes[1]
+	mi := &file_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +566,7 @@ func (x *RefScope) String() string {
 func (*RefScope) ProtoMessage() {}
 
 func (x *RefScope) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[1]
+	mi := &file_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +579,7 @@ func (x *RefScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefScope.ProtoReflect.Descriptor instead.
 func (*RefScope) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{1}
+	return file_search_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RefScope) GetSelected() []byte {
@@ -427,7 +614,7 @@ type RefTerm struct {
 
 func (x *RefTerm) Reset() {
 	*x = RefTerm{}
-	mi := &file_search_proto_msgTypes[2]
+	mi := &file_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +626,7 @@ func (x *RefTerm) String() string {
 func (*RefTerm) ProtoMessage() {}
 
 func (x *RefTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[2]
+	mi := &file_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +639,7 @@ func (x *RefTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefTerm.ProtoReflect.Descriptor instead.
 func (*RefTerm) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{2}
+	return file_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RefTerm) GetIds() []byte {
@@ -473,7 +660,7 @@ type OpeningRepo struct {
 
 func (x *OpeningRepo) Reset() {
 	*x = OpeningRepo{}
-	mi := &file_search_proto_msgTypes[3]
+	mi := &file_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +672,7 @@ func (x *OpeningRepo) String() string {
 func (*OpeningRepo) ProtoMessage() {}
 
 func (x *OpeningRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[3]
+	mi := &file_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +685,7 @@ func (x *OpeningRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRepo.ProtoReflect.Descriptor instead.
 func (*OpeningRepo) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{3}
+	return file_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpeningRepo) GetId() uint32 {
@@ -526,7 +713,7 @@ type FiledRepo struct {
 
 func (x *FiledRepo) Reset() {
 	*x = FiledRepo{}
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +725,7 @@ func (x *FiledRepo) String() string {
 func (*FiledRepo) ProtoMessage() {}
 
 func (x *FiledRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +738,7 @@ func (x *FiledRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FiledRepo.ProtoReflect.Descriptor instead.
 func (*FiledRepo) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{4}
+	return file_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FiledRepo) GetId() uint32 {
@@ -580,7 +767,7 @@ type RepoSet struct {
 
 func (x *RepoSet) Reset() {
 	*x = RepoSet{}
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +779,7 @@ func (x *RepoSet) String() string {
 func (*RepoSet) ProtoMessage() {}
 
 func (x *RepoSet) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +792,7 @@ func (x *RepoSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoSet.ProtoReflect.Descriptor instead.
 func (*RepoSet) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{5}
+	return file_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RepoSet) GetRepos() []byte {
@@ -635,7 +822,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +834,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +847,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{6}
+	return file_search_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Caller) GetAdmin() bool {
@@ -726,7 +913,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +925,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +938,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{7}
+	return file_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SearchRequest) GetView() *View {
@@ -892,7 +1079,7 @@ type Scans struct {
 
 func (x *Scans) Reset() {
 	*x = Scans{}
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1091,7 @@ func (x *Scans) String() string {
 func (*Scans) ProtoMessage() {}
 
 func (x *Scans) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1104,7 @@ func (x *Scans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scans.ProtoReflect.Descriptor instead.
 func (*Scans) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{8}
+	return file_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Scans) GetAnswered() []uint32 {
@@ -964,7 +1151,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1163,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1176,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{9}
+	return file_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SearchResponse) GetAnswered() []uint32 {
@@ -1058,7 +1245,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1257,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1270,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{10}
+	return file_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hit) GetKey() []byte {
@@ -1132,7 +1319,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1331,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1344,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{11}
+	return file_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Work) GetCandidates() uint64 {
@@ -1269,7 +1456,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1468,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1481,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{12}
+	return file_search_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Load) GetCores() float64 {
@@ -1345,7 +1532,7 @@ type Detail struct {
 
 func (x *Detail) Reset() {
 	*x = Detail{}
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1544,7 @@ func (x *Detail) String() string {
 func (*Detail) ProtoMessage() {}
 
 func (x *Detail) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1557,7 @@ func (x *Detail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detail.ProtoReflect.Descriptor instead.
 func (*Detail) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{13}
+	return file_search_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Detail) GetMaxLines() uint32 {
@@ -1414,7 +1601,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1613,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1626,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{14}
+	return file_search_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchRequest) GetView() *View {
@@ -1501,7 +1688,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1700,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1713,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{15}
+	return file_search_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Want) GetShard() uint32 {
@@ -1633,7 +1820,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1832,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1845,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{16}
+	return file_search_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Pending) GetLines() []byte {
@@ -1688,7 +1875,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1887,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1900,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{17}
+	return file_search_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchResponse) GetAnswered() []uint32 {
@@ -1763,7 +1950,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1962,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1975,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{18}
+	return file_search_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *File) GetBlob() []byte {
@@ -1856,6 +2043,8 @@ type Location struct {
 	Attributes uint64 `protobuf:"varint,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// A date.Date.
 	Date uint32 `protobuf:"fixed32,15,opt,name=date,proto3" json:"date,omitempty"`
+	// Only for a View with arrivals: the epoch that published it.
+	Arrived uint64 `protobuf:"varint,720,opt,name=arrived,proto3" json:"arrived,omitempty"`
 	// These two are only for Want.share. A file's locations go by rank, and then by path, attributes and repository.
 	Rank          uint64   `protobuf:"varint,664,opt,name=rank,proto3" json:"rank,omitempty"`
 	Reading       *Reading `protobuf:"bytes,665,opt,name=reading,proto3" json:"reading,omitempty"`
@@ -1865,7 +2054,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2066,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2079,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{19}
+	return file_search_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Location) GetRepo() uint32 {
@@ -1928,6 +2117,13 @@ func (x *Location) GetDate() uint32 {
 	return 0
 }
 
+func (x *Location) GetArrived() uint64 {
+	if x != nil {
+		return x.Arrived
+	}
+	return 0
+}
+
 func (x *Location) GetRank() uint64 {
 	if x != nil {
 		return x.Rank
@@ -1955,7 +2151,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2163,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2176,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{20}
+	return file_search_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reading) GetPart() uint32 {
@@ -2016,7 +2212,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2224,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2237,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{21}
+	return file_search_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CountRequest) GetView() *View {
@@ -2111,7 +2307,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2319,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2332,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{22}
+	return file_search_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountResponse) GetAnswered() []uint32 {
@@ -2200,7 +2396,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2408,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2421,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{23}
+	return file_search_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardCount) GetShard() uint32 {
@@ -2266,7 +2462,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2474,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2487,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{24}
+	return file_search_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Group) GetId() uint32 {
@@ -2358,7 +2554,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2566,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2579,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{25}
+	return file_search_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LookupRequest) GetEpoch() uint64 {
@@ -2461,7 +2657,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2669,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2682,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{26}
+	return file_search_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LookupResponse) GetAnswered() []uint32 {
@@ -2531,7 +2727,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2739,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2752,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{27}
+	return file_search_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Found) GetBlob() []byte {
@@ -2631,7 +2827,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_search_proto_msgTypes[28]
+	mi := &file_search_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2839,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[28]
+	mi := &file_search_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2852,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{28}
+	return file_search_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DigestRequest) GetEpoch() uint64 {
@@ -2711,7 +2907,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_search_proto_msgTypes[29]
+	mi := &file_search_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2919,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[29]
+	mi := &file_search_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2932,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{29}
+	return file_search_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DigestResponse) GetAnswered() []uint32 {
@@ -2766,7 +2962,7 @@ type RepoDigest struct {
 
 func (x *RepoDigest) Reset() {
 	*x = RepoDigest{}
-	mi := &file_search_proto_msgTypes[30]
+	mi := &file_search_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2974,7 @@ func (x *RepoDigest) String() string {
 func (*RepoDigest) ProtoMessage() {}
 
 func (x *RepoDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[30]
+	mi := &file_search_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2987,7 @@ func (x *RepoDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoDigest.ProtoReflect.Descriptor instead.
 func (*RepoDigest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{30}
+	return file_search_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RepoDigest) GetShard() uint32 {
@@ -2856,7 +3052,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_search_proto_msgTypes[31]
+	mi := &file_search_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +3064,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[31]
+	mi := &file_search_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +3077,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{31}
+	return file_search_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Cursor) GetCluster() string {
@@ -3020,7 +3216,7 @@ type ExportCursor struct {
 
 func (x *ExportCursor) Reset() {
 	*x = ExportCursor{}
-	mi := &file_search_proto_msgTypes[32]
+	mi := &file_search_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3228,7 @@ func (x *ExportCursor) String() string {
 func (*ExportCursor) ProtoMessage() {}
 
 func (x *ExportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[32]
+	mi := &file_search_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3241,7 @@ func (x *ExportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
 func (*ExportCursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{32}
+	return file_search_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExportCursor) GetSearch() *Cursor {
@@ -3120,7 +3316,7 @@ type ExportPlace struct {
 
 func (x *ExportPlace) Reset() {
 	*x = ExportPlace{}
-	mi := &file_search_proto_msgTypes[33]
+	mi := &file_search_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3328,7 @@ func (x *ExportPlace) String() string {
 func (*ExportPlace) ProtoMessage() {}
 
 func (x *ExportPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[33]
+	mi := &file_search_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3341,7 @@ func (x *ExportPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPlace.ProtoReflect.Descriptor instead.
 func (*ExportPlace) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{33}
+	return file_search_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExportPlace) GetAfter() []byte {
@@ -3191,7 +3387,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_search_proto_msgTypes[34]
+	mi := &file_search_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3399,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[34]
+	mi := &file_search_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3412,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{34}
+	return file_search_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Census) GetFiles() uint64 {
@@ -3258,7 +3454,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\x94\a\n" +
+	"\fsearch.proto\x12\x04spur\"\xc1\a\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -3290,7 +3486,19 @@ const file_search_proto_rawDesc = "" +
 	"\x05filed\x18\xe8\x01 \x03(\v2\x0f.spur.FiledRepoR\x05filed\x12\"\n" +
 	"\x04refs\x18\r \x01(\v2\x0e.spur.RefScopeR\x04refs\x12\x17\n" +
 	"\x06groups\x18\xa8\x05 \x03(\fR\x06groups\x12\"\n" +
-	"\fof_histories\x18\xbc\x05 \x01(\bR\vofHistoriesJ\x04\b(\x10)\"r\n" +
+	"\fof_histories\x18\xbc\x05 \x01(\bR\vofHistories\x12+\n" +
+	"\barrivals\x18\xd0\x05 \x01(\v2\x0e.spur.ArrivalsR\barrivalsJ\x04\b(\x10)\"E\n" +
+	"\aArrival\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"X\n" +
+	"\bArrivals\x12#\n" +
+	"\x05after\x18\x01 \x01(\v2\r.spur.ArrivalR\x05after\x12'\n" +
+	"\athrough\x18\x02 \x01(\v2\r.spur.ArrivalR\athrough\"b\n" +
+	"\vWatchCursor\x12\x14\n" +
+	"\x05watch\x18\x01 \x01(\tR\x05watch\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12#\n" +
+	"\x05after\x18\x03 \x01(\v2\r.spur.ArrivalR\x05after\"r\n" +
 	"\bRefScope\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\fR\bselected\x12%\n" +
 	"\x0eother_defaults\x18\x02 \x01(\bR\rotherDefaults\x12#\n" +
@@ -3440,7 +3648,7 @@ const file_search_proto_rawDesc = "" +
 	".spur.WantR\x04rest\x12,\n" +
 	"\vlater_parts\x18\xa6\x04 \x03(\v2\n" +
 	".spur.FileR\n" +
-	"laterParts\"\xc1\x01\n" +
+	"laterParts\"\xdc\x01\n" +
 	"\bLocation\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1a\n" +
@@ -3448,7 +3656,8 @@ const file_search_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x04 \x01(\x04R\n" +
 	"attributes\x12\x12\n" +
-	"\x04date\x18\x0f \x01(\aR\x04date\x12\x13\n" +
+	"\x04date\x18\x0f \x01(\aR\x04date\x12\x19\n" +
+	"\aarrived\x18\xd0\x05 \x01(\x04R\aarrived\x12\x13\n" +
 	"\x04rank\x18\x98\x05 \x01(\x04R\x04rank\x12(\n" +
 	"\areading\x18\x99\x05 \x01(\v2\r.spur.ReadingR\areading\"3\n" +
 	"\aReading\x12\x12\n" +
@@ -3599,106 +3808,113 @@ func file_search_proto_rawDescGZIP() []byte {
 }
 
 var file_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_search_proto_goTypes = []any{
 	(CountRequest_By)(0),   // 0: spur.CountRequest.By
 	(*View)(nil),           // 1: spur.View
-	(*RefScope)(nil),       // 2: spur.RefScope
-	(*RefTerm)(nil),        // 3: spur.RefTerm
-	(*OpeningRepo)(nil),    // 4: spur.OpeningRepo
-	(*FiledRepo)(nil),      // 5: spur.FiledRepo
-	(*RepoSet)(nil),        // 6: spur.RepoSet
-	(*Caller)(nil),         // 7: spur.Caller
-	(*SearchRequest)(nil),  // 8: spur.SearchRequest
-	(*Scans)(nil),          // 9: spur.Scans
-	(*SearchResponse)(nil), // 10: spur.SearchResponse
-	(*Hit)(nil),            // 11: spur.Hit
-	(*Work)(nil),           // 12: spur.Work
-	(*Load)(nil),           // 13: spur.Load
-	(*Detail)(nil),         // 14: spur.Detail
-	(*FetchRequest)(nil),   // 15: spur.FetchRequest
-	(*Want)(nil),           // 16: spur.Want
-	(*Pending)(nil),        // 17: spur.Pending
-	(*FetchResponse)(nil),  // 18: spur.FetchResponse
-	(*File)(nil),           // 19: spur.File
-	(*Location)(nil),       // 20: spur.Location
-	(*Reading)(nil),        // 21: spur.Reading
-	(*CountRequest)(nil),   // 22: spur.CountRequest
-	(*CountResponse)(nil),  // 23: spur.CountResponse
-	(*ShardCount)(nil),     // 24: spur.ShardCount
-	(*Group)(nil),          // 25: spur.Group
-	(*LookupRequest)(nil),  // 26: spur.LookupRequest
-	(*LookupResponse)(nil), // 27: spur.LookupResponse
-	(*Found)(nil),          // 28: spur.Found
-	(*DigestRequest)(nil),  // 29: spur.DigestRequest
-	(*DigestResponse)(nil), // 30: spur.DigestResponse
-	(*RepoDigest)(nil),     // 31: spur.RepoDigest
-	(*Cursor)(nil),         // 32: spur.Cursor
-	(*ExportCursor)(nil),   // 33: spur.ExportCursor
-	(*ExportPlace)(nil),    // 34: spur.ExportPlace
-	(*Census)(nil),         // 35: spur.Census
-	nil,                    // 36: spur.SearchRequest.ResumeEntry
-	nil,                    // 37: spur.SearchResponse.OversizedEntry
-	nil,                    // 38: spur.CountResponse.OversizedEntry
+	(*Arrival)(nil),        // 2: spur.Arrival
+	(*Arrivals)(nil),       // 3: spur.Arrivals
+	(*WatchCursor)(nil),    // 4: spur.WatchCursor
+	(*RefScope)(nil),       // 5: spur.RefScope
+	(*RefTerm)(nil),        // 6: spur.RefTerm
+	(*OpeningRepo)(nil),    // 7: spur.OpeningRepo
+	(*FiledRepo)(nil),      // 8: spur.FiledRepo
+	(*RepoSet)(nil),        // 9: spur.RepoSet
+	(*Caller)(nil),         // 10: spur.Caller
+	(*SearchRequest)(nil),  // 11: spur.SearchRequest
+	(*Scans)(nil),          // 12: spur.Scans
+	(*SearchResponse)(nil), // 13: spur.SearchResponse
+	(*Hit)(nil),            // 14: spur.Hit
+	(*Work)(nil),           // 15: spur.Work
+	(*Load)(nil),           // 16: spur.Load
+	(*Detail)(nil),         // 17: spur.Detail
+	(*FetchRequest)(nil),   // 18: spur.FetchRequest
+	(*Want)(nil),           // 19: spur.Want
+	(*Pending)(nil),        // 20: spur.Pending
+	(*FetchResponse)(nil),  // 21: spur.FetchResponse
+	(*File)(nil),           // 22: spur.File
+	(*Location)(nil),       // 23: spur.Location
+	(*Reading)(nil),        // 24: spur.Reading
+	(*CountRequest)(nil),   // 25: spur.CountRequest
+	(*CountResponse)(nil),  // 26: spur.CountResponse
+	(*ShardCount)(nil),     // 27: spur.ShardCount
+	(*Group)(nil),          // 28: spur.Group
+	(*LookupRequest)(nil),  // 29: spur.LookupRequest
+	(*LookupResponse)(nil), // 30: spur.LookupResponse
+	(*Found)(nil),          // 31: spur.Found
+	(*DigestRequest)(nil),  // 32: spur.DigestRequest
+	(*DigestResponse)(nil), // 33: spur.DigestResponse
+	(*RepoDigest)(nil),     // 34: spur.RepoDigest
+	(*Cursor)(nil),         // 35: spur.Cursor
+	(*ExportCursor)(nil),   // 36: spur.ExportCursor
+	(*ExportPlace)(nil),    // 37: spur.ExportPlace
+	(*Census)(nil),         // 38: spur.Census
+	nil,                    // 39: spur.SearchRequest.ResumeEntry
+	nil,                    // 40: spur.SearchResponse.OversizedEntry
+	nil,                    // 41: spur.CountResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
-	7,  // 0: spur.View.reader:type_name -> spur.Caller
-	7,  // 1: spur.View.ranker:type_name -> spur.Caller
-	7,  // 2: spur.View.first_page_reader:type_name -> spur.Caller
-	6,  // 3: spur.View.damaged:type_name -> spur.RepoSet
-	4,  // 4: spur.View.opening:type_name -> spur.OpeningRepo
-	5,  // 5: spur.View.filed:type_name -> spur.FiledRepo
-	2,  // 6: spur.View.refs:type_name -> spur.RefScope
-	3,  // 7: spur.RefScope.terms:type_name -> spur.RefTerm
-	1,  // 8: spur.SearchRequest.view:type_name -> spur.View
-	14, // 9: spur.SearchRequest.detail:type_name -> spur.Detail
-	36, // 10: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
-	10, // 11: spur.Scans.list:type_name -> spur.SearchResponse
-	13, // 12: spur.Scans.load:type_name -> spur.Load
-	11, // 13: spur.SearchResponse.hits:type_name -> spur.Hit
-	37, // 14: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
-	12, // 15: spur.SearchResponse.work:type_name -> spur.Work
-	35, // 16: spur.SearchResponse.census:type_name -> spur.Census
-	19, // 17: spur.Hit.file:type_name -> spur.File
-	1,  // 18: spur.FetchRequest.view:type_name -> spur.View
-	16, // 19: spur.FetchRequest.wants:type_name -> spur.Want
-	14, // 20: spur.FetchRequest.detail:type_name -> spur.Detail
-	20, // 21: spur.Want.after_location:type_name -> spur.Location
-	17, // 22: spur.Want.pending:type_name -> spur.Pending
-	19, // 23: spur.FetchResponse.files:type_name -> spur.File
-	12, // 24: spur.FetchResponse.work:type_name -> spur.Work
-	20, // 25: spur.File.locations:type_name -> spur.Location
-	16, // 26: spur.File.rest:type_name -> spur.Want
-	19, // 27: spur.File.later_parts:type_name -> spur.File
-	21, // 28: spur.Location.reading:type_name -> spur.Reading
-	1,  // 29: spur.CountRequest.view:type_name -> spur.View
-	0,  // 30: spur.CountRequest.by:type_name -> spur.CountRequest.By
-	24, // 31: spur.CountResponse.counts:type_name -> spur.ShardCount
-	38, // 32: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
-	12, // 33: spur.CountResponse.work:type_name -> spur.Work
-	25, // 34: spur.ShardCount.groups:type_name -> spur.Group
-	16, // 35: spur.LookupRequest.wants:type_name -> spur.Want
-	28, // 36: spur.LookupResponse.found:type_name -> spur.Found
-	12, // 37: spur.LookupResponse.work:type_name -> spur.Work
-	31, // 38: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	32, // 39: spur.ExportCursor.search:type_name -> spur.Cursor
-	34, // 40: spur.ExportCursor.places:type_name -> spur.ExportPlace
-	16, // 41: spur.ExportPlace.partly:type_name -> spur.Want
-	8,  // 42: spur.Shards.Search:input_type -> spur.SearchRequest
-	15, // 43: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	22, // 44: spur.Shards.Count:input_type -> spur.CountRequest
-	26, // 45: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	29, // 46: spur.Shards.Digest:input_type -> spur.DigestRequest
-	9,  // 47: spur.Shards.Search:output_type -> spur.Scans
-	18, // 48: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	23, // 49: spur.Shards.Count:output_type -> spur.CountResponse
-	27, // 50: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	30, // 51: spur.Shards.Digest:output_type -> spur.DigestResponse
-	47, // [47:52] is the sub-list for method output_type
-	42, // [42:47] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	10, // 0: spur.View.reader:type_name -> spur.Caller
+	10, // 1: spur.View.ranker:type_name -> spur.Caller
+	10, // 2: spur.View.first_page_reader:type_name -> spur.Caller
+	9,  // 3: spur.View.damaged:type_name -> spur.RepoSet
+	7,  // 4: spur.View.opening:type_name -> spur.OpeningRepo
+	8,  // 5: spur.View.filed:type_name -> spur.FiledRepo
+	5,  // 6: spur.View.refs:type_name -> spur.RefScope
+	3,  // 7: spur.View.arrivals:type_name -> spur.Arrivals
+	2,  // 8: spur.Arrivals.after:type_name -> spur.Arrival
+	2,  // 9: spur.Arrivals.through:type_name -> spur.Arrival
+	2,  // 10: spur.WatchCursor.after:type_name -> spur.Arrival
+	6,  // 11: spur.RefScope.terms:type_name -> spur.RefTerm
+	1,  // 12: spur.SearchRequest.view:type_name -> spur.View
+	17, // 13: spur.SearchRequest.detail:type_name -> spur.Detail
+	39, // 14: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	13, // 15: spur.Scans.list:type_name -> spur.SearchResponse
+	16, // 16: spur.Scans.load:type_name -> spur.Load
+	14, // 17: spur.SearchResponse.hits:type_name -> spur.Hit
+	40, // 18: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	15, // 19: spur.SearchResponse.work:type_name -> spur.Work
+	38, // 20: spur.SearchResponse.census:type_name -> spur.Census
+	22, // 21: spur.Hit.file:type_name -> spur.File
+	1,  // 22: spur.FetchRequest.view:type_name -> spur.View
+	19, // 23: spur.FetchRequest.wants:type_name -> spur.Want
+	17, // 24: spur.FetchRequest.detail:type_name -> spur.Detail
+	23, // 25: spur.Want.after_location:type_name -> spur.Location
+	20, // 26: spur.Want.pending:type_name -> spur.Pending
+	22, // 27: spur.FetchResponse.files:type_name -> spur.File
+	15, // 28: spur.FetchResponse.work:type_name -> spur.Work
+	23, // 29: spur.File.locations:type_name -> spur.Location
+	19, // 30: spur.File.rest:type_name -> spur.Want
+	22, // 31: spur.File.later_parts:type_name -> spur.File
+	24, // 32: spur.Location.reading:type_name -> spur.Reading
+	1,  // 33: spur.CountRequest.view:type_name -> spur.View
+	0,  // 34: spur.CountRequest.by:type_name -> spur.CountRequest.By
+	27, // 35: spur.CountResponse.counts:type_name -> spur.ShardCount
+	41, // 36: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
+	15, // 37: spur.CountResponse.work:type_name -> spur.Work
+	28, // 38: spur.ShardCount.groups:type_name -> spur.Group
+	19, // 39: spur.LookupRequest.wants:type_name -> spur.Want
+	31, // 40: spur.LookupResponse.found:type_name -> spur.Found
+	15, // 41: spur.LookupResponse.work:type_name -> spur.Work
+	34, // 42: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	35, // 43: spur.ExportCursor.search:type_name -> spur.Cursor
+	37, // 44: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	19, // 45: spur.ExportPlace.partly:type_name -> spur.Want
+	11, // 46: spur.Shards.Search:input_type -> spur.SearchRequest
+	18, // 47: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	25, // 48: spur.Shards.Count:input_type -> spur.CountRequest
+	29, // 49: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	32, // 50: spur.Shards.Digest:input_type -> spur.DigestRequest
+	12, // 51: spur.Shards.Search:output_type -> spur.Scans
+	21, // 52: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	26, // 53: spur.Shards.Count:output_type -> spur.CountResponse
+	30, // 54: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	33, // 55: spur.Shards.Digest:output_type -> spur.DigestResponse
+	51, // [51:56] is the sub-list for method output_type
+	46, // [46:51] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -3712,7 +3928,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

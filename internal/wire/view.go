@@ -34,6 +34,16 @@ func (v *View) WithLowPriority(low bool) *View {
 	return other
 }
 
+// WithArrivals is WithLowPriority for that field.
+func (v *View) WithArrivals(arrivals *Arrivals) *View {
+	if v.Arrivals == arrivals {
+		return v
+	}
+	other := v.WithSets(v.Reader, v.Ranker, v.Damaged)
+	other.Arrivals = arrivals
+	return other
+}
+
 // AsTwinless returns a view that shares every other field with v.
 func (v *View) AsTwinless() *View {
 	other := v.WithSets(v.Reader, v.Ranker, v.Damaged)

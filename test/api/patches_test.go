@@ -35,6 +35,13 @@ func TestPatches(t *testing.T) {
 		"an oversized patch refuses sums":   oversizedPatchRefusesSums,
 		"a branch with no commit":           blankBranchLacksNothing,
 		"an unfinished push":                unfinishedHistoryIsWithheld,
+		"a watch has new patches":           watchHasNewPatches,
+		"a watch in pages":                  watchComesInPages,
+		"a watch of large patches":          watchOfLargePatches,
+		"a watch follows access":            watchFollowsAccess,
+		"a purge reaches watches":           purgeReachesWatches,
+		"a feed ends":                       feedEnds,
+		"watches that are refused":          badWatchesAreRefused,
 		"bad pushes":                        badHistoryPushesChangeNothing,
 		"off deletes, and refs leave it be": historyEndsWithItsSetting,
 	} {

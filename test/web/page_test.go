@@ -76,6 +76,7 @@ func TestPage(t *testing.T) {
 
 		"history":                          historyOfChanges,
 		"trend and past dates":             trendAndPastDates,
+		"watches":                          watchesOnThePage,
 		"dates and blame":                  datesAndBlame,
 		"links and repositories":           linksAndRepositories,
 		"a double click acts once":         doubleClicks,

@@ -34,6 +34,8 @@ const (
 	Sessions = 100
 	// OwnTokens is how many tokens a user may have and still make one. It bounds those rows too.
 	OwnTokens = 100
+	// Watches is how many a user may have.
+	Watches = 100
 	// ExportAge is how long after an export began it may still be resumed.
 	ExportAge = time.Hour
 	// FolderEntries is more than anyone scrolls through.

@@ -45,6 +45,8 @@ type Detail struct {
 	Query string `json:"query,omitempty"`
 	Repo  string `json:"repo,omitempty"`
 	Path  string `json:"path,omitempty"`
+	// Watch is the id of the watch that was made, read or deleted.
+	Watch string `json:"watch,omitempty"`
 	// Results counts files, or the repositories of a list.
 	Results *int64 `json:"results,omitempty"`
 

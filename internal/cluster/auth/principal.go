@@ -36,6 +36,8 @@ type Principal struct {
 	SignedInAtProvider bool
 	// Issuer is the provider that has vouched for the user, by a sign-in or a JWT.
 	Issuer string
+	// Expires is when a JWT does.
+	Expires time.Time
 	// OnlyMCP says that the token was granted for /mcp alone.
 	OnlyMCP bool
 }
@@ -72,6 +74,8 @@ const (
 	ByCookie
 	// ByCode is what the provider gave a user who is signing in.
 	ByCode
+	// ByFeed is the key in the URL of a watch's feed, which reads nothing else.
+	ByFeed
 )
 
 // TokenHash names a token or a session without giving it away.
@@ -102,5 +106,5 @@ func (p Principal) Credentials() *wire.Credentials {
 
 // Writes reports whether the principal may change anything. A session can only read, even the admin's.
 func (p Principal) Writes() bool {
-	return (p.Role == Admin || p.Role == Pusher) && p.Proof != ByCookie
+	return (p.Role == Admin || p.Role == Pusher) && p.Proof != ByCookie && p.Proof != ByFeed
 }

@@ -101,7 +101,7 @@ func (r *Resolver) ofToken(ctx context.Context, token string) (Principal, *verif
 	if err != nil {
 		return Principal{}, nil, api.Errorf(api.CodeUnauthenticated, TokenHint, "the JWT is refused: %.200s", err.Error())
 	}
-	who := Principal{Role: Reader, User: verified.user, Proof: ByJWT, Token: hash}
+	who := Principal{Role: Reader, User: verified.user, Proof: ByJWT, Token: hash, Expires: verified.expires}
 	if r.cfg.Provider != nil {
 		who.User, who.Issuer = r.cfg.Provider.cfg.UserPrefix()+who.User, r.cfg.Provider.issuer
 	}
@@ -168,9 +168,9 @@ func (r *Resolver) Works(ctx context.Context, hash TokenHash) (bool, error) {
 	return err == nil, err
 }
 
-// ConfirmAdmin refuses a write whose admin token was withdrawn while the body arrived.
+// ConfirmAdmin refuses a write whose admin token was withdrawn while the body arrived. A session, which changes only watches, has no such token.
 func (r *Resolver) ConfirmAdmin(who Principal) error {
-	if who.Role == Admin && !r.cfg.Admin.Has(who.Token) {
+	if who.Role == Admin && who.Proof != ByCookie && !r.cfg.Admin.Has(who.Token) {
 		return api.Errorf(api.CodeUnauthenticated, TokenHint, "the admin token was withdrawn during this request")
 	}
 	return nil

@@ -32,7 +32,7 @@ const (
 	maxQueued = 32 * maxCommands
 )
 
-// The lines of the queue. Pushes and new tokens come by the thousand, from an import or from a host that signs everyone in.
+// The lines of the queue. Pushes and new tokens come by the thousand, from an import or from a host that signs everyone in. Any user can change watches.
 const (
 	otherLine = iota
 	pushesLine
@@ -44,7 +44,7 @@ func lineOf(cmd *wire.Command) int {
 	switch {
 	case cmd.GetAccept() != nil:
 		return pushesLine
-	case cmd.GetAddToken() != nil:
+	case cmd.GetAddToken() != nil, cmd.GetAddWatch() != nil, cmd.GetDeleteWatch() != nil:
 		return tokensLine
 	}
 	return otherLine

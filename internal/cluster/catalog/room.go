@@ -109,7 +109,7 @@ func (r *replica) checkRoom(cmd *wire.Command) *wire.Refusal {
 
 func (r *replica) mayUseReserve(cmd *wire.Command) (may bool) {
 	switch kind := cmd.Kind.(type) {
-	case *wire.Command_Accept, *wire.Command_AddToken, *wire.Command_MoveTree:
+	case *wire.Command_Accept, *wire.Command_AddToken, *wire.Command_AddWatch, *wire.Command_MoveTree:
 		return false
 	case *wire.Command_CommitCheckpoint:
 		return true

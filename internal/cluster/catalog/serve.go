@@ -97,6 +97,11 @@ func (s *Server) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*
 	})
 }
 
+// ListWatches implements wire.CatalogServer.
+func (s *Server) ListWatches(ctx context.Context, req *wire.ListWatchesRequest) (*wire.ListWatchesResponse, error) {
+	return readFor(ctx, s, req.Credentials, func(v *state.View) (*wire.ListWatchesResponse, error) { return v.Watches.List(req, time.Now()) })
+}
+
 // Identify implements wire.CatalogServer.
 func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
 	var confirmed bool

@@ -30,6 +30,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/cluster/verify"
+	"github.com/spur-search/spur/internal/cluster/watch"
 	"github.com/spur-search/spur/internal/githubapi"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -40,6 +41,7 @@ import (
 type Catalog interface {
 	ingest.Catalog
 	verify.Catalog
+	watch.Catalog
 	ListReadable(context.Context, *wire.ListReadableRequest) (*wire.ListReadableResponse, error)
 	ListFormerNames(context.Context, *wire.ListFormerNamesRequest) (*wire.ListFormerNamesResponse, error)
 	ListSyncs(context.Context, *wire.ListSyncsRequest) (*wire.ListSyncsResponse, error)
@@ -57,6 +59,7 @@ type Searcher interface {
 	EndExports()
 	ingest.Blobs
 	verify.Shards
+	watch.Searcher
 	BeginAhead(context.Context, *wire.Credentials, *api.SearchRequest) (*searcher.Begun, error)
 	Search(context.Context, *wire.Credentials, *api.SearchRequest, searcher.PageOutput) (*api.SearchResponse, error)
 	SlowQueries() []api.SlowQuery
@@ -83,7 +86,7 @@ type Config struct {
 	Store    objstore.Store
 	Trees    *tree.Store
 
-	// Signer signs the cursors of lists of repositories.
+	// Signer signs the cursors of lists of repositories, and the keys of feeds.
 	Signer auth.Signer
 	Admin  *auth.AdminTokens
 	// JWT is nil unless the code host's JWTs are accepted.
@@ -99,6 +102,8 @@ type Config struct {
 	// TrustedProxies are believed when they say whom they forward for.
 	TrustedProxies []netip.Prefix
 	Names          HostNames
+	// PublicURL begins links to Spur. Without it, they go by the request.
+	PublicURL string
 
 	// StallTime is how long a client may be silent in the middle of a request or an answer. Zero means limits.StallTime.
 	StallTime time.Duration
@@ -126,6 +131,7 @@ type Server struct {
 	// writersPlaces bounds the brief calls that the admin and pushers have in flight.
 	writersPlaces *admit.Queue
 	newTokens     *tokenChecker
+	watches       *watch.Service
 	// served holds the API's routes and the mounted ones.
 	served []route
 	// readiness lets concurrent checks share one call to the catalog.
@@ -178,6 +184,12 @@ var routes = []route{
 	{"GET /api/v1/tree", readers, inSteps, (*Server).folder},
 	{"GET /api/v1/outline", readers, inSteps, (*Server).outline},
 	{"GET /api/v1/definitions", readers, inSteps, (*Server).definitions},
+
+	{"GET /api/v1/watches", readers, listing, forWatchers(listWatches)},
+	{"POST /api/v1/watches", readers, brief, forWatchers(addWatch)},
+	{"DELETE /api/v1/watches/{id}", readers, brief, forWatchers(deleteWatch)},
+	{"GET /api/v1/watches/{id}/events", readers, brief, forWatchers(watchEvents)},
+	{"GET /api/v1/watches/{id}/feed", open, brief, watchFeed},
 
 	{"POST /api/v1/push", pushers, streamed, (*Server).push},
 	{"POST /api/v1/blobs/missing", pushers, brief, (*Server).missingBlobs},
@@ -235,6 +247,7 @@ func New(cfg Config) *Server {
 	s.writersPlaces = admit.NewRoom(writersCalls)
 	s.auth = auth.NewResolver(auth.Config{Catalog: cfg.Catalog, CatalogTimeout: catalogTimeout, Admin: cfg.Admin, JWT: cfg.JWT, Provider: cfg.Provider})
 	s.newTokens = newTokenChecker(cfg.Catalog)
+	s.watches = &watch.Service{Catalog: cfg.Catalog, Searcher: cfg.Searcher, Signer: cfg.Signer, Admin: cfg.Admin}
 	s.metrics = newMetrics(cfg, s.writersPlaces)
 	s.refusalLog = rate.NewLimiter(rate.Every(time.Second), 1)
 	s.strangers.limiter = rate.NewLimiter(rate.Every(time.Second), strangersBurst)

@@ -150,6 +150,11 @@ func (c *call) clearCookie() { c.setCookie("", -1) }
 func (c *call) setCookie(value string, seconds int) {
 	http.SetCookie(c.w, &http.Cookie{
 		Name: auth.CookieName, Value: value, Path: "/api/", MaxAge: seconds, HttpOnly: true, SameSite: http.SameSiteStrictMode,
-		Secure: c.behindTLS || c.r.TLS != nil || c.r.Header.Get("X-Forwarded-Proto") == "https",
+		Secure: c.isSecure(),
 	})
+}
+
+// isSecure reports whether the client has come by HTTPS.
+func (c *call) isSecure() bool {
+	return c.behindTLS || c.r.TLS != nil || c.r.Header.Get("X-Forwarded-Proto") == "https"
 }

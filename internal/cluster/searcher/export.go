@@ -112,6 +112,12 @@ func (s *Searcher) export(ctx context.Context, who *wire.Credentials, req *api.E
 	j.gaps.oversized = int(state.Oversized)
 	j.begin.View.Background = true
 	j.due = nil // It finishes its line whatever the time.
+	if page, isWatch := out.(*eventPage); isWatch {
+		if err := page.begin(j.begin); err != nil {
+			return err
+		}
+		j.arrivals = page.wanted
+	}
 	unpin := s.pinSnapshot(ctx, j.begin.View.ContentEpoch, pinExportAfter, req.Cursor != "" || req.Snapshot != "")
 	defer unpin()
 
@@ -169,7 +175,7 @@ func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
 			return nil, err
 		}
 	}
-	more := slices.ContainsFunc(e.state.Places, func(place *wire.ExportPlace) bool { return !place.Done })
+	more := e.isUnfinished()
 	done = e.closing(reason{api.ReasonBudget, more}, reason{api.ReasonAccessLost, e.state.AccessLost})
 	if !more {
 		advice := e.advise(ctx, !e.state.Found)
@@ -186,6 +192,10 @@ func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
 	e.state.Signature = e.Signer.Sign(admission(e.begin.View.Query, e.state))
 	done.Cursor, err = formatCursor(e.state)
 	return done, err
+}
+
+func (e *export) isUnfinished() bool {
+	return slices.ContainsFunc(e.state.Places, func(place *wire.ExportPlace) bool { return !place.Done })
 }
 
 // EndExports brings every export to its deadline, so that it closes with a cursor that another gateway can resume.

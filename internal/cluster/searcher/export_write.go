@@ -26,6 +26,12 @@ type ExportOutput interface {
 	DropLost(lostAmong func(repos *roaring.Bitmap) (*roaring.Bitmap, error))
 }
 
+// locatedOutput is an ExportOutput that keeps patches, and needs more of each than its line says.
+type locatedOutput interface {
+	// turnTo comes before each BeginFile.
+	turnTo(*wire.Location, *wire.RepoName)
+}
+
 // allDetail asks for all of a file's lines. Its locations come a thousand at a time.
 var allDetail = &wire.Detail{MaxLines: 1 << 30, MaxLocations: 1000, Unranked: true}
 
@@ -154,8 +160,8 @@ func (e *export) writeLine(ctx context.Context, at *wire.Location, repo *wire.Re
 	if err := e.payToWrite(ctx, len(line.Repo)+len(line.Path)+len(piece.Lines)); err != nil {
 		return err
 	}
-	if sum, isSum := e.out.(*pastSum); isSum {
-		sum.turnTo(at, repo)
+	if out, isLocated := e.out.(locatedOutput); isLocated {
+		out.turnTo(at, repo)
 	}
 	e.out.BeginFile(at.Repo, line)
 	whole, err := e.writePieces(ctx, piece)

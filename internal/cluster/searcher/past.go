@@ -29,7 +29,7 @@ func (s *Searcher) sumPast(ctx context.Context, who *wire.Credentials, req *api.
 			return errSumLacksPatch()
 		case e.state.AccessLost:
 			return rpc.Unavailable("a history was withheld or closed while its patches were added up")
-		case slices.ContainsFunc(e.state.Places, func(place *wire.ExportPlace) bool { return !place.Done }):
+		case e.isUnfinished():
 			return api.Errorf(api.CodeTooBroad, narrowing, "too many patches may match to add them up in time")
 		}
 		files, done := sum.sorted(), e.closing()

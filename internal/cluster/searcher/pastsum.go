@@ -58,7 +58,7 @@ type pastLine struct {
 	number int
 }
 
-// turnTo comes before each BeginFile.
+// turnTo implements locatedOutput.
 func (s *pastSum) turnTo(at *wire.Location, repo *wire.RepoName) {
 	key := pastKey{at.Repo, string(patch.Path(at.Path))}
 	s.file, s.place = s.files[key], patch.CommitOf(at.Path).Place

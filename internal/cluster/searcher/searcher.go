@@ -109,6 +109,8 @@ type job struct {
 	// due is when the answer is due, or nil if it has no such time.
 	due      *time.Time
 	drivenBy *driver
+	// arrivals is nil unless the job is a watch's. It returns the part of the View's range that is still wanted.
+	arrivals func() *wire.Arrivals
 }
 
 // gaps is what an answer leaves out, besides later pages.
@@ -192,6 +194,9 @@ func (j *job) lose(shards *roaring.Bitmap) {
 // scan makes a round trip of a search or an export.
 func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found, *roaring.Bitmap, error) {
 	req.View = d.stepView(j.begin.View)
+	if j.arrivals != nil {
+		req.View = req.View.WithArrivals(j.arrivals())
+	}
 	found, missing, err := roundTrip(d, in, req.Shards, j.searchShards, req)
 	if !j.holds() {
 		return found, nil, errUnconfirmed

@@ -97,7 +97,7 @@ func (b *bunchSorter) termMayGive(term int, value bool, bunch locations.Bunch) *
 }
 
 func variesInBunch(kind query.Kind) bool {
-	return kind == query.Path || kind.IsDate() || kind == query.Mainline
+	return kind == query.Path || kind.IsDate() || kind == query.Mainline || kind == query.Arrived
 }
 
 // bunchKey names the positions of a bunch whose paths match a term. Runs are immutable, so those never change.
@@ -119,6 +119,9 @@ func (b *bunchSorter) matchesIn(term int, bunch locations.Bunch) *roaring.Bitmap
 	}
 	if few := b.fewMatches(term); few != nil {
 		return roaring.And(bunch.Set, few)
+	}
+	if b.query.Terms[term].Kind == query.Arrived {
+		return b.matchEach(term, bunch.List) // Its range is the request's own.
 	}
 	key := bunchKey{b.in.Key(), bunch.List[0], b.query.Terms[term].String(), b.query.ExactCase}
 	if matches, ok := keptMatches.Get(key); ok {

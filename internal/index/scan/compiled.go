@@ -60,6 +60,8 @@ type compiled struct {
 	edition          edition.Edition
 	hasSymbol        bool
 	hasWeakPath      bool
+	// isWatch means that the query has a term for the View's arrivals.
+	isWatch bool
 }
 
 type pattern struct {
@@ -89,10 +91,11 @@ type pattern struct {
 type queryKey struct {
 	source  string
 	edition edition.Edition
+	isWatch bool
 }
 
 func compile(view *wire.View) (*compiled, error) {
-	key := queryKey{view.GetQuery(), edition.Of(view.GetFormat())}
+	key := queryKey{view.GetQuery(), edition.Of(view.GetFormat()), view.GetArrivals() != nil}
 	if c, ok := compiledQueries.Get(key); ok {
 		return c, nil
 	}
@@ -100,7 +103,10 @@ func compile(view *wire.View) (*compiled, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &compiled{Query: q, patterns: make([]pattern, len(q.Terms)), dialects: make([][]string, len(q.Terms)), obstacles: q.Obstacles()}
+	if key.isWatch {
+		q.RequireArrival()
+	}
+	c := &compiled{isWatch: key.isWatch, Query: q, patterns: make([]pattern, len(q.Terms)), dialects: make([][]string, len(q.Terms)), obstacles: q.Obstacles()}
 	c.edition, c.ranking = key.edition, rank.For(q)
 	c.phraseMatcher = sync.OnceValue(func() *match.Matcher { return match.Compile(c.ranking.Phrase) })
 	for term := range c.wholePassage() + 1 {
@@ -198,7 +204,7 @@ func compilePattern(source *query.Pattern, matchers *match.Group) pattern {
 func readsContent(kind query.Kind) bool { return kind.ReadsContent() }
 
 func readsRepo(kind query.Kind) bool {
-	return kind.NamesRepos() || kind == query.Ref || kind == query.Fork || kind == query.Archived || kind.IsDate()
+	return kind.NamesRepos() || kind == query.Ref || kind == query.Fork || kind == query.Archived || kind.IsDate() || kind == query.Arrived
 }
 
 // iterate combines the iterators that leaf gives into one that yields a superset of where e

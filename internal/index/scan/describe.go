@@ -164,6 +164,9 @@ func (c *compiled) copyLocations(found []locations.Ref) []*wire.Location {
 		pointers[i] = &values[i]
 		values[i].Repo, values[i].Path, values[i].Language = at.Repo(), path, c.languageAt(at)
 		values[i].Attributes, values[i].Date = uint64(at.Attributes()), uint32(at.Date())
+		if c.isWatch {
+			values[i].Arrived = at.Arrived()
+		}
 	}
 	return pointers
 }

@@ -74,6 +74,8 @@ func (l *locationTester) testAt(term int, at locations.Ref, on *account) (holds 
 		return t.HoldsOn(at.Date()), 0
 	case query.Patch:
 		return !patch.IsMark(at.PathIn(&l.buffers.read)), 0
+	case query.Arrived:
+		return l.view.Arrivals.Has(at.Arrived(), at.Repo(), func() []byte { return at.PathIn(&l.buffers.read) }), 0
 	case query.Mainline:
 		return patch.IsMainline(at.PathIn(&l.buffers.read)), 0
 	case query.Content, query.Symbol, query.Uses:
@@ -119,6 +121,11 @@ func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 		return s.withSettings(term, in, locations.ListOf(propertyOf[t.Kind], 0))
 	case query.Language:
 		return s.withLanguage(term, in)
+	case query.Arrived:
+		if in.LastEpoch() < s.request.view.Arrivals.GetAfter().GetEpoch() {
+			return segment.Empty
+		}
+		return s.visible.Seen(in)
 	case query.After, query.Before, query.Patch, query.Mainline:
 		return s.visible.Seen(in)
 	case query.Content, query.Symbol, query.Uses:

@@ -91,7 +91,7 @@ func (s *search) serve() error {
 	if s.req.CountOversized && len(s.request.query.contentTerms) > 0 {
 		s.resp.Oversized = s.request.countOversized()
 		// Obstacles explain an empty answer, and a cut-off is the key of a hit.
-		if len(s.req.After) == 0 && len(s.req.Until) == 0 && len(s.resp.Hits) == 0 {
+		if len(s.req.After) == 0 && len(s.req.Until) == 0 && len(s.resp.Hits) == 0 && !s.request.query.isWatch {
 			s.resp.Obstacles = uint32(s.request.findObstacles(s.takesWholeCensus()))
 		}
 	}

@@ -1,6 +1,7 @@
 package advice
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -20,6 +21,27 @@ func ForTrend(src string) (string, error) {
 		return "", &api.Error{Code: api.CodeInvalidQuery, Message: fault.Message, Hint: fault.Hint}
 	}
 	return trend, err
+}
+
+// ForWatch returns a watch's query with the type:diff that is implied, or refuses it as Parse does.
+func ForWatch(src string) (string, error) {
+	if query.IsPast(src) {
+		return "", api.Errorf(api.CodeInvalidQuery, "Leave rev:at.time out. after: keeps out old commits.", "a watch takes no past date")
+	}
+	_, refusal := Parse(src)
+	draft, err := query.NewDraft(src)
+	if err != nil {
+		return "", cmp.Or(refusal, err)
+	}
+	if refusal != nil && !draft.NeedsHistory() {
+		return "", refusal // Otherwise type:diff could stand in for a missing operand.
+	}
+	draft.SetHistory(true)
+	whole, err := draft.Text()
+	if err == nil {
+		_, err = Parse(whole)
+	}
+	return whole, err
 }
 
 // forHistory is For with type:diff. The likeliest cause of a miss is then a history that isn't there, and the rules for pasted text don't apply.

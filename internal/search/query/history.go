@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/internal/base/patch"
 )
@@ -76,8 +77,18 @@ func (q *Query) require(term Term) {
 	q.Root, q.Terms = join(And, q.Root, e), append(q.Terms, term)
 }
 
+// RequireArrival adds the term of kind Arrived. Nothing else may have the query yet.
+func (q *Query) RequireArrival() { q.require(Term{Kind: Arrived, Positive: true}) }
+
 // History reports whether the query has type:diff.
 func (d *Draft) History() bool { return d.hasSetting("type") }
+
+// NeedsHistory reports whether the query has select: or is:mainline, which are refused without type:diff.
+func (d *Draft) NeedsHistory() bool {
+	return slices.ContainsFunc(d.tokens, func(t writtenToken) bool {
+		return t.Qualifier == "select" || t.Qualifier == "is" && strings.EqualFold(t.Value, Mainline.String())
+	})
+}
 
 // SetHistory adds type:diff, or removes it with any select:.
 func (d *Draft) SetHistory(isOn bool) {

@@ -46,6 +46,7 @@ const (
 	After // the location's date
 	Before
 	Patch    // what type:diff stands for: a history's location that isn't only a commit's mark
+	Arrived  // a patch in the range that a watch asks for; no query can name it
 	Mainline // a patch of a mainline commit
 	Vendored
 	Generated
@@ -60,7 +61,7 @@ const (
 )
 
 var kindNames = [...]string{
-	"text", "content", "symbol", "uses", "path", "repo", "org", "group", "language", "ref", "after", "before", "patch", "mainline",
+	"text", "content", "symbol", "uses", "path", "repo", "org", "group", "language", "ref", "after", "before", "patch", "arrived", "mainline",
 	"vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only", "lfs",
 }
 

@@ -7,6 +7,7 @@ import { qualifier, underFolder } from "./query.js";
 import { compareRefs, parentOf, refFilter, refLabel, refOf } from "./refs.js";
 import { tallyText } from "./totals.js";
 import { trendLink } from "./trend.js";
+import { watchButton } from "./watches.js";
 
 const maxChoices = 6;
 
@@ -84,7 +85,7 @@ export function filterPanel(query, active, narrowed, { selectsRefs, inHistory, i
       [...lists[i].querySelectorAll("a")].find((link) => link.getAttribute("href") === focused)?.focus({ preventScroll: true });
     });
   };
-  const inTime = !isPast && h("div", { class: "actions" }, historyButton(query, inHistory), trendLink(query));
+  const inTime = !isPast && h("div", { class: "actions" }, historyButton(query, inHistory), trendLink(query), watchButton(query));
   // The chips stay in sight when the rest is folded away.
   const element = h("aside", { class: "filters", "aria-label": "Filters", tabindex: "-1" }, inTime, chips.length > 0 && h("div", { class: "chips" }, ...chips), folded);
   // If the reader has just used the panel that this one replaces, the focus returns to the same part.

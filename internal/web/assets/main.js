@@ -16,6 +16,7 @@ import { returnFromProvider, signInFromLink, signInView } from "./signin.js";
 import { statusView } from "./status.js";
 import { tokensView } from "./tokens.js";
 import { trendView } from "./trend.js";
+import { watchesView } from "./watches.js";
 
 /** @typedef {import("./position.js").Position} Position */
 
@@ -39,7 +40,7 @@ import { trendView } from "./trend.js";
 
 /** The server's routes, in web.go, are the same. */
 const views = new Map([["/", searchView], ["/file", fileView], ["/tree", treeView], ["/trend", trendView], ["/repos", reposView], ["/status", statusView],
-  ["/tokens", tokensView], ["/oauth/authorize", consentView], ["/signin", signInView]]);
+  ["/watches", watchesView], ["/tokens", tokensView], ["/oauth/authorize", consentView], ["/signin", signInView]]);
 
 /** @type {{url: string, page: Page} | undefined} */
 let shown;

@@ -221,7 +221,7 @@ async function withMoreLines(result, { request, snapshot }) {
  * The lines with their context, each row once, though contexts overlap.
  * @param {API.Line[]} lines
  */
-function rowsOf(lines) {
+export function rowsOf(lines) {
   if (lines.some(({ number }) => !number)) return lines.map(({ text, ranges, offset, truncated }) => ({ number: 0, text, ranges, truncated, cut: offset > 0 }));
   const matching = new Map(lines.map(({ sign, number, text, ranges, offset, truncated }) => [`${sign}${number}`, { sign, number, text, ranges, truncated, cut: offset > 0 }]));
   /** @type {Map<string, import("./code.js").Row>} */

@@ -182,6 +182,11 @@ func (c *Client) ListTokens(ctx context.Context, req *wire.ListTokensRequest) (*
 	return read(ctx, c, wire.CatalogClient.ListTokens, req)
 }
 
+// ListWatches reads a caller's watches.
+func (c *Client) ListWatches(ctx context.Context, req *wire.ListWatchesRequest) (*wire.ListWatchesResponse, error) {
+	return read(ctx, c, wire.CatalogClient.ListWatches, req)
+}
+
 // Identify says whose some tokens are.
 func (c *Client) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire.IdentifyResponse, error) {
 	return readForSearch(ctx, c, &c.beginReplica, SearchHedge, wire.CatalogClient.Identify, req)

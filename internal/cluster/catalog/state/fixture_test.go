@@ -32,6 +32,12 @@ func useNewestFormat(h *history) {
 	h.write(&wire.Batch{}, h.fastForward("seven/trusted", "c3"))
 	h.pushPending("seven/trusted", "rewritten")
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_SpreadBlob{SpreadBlob: &wire.SpreadBlob{Blob: []byte("twenty bytes of hash")}}})
+	for _, watch := range []*wire.Watch{{Id: "kept", User: "ann"}, {Id: "deleted", User: "ann"}, {Id: "revoked", User: "bob"}} {
+		watch.Query, watch.Token = "needle", []byte("a JWT's hash")
+		h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_AddWatch{AddWatch: watch}})
+	}
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_DeleteWatch{DeleteWatch: &wire.DeleteWatch{Id: "deleted", User: "ann"}}})
+	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{User: "bob"}}})
 }
 
 // Two releases fold one log during an upgrade, and only the fixtures show that a later one still folds it as this one does.

@@ -9,6 +9,7 @@
 //	rows, fold            the database, and the entry that is being applied
 //	lineage               which history this is
 //	identity              tokens, sessions and teams
+//	watches               users' saved queries
 //	readerlists           lists of readers
 //	repos, origins        repositories, refs and names, and the rules on their sources
 //	pushqueue             pending pushes

@@ -23,6 +23,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/syncs"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/watches"
 	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -52,6 +53,7 @@ type txn struct {
 	embargoes   *embargo.Txn
 	audiences   *audiences.Txn
 	syncs       *syncs.Txn
+	watches     *watches.Txn
 }
 
 // begin returns the txn of the next entry. The caller must close its rows.
@@ -77,6 +79,7 @@ func (s *State) begin(logged log.Entry, batch *wire.Batch, at time.Time) *txn {
 	teams := identity.NewView(&entry.Rows.Reader, entry.Meta, time.Time{}, nil)
 	t.embargoes = embargo.NewTxn(entry, last.embargoes, s.table, &teams, t.lists, t.refilings, s.pushes)
 	t.identity = identity.NewTxn(entry, t.embargoes)
+	t.watches = watches.NewTxn(entry, t.identity)
 	t.audiences = audiences.NewTxn(entry, t.repos, t.lists, &t.embargoes.View)
 	t.syncs = syncs.NewTxn(entry, &t.repos.View)
 	return t
@@ -196,6 +199,11 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		return t.identity.AddToken(kind.AddToken)
 	case *wire.Command_RevokeTokens:
 		t.identity.RevokeTokens(kind.RevokeTokens, cmd.UnchangedSince, result)
+		t.watches.EndFeeds(kind.RevokeTokens, cmd.UnchangedSince)
+	case *wire.Command_AddWatch:
+		return t.watches.Add(kind.AddWatch)
+	case *wire.Command_DeleteWatch:
+		return t.watches.Delete(kind.DeleteWatch)
 	case *wire.Command_Accept:
 		return t.acceptAndConfirm(cmd, result)
 	case *wire.Command_MoveTree:

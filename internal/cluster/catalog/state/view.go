@@ -23,6 +23,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/scope"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/watches"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -95,6 +96,7 @@ type View struct {
 	Refilings   refiling.View
 	Repos       repos.View
 	Search      scope.View
+	Watches     watches.View
 
 	lists     readerlists.View
 	embargoes embargo.View
@@ -114,6 +116,7 @@ func (v *View) bind(meta *wire.Meta) {
 	v.meta, v.backlog, v.table = meta, &e.backlog, s.table
 	v.Lineage = lineage.NewView(r, meta, s.table)
 	v.Identity = identity.NewView(r, meta, e.issued, s.teamCache)
+	v.Watches = watches.NewView(r, &v.Identity)
 	v.lists = readerlists.NewView(r, meta, s.lists)
 	v.Repos = repos.NewView(r, meta, e.changes)
 	v.Origins = origins.NewView(meta, &v.Repos)

@@ -137,7 +137,7 @@ func (v *View) ListTokens(req *wire.ListTokensRequest, at time.Time) *wire.ListT
 	read := 0
 	for k := range v.rows.Between(first, table.End()) {
 		hash := k[len(table):]
-		if token := v.tokenAt(hash, at); token != nil && !isSession(token) {
+		if token := v.TokenAt(hash, at); token != nil && !isSession(token) {
 			resp.Tokens = append(resp.Tokens, token)
 		}
 		read++
@@ -149,25 +149,32 @@ func (v *View) ListTokens(req *wire.ListTokensRequest, at time.Time) *wire.ListT
 	return resp
 }
 
-// tokenAt returns nil for a token that is unknown, has expired, or was ended by a recovery or a reset of permissions.
-func (v *View) tokenAt(hash []byte, at time.Time) *wire.AddToken {
+// TokenAt returns nil for a token that is unknown, has expired, or was ended by a recovery or a reset of permissions.
+func (v *View) TokenAt(hash []byte, at time.Time) *wire.AddToken {
 	token := &wire.AddToken{}
-	if !v.rows.Get(rows.In(rows.TableToken).Raw(hash), token) || at.UnixMilli() >= token.ExpiresMs || token.Epoch < v.meta.TokensFrom {
-		return nil
-	}
-	if token.Epoch < v.meta.HostTokensFrom && isHostUser(token.User) {
+	if !v.rows.Get(rows.In(rows.TableToken).Raw(hash), token) || at.UnixMilli() >= token.ExpiresMs || !v.KeepsTokensOf(token.User, token.Epoch) {
 		return nil
 	}
 	return token
+}
+
+// KeepsTokensOf reports whether no recovery and no reset of permissions has ended the tokens that a user got at an epoch.
+func (v *View) KeepsTokensOf(user string, epoch uint64) bool {
+	return epoch >= v.meta.TokensFrom && v.IsSameUser(user, epoch)
+}
+
+// IsSameUser reports whether a name still means whom it did at an epoch. After a reset of permissions, a host's ids may be another host's.
+func (v *View) IsSameUser(user string, epoch uint64) bool {
+	return epoch >= v.meta.HostTokensFrom || !isHostUser(user)
 }
 
 // Identify says whose some tokens are.
 func (v *View) Identify(req *wire.IdentifyRequest, at time.Time) *wire.IdentifyResponse {
 	resp := &wire.IdentifyResponse{}
 	for _, hash := range req.TokenHashes {
-		token := v.tokenAt(hash, at)
+		token := v.TokenAt(hash, at)
 		owner := &wire.TokenOwner{Live: token != nil, User: token.GetUser(), Pushes: len(token.GetPushOwners()) > 0}
-		owner.Unsure = token == nil && v.tokenAt(hash, time.UnixMilli(0)) != nil // Only this clock has ended it.
+		owner.Unsure = token == nil && v.TokenAt(hash, time.UnixMilli(0)) != nil // Only this clock has ended it.
 		resp.Owners = append(resp.Owners, owner)
 	}
 	return resp
@@ -178,9 +185,9 @@ func (v *View) CallerOf(c *wire.Credentials, at time.Time) (Caller, error) {
 	if len(c.GetTokenHash()) == 0 {
 		return Caller{Admin: c.GetAdmin(), User: c.GetUser()}, v.checkAccount(c.GetUser(), c.GetIssuer(), at)
 	}
-	token := v.tokenAt(c.TokenHash, at)
+	token := v.TokenAt(c.TokenHash, at)
 	// If only this clock says that it has expired, another catalog may know better.
-	if token == nil && c.NowMs != 0 && v.tokenAt(c.TokenHash, time.UnixMilli(c.NowMs).Add(clocksDisagree)) != nil {
+	if token == nil && c.NowMs != 0 && v.TokenAt(c.TokenHash, time.UnixMilli(c.NowMs).Add(clocksDisagree)) != nil {
 		return Caller{}, api.Errorf(api.CodeUnavailable, "Set the machines' clocks.", "the token has expired by a catalog's clock, and not by the gateway's")
 	}
 	if token == nil {
@@ -210,7 +217,7 @@ func ErrPushOnly() *api.Error {
 
 // LiveToken returns a token if it is live at the time of the entry, and otherwise nil.
 func (t *Txn) LiveToken(hash []byte) *wire.AddToken {
-	return t.tokenAt(hash, time.UnixMilli(t.entry.Batch.TimeMs))
+	return t.TokenAt(hash, time.UnixMilli(t.entry.Batch.TimeMs))
 }
 
 // clocksDisagree is more than a request may take from a gateway to a catalog.

@@ -127,3 +127,9 @@ const (
 	TableSync   = 'y'
 	TableSyncOf = 'i'
 )
+
+// Owned by package watches.
+const (
+	TableWatch     = '&'
+	TableUserWatch = '$'
+)

@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/watch"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// forWatchers lets only users and the admin reach a handler.
+func forWatchers(handle func(*Server, *call) error) func(*Server, *call) error {
+	return func(s *Server, c *call) error {
+		switch c.who.Role {
+		case auth.Anonymous:
+			return api.Errorf(api.CodeUnauthenticated, s.auth.HowToGetToken(), "only those who are signed in have watches")
+		case auth.Pusher:
+			return identity.ErrPushOnly()
+		}
+		return handle(s, c)
+	}
+}
+
+// originOf returns the beginning of links to Spur.
+func originOf(s *Server, c *call) string {
+	scheme := "http://"
+	if c.isSecure() {
+		scheme = "https://"
+	}
+	return cmp.Or(s.cfg.PublicURL, scheme+c.r.Host)
+}
+
+func addWatch(s *Server, c *call) error {
+	var req api.WatchRequest
+	if err := c.decode(&req); err != nil {
+		return err
+	}
+	c.trail.Query = req.Query
+	made, err := s.watches.New(c.r.Context(), c.who, req.Query)
+	if err != nil {
+		return err
+	}
+	c.trail.Watch = made.Id
+	if _, err := s.write(c, &wire.Command{Kind: &wire.Command_AddWatch{AddWatch: made}}); err != nil {
+		return err
+	}
+	stored, err := s.watches.Get(c.r.Context(), c.who, made.Id)
+	if err != nil {
+		return api.Errorf(api.CodeUnavailable, "Find it with 'spur watch list'.", "the watch was made, and can't be read back: %v", err)
+	}
+	return c.answer(s.watches.Describe(stored, originOf(s, c)))
+}
+
+func listWatches(s *Server, c *call) error {
+	list, err := s.watches.List(c.r.Context(), c.who, originOf(s, c))
+	if err != nil {
+		return err
+	}
+	c.trail.found(len(list.Watches))
+	return c.answer(list)
+}
+
+// ownWatch returns the watch that the path names.
+func ownWatch(s *Server, c *call) (*wire.Watch, error) {
+	found, err := s.watches.Get(c.r.Context(), c.who, c.r.PathValue("id"))
+	c.trail.Watch, c.trail.Query = found.GetId(), found.GetQuery()
+	return found, err
+}
+
+func deleteWatch(s *Server, c *call) error {
+	found, err := ownWatch(s, c) // Only a watch that exists is worth an entry in the log.
+	if err != nil {
+		return err
+	}
+	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteWatch{DeleteWatch: &wire.DeleteWatch{Id: found.Id, User: found.User}}}, api.Deletion{Deleted: found.Id})
+}
+
+func watchEvents(s *Server, c *call) error {
+	p := c.params()
+	req := api.EventsRequest{Cursor: p.Get("cursor"), Limit: p.number("limit"), Newest: p.flag("newest")}
+	if err := cmp.Or(p.err, req.Normalize()); err != nil {
+		return err
+	}
+	found, err := ownWatch(s, c)
+	if err != nil {
+		return err
+	}
+	events, err := readWatch(s, c, found, req)
+	if err != nil {
+		return err
+	}
+	return c.answer(events)
+}
+
+func watchFeed(s *Server, c *call) error {
+	found, owner, err := s.watches.OpenFeed(c.r.Context(), c.r.PathValue("id"), c.r.URL.Query().Get("key"))
+	if err != nil {
+		return err
+	}
+	c.become(owner)
+	c.trail.Watch, c.trail.Query = found.Id, found.Query
+	events, err := readWatch(s, c, found, watch.FeedRequest)
+	if err != nil {
+		return err
+	}
+	feed, err := watch.Atom(found, events, originOf(s, c))
+	if err != nil {
+		return err
+	}
+	c.w.Header().Set("Referrer-Policy", "no-referrer")
+	return c.send(http.StatusOK, watch.FeedType, feed)
+}
+
+func readWatch(s *Server, c *call, found *wire.Watch, req api.EventsRequest) (*api.Events, error) {
+	c.endTurn() // Each round takes its own.
+	events, err := s.watches.Events(c.r.Context(), c.who, found, req)
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.partial(events.PartialReasons)
+	c.trail.found(len(events.Events))
+	// A follower asks every few seconds, and would fill its user's share of the audit log with answers that name nothing.
+	if len(events.Events)+len(events.PartialReasons)+events.Lag.Repos+events.Stale.Repos == 0 {
+		c.trail.action = action{}
+	}
+	return events, nil
+}

@@ -1,0 +1,221 @@
+package searcher
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/patch"
+	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/internal/search/advice"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// eventsTime is how long a page of events may take. Its cursor can't pass a patch that hasn't been searched, so it is then refused.
+	eventsTime = api.MaxExportMS * time.Millisecond
+	// An event and a line take about so much besides their texts.
+	perEvent, perEventLine = 512, 128
+)
+
+// Events reads a page of a watch, with the caller's present rights. The watch's query must have type:diff.
+func (s *Searcher) Events(ctx context.Context, who *wire.Credentials, watch *wire.Watch, req api.EventsRequest) (events *api.Events, err error) {
+	cursor := &wire.WatchCursor{Watch: watch.Id, After: wire.EndOf(watch.Visible)}
+	if req.Cursor != "" {
+		cursor = &wire.WatchCursor{}
+		if !unseal(req.Cursor, cursor) || cursor.After == nil || cursor.Watch != watch.Id {
+			return nil, api.Errorf(api.CodeInvalidRequest, "Pass this watch's last cursor unchanged.", "the cursor is malformed, or belongs to another watch")
+		}
+	}
+	page := &eventPage{request: req, cursor: cursor}
+	whole := &api.ExportRequest{Query: watch.Query, TimeoutMS: int(eventsTime.Milliseconds())}
+	err = s.export(ctx, who, whole, page, 2*api.MaxEventsBytes, func(ctx context.Context, e *export) error {
+		switch {
+		case !e.gaps.missing.IsEmpty():
+			return rpc.Unavailable("a shard is missing, and without its patches events would be skipped")
+		case e.isUnfinished() && e.exportsEnd.Load():
+			return rpc.Unavailable("the gateway is stopping")
+		case e.isUnfinished():
+			return api.Errorf(api.CodeTooBroad, "Make a new watch. "+narrowing, "too many patches since the cursor may match to search them in time")
+		}
+		if err := page.dropLost(ctx, e); err != nil {
+			return err
+		}
+		events, err = page.answer(e.closing(reason{api.ReasonLines, page.isCut()}, reason{api.ReasonAccessLost, e.state.AccessLost}))
+		// A watch that names a renamed repository would otherwise just fall silent.
+		if err == nil && len(e.begin.Absent) > 0 {
+			events.Hint = e.adviseWith(ctx, advice.Facts{}).Hint
+		}
+		return err
+	})
+	return events, err
+}
+
+// eventPage is the ExportOutput of a watch. No index is in order of arrival, so it takes the patches after a cursor in any
+// order, and keeps the first, or the newest. Once it has had to drop one, it narrows the range that shards are asked for. So of
+// n patches they read about limit × ln(n / limit), and pass over the rest by their locations alone.
+//
+// It always holds every patch in its range that it has been given. So if no shard is missing, the page has no gap.
+type eventPage struct {
+	request api.EventsRequest
+	cursor  *wire.WatchCursor
+
+	// kept is in order of arrival, and size is its memory. hasDropped says that some other patch matches too.
+	kept       []*keptEvent
+	size       int
+	hasDropped bool
+	// adding is the patch that is being given, or nil if that is out of range.
+	adding *keptEvent
+
+	// mu guards arrivals, which rounds read while patches are given. It is replaced, and never changed.
+	mu       sync.Mutex
+	arrivals *wire.Arrivals
+}
+
+type keptEvent struct {
+	api.ExportFile
+	at   *wire.Arrival
+	size int
+}
+
+// begin gives an export the page's whole range.
+func (p *eventPage) begin(begun *wire.BeginResponse) error {
+	history := begun.Cluster.History()
+	if p.request.Cursor != "" && p.cursor.History != history {
+		return api.Errorf(api.CodeSnapshotExpired, "Read the watch without a cursor, and skip the ids that you have seen.", "the cursor is from before the cluster was recovered")
+	}
+	p.cursor.History = history
+	p.arrivals = &wire.Arrivals{After: p.cursor.After, Through: wire.EndOf(begun.View.ContentEpoch)}
+	if p.arrivals.Through.Compare(p.arrivals.After) < 0 {
+		p.arrivals.Through = p.arrivals.After // A cursor never goes back.
+	}
+	begun.View.Arrivals = p.arrivals
+	return nil
+}
+
+// wanted returns the range in which a patch could still enter the page.
+func (p *eventPage) wanted() *wire.Arrivals {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.arrivals
+}
+
+// turnTo implements locatedOutput.
+func (p *eventPage) turnTo(at *wire.Location, _ *wire.RepoName) {
+	p.adding = nil
+	if p.wanted().Has(at.Arrived, at.Repo, at.GetPath) {
+		p.adding = &keptEvent{at: &wire.Arrival{Epoch: at.Arrived, Repo: at.Repo, Key: slices.Clone(at.Path)}, size: perEvent + 4*len(at.Path)}
+	}
+}
+
+// BeginFile implements ExportOutput.
+func (p *eventPage) BeginFile(_ uint32, head *api.ExportFile) {
+	if p.adding != nil {
+		p.adding.ExportFile = *head
+		p.adding.MoreLines = false
+	}
+}
+
+// AddLine implements ExportOutput.
+func (p *eventPage) AddLine(line *api.Line) {
+	switch event := p.adding; {
+	case event == nil:
+	case event.size >= api.MaxEventsBytes:
+		event.MoreLines = true
+	default:
+		own := *line
+		own.Text, own.Ranges = strings.Clone(line.Text), slices.Clone(line.Ranges)
+		event.Lines = append(event.Lines, own)
+		event.size += perEventLine + len(own.Text) + perPastRange*len(own.Ranges)
+	}
+}
+
+// EndFile implements ExportOutput.
+func (p *eventPage) EndFile(*api.ExportFile) error {
+	if p.adding == nil {
+		return nil
+	}
+	i, _ := slices.BinarySearchFunc(p.kept, p.adding.at, func(kept *keptEvent, at *wire.Arrival) int { return kept.at.Compare(at) })
+	p.kept, p.size = slices.Insert(p.kept, i, p.adding), p.size+p.adding.size
+	for len(p.kept) > p.request.Limit || len(p.kept) > 1 && p.size > api.MaxEventsBytes {
+		p.dropOne()
+	}
+	return nil
+}
+
+// dropOne drops the event at the page's far end, and narrows the range to leave it out.
+func (p *eventPage) dropOne() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	far := len(p.kept) - 1
+	if p.request.Newest {
+		far = 0
+		p.arrivals = &wire.Arrivals{After: p.kept[far].at, Through: p.arrivals.Through}
+	} else {
+		p.arrivals = &wire.Arrivals{After: p.arrivals.After, Through: p.kept[far-1].at}
+	}
+	p.size, p.hasDropped = p.size-p.kept[far].size, true
+	p.kept = slices.Delete(p.kept, far, far+1)
+}
+
+// Flush implements ExportOutput.
+func (p *eventPage) Flush() error { return nil }
+
+// DropLost implements ExportOutput. Nothing is sent while the page is made.
+func (p *eventPage) DropLost(func(*roaring.Bitmap) (*roaring.Bitmap, error)) {}
+
+// dropLost takes out the histories that were closed or rewritten while the page was made, which may have taken long.
+func (p *eventPage) dropLost(ctx context.Context, e *export) error {
+	histories := roaring.New()
+	for _, event := range p.kept {
+		histories.Add(event.at.Repo)
+	}
+	if histories.IsEmpty() {
+		return nil
+	}
+	lost, err := e.noteLost(ctx, histories)
+	if err == nil {
+		p.kept = slices.DeleteFunc(p.kept, func(event *keptEvent) bool { return lost.Contains(event.at.Repo) })
+	}
+	return err
+}
+
+func (p *eventPage) isCut() bool {
+	return slices.ContainsFunc(p.kept, func(event *keptEvent) bool { return event.MoreLines })
+}
+
+func (p *eventPage) answer(done *api.ExportDone) (_ *api.Events, err error) {
+	events := &api.Events{
+		More: p.hasDropped && !p.request.Newest, Earlier: p.hasDropped && p.request.Newest,
+		PartialReasons: done.PartialReasons, Withheld: done.Withheld, Damaged: done.Damaged, DamagedRepos: done.DamagedRepos,
+		OversizedFiles: done.OversizedFiles, Lag: done.Lag, Stale: done.Stale,
+	}
+	for _, kept := range p.kept {
+		cursor, err := p.cursorAfter(kept.at)
+		if err != nil {
+			return nil, err
+		}
+		events.Events = append(events.Events, api.Event{ID: eventID(kept.at), ExportFile: kept.ExportFile, Cursor: cursor})
+	}
+	events.Cursor, err = p.cursorAfter(p.wanted().Through)
+	return events, err
+}
+
+func (p *eventPage) cursorAfter(at *wire.Arrival) (string, error) {
+	return formatCursor(&wire.WatchCursor{Watch: p.cursor.Watch, History: p.cursor.History, After: at})
+}
+
+// eventID leaves out what a rename, a repair or a rewrite could change of the same patch.
+func eventID(at *wire.Arrival) string {
+	named := append(binary.BigEndian.AppendUint32(nil, at.Repo), patch.CommitOf(at.Key).ID+"/"...)
+	sum := sha256.Sum256(append(named, patch.Path(at.Key)...))
+	return hex.EncodeToString(sum[:16])
+}

@@ -1,0 +1,86 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/xml"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/terminal"
+	"github.com/spur-search/spur/internal/cluster/auth"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/watches"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+// FeedType is a feed's Content-Type.
+const FeedType = "application/atom+xml; charset=utf-8"
+
+// FeedRequest asks for what a feed shows.
+var FeedRequest = api.EventsRequest{Limit: 50, Newest: true}
+
+// OpenFeed checks a feed's key, and returns its watch and the principal that it reads as. A wrong key costs the catalog nothing.
+func (s *Service) OpenFeed(ctx context.Context, id, key string) (*wire.Watch, auth.Principal, error) {
+	signature, err := base64.RawURLEncoding.Strict().DecodeString(key)
+	if err != nil || !s.Signer.Signed(feedOf(id), signature) {
+		return nil, auth.Principal{}, watches.ErrNoFeed()
+	}
+	found, err := s.list(ctx, auth.Principal{}, &wire.ListWatchesRequest{Id: id, ByFeed: true})
+	if len(found) == 0 || found[0].FeedEnded {
+		return nil, auth.Principal{}, cmp.Or[error](err, watches.ErrNoFeed())
+	}
+	owner := auth.Principal{Role: auth.Reader, User: found[0].User, Issuer: found[0].Issuer, Proof: auth.ByFeed}
+	if owner.User == "" {
+		owner.Role = auth.Admin
+	}
+	return found[0], owner, nil
+}
+
+// These are the parts of RFC 4287 that a feed has.
+type (
+	atomFeed struct {
+		XMLName  xml.Name    `xml:"http://www.w3.org/2005/Atom feed"`
+		ID       string      `xml:"id"`
+		Title    string      `xml:"title"`
+		Subtitle string      `xml:"subtitle,omitempty"`
+		Updated  time.Time   `xml:"updated"`
+		Author   string      `xml:"author>name"`
+		Link     atomLink    `xml:"link"`
+		Entries  []atomEntry `xml:"entry"`
+	}
+	atomEntry struct {
+		ID      string    `xml:"id"`
+		Title   string    `xml:"title"`
+		Updated time.Time `xml:"updated"`
+		Link    atomLink  `xml:"link"`
+	}
+	atomLink struct {
+		Href string `xml:"href,attr"`
+	}
+)
+
+// Atom writes events as a feed, newest first. Feeds pass through others' services, so it has no code, and not the query, which may be a secret.
+func Atom(watch *wire.Watch, events *api.Events, origin string) ([]byte, error) {
+	page, created := origin+"/watches?"+url.Values{"id": {watch.Id}}.Encode(), timeOf(watch.CreatedMs)
+	feed := atomFeed{ID: "urn:spur:watch:" + watch.Id, Title: "Spur watch " + watch.Id, Updated: created, Author: "Spur", Link: atomLink{page}}
+	if len(events.PartialReasons) > 0 {
+		feed.Subtitle = "Some matches may be missing: " + strings.Join(events.PartialReasons, ", ")
+	}
+	for _, event := range slices.Backward(events.Events) {
+		entry := atomEntry{
+			ID: feed.ID + ":" + event.ID, Title: terminal.Safe(fmt.Sprintf("%s: %s at %.10s", event.Repo, event.Path, event.Commit)), Updated: cmp.Or(event.Date, created),
+			Link: atomLink{cmp.Or(event.WebURL.CommitLink(event.Commit, api.DecodePath(event.Path, event.PathBase64)), page)},
+		}
+		feed.Entries = append(feed.Entries, entry)
+		if entry.Updated.After(feed.Updated) {
+			feed.Updated = entry.Updated
+		}
+	}
+	text, err := xml.MarshalIndent(feed, "", "  ")
+	return slices.Concat([]byte(xml.Header), text, []byte("\n")), err
+}
