@@ -9,10 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 // checks is what the jobs for content and the passes of permissions tell each other. It is safe for concurrent use.
@@ -151,47 +148,6 @@ func (m *Mirror) noteJob(t target, name string, began time.Time, err error) erro
 		return err
 	}
 	m.checks.hold(t.record)
-	m.askForCopy()
+	m.copier.askForCopy()
 	return nil
-}
-
-var errNotMirrored = errors.New("this sync doesn't mirror it")
-
-// fetchAgain runs a job for each of some of the server's repositories, and waits for them until the context ends.
-func (m *Mirror) fetchAgain(ctx context.Context, repos []api.Repo) {
-	targets := map[checkedRepo]*record{}
-	for _, t := range m.plan.Load().targets {
-		if t.onHost() != nil {
-			targets[checkedAs(t.record.get().Name, t.onHost().id())] = t.record
-		}
-	}
-	var jobs errgroup.Group
-	jobs.SetLimit(max(1, gitpush.Workers()-1)) // That leaves a slot for webhooks.
-	asked := time.Now()
-	for _, repo := range repos {
-		key := checkedAs(repo.Name, repo.Origin.HostID)
-		jobs.Go(func() error {
-			t, isListed := m.plan.Load().targetOf[targets[key]]
-			switch {
-			case !isListed && m.isEmpty(ctx, &repo):
-				m.checks.note(key, asked, nil) // A grant opens nothing.
-			case !isListed:
-				m.checks.note(key, asked, errNotMirrored)
-			case ctx.Err() == nil:
-				m.jobs.urge(m.syncJob(t))
-				m.checks.await(ctx, &repo, asked)
-			}
-			return nil
-		})
-	}
-	_ = jobs.Wait() // Each outcome is in the checks.
-}
-
-// isEmpty reports whether one of the server's repositories is known to have no file, in any ref.
-func (m *Mirror) isEmpty(ctx context.Context, repo *api.Repo) bool {
-	if !gitpush.IsBlank(repo) {
-		return false
-	}
-	refs, err := gitpush.ListRefs(ctx, m.config.Client, repo.Name)
-	return err == nil && len(refs) == 0
 }

@@ -19,7 +19,7 @@ func TestOnlyAnEmptiedRepositoryIsInStepThoughNoSourceListsIt(t *testing.T) {
 	m := &Mirror{checks: newChecks(), config: Config{Client: server.Client}}
 	m.plan.Store(&plan{})
 	repos := []api.Repo{server.Repo("o/empty"), server.Repo("o/tagged"), {Name: "o/kept", AcknowledgedCommit: "c1"}}
-	m.fetchAgain(t.Context(), repos)
+	newCopier(m).fetchAgain(t.Context(), repos)
 	for _, repo := range repos {
 		require.Equal(t, repo.Name != "o/empty", m.checks.of(&repo).succeeded.IsZero(), repo.Name)
 	}

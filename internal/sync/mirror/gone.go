@@ -11,9 +11,6 @@ import (
 	"github.com/spur-search/spur/internal/sync/forge"
 )
 
-// maxRankProbes bounds the questions that a pass of permissions asks about repositories which its survey lacks.
-const maxRankProbes = 10
-
 // withdrawIfGone takes out of the index a repository that its source no longer lists. Unless its host confirms that, it is only held.
 func (m *Mirror) withdrawIfGone(ctx context.Context, f facts) error {
 	if !f.hasPushed() {
@@ -43,25 +40,12 @@ func (s *source) confirmGone(ctx context.Context, origin api.Origin) error {
 	return s.org.ConfirmGone(ctx, forge.Repo{ID: id, Created: origin.Created, Path: onHost})
 }
 
-// probeRank fails if a Gitea refuses the token a repository that the mirror has, and a survey lacks.
-// Nothing else shows that a token of Gitea 1.25 is limited to public repositories.
-// Other hosts aren't asked: there a whole token is refused a repository that has moved to a stranger's organisation.
-func (m *Mirror) probeRank(ctx context.Context, survey *forge.Survey) error {
-	asked := 0
-	for _, r := range m.records.snapshot() {
-		origin := r.known.Origin
-		id, _ := strconv.ParseInt(origin.HostID, 10, 64) // One that no host has listed has none.
-		from := find(m.sources, func(s *source) bool { return s.covers(origin.Place) })
-		if id == 0 || from == nil || from.org.Kind != forge.Gitea || r.known.Standing == left || survey.Repos[id] != nil {
-			continue
-		}
-		if err := from.confirmGone(ctx, origin); errors.Is(err, forge.ErrLowRank) {
-			return m.config.Permissions.Host.Explain(err)
-		}
-		asked++
-		if asked == maxRankProbes {
-			break
-		}
+// doubtToken says why a listing may lack repositories that the host still has, if --permissions can tell.
+func (m *Mirror) doubtToken(ctx context.Context) error {
+	host := m.config.Permissions.Host
+	if host == nil {
+		return nil
 	}
-	return nil
+	_, err := host.Check(ctx)
+	return err
 }

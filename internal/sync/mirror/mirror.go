@@ -91,19 +91,12 @@ type Mirror struct {
 	failures     atomic.Int64
 	// passSoon holds a webhook's request for a pass before the next is due.
 	passSoon chan struct{}
-	// copySoon does the same for a pass of permissions, and hasRenewed says that the last of those renewed the lease.
-	copySoon   chan struct{}
-	hasRenewed atomic.Bool
 	// hasPlanned says that a pass has made its deletions and renames.
 	hasPlanned atomic.Bool
 	// hadGoodPass says that a pass has listed every source, and compared those with the server.
 	hadGoodPass atomic.Bool
 	checks      *checks
-	// These belong to the passes of permissions. owesGrants says that the last left some for lack of time.
-	grantTimes grantTimes
-	fetchWait  time.Duration
-	owesGrants bool
-	lastPass   string
+	copier      *copier
 }
 
 // Open reads the sources, and locks their part of the data folder. Work goes on until ctx ends or Close.
@@ -113,7 +106,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 		return nil, err
 	}
 	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}, checks: newChecks()}
-	m.passSoon, m.copySoon = make(chan struct{}, 1), make(chan struct{}, 1)
+	m.passSoon, m.copier = make(chan struct{}, 1), newCopier(m)
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
 	for _, arg := range config.Sources {
 		s, err := newSource(m.jobs.ctx, arg, config)
@@ -209,23 +202,23 @@ func (m *Mirror) Close() {
 // Once makes one pass, and waits for it. Each failure is logged; the error counts them.
 func (m *Mirror) Once() error {
 	before := m.failures.Load()
-	m.fetchWait = m.config.Permissions.TTL // No later pass is kept waiting.
+	m.copier.fetchWait = m.config.Permissions.TTL // No later pass is kept waiting.
 	copiesPermissions := m.config.Permissions.Host != nil
 	if copiesPermissions {
-		_ = m.copyPermissions(m.jobs.ctx) // It counts its failure.
+		_ = m.copier.copyPermissions(m.jobs.ctx) // It counts its failure.
 	}
 	m.pass()
 	if err := m.jobs.wait(); err != nil {
 		return err
 	}
 	// Removals have gone ahead of the new commits. Grants follow them.
-	if copiesPermissions && len(m.copySoon) > 0 {
-		_ = m.copyPermissions(m.jobs.ctx)
+	if copiesPermissions && len(m.copier.soon) > 0 {
+		_ = m.copier.copyPermissions(m.jobs.ctx)
 	}
 	if err := m.jobs.wait(); err != nil {
 		return err
 	}
-	if m.owesGrants {
+	if m.copier.owesGrants {
 		m.fail("some permissions aren't copied", errors.New("their repositories couldn't be fetched in half of --permissions-ttl"))
 	}
 	if m.checks.holdsAny() {
@@ -242,18 +235,18 @@ func (m *Mirror) Once() error {
 
 // Run starts a pass at every interval, until the mirror's context ends. A slow host holds up only itself.
 func (m *Mirror) Run(every time.Duration) {
-	m.fetchWait = runningFetchWait
+	m.copier.fetchWait = runningFetchWait
 	ticks := time.NewTicker(every)
 	defer ticks.Stop()
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { m.keepReporting(m.jobs.ctx, every) })
 	if m.config.Permissions.Host != nil {
-		beside.Go(func() { m.keepCopying(m.jobs.ctx) })
+		beside.Go(func() { m.copier.keepCopying(m.jobs.ctx) })
 	}
 	for {
 		began := time.Now()
-		m.watchLease(m.jobs.ctx)
+		m.copier.watchLease(m.jobs.ctx)
 		m.pass()
 		wait.Sleep(m.jobs.ctx, m.listingTime()-time.Since(began))
 		select {

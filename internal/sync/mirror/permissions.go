@@ -7,13 +7,18 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/sync/forge"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 )
 
 const (
@@ -40,16 +45,37 @@ type Permissions struct {
 // errSuperseded says that the server has refused a write of a pass, since a later one has begun.
 var errSuperseded = errors.New("a later pass has begun, or the cluster was recovered; if another 'spur sync --permissions' runs, stop one of them")
 
+// copier makes the passes of permissions, one at a time. Only askForCopy and watchLease may be called beside them.
+type copier struct {
+	config Config
+	// mirror fetches what a grant opens, and checks is what its jobs and the passes tell each other.
+	mirror *Mirror
+	checks *checks
+	// soon holds a request for a pass before the next is due.
+	soon chan struct{}
+	// hasRenewed says that the last pass renewed the lease, and owesGrants that it left some for lack of time.
+	hasRenewed atomic.Bool
+	owesGrants bool
+	lastPass   string
+	grantTimes grantTimes
+	// fetchWait is how long a pass waits for the fetches that its grants need.
+	fetchWait time.Duration
+}
+
+func newCopier(m *Mirror) *copier {
+	return &copier{config: m.config, mirror: m, checks: m.checks, soon: make(chan struct{}, 1)}
+}
+
 // keepCopying makes passes of permissions until the mirror's context ends. They run beside those of content, and make their removals before they wait for any fetch.
-func (m *Mirror) keepCopying(ctx context.Context) {
-	p := m.config.Permissions
+func (k *copier) keepCopying(ctx context.Context) {
+	p := k.config.Permissions
 	for {
 		began := time.Now()
-		err := m.copyPermissions(ctx)
+		err := k.copyPermissions(ctx)
 		// However often webhooks ask for a pass, the passes stay within the host's rate limit.
 		earliest, latest := min(max(p.Host.Spent(), leastRest), p.Every), p.Every
 		switch {
-		case errors.Is(err, errSuperseded) && !m.hasRival(ctx):
+		case errors.Is(err, errSuperseded) && !k.hasRival(ctx):
 			latest = earliest // A reset or a recovery has ended the pass, and nobody reads until the next.
 		case errors.Is(err, errSuperseded):
 			// Two syncs could end each other's passes for ever. So the one that has lost misses a turn.
@@ -62,7 +88,7 @@ func (m *Mirror) keepCopying(ctx context.Context) {
 		}
 		select {
 		case <-wait.After(time.Until(began.Add(latest))):
-		case <-m.copySoon:
+		case <-k.soon:
 		case <-ctx.Done():
 			return
 		}
@@ -70,134 +96,124 @@ func (m *Mirror) keepCopying(ctx context.Context) {
 }
 
 // hasRival reports whether another sync may have begun the server's newest pass.
-func (m *Mirror) hasRival(ctx context.Context) bool {
-	now, err := m.config.Client.Permissions(ctx)
-	return err != nil || now.Copied && now.Lease.Pass != m.lastPass
+func (k *copier) hasRival(ctx context.Context) bool {
+	now, err := k.config.Client.Permissions(ctx)
+	return err != nil || now.Copied && now.Lease.Pass != k.lastPass
 }
 
 // askForCopy brings the next pass of permissions forward.
-func (m *Mirror) askForCopy() {
+func (k *copier) askForCopy() {
 	select {
-	case m.copySoon <- struct{}{}:
+	case k.soon <- struct{}{}:
 	default:
 	}
 }
 
 // watchLease asks for a pass if a recovery or a reset has ended the lease early.
-func (m *Mirror) watchLease(ctx context.Context) {
-	if m.config.Permissions.Host == nil {
+func (k *copier) watchLease(ctx context.Context) {
+	if k.config.Permissions.Host == nil {
 		return
 	}
-	now, err := m.config.Client.Permissions(ctx)
-	if err == nil && now.Lease.HasEnded() && m.hasRenewed.Swap(false) {
-		m.askForCopy()
+	now, err := k.config.Client.Permissions(ctx)
+	if err == nil && now.Lease.HasEnded() && k.hasRenewed.Swap(false) {
+		k.askForCopy()
 	}
-}
-
-// doubtToken says why a listing may lack repositories that the host still has, if --permissions can tell.
-func (m *Mirror) doubtToken(ctx context.Context) error {
-	host := m.config.Permissions.Host
-	if host == nil {
-		return nil
-	}
-	_, err := host.Check(ctx)
-	return err
 }
 
 // copyPermissions makes one pass, and tells the log and the server of a failure.
-func (m *Mirror) copyPermissions(ctx context.Context) error {
+func (k *copier) copyPermissions(ctx context.Context) error {
 	// This pass answers all who have asked so far.
 	select {
-	case <-m.copySoon:
+	case <-k.soon:
 	default:
 	}
-	p := m.config.Permissions
-	isRenewed, err := m.tryCopy(ctx)
-	m.hasRenewed.Store(isRenewed)
+	p := k.config.Permissions
+	isRenewed, err := k.tryCopy(ctx)
+	k.hasRenewed.Store(isRenewed)
 	switch {
 	case err == nil:
-		_ = m.config.Client.RetireSync(ctx, permissionsSync) // Usually there is no failure to take back.
+		_ = k.config.Client.RetireSync(ctx, permissionsSync) // Usually there is no failure to take back.
 		return nil
 	case isRenewed:
-		m.fail("some permissions aren't copied; the rest are, and the lease is renewed", err)
+		k.mirror.fail("some permissions aren't copied; the rest are, and the lease is renewed", err)
 	default:
-		m.fail("permissions aren't copied; people keep at most what they had, until the lease ends", err)
+		k.mirror.fail("permissions aren't copied; people keep at most what they had, until the lease ends", err)
 	}
 	if !errors.Is(err, errSuperseded) {
 		report := api.SyncReport{Source: "permissions of " + p.Host.String(), Error: brief(err), StaleAfterSeconds: p.TTL.Seconds()}
-		_ = m.config.Client.ReportSync(ctx, permissionsSync, report) // If the server is down, the failure says so.
+		_ = k.config.Client.ReportSync(ctx, permissionsSync, report) // If the server is down, the failure says so.
 	}
 	return err
 }
 
-func (m *Mirror) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
-	p := m.config.Permissions
+func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
+	p := k.config.Permissions
 	rank, err := p.Host.Check(ctx)
 	if err != nil {
 		return false, err
 	}
-	began, fetched := time.Now(), m.fetchedOrigins()
-	inPass, err := m.config.Client.BeginPass(ctx, api.PassRequest{Host: p.Host.String(), Linked: p.Host.IsLinked(), TTLSeconds: p.TTL.Seconds()})
+	began, fetched := time.Now(), k.fetchedOrigins()
+	inPass, err := k.config.Client.BeginPass(ctx, api.PassRequest{Host: p.Host.String(), Linked: p.Host.IsLinked(), TTLSeconds: p.TTL.Seconds()})
 	if err != nil {
 		return false, err
 	}
-	m.lastPass = inPass.Pass()
-	m.checks.beginSurvey()
+	k.lastPass = inPass.Pass()
+	k.checks.beginSurvey()
 	survey, err := p.Host.Survey(ctx, rank)
 	if err != nil {
 		return false, err
 	}
-	if err := m.probeRank(ctx, survey); err != nil {
+	if err := k.probeRank(ctx, survey); err != nil {
 		return false, err
 	}
 	surveyed := time.Now()
-	failedBefore, err := m.swapFailedParts(survey)
+	failedBefore, err := k.swapFailedParts(survey)
 	if err != nil {
-		m.fail("can't note which permissions have failed", err)
+		k.mirror.fail("can't note which permissions have failed", err)
 	}
 	c := &copying{
-		server: inPass, log: m.config.Log, fetched: fetched, maxDelete: m.config.MaxDelete,
+		server: inPass, log: k.config.Log, fetched: fetched, maxDelete: k.config.MaxDelete,
 		rights: rightsOf(survey, p.Host.IsLinked(), failedBefore, func(path string) string { return placeOf(p.Host.PageURL(path)) }),
 	}
 	if err := c.revoke(ctx); err != nil {
 		return false, errors.Join(err, c.rights.doubt)
 	}
-	for held := range m.latestJobs(m.checks.narrowed(c.rights), nil) {
-		m.jobs.urge(held)
+	for held := range k.mirror.latestJobs(k.checks.narrowed(c.rights), nil) {
+		k.mirror.jobs.urge(held)
 	}
 	if c.rights.doubt != nil {
 		return false, c.rights.doubt
 	}
 	// A grant that fails makes no one's rights too wide, so the lease is renewed all the same.
-	isUnfinished, notGranted := m.grant(ctx, c, surveyed, began.Add(p.TTL/2))
+	isUnfinished, notGranted := k.grant(ctx, c, surveyed, began.Add(p.TTL/2))
 	if err := inPass.FinishPass(ctx); err != nil {
 		return false, fenced(err)
 	}
-	m.owesGrants = isUnfinished
+	k.owesGrants = isUnfinished
 	if isUnfinished {
-		m.askForCopy()
+		k.askForCopy()
 	}
 	took := time.Since(began).Round(time.Millisecond)
 	if took >= p.TTL {
 		return false, fmt.Errorf("the pass took %s, so its lease has ended already; raise --permissions-ttl", took)
 	}
-	m.config.Log.Info("permissions are copied", "accounts", len(c.rights.teams[api.RosterTeam]), "repos", len(c.rights.repos), "changes", c.changes.Load(), "took", took)
+	k.config.Log.Info("permissions are copied", "accounts", len(c.rights.teams[api.RosterTeam]), "repos", len(c.rights.repos), "changes", c.changes.Load(), "took", took)
 	return true, errors.Join(c.rights.emptied, notGranted)
 }
 
 // grant fetches what a survey's grants open, until a deadline at the latest, and makes those that then wait for nothing.
-func (m *Mirror) grant(ctx context.Context, c *copying, surveyed, deadline time.Time) (isUnfinished bool, _ error) {
+func (k *copier) grant(ctx context.Context, c *copying, surveyed, deadline time.Time) (isUnfinished bool, _ error) {
 	if c.repos == nil {
 		if err := c.readRepos(ctx); err != nil {
 			return false, err
 		}
 	}
-	g := &granter{copying: c, times: &m.grantTimes, checks: m.checks, incomplete: map[string]bool{}}
+	g := &granter{copying: c, times: &k.grantTimes, checks: k.checks, incomplete: map[string]bool{}}
 	g.times.update(g.lacking(), surveyed)
 	// Until a pass has matched the targets with the server's repositories, a job might push to the wrong one.
-	if behind := slices.Concat(g.behind()); len(behind) > 0 && m.hasPlanned.Load() {
-		fetching, stop := context.WithTimeout(ctx, min(m.fetchWait, time.Until(deadline)))
-		m.fetchAgain(fetching, behind)
+	if behind := slices.Concat(g.behind()); len(behind) > 0 && k.mirror.hasPlanned.Load() {
+		fetching, stop := context.WithTimeout(ctx, min(k.fetchWait, time.Until(deadline)))
+		k.fetchAgain(fetching, behind)
 		stop()
 		if err := c.readRepos(ctx); err != nil {
 			return false, err
@@ -208,9 +224,9 @@ func (m *Mirror) grant(ctx context.Context, c *copying, surveyed, deadline time.
 }
 
 // fetchedOrigins returns the records, which say where their last pushes came from, by the repository's id on the host.
-func (m *Mirror) fetchedOrigins() map[string][]state {
+func (k *copier) fetchedOrigins() map[string][]state {
 	byID := map[string][]state{}
-	for _, r := range m.records.snapshot() {
+	for _, r := range k.mirror.records.snapshot() {
 		if id := r.known.Origin.HostID; id != "" && r.known.Key != "" {
 			byID[id] = append(byID[id], r.known)
 		}
@@ -219,8 +235,8 @@ func (m *Mirror) fetchedOrigins() map[string][]state {
 }
 
 // swapFailedParts saves the parts that a survey couldn't read, and returns those of the last. They are on disk for a sync that cron runs.
-func (m *Mirror) swapFailedParts(survey *forge.Survey) (before []string, _ error) {
-	path := filepath.Join(m.config.Data, hash(m.config.Client.Server()+"\n"+m.config.Permissions.Host.String())+failedSuffix)
+func (k *copier) swapFailedParts(survey *forge.Survey) (before []string, _ error) {
+	path := filepath.Join(k.config.Data, hash(k.config.Client.Server()+"\n"+k.config.Permissions.Host.String())+failedSuffix)
 	saved, _ := os.ReadFile(path) // Without it, a failure counts as the first.
 	var now strings.Builder
 	for part := range survey.Failed {
@@ -230,4 +246,71 @@ func (m *Mirror) swapFailedParts(survey *forge.Survey) (before []string, _ error
 		return nil, os.RemoveAll(path)
 	}
 	return strings.Fields(string(saved)), durable.WriteFile(path, []byte(now.String()))
+}
+
+// maxRankProbes bounds the questions that a pass of permissions asks about repositories which its survey lacks.
+const maxRankProbes = 10
+
+// probeRank fails if a Gitea refuses the token a repository that the mirror has, and a survey lacks.
+// Nothing else shows that a token of Gitea 1.25 is limited to public repositories.
+// Other hosts aren't asked: there a whole token is refused a repository that has moved to a stranger's organisation.
+func (k *copier) probeRank(ctx context.Context, survey *forge.Survey) error {
+	asked := 0
+	for _, r := range k.mirror.records.snapshot() {
+		origin := r.known.Origin
+		id, _ := strconv.ParseInt(origin.HostID, 10, 64) // One that no host has listed has none.
+		from := find(k.mirror.sources, func(s *source) bool { return s.covers(origin.Place) })
+		if id == 0 || from == nil || from.org.Kind != forge.Gitea || r.known.Standing == left || survey.Repos[id] != nil {
+			continue
+		}
+		if err := from.confirmGone(ctx, origin); errors.Is(err, forge.ErrLowRank) {
+			return k.config.Permissions.Host.Explain(err)
+		}
+		asked++
+		if asked == maxRankProbes {
+			break
+		}
+	}
+	return nil
+}
+
+var errNotMirrored = errors.New("this sync doesn't mirror it")
+
+// fetchAgain runs a job for each of some of the server's repositories, and waits for them until the context ends.
+func (k *copier) fetchAgain(ctx context.Context, repos []api.Repo) {
+	targets := map[checkedRepo]*record{}
+	for _, t := range k.mirror.plan.Load().targets {
+		if t.onHost() != nil {
+			targets[checkedAs(t.record.get().Name, t.onHost().id())] = t.record
+		}
+	}
+	var jobs errgroup.Group
+	jobs.SetLimit(max(1, gitpush.Workers()-1)) // That leaves a slot for webhooks.
+	asked := time.Now()
+	for _, repo := range repos {
+		key := checkedAs(repo.Name, repo.Origin.HostID)
+		jobs.Go(func() error {
+			t, isListed := k.mirror.plan.Load().targetOf[targets[key]]
+			switch {
+			case !isListed && k.isEmpty(ctx, &repo):
+				k.checks.note(key, asked, nil) // A grant opens nothing.
+			case !isListed:
+				k.checks.note(key, asked, errNotMirrored)
+			case ctx.Err() == nil:
+				k.mirror.jobs.urge(k.mirror.syncJob(t))
+				k.checks.await(ctx, &repo, asked)
+			}
+			return nil
+		})
+	}
+	_ = jobs.Wait() // Each outcome is in the checks.
+}
+
+// isEmpty reports whether one of the server's repositories is known to have no file, in any ref.
+func (k *copier) isEmpty(ctx context.Context, repo *api.Repo) bool {
+	if !gitpush.IsBlank(repo) {
+		return false
+	}
+	refs, err := gitpush.ListRefs(ctx, k.config.Client, repo.Name)
+	return err == nil && len(refs) == 0
 }

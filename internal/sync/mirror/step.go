@@ -127,7 +127,7 @@ func (s *step) save(known state) error {
 	err := s.target.record.swap(before, known)
 	// A repository gets its readers from the first survey after it has been fetched from its path.
 	if known.Origin.HostID != "" && (known.Origin.HostID != before.Origin.HostID || known.Origin.Place != before.Origin.Place) {
-		s.askForCopy()
+		s.copier.askForCopy()
 	}
 	return err
 }
@@ -450,7 +450,7 @@ func (s *step) push(ctx context.Context, a push) error {
 		return err
 	}
 	if s.repo == nil && s.known.Origin.HostID != "" {
-		s.askForCopy() // It has been deleted, and is back with no readers.
+		s.copier.askForCopy() // It has been deleted, and is back with no readers.
 	}
 	if t.takeOver {
 		t.from.mayTakeOver.Store(false)

@@ -56,7 +56,7 @@ func (m *Mirror) Webhooks(currentSecret func() []byte) http.Handler {
 			return
 		}
 		if mayChangeAccess(r.Header, payload) {
-			m.askForCopy()
+			m.copier.askForCopy()
 		}
 		concerned, err := m.react(r.Context(), e)
 		if err != nil {
