@@ -140,6 +140,18 @@ func TestATeamOrRepositoryThatFailsTwiceAdmitsNoOne(t *testing.T) {
 	c.requireFinds("web", "", "")
 }
 
+func TestAPartThatFailsWhileTheLeaseRunsOutLocksOutNoOneElse(t *testing.T) {
+	t.Parallel()
+	c := startCompany(t)
+	// The next run's passes are ten minutes apart, so this lease won't last until its second.
+	c.s.once("--permissions-ttl=9m")
+	before := c.s.lease().CopiedAt
+	c.intercept(c.team+"/members", failing(http.StatusInternalServerError))
+	require.Contains(t, c.s.tryOnce().Stderr, "admits no one")
+	require.True(t, c.s.lease().CopiedAt.After(before))
+	c.requireFinds("", "", "web")
+}
+
 func TestASyncThatIsPausedInMidPassUndoesNoRemoval(t *testing.T) {
 	t.Parallel()
 	c := startCompany(t)

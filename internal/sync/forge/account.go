@@ -20,7 +20,7 @@ type Account struct {
 
 func newAccount(file string, token func() string) *Account {
 	network := http.DefaultTransport.(*http.Transport).Clone()
-	network.MaxIdleConnsPerHost = 2 * requestsAtOnce
+	network.MaxIdleConnsPerHost = 2 * installationsAtOnce
 	return &Account{file: file, token: token, network: network}
 }
 

@@ -37,7 +37,7 @@ func (o *Org) transport(token func(context.Context) (string, error), owner strin
 	endpoint := o.endpoint()
 	t := &transport{scheme: endpoint.Scheme, host: endpoint.Host, account: o.account, token: token, limit: endpoint.Host}
 	if o.account.app != nil {
-		t.limit += "/" + owner
+		t.limit += "/" + strings.ToLower(owner)
 	}
 	return t
 }

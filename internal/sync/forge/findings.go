@@ -20,6 +20,28 @@ type findings struct {
 	absent map[string]error
 }
 
+func newFindings() *findings {
+	return &findings{
+		absent: map[string]error{},
+		Survey: Survey{Accounts: map[int64]string{}, Groups: map[string][]int64{}, Repos: map[int64]*Grant{}, Failed: map[string]error{}},
+	}
+}
+
+// merge adds the findings of one owner, which nothing changes any more.
+func (f *findings) merge(owner *findings) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.Copy(f.Groups, owner.Groups)
+	maps.Copy(f.Failed, owner.Failed)
+	maps.Copy(f.absent, owner.absent)
+	for id, grant := range owner.Repos {
+		if f.Repos[id] != nil {
+			f.Failed[RepoPart(id)] = fmt.Errorf("%s has moved while it was read", grant.Path)
+		}
+		f.Repos[id] = grant
+	}
+}
+
 // update makes a change to the Survey.
 func (f *findings) update(change func()) {
 	f.mu.Lock()
@@ -56,7 +78,7 @@ func (f *findings) notePart(name string, err error) error {
 	case hasStatus(err, http.StatusNotFound):
 		f.update(func() { f.absent[name] = err })
 		return nil
-	case errors.Is(err, ErrLimited), errors.Is(err, errKeepsLimiting), errors.Is(err, context.Canceled), hasStatus(err, http.StatusUnauthorized):
+	case concernsTheToken(err), errors.Is(err, context.Canceled):
 		return err
 	}
 	return f.fail(name, err)
@@ -97,8 +119,25 @@ func (f *findings) fail(name string, err error) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.Failed[name] = err
-	if len(f.Failed) > maxFailedParts {
-		return fmt.Errorf("over %d teams and repositories fail, such as %w", maxFailedParts, err)
+	if tolerated := f.tolerated(); len(f.Failed) > tolerated {
+		return errTooManyFail(tolerated, err)
 	}
 	return nil
+}
+
+// checkFailures returns an error if too many parts have failed, besides so many owners.
+func (f *findings) checkFailures(owners int) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if tolerated := f.tolerated(); len(f.Failed)-owners > tolerated {
+		return errTooManyFail(tolerated, f.Failed[slices.Max(slices.Collect(maps.Keys(f.Failed)))])
+	}
+	return nil
+}
+
+// tolerated is how many parts may fail. The caller holds the lock.
+func (f *findings) tolerated() int { return max(maxFailedParts, len(f.Repos)/reposPerFailure) }
+
+func errTooManyFail(tolerated int, example error) error {
+	return fmt.Errorf("over %d teams and repositories fail, such as %w", tolerated, example)
 }

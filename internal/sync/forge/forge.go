@@ -212,12 +212,13 @@ func (o *Org) LoginHash() string {
 // PagesOf is about how many requests a listing of so many repositories takes.
 func PagesOf(repos int) int { return repos/pageSize + 1 }
 
-// ListingTime is how much of the host's rate limit a listing of so many repositories uses up. It matters only on GitHub's cloud.
-func (o *Org) ListingTime(repos int) time.Duration {
-	if !isGitHubCloud(o.root) {
-		return 0
-	}
-	return time.Duration(repos/pageSize) * requestTimes[o.Kind]
+// passShares are the parts of a limit by the hour that listings and surveys may use, on average. At GitHub each has a
+// limit of its own, and at GitLab they share one with git.
+var passShares = map[Kind]struct{ listings, surveys float64 }{GitHub: {0.72, 0.72}, GitLab: {0.2, 0.5}, Gitea: {0.2, 0.5}}
+
+// ListingInterval is how far apart listings must begin, if each spends so much. See Pacer.Spent.
+func (o *Org) ListingInterval(spent time.Duration) time.Duration {
+	return time.Duration(float64(spent) / passShares[o.Kind].listings)
 }
 
 // List returns every repository that the token has been able to see since the last listing began. One may still be

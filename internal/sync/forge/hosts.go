@@ -53,23 +53,25 @@ func (o *Org) gitHubOwners(ctx context.Context) (owners []string, isPartial bool
 	return owners, isPartial, err
 }
 
-func (a gitHubAPI) list(ctx context.Context) (all []Repo, _ error) {
+func (a gitHubAPI) list(ctx context.Context) ([]Repo, error) {
 	owners, _, err := a.gitHubOwners(ctx) // ConfirmGone notices an owner that has been left out.
 	if err != nil {
 		return nil, err
 	}
-	for _, owner := range owners {
+	byOwner := make([][]Repo, len(owners))
+	err = a.forEachOwner(ctx, owners, func(ctx context.Context, i int) error {
 		// Oldest first, so that a new repository doesn't shift the pages.
-		path := "orgs/" + url.PathEscape(owner) + "/repos?type=all&sort=created&direction=asc"
-		listed, err := list[*github.Repository](ctx, a.polling(owner), path)
-		if err != nil {
-			return nil, err
-		}
+		path := "orgs/" + url.PathEscape(owners[i]) + "/repos?type=all&sort=created&direction=asc"
+		listed, err := list[*github.Repository](ctx, a.polling(owners[i]), path)
 		for _, r := range listed {
-			all = append(all, fromGitHub(r))
+			byOwner[i] = append(byOwner[i], fromGitHub(r))
 		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return all, nil
+	return slices.Concat(byOwner...), nil
 }
 
 func (a gitHubAPI) get(ctx context.Context, path string) (Repo, error) {

@@ -2,7 +2,6 @@ package forge
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,18 +23,24 @@ const (
 // ErrLimited says that a host wasn't asked, because it wants a long pause.
 var ErrLimited = errors.New("its rate limit is used up")
 
-// Limits remembers how long each host has asked to be left alone. The zero value is ready, and it is safe for concurrent use.
+// Limits remembers how long each host has asked to be left alone, and what is left of its rate limits.
+// The zero value is ready, and it is safe for concurrent use.
 type Limits struct {
-	mu    sync.Mutex
-	until map[string]time.Time
+	mu      sync.Mutex
+	until   map[string]time.Time
+	budgets map[string]*budget
+}
+
+func (l *Limits) pausedUntil(host string) time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.until[host]
 }
 
 // Await returns once a host may be asked again, or fails at once if that is far off.
 func (l *Limits) Await(ctx context.Context, host string) error {
 	for {
-		l.mu.Lock()
-		until := l.until[host]
-		l.mu.Unlock()
+		until := l.pausedUntil(host)
 		switch left := time.Until(until); {
 		case left <= 0:
 			return nil
@@ -78,9 +83,9 @@ func rateLimit(status int, header http.Header, body []byte) (delay time.Duration
 	if date, err := http.ParseTime(header.Get("Retry-After")); err == nil {
 		return time.Until(date), true
 	}
-	remaining := cmp.Or(header.Get("X-RateLimit-Remaining"), header.Get("RateLimit-Remaining"))
-	reset, err := strconv.ParseInt(cmp.Or(header.Get("X-RateLimit-Reset"), header.Get("RateLimit-Reset")), 10, 64)
-	if err == nil && remaining == "0" {
+	left, noLeft := limitHeader(header, "Remaining")
+	reset, noReset := limitHeader(header, "Reset")
+	if noLeft == nil && noReset == nil && left == 0 {
 		return time.Until(time.Unix(reset, 0)), true
 	}
 	// GitHub's secondary limit may show only in the message.

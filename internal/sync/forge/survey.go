@@ -19,6 +19,8 @@ const (
 	Everyone = "accounts"
 	// maxFailedParts tells a few broken teams or repositories from a host that is failing.
 	maxFailedParts = 10
+	// reposPerFailure allows more on a large host, where some always move while they are read.
+	reposPerFailure = 1000
 	// requestsAtOnce reaches GitLab.com's rate limit if each request takes a quarter of a second.
 	requestsAtOnce = 8
 )
@@ -62,6 +64,9 @@ func partName(kind string, id int64) string { return kind + "/" + strconv.Format
 
 // Host reads the permissions of some organisations of one host, or of all.
 type Host struct {
+	// OwnerTimeout, if set, is how long an organisation with rate limits of its own may hold up the others. It then counts as failed.
+	OwnerTimeout time.Duration
+
 	orgs []*Org
 	// link names the host's provider whose subjects are wanted, or is empty.
 	link     string
@@ -107,6 +112,11 @@ func (h *Host) Spent() time.Duration {
 	return time.Duration(h.requests.Swap(0)) * requestTimes[h.orgs[0].Kind]
 }
 
+// SurveyInterval is how far apart surveys should begin, if each spends so much. See Pacer.Spent.
+func (h *Host) SurveyInterval(spent time.Duration) time.Duration {
+	return time.Duration(float64(spent) / passShares[h.orgs[0].Kind].surveys)
+}
+
 // rest is Org.rest, and counts its requests.
 func (h *Host) rest(owner string) rest { return h.orgs[0].rest(owner, &h.requests) }
 
@@ -116,8 +126,24 @@ type Rank struct {
 	isAdmin bool
 	// owners are the organisations to read at GitHub, and at GitLab the top-level groups that may ban members.
 	owners []string
-	// uninstalled are those of GitHub's for which an App gets no token.
-	uninstalled []string
+	// unreadable says why an App can't read some of GitHub's.
+	unreadable map[string]error
+}
+
+// Doubt says why an installation's listing may be short, or is nil.
+func (r Rank) Doubt() error {
+	for _, owner := range r.owners {
+		if err := r.unreadable[owner]; err != nil && !errors.Is(err, errNotInstalled) {
+			return err
+		}
+	}
+	return nil
+}
+
+// isKeptIn reports whether a later check finds all that this one did.
+func (r Rank) isKeptIn(later Rank) bool {
+	isLost := func(owner string) bool { return r.unreadable[owner] == nil && later.unreadable[owner] != nil }
+	return later.user == r.user && later.isAdmin == r.isAdmin && slices.Equal(later.owners, r.owners) && !slices.ContainsFunc(r.owners, isLost)
 }
 
 // surveyor is what differs between the kinds of host.
@@ -138,7 +164,7 @@ func (h *Host) Check(ctx context.Context) (Rank, error) {
 
 // Survey reads the permissions with a token that has just been checked. It fails if the token's rank has changed by the end.
 func (h *Host) Survey(ctx context.Context, rank Rank) (*Survey, error) {
-	found := &findings{absent: map[string]error{}, Survey: Survey{Accounts: map[int64]string{}, Groups: map[string][]int64{}, Repos: map[int64]*Grant{}, Failed: map[string]error{}}}
+	found := newFindings()
 	if err := h.surveyor().survey(ctx, rank, found); err != nil {
 		return nil, h.Explain(err)
 	}
@@ -153,7 +179,7 @@ func (h *Host) Survey(ctx context.Context, rank Rank) (*Survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if after.user != rank.user || after.isAdmin != rank.isAdmin || !slices.Equal(after.owners, rank.owners) {
+	if !rank.isKeptIn(after) {
 		return nil, h.Explain(errors.New("the token's rights have changed meanwhile"))
 	}
 	if h.IsLinked() && !slices.ContainsFunc(slices.Collect(maps.Values(found.Accounts)), func(subject string) bool { return subject != "" }) {

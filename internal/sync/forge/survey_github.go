@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -93,17 +94,24 @@ func (g gitHubSurveyor) rank(ctx context.Context) (rank Rank, _ error) {
 		}
 		rank.owners = append(rank.owners, owners...)
 	}
-	for _, owner := range rank.owners {
-		// The survey makes one that has been deleted a part that has failed.
+	rank.unreadable = map[string]error{}
+	failsAlone := len(rank.owners) > 1 && g.orgs[0].account.app != nil
+	var mu sync.Mutex
+	err := g.orgs[0].forEachOwner(ctx, rank.owners, func(ctx context.Context, i int) error {
+		owner := rank.owners[i]
 		err := g.checkOwner(ctx, owner)
 		switch {
-		case errors.Is(err, errNotInstalled):
-			rank.uninstalled = append(rank.uninstalled, owner)
-		case err != nil && !isAbsent(ctx, g.rest(owner), "orgs/"+url.PathEscape(owner)):
-			return rank, err
+		case err == nil:
+		case errors.Is(err, errNotInstalled), failsAlone && errors.Is(err, ErrLowRank):
+			mu.Lock()
+			defer mu.Unlock()
+			rank.unreadable[owner] = err
+		case !isAbsent(ctx, g.rest(owner), "orgs/"+url.PathEscape(owner)):
+			return err // The survey makes one that has been deleted a part that has failed.
 		}
-	}
-	return rank, nil
+		return nil
+	})
+	return rank, err
 }
 
 func (g gitHubSurveyor) checkOwner(ctx context.Context, owner string) error {
@@ -132,24 +140,15 @@ func (g gitHubSurveyor) checkOwner(ctx context.Context, owner string) error {
 }
 
 func (g gitHubSurveyor) survey(ctx context.Context, rank Rank, found *findings) error {
-	subjects := map[int64]string{}
-	var reachable string
-	for _, owner := range rank.owners {
-		var err error
-		if slices.Contains(rank.uninstalled, owner) {
-			err = found.fail(OwnerPart(owner), fmt.Errorf("%w in %s", errNotInstalled, owner))
-		} else {
-			reachable = owner
-			err = g.readOrg(ctx, owner, subjects, found)
-		}
-		if err != nil {
-			return fmt.Errorf("%s: %w", owner, err)
-		}
+	subjects, err := g.readOwners(ctx, rank, found)
+	if err != nil {
+		return err
 	}
-	if reachable == "" {
+	reachable := slices.IndexFunc(rank.owners, func(owner string) bool { return found.Failed[OwnerPart(owner)] == nil })
+	if reachable < 0 {
 		return found.Failed[OwnerPart(rank.owners[0])]
 	}
-	accounts, err := g.listAccounts(ctx, reachable, found)
+	accounts, err := g.listAccounts(ctx, rank.owners[reachable], found)
 	for _, id := range accounts {
 		found.Accounts[id] = subjects[id]
 	}

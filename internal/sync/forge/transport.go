@@ -59,9 +59,26 @@ func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.Scheme != t.scheme || request.URL.Host != t.host {
 		return nil, fmt.Errorf("%s redirects to %s://%s; if that is right, give that address", t.host, request.URL.Scheme, request.URL.Host)
 	}
+	ctx, limits := request.Context(), &t.account.limits
+	for pauses := 0; ; pauses++ {
+		response, err := t.retry(request)
+		if !errors.Is(err, ErrLimited) || pauses == maxPauses || !pacerOf(ctx).outlast(ctx, limits, t.limit) {
+			return response, err
+		}
+	}
+}
+
+func (t *transport) retry(request *http.Request) (*http.Response, error) {
+	ctx, limits := request.Context(), &t.account.limits
+	if err := limits.Await(ctx, t.limit); err != nil {
+		return nil, err
+	}
+	if err := pacerOf(ctx).admit(ctx, limits, t.limit); err != nil {
+		return nil, err
+	}
 	pauses := backoff.NewExponentialBackOff()
 	pauses.InitialInterval = firstPause
-	return backoff.Retry(request.Context(), func() (*http.Response, error) { return t.try(request) },
+	return backoff.Retry(ctx, func() (*http.Response, error) { return t.try(request) },
 		backoff.WithBackOff(pauses), backoff.WithMaxTries(maxTries), backoff.WithMaxElapsedTime(requestTimeout))
 }
 
@@ -77,6 +94,7 @@ func (t *transport) try(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	t.account.limits.noteBudget(t.limit, response.Header)
 	status := response.StatusCode
 	if status == http.StatusUnauthorized && t.account.app != nil {
 		t.account.app.forget(token)

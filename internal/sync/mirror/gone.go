@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/url"
@@ -46,6 +47,6 @@ func (m *Mirror) doubtToken(ctx context.Context) error {
 	if host == nil {
 		return nil
 	}
-	_, err := host.Check(ctx)
-	return err
+	rank, err := host.Check(ctx)
+	return cmp.Or(err, host.Explain(rank.Doubt()))
 }

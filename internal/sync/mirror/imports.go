@@ -115,13 +115,13 @@ func (m *Mirror) secondSteps(b *batch, pages map[*forge.Org]int) iter.Seq[job] {
 		for org, held := range b.close() {
 			byPath := map[string]forge.Repo{}
 			if len(held) > pages[org] {
-				repos, _ := org.List(m.jobs.ctx) // Without it each step asks for itself, and reports its own failure.
+				repos, _ := org.List(m.listings.Context(m.jobs.ctx)) // Without it each step asks for itself, and reports its own failure.
 				for _, repo := range repos {
 					byPath[repo.Path] = repo
 				}
 			}
 			for _, fetch := range held {
-				t, isListed := m.plan.Load().targetOf[fetch.record]
+				t, isListed := m.awaitTurn(fetch.record)
 				if !isListed {
 					continue
 				}

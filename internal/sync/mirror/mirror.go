@@ -83,6 +83,7 @@ type Mirror struct {
 	records   ledger
 	// limits are those of git's requests. A host counts calls to its API apart.
 	limits     forge.Limits
+	listings   *forge.Pacer
 	identifier forge.Identifier
 	// plan is the last one that could be made.
 	plan atomic.Pointer[plan]
@@ -107,6 +108,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	}
 	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}, checks: newChecks()}
 	m.passSoon, m.copier = make(chan struct{}, 1), newCopier(m)
+	m.listings = config.pacer("a listing", config.hasOneHost())
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
 	for _, arg := range config.Sources {
 		s, err := newSource(m.jobs.ctx, arg, config)
@@ -119,7 +121,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 		}
 	}
 	for _, org := range config.Orgs {
-		if err := m.add(newOrgSource(m.jobs.ctx, org, config)); err != nil {
+		if err := m.add(newOrgSource(m.listings.Context(m.jobs.ctx), org, config)); err != nil {
 			m.Close()
 			return nil, err
 		}
@@ -267,13 +269,23 @@ func (m *Mirror) Ready(context.Context) error {
 }
 
 // listingTime is how far apart passes must be, for their listings to leave some of the host's rate limit for all else.
-func (m *Mirror) listingTime() (total time.Duration) {
-	for _, s := range m.sources {
-		if s.org != nil {
-			total += s.org.ListingTime(len(s.targets))
-		}
+func (m *Mirror) listingTime() time.Duration {
+	if len(m.config.Orgs) == 0 {
+		return 0
 	}
-	return total
+	return m.config.Orgs[0].ListingInterval(m.listings.Spent())
+}
+
+// pacer returns one for a kind of pass. Only a service waits out a refusal, since cron starts a run again anyway.
+func (c Config) pacer(what string, waits bool) *forge.Pacer {
+	return &forge.Pacer{Waits: waits, OutlastsRefusals: waits && c.IsService, OnWait: func(limit string, until time.Time) {
+		c.Log.Warn(what+" waits for the host's rate limit, and then goes on", "limit", limit, "until", until.Format(time.TimeOnly))
+	}}
+}
+
+// hasOneHost reports whether a listing that waits for its host would hold up no source of another.
+func (c Config) hasOneHost() bool {
+	return len(c.Sources) == 0 && !slices.ContainsFunc(c.Orgs, func(org *forge.Org) bool { return org.Site() != c.Orgs[0].Site() })
 }
 
 // listSoon brings the next pass forward, if there is an organisation to list.

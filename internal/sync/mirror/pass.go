@@ -53,12 +53,22 @@ func (m *Mirror) learnEpoch(ctx context.Context) error {
 	return err
 }
 
+// awaitTurn returns a record's newest target, if it still has one, once its host's rate limit has room for a poll.
+// The wait keeps no repository busy, so it delays no webhook.
+func (m *Mirror) awaitTurn(r *record) (_ target, isListed bool) {
+	if listed := m.plan.Load().targetOf[r].onHost(); listed != nil {
+		listed.org.AwaitPoll(m.jobs.ctx)
+	}
+	t, isListed := m.plan.Load().targetOf[r]
+	return t, isListed
+}
+
 // latestJobs yields a job for each record that still has a target when its turn comes. A slow host's turns outlast their pass.
 // The batch may be nil.
 func (m *Mirror) latestJobs(records []*record, b *batch) iter.Seq[job] {
 	return func(yield func(job) bool) {
 		for _, r := range records {
-			t, isListed := m.plan.Load().targetOf[r]
+			t, isListed := m.awaitTurn(r)
 			t.batch = b
 			if isListed && !yield(m.syncJob(t)) {
 				return

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,6 +30,8 @@ const (
 	retryAfter = time.Minute
 	// runningFetchWait is how long a running sync lets fetches delay the removals of its next pass.
 	runningFetchWait = 30 * time.Second
+	// passesPerLease is the least that leaves time for one to fail.
+	passesPerLease = 3
 	// permissionsSync is the name under which a failure is reported to the server.
 	permissionsSync = "permissions"
 	// failedSuffix ends the name of the file that lists the parts which the last survey couldn't read, one on each line.
@@ -51,6 +55,7 @@ type copier struct {
 	// mirror fetches what a grant opens, and checks is what its jobs and the passes tell each other.
 	mirror *Mirror
 	checks *checks
+	pacer  *forge.Pacer
 	// soon holds a request for a pass before the next is due.
 	soon chan struct{}
 	// hasRenewed says that the last pass renewed the lease, and owesGrants that it left some for lack of time.
@@ -63,7 +68,10 @@ type copier struct {
 }
 
 func newCopier(m *Mirror) *copier {
-	return &copier{config: m.config, mirror: m, checks: m.checks, soon: make(chan struct{}, 1)}
+	if p := m.config.Permissions; p.Host != nil {
+		p.Host.OwnerTimeout = p.TTL / (2 * passesPerLease)
+	}
+	return &copier{config: m.config, mirror: m, checks: m.checks, pacer: m.config.pacer("a pass of permissions", true), soon: make(chan struct{}, 1)}
 }
 
 // keepCopying makes passes of permissions until the mirror's context ends. They run beside those of content, and make their removals before they wait for any fetch.
@@ -74,6 +82,11 @@ func (k *copier) keepCopying(ctx context.Context) {
 		err := k.copyPermissions(ctx)
 		// However often webhooks ask for a pass, the passes stay within the host's rate limit.
 		earliest, latest := min(max(p.Host.Spent(), leastRest), p.Every), p.Every
+		// A limit by the hour may need more than Every. But the lease comes first, so the next pass must end by its half.
+		rest := min(p.Host.SurveyInterval(k.pacer.Spent()), p.TTL/2-time.Since(began))
+		if err == nil {
+			earliest, latest = max(earliest, rest), max(latest, rest)
+		}
 		switch {
 		case errors.Is(err, errSuperseded) && !k.hasRival(ctx):
 			latest = earliest // A reset or a recovery has ended the pass, and nobody reads until the next.
@@ -148,7 +161,8 @@ func (k *copier) copyPermissions(ctx context.Context) error {
 
 func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	p := k.config.Permissions
-	rank, err := p.Host.Check(ctx)
+	paced := k.pacer.Context(ctx)
+	rank, err := p.Host.Check(paced)
 	if err != nil {
 		return false, err
 	}
@@ -159,7 +173,7 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	}
 	k.lastPass = inPass.Pass()
 	k.checks.beginSurvey()
-	survey, err := p.Host.Survey(ctx, rank)
+	survey, err := p.Host.Survey(paced, rank)
 	if err != nil {
 		return false, err
 	}
@@ -171,15 +185,24 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	if err != nil {
 		k.mirror.fail("can't note which permissions have failed", err)
 	}
+	mayDoubt := k.leaseOutlastsAnotherPass(ctx, time.Since(began))
+	if !mayDoubt {
+		failedBefore = slices.Collect(maps.Keys(survey.Failed))
+	}
 	c := &copying{
 		server: inPass, log: k.config.Log, fetched: fetched, maxDelete: k.config.MaxDelete,
 		rights: rightsOf(survey, p.Host.IsLinked(), failedBefore, func(path string) string { return placeOf(p.Host.PageURL(path)) }),
 	}
+	if !mayDoubt {
+		c.maxDelete = math.MaxInt
+	}
 	if err := c.revoke(ctx); err != nil {
 		return false, errors.Join(err, c.rights.doubt)
 	}
-	for held := range k.mirror.latestJobs(k.checks.narrowed(c.rights), nil) {
-		k.mirror.jobs.urge(held)
+	for _, held := range k.checks.narrowed(c.rights) {
+		if t, isListed := k.mirror.plan.Load().targetOf[held]; isListed {
+			k.mirror.jobs.urge(k.mirror.syncJob(t))
+		}
 	}
 	if c.rights.doubt != nil {
 		return false, c.rights.doubt
@@ -197,8 +220,19 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	if took >= p.TTL {
 		return false, fmt.Errorf("the pass took %s, so its lease has ended already; raise --permissions-ttl", took)
 	}
+	if took > p.TTL/2 {
+		k.config.Log.Warn("a pass takes over half of --permissions-ttl, so the lease will end between passes, and lock everyone out", "raise it to", (passesPerLease * took).Round(time.Minute))
+	}
 	k.config.Log.Info("permissions are copied", "accounts", len(c.rights.teams[api.RosterTeam]), "repos", len(c.rights.repos), "changes", c.changes.Load(), "took", took)
 	return true, errors.Join(c.rights.emptied, notGranted)
+}
+
+// leaseOutlastsAnotherPass reports whether a pass may spare what it couldn't read, and leave the renewal to the next. On a large
+// host something fails in every survey. So once the lease is at stake, what has failed admits no one, and everyone else goes on reading.
+// It allows for writes that take as long as the survey has.
+func (k *copier) leaseOutlastsAnotherPass(ctx context.Context, surveyTook time.Duration) bool {
+	now, err := k.config.Client.Permissions(ctx)
+	return err != nil || now.Lease.SecondsLeft > (k.config.Permissions.Every+3*surveyTook).Seconds()
 }
 
 // grant fetches what a survey's grants open, until a deadline at the latest, and makes those that then wait for nothing.

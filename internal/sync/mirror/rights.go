@@ -58,7 +58,7 @@ func rightsOf(survey *forge.Survey, isLinked bool, failedBefore []string, placeO
 	r := &rights{teams: map[string][]string{}, repos: map[string]repoRights{}, sparedTeams: map[string]bool{}}
 	for _, part := range slices.Sorted(maps.Keys(survey.Failed)) {
 		if slices.Contains(failedBefore, part) {
-			r.emptied = errors.Join(r.emptied, fmt.Errorf("%s admits no one, since it has failed twice running: %w", part, survey.Failed[part]))
+			r.emptied = errors.Join(r.emptied, fmt.Errorf("%s admits no one, since it has failed twice running, or as the lease runs out: %w", part, survey.Failed[part]))
 			continue
 		}
 		r.doubt = errors.Join(r.doubt, fmt.Errorf("%s can't be read: %w", part, survey.Failed[part]))

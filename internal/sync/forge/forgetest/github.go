@@ -129,7 +129,7 @@ func (g *GitHub) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case token != Token:
 		refuse(w, http.StatusUnauthorized)
 	case path == "graphql" && g.IsCloud, path == "api/graphql" && !g.IsCloud:
-		g.serveGraph(w, r)
+		g.answerGraph(w, r, "graphql", g)
 	case !g.charge(w, "rest", 1, 5000, time.Hour):
 		refuse(w, http.StatusForbidden)
 	default:
@@ -211,7 +211,17 @@ func (g *GitHub) usersWho(fits func(GitHubUser) bool) (ids []int64) {
 // pageLine is a line of a query that asks for a page, of a node's connection or of a top one.
 var pageLine = regexp.MustCompile(`(?m)^(?:(\w+): node\(id: \$(\w+)\) \{ \.\.\. on (\w+) \{ )?page: (\w+)\(first: (\d+), after: \$(\w+)(.*?)\) (.*)$`)
 
-func (g *GitHub) serveGraph(w http.ResponseWriter, r *http.Request) {
+// graph is what a mock's GraphQL API has.
+type graph interface {
+	connection(field string, id int64) (ids []int64, exists bool)
+	graphEdge(field string, id int64) Object
+	isBroken(node string) bool
+}
+
+func (g *GitHub) isBroken(node string) bool { return g.Broken[node] }
+
+// answerGraph counts a query against a limit, and answers it.
+func (c *Common) answerGraph(w http.ResponseWriter, r *http.Request, limit string, g graph) {
 	var request struct {
 		Query     string
 		Variables map[string]string
@@ -221,7 +231,7 @@ func (g *GitHub) serveGraph(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	lines := pageLine.FindAllStringSubmatch(request.Query, -1)
-	if !g.charge(w, "graphql", max(1, int(math.Round(float64(len(lines))/100))), 5000, time.Hour) {
+	if !c.charge(w, limit, max(1, int(math.Round(float64(len(lines))/100))), 5000, time.Hour) {
 		reply(w, Object{"errors": []Object{{"type": "RATE_LIMITED", "message": "API rate limit exceeded"}}})
 		return
 	}
@@ -237,9 +247,9 @@ func (g *GitHub) serveGraph(w http.ResponseWriter, r *http.Request) {
 			reply(w, Object{"errors": []Object{{"message": "the query isn't valid: " + line[0]}}})
 			return
 		}
-		page := Object{"page": g.graphPage(field, line[8], ids, int(number(line[5])), int(number(request.Variables[line[6]])))}
+		page := Object{"page": c.graphPage(g, field, line[8], ids, int(number(line[5])), int(number(request.Variables[line[6]])))}
 		switch {
-		case g.Broken[node]:
+		case g.isBroken(node):
 			data[alias], failures = nil, append(failures, Object{"type": "FORBIDDEN", "message": "Something went wrong", "path": []any{alias, "page"}})
 		case alias == "":
 			data = page
@@ -290,8 +300,8 @@ func (g *GitHub) connection(field string, id int64) (ids []int64, exists bool) {
 	return nil, false
 }
 
-func (g *GitHub) graphPage(field, selection string, ids []int64, first, after int) Object {
-	end := min(len(ids), after+g.pageSize(first, 0))
+func (c *Common) graphPage(g graph, field, selection string, ids []int64, first, after int) Object {
+	end := min(len(ids), after+c.pageSize(first, 0))
 	selected, edges := strings.Fields(selection), []Object{}
 	for _, id := range ids[min(after, end):end] {
 		edge := g.graphEdge(field, id)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +17,8 @@ type GitLab struct {
 	Common
 	// IsAdmin says that the token's user is an admin. Otherwise it is GitLab.com, with its rate limits.
 	IsAdmin bool
+	// HourlyLimit, if set, takes the place of the limits by the minute, as GitLab.com has announced.
+	HourlyLimit int
 	// LacksAdminMode says that Admin Mode is on, and that the token lacks its scope.
 	LacksAdminMode bool
 	// Confirmation is its setting for new addresses: "hard", "soft" or "off".
@@ -132,9 +135,36 @@ func (g *GitLab) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case g.Trouble != nil && g.Trouble(w, r):
 	case r.Header.Get("Authorization") != "Bearer "+Token:
 		refuse(w, http.StatusUnauthorized)
-	case !g.IsAdmin && !g.charge(w, "all", 1, 2000, time.Minute), isDetail && !g.charge(w, "details", 1, 400, time.Minute):
+	case g.HourlyLimit > 0:
+		g.serveHourly(w, r, parts)
+	case !g.IsAdmin && !g.charge(w, "all", 1, 2000, time.Minute), isDetail && !g.charge(unseen(), "details", 1, 400, time.Minute):
 		w.Header().Set("Retry-After", "60")
 		refuse(w, http.StatusTooManyRequests)
+	default:
+		g.serveAPI(w, r, parts)
+	}
+}
+
+// unseen takes the headers of a limit that GitLab's answers don't describe.
+func unseen() http.ResponseWriter { return httptest.NewRecorder() }
+
+// CountGitRequest counts one against HourlyLimit.
+func (g *GitLab) CountGitRequest() {
+	g.Lock()
+	defer g.Unlock()
+	g.charge(unseen(), "all", 1, g.HourlyLimit, time.Hour)
+}
+
+func (g *GitLab) serveHourly(w http.ResponseWriter, r *http.Request, parts []string) {
+	if !g.charge(w, "all", 1, g.HourlyLimit, time.Hour) {
+		refuse(w, http.StatusTooManyRequests)
+		return
+	}
+	g.serveAPI(w, r, parts)
+}
+
+func (g *GitLab) serveAPI(w http.ResponseWriter, r *http.Request, parts []string) {
+	switch {
 	case len(parts) == 1:
 		g.serveTop(w, r, parts[0])
 	case parts[0] == "application" && (!g.IsAdmin || g.LacksAdminMode):

@@ -45,7 +45,7 @@ type window struct {
 	used int
 }
 
-// charge counts a request against a limit. If that is used up, it sets the headers that say so, and returns false.
+// charge counts a request against a limit, and sets the headers that describe that. It returns false if the limit is used up.
 func (c *Common) charge(w http.ResponseWriter, name string, cost, limit int, period time.Duration) bool {
 	if c.windows == nil {
 		c.windows, c.Spent = map[string]*window{}, map[string]int{}
@@ -54,15 +54,17 @@ func (c *Common) charge(w http.ResponseWriter, name string, cost, limit int, per
 		c.windows[name] = &window{ends: time.Now().Add(period)}
 	}
 	current := c.windows[name]
-	if current.used+cost > limit {
+	isWithin := current.used+cost <= limit
+	if isWithin {
+		current.used += cost
+		c.Spent[name] += cost
+	} else {
 		c.Limited++
-		w.Header().Set("X-RateLimit-Remaining", "0")
-		w.Header().Set("X-RateLimit-Reset", strconv.FormatInt(current.ends.Unix()+1, 10))
-		return false
 	}
-	current.used += cost
-	c.Spent[name] += cost
-	return true
+	w.Header().Set("X-RateLimit-Limit", strconv.Itoa(limit))
+	w.Header().Set("X-RateLimit-Remaining", strconv.Itoa(limit-current.used))
+	w.Header().Set("X-RateLimit-Reset", strconv.FormatInt(current.ends.Unix()+1, 10))
+	return isWithin
 }
 
 func (c *Common) pageSize(asked, usual int) int {

@@ -1,0 +1,116 @@
+package forge
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/sync/forge/forgetest"
+	"github.com/spur-search/spur/test/tier"
+)
+
+func hourlyGitLab(size forgetest.Size, limit int) *forgetest.GitLab {
+	lab := forgetest.RandomGitLab(seeded(1), size)
+	lab.HourlyLimit = limit
+	for i := range lab.Projects {
+		lab.Projects[i].CodeAccess = "enabled" // Any other costs no request.
+	}
+	return lab
+}
+
+func pacedSurvey(t *testing.T, host *Host, pacer *Pacer) *Survey {
+	ctx := pacer.Context(t.Context())
+	rank, err := host.Check(ctx)
+	require.NoError(t, err)
+	survey, err := host.Survey(ctx, rank)
+	require.NoError(t, err)
+	return survey
+}
+
+func TestASurveyThatNeedsMoreThanAnHoursLimitWaitsAndGoesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		size := forgetest.Size{Users: 20, Groups: 7, Repos: tier.Size(5000, 200)}
+		lab := hourlyGitLab(size, size.Repos)
+		host, waits, began := hostOf(t, lab, nil, ""), 0, time.Now()
+		pacer := &Pacer{Waits: true, OnWait: func(string, time.Time) { waits++ }}
+		event := make(chan error)
+		go func() {
+			time.Sleep(30 * time.Minute)
+			_, err := host.orgs[0].Get(t.Context(), lab.Path(1))
+			event <- err
+		}()
+		survey := pacedSurvey(t, host, pacer)
+		t.Logf("%d requests in %s", lab.Spent["all"], time.Since(began))
+		require.NoError(t, <-event, "an event's request finds the reserve")
+		require.Zero(t, lab.Limited)
+		require.Equal(t, 1, waits)
+		require.Greater(t, pacer.Spent(), time.Hour)
+		require.Less(t, lab.Spent["all"], size.Repos*5/4, "nothing is read again after the wait")
+		for repo := int64(1); repo <= int64(size.Repos); repo++ {
+			for user := int64(1); user <= int64(size.Users); user++ {
+				require.Equal(t, lab.CanRead(user, repo), survey.admits(user, repo))
+			}
+		}
+	})
+}
+
+func TestOnlyAPassOfAServiceOutlastsALongRefusal(t *testing.T) {
+	for _, c := range []struct {
+		pacer    *Pacer
+		refusals int
+		isListed bool
+	}{
+		{&Pacer{Waits: true}, 1, false},
+		{&Pacer{Waits: true, OutlastsRefusals: true}, maxPauses, true},
+		{&Pacer{Waits: true, OutlastsRefusals: true}, maxPauses + 1, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			lab, refused := forgetest.RandomGitLab(seeded(1), small), 0
+			lab.Trouble = func(w http.ResponseWriter, _ *http.Request) bool {
+				if refused == c.refusals {
+					return false
+				}
+				refused++
+				w.Header().Set("Retry-After", "1800")
+				w.WriteHeader(http.StatusTooManyRequests)
+				return true
+			}
+			_, err := hostOf(t, lab, nil, "").orgs[0].List(c.pacer.Context(t.Context()))
+			require.Equal(t, c.isListed, err == nil, err)
+		})
+	}
+}
+
+func TestPollsKeepToAnHourlyLimitIfTheHostCountsThem(t *testing.T) {
+	const limit, wanted = 5000, 3000
+	for _, counts := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			lab := hourlyGitLab(small, limit)
+			org := hostOf(t, lab, nil, "").orgs[0]
+			ask := func(ctx context.Context) {
+				_, _, err := get[identified](ctx, org.rest("", nil), "user")
+				require.NoError(t, err)
+			}
+			ask(t.Context())
+			polls := 0
+			for began := time.Now(); time.Since(began) < 30*time.Minute && polls < wanted; polls++ {
+				org.AwaitPoll(t.Context())
+				for i := 0; counts && i < pollRequests; i++ {
+					lab.CountGitRequest()
+				}
+				if polls%150 == 0 {
+					ask(t.Context())
+				}
+			}
+			if !counts {
+				require.Equal(t, wanted, polls)
+				return
+			}
+			require.InDelta(t, limit*(1-reserve-passesPart/2), lab.Spent["all"], 10, "half an hour leaves the passes half of their part")
+		})
+	}
+}
