@@ -43,20 +43,20 @@ func findClosures(s *source) (closures []closure) {
 }
 
 // beginsClosure reports PHP's "function (" and "fn &(", whose keywords may be in any case.
-func (s *source) beginsClosure(i int, keyword string) bool {
+func (s *syntax) beginsClosure(i int, keyword string) bool {
 	return s.isBare(i) && strings.EqualFold(s.spelling(i), keyword) && s.kind(s.parametersAfter(i)) == '('
 }
 
-func (s *source) parametersAfter(keyword int) int {
+func (s *syntax) parametersAfter(keyword int) int {
 	return keyword + 1 + count(s.kind(keyword+1) == '&')
 }
 
 // isRubyKeyword rules out the symbols, keys, variables and methods that are spelled as one.
-func (s *source) isRubyKeyword(i int) bool {
+func (s *syntax) isRubyKeyword(i int) bool {
 	return s.isBare(i) && !s.isAfter(i, ":") && !s.isAfter(i, "@") && !s.isBefore(i, ":") && !s.is(i-1, "def")
 }
 
-func (s *source) awaitsEnd(keyword int) bool {
+func (s *syntax) awaitsEnd(keyword int) bool {
 	switch s.spelling(keyword) {
 	case "class", "module", "begin", "case", "for":
 		return true
@@ -144,11 +144,11 @@ func (v *variableReader) readShellAssignment(name int) {
 }
 
 // makesLocal is given a command's first word. With -p it only prints, and with -g it makes a global.
-func (s *source) makesLocal(command int) bool {
+func (s *syntax) makesLocal(command int) bool {
 	return s.is(command, "local", "declare", "typeset") && !s.hasOption(command, "pg")
 }
 
-func (s *source) hasOption(command int, letters string) bool {
+func (s *syntax) hasOption(command int, letters string) bool {
 	for i := range s.onward(command + 1) {
 		option := s.spelling(i)
 		if !strings.HasPrefix(option, "-") {
@@ -162,7 +162,7 @@ func (s *source) hasOption(command int, letters string) bool {
 }
 
 // startOfCommand returns the first word of the shell's command that a token is in.
-func (s *source) startOfCommand(at int) int {
+func (s *syntax) startOfCommand(at int) int {
 	first := at
 	for at-first < longestPattern && !s.startsLine(first) && !s.isAny(first-1, ';', '&', '|', '{', '(') && !s.keywords[s.spelling(first-1)] {
 		s.steps--
@@ -178,7 +178,7 @@ func (s *source) startOfCommand(at int) int {
 }
 
 // precedesCommand reports the a of "a=1 make", which is set for that command alone.
-func (s *source) precedesCommand(name int) bool {
+func (s *syntax) precedesCommand(name int) bool {
 	end := s.at(name).end
 	for i := range s.onward(name + 1) {
 		if s.at(i).start > end || s.isAny(i, ';', '&', '|') {

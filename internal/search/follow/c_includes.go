@@ -49,7 +49,7 @@ func isHeader(file string) bool {
 }
 
 // isPlainC reports a file that can't be C++. A header can.
-func (s *source) isPlainC() bool { return path.Ext(s.Path) == ".c" }
+func (s *syntax) isPlainC() bool { return path.Ext(s.Path) == ".c" }
 
 // mostHeaders is how many are read to learn what one click's files include.
 const mostHeaders = 32

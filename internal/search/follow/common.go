@@ -237,7 +237,7 @@ func (s *source) initializesMember(at int) bool {
 }
 
 // opensInitializer reports the brace of C#'s "new Cart { Size = 1 }". Unlike a block, it holds no semicolon.
-func (s *source) opensInitializer(brace int) bool {
+func (s *syntax) opensInitializer(brace int) bool {
 	return s.kind(brace) == '{' && s.closes(s.until(brace+1, func(i int) bool { return s.kind(i) == ';' }))
 }
 

@@ -61,7 +61,7 @@ func (v *variableReader) endsArmPattern(opener int) bool {
 }
 
 // isInGuard reports whether an if stands between a token and the start of its arm.
-func (s *source) isInGuard(at int) bool {
+func (s *syntax) isInGuard(at int) bool {
 	for i := at - 1; i > at-longestPattern && !s.isAny(i, '{', ';', arrow, nothing); i-- {
 		switch {
 		case s.is(i, "if"):

@@ -328,7 +328,7 @@ func (v *variableReader) mayEndDeclarator(name int) bool {
 	return !v.builtins[string(v.bytes(name))] && (ends || isInTypeTest || isConstructed || hasAttribute)
 }
 
-func (s *source) isMacroCall(i int) bool {
+func (s *syntax) isMacroCall(i int) bool {
 	return s.isBare(i) && s.kind(i+1) == '(' && isCapitalized(s.spelling(i)) && !looksLikeType(s.spelling(i))
 }
 
@@ -420,7 +420,7 @@ func (v *variableReader) endOfBody(from int) int {
 	}
 }
 
-func (s *source) followsCondition(i int) bool {
+func (s *syntax) followsCondition(i int) bool {
 	return s.kind(i-1) == ')' && s.is(s.partner(i-1)-1, "if", "for", "while") || s.is(i-1, "else")
 }
 
@@ -544,7 +544,7 @@ func (v *variableReader) holdsParameters(opener int) bool {
 }
 
 // isKeyword reports one of some words, unless it is an ordinary name in this language.
-func (s *source) isKeyword(i int, spellings ...string) bool {
+func (s *syntax) isKeyword(i int, spellings ...string) bool {
 	return s.isBare(i) && s.is(i, spellings...) && s.keywords[s.spelling(i)]
 }
 

@@ -50,7 +50,7 @@ func (r *resolver) describe(c *click, s *source, at int) {
 }
 
 // namesPackage reports whether a token is a part of an import's path before the last, or of a package's name. Those have no definitions.
-func (s *source) namesPackage(at int) bool {
+func (s *syntax) namesPackage(at int) bool {
 	first := s.firstPart(at)
 	keyword := first - 1 - count(s.is(first-1, "static"))
 	return s.is(keyword, "package", "namespace") || s.is(keyword, "import", "use", "using") && s.isMember(at+1)

@@ -104,7 +104,7 @@ func (s *source) addsOverloads(u use, self value, scope int) bool {
 }
 
 // anonymousBase returns the last name of the type that a brace makes a class of, as in "new Cart() {" and "object : Cart {", or none.
-func (s *source) anonymousBase(brace int) int {
+func (s *syntax) anonymousBase(brace int) int {
 	if s.kind(brace) != '{' || s.family != onTheJVM {
 		return none
 	}

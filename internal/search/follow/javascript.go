@@ -43,7 +43,7 @@ func (j javaScriptReader) placeDefinition(d *declaration) {
 	}
 }
 
-func (s *source) startsDeclaration(i int) bool {
+func (s *syntax) startsDeclaration(i int) bool {
 	return s.isAny(i-1, nothing, ';', '{', '}') || s.is(i-1, "export", "default", "declare", "abstract", "const") ||
 		s.startsLine(i) && s.isAny(i-1, word, literal, embedded, ')', ']', '>')
 }
@@ -214,7 +214,7 @@ func (j javaScriptReader) endOfArrow(sign int) int {
 }
 
 // endOfType returns the token after the type of TypeScript that begins at one.
-func (s *source) endOfType(i int) int {
+func (s *syntax) endOfType(i int) int {
 	conditions := 0
 	for s.steps >= 0 {
 		i = s.until(i, func(k int) bool {
@@ -243,7 +243,7 @@ func (s *source) endOfType(i int) int {
 }
 
 // pastTypeSuffixes passes the members, arguments and indexes after a type's first token, and the rest of a template.
-func (s *source) pastTypeSuffixes(i int) int {
+func (s *syntax) pastTypeSuffixes(i int) int {
 	for {
 		switch {
 		case s.isMember(i), s.kind(i) == '[' && !s.startsLine(i), s.kind(i) == embedded, s.kind(i) == literal && s.kind(i-1) == embedded:

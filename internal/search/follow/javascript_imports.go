@@ -188,12 +188,12 @@ func exportAt(r *resolver, s *source, at int) []target {
 }
 
 // isCommonJSExport reports the a of "exports.a = b" and of "module.exports = { a: b }", which exportAt follows to b.
-func (s *source) isCommonJSExport(name int) bool {
+func (s *syntax) isCommonJSExport(name int) bool {
 	return s.grammar == symbols.JavaScript && (s.isMember(name) && s.is(name-1, "exports") || s.is(s.around(name)-2, "exports"))
 }
 
 // followsExport reports the a of "export async function a" and of "export const { a }".
-func (s *source) followsExport(name int) bool {
+func (s *syntax) followsExport(name int) bool {
 	if s.is(s.around(name)-1, "const", "let", "var") && s.kind(name+1) != ':' && s.kind(name-1) != '=' {
 		name = s.around(name)
 	}

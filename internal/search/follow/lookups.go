@@ -151,7 +151,7 @@ func (r *resolver) parse(file File, text []byte) *source {
 	const tokensPerDeclaration, declarationsPerToken, leastCapacity = 6, 2, 64
 	grammar, count := symbols.GrammarOf(file.Language), 0
 	r.code.Work(len(text), func() { count = countTokens(grammar, text) })
-	blank := source{File: file, language: languageOf(file), grammar: grammarOf(file), defaultExport: none}
+	blank := source{syntax: syntax{File: file, language: languageOf(file), grammar: grammarOf(file)}, defaultExport: none}
 	s, memory := new(blank), count*tokenMemory
 	for _, capacity := range []int{leastCapacity + count/tokensPerDeclaration, leastCapacity + count*declarationsPerToken} {
 		if !s.isFull() || !r.code.Hold(memory+capacity*declarationMemory) {

@@ -34,7 +34,7 @@ func (s *source) unprovedAt(name int) int {
 }
 
 // placeOfOperand takes a name, or a group that holds it. It says whether a value must stand there, or else an item of the group around it.
-func (s *source) placeOfOperand(at, name int) (isValue, isItem bool) {
+func (s *syntax) placeOfOperand(at, name int) (isValue, isItem bool) {
 	first, end := s.startOfOperands(at), s.endOfOperands(at)
 	isInBraces := !s.isAny(s.around(at), '(', '[')
 	switch {
@@ -53,7 +53,7 @@ func (s *source) placeOfOperand(at, name int) (isValue, isItem bool) {
 }
 
 // mayBindByAssigning reports "name =" in the braces of a macro of Rust, and after a generator of Scala.
-func (s *source) mayBindByAssigning(name int) bool {
+func (s *syntax) mayBindByAssigning(name int) bool {
 	if s.kind(name+1) != '=' || s.isOperator(name+1) {
 		return false
 	}
@@ -66,7 +66,7 @@ func (s *source) mayBindByAssigning(name int) bool {
 }
 
 // isGenerator reports the first half of Scala's <-.
-func (s *source) isGenerator(i int) bool {
+func (s *syntax) isGenerator(i int) bool {
 	return s.grammar == symbols.Scala && s.kind(i) == '<' && s.kind(i+1) == '-'
 }
 
@@ -105,12 +105,12 @@ func (s *source) followsTypeSign(name int) bool {
 }
 
 // precedesType reports TypeScript's "(name: A" and "(name?: A". Its arguments have no labels.
-func (s *source) precedesType(name int) bool {
+func (s *syntax) precedesType(name int) bool {
 	return s.grammar == symbols.JavaScript && s.isAny(name-1, '(', ',') && (s.isBefore(name, ":") || s.isBefore(name, "?:"))
 }
 
 // startsStatement is also true in a loop's header, and after a condition or a label.
-func (s *source) startsStatement(i int) bool {
+func (s *syntax) startsStatement(i int) bool {
 	if s.isAny(s.around(i), '(', '[') {
 		return s.kind(i-1) == ';' || s.is(i-2, "for") && s.kind(i+1) == '='
 	}
@@ -118,7 +118,7 @@ func (s *source) startsStatement(i int) bool {
 }
 
 // startOfOperands returns the first token of the run that holds another: of operands, and of signs that types and patterns have too.
-func (s *source) startOfOperands(at int) int {
+func (s *syntax) startOfOperands(at int) int {
 	first := at
 	for range longestPattern {
 		s.steps--
@@ -135,7 +135,7 @@ func (s *source) startOfOperands(at int) int {
 }
 
 // endOfOperands returns the token after that run.
-func (s *source) endOfOperands(at int) int {
+func (s *syntax) endOfOperands(at int) int {
 	length := 0
 	return s.until(s.next(at), func(i int) bool {
 		length++
@@ -145,7 +145,7 @@ func (s *source) endOfOperands(at int) int {
 }
 
 // endOfList goes on from there, past commas.
-func (s *source) endOfList(end int) int {
+func (s *syntax) endOfList(end int) int {
 	const mostItems = 16
 	for range mostItems {
 		if s.kind(end) == ',' {
@@ -156,24 +156,24 @@ func (s *source) endOfList(end int) int {
 }
 
 // isOperand takes a group by its closer.
-func (s *source) isOperand(i int) bool {
+func (s *syntax) isOperand(i int) bool {
 	return s.isName(i) && !afterValue[s.spelling(i)] || s.isMember(i) || s.isAny(i, literal, embedded) || s.closes(i) ||
 		s.grammar == symbols.Swift && s.isBare(i) && s.kind(i+1) == ':' || s.is(i, "_", "true", "false", "null", "nil", "nullptr")
 }
 
-func (s *source) joinsOperands(i int) bool {
+func (s *syntax) joinsOperands(i int) bool {
 	isBar := s.kind(i) == '|' && !s.hasBarsAroundParameters()
 	isSign := s.isAny(i, '*', '&', '<', '>', '?', '!', ':', '.', '^', '-', '\\', symbols.ScopeToken) || isBar
 	isPrefix := s.is(i, "mut") && s.kind(i-1) == '&' || s.grammar == symbols.CSharp && s.is(i, "ref", "out") || s.grammar == symbols.Ruby && s.kind(i) == '@'
 	return (isSign || isPrefix) && !s.isGenerator(i) && !s.isOperator(i)
 }
 
-func (s *source) hasBarsAroundParameters() bool {
+func (s *syntax) hasBarsAroundParameters() bool {
 	return s.grammar == symbols.Ruby || s.grammar == symbols.Rust
 }
 
 // isOperator reports a sign that no type or pattern has, or either half of one.
-func (s *source) isOperator(i int) bool {
+func (s *syntax) isOperator(i int) bool {
 	isPair := func(first int) bool {
 		if !s.touches(first) {
 			return false
@@ -185,7 +185,7 @@ func (s *source) isOperator(i int) bool {
 }
 
 // standsApart reports a word or a body that follows an operand with no sign between them, where that makes no call.
-func (s *source) standsApart(i int) bool {
+func (s *syntax) standsApart(i int) bool {
 	if !s.isOperand(i-1) || !s.isBare(i) && s.kind(i) != '{' {
 		return false
 	}
@@ -202,7 +202,7 @@ func (s *source) standsApart(i int) bool {
 }
 
 // precedesValue reports a token that no pattern follows, unless it is a closure's.
-func (s *source) precedesValue(i int) bool {
+func (s *syntax) precedesValue(i int) bool {
 	switch {
 	case s.isKeyword(i-1, "def", "fn", "fun", "func", "function"), s.is(s.firstPart(i-1)-1, "def") && s.touches(i-1), s.kind(i+1) == ':' && s.touches(i): // a function's name, or a label
 		return false
@@ -222,7 +222,7 @@ func (s *source) precedesValue(i int) bool {
 }
 
 // mayEndParameters reports whether a name or a group, where a value is due, may be the head of a closure.
-func (s *source) mayEndParameters(at, first int) bool {
+func (s *syntax) mayEndParameters(at, first int) bool {
 	after := s.next(at)
 	if s.is(first-1, "if", "while", "switch", "when", "synchronized", "lock", "new") { // An object's method may be called so.
 		brace := s.around(at)
@@ -234,7 +234,7 @@ func (s *source) mayEndParameters(at, first int) bool {
 }
 
 // endsValue is given the token after some operands. Only a lone name may be assigned, since a list of them could be new.
-func (s *source) endsValue(end int, isLoneName bool) bool {
+func (s *syntax) endsValue(end int, isLoneName bool) bool {
 	switch {
 	case s.isOperator(end), s.closes(end), s.isAny(end, ',', ';', nothing):
 		return true
@@ -250,14 +250,14 @@ func (s *source) endsValue(end int, isLoneName bool) bool {
 }
 
 // isInPatternsBraces reports the a of "{a} = b" and of "Cart { a } =>".
-func (s *source) isInPatternsBraces(at int) bool {
+func (s *syntax) isInPatternsBraces(at int) bool {
 	followsBinder := s.isAny(at-2, '(', '[', ',', ':', '.') || s.keywords[s.spelling(at-2)] && !s.at(at-2).isInTag
 	hasPatterns := s.grammar == symbols.JavaScript && followsBinder || s.grammar == symbols.Rust && isCapitalized(s.spelling(at-2))
 	return hasPatterns && s.kind(at-1) == '{' && s.kind(at+1) == '}'
 }
 
 // mayBeTyped reports whether a statement that begins with some operands may declare the last, as "Cart * a;" and "List<A> a;" do.
-func (s *source) mayBeTyped(first, at int) bool {
+func (s *syntax) mayBeTyped(first, at int) bool {
 	beginsType := s.isOperand(first) || s.grammar == symbols.CSharp && s.kind(first) == '('
 	return s.isCLike() && beginsType && first < at && s.isAny(at-1, '*', '&', '>', '?', ')') && s.kind(at) == word
 }

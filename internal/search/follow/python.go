@@ -299,7 +299,7 @@ func (p *pythonReader) readLambda(keyword int) {
 }
 
 // decoratorsOf returns their last names, given the first token of a def.
-func (s *source) decoratorsOf(first int) (names []string) {
+func (s *syntax) decoratorsOf(first int) (names []string) {
 	for len(names) < mostNamesakes {
 		last := first - 1
 		if s.kind(last) == ')' {

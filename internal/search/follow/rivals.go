@@ -77,12 +77,12 @@ func (s *source) mayHideMethod(i int) bool {
 }
 
 // checksOperands leaves out Go, whose reader knows every declaration, and the languages in which a block is no scope.
-func (s *source) checksOperands() bool {
+func (s *syntax) checksOperands() bool {
 	return s.grammar != symbols.Go && s.grammar != symbols.Python && s.grammar != symbols.PHP && s.grammar != symbols.Shell
 }
 
 // headOf returns the token before a body, or before the parentheses that lead up to it.
-func (s *source) headOf(body int) int {
+func (s *syntax) headOf(body int) int {
 	if s.kind(body-1) == ')' {
 		return s.partner(body-1) - 1
 	}
@@ -137,7 +137,7 @@ func (s *source) mayBind(i, used int) bool {
 
 // isInConditionOf reports whether a token is in the condition of an if or a while whose body holds another.
 // What a condition declares is usually seen there, whatever a reader made of it.
-func (s *source) isInConditionOf(i, used int) bool {
+func (s *syntax) isInConditionOf(i, used int) bool {
 	head := s.until(s.startOfStatement(i), func(j int) bool { return j >= i || s.is(j, "if", "while") })
 	if head >= i || !s.checksOperands() {
 		return false
@@ -151,7 +151,7 @@ func (s *source) isInConditionOf(i, used int) bool {
 }
 
 // mayBeTypeParameter reports the T of Kotlin's "val <A, T>" and of Swift's "init<T>".
-func (s *source) mayBeTypeParameter(name int) bool {
+func (s *syntax) mayBeTypeParameter(name int) bool {
 	if s.grammar != symbols.Kotlin && s.grammar != symbols.Swift || !s.isAny(name-1, '<', ',') {
 		return false
 	}
@@ -189,7 +189,7 @@ func (s *source) mayOutlastItsGroup(name, used int) bool {
 }
 
 // isInPatternOfCase reports the name in Scala's case s"a$name" =>.
-func (s *source) isInPatternOfCase(name int) bool {
+func (s *syntax) isInPatternOfCase(name int) bool {
 	first := s.startOfLine(name)
 	for i := name; i >= first && !s.is(i, "=>", "if"); i-- {
 		if s.is(i, "case") {
@@ -199,7 +199,7 @@ func (s *source) isInPatternOfCase(name int) bool {
 	return false
 }
 
-func (s *source) isComponent() bool { return symbols.GrammarOf(s.Language) == symbols.Component }
+func (s *syntax) isComponent() bool { return symbols.GrammarOf(s.Language) == symbols.Component }
 
 // looksBound goes by the tokens beside a name.
 func (s *source) looksBound(i int) bool {
@@ -231,7 +231,7 @@ func (s *source) looksBound(i int) bool {
 	return false
 }
 
-func (s *source) mayBeParameter(i int, precedesSign bool) bool {
+func (s *syntax) mayBeParameter(i int, precedesSign bool) bool {
 	return precedesSign && !isCapitalized(s.spelling(i)) && !s.opens(i+1) && !s.is(s.around(i)-1, "when") && !s.is(s.partner(s.around(i)-1)-1, "when")
 }
 
@@ -272,12 +272,12 @@ func (s *source) mayBeOddDeclarator(name int) bool {
 	return s.isAny(before, '{', '[', ',') && (s.isInEnum(name) || s.kind(around) == '[' && s.kind(name+1) == '=')
 }
 
-func (s *source) isInEnum(i int) bool {
+func (s *syntax) isInEnum(i int) bool {
 	return s.is(s.around(i)-1, "enum") || s.is(s.around(i)-2, "enum")
 }
 
 // endOfPattern returns the first token after one that no pattern could hold. It leaves the groups that the token is in.
-func (s *source) endOfPattern(i int) int {
+func (s *syntax) endOfPattern(i int) int {
 	for range longestPattern {
 		i = s.next(i)
 		endsLine := s.startsLine(i) && !s.closes(i) && !s.isAny(s.around(i), '(', '[')

@@ -8,12 +8,18 @@ import (
 	"github.com/spur-search/spur/internal/search/symbols"
 )
 
-// source is a file that has been read. One that was too large to parse has no tokens.
-type source struct {
+// syntax is a file as its tokens and its language. It answers what their shapes alone can tell, and knows of no declaration.
+// A file that was too large to parse has no tokens.
+type syntax struct {
 	File
 	*language
 	grammar symbols.Grammar
 	tokens
+}
+
+// source is a file that has been read, with what it declares and imports.
+type source struct {
+	syntax
 	declarations []*declaration
 	// imports has every module that the file names, and wildcards those of which it sees all names.
 	imports, wildcards []*module

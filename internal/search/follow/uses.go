@@ -53,18 +53,18 @@ func (s *source) positionOf(at int) position {
 }
 
 // isCLike reports the languages in which a type stands before the name that it declares.
-func (s *source) isCLike() bool {
+func (s *syntax) isCLike() bool {
 	return s.grammar == symbols.C || s.grammar == symbols.CSharp || s.grammar == symbols.Java
 }
 
 // precedesDeclarator reports the Cart of "Cart a" and "Cart[] a".
-func (s *source) precedesDeclarator(at int) bool {
+func (s *syntax) precedesDeclarator(at int) bool {
 	isOperator := s.is(at+1, "when", "with", "where", "select", "orderby", "group", "by", "join", "on", "equals", "into", "from", "let", "and", "or")
 	isNullable := s.isBefore(at, "? ") && s.isName(at+2) && s.isAny(at+3, ',', ')', '=', ';', '{')
 	return s.kind(at) == word && (isNullable || s.isName(at+1) && !s.startsLine(at+1) && !isOperator || s.kind(at+1) == '[' && s.kind(at+2) == ']')
 }
 
-func (s *source) isTypeArgument(at int) bool {
+func (s *syntax) isTypeArgument(at int) bool {
 	opener := at - 1
 	for s.isAny(opener, word, ',') && at-opener < longestPattern {
 		opener--
@@ -73,7 +73,7 @@ func (s *source) isTypeArgument(at int) bool {
 	return isLast || s.kind(opener) == '<' && s.touches(opener-1) && s.otherAngle(opener) != none
 }
 
-func (s *source) isCast(at int) bool {
+func (s *syntax) isCast(at int) bool {
 	beginsOperand := s.kind(at-2) != word || s.is(at-2, "return")
 	return s.kind(at-1) == '(' && s.kind(at+1) == ')' && beginsOperand && s.isName(at+2) && !s.startsLine(at+2)
 }

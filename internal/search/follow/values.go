@@ -89,12 +89,12 @@ func (r *resolver) keepsTypeInBrackets(s *source, name int) bool {
 }
 
 // followsOperand reports whether a bracket calls or indexes what is before it.
-func (s *source) followsOperand(opener int) bool {
+func (s *syntax) followsOperand(opener int) bool {
 	return !s.startsLine(opener) && (s.isName(opener-1) || s.isMember(opener-1) || s.isAny(opener-1, ')', ']', '>'))
 }
 
 // isName reports whether a token is a bare word, and no keyword.
-func (s *source) isName(i int) bool { return s.isBare(i) && !s.keywords[string(s.bytes(i))] }
+func (s *syntax) isName(i int) bool { return s.isBare(i) && !s.keywords[string(s.bytes(i))] }
 
 func (r *resolver) valueOfName(s *source, at, result int) value {
 	name := s.spelling(at)
