@@ -1,6 +1,7 @@
 package visibility
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -66,7 +67,12 @@ func (d *derivation) derive(contents []tiering.Content, stack locations.Stack) *
 		}
 	}
 	for i := range contents {
-		all.contents[i] = d.masksOf(&contents[i])
+		known, from := d.earlierOf(&contents[i])
+		if from != nil && slices.Equal(from.stack, stack) {
+			all.contents[i] = known
+			continue
+		}
+		all.contents[i] = d.masksOf(&contents[i], known, cmp.Or(from, new(Masks)))
 	}
 	return all
 }
@@ -102,6 +108,8 @@ type derivation struct {
 	earlier []*Masks
 	holding locations.Holding
 	spans   locations.Spans
+	// lastFound is where earlierOf last found a segment.
+	lastFound int
 }
 
 func (d *derivation) livesOf(run *locations.Run, newer locations.Stack) *locations.Lives {
@@ -123,12 +131,15 @@ func (d *derivation) livesOf(run *locations.Run, newer locations.Stack) *locatio
 	return lives
 }
 
-// earlierOf returns what is known of a segment, and the Masks that it is from.
+// earlierOf returns what is known of a segment, and the Masks that it is from, if any.
+// A load may have a thousand segments waiting. They keep their order, so each is looked for first just after the last.
 func (d *derivation) earlierOf(in *tiering.Content) (contentMasks, *Masks) {
 	for _, old := range d.earlier {
-		for _, known := range old.contents {
-			if known.segment == in.Segment {
-				return known, old
+		for step := range old.contents {
+			i := (d.lastFound + step) % len(old.contents)
+			if old.contents[i].segment == in.Segment {
+				d.lastFound = i
+				return old.contents[i], old
 			}
 		}
 	}
@@ -141,11 +152,10 @@ func (d *derivation) earlierOf(in *tiering.Content) (contentMasks, *Masks) {
 	case locations.OfHistories:
 		fresh.forAdmin = new(in.MaskBefore(0))
 	}
-	return fresh, new(Masks)
+	return fresh, nil
 }
 
-func (d *derivation) masksOf(in *tiering.Content) contentMasks {
-	known, from := d.earlierOf(in)
+func (d *derivation) masksOf(in *tiering.Content, known contentMasks, from *Masks) contentMasks {
 	next := contentMasks{segment: in.Segment, isPlaced: known.isPlaced, public: known.public.Fork(nil), private: make([]privateDocs, len(d.stack))}
 	var endings []segment.Ending
 	labels := labeller{segment: in.Segment, known: known.labelled, knownUntil: from.lastEpoch}
