@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/index/segment"
 )
 
 // What small pushes bring is fresh: it stays on the heap, where parts are merged by copying, with no index of text and no file.
@@ -52,6 +53,9 @@ func (pol *policy) chooseUnindexedOf(ofPatches bool, limit int64) []content {
 	waiting = slices.DeleteFunc(waiting, content.Indexed)
 	if textBytes(waiting) > limit {
 		return waiting
+	}
+	for pol.piece() > segment.BufferedText && textBytes(waiting) > segment.BufferedText { // A larger copy would get an index.
+		waiting = waiting[1:]
 	}
 	anyInMemory := slices.ContainsFunc(waiting, func(c content) bool { return !c.onDisk })
 	switch n := len(waiting); {

@@ -34,7 +34,7 @@ func TestAShardIsFullUntilItsDiskTakesWhatWaits(t *testing.T) {
 	w, free := worldWithFullDisk(t)
 	s := w.shards[0]
 	for i := 0; !s.Staging.IsFull(); i++ {
-		require.LessOrEqual(t, i*size, maxUnwritten)
+		require.LessOrEqual(t, i*size, 32<<20)
 		p := w.newPush(1, map[string]string{"a.txt": fmt.Sprintln(i) + strings.Repeat("filler\n", size/7)})
 		ops, blobs := w.slice(p, p.ops, 0)
 		if err := s.Staging.Stage(t.Context(), p.Push, ops, blobs); err != nil {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/sched"
-	"github.com/spur-search/spur/internal/index/segment"
 )
 
 // Maintain does one piece of background work, if any is due: a merge, which also collects
@@ -146,7 +145,7 @@ func (m *merger) mergeBuffered(ctx context.Context, lane sched.Lane) error {
 	}
 	m.state.write.Lock()
 	var merge job
-	buffered := m.policy.chooseUnindexed(2 * segment.BufferedText)
+	buffered := m.policy.chooseUnindexed(2 * m.policy.piece())
 	isAnothers := lane == sched.Staging && m.largeStages.Load() > 0 && textBytes(buffered) > searchedText
 	if len(buffered) > 0 && !isAnothers {
 		merge = m.contentMerge(buffered, false)

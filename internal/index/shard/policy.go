@@ -67,6 +67,12 @@ const (
 	searchedText = 1 << 20
 	// A run is small beside its content, but costs a search as much as a segment. So its waste counts more.
 	runGain = 4
+	// Only searches pay for the number of parts. So a shard that keeps changing, and that nobody searches, merges by fanIn alone.
+	// Staging looks in each run, so those have a smaller one.
+	runFanIn = 4
+	// Such a shard also indexes more text at once, which spares it the dearest merges, of small indexes. The
+	// memory that this takes follows its size: a piece is one part in pieceShare of its content, up to largestPiece.
+	pieceShare, largestPiece = 32, 4 * segment.BufferedText
 
 	// A search may have to probe every promoted doc. The first freePromotions take 0.1 ms, and are
 	// ignored. Each further one counts as this many docs of waste, so a busy shard is merged when 1
@@ -90,13 +96,19 @@ type policy struct {
 
 	searched  atomic.Bool
 	crowded   atomic.Bool
-	unsettled atomic.Bool // Stats.Merging, as of the last change or call of Maintain
+	loadPiece atomic.Int64 // as of the last change; zero in a shard that is searched
+	unsettled atomic.Bool  // Stats.Merging, as of the last change or call of Maintain
 }
 
 // touch notes that content or locations have come. The caller holds write.
 func (pol *policy) touch() {
 	pol.changed = pol.clock.now()
 	pol.unsettled.Store(true)
+	piece := min(int64(pol.state.current.stats.ContentBytes)/pieceShare, largestPiece)
+	if pol.searchedLately() {
+		piece = 0
+	}
+	pol.loadPiece.Store(piece)
 }
 
 // weight is what the policy knows of a part.
@@ -109,6 +121,8 @@ type weight struct {
 	needsIndex bool
 	// isCrowded says that its disk is nearly full.
 	isCrowded bool
+	// isUnsearched says that its shard hasn't been searched lately.
+	isUnsearched bool
 	// phase is in [0, 1), and differs from part to part. All shards fill and decay alike,
 	// so without it they would all start their large merges together.
 	phase float64
@@ -116,7 +130,7 @@ type weight struct {
 
 func (pol *policy) weigh(p *part) weight {
 	w := weight{size: p.data.Size(), dead: p.dead, age: pol.clock.now().Sub(p.made), onDisk: p.onDisk}
-	w.isCrowded = pol.crowded.Load()
+	w.isCrowded, w.isUnsearched = pol.crowded.Load(), !pol.searchedLately()
 	w.madeWhileBusy = p.madeWhileBusy && pol.changed.Sub(p.made) < loadPause
 	w.phase = float64(xxhash.Sum64String(p.name)>>11) / (1 << 53)
 	if !p.deadSince.IsZero() {
@@ -166,22 +180,27 @@ func chooseSuffix(parts []weight, quiet time.Duration) int {
 
 // worthMerging reports whether to merge a part with the later ones, which have rest bytes, and of which so many are large.
 func (p weight) worthMerging(rest int64, large int, quiet time.Duration) bool {
-	waste := rest + p.dead + p.misplaced
-	if p.isRun {
-		waste += (runGain - 1) * rest
+	isQuiet := quiet >= waitFor(p.size, quietRate)
+	isLoading := p.isUnsearched && !isQuiet
+	waste := p.dead + p.misplaced
+	switch {
+	case isLoading:
+	case p.isRun:
+		waste += runGain * rest
+	default:
+		waste += rest
 	}
 	size := p.size
 	if size > largePart {
 		size = int64(float64(size) * (1 + largeSpread*(2*p.phase-1)))
 	}
-	isQuiet := quiet >= waitFor(p.size, quietRate)
 	rested := p.age >= waitFor(p.size, busyRate)
 	switch {
-	case rest >= (fanIn-1)*size, p.needsIndex:
+	case rest >= (fanIn-1)*size, p.isRun && p.onDisk && isLoading && rest >= (runFanIn-1)*size, p.needsIndex:
 		return true
 	case !p.onDisk:
 		return !p.isFresh(quiet)
-	case waste == 0:
+	case rest+waste == 0:
 		return false
 	case p.isCrowded && rested && p.dead > size/crowdedShare, p.size > largePart && isQuiet && p.madeWhileBusy:
 		return true
@@ -289,9 +308,15 @@ func (pol *policy) unindexedLimit() int64 {
 	case isSearched:
 		return searchedText
 	default:
-		return segment.BufferedText
+		return pol.piece()
 	}
 }
+
+// piece is how much text a load indexes at once.
+func (pol *policy) piece() int64 { return max(segment.BufferedText, pol.loadPiece.Load()) }
+
+// maxUnwritten is four times what waits in memory while the disk keeps up.
+func (pol *policy) maxUnwritten() int64 { return 8 * pol.piece() }
 
 // withNextMerge adds, to segments that are about to get an index, the indexed ones that the result
 // would at once be merged with. That saves writing their lists and reading them again. The caller holds write.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -46,6 +47,52 @@ func TestMergesWaitLongerForLessGain(t *testing.T) {
 	} {
 		require.Equal(t, c.from, chooseSuffix(c.parts, c.quiet), name)
 	}
+}
+
+func TestALoadThatNobodySearchesRewritesEachLocationSeldom(t *testing.T) {
+	const mb, pieces = 1 << 20, 500
+	rewrites := func(isUnsearched bool) (times float64, mostRuns int) {
+		var runs []weight
+		for range pieces {
+			for i := range runs {
+				runs[i].age += 2 * time.Second
+			}
+			runs = append(runs, weight{size: mb, isRun: true, onDisk: true, isUnsearched: isUnsearched})
+			mostRuns = max(mostRuns, len(runs))
+			from := chooseSuffix(runs, 0)
+			if from == len(runs) {
+				continue
+			}
+			merged := weight{isRun: true, onDisk: true, isUnsearched: isUnsearched}
+			for _, r := range runs[from:] {
+				merged.size += r.size
+			}
+			runs, times = append(runs[:from], merged), times+float64(merged.size)/mb/pieces
+		}
+		return times, mostRuns
+	}
+	searched, _ := rewrites(false)
+	unsearched, mostRuns := rewrites(true)
+	t.Log(searched, unsearched, mostRuns)
+	require.Less(t, unsearched, searched/3)
+	require.Less(t, mostRuns, 20)
+}
+
+func TestALargeShardIndexesALoadInLargerPiecesUntilItIsSearched(t *testing.T) {
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	w.push(1, map[string]string{"a.go": "alpha\n"})
+	require.EqualValues(t, segment.BufferedText, s.policy.unindexedLimit())
+
+	s.state.current.stats.ContentBytes = 10 << 30
+	s.policy.touch()
+	require.EqualValues(t, largestPiece, s.policy.unindexedLimit())
+	require.Greater(t, s.policy.maxUnwritten(), int64(4*largestPiece))
+
+	require.Len(t, w.find("alpha", admin), 1)
+	s.policy.touch()
+	require.EqualValues(t, searchedText, s.policy.unindexedLimit())
+	require.EqualValues(t, 32<<20, s.policy.maxUnwritten())
 }
 
 func TestTrickleOfPushesDoesNotKeepRewritingTheShard(t *testing.T) {

@@ -32,8 +32,6 @@ const (
 	// batchBytes and batchOps split a large slice among cores, in pieces of about half a second.
 	batchBytes = 8 << 20
 	batchOps   = 16384
-	// maxUnwritten is four times what waits in memory while the disk keeps up.
-	maxUnwritten = 8 * segment.BufferedText
 	// maxLooseEvents bounds the time that publishing a push takes, to a few milliseconds.
 	maxLooseEvents = 2048
 	// While more slices are to come, so many may wait, in about 5 MB. Smaller runs would be merged, and their paths indexed again.
@@ -142,7 +140,7 @@ func (v *version) namedBytes(op *wire.Op) int {
 func (s *Stager) IsFull() bool {
 	s.state.mu.Lock()
 	defer s.state.mu.Unlock()
-	return s.state.current != nil && s.state.current.unwritten > maxUnwritten
+	return s.state.current != nil && s.state.current.unwritten > s.policy.maxUnwritten()
 }
 
 // Stage indexes the content of one slice of a push, and keeps its ops for Apply to publish.

@@ -18,7 +18,7 @@ import (
 func (pol *policy) isKeptApart(index int) bool {
 	c := &pol.state.current.contents[index]
 	// Only Maintain collects what a push that was given up has left, or frees memory by writing files.
-	needsMaintain := pol.hugePushes == 0 || c.dead > 0 || pol.state.current.unwritten > maxUnwritten/2
+	needsMaintain := pol.hugePushes == 0 || c.dead > 0 || pol.state.current.unwritten > pol.maxUnwritten()/2
 	return c.ofHugePush && !needsMaintain && !pol.state.current.masks.IsPlaced(index)
 }
 
