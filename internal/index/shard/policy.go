@@ -285,7 +285,7 @@ func (pol *policy) searchedLately() bool {
 }
 
 // isWorthKeepingSlots reports whether a new segment of so much text should be made by segment.BuildSearched.
-// It isn't while merges are behind, so the memory that this takes stays within a few times the text that is indexed at once.
+// It isn't while merges are behind, so the memory that this takes stays within a few times searchedText.
 func (pol *policy) isWorthKeepingSlots(text int) bool {
 	pol.state.write.Lock()
 	defer pol.state.write.Unlock()
@@ -295,10 +295,7 @@ func (pol *policy) isWorthKeepingSlots(text int) bool {
 			waiting += c.TextBytes()
 		}
 	}
-	if pol.searchedLately() {
-		return waiting <= 2*searchedText
-	}
-	return pol.piece() > segment.BufferedText && waiting <= 3*pol.piece()
+	return pol.searchedLately() && waiting <= 2*searchedText
 }
 
 // unindexedLimit is how much text may wait for an index. A load indexes more cheaply in large
