@@ -67,6 +67,7 @@ func corpusLoadCommand() *cobra.Command {
 	t.addFlags(cmd)
 	cmd.Flags().Var(&bulk.Part, "part", "this machine's part, counting from 0")
 	cmd.Flags().IntVar(&bulk.Concurrency, "concurrency", 256, "how many origins are in flight at once, beside twice as many forks")
+	cmd.Flags().DurationVar(&bulk.For, "for", 0, "begin no repository after this time; traffic then keeps to those before the first that was left out (default: no limit)")
 	wait := cmd.Flags().Bool("wait", true, "then wait until the cluster has no push left to index")
 	return onCorpus(cmd, func(cmd *cobra.Command, c *corpus.Corpus, _ []string) error {
 		return t.load(cmd, c, &bulk, *wait)

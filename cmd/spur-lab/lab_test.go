@@ -80,6 +80,17 @@ func TestLoadInPartsThenPlayTrafficTwice(t *testing.T) {
 	require.Contains(t, l.run("plot --fault 1-2=pause", samples), ">pause<")
 }
 
+func TestTrafficKeepsToWhatALoadHadTimeFor(t *testing.T) {
+	l, _ := newLab(t, "--shards", "2", "--nodes", "2")
+	l.onCluster(smallCorpus + " --part 0/2 --for 1ns")
+	_, err := l.try("load", l.source, l.target)
+	require.ErrorContains(t, err, "run spur-lab corpus load again")
+
+	l.onCluster(smallCorpus + " --part 0/2 --for 1h")
+	require.Contains(t, l.onCluster(smallCorpus+" --part 1/2 --for 1ns"), " 0 of ")
+	require.Contains(t, l.onCluster("load --seed 1 --duration 1s --searches 100 --pushes 0 --access-changes 0"), "\nplanted ")
+}
+
 func TestAgeThenPlayAsAPartOfALargerCluster(t *testing.T) {
 	l, cluster := newLab(t, "--shards", "4", "--nodes", "2")
 	l.onCluster("corpus load --repos 40 --mean-files 40")

@@ -41,7 +41,7 @@ func (f *playerFlags) player(cmd *cobra.Command, host *load.Host) (*load.Player,
 	if f.seed == 0 {
 		f.seed = rand.Uint64N(1e9) + 1
 	}
-	cmd.PrintErrf("seed %d, %d repositories, %d users\n", f.seed, host.Corpus.Repos, host.Corpus.Users())
+	cmd.PrintErrf("seed %d, %d repositories, %d users\n", f.seed, host.Loaded(), host.Corpus.Users())
 	return load.NewPlayer(cmd.Context(), host, f.part, f.seed, cmd.ErrOrStderr())
 }
 

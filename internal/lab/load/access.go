@@ -105,7 +105,7 @@ func (p *Player) grantAndRevoke(ctx context.Context, random *rand.Rand, due time
 			right = Pending
 		}
 		if certain {
-			p.search(ctx, guestSearch(p.Corpus, repo, token, right), time.Now())
+			p.search(ctx, p.guestSearch(repo, token, right), time.Now())
 		}
 		due = time.Now()
 	}
@@ -114,8 +114,8 @@ func (p *Player) grantAndRevoke(ctx context.Context, random *rand.Rand, due time
 	}
 }
 
-func guestSearch(c *corpus.Corpus, changed *corpus.Repo, token string, right Right) Search {
-	s := PlantSearch(c, changed.Index)
+func (h *Host) guestSearch(changed *corpus.Repo, token string, right Right) Search {
+	s := h.plantSearch(changed.Index)
 	s.Class, s.Token = ClassAccess, token
 	s.Readable = func(repo *corpus.Repo) Right {
 		switch {

@@ -19,7 +19,7 @@ const leastAged = 64
 // Each push joins several of a repository's revisions. It can be run again to resume. A repository that traffic has pushed to is left as it is, and isn't counted.
 func (h *Host) Age(ctx context.Context, part Part, percent float64, concurrency int) (killed int64, err error) {
 	var total atomic.Int64
-	err = Each(ctx, concurrency, agings(h.Corpus, part, percent), func(ctx context.Context, a aging) error {
+	err = Each(ctx, concurrency, h.agings(part, percent), func(ctx context.Context, a aging) error {
 		_, err := h.Push(ctx, Push{Files: slices.Values(a.files), Header: api.PushHeader{
 			Repo: a.repo.Name, Commit: corpus.Commit(a.revision), Base: new(corpus.Commit(0)), Files: len(a.files),
 		}})
@@ -45,11 +45,11 @@ type aging struct {
 }
 
 // agings adds up what each repository owes, and has the next one that is large enough pay it.
-func agings(c *corpus.Corpus, part Part, percent float64) iter.Seq[aging] {
+func (h *Host) agings(part Part, percent float64) iter.Seq[aging] {
 	return func(yield func(aging) bool) {
 		var owed float64
-		for index := part.index; index < c.Repos; index += part.count() {
-			repo := c.Repo(index)
+		for index := part.index; index < h.Loaded(); index += part.count() {
+			repo := h.Corpus.Repo(index)
 			owed += percent / 100 * float64(repo.Len())
 			if owed < leastAged || repo.OwnLen() < leastAged {
 				continue

@@ -13,7 +13,7 @@ func TestAgingKillsItsShareAndLeavesWhatTheCorpusExpects(t *testing.T) {
 	c := corpustest.New(t, corpus.Spec{Seed: 1, Repos: 2000, MeanFiles: 120})
 	killed, aged := 0, map[int]bool{}
 	for index := range 2 {
-		for a := range agings(c, Part{index, 1}, 3) {
+		for a := range (&Host{Corpus: c}).agings(Part{index, 1}, 3) {
 			require.False(t, aged[a.repo.Index], "two parts push to one repository")
 			aged[a.repo.Index] = true
 			for _, file := range a.files {

@@ -37,6 +37,13 @@ type Bulk struct {
 	// Concurrency is how many origins are in flight, beside forksPerOrigin times as many forks. Each waits for the store and the log, so a large cluster needs thousands in all.
 	Concurrency int
 	Progress    io.Writer
+	// For, unless it is zero, is the time after which no further repository is begun.
+	For time.Duration
+
+	began time.Time
+	// end is the first repository that was left out.
+	mu  sync.Mutex
+	end int
 
 	// resumes says that the first repository was there. Each is then looked for before it is pushed.
 	resumes bool
@@ -107,11 +114,34 @@ func (b *Bulk) families(c *corpus.Corpus) (own []*family, repos int) {
 	return own, repos
 }
 
-// Run returns once the whole part is acknowledged.
+// Run returns once the whole part is acknowledged, or all that was begun in time.
 func (b *Bulk) Run(ctx context.Context, h *Host) error {
+	b.began, b.end = time.Now(), h.Corpus.Repos
 	if err := h.claim(ctx); err != nil {
 		return err
 	}
+	if err := b.load(ctx, h); err != nil {
+		return err
+	}
+	earlier, err := h.Repo(ctx, endRepo(b.Part.index))
+	if err != nil || b.For == 0 && earlier.AcknowledgedCommit == "" {
+		return err
+	}
+	return h.recordEnd(ctx, b.Part, b.end)
+}
+
+// leavesOut reports whether it is too late to begin a repository.
+func (b *Bulk) leavesOut(index int) bool {
+	if b.For == 0 || time.Since(b.began) < b.For {
+		return false
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.end = min(b.end, index)
+	return true
+}
+
+func (b *Bulk) load(ctx context.Context, h *Host) error {
 	families, repos := b.families(h.Corpus)
 	hasMonorepo := h.Corpus.MonorepoFiles > 0 && b.Part.index == 0
 	if hasMonorepo {
@@ -143,6 +173,9 @@ func (b *Bulk) Run(ctx context.Context, h *Host) error {
 func (b *Bulk) origins(ctx context.Context, h *Host, families []*family, pushed chan<- *family) error {
 	defer close(pushed)
 	return Each(ctx, b.Concurrency, slices.Values(families), func(ctx context.Context, f *family) error {
+		if b.leavesOut(f.origin) { // Its forks have higher numbers.
+			return nil
+		}
 		if err := b.repo(ctx, h, h.Corpus.Repo(f.origin)); err != nil {
 			return err
 		}
@@ -168,6 +201,9 @@ func (b *Bulk) forks(ctx context.Context, h *Host, pushed <-chan *family) error 
 		}
 	}
 	return Each(ctx, forksPerOrigin*b.Concurrency, all, func(ctx context.Context, f fork) error {
+		if b.leavesOut(f.index) {
+			return nil
+		}
 		if err := f.awaitOrigin(); err != nil {
 			return err
 		}

@@ -190,14 +190,16 @@ func mayLag(lag api.Lag, repo string) bool {
 	return lag.Repos > len(lag.Behind) || slices.ContainsFunc(lag.Behind, func(b api.Behind) bool { return b.Repo == repo })
 }
 
-// PlantSearch looks for a repository's plant everywhere.
-func PlantSearch(c *corpus.Corpus, repo int) Search {
-	plant := c.Plant(repo)
+// plantSearch looks for a repository's plant everywhere.
+func (h *Host) plantSearch(repo int) Search {
+	plant := h.Corpus.Plant(repo)
 	return Search{
 		Query: queries.Query{Class: ClassPlanted, Pattern: plant.Word},
 		Want: func(map[string]string) (places []Place, _ error) {
 			for _, index := range plant.Repos {
-				places = append(places, Place{c.Repo(index), corpus.PlantPath})
+				if index < h.Loaded() {
+					places = append(places, Place{h.Corpus.Repo(index), corpus.PlantPath})
+				}
 			}
 			return places, nil
 		},

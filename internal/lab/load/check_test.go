@@ -34,7 +34,7 @@ func everything(*corpus.Repo) Right { return Granted }
 
 func TestCheckCatchesEachBrokenPromise(t *testing.T) {
 	c := corpustest.New(t, corpus.Spec{Seed: 1, Repos: 40, MeanFiles: 5})
-	search := PlantSearch(c, 3)
+	search := (&Host{Corpus: c}).plantSearch(3)
 	search.Readable = everything
 	places, err := search.Want(nil)
 	require.NoError(t, err)

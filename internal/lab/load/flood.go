@@ -132,9 +132,9 @@ func exportCommonWord(ctx context.Context, server *client.Client) error {
 
 // download reads a text file of a public repository, and compares it with the corpus unless a push has changed that.
 func (p *Player) download(random *rand.Rand) Call {
-	repo := p.Corpus.Repo(random.IntN(p.Corpus.Repos))
+	repo := p.Corpus.Repo(random.IntN(p.Loaded()))
 	for !repo.Public {
-		repo = p.Corpus.Repo(random.IntN(p.Corpus.Repos))
+		repo = p.Corpus.Repo(random.IntN(p.Loaded()))
 	}
 	file := repo.File(random.IntN(repo.Len()))
 	if text.Decode(p.Corpus.Append(nil, file.Blob)).Binary {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
@@ -54,5 +55,35 @@ func Open(ctx context.Context, cluster *Cluster, model *corpus.Model) (*Host, er
 		return nil, fmt.Errorf("the corpus was learned from source with fingerprint %q, and this source has %q; give the same --source", source, model.Fingerprint)
 	}
 	c, err := corpus.New(model, spec)
-	return &Host{Cluster: cluster, Corpus: c}, err
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{Cluster: cluster, Corpus: c}
+	return h, h.readEnds(ctx)
+}
+
+// endRepo records, as its commit, the first repository that one part of a load left out.
+func endRepo(part int) string { return fmt.Sprint("spur-lab/end-of-part-", part) }
+
+// recordEnd takes the corpus's number of repositories for a part that is whole.
+func (h *Host) recordEnd(ctx context.Context, part Part, end int) error {
+	return h.Admin(ctx, func(ctx context.Context, server *client.Client) error {
+		_, err := server.Push(ctx, client.Push{Header: api.PushHeader{Repo: endRepo(part.index), Commit: strconv.Itoa(end), Full: true}})
+		return err
+	})
+}
+
+// readEnds sets missing. Only a load with a limit on its time records ends, and then every part does.
+func (h *Host) readEnds(ctx context.Context) error {
+	for part := 0; ; part++ {
+		held, err := h.Repo(ctx, endRepo(part))
+		if err != nil || held.AcknowledgedCommit == "" {
+			return err
+		}
+		end, err := strconv.Atoi(held.AcknowledgedCommit)
+		if err != nil || end < 1 {
+			return fmt.Errorf("part %d of the load ended at repository %q; run spur-lab corpus load again", part, held.AcknowledgedCommit)
+		}
+		h.missing = max(h.missing, h.Corpus.Repos-end)
+	}
 }

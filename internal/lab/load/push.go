@@ -30,7 +30,12 @@ type Host struct {
 	ids      blobIDs
 	// TokenFile, unless it is empty, keeps the users' tokens from one run to the next.
 	TokenFile string
+	// missing counts the repositories from the first that a load left out when its time was up. Any of those may be absent.
+	missing int
 }
+
+// Loaded returns how many of the corpus's first repositories the cluster has. Traffic keeps to those.
+func (h *Host) Loaded() int { return h.Corpus.Repos - h.missing }
 
 // Push is a commit of generated files.
 type Push struct {

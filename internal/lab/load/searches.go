@@ -45,11 +45,11 @@ func (p *Player) nextSearch(random *rand.Rand) Search {
 	if p.evenUsers {
 		user = random.IntN(c.Users())
 	}
-	repo, source := c.Repo(corpus.Zipf(random.Uint64(), c.Repos)), queries.FromCorpus(c)
+	repo, source := c.Repo(corpus.Zipf(random.Uint64(), p.Loaded())), queries.FromCorpus(c)
 	var s Search
 	switch choice := random.IntN(100); {
 	case choice < plantedPercent:
-		return p.As(user, PlantSearch(c, random.IntN(c.Repos)))
+		return p.As(user, p.plantSearch(random.IntN(p.Loaded())))
 	case choice < plantedPercent+orgPercent:
 		s.Org = repo.Owner.Name
 	case choice < plantedPercent+orgPercent+repoPercent:

@@ -25,7 +25,7 @@ const (
 // that no write in flight has. It returns nil if it finds none.
 func (p *Player) reserve(random *rand.Rand, key func(*corpus.Repo) string) (repo *corpus.Repo, release func()) {
 	for picks := range maxPicks {
-		share := (p.Corpus.Repos + p.part.others - p.part.index) / p.part.count()
+		share := (p.Loaded() + p.part.others - p.part.index) / p.part.count()
 		if share == 0 {
 			break
 		}
