@@ -138,3 +138,31 @@ All 15 servers lost power at once, twice, 34 s apart. That dropped every unsynce
 
 **The checker found no broken promise** in 2,037 pushes and 13,900 pages. None of the load's 3,024 pushes failed, since it retries, and 2.9% of its searches failed or were given up. Afterwards, 337 searches of the imported corpus were all answered rightly.
 These shards were small, so no large merge was cut short.
+
+## Why the import was so dear
+
+The first run took no profile of it. So one shard was loaded on one Xeon core, with repositories of eight files, which give it about the slices that one of 15 shards gets.
+Its cost rose with its size, from 153 ns a byte at 0.2 GB to 228 at 1.9, and its writes from 3.6 times the text to 7. The profile was flat, but for three things that grew.
+
+| Cause | Share of the CPU at 0.5 GB | Change |
+|---|---|---|
+| While one merge indexed, hundreds of small segments waited. Each new one derived the masks of all, and looked for each among all, under the shard's lock | 11% | It finds each at once, and keeps its masks if the runs are the same |
+| A run was rewritten whenever an eighth was added, since each costs a search as much as a segment. Each rewrite spills, and indexes all paths again | 9%, and most of the writes | A shard that nobody searches merges runs by fours. In a model of 500 pieces, a location is rewritten 3 times in place of 11 |
+| Text was indexed in pieces of 4 MB, and lists of such small indexes are the dearest to merge | 24% for all lists | Such a shard indexes a 32nd of its size at once, up to 16 MB |
+
+| One run each, on a busy machine | At 0.8 GB: ns a byte; times written | At 1.2 GB |
+|---|---|---|
+| Before | 199; 5.5 | 212; 5.9 |
+| With all three | 166; 3.4 | 178; 4.0 |
+| And with slots kept from staging, which are otherwise found twice | 165; 3.2 | 180; 3.7, at 1.05 GB |
+
+The three weren't timed apart. Keeping slots saved what making their sets cost, so the commit after it takes it back.
+What remains is the flat cost of [indexing](cost-of-indexing.md), so one core won't fill a shard in under half an hour. With three cores, that shard took in 9 MB/s, and its last merges went at 85 MB/s.
+
+## The second run
+
+**The question is the same, but for the import: what does a search of full shards wait, each on one core and 4 GB?** The run is designed for the clock.
+
+- It has 12 shards, so that the catalogs and the store are no limit. Their sample gives a looser cut-off than one of 36, which overstates a call's cost.
+- Their hosts have six cores for the import. Each replica is then restarted on one of them, in a cgroup of 4 GB, with its files dropped from the kernel's cache.
+- The import has a fixed time (`corpus load --for`), and traffic keeps to what has arrived.
