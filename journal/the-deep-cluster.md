@@ -148,7 +148,7 @@ Its cost rose with its size, from 153 ns a byte at 0.2 GB to 228 at 1.9, and its
 |---|---|---|
 | While one merge indexed, hundreds of small segments waited. Each new one derived the masks of all, and looked for each among all, under the shard's lock | 11% | It finds each at once, and keeps its masks if the runs are the same |
 | A run was rewritten whenever an eighth was added, since each costs a search as much as a segment. Each rewrite spills, and indexes all paths again | 9%, and most of the writes | A shard that nobody searches merges runs by fours. In a model of 500 pieces, a location is rewritten 3 times in place of 11 |
-| Text was indexed in pieces of 4 MB, and lists of such small indexes are the dearest to merge | 24% for all lists | Such a shard indexes a 32nd of its size at once, up to 16 MB |
+| Text was indexed in pieces of 4 MB, and lists of such small indexes are the dearest to merge | 24% for all lists | Such a shard indexes a 32nd of its size at once, up to 16 MB. That became a 128th, since eight times as much may wait in memory |
 
 | One run each, on a busy machine | At 0.8 GB: ns a byte; times written | At 1.2 GB |
 |---|---|---|

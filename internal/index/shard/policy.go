@@ -72,7 +72,7 @@ const (
 	runFanIn = 4
 	// Such a shard also indexes more text at once, which spares it the dearest merges, of small indexes. The
 	// memory that this takes follows its size: a piece is one part in pieceShare of its content, up to largestPiece.
-	pieceShare, largestPiece = 32, 4 * segment.BufferedText
+	pieceShare, largestPiece = 128, 4 * segment.BufferedText
 
 	// A search may have to probe every promoted doc. The first freePromotions take 0.1 ms, and are
 	// ignored. Each further one counts as this many docs of waste, so a busy shard is merged when 1
