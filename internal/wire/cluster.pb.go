@@ -3432,6 +3432,7 @@ type GetCheckpointsRequest struct {
 	Unreadable  []*LostPush `protobuf:"bytes,2,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	WithHashes  bool        `protobuf:"varint,90,opt,name=with_hashes,json=withHashes,proto3" json:"with_hashes,omitempty"`
 	WithDamaged bool        `protobuf:"varint,25,opt,name=with_damaged,json=withDamaged,proto3" json:"with_damaged,omitempty"`
+	WithHolders bool        `protobuf:"varint,640,opt,name=with_holders,json=withHolders,proto3" json:"with_holders,omitempty"`
 	// As in Update.
 	Writer        uint64 `protobuf:"fixed64,141,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3496,6 +3497,13 @@ func (x *GetCheckpointsRequest) GetWithDamaged() bool {
 	return false
 }
 
+func (x *GetCheckpointsRequest) GetWithHolders() bool {
+	if x != nil {
+		return x.WithHolders
+	}
+	return false
+}
+
 func (x *GetCheckpointsRequest) GetWriter() uint64 {
 	if x != nil {
 		return x.Writer
@@ -3541,7 +3549,9 @@ type GetCheckpointsResponse struct {
 	// The shard's parent can't retire until it has taken more checkpoints.
 	SplitWaits bool `protobuf:"varint,32,opt,name=split_waits,json=splitWaits,proto3" json:"split_waits,omitempty"`
 	// The cluster's format.
-	Format        uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,200,opt,name=format,proto3" json:"format,omitempty"`
+	// If with_holders: the processes that are up, and are given a replica of the shard.
+	Holders       []*Node `protobuf:"bytes,640,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3721,6 +3731,13 @@ func (x *GetCheckpointsResponse) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *GetCheckpointsResponse) GetHolders() []*Node {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
 }
 
 type ObjectName struct {
@@ -5809,7 +5826,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12#\n" +
 	"\rin_background\x18\x02 \x01(\bR\finBackground\"\x1e\n" +
 	"\bScrubber\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xba\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xde\x01\n" +
 	"\x15GetCheckpointsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\n" +
@@ -5817,8 +5834,9 @@ const file_cluster_proto_rawDesc = "" +
 	"unreadable\x12\x1f\n" +
 	"\vwith_hashes\x18Z \x01(\bR\n" +
 	"withHashes\x12!\n" +
-	"\fwith_damaged\x18\x19 \x01(\bR\vwithDamaged\x12\x17\n" +
-	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xdc\x05\n" +
+	"\fwith_damaged\x18\x19 \x01(\bR\vwithDamaged\x12\"\n" +
+	"\fwith_holders\x18\x80\x05 \x01(\bR\vwithHolders\x12\x17\n" +
+	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\x83\x06\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -5845,7 +5863,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\rseeds_renewal\x18\x1f \x01(\v2\r.spur.RenewalR\fseedsRenewal\x12\x1f\n" +
 	"\vsplit_waits\x18  \x01(\bR\n" +
 	"splitWaits\x12\x17\n" +
-	"\x06format\x18\xc8\x01 \x01(\rR\x06format\" \n" +
+	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12%\n" +
+	"\aholders\x18\x80\x05 \x03(\v2\n" +
+	".spur.NodeR\aholders\" \n" +
 	"\n" +
 	"ObjectName\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x12\n" +
@@ -6261,110 +6281,111 @@ var file_cluster_proto_depIdxs = []int32{
 	97,  // 48: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
 	95,  // 49: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
 	96,  // 50: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	52,  // 51: spur.AccessPage.history:type_name -> spur.PastWord
-	98,  // 52: spur.Updates.list:type_name -> spur.Update
-	57,  // 53: spur.Reports.list:type_name -> spur.NodeReport
-	99,  // 54: spur.Reports.release:type_name -> spur.Release
-	92,  // 55: spur.NodeReport.node:type_name -> spur.Node
-	58,  // 56: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	75,  // 57: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	94,  // 58: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	59,  // 59: spur.ReplicaReport.holdings:type_name -> spur.Holdings
-	76,  // 60: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
-	80,  // 61: spur.Assignment.cluster:type_name -> spur.Cluster
-	83,  // 62: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	77,  // 63: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	80,  // 64: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	12,  // 65: spur.ClusterStatus.lag:type_name -> spur.Lag
-	25,  // 66: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	69,  // 67: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 68: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	78,  // 69: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	79,  // 70: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	68,  // 71: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	99,  // 72: spur.CatalogHealth.release:type_name -> spur.Release
-	68,  // 73: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	99,  // 74: spur.EtcdMember.release:type_name -> spur.Release
-	92,  // 75: spur.NodeStatus.node:type_name -> spur.Node
-	23,  // 76: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	23,  // 77: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 78: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	99,  // 79: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	9,   // 80: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	15,  // 81: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	17,  // 82: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	19,  // 83: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	21,  // 84: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	29,  // 85: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	33,  // 86: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	31,  // 87: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	27,  // 88: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	35,  // 89: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	37,  // 90: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
-	6,   // 91: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	39,  // 92: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	43,  // 93: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	47,  // 94: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	50,  // 95: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	53,  // 96: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	4,   // 97: spur.Catalog.Health:input_type -> spur.Empty
-	100, // 98: spur.Catalog.Submit:input_type -> spur.Command
-	39,  // 99: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 100: spur.Catalog.Pin:input_type -> spur.PinRequest
-	55,  // 101: spur.Catalog.Report:input_type -> spur.Reports
-	4,   // 102: spur.Catalog.Status:input_type -> spur.Empty
-	64,  // 103: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	45,  // 104: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	46,  // 105: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	49,  // 106: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	4,   // 107: spur.Catalog.MoveLog:input_type -> spur.Empty
-	100, // 108: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	4,   // 109: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	45,  // 110: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	42,  // 111: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	39,  // 112: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	61,  // 113: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	101, // 114: spur.Trees.ReadRun:input_type -> spur.Run
-	11,  // 115: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	16,  // 116: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	18,  // 117: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	20,  // 118: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	22,  // 119: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	30,  // 120: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	34,  // 121: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	32,  // 122: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	28,  // 123: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	36,  // 124: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	38,  // 125: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
-	7,   // 126: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	4,   // 127: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	44,  // 128: spur.Catalog.GetMap:output_type -> spur.Map
-	48,  // 129: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	51,  // 130: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	54,  // 131: spur.Catalog.Follow:output_type -> spur.Updates
-	66,  // 132: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	102, // 133: spur.Catalog.Submit:output_type -> spur.Result
-	41,  // 134: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	4,   // 135: spur.Catalog.Pin:output_type -> spur.Empty
-	56,  // 136: spur.Catalog.Report:output_type -> spur.Feeders
-	63,  // 137: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	65,  // 138: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	103, // 139: spur.Catalog.RepairTree:output_type -> spur.Commit
-	46,  // 140: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	4,   // 141: spur.Catalog.FindObject:output_type -> spur.Empty
-	67,  // 142: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	102, // 143: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	63,  // 144: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	103, // 145: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	4,   // 146: spur.Catalog.RelayPin:output_type -> spur.Empty
-	41,  // 147: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	62,  // 148: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	3,   // 149: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	115, // [115:150] is the sub-list for method output_type
-	80,  // [80:115] is the sub-list for method input_type
-	80,  // [80:80] is the sub-list for extension type_name
-	80,  // [80:80] is the sub-list for extension extendee
-	0,   // [0:80] is the sub-list for field type_name
+	92,  // 51: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
+	52,  // 52: spur.AccessPage.history:type_name -> spur.PastWord
+	98,  // 53: spur.Updates.list:type_name -> spur.Update
+	57,  // 54: spur.Reports.list:type_name -> spur.NodeReport
+	99,  // 55: spur.Reports.release:type_name -> spur.Release
+	92,  // 56: spur.NodeReport.node:type_name -> spur.Node
+	58,  // 57: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	75,  // 58: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	94,  // 59: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	59,  // 60: spur.ReplicaReport.holdings:type_name -> spur.Holdings
+	76,  // 61: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
+	80,  // 62: spur.Assignment.cluster:type_name -> spur.Cluster
+	83,  // 63: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	77,  // 64: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	80,  // 65: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	12,  // 66: spur.ClusterStatus.lag:type_name -> spur.Lag
+	25,  // 67: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	69,  // 68: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 69: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	78,  // 70: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	79,  // 71: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	68,  // 72: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	99,  // 73: spur.CatalogHealth.release:type_name -> spur.Release
+	68,  // 74: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	99,  // 75: spur.EtcdMember.release:type_name -> spur.Release
+	92,  // 76: spur.NodeStatus.node:type_name -> spur.Node
+	23,  // 77: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	23,  // 78: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 79: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	99,  // 80: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	9,   // 81: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	15,  // 82: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	17,  // 83: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	19,  // 84: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	21,  // 85: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	29,  // 86: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	33,  // 87: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	31,  // 88: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	27,  // 89: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	35,  // 90: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	37,  // 91: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
+	6,   // 92: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	39,  // 93: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	43,  // 94: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	47,  // 95: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	50,  // 96: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	53,  // 97: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	4,   // 98: spur.Catalog.Health:input_type -> spur.Empty
+	100, // 99: spur.Catalog.Submit:input_type -> spur.Command
+	39,  // 100: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 101: spur.Catalog.Pin:input_type -> spur.PinRequest
+	55,  // 102: spur.Catalog.Report:input_type -> spur.Reports
+	4,   // 103: spur.Catalog.Status:input_type -> spur.Empty
+	64,  // 104: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	45,  // 105: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	46,  // 106: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	49,  // 107: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	4,   // 108: spur.Catalog.MoveLog:input_type -> spur.Empty
+	100, // 109: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	4,   // 110: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	45,  // 111: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	42,  // 112: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	39,  // 113: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	61,  // 114: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	101, // 115: spur.Trees.ReadRun:input_type -> spur.Run
+	11,  // 116: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	16,  // 117: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	18,  // 118: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	20,  // 119: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	22,  // 120: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	30,  // 121: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	34,  // 122: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	32,  // 123: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	28,  // 124: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	36,  // 125: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	38,  // 126: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
+	7,   // 127: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	4,   // 128: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	44,  // 129: spur.Catalog.GetMap:output_type -> spur.Map
+	48,  // 130: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	51,  // 131: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	54,  // 132: spur.Catalog.Follow:output_type -> spur.Updates
+	66,  // 133: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	102, // 134: spur.Catalog.Submit:output_type -> spur.Result
+	41,  // 135: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	4,   // 136: spur.Catalog.Pin:output_type -> spur.Empty
+	56,  // 137: spur.Catalog.Report:output_type -> spur.Feeders
+	63,  // 138: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	65,  // 139: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	103, // 140: spur.Catalog.RepairTree:output_type -> spur.Commit
+	46,  // 141: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	4,   // 142: spur.Catalog.FindObject:output_type -> spur.Empty
+	67,  // 143: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	102, // 144: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	63,  // 145: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	103, // 146: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	4,   // 147: spur.Catalog.RelayPin:output_type -> spur.Empty
+	41,  // 148: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	62,  // 149: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	3,   // 150: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	116, // [116:151] is the sub-list for method output_type
+	81,  // [81:116] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

@@ -730,6 +730,165 @@ func (x *RebuiltPiece) GetAtWork() bool {
 	return false
 }
 
+type CopyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// As in View.
+	History uint64 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
+	// The replica must have applied this epoch.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The release.ShardFormat of the process that asks.
+	Format uint32 `protobuf:"varint,4,opt,name=format,proto3" json:"format,omitempty"`
+	// As in ReplicaReport, for the replica that the copy would replace.
+	ContentBytes uint64 `protobuf:"varint,5,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
+	// Only the first piece is wanted.
+	OnlyAsks      bool `protobuf:"varint,6,opt,name=only_asks,json=onlyAsks,proto3" json:"only_asks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyRequest) Reset() {
+	*x = CopyRequest{}
+	mi := &file_repair_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyRequest) ProtoMessage() {}
+
+func (x *CopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
+func (*CopyRequest) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CopyRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetContentBytes() uint64 {
+	if x != nil {
+		return x.ContentBytes
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetOnlyAsks() bool {
+	if x != nil {
+		return x.OnlyAsks
+	}
+	return false
+}
+
+// The first CopyPiece is empty, and is sent before the save. Each file then has one with its name and size, and its data follows in others.
+type CopyPiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size  uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Data  []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// In place of everything: the replica is not worth copying, or not fit to be.
+	Declined      bool `protobuf:"varint,4,opt,name=declined,proto3" json:"declined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyPiece) Reset() {
+	*x = CopyPiece{}
+	mi := &file_repair_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyPiece) ProtoMessage() {}
+
+func (x *CopyPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyPiece.ProtoReflect.Descriptor instead.
+func (*CopyPiece) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CopyPiece) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CopyPiece) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *CopyPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *CopyPiece) GetDeclined() bool {
+	if x != nil {
+		return x.Declined
+	}
+	return false
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -780,14 +939,27 @@ const file_repair_proto_rawDesc = "" +
 	"\fRebuiltPiece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
 	"\tends_file\x18\x02 \x01(\bR\bendsFile\x12\x17\n" +
-	"\aat_work\x18\x03 \x01(\bR\x06atWork2\xe8\x02\n" +
+	"\aat_work\x18\x03 \x01(\bR\x06atWork\"\xad\x01\n" +
+	"\vCopyRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06format\x18\x04 \x01(\rR\x06format\x12#\n" +
+	"\rcontent_bytes\x18\x05 \x01(\x04R\fcontentBytes\x12\x1b\n" +
+	"\tonly_asks\x18\x06 \x01(\bR\bonlyAsks\"c\n" +
+	"\tCopyPiece\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
+	"\bdeclined\x18\x04 \x01(\bR\bdeclined2\x9a\x03\n" +
 	"\bReplicas\x122\n" +
 	"\tListFiles\x12\x16.spur.ListFilesRequest\x1a\v.spur.Slice0\x01\x12-\n" +
 	"\x04Lend\x12\x11.spur.LendRequest\x1a\x12.spur.LendResponse\x120\n" +
 	"\x05Offer\x12\x12.spur.OfferRequest\x1a\x13.spur.OfferResponse\x12B\n" +
 	"\vAwaitStaged\x12\x18.spur.AwaitStagedRequest\x1a\x19.spur.AwaitStagedResponse\x12H\n" +
 	"\rRecentQueries\x12\x1a.spur.RecentQueriesRequest\x1a\x1b.spur.RecentQueriesResponse\x129\n" +
-	"\vSendRebuilt\x12\x14.spur.RebuiltRequest\x1a\x12.spur.RebuiltPiece0\x01B+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
+	"\vSendRebuilt\x12\x14.spur.RebuiltRequest\x1a\x12.spur.RebuiltPiece0\x01\x120\n" +
+	"\bSendCopy\x12\x11.spur.CopyRequest\x1a\x0f.spur.CopyPiece0\x01B+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once
@@ -801,7 +973,7 @@ func file_repair_proto_rawDescGZIP() []byte {
 	return file_repair_proto_rawDescData
 }
 
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_repair_proto_goTypes = []any{
 	(*ListFilesRequest)(nil),      // 0: spur.ListFilesRequest
 	(*LendRequest)(nil),           // 1: spur.LendRequest
@@ -815,26 +987,30 @@ var file_repair_proto_goTypes = []any{
 	(*RecentQueriesResponse)(nil), // 9: spur.RecentQueriesResponse
 	(*RebuiltRequest)(nil),        // 10: spur.RebuiltRequest
 	(*RebuiltPiece)(nil),          // 11: spur.RebuiltPiece
-	(*Node)(nil),                  // 12: spur.Node
-	(*Slice)(nil),                 // 13: spur.Slice
+	(*CopyRequest)(nil),           // 12: spur.CopyRequest
+	(*CopyPiece)(nil),             // 13: spur.CopyPiece
+	(*Node)(nil),                  // 14: spur.Node
+	(*Slice)(nil),                 // 15: spur.Slice
 }
 var file_repair_proto_depIdxs = []int32{
 	7,  // 0: spur.LendResponse.blobs:type_name -> spur.LentBlob
-	12, // 1: spur.OfferRequest.lender:type_name -> spur.Node
+	14, // 1: spur.OfferRequest.lender:type_name -> spur.Node
 	0,  // 2: spur.Replicas.ListFiles:input_type -> spur.ListFilesRequest
 	1,  // 3: spur.Replicas.Lend:input_type -> spur.LendRequest
 	3,  // 4: spur.Replicas.Offer:input_type -> spur.OfferRequest
 	5,  // 5: spur.Replicas.AwaitStaged:input_type -> spur.AwaitStagedRequest
 	8,  // 6: spur.Replicas.RecentQueries:input_type -> spur.RecentQueriesRequest
 	10, // 7: spur.Replicas.SendRebuilt:input_type -> spur.RebuiltRequest
-	13, // 8: spur.Replicas.ListFiles:output_type -> spur.Slice
-	2,  // 9: spur.Replicas.Lend:output_type -> spur.LendResponse
-	4,  // 10: spur.Replicas.Offer:output_type -> spur.OfferResponse
-	6,  // 11: spur.Replicas.AwaitStaged:output_type -> spur.AwaitStagedResponse
-	9,  // 12: spur.Replicas.RecentQueries:output_type -> spur.RecentQueriesResponse
-	11, // 13: spur.Replicas.SendRebuilt:output_type -> spur.RebuiltPiece
-	8,  // [8:14] is the sub-list for method output_type
-	2,  // [2:8] is the sub-list for method input_type
+	12, // 8: spur.Replicas.SendCopy:input_type -> spur.CopyRequest
+	15, // 9: spur.Replicas.ListFiles:output_type -> spur.Slice
+	2,  // 10: spur.Replicas.Lend:output_type -> spur.LendResponse
+	4,  // 11: spur.Replicas.Offer:output_type -> spur.OfferResponse
+	6,  // 12: spur.Replicas.AwaitStaged:output_type -> spur.AwaitStagedResponse
+	9,  // 13: spur.Replicas.RecentQueries:output_type -> spur.RecentQueriesResponse
+	11, // 14: spur.Replicas.SendRebuilt:output_type -> spur.RebuiltPiece
+	13, // 15: spur.Replicas.SendCopy:output_type -> spur.CopyPiece
+	9,  // [9:16] is the sub-list for method output_type
+	2,  // [2:9] is the sub-list for method input_type
 	2,  // [2:2] is the sub-list for extension type_name
 	2,  // [2:2] is the sub-list for extension extendee
 	0,  // [0:2] is the sub-list for field type_name
@@ -852,7 +1028,7 @@ func file_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

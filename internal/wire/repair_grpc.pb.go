@@ -27,6 +27,7 @@ const (
 	Replicas_AwaitStaged_FullMethodName   = "/spur.Replicas/AwaitStaged"
 	Replicas_RecentQueries_FullMethodName = "/spur.Replicas/RecentQueries"
 	Replicas_SendRebuilt_FullMethodName   = "/spur.Replicas/SendRebuilt"
+	Replicas_SendCopy_FullMethodName      = "/spur.Replicas/SendCopy"
 )
 
 // ReplicasClient is the client API for Replicas service.
@@ -47,6 +48,8 @@ type ReplicasClient interface {
 	RecentQueries(ctx context.Context, in *RecentQueriesRequest, opts ...grpc.CallOption) (*RecentQueriesResponse, error)
 	// SendRebuilt streams the files of the segments that a replica has in today's format, for a twin that would otherwise index the same text again.
 	SendRebuilt(ctx context.Context, in *RebuiltRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RebuiltPiece], error)
+	// SendCopy saves a replica and streams its files, for a twin that has none. It fails unless it has sent them all.
+	SendCopy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyPiece], error)
 }
 
 type replicasClient struct {
@@ -135,6 +138,25 @@ func (c *replicasClient) SendRebuilt(ctx context.Context, in *RebuiltRequest, op
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replicas_SendRebuiltClient = grpc.ServerStreamingClient[RebuiltPiece]
 
+func (c *replicasClient) SendCopy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyPiece], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Replicas_ServiceDesc.Streams[2], Replicas_SendCopy_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CopyRequest, CopyPiece]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replicas_SendCopyClient = grpc.ServerStreamingClient[CopyPiece]
+
 // ReplicasServer is the server API for Replicas service.
 // All implementations must embed UnimplementedReplicasServer
 // for forward compatibility.
@@ -153,6 +175,8 @@ type ReplicasServer interface {
 	RecentQueries(context.Context, *RecentQueriesRequest) (*RecentQueriesResponse, error)
 	// SendRebuilt streams the files of the segments that a replica has in today's format, for a twin that would otherwise index the same text again.
 	SendRebuilt(*RebuiltRequest, grpc.ServerStreamingServer[RebuiltPiece]) error
+	// SendCopy saves a replica and streams its files, for a twin that has none. It fails unless it has sent them all.
+	SendCopy(*CopyRequest, grpc.ServerStreamingServer[CopyPiece]) error
 	mustEmbedUnimplementedReplicasServer()
 }
 
@@ -180,6 +204,9 @@ func (UnimplementedReplicasServer) RecentQueries(context.Context, *RecentQueries
 }
 func (UnimplementedReplicasServer) SendRebuilt(*RebuiltRequest, grpc.ServerStreamingServer[RebuiltPiece]) error {
 	return status.Error(codes.Unimplemented, "method SendRebuilt not implemented")
+}
+func (UnimplementedReplicasServer) SendCopy(*CopyRequest, grpc.ServerStreamingServer[CopyPiece]) error {
+	return status.Error(codes.Unimplemented, "method SendCopy not implemented")
 }
 func (UnimplementedReplicasServer) mustEmbedUnimplementedReplicasServer() {}
 func (UnimplementedReplicasServer) testEmbeddedByValue()                  {}
@@ -296,6 +323,17 @@ func _Replicas_SendRebuilt_Handler(srv interface{}, stream grpc.ServerStream) er
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replicas_SendRebuiltServer = grpc.ServerStreamingServer[RebuiltPiece]
 
+func _Replicas_SendCopy_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CopyRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ReplicasServer).SendCopy(m, &grpc.GenericServerStream[CopyRequest, CopyPiece]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replicas_SendCopyServer = grpc.ServerStreamingServer[CopyPiece]
+
 // Replicas_ServiceDesc is the grpc.ServiceDesc for Replicas service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -329,6 +367,11 @@ var Replicas_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "SendRebuilt",
 			Handler:       _Replicas_SendRebuilt_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "SendCopy",
+			Handler:       _Replicas_SendCopy_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -5,9 +5,12 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
@@ -21,6 +24,12 @@ type Store struct {
 	// Down makes it fail every request, and Full only those that would store something.
 	Down, Full atomic.Bool
 
+	// Rate, unless it is 0, is the bytes a second that it reads and writes in all. Requests then wait in one line, as at a busy disk.
+	Rate atomic.Int64
+	// Sent counts the bytes of its answers.
+	Sent atomic.Int64
+
+	line    sync.Mutex
 	backend *s3mem.Backend
 	addr    string
 }
@@ -36,7 +45,8 @@ func newStore(t testing.TB) *Store {
 		case s.Full.Load() && r.Method == http.MethodPut:
 			http.Error(w, "full", http.StatusInsufficientStorage)
 		default:
-			s3.ServeHTTP(w, r)
+			s.transfer(max(0, r.ContentLength))
+			s3.ServeHTTP(&meteredWriter{ResponseWriter: w, store: s}, r)
 		}
 	}))
 	// It would complain of every request that a killed process leaves unfinished.
@@ -45,6 +55,30 @@ func newStore(t testing.TB) *Store {
 	t.Cleanup(server.Close)
 	s.addr = server.Listener.Addr().String()
 	return s
+}
+
+func (s *Store) transfer(bytes int64) {
+	if rate := s.Rate.Load(); rate > 0 && bytes > 0 {
+		s.line.Lock()
+		defer s.line.Unlock()
+		time.Sleep(time.Duration(bytes) * time.Second / time.Duration(rate))
+	}
+}
+
+// meteredWriter takes the time for a whole answer before it begins.
+type meteredWriter struct {
+	http.ResponseWriter
+	store *Store
+	begun bool
+}
+
+func (w *meteredWriter) Write(data []byte) (int, error) {
+	if length, err := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64); err == nil && !w.begun {
+		w.store.Sent.Add(length)
+		w.store.transfer(length)
+	}
+	w.begun = true
+	return w.ResponseWriter.Write(data)
 }
 
 // Objects returns every object's bytes, by name.

@@ -28,6 +28,8 @@ var (
 	errTooOld  = errors.New("the log no longer reaches back to the replica")
 	// errOvertaken leaves the folder good, in case the checkpoint can't be had.
 	errOvertaken = errors.New("a checkpoint is past the push that the replica can't read")
+	// errOutrun does too, in case the twin can't be copied.
+	errOutrun = errors.New("a twin is so far ahead that a copy is quicker than the log")
 )
 
 // host keeps one shard's replica open, and replaces it whenever it goes bad.
@@ -46,6 +48,8 @@ type host struct {
 	unrestorable atomic.Bool
 	// unbuilt says that the last attempt to prepare the folder failed, and not for damage, which any other process would meet too.
 	unbuilt atomic.Bool
+	// shortcutFailed says that a replica was retired with errOutrun in vain. The next ones replay the log undisturbed.
+	shortcutFailed atomic.Bool
 	// checkpointStore is what restores and salvages read.
 	checkpointStore *impatientStore
 }

@@ -2,8 +2,8 @@
 // assigns to it, keeps each in step with the log, and answers for them.
 //
 // Its disk is a cache. A replica that is absent, too old, damaged or from another
-// history is restored from a checkpoint and the log, and until it has applied the
-// epoch that a request names it is left out of the answer.
+// history is copied from a twin, or else restored from a checkpoint. It then replays the
+// log, and until it has applied the epoch that a request names it is left out of the answer.
 //
 // It also repairs the store: a good replica takes new checkpoints in place of those that
 // are damaged or need a bad bundle. It goes on without some data only when the log says so.
@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/lru"
@@ -81,6 +82,10 @@ type Node struct {
 	smallLane, largeLane, merges, restores *semaphore.Weighted
 	// uploading admits one checkpoint at a time, so that a slow store isn't sent ever more.
 	uploading *semaphore.Weighted
+	// copying paces the bytes of all the copies that it sends to twins.
+	copying *rate.Limiter
+	// copies bounds those that it receives. They don't wait behind restores, which a slow store may hold up.
+	copies *semaphore.Weighted
 	// crowdedFree is nil unless the disk is crowded.
 	crowdedFree atomic.Pointer[uint64]
 	// cuts admits one seed at a time, each of which takes a parent's memory and disk. No restore waits for them.
@@ -113,6 +118,8 @@ func New(config Config) *Node {
 		merges: semaphore.NewWeighted(int64(max(leastMerges, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}
 	n.feeders = newFeeders(func(address string) wire.FeederClient { return wire.NewFeederClient(config.Pool.Mux(address)) })
+	n.copying = rate.NewLimiter(rate.Limit(copyRate*config.Cores), copyBurst)
+	n.copies = semaphore.NewWeighted(int64(max(restores, cores)))
 	n.cuts = semaphore.NewWeighted(1)
 	n.workers = workers.NewPool(2 * smallStages)
 	n.probe.WhenCalm = calmProbeEvery

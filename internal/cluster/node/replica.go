@@ -98,7 +98,7 @@ func newReplica(h *host, engine *shard.Shard, sliceLog *sliceLog, head uint64) *
 // run returns why the replica was retired.
 func (r *replica) run() error {
 	r.holdContent()
-	for _, task := range []func(){r.warmUp, r.keeper.keep, r.keeper.noteCached, r.keeper.spreadPopular, r.keeper.renewCheckpoints, r.clearObstacles, r.keeper.scrubDisk, r.keeper.scrubCheckpoints} {
+	for _, task := range []func(){r.warmUp, r.seekShortcut, r.keeper.keep, r.keeper.noteCached, r.keeper.spreadPopular, r.keeper.renewCheckpoints, r.clearObstacles, r.keeper.scrubDisk, r.keeper.scrubCheckpoints} {
 		r.life.tasks.Go(task)
 	}
 	r.freeMergers.Store(mergers)
@@ -111,7 +111,7 @@ func (r *replica) run() error {
 	switch {
 	case r.host.ctx.Err() != nil:
 		r.keeper.saveOnExit()
-	case errors.Is(reason, errOvertaken):
+	case errors.Is(reason, errOvertaken), errors.Is(reason, errOutrun):
 		_ = r.keeper.save(r.host.ctx) // So that what it has staged can be rescued. A disk that is full must not keep it from being restored.
 	}
 	return reason

@@ -30,6 +30,8 @@ type restorer struct {
 	unfit error
 	// isNew says that the last call of prepare has downloaded the folder.
 	isNew bool
+	// isCopy says that the folder was last replaced with a twin's files.
+	isCopy bool
 	// failures counts the times that the folder was found damaged.
 	failures int
 	// strandedSince is when every checkpoint was first found damaged, or zero.
@@ -48,7 +50,7 @@ func (r *restorer) note(reason error) {
 	case errors.Is(reason, release.ErrTooNew):
 	case isExpired(reason):
 		reason = errTooOld
-	case !errors.Is(reason, errForeign) && !errors.Is(reason, errTooOld) && !errors.Is(reason, errOvertaken):
+	case !errors.Is(reason, errForeign) && !errors.Is(reason, errTooOld) && !errors.Is(reason, errOvertaken) && !errors.Is(reason, errOutrun):
 		return
 	}
 	discarded.Inc()
@@ -76,6 +78,9 @@ func (r *restorer) prepare() (*wire.GetCheckpointsResponse, error) {
 		r.unfit = nil
 		r.checkpointStore.forgetAll()
 	}
+	if err == nil && r.isCopy {
+		return r.checkpoints(r.ctx) // The twin may have been past the head, and past a loss, of the first answer.
+	}
 	return kept, err
 }
 
@@ -97,6 +102,9 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 			slog.Warn("can't restore the newer checkpoint", "shard", r.number, "error", err)
 		}
 		return nil
+	case errors.Is(r.unfit, errOutrun) && contents != nil:
+		r.shortcutFailed.Store(!r.copyTwin(contents.Epoch + 1))
+		return nil
 	case errors.Is(r.unfit, shard.ErrDamaged) && contents != nil:
 		mended, err := checkpoint.Mend(r.ctx, r.feed.Store, list, r.dir, contents.Needs)
 		if mended > 0 {
@@ -106,6 +114,9 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 		if mended > 0 || err != nil {
 			return err
 		}
+	}
+	if r.copyTwin(0) {
+		return nil
 	}
 	if len(list)+len(kept.Seeds) == 0 {
 		return r.discard() // The whole log is still there.
@@ -153,8 +164,7 @@ func (r *restorer) download(list []*wire.Checkpoint, lane *semaphore.Weighted, p
 	if len(list) == 0 {
 		return nil
 	}
-	newest := max(list[0].Epoch, list[len(list)-1].Epoch)
-	if err := r.feed.advanced.Until(r.ctx, func() bool { return r.feed.table.Epoch() >= newest }); err != nil {
+	if err := r.awaitTable(max(list[0].Epoch, list[len(list)-1].Epoch)); err != nil {
 		return err
 	}
 	if err := lane.Acquire(r.ctx, 1); err != nil {
@@ -175,6 +185,10 @@ func (r *restorer) download(list []*wire.Checkpoint, lane *semaphore.Weighted, p
 		return unreported // Nothing is known of the checkpoints while the store doesn't work.
 	}
 	return err
+}
+
+func (r *restorer) awaitTable(epoch uint64) error {
+	return r.feed.advanced.Until(r.ctx, func() bool { return r.feed.table.Epoch() >= epoch })
 }
 
 // awaitRepair is called when every checkpoint is damaged. It returns when it is worth

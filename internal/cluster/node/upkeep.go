@@ -79,12 +79,11 @@ type keeper struct {
 // jitter spreads the work of thousands of replicas that started together.
 func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2+1) }
 
-// keep saves the replica, and uploads its checkpoints.
+// keep saves the replica. After each save it has a checkpoint considered, unless one is under way: a large one takes many minutes.
 func (k *keeper) keep() {
-	every := k.checkpointEvery()
-	nextTurn := time.Now().Add(every/2 + rand.N(every))
-	var watch uploadWatch
-	var delay postponement
+	rounds := make(chan time.Time)
+	defer close(rounds)
+	k.life.tasks.Go(func() { k.uploadInTurn(rounds) })
 	var last saveMark
 	for applied := k.position.applied.Load(); wait.Sleep(k.life.ctx, jitter(min(saveEvery, k.host.feed.CheckpointEvery/2))); applied = k.position.applied.Load() {
 		now := time.Now()
@@ -92,6 +91,19 @@ func (k *keeper) keep() {
 			k.life.attempt("check", k.checkFloor)
 		}
 		k.life.attempt("save", func() error { return k.saveIfDue(&last, now) })
+		select {
+		case rounds <- now:
+		default:
+		}
+	}
+}
+
+func (k *keeper) uploadInTurn(rounds <-chan time.Time) {
+	every := k.checkpointEvery()
+	nextTurn := time.Now().Add(every/2 + rand.N(every))
+	var watch uploadWatch
+	var delay postponement
+	for now := range rounds {
 		turnHasCome := now.After(nextTurn)
 		if turnHasCome {
 			nextTurn = now.Add(k.checkpointEvery())

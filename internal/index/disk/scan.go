@@ -23,6 +23,8 @@ type Scanner struct {
 	buffer []byte // checked bytes
 	start  int64  // the buffer's offset
 	step   int64
+	// selfPaced says that its caller bounds the rate, so it isn't held back while searches wait for the disk.
+	selfPaced bool
 }
 
 // Scan returns a new Scanner.
@@ -50,7 +52,7 @@ func (s *Scanner) refill(at, size int64) error {
 	start := at - at%PageSize
 	end := min(max(PagesIn(at+size)*PageSize, start+s.step), s.file.sums.body)
 	// A scan that is held back reads nothing ahead, which would come in bursts.
-	if delay := turns.scanDelay(time.Now(), s.file.sums.body, end-start); delay > 0 {
+	if delay := s.delay(end - start); delay > 0 {
 		time.Sleep(delay)
 	} else if start/scanAhead != end/scanAhead {
 		_ = s.file.raw.file.Prefetch(end, 2*scanAhead) // Only advice.
@@ -62,6 +64,13 @@ func (s *Scanner) refill(at, size int64) error {
 	}
 	s.buffer = s.buffer[:end-start]
 	return nil
+}
+
+func (s *Scanner) delay(bytes int64) time.Duration {
+	if s.selfPaced {
+		return 0
+	}
+	return turns.scanDelay(time.Now(), s.file.sums.body, bytes)
 }
 
 // Reader gives the checked bytes of a whole file, past the cache. It is safe for concurrent use.
@@ -109,6 +118,27 @@ func (r *Reader) ReadAt(dst []byte, at int64) (int, error) {
 		return n, io.EOF
 	}
 	return n, nil
+}
+
+// Stream calls send with each piece of the file, in order. A piece is valid only during the call.
+// Unlike ReadAt, it doesn't give way to searches, so send must bound the rate.
+func (r *Reader) Stream(send func(piece []byte) error) error {
+	scanner, body := &Scanner{file: &r.file, selfPaced: true}, r.file.sums.body
+	for at := int64(0); at < body; at += maxScan {
+		piece, err := scanner.Bytes(at, min(maxScan, body-at))
+		if err == nil {
+			err = send(piece)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for piece := range slices.Chunk(r.file.sums.trailer, maxScan) {
+		if err := send(piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Reader) readBody(dst []byte, at int64) error {

@@ -98,34 +98,41 @@ func Fetch(ctx context.Context, store objstore.Store, file *wire.CheckpointFile,
 	return true, durable.Sync(dir)
 }
 
-// assemble works in a folder beside dir, so dir is replaced whole and durably, or not at all.
 func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spares []string, dir string, prepare func(whole string) error) (bad []string, err error) {
-	partial := dir + partialSuffix
-	defer os.RemoveAll(partial)
 	files, bad, err := filesOf(ctx, store, c)
 	if err != nil {
 		return bad, err
 	}
-	if bad, err = fetchAll(ctx, store, files, spares, partial); err != nil {
-		return bad, err
-	}
-	if err := prepare(partial); err != nil {
-		return nil, err
+	err = ReplaceWith(dir, func(partial string) (err error) {
+		if bad, err = fetchAll(ctx, store, files, spares, partial); err != nil {
+			return err
+		}
+		return prepare(partial)
+	})
+	return bad, err
+}
+
+// ReplaceWith has fill make a durable folder beside dir, which then takes dir's place. So dir is replaced whole and durably, or not at all.
+func ReplaceWith(dir string, fill func(partial string) error) error {
+	partial := dir + partialSuffix
+	defer os.RemoveAll(partial)
+	if err := fill(partial); err != nil {
+		return err
 	}
 	replaced := dir + replacedSuffix
 	if err := os.RemoveAll(replaced); err != nil {
-		return nil, err
+		return err
 	}
 	if err := os.Rename(dir, replaced); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return err
 	}
 	if err := os.Rename(partial, dir); err != nil {
-		return nil, err
+		return err
 	}
 	if err := durable.Sync(filepath.Dir(dir)); err != nil {
-		return nil, fmt.Errorf("restore %s: %w", dir, err)
+		return fmt.Errorf("restore %s: %w", dir, err)
 	}
-	return nil, os.RemoveAll(replaced)
+	return os.RemoveAll(replaced)
 }
 
 // RemoveLeftovers removes what a crash in Replace or Mend has left beside dir. If that had moved dir away and put nothing in its place, it is put back.

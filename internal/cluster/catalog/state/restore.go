@@ -29,6 +29,9 @@ func (v *View) GetCheckpoints(req *wire.GetCheckpointsRequest) *wire.GetCheckpoi
 	if req.WithDamaged {
 		resp.Damaged = v.Damage.Encode()
 	}
+	if req.WithHolders {
+		resp.Holders = v.Placement.Map().UpWith(req.Shard)
+	}
 	for _, push := range req.Unreadable {
 		if v.Damage.GivenUp(push) {
 			resp.GivenUp = append(resp.GivenUp, push.Seq)

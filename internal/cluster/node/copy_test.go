@@ -1,0 +1,81 @@
+package node
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/spur-search/spur/internal/index/shard"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+func piecesOf(t *testing.T, engine *shard.Shard) (list []*wire.CopyPiece, err error) {
+	err = sendCopy(t.Context(), &engine.Folder, func(piece *wire.CopyPiece) error {
+		piece.Data = bytes.Clone(piece.Data)
+		list = append(list, piece)
+		return nil
+	})
+	return list, err
+}
+
+func replayed(list []*wire.CopyPiece) pieces {
+	return func() (*wire.CopyPiece, error) {
+		if len(list) == 0 {
+			return nil, io.EOF
+		}
+		piece := list[0]
+		list = list[1:]
+		return piece, nil
+	}
+}
+
+func TestACopyOpensAsItsSourceWas(t *testing.T) {
+	h := newTestHost(t)
+	source := openWith(t, h, "needle\n")
+	list, err := piecesOf(t, source)
+	require.NoError(t, err)
+	dir := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, receiveCopy(dir, replayed(list)))
+
+	copied, err := shard.Open(dir, h.feed.table)
+	require.NoError(t, err)
+	defer copied.Close()
+	require.Equal(t, source.Position(), copied.Position())
+	require.EqualValues(t, 1, copied.Stats().Blobs)
+	require.NoError(t, copied.Folder.Scrub(t.Context(), nil))
+}
+
+func TestABadFileIsNotSent(t *testing.T) {
+	h := newTestHost(t)
+	source := openWith(t, h, "needle\n")
+	_, err := piecesOf(t, source)
+	require.NoError(t, err)
+	segments, err := filepath.Glob(filepath.Join(h.dir, "*.seg"))
+	require.NoError(t, err)
+	data, err := os.ReadFile(segments[0])
+	require.NoError(t, err)
+	data[0] ^= 1
+	require.NoError(t, os.WriteFile(segments[0], data, 0o600))
+
+	_, err = piecesOf(t, source)
+	require.ErrorIs(t, err, shard.ErrDamaged)
+}
+
+func TestAMalformedCopyIsRefused(t *testing.T) {
+	file := []*wire.CopyPiece{{Name: "file", Size: 4}, {Data: []byte("ab")}, {Data: []byte("cd")}}
+	for name, list := range map[string][]*wire.CopyPiece{
+		"cut short":          file[:2],
+		"too long":           append(slices.Clone(file[:2]), &wire.CopyPiece{Data: []byte("cde")}),
+		"data with no name":  file[1:],
+		"a file in a file":   slices.Concat(file[:2], file),
+		"a file twice":       slices.Concat(file, file),
+		"outside the folder": {{Name: "../file"}},
+	} {
+		require.Error(t, receiveCopy(filepath.Join(t.TempDir(), "copy"), replayed(list)), name)
+	}
+}
