@@ -27,6 +27,25 @@ a second copy until the next merge.
 gives 0.979, and 13 of the 28 misses that we read are of that sort, so the most to gain is about 0.01. On 10 GB, where MRR is 0.968, 25 of the 30 that we read are. It would need another list for each name, or a name that is a variable
 in a million files would have them all read before the first result. Passes are what a page now pays for, so we left it.
 
+## Functions before methods
+
+`symbol:integrate` in SymPy put the public function last of 14 files, behind methods that call it.
+
+| Option | |
+|---|---|
+| A third class of definitions | Not built. It adds up to three passes to each search, and renumbers the keys of the cursors that cross an upgrade |
+| Demote a method when its file is read | Not built. The major list would still hold every `Close`, and all would be read before the first result |
+| Rank by how often a name is used | Not built. Every definition of a name has the same uses unless they are resolved, and a file's rank would change with others' pushes |
+| **A method is a minor definition, and isn't in the major list** | Chosen. The function is now first |
+
+A method is told by the start of its line: a receiver, `::` or an indent, and in JavaScript no keyword. So a function under Python's `if`, or in an indented C++ namespace, counts as a method too.
+Until an upgrade is finished, searches keep the old order, and take their major class from the list of all definitions.
+
+Methods now tie with constants and variables, and that has a price. On seven repositories (SymPy, Caddy, Fastify, Helix, Rails, Netty and curl; 141 MB), the MRR of 1,000 common names fell from 0.994 to 0.981. That of any name stayed 0.997.
+Of the eight misses that we read, six put a top-level variable or constant before a method. The judge counts any method as right, so it can't see the gain.
+In three alternating runs of `spur-lab bench rate` on a busy machine, a page took the shard process 0.69, 0.73 and 0.69 ms before, and 0.69, 0.72 and 0.80 after. In the last run every process took 13 to 17% more.
+A vendored file still goes first where only it defines the name in the case that was typed, as the order of classes requires.
+
 ## Private code
 
 A caller's private code ranks first, so it can't share tiers with public code: everyone would walk it. Blobs with no public location lie on shelves of their own, and a caller

@@ -179,7 +179,7 @@ func (f *file) classifyByJoinedName(grammar symbols.Grammar) {
 		if d.Grammar != grammar {
 			continue
 		}
-		class := f.query.ranking.Joined.OfDefinition(f.text[d.Start:d.End], d.Kind)
+		class := f.query.ranking.Joined.OfDefinition(f.text[d.Start:d.End], d.IsMajor(f.query.edition))
 		if class != rank.Other {
 			f.buffers.definitionClasses[i] = class
 		}
@@ -188,7 +188,7 @@ func (f *file) classifyByJoinedName(grammar symbols.Grammar) {
 
 func (f *file) classOfDefinition(term, i int) rank.Class {
 	d := f.definitions[i]
-	return f.query.namesOf(term).OfDefinition(f.text[d.Start:d.End], d.Kind)
+	return f.query.namesOf(term).OfDefinition(f.text[d.Start:d.End], d.IsMajor(f.query.edition))
 }
 
 func (f *file) classifyBySymbol(term int, grammar symbols.Grammar) {

@@ -80,7 +80,7 @@ func (f *file) findOwned(term int, grammar symbols.Grammar, on *account) {
 		named = named[1:]
 		line, counted = line+lines.CountIn(f.text[counted:d.Start]), d.Start
 		owned := ownedDefinition{
-			grammar: grammar, line: line, class: f.query.ranking.Terms[term].OfDefinition(f.text[d.Start:d.End], d.Kind),
+			grammar: grammar, line: line, class: f.query.ranking.Terms[term].OfDefinition(f.text[d.Start:d.End], d.IsMajor(f.query.edition)),
 			owner: f.query.fitOf(name.Owner, owners.Include), inModule: owners.InModule(),
 			hasEarlier: name.Earlier != "" && f.query.fitOf(name.Earlier, owners.IncludeAtAnyDepth) != noFit,
 		}

@@ -36,6 +36,16 @@ func (d Definition) IsIn(e edition.Edition) bool {
 // From the lowest up, the bits of a stored definition's last number are its kind, its grammar and its change.
 const kindBits, grammarBits = 3, 5
 
+// storedMethod is the stored kind of a function that is a method.
+const storedMethod = 0
+
+func storedKind(d symbols.Definition) uint64 {
+	if d.IsMethod {
+		return storedMethod
+	}
+	return uint64(d.Kind)
+}
+
 // Grammars is a set of grammars.
 type Grammars uint16
 
@@ -103,7 +113,7 @@ func appendDefinitions(dst []byte, definitions []Definition, offset int) []byte 
 	for _, d := range definitions {
 		dst = binary.AppendUvarint(dst, uint64(d.Start-offset))
 		dst = binary.AppendUvarint(dst, uint64(d.End-d.Start))
-		dst = binary.AppendUvarint(dst, uint64(d.Change)<<(grammarBits+kindBits)|uint64(d.Grammar)<<kindBits|uint64(d.Kind))
+		dst = binary.AppendUvarint(dst, uint64(d.Change)<<(grammarBits+kindBits)|uint64(d.Grammar)<<kindBits|storedKind(d.Definition))
 		offset = d.Start
 	}
 	return dst
@@ -147,6 +157,9 @@ func (st *stored) decodeDefinitions(d *definitionDecoder, stored []byte, spare i
 		if d.into != nil {
 			start := d.offset + int(d.start)
 			name := symbols.Definition{Start: start, End: start + int(length), Kind: symbols.Kind(tag % (1 << kindBits))}
+			if name.Kind == storedMethod {
+				name.Kind, name.IsMethod = symbols.Function, true
+			}
 			*d.into = append(*d.into, Definition{name, grammar, Change(change)})
 		}
 	}

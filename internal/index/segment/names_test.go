@@ -90,7 +90,7 @@ func TestALineWithTooManyStoredDefinitionsIsReadInPart(t *testing.T) {
 	doc := Doc{Text: bytes.Repeat([]byte("a,"), 2*symbols.MaxDefinitions)}
 	doc.RawSize, doc.Grammars = uint32(len(doc.Text)), GrammarsOf(symbols.C)|GrammarsOf(symbols.Go)
 	for start := 0; start < len(doc.Text); start += 2 {
-		doc.Definitions = append(doc.Definitions, Definition{Definition: symbols.Definition{Start: start, End: start + 1}, Grammar: symbols.C})
+		doc.Definitions = append(doc.Definitions, Definition{Definition: symbols.Definition{Start: start, End: start + 1, Kind: symbols.Variable}, Grammar: symbols.C})
 	}
 	s := write(t, []Doc{doc})
 	var read []Definition

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/pages"
 	"github.com/spur-search/spur/internal/index/segment/grams"
+	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
@@ -70,7 +71,7 @@ func appendNameSlots(dst []uint32, text []byte, definitions []Definition, offset
 
 func appendDefinitionSlots(dst []uint32, text []byte, definitions []Definition, offset int) []uint32 {
 	for _, d := range definitions {
-		dst = grams.AppendDefinitionSlots(dst, text[d.Start-offset:d.End-offset], d.Kind.IsMajor())
+		dst = grams.AppendDefinitionSlots(dst, text[d.Start-offset:d.End-offset], d.IsMajor(edition.Current))
 	}
 	return dst
 }

@@ -56,7 +56,7 @@ func (q *modelQuery) definitions(p *modelPlace, term int) (wanted []modelDefinit
 	for i, owners := range symbols.OwnersOf(key.grammar, edition.Current, content, found) {
 		d := found[i]
 		name, exact := string(content[d.Start:d.End]), rank.DefinesMinorExactly
-		if d.Kind.IsMajor() {
+		if d.IsMajor(edition.Current) {
 			exact = rank.DefinesExactly
 		}
 		class := q.classAmong(q.ranking.Terms[term].Defined, name, exact, q.Terms[term].Pattern.IgnoresCase())
@@ -110,7 +110,7 @@ func (q *modelQuery) joinedDefinitions(p *modelPlace) (wanted []modelDefinition)
 	}
 	content := q.contents[p.id].Bytes
 	for _, d := range symbols.Find(symbols.GrammarOf(p.class.Language), content, nil) {
-		class := map[bool]rank.Class{true: rank.Meant, false: rank.MeantMinor}[d.Kind.IsMajor()]
+		class := map[bool]rank.Class{true: rank.Meant, false: rank.MeantMinor}[d.IsMajor(edition.Current)]
 		if q.classAmong(q.ranking.Joined.Defined, string(content[d.Start:d.End]), class, !q.ExactCase) == class {
 			wanted = append(wanted, modelDefinition{uint32(bytes.Count(content[:d.Start], []byte("\n")) + 1), class})
 		}

@@ -3,7 +3,7 @@ package rank
 // Class is the major part of a file's rank. Lower is better.
 type Class uint8
 
-// The classes. A major definition is one whose symbols.Kind says so.
+// The classes. symbols.Definition says which definitions are major.
 const (
 	// Meant is a file with a major definition of the name that the query's words join into, such as
 	// SkipList, and MeantMinor one with another. A qualified name is Meant where its earlier parts fit too.

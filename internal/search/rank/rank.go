@@ -10,7 +10,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/spur-search/spur/internal/search/query"
-	"github.com/spur-search/spur/internal/search/symbols"
 )
 
 // Ranking is what a query's classes depend on.
@@ -140,12 +139,12 @@ func mayBeginAlike(text []byte, name string) bool {
 }
 
 // OfDefinition returns the class that a definition of a name gives. For a term that isn't symbol:, a match must cover it.
-func (n *Names) OfDefinition(name []byte, kind symbols.Kind) Class {
+func (n *Names) OfDefinition(name []byte, isMajor bool) Class {
 	class := DefinesExactly
 	if n.isJoined {
 		class = Meant
 	}
-	if !kind.IsMajor() {
+	if !isMajor {
 		class++ // Each class of major definitions is followed by that of minor ones.
 	}
 	return n.classOf(name, n.Defined, class)

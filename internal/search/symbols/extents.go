@@ -199,9 +199,9 @@ func (w *extentWalk) isPastDeclaration(d *openDefinition, isDedented bool) bool 
 		isBodilessMember := len(w.open) > 1 && w.kind != '{'
 		return w.grammar != C || d.kind != Function || d.hadBody || isBodilessMember
 	case ',': // It may also stand between type arguments, or between base classes.
-		return !d.kind.IsMajor() && (isDedented || w.isAtDefinition())
+		return !d.kind.hasBody() && (isDedented || w.isAtDefinition())
 	case '}': // It may also end a constructor's member{value}.
-		return d.kind.IsMajor() && !isAnyOf(w.kind, '{', ',', '>')
+		return d.kind.hasBody() && !isAnyOf(w.kind, '{', ',', '>')
 	}
 	return false
 }

@@ -321,7 +321,7 @@ func (l *lexer) define(t token, kind Kind) {
 	}
 	isRepeat := len(l.found) > l.foundEarlier && l.found[len(l.found)-1].Start == t.start
 	if !isRepeat && len(l.found) < l.foundEarlier+mostFound {
-		l.found = append(l.found, Definition{t.start, t.end, kind})
+		l.found = append(l.found, Definition{Start: t.start, End: t.end, Kind: kind})
 	}
 }
 

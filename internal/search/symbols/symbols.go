@@ -19,6 +19,8 @@ type Definition struct {
 	// Start and End delimit the name's bytes in the text. The name has 1 to 255 bytes, and lies within one line.
 	Start, End int
 	Kind       Kind
+	// IsMethod marks a Function that belongs to a type, or is nested.
+	IsMethod bool
 }
 
 // Kind says what a definition defines. The numbers are stable.
@@ -35,8 +37,8 @@ const (
 	Property Kind = 7 // a function in a JavaScript object or interface, or one of Ruby's attributes
 )
 
-// IsMajor reports the kinds that a search for a name most likely means. The others often only rename one of those, as const A = lib.A does.
-func (k Kind) IsMajor() bool { return k == Function || k == Type || k == Macro }
+// hasBody reports the kinds that define something of their own. The others give a name to a value.
+func (k Kind) hasBody() bool { return k == Function || k == Type || k == Macro }
 
 func (k Kind) String() string {
 	switch k {
@@ -174,5 +176,6 @@ func find(g Grammar, e edition.Edition, text []byte, into []Definition) (found [
 	added := l.found[len(into):]
 	slices.SortStableFunc(added, func(a, b Definition) int { return cmp.Compare(a.Start, b.Start) })
 	added = slices.CompactFunc(added, func(a, b Definition) bool { return a.Start == b.Start })
+	markMethods(g, text, added)
 	return l.found[:len(into)+min(len(added), MaxDefinitions)], l.editionMattered
 }
