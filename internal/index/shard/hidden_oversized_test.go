@@ -90,6 +90,7 @@ func requireOversizedFilesAreNotEachTested(t *testing.T, source string) {
 // The model tests each file by itself.
 func TestOversizedFilesCountTheSameByRepositoryAsOneByOne(t *testing.T) {
 	tier.Integration(t)
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	w := newWorld(t, 1)
 	everything := access.Reader{Admin: true}

@@ -25,6 +25,7 @@ func TestALostStarAddsLittleWorkToACommonWord(t *testing.T) {
 
 func TestRandomHistoriesWithDemotionsAgreeWithTheModel(t *testing.T) {
 	tier.Integration(t)
+	t.Parallel()
 	demoted := 0
 	for seed := range uint64(tier.Size(8, 3)) {
 		h := newHistory(t, seed)

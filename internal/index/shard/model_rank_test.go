@@ -132,9 +132,12 @@ func (q *modelQuery) classOfWords(id blob.ID, term int) rank.Class {
 }
 
 func (q *modelQuery) classOfWordsIn(line []byte, term int) rank.Class {
-	class := rank.Other
-	for _, match := range q.regexps[term].FindAllIndex(line, -1) {
-		for _, word := range wordPattern.FindAllIndex(line, -1) {
+	class, matches := rank.Other, q.regexps[term].FindAllIndex(line, -1)
+	if len(matches) == 0 {
+		return class
+	}
+	for _, word := range wordPattern.FindAllIndex(line, -1) {
+		for _, match := range matches {
 			if match[0] <= word[0] && word[1] <= match[1] {
 				own := q.classAmong(q.ranking.Terms[term].Words, string(line[word[0]:word[1]]), rank.WordExactly, q.Terms[term].Pattern.IgnoresCase())
 				class = min(class, own)

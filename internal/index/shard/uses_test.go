@@ -36,6 +36,7 @@ func TestEachLocationUsesNamesByItsOwnLanguage(t *testing.T) {
 
 func TestUsesComeWholeInPiecesOfAnySize(t *testing.T) {
 	tier.Integration(t)
+	t.Parallel()
 	var text strings.Builder
 	text.WriteString("/*\n" + strings.Repeat("alpha, in a comment of several blocks\n", 1000) + "*/\n")
 	for i := range 300 {
