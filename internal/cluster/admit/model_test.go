@@ -131,6 +131,32 @@ func (o outcome) String() string {
 		quantile(o.good, 0.99), o.longestQueued.Round(time.Millisecond), o.late, len(o.refusals), quantile(o.refusals, 0.5), o.pushed)
 }
 
+// turn orders a search or a pusher among those that would act at one instant. The scheduler would order them by chance, and
+// the outcome of a scene would then differ from run to run. Each acts only at its own nanosecond of a short cycle.
+type turn int64
+
+// Each kind of sender numbers its turns from 0.
+const (
+	ordinaryTurn turn = iota
+	earlierTurn
+	flooderTurn
+	agentTurn
+	pusherTurn
+	turnKinds
+)
+
+// turnCycle has a nanosecond for each search that can be in flight.
+const turnCycle = 4096 * turnKinds
+
+func turnOf(kind turn, number int) turn { return (kind + turn(number)*turnKinds) % turnCycle }
+
+// sleep lasts until the first turn after some time.
+func (own turn) sleep(least time.Duration) {
+	least = max(0, least)
+	ends := turn(time.Now().Add(least).UnixNano()) % turnCycle
+	time.Sleep(least + time.Duration((own+turnCycle-ends)%turnCycle))
+}
+
 const calmTime, briefRound = 2 * time.Second, 25 * time.Millisecond
 
 func (s scene) play(t *testing.T) (played outcome) {
@@ -140,19 +166,19 @@ func (s scene) play(t *testing.T) (played outcome) {
 		ctx, cancel := context.WithTimeout(t.Context(), calmTime+s.length)
 		defer cancel()
 		var all sync.WaitGroup
-		m.offer(&all, s.before, calmTime, func(i int) { m.search(i, user(fmt.Sprint("earlier", i)), 0, new(outcome)) })
+		m.offer(&all, s.before, calmTime, func(i int) { m.search(earlierTurn, i, user(fmt.Sprint("earlier", i)), 0, new(outcome)) })
 		if s.event != nil {
 			m.locked(func() { s.event(m) })
 		}
 		for i := range s.flooders * s.connections {
 			all.Go(func() {
 				for ctx.Err() == nil {
-					m.search(i, user(fmt.Sprint("flooder", i%s.flooders)), s.floodWork, new(outcome))
+					m.search(flooderTurn, i, user(fmt.Sprint("flooder", i%s.flooders)), s.floodWork, new(outcome))
 				}
 			})
 		}
 		all.Go(func() {
-			m.offer(&all, s.agents, s.length, func(i int) { m.search(i, user(fmt.Sprint("agent", i%30)), 0, new(outcome)) })
+			m.offer(&all, s.agents, s.length, func(i int) { m.search(agentTurn, i, user(fmt.Sprint("agent", i%30)), 0, new(outcome)) })
 		})
 		for i := range m.queues {
 			all.Go(func() { m.push(ctx, i) })
@@ -162,7 +188,7 @@ func (s scene) play(t *testing.T) (played outcome) {
 			if s.users > 0 {
 				name %= s.users
 			}
-			m.search(i, user(fmt.Sprint(name)), 0, &m.outcome)
+			m.search(ordinaryTurn, i, user(fmt.Sprint(name)), 0, &m.outcome)
 		})
 		all.Wait()
 		time.Sleep(2 * time.Second)
@@ -220,8 +246,10 @@ func (m *model) offer(all *sync.WaitGroup, perSecond int, length time.Duration, 
 
 // push sends a gateway's pushes, each when it is due and the last has had its turn.
 func (m *model) push(ctx context.Context, gateway int) {
-	due := time.Now()
+	own, due := turnOf(pusherTurn, gateway), time.Now()
+	own.sleep(0)
 	for m.pushes > 0 && m.queues[gateway].AwaitPushTurn(ctx) == nil && ctx.Err() == nil {
+		own.sleep(0)
 		m.book(&m.cores[gateway], m.gateway.push)
 		m.book(&m.catalog, m.catalog.push)
 		for i := range m.shards {
@@ -230,12 +258,14 @@ func (m *model) push(ctx context.Context, gateway int) {
 		m.locked(func() { m.pushed, m.pushedAt = m.pushed+1, append(m.pushedAt, time.Since(m.calmEnds)) })
 		gap := time.Second * time.Duration(m.gateways) / time.Duration(m.pushes)
 		due = due.Add(gap)
-		time.Sleep(max(gap/4, time.Until(due)))
+		own.sleep(max(gap/4, time.Until(due)))
 	}
 }
 
 // search is ordinary unless it has further work.
-func (m *model) search(number int, caller Caller, further time.Duration, counts *outcome) {
+func (m *model) search(kind turn, number int, caller Caller, further time.Duration, counts *outcome) {
+	own := turnOf(kind, number)
+	own.sleep(0)
 	gateway, began := number%m.gateways, time.Now()
 	if further == 0 && number/m.gateways%10 == 0 {
 		further = m.laterRound
@@ -243,6 +273,7 @@ func (m *model) search(number int, caller Caller, further time.Duration, counts 
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	ticket, err := m.queues[gateway].Enter(ctx, caller, Need{Work: 2 * time.Millisecond, Begins: true})
+	own.sleep(0)
 	if err != nil {
 		m.locked(func() {
 			counts.refusals = append(counts.refusals, time.Since(began))
@@ -256,23 +287,24 @@ func (m *model) search(number int, caller Caller, further time.Duration, counts 
 		return m.book(&m.cores[gateway], m.gateway.search/3) + m.book(&m.links[gateway], m.link.search/3)
 	}
 	begin := passGateway() + m.book(&m.catalog, m.catalog.search)
-	time.Sleep(begin)
+	own.sleep(begin)
 	if m.isNarrow() {
 		further = 0
-		m.narrowRound(ticket, number, begin, passGateway())
+		m.narrowRound(own, ticket, number, begin, passGateway())
 	} else {
-		m.round(gateway, ticket, begin, passGateway(), 0, deadline)
+		m.round(own, gateway, ticket, begin, passGateway(), 0, deadline)
 	}
 	if further > 0 {
 		ticket.Settle(2 * time.Millisecond)
 		ctx, cancel := context.WithTimeout(context.Background(), time.Until(deadline)/2)
 		defer cancel()
 		err = ticket.Reserve(ctx, Need{Work: further * time.Duration(m.machines), Background: further > briefRound})
+		own.sleep(0)
 		if err == nil {
-			m.round(gateway, ticket, begin, 0, further, deadline)
+			m.round(own, gateway, ticket, begin, 0, further, deadline)
 		}
 	}
-	time.Sleep(passGateway())
+	own.sleep(passGateway())
 	m.locked(func() {
 		counts.longestQueued = max(counts.longestQueued, queued)
 		if err == nil && time.Now().Before(deadline) {
@@ -288,15 +320,15 @@ func (m *model) isNarrow() (narrow bool) {
 	return narrow
 }
 
-func (m *model) narrowRound(ticket *Ticket, number int, begin, way time.Duration) {
+func (m *model) narrowRound(own turn, ticket *Ticket, number int, begin, way time.Duration) {
 	delay := way + m.book(&m.shards[m.machines/2+number%(m.machines/2)], m.shard.search)
 	m.locked(func() { delay += m.distance })
-	time.Sleep(delay)
+	own.sleep(delay)
 	ticket.Observe(Delays{Catalog: begin, Shards: delay, Slowest: delay})
 }
 
 // round asks every machine, and reports as a searcher does. Further work has low priority, and so has all of a heavy caller's.
-func (m *model) round(gateway int, ticket *Ticket, begin, way, further time.Duration, deadline time.Time) {
+func (m *model) round(own turn, gateway int, ticket *Ticket, begin, way, further time.Duration, deadline time.Time) {
 	var delays, waits []time.Duration
 	last, lowEnds := m.machines-1, make([]time.Duration, m.machines)
 	inLane := 0
@@ -331,7 +363,7 @@ func (m *model) round(gateway int, ticket *Ticket, begin, way, further time.Dura
 			longest = delays[last]
 		}
 	})
-	time.Sleep(min(longest+m.shard.search+m.disk.search+m.hidden, time.Until(deadline)))
+	own.sleep(min(longest+m.shard.search+m.disk.search+m.hidden, time.Until(deadline)))
 	var lowWait time.Duration
 	for waiting := true; waiting && time.Now().Before(deadline); {
 		m.locked(func() {
@@ -342,7 +374,7 @@ func (m *model) round(gateway int, ticket *Ticket, begin, way, further time.Dura
 			}
 		})
 		if waiting {
-			time.Sleep(2 * time.Millisecond)
+			own.sleep(2 * time.Millisecond)
 		}
 	}
 	m.locked(func() { s := &m.shards[0]; lowWait = s.low() + min(4*s.low(), s.high*s.low()/time.Millisecond) })
