@@ -294,3 +294,19 @@ Pausing the sole replica, or one of the two etcd members, for 0.9 s or more does
 
 - It took all of a blob's locations to be on one shard. The record now lists the spread blobs, and a missing shard excuses any of their locations. It can't tell which shard an alias is on, so those don't count towards the number of missing shards.
 - It expected a full push without dates to keep the stored ones. A repair trusts no tree, [by design](dates.md), and the API's page now says so. Where data may be lost, the load's full pushes now give each file a date, and those are judged exactly.
+
+## Scenes that the scheduler ordered
+
+The scenes of overload run on a virtual clock with fixed seeds, and yet 29 of 78 ended differently from run to run. Searches that woke at one instant drew from one random source, in the scheduler's order.
+None was seen to fail, but three bounds were near.
+
+| Scene | Runs | Range | Bound |
+|---|---|---|---|
+| Noisy machines, good answers | 40 | 6,561 to 7,658 | over 6,300 |
+| A sick machine, refusals | 120 | 0 to 13 | under 30 |
+| Narrow searches beside one full machine, late answers | 30 | 66 to 141 | under 450 |
+
+Each search now acts only at its own nanosecond of a cycle of 20 µs, and every scene gave the same outcome in four runs.
+We meant to lower the last bound to the 180 that it once was. But the fixed order gives 198, so 180 had held by chance, and the bound stays.
+
+To repeat such tests cheaply, we built them with an overlay that sets the runtime's `randomizeScheduler`. That shuffles goroutines as the race detector does, at none of its cost.
