@@ -1022,7 +1022,7 @@ components:
       required: [events, cursor, more, partial_reasons, withheld, lag]
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
-        cursor: {type: string, description: "Goes on after this page, and past the events of withheld, damaged and unreadable histories."}
+        cursor: {type: string, description: "Goes on after this page. It keeps the places of 100 withheld or damaged histories, and passes those that are unreadable."}
         more: {type: boolean, description: Later events have arrived already.}
         earlier: {type: boolean, description: "newest has passed over some events."}
         partial_reasons: {$ref: "#/components/schemas/Reasons"}

@@ -84,7 +84,7 @@ type Events struct {
 	// Earlier says that Newest has passed over some events.
 	Earlier        bool     `json:"earlier,omitzero"`
 	PartialReasons []string `json:"partial_reasons"`
-	// Withheld and Damaged name the histories whose events the cursor has passed over.
+	// Withheld and Damaged name the histories whose events must wait. The cursor keeps the places of MaxWithheld of them.
 	Withheld       []string `json:"withheld"`
 	Damaged        []string `json:"damaged,omitempty"`
 	DamagedRepos   int      `json:"damaged_repos,omitzero"`

@@ -46,7 +46,7 @@ type follower struct {
 	cursor string
 	// notes are those of the last page, which aren't repeated.
 	notes []string
-	// hasGap says that some page has passed over a history.
+	// hasGap says that the last page has left a history out.
 	hasGap bool
 }
 
@@ -61,8 +61,8 @@ Without that file, it begins where the watch was made. It waits out an outage, a
 With --exec, sh runs COMMAND for each event, with the event on stdin as a line of JSON, until that succeeds.
 After a crash an event may come twice, with the same id.
 
-With --once it ends when it has caught up, or at the first failure. Its exit status is 2 if it failed, or passed
-over a history that is withheld or damaged, and otherwise 0.`,
+With --once it ends when it has caught up, or at the first failure. Its exit status is 2 if it failed, or if
+a history is withheld or damaged, and otherwise 0. That history's events come in a later run.`,
 		Example: `  spur watch follow k3v7q2mzx4a6bd5c --state keys.cursor
   spur watch follow k3v7q2mzx4a6bd5c --state keys.cursor --exec 'curl -fsS --json @- "$WEBHOOK"'`,
 		Args: cobra.ExactArgs(1),
@@ -166,7 +166,7 @@ func (f *follower) givePage(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	covered := present.OfEvents(page)
-	f.hasGap = f.hasGap || errors.Is(outcome{1, covered}.status(), exitError)
+	f.hasGap = errors.Is(outcome{1, covered}.status(), exitError)
 	for _, event := range page.Events {
 		if err := f.give(ctx, &event); err != nil {
 			return false, err

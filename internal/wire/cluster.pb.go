@@ -818,6 +818,8 @@ type BeginResponse struct {
 	Confirms bool `protobuf:"varint,301,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	// With type:diff: the first repositories in scope whose histories the caller may read, and which are withheld.
 	WithheldHistories []string `protobuf:"bytes,700,rep,name=withheld_histories,json=withheldHistories,proto3" json:"withheld_histories,omitempty"`
+	// The ids of all of those histories, and of the damaged ones.
+	UnsearchedHistories []uint32 `protobuf:"varint,720,rep,packed,name=unsearched_histories,json=unsearchedHistories,proto3" json:"unsearched_histories,omitempty"`
 	// A sharding.Spread, as of head.
 	Spread        []byte `protobuf:"bytes,664,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1032,6 +1034,13 @@ func (x *BeginResponse) GetConfirms() bool {
 func (x *BeginResponse) GetWithheldHistories() []string {
 	if x != nil {
 		return x.WithheldHistories
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetUnsearchedHistories() []uint32 {
+	if x != nil {
+		return x.UnsearchedHistories
 	}
 	return nil
 }
@@ -5592,7 +5601,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
-	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xed\x06\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xa1\a\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -5623,7 +5632,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x124\n" +
 	"\vprovisional\x18\xac\x02 \x01(\v2\x11.spur.ProvisionalR\vprovisional\x12\x1b\n" +
 	"\bconfirms\x18\xad\x02 \x01(\bR\bconfirms\x12.\n" +
-	"\x12withheld_histories\x18\xbc\x05 \x03(\tR\x11withheldHistories\x12\x17\n" +
+	"\x12withheld_histories\x18\xbc\x05 \x03(\tR\x11withheldHistories\x122\n" +
+	"\x14unsearched_histories\x18\xd0\x05 \x03(\rR\x13unsearchedHistories\x12\x17\n" +
 	"\x06spread\x18\x98\x05 \x01(\fR\x06spread\"W\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +

@@ -76,7 +76,7 @@ func (x CountRequest_By) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CountRequest_By.Descriptor instead.
 func (CountRequest_By) EnumDescriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{24, 0}
+	return file_search_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // View is a query, with who asks and when.
@@ -423,10 +423,64 @@ func (x *Arrival) GetKey() []byte {
 	return nil
 }
 
-// Arrivals is the range (after, through].
+// WatchPlace says how far a watch has been read.
+type WatchPlace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After *Arrival               `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// The histories that have been read less far, because they were withheld or damaged as the rest went on.
+	Behind        map[uint32]*Arrival `protobuf:"bytes,2,rep,name=behind,proto3" json:"behind,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchPlace) Reset() {
+	*x = WatchPlace{}
+	mi := &file_search_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchPlace) ProtoMessage() {}
+
+func (x *WatchPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_search_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchPlace.ProtoReflect.Descriptor instead.
+func (*WatchPlace) Descriptor() ([]byte, []int) {
+	return file_search_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WatchPlace) GetAfter() *Arrival {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *WatchPlace) GetBehind() map[uint32]*Arrival {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
+}
+
+// Arrivals has the patches that follow a place, through a last one.
 type Arrivals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         *Arrival               `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Read          *WatchPlace            `protobuf:"bytes,1,opt,name=read,proto3" json:"read,omitempty"`
 	Through       *Arrival               `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -434,7 +488,7 @@ type Arrivals struct {
 
 func (x *Arrivals) Reset() {
 	*x = Arrivals{}
-	mi := &file_search_proto_msgTypes[2]
+	mi := &file_search_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +500,7 @@ func (x *Arrivals) String() string {
 func (*Arrivals) ProtoMessage() {}
 
 func (x *Arrivals) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[2]
+	mi := &file_search_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,12 +513,12 @@ func (x *Arrivals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrivals.ProtoReflect.Descriptor instead.
 func (*Arrivals) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{2}
+	return file_search_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Arrivals) GetAfter() *Arrival {
+func (x *Arrivals) GetRead() *WatchPlace {
 	if x != nil {
-		return x.After
+		return x.Read
 	}
 	return nil
 }
@@ -481,15 +535,15 @@ type WatchCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Watch string                 `protobuf:"bytes,1,opt,name=watch,proto3" json:"watch,omitempty"`
 	// The Cluster.History that the epoch belongs to.
-	History       uint64   `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
-	After         *Arrival `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	History       uint64      `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
+	Read          *WatchPlace `protobuf:"bytes,4,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchCursor) Reset() {
 	*x = WatchCursor{}
-	mi := &file_search_proto_msgTypes[3]
+	mi := &file_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +555,7 @@ func (x *WatchCursor) String() string {
 func (*WatchCursor) ProtoMessage() {}
 
 func (x *WatchCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[3]
+	mi := &file_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +568,7 @@ func (x *WatchCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchCursor.ProtoReflect.Descriptor instead.
 func (*WatchCursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{3}
+	return file_search_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WatchCursor) GetWatch() string {
@@ -531,9 +585,9 @@ func (x *WatchCursor) GetHistory() uint64 {
 	return 0
 }
 
-func (x *WatchCursor) GetAfter() *Arrival {
+func (x *WatchCursor) GetRead() *WatchPlace {
 	if x != nil {
-		return x.After
+		return x.Read
 	}
 	return nil
 }
@@ -554,7 +608,7 @@ type RefScope struct {
 
 func (x *RefScope) Reset() {
 	*x = RefScope{}
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +620,7 @@ func (x *RefScope) String() string {
 func (*RefScope) ProtoMessage() {}
 
 func (x *RefScope) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[4]
+	mi := &file_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +633,7 @@ func (x *RefScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefScope.ProtoReflect.Descriptor instead.
 func (*RefScope) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{4}
+	return file_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RefScope) GetSelected() []byte {
@@ -614,7 +668,7 @@ type RefTerm struct {
 
 func (x *RefTerm) Reset() {
 	*x = RefTerm{}
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +680,7 @@ func (x *RefTerm) String() string {
 func (*RefTerm) ProtoMessage() {}
 
 func (x *RefTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[5]
+	mi := &file_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +693,7 @@ func (x *RefTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefTerm.ProtoReflect.Descriptor instead.
 func (*RefTerm) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{5}
+	return file_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RefTerm) GetIds() []byte {
@@ -660,7 +714,7 @@ type OpeningRepo struct {
 
 func (x *OpeningRepo) Reset() {
 	*x = OpeningRepo{}
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +726,7 @@ func (x *OpeningRepo) String() string {
 func (*OpeningRepo) ProtoMessage() {}
 
 func (x *OpeningRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[6]
+	mi := &file_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +739,7 @@ func (x *OpeningRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRepo.ProtoReflect.Descriptor instead.
 func (*OpeningRepo) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{6}
+	return file_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpeningRepo) GetId() uint32 {
@@ -713,7 +767,7 @@ type FiledRepo struct {
 
 func (x *FiledRepo) Reset() {
 	*x = FiledRepo{}
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +779,7 @@ func (x *FiledRepo) String() string {
 func (*FiledRepo) ProtoMessage() {}
 
 func (x *FiledRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[7]
+	mi := &file_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +792,7 @@ func (x *FiledRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FiledRepo.ProtoReflect.Descriptor instead.
 func (*FiledRepo) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{7}
+	return file_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FiledRepo) GetId() uint32 {
@@ -767,7 +821,7 @@ type RepoSet struct {
 
 func (x *RepoSet) Reset() {
 	*x = RepoSet{}
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +833,7 @@ func (x *RepoSet) String() string {
 func (*RepoSet) ProtoMessage() {}
 
 func (x *RepoSet) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[8]
+	mi := &file_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +846,7 @@ func (x *RepoSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoSet.ProtoReflect.Descriptor instead.
 func (*RepoSet) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{8}
+	return file_search_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RepoSet) GetRepos() []byte {
@@ -822,7 +876,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +888,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[9]
+	mi := &file_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +901,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{9}
+	return file_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Caller) GetAdmin() bool {
@@ -913,7 +967,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +979,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[10]
+	mi := &file_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +992,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{10}
+	return file_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SearchRequest) GetView() *View {
@@ -1079,7 +1133,7 @@ type Scans struct {
 
 func (x *Scans) Reset() {
 	*x = Scans{}
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1145,7 @@ func (x *Scans) String() string {
 func (*Scans) ProtoMessage() {}
 
 func (x *Scans) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[11]
+	mi := &file_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1158,7 @@ func (x *Scans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scans.ProtoReflect.Descriptor instead.
 func (*Scans) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{11}
+	return file_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Scans) GetAnswered() []uint32 {
@@ -1151,7 +1205,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1217,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[12]
+	mi := &file_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1230,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{12}
+	return file_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SearchResponse) GetAnswered() []uint32 {
@@ -1245,7 +1299,7 @@ type Hit struct {
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1311,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[13]
+	mi := &file_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1324,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{13}
+	return file_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hit) GetKey() []byte {
@@ -1319,7 +1373,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1385,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[14]
+	mi := &file_search_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1398,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{14}
+	return file_search_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Work) GetCandidates() uint64 {
@@ -1456,7 +1510,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1522,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[15]
+	mi := &file_search_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1535,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{15}
+	return file_search_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Load) GetCores() float64 {
@@ -1532,7 +1586,7 @@ type Detail struct {
 
 func (x *Detail) Reset() {
 	*x = Detail{}
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1598,7 @@ func (x *Detail) String() string {
 func (*Detail) ProtoMessage() {}
 
 func (x *Detail) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[16]
+	mi := &file_search_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1611,7 @@ func (x *Detail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detail.ProtoReflect.Descriptor instead.
 func (*Detail) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{16}
+	return file_search_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Detail) GetMaxLines() uint32 {
@@ -1601,7 +1655,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1667,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[17]
+	mi := &file_search_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1680,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{17}
+	return file_search_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchRequest) GetView() *View {
@@ -1688,7 +1742,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1754,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[18]
+	mi := &file_search_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1767,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{18}
+	return file_search_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Want) GetShard() uint32 {
@@ -1820,7 +1874,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1886,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[19]
+	mi := &file_search_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1899,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{19}
+	return file_search_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Pending) GetLines() []byte {
@@ -1875,7 +1929,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1941,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[20]
+	mi := &file_search_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1954,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{20}
+	return file_search_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchResponse) GetAnswered() []uint32 {
@@ -1950,7 +2004,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2016,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[21]
+	mi := &file_search_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2029,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{21}
+	return file_search_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *File) GetBlob() []byte {
@@ -2054,7 +2108,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2120,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[22]
+	mi := &file_search_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2133,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{22}
+	return file_search_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Location) GetRepo() uint32 {
@@ -2151,7 +2205,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2217,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[23]
+	mi := &file_search_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2230,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{23}
+	return file_search_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reading) GetPart() uint32 {
@@ -2212,7 +2266,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2278,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[24]
+	mi := &file_search_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2291,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{24}
+	return file_search_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountRequest) GetView() *View {
@@ -2307,7 +2361,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2373,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[25]
+	mi := &file_search_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2386,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{25}
+	return file_search_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CountResponse) GetAnswered() []uint32 {
@@ -2396,7 +2450,7 @@ type ShardCount struct {
 
 func (x *ShardCount) Reset() {
 	*x = ShardCount{}
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2462,7 @@ func (x *ShardCount) String() string {
 func (*ShardCount) ProtoMessage() {}
 
 func (x *ShardCount) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[26]
+	mi := &file_search_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2475,7 @@ func (x *ShardCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCount.ProtoReflect.Descriptor instead.
 func (*ShardCount) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{26}
+	return file_search_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardCount) GetShard() uint32 {
@@ -2462,7 +2516,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2528,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[27]
+	mi := &file_search_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2541,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{27}
+	return file_search_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Group) GetId() uint32 {
@@ -2554,7 +2608,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_search_proto_msgTypes[28]
+	mi := &file_search_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2620,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[28]
+	mi := &file_search_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2633,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{28}
+	return file_search_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LookupRequest) GetEpoch() uint64 {
@@ -2657,7 +2711,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_search_proto_msgTypes[29]
+	mi := &file_search_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2723,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[29]
+	mi := &file_search_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2736,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{29}
+	return file_search_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LookupResponse) GetAnswered() []uint32 {
@@ -2727,7 +2781,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_search_proto_msgTypes[30]
+	mi := &file_search_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2793,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[30]
+	mi := &file_search_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2806,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{30}
+	return file_search_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Found) GetBlob() []byte {
@@ -2827,7 +2881,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_search_proto_msgTypes[31]
+	mi := &file_search_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2893,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[31]
+	mi := &file_search_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2906,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{31}
+	return file_search_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DigestRequest) GetEpoch() uint64 {
@@ -2907,7 +2961,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_search_proto_msgTypes[32]
+	mi := &file_search_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +2973,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[32]
+	mi := &file_search_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +2986,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{32}
+	return file_search_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DigestResponse) GetAnswered() []uint32 {
@@ -2962,7 +3016,7 @@ type RepoDigest struct {
 
 func (x *RepoDigest) Reset() {
 	*x = RepoDigest{}
-	mi := &file_search_proto_msgTypes[33]
+	mi := &file_search_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3028,7 @@ func (x *RepoDigest) String() string {
 func (*RepoDigest) ProtoMessage() {}
 
 func (x *RepoDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[33]
+	mi := &file_search_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3041,7 @@ func (x *RepoDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepoDigest.ProtoReflect.Descriptor instead.
 func (*RepoDigest) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{33}
+	return file_search_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RepoDigest) GetShard() uint32 {
@@ -3052,7 +3106,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_search_proto_msgTypes[34]
+	mi := &file_search_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3118,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[34]
+	mi := &file_search_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3131,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{34}
+	return file_search_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Cursor) GetCluster() string {
@@ -3216,7 +3270,7 @@ type ExportCursor struct {
 
 func (x *ExportCursor) Reset() {
 	*x = ExportCursor{}
-	mi := &file_search_proto_msgTypes[35]
+	mi := &file_search_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3282,7 @@ func (x *ExportCursor) String() string {
 func (*ExportCursor) ProtoMessage() {}
 
 func (x *ExportCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[35]
+	mi := &file_search_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3295,7 @@ func (x *ExportCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportCursor.ProtoReflect.Descriptor instead.
 func (*ExportCursor) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{35}
+	return file_search_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ExportCursor) GetSearch() *Cursor {
@@ -3316,7 +3370,7 @@ type ExportPlace struct {
 
 func (x *ExportPlace) Reset() {
 	*x = ExportPlace{}
-	mi := &file_search_proto_msgTypes[36]
+	mi := &file_search_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3382,7 @@ func (x *ExportPlace) String() string {
 func (*ExportPlace) ProtoMessage() {}
 
 func (x *ExportPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[36]
+	mi := &file_search_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3395,7 @@ func (x *ExportPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPlace.ProtoReflect.Descriptor instead.
 func (*ExportPlace) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{36}
+	return file_search_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExportPlace) GetAfter() []byte {
@@ -3387,7 +3441,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_search_proto_msgTypes[37]
+	mi := &file_search_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3453,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_search_proto_msgTypes[37]
+	mi := &file_search_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3466,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_search_proto_rawDescGZIP(), []int{37}
+	return file_search_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Census) GetFiles() uint64 {
@@ -3491,14 +3545,21 @@ const file_search_proto_rawDesc = "" +
 	"\aArrival\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"X\n" +
-	"\bArrivals\x12#\n" +
-	"\x05after\x18\x01 \x01(\v2\r.spur.ArrivalR\x05after\x12'\n" +
-	"\athrough\x18\x02 \x01(\v2\r.spur.ArrivalR\athrough\"b\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\xb1\x01\n" +
+	"\n" +
+	"WatchPlace\x12#\n" +
+	"\x05after\x18\x01 \x01(\v2\r.spur.ArrivalR\x05after\x124\n" +
+	"\x06behind\x18\x02 \x03(\v2\x1c.spur.WatchPlace.BehindEntryR\x06behind\x1aH\n" +
+	"\vBehindEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12#\n" +
+	"\x05value\x18\x02 \x01(\v2\r.spur.ArrivalR\x05value:\x028\x01\"Y\n" +
+	"\bArrivals\x12$\n" +
+	"\x04read\x18\x01 \x01(\v2\x10.spur.WatchPlaceR\x04read\x12'\n" +
+	"\athrough\x18\x02 \x01(\v2\r.spur.ArrivalR\athrough\"c\n" +
 	"\vWatchCursor\x12\x14\n" +
 	"\x05watch\x18\x01 \x01(\tR\x05watch\x12\x18\n" +
-	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12#\n" +
-	"\x05after\x18\x03 \x01(\v2\r.spur.ArrivalR\x05after\"r\n" +
+	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12$\n" +
+	"\x04read\x18\x04 \x01(\v2\x10.spur.WatchPlaceR\x04read\"r\n" +
 	"\bRefScope\x12\x1a\n" +
 	"\bselected\x18\x01 \x01(\fR\bselected\x12%\n" +
 	"\x0eother_defaults\x18\x02 \x01(\bR\rotherDefaults\x12#\n" +
@@ -3808,113 +3869,118 @@ func file_search_proto_rawDescGZIP() []byte {
 }
 
 var file_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_search_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_search_proto_goTypes = []any{
 	(CountRequest_By)(0),   // 0: spur.CountRequest.By
 	(*View)(nil),           // 1: spur.View
 	(*Arrival)(nil),        // 2: spur.Arrival
-	(*Arrivals)(nil),       // 3: spur.Arrivals
-	(*WatchCursor)(nil),    // 4: spur.WatchCursor
-	(*RefScope)(nil),       // 5: spur.RefScope
-	(*RefTerm)(nil),        // 6: spur.RefTerm
-	(*OpeningRepo)(nil),    // 7: spur.OpeningRepo
-	(*FiledRepo)(nil),      // 8: spur.FiledRepo
-	(*RepoSet)(nil),        // 9: spur.RepoSet
-	(*Caller)(nil),         // 10: spur.Caller
-	(*SearchRequest)(nil),  // 11: spur.SearchRequest
-	(*Scans)(nil),          // 12: spur.Scans
-	(*SearchResponse)(nil), // 13: spur.SearchResponse
-	(*Hit)(nil),            // 14: spur.Hit
-	(*Work)(nil),           // 15: spur.Work
-	(*Load)(nil),           // 16: spur.Load
-	(*Detail)(nil),         // 17: spur.Detail
-	(*FetchRequest)(nil),   // 18: spur.FetchRequest
-	(*Want)(nil),           // 19: spur.Want
-	(*Pending)(nil),        // 20: spur.Pending
-	(*FetchResponse)(nil),  // 21: spur.FetchResponse
-	(*File)(nil),           // 22: spur.File
-	(*Location)(nil),       // 23: spur.Location
-	(*Reading)(nil),        // 24: spur.Reading
-	(*CountRequest)(nil),   // 25: spur.CountRequest
-	(*CountResponse)(nil),  // 26: spur.CountResponse
-	(*ShardCount)(nil),     // 27: spur.ShardCount
-	(*Group)(nil),          // 28: spur.Group
-	(*LookupRequest)(nil),  // 29: spur.LookupRequest
-	(*LookupResponse)(nil), // 30: spur.LookupResponse
-	(*Found)(nil),          // 31: spur.Found
-	(*DigestRequest)(nil),  // 32: spur.DigestRequest
-	(*DigestResponse)(nil), // 33: spur.DigestResponse
-	(*RepoDigest)(nil),     // 34: spur.RepoDigest
-	(*Cursor)(nil),         // 35: spur.Cursor
-	(*ExportCursor)(nil),   // 36: spur.ExportCursor
-	(*ExportPlace)(nil),    // 37: spur.ExportPlace
-	(*Census)(nil),         // 38: spur.Census
-	nil,                    // 39: spur.SearchRequest.ResumeEntry
-	nil,                    // 40: spur.SearchResponse.OversizedEntry
-	nil,                    // 41: spur.CountResponse.OversizedEntry
+	(*WatchPlace)(nil),     // 3: spur.WatchPlace
+	(*Arrivals)(nil),       // 4: spur.Arrivals
+	(*WatchCursor)(nil),    // 5: spur.WatchCursor
+	(*RefScope)(nil),       // 6: spur.RefScope
+	(*RefTerm)(nil),        // 7: spur.RefTerm
+	(*OpeningRepo)(nil),    // 8: spur.OpeningRepo
+	(*FiledRepo)(nil),      // 9: spur.FiledRepo
+	(*RepoSet)(nil),        // 10: spur.RepoSet
+	(*Caller)(nil),         // 11: spur.Caller
+	(*SearchRequest)(nil),  // 12: spur.SearchRequest
+	(*Scans)(nil),          // 13: spur.Scans
+	(*SearchResponse)(nil), // 14: spur.SearchResponse
+	(*Hit)(nil),            // 15: spur.Hit
+	(*Work)(nil),           // 16: spur.Work
+	(*Load)(nil),           // 17: spur.Load
+	(*Detail)(nil),         // 18: spur.Detail
+	(*FetchRequest)(nil),   // 19: spur.FetchRequest
+	(*Want)(nil),           // 20: spur.Want
+	(*Pending)(nil),        // 21: spur.Pending
+	(*FetchResponse)(nil),  // 22: spur.FetchResponse
+	(*File)(nil),           // 23: spur.File
+	(*Location)(nil),       // 24: spur.Location
+	(*Reading)(nil),        // 25: spur.Reading
+	(*CountRequest)(nil),   // 26: spur.CountRequest
+	(*CountResponse)(nil),  // 27: spur.CountResponse
+	(*ShardCount)(nil),     // 28: spur.ShardCount
+	(*Group)(nil),          // 29: spur.Group
+	(*LookupRequest)(nil),  // 30: spur.LookupRequest
+	(*LookupResponse)(nil), // 31: spur.LookupResponse
+	(*Found)(nil),          // 32: spur.Found
+	(*DigestRequest)(nil),  // 33: spur.DigestRequest
+	(*DigestResponse)(nil), // 34: spur.DigestResponse
+	(*RepoDigest)(nil),     // 35: spur.RepoDigest
+	(*Cursor)(nil),         // 36: spur.Cursor
+	(*ExportCursor)(nil),   // 37: spur.ExportCursor
+	(*ExportPlace)(nil),    // 38: spur.ExportPlace
+	(*Census)(nil),         // 39: spur.Census
+	nil,                    // 40: spur.WatchPlace.BehindEntry
+	nil,                    // 41: spur.SearchRequest.ResumeEntry
+	nil,                    // 42: spur.SearchResponse.OversizedEntry
+	nil,                    // 43: spur.CountResponse.OversizedEntry
 }
 var file_search_proto_depIdxs = []int32{
-	10, // 0: spur.View.reader:type_name -> spur.Caller
-	10, // 1: spur.View.ranker:type_name -> spur.Caller
-	10, // 2: spur.View.first_page_reader:type_name -> spur.Caller
-	9,  // 3: spur.View.damaged:type_name -> spur.RepoSet
-	7,  // 4: spur.View.opening:type_name -> spur.OpeningRepo
-	8,  // 5: spur.View.filed:type_name -> spur.FiledRepo
-	5,  // 6: spur.View.refs:type_name -> spur.RefScope
-	3,  // 7: spur.View.arrivals:type_name -> spur.Arrivals
-	2,  // 8: spur.Arrivals.after:type_name -> spur.Arrival
-	2,  // 9: spur.Arrivals.through:type_name -> spur.Arrival
-	2,  // 10: spur.WatchCursor.after:type_name -> spur.Arrival
-	6,  // 11: spur.RefScope.terms:type_name -> spur.RefTerm
-	1,  // 12: spur.SearchRequest.view:type_name -> spur.View
-	17, // 13: spur.SearchRequest.detail:type_name -> spur.Detail
-	39, // 14: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
-	13, // 15: spur.Scans.list:type_name -> spur.SearchResponse
-	16, // 16: spur.Scans.load:type_name -> spur.Load
-	14, // 17: spur.SearchResponse.hits:type_name -> spur.Hit
-	40, // 18: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
-	15, // 19: spur.SearchResponse.work:type_name -> spur.Work
-	38, // 20: spur.SearchResponse.census:type_name -> spur.Census
-	22, // 21: spur.Hit.file:type_name -> spur.File
-	1,  // 22: spur.FetchRequest.view:type_name -> spur.View
-	19, // 23: spur.FetchRequest.wants:type_name -> spur.Want
-	17, // 24: spur.FetchRequest.detail:type_name -> spur.Detail
-	23, // 25: spur.Want.after_location:type_name -> spur.Location
-	20, // 26: spur.Want.pending:type_name -> spur.Pending
-	22, // 27: spur.FetchResponse.files:type_name -> spur.File
-	15, // 28: spur.FetchResponse.work:type_name -> spur.Work
-	23, // 29: spur.File.locations:type_name -> spur.Location
-	19, // 30: spur.File.rest:type_name -> spur.Want
-	22, // 31: spur.File.later_parts:type_name -> spur.File
-	24, // 32: spur.Location.reading:type_name -> spur.Reading
-	1,  // 33: spur.CountRequest.view:type_name -> spur.View
-	0,  // 34: spur.CountRequest.by:type_name -> spur.CountRequest.By
-	27, // 35: spur.CountResponse.counts:type_name -> spur.ShardCount
-	41, // 36: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
-	15, // 37: spur.CountResponse.work:type_name -> spur.Work
-	28, // 38: spur.ShardCount.groups:type_name -> spur.Group
-	19, // 39: spur.LookupRequest.wants:type_name -> spur.Want
-	31, // 40: spur.LookupResponse.found:type_name -> spur.Found
-	15, // 41: spur.LookupResponse.work:type_name -> spur.Work
-	34, // 42: spur.DigestResponse.digests:type_name -> spur.RepoDigest
-	35, // 43: spur.ExportCursor.search:type_name -> spur.Cursor
-	37, // 44: spur.ExportCursor.places:type_name -> spur.ExportPlace
-	19, // 45: spur.ExportPlace.partly:type_name -> spur.Want
-	11, // 46: spur.Shards.Search:input_type -> spur.SearchRequest
-	18, // 47: spur.Shards.Fetch:input_type -> spur.FetchRequest
-	25, // 48: spur.Shards.Count:input_type -> spur.CountRequest
-	29, // 49: spur.Shards.Lookup:input_type -> spur.LookupRequest
-	32, // 50: spur.Shards.Digest:input_type -> spur.DigestRequest
-	12, // 51: spur.Shards.Search:output_type -> spur.Scans
-	21, // 52: spur.Shards.Fetch:output_type -> spur.FetchResponse
-	26, // 53: spur.Shards.Count:output_type -> spur.CountResponse
-	30, // 54: spur.Shards.Lookup:output_type -> spur.LookupResponse
-	33, // 55: spur.Shards.Digest:output_type -> spur.DigestResponse
-	51, // [51:56] is the sub-list for method output_type
-	46, // [46:51] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	11, // 0: spur.View.reader:type_name -> spur.Caller
+	11, // 1: spur.View.ranker:type_name -> spur.Caller
+	11, // 2: spur.View.first_page_reader:type_name -> spur.Caller
+	10, // 3: spur.View.damaged:type_name -> spur.RepoSet
+	8,  // 4: spur.View.opening:type_name -> spur.OpeningRepo
+	9,  // 5: spur.View.filed:type_name -> spur.FiledRepo
+	6,  // 6: spur.View.refs:type_name -> spur.RefScope
+	4,  // 7: spur.View.arrivals:type_name -> spur.Arrivals
+	2,  // 8: spur.WatchPlace.after:type_name -> spur.Arrival
+	40, // 9: spur.WatchPlace.behind:type_name -> spur.WatchPlace.BehindEntry
+	3,  // 10: spur.Arrivals.read:type_name -> spur.WatchPlace
+	2,  // 11: spur.Arrivals.through:type_name -> spur.Arrival
+	3,  // 12: spur.WatchCursor.read:type_name -> spur.WatchPlace
+	7,  // 13: spur.RefScope.terms:type_name -> spur.RefTerm
+	1,  // 14: spur.SearchRequest.view:type_name -> spur.View
+	18, // 15: spur.SearchRequest.detail:type_name -> spur.Detail
+	41, // 16: spur.SearchRequest.resume:type_name -> spur.SearchRequest.ResumeEntry
+	14, // 17: spur.Scans.list:type_name -> spur.SearchResponse
+	17, // 18: spur.Scans.load:type_name -> spur.Load
+	15, // 19: spur.SearchResponse.hits:type_name -> spur.Hit
+	42, // 20: spur.SearchResponse.oversized:type_name -> spur.SearchResponse.OversizedEntry
+	16, // 21: spur.SearchResponse.work:type_name -> spur.Work
+	39, // 22: spur.SearchResponse.census:type_name -> spur.Census
+	23, // 23: spur.Hit.file:type_name -> spur.File
+	1,  // 24: spur.FetchRequest.view:type_name -> spur.View
+	20, // 25: spur.FetchRequest.wants:type_name -> spur.Want
+	18, // 26: spur.FetchRequest.detail:type_name -> spur.Detail
+	24, // 27: spur.Want.after_location:type_name -> spur.Location
+	21, // 28: spur.Want.pending:type_name -> spur.Pending
+	23, // 29: spur.FetchResponse.files:type_name -> spur.File
+	16, // 30: spur.FetchResponse.work:type_name -> spur.Work
+	24, // 31: spur.File.locations:type_name -> spur.Location
+	20, // 32: spur.File.rest:type_name -> spur.Want
+	23, // 33: spur.File.later_parts:type_name -> spur.File
+	25, // 34: spur.Location.reading:type_name -> spur.Reading
+	1,  // 35: spur.CountRequest.view:type_name -> spur.View
+	0,  // 36: spur.CountRequest.by:type_name -> spur.CountRequest.By
+	28, // 37: spur.CountResponse.counts:type_name -> spur.ShardCount
+	43, // 38: spur.CountResponse.oversized:type_name -> spur.CountResponse.OversizedEntry
+	16, // 39: spur.CountResponse.work:type_name -> spur.Work
+	29, // 40: spur.ShardCount.groups:type_name -> spur.Group
+	20, // 41: spur.LookupRequest.wants:type_name -> spur.Want
+	32, // 42: spur.LookupResponse.found:type_name -> spur.Found
+	16, // 43: spur.LookupResponse.work:type_name -> spur.Work
+	35, // 44: spur.DigestResponse.digests:type_name -> spur.RepoDigest
+	36, // 45: spur.ExportCursor.search:type_name -> spur.Cursor
+	38, // 46: spur.ExportCursor.places:type_name -> spur.ExportPlace
+	20, // 47: spur.ExportPlace.partly:type_name -> spur.Want
+	2,  // 48: spur.WatchPlace.BehindEntry.value:type_name -> spur.Arrival
+	12, // 49: spur.Shards.Search:input_type -> spur.SearchRequest
+	19, // 50: spur.Shards.Fetch:input_type -> spur.FetchRequest
+	26, // 51: spur.Shards.Count:input_type -> spur.CountRequest
+	30, // 52: spur.Shards.Lookup:input_type -> spur.LookupRequest
+	33, // 53: spur.Shards.Digest:input_type -> spur.DigestRequest
+	13, // 54: spur.Shards.Search:output_type -> spur.Scans
+	22, // 55: spur.Shards.Fetch:output_type -> spur.FetchResponse
+	27, // 56: spur.Shards.Count:output_type -> spur.CountResponse
+	31, // 57: spur.Shards.Lookup:output_type -> spur.LookupResponse
+	34, // 58: spur.Shards.Digest:output_type -> spur.DigestResponse
+	54, // [54:59] is the sub-list for method output_type
+	49, // [49:54] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_search_proto_init() }
@@ -3928,7 +3994,7 @@ func file_search_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_search_proto_rawDesc), len(file_search_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

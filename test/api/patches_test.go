@@ -40,6 +40,7 @@ func TestPatches(t *testing.T) {
 		"a watch of large patches":          watchOfLargePatches,
 		"a watch follows access":            watchFollowsAccess,
 		"a purge reaches watches":           purgeReachesWatches,
+		"a watch waits for an import":       watchWaitsForImport,
 		"a feed ends":                       feedEnds,
 		"watches that are refused":          badWatchesAreRefused,
 		"bad pushes":                        badHistoryPushesChangeNothing,

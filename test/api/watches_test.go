@@ -257,6 +257,39 @@ func purgeReachesWatches(w *patchWorld) {
 	require.Equal(w, []string{"new at c5 page", "kept at c3 page"}, watch.feed())
 }
 
+// Another history goes on while the first is imported in parts, and again while a rewrite withholds it.
+func watchWaitsForImport(w *patchWorld) {
+	other := &patchWorld{T: w.T, cluster: w.cluster, owner: w.owner, repo: w.owner + "/other", admin: w.admin}
+	other.beginWithSecret()
+	watch := w.watchAs(w.admin, "secret")
+	w.begin("i3")
+	part := w.historyHeader("")
+	part.Unfinished = true
+	_, err := w.send(part, mainline("i1", "", 1), added("a", "secret"), added("b", "secret 2"), mainline("i2", "i1", 1), added("c", "secret"))
+	require.NoError(w, err)
+	other.commit("o1", added("a", "secret"), added("b", "secret"))
+	first := watch.page(api.EventsRequest{Limit: 1})
+	require.Equal(w, [][]string{{"o1 a +1"}, {w.repo}}, [][]string{showEvents(first.Events), first.Withheld})
+	watch.cursor = first.Cursor
+
+	w.pushHistory("i2", mainline("i3", "i2", 1), added("d", "secret"))
+	want := []string{"i1 a +1", "i1 b +1", "i2 c +1", "o1 b +1", "i3 d +1"}
+	require.Equal(w, want[2:], showEvents(watch.page(api.EventsRequest{Cursor: watch.cursor, Limit: 3, Newest: true}).Events))
+	for i, event := range watch.page(api.EventsRequest{Cursor: watch.cursor}).Events {
+		require.ElementsMatch(w, want[i+1:], showEvents(watch.page(api.EventsRequest{Cursor: event.Cursor}).Events))
+	}
+	second := watch.page(api.EventsRequest{Cursor: watch.cursor, Limit: 1})
+	require.Equal(w, want[:1], showEvents(second.Events))
+	watch.cursor = second.Cursor
+
+	w.pushBranch("i4", false)
+	watch.hears("o1 b +1")
+	watch.hears()
+	w.pushHistory("i2", mainline("i4", "i2", 1))
+	watch.hears("i1 b +1", "i2 c +1")
+	watch.hears()
+}
+
 func feedEnds(w *patchWorld) {
 	newToken := func() string {
 		token, err := w.admin.CreateToken(w.Context(), api.TokenRequest{User: w.owner, TTLSeconds: 200 * 24 * 3600})

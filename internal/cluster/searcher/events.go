@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -28,10 +29,10 @@ const (
 
 // Events reads a page of a watch, with the caller's present rights. The watch's query must have type:diff.
 func (s *Searcher) Events(ctx context.Context, who *wire.Credentials, watch *wire.Watch, req api.EventsRequest) (events *api.Events, err error) {
-	cursor := &wire.WatchCursor{Watch: watch.Id, After: wire.EndOf(watch.Visible)}
+	cursor := &wire.WatchCursor{Watch: watch.Id, Read: &wire.WatchPlace{After: wire.EndOf(watch.Visible)}}
 	if req.Cursor != "" {
 		cursor = &wire.WatchCursor{}
-		if !unseal(req.Cursor, cursor) || cursor.After == nil || cursor.Watch != watch.Id {
+		if !unseal(req.Cursor, cursor) || cursor.Read.GetAfter() == nil || len(cursor.Read.Behind) > api.MaxWithheld || cursor.Watch != watch.Id {
 			return nil, api.Errorf(api.CodeInvalidRequest, "Pass this watch's last cursor unchanged.", "the cursor is malformed, or belongs to another watch")
 		}
 	}
@@ -46,10 +47,10 @@ func (s *Searcher) Events(ctx context.Context, who *wire.Credentials, watch *wir
 		case e.isUnfinished():
 			return api.Errorf(api.CodeTooBroad, "Make a new watch. "+narrowing, "too many patches since the cursor may match to search them in time")
 		}
-		if err := page.dropLost(ctx, e); err != nil {
+		if err := page.checkNoneLost(ctx, e); err != nil {
 			return err
 		}
-		events, err = page.answer(e.closing(reason{api.ReasonLines, page.isCut()}, reason{api.ReasonAccessLost, e.state.AccessLost}))
+		events, err = page.answer(e.closing(reason{api.ReasonLines, page.isCut()}))
 		// A watch that names a renamed repository would otherwise just fall silent.
 		if err == nil && len(e.begin.Absent) > 0 {
 			events.Hint = e.adviseWith(ctx, advice.Facts{}).Hint
@@ -64,9 +65,14 @@ func (s *Searcher) Events(ctx context.Context, who *wire.Credentials, watch *wir
 // n patches they read about limit × ln(n / limit), and pass over the rest by their locations alone.
 //
 // It always holds every patch in its range that it has been given. So if no shard is missing, the page has no gap.
+//
+// A history that is withheld or damaged mustn't hold up the others, nor lose its events: a long import is withheld until its last
+// part. So the cursor keeps a place for it, from which it is read once it can be.
 type eventPage struct {
 	request api.EventsRequest
 	cursor  *wire.WatchCursor
+	// unsearched has the places of the histories that are withheld or damaged. Every cursor of the page keeps those.
+	unsearched map[uint32]*wire.Arrival
 
 	// kept is in order of arrival, and size is its memory. hasDropped says that some other patch matches too.
 	kept       []*keptEvent
@@ -93,10 +99,22 @@ func (p *eventPage) begin(begun *wire.BeginResponse) error {
 		return api.Errorf(api.CodeSnapshotExpired, "Read the watch without a cursor, and skip the ids that you have seen.", "the cursor is from before the cluster was recovered")
 	}
 	p.cursor.History = history
-	p.arrivals = &wire.Arrivals{After: p.cursor.After, Through: wire.EndOf(begun.View.ContentEpoch)}
-	if p.arrivals.Through.Compare(p.arrivals.After) < 0 {
-		p.arrivals.Through = p.arrivals.After // A cursor never goes back.
+	p.unsearched = map[uint32]*wire.Arrival{}
+	for _, id := range begun.UnsearchedHistories {
+		if own, isBehind := p.cursor.Read.Behind[id]; isBehind {
+			p.unsearched[id] = own
+		}
 	}
+	// Those that are behind already keep their places, if a cursor has no room for all.
+	room := api.MaxWithheld - len(p.cursor.Read.Behind)
+	for _, id := range begun.UnsearchedHistories {
+		if _, isBehind := p.unsearched[id]; !isBehind && room > 0 {
+			p.unsearched[id] = p.cursor.Read.After.In(id)
+			room--
+		}
+	}
+	maps.DeleteFunc(p.cursor.Read.Behind, func(id uint32, _ *wire.Arrival) bool { return p.unsearched[id] != nil })
+	p.arrivals = &wire.Arrivals{Read: p.cursor.Read, Through: wire.EndOf(begun.View.ContentEpoch)}
 	begun.View.Arrivals = p.arrivals
 	return nil
 }
@@ -158,9 +176,9 @@ func (p *eventPage) dropOne() {
 	far := len(p.kept) - 1
 	if p.request.Newest {
 		far = 0
-		p.arrivals = &wire.Arrivals{After: p.kept[far].at, Through: p.arrivals.Through}
+		p.arrivals = &wire.Arrivals{Read: p.arrivals.Read.Past(p.kept[far].at), Through: p.arrivals.Through}
 	} else {
-		p.arrivals = &wire.Arrivals{After: p.arrivals.After, Through: p.kept[far-1].at}
+		p.arrivals = &wire.Arrivals{Read: p.arrivals.Read, Through: p.kept[far-1].at}
 	}
 	p.size, p.hasDropped = p.size-p.kept[far].size, true
 	p.kept = slices.Delete(p.kept, far, far+1)
@@ -172,8 +190,12 @@ func (p *eventPage) Flush() error { return nil }
 // DropLost implements ExportOutput. Nothing is sent while the page is made.
 func (p *eventPage) DropLost(func(*roaring.Bitmap) (*roaring.Bitmap, error)) {}
 
-// dropLost takes out the histories that were closed or rewritten while the page was made, which may have taken long.
-func (p *eventPage) dropLost(ctx context.Context, e *export) error {
+// checkNoneLost fails if a history with events was closed or rewritten while the page was made, which may have taken long.
+// The next request leaves it out from the start, and so keeps its place.
+func (p *eventPage) checkNoneLost(ctx context.Context, e *export) error {
+	if e.state.AccessLost {
+		return ErrLostRepo()
+	}
 	histories := roaring.New()
 	for _, event := range p.kept {
 		histories.Add(event.at.Repo)
@@ -181,11 +203,7 @@ func (p *eventPage) dropLost(ctx context.Context, e *export) error {
 	if histories.IsEmpty() {
 		return nil
 	}
-	lost, err := e.noteLost(ctx, histories)
-	if err == nil {
-		p.kept = slices.DeleteFunc(p.kept, func(event *keptEvent) bool { return lost.Contains(event.at.Repo) })
-	}
-	return err
+	return e.checkStillReadable(ctx, histories)
 }
 
 func (p *eventPage) isCut() bool {
@@ -210,7 +228,10 @@ func (p *eventPage) answer(done *api.ExportDone) (_ *api.Events, err error) {
 }
 
 func (p *eventPage) cursorAfter(at *wire.Arrival) (string, error) {
-	return formatCursor(&wire.WatchCursor{Watch: p.cursor.Watch, History: p.cursor.History, After: at})
+	read := p.cursor.Read.Past(at)
+	behind := maps.Clone(p.unsearched)
+	maps.Copy(behind, read.Behind)
+	return formatCursor(&wire.WatchCursor{Watch: p.cursor.Watch, History: p.cursor.History, Read: &wire.WatchPlace{After: read.After, Behind: behind}})
 }
 
 // eventID leaves out what a rename, a repair or a rewrite could change of the same patch.

@@ -122,7 +122,7 @@ func (s *shardView) positions(term int, in *locations.Run) segment.Iterator {
 	case query.Language:
 		return s.withLanguage(term, in)
 	case query.Arrived:
-		if in.LastEpoch() < s.request.view.Arrivals.GetAfter().GetEpoch() {
+		if in.LastEpoch() < s.request.view.Arrivals.GetRead().FirstEpoch() {
 			return segment.Empty
 		}
 		return s.visible.Seen(in)

@@ -93,20 +93,20 @@ func (j judge) checkNews(r *watchRead) {
 	}
 }
 
-// checkNoGap is for a page that has caught up. It goes back through the pushes since the watch was made, for as long as the
-// history was sure to be shown to the user.
+// checkNoGap is for a page that has caught up. It owes each patch that is searchable now, was pushed since the watch was made, and
+// has been the user's to read ever since. That the history was withheld meanwhile is no excuse.
 func (j judge) checkNoGap(r *watchRead) {
-	given := slices.Concat(r.Given, patchesIn(r.Answer))
-	searchable := j.statesDuring(r.Name, r.window)[0].searchable
+	during := j.statesDuring(r.Name, r.window)
+	if slices.ContainsFunc(during, func(s patchState) bool { return s.searchable == 0 }) {
+		return
+	}
+	searchable, given := patchesOf(during[0].showable[during[0].searchable-1]), slices.Concat(r.Given, patchesIn(r.Answer))
 	for _, s := range slices.Backward(j.statesDuring(r.Name, window{r.Made.End, r.End})) {
-		if !s.isReadBy(r.User) || len(s.showable) == 0 || s.mayHoldBack {
+		if !s.isReadBy(r.User) || s.mayHoldBack || s.Start <= r.Made.End {
 			return
 		}
-		if s.Start <= r.Made.End || s.End >= r.Start || len(s.showable) > searchable {
-			continue
-		}
 		for _, id := range patchesOf(s.pushed) {
-			if !slices.Contains(given, id) {
+			if slices.Contains(searchable, id) && !slices.Contains(given, id) {
 				j.broke(RuleWatch, "no event has the patch %s, which was searchable", id)
 			}
 		}

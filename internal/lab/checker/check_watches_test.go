@@ -38,7 +38,13 @@ func TestWatchesAreHeldToTheirPromises(t *testing.T) {
 		"a stranger gets it":        {func(s *story, made window) { s.readsWatch(made, "bob", "h2") }, []Rule{RuleAccess}},
 		"it outlives a rewrite":     {func(s *story, made window) { rewrite(s); s.readsWatch(made, "ann", "h2") }, []Rule{RuleWithheld}},
 		"a rewrite hides it":        {func(s *story, made window) { rewrite(s); s.readsWatch(made, "ann") }, nil},
-		"it lacks a line":           {func(s *story, made window) { s.readsWatch(made, "ann", "h2").Answer.Events[0].Lines = nil }, []Rule{RuleInCommit}},
+		"a rewrite keeps it, and it is skipped": {func(s *story, made window) {
+			rewrite(s)
+			s.readsWatch(made, "ann")
+			s.pushHistory("h3").History.Base = "h2"
+			s.readsWatch(made, "ann", "h3")
+		}, []Rule{RuleWatch}},
+		"it lacks a line": {func(s *story, made window) { s.readsWatch(made, "ann", "h2").Answer.Events[0].Lines = nil }, []Rule{RuleInCommit}},
 		"the cursor passes a missing shard": {func(s *story, made window) {
 			s.readsWatch(made, "ann", "h2").Answer.Reasons = []string{contract.ReasonMissing}
 		}, []Rule{RuleForm}},

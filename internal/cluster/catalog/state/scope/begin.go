@@ -106,7 +106,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	view.Groups = s.encodeGroups()
 	s.addSelection(resp)
 	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), ofRepos.stale(at)
-	resp.WithheldHistories = s.withheldHistories()
+	resp.WithheldHistories, resp.UnsearchedHistories = s.withheldHistories()
 	if req.FirstPageEpoch >= content && req.FirstPageEpoch < s.access {
 		view.NotesLost = true
 		if err := v.catalog.newScope(who, content, req.FirstPageEpoch).widen(resp, q, req.Effort); err != nil {

@@ -39,6 +39,9 @@ func (s *scope) damaged() (set *wire.RepoSet, names []string, count uint64) {
 			continue
 		}
 		count++
+		if s.histories != nil {
+			s.histories.damaged = append(s.histories.damaged, id)
+		}
 		if len(names) < api.MaxDamaged {
 			names = append(names, s.shownName(s.damagedName(all, id)))
 		}

@@ -21,6 +21,8 @@ type histories struct {
 	named *roaring.Bitmap
 	// withheld lists those that are in scope, that the caller may know of, and that no search of the snapshot may show.
 	withheld []uint32
+	// damaged is the same for those that have lost data.
+	damaged []uint32
 }
 
 // ofHistories takes a resolved scope. For a query with type:diff, it returns one in which each name stands for the histories
@@ -138,16 +140,16 @@ func (s *scope) isOfBlankBranch(history uint32) bool {
 	return isBlank(s.catalog.Repos.Brief(parent, rows.Now).GetAcknowledged()) && isBlank(s.catalog.Repos.Brief(parent, s.content).GetIndexed())
 }
 
-// withheldHistories returns wire.BeginResponse.WithheldHistories.
-func (s *scope) withheldHistories() (names []string) {
+// withheldHistories returns wire.BeginResponse's WithheldHistories and UnsearchedHistories.
+func (s *scope) withheldHistories() (names []string, unsearched []uint32) {
 	if s.histories == nil {
-		return nil
+		return nil, nil
 	}
 	for _, id := range s.histories.withheld[:min(len(s.histories.withheld), api.MaxWithheld)] {
 		names = append(names, s.shownName(s.catalog.nameOfLate(repoAt{id, s.access})))
 	}
 	slices.Sort(names)
-	return names
+	return names, slices.Concat(s.histories.withheld, s.histories.damaged)
 }
 
 // shownName returns the name by which an answer calls a repository, a ref or a history.
