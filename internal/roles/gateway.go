@@ -146,7 +146,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	treesOf := func(peer string) wire.TreesClient { return wire.NewTreesClient(p.Pool.Conn(peer)) }
 	wire.RegisterTreesServer(p.Server, cfg.Trees.Share(p.Addr, treesOf))
 	cfg.Catalog, cfg.Survey = catalogs, shards.Survey
-	searches := searcher.New(searcher.Config{Catalog: catalogs, Shards: owners, Queue: cfg.Queue, Signer: p.Trust.Signer})
+	searches := searcher.New(searcher.Config{Catalog: catalogs, Shards: owners, OwnRange: owners.OwnRange, Queue: cfg.Queue, Signer: p.Trust.Signer})
 	cfg.Searcher = searches
 	if urls := f.identity.publicURLs; len(urls) > 0 {
 		cfg.PublicURL = strings.TrimSuffix(urls[0], "/")

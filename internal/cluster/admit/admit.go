@@ -78,7 +78,9 @@ type Queue struct {
 	lastLight [2]sighting
 	// highWaits and lowWaits say how often such work has lately waited long.
 	highWaits, lowWaits frequency
-	timer               *time.Timer
+	// lineWaits says how often a wide round has met a wait of lineWait.
+	lineWaits frequency
+	timer     *time.Timer
 	// charged is all the work that was settled.
 	charged time.Duration
 }
@@ -93,6 +95,7 @@ func New() *Queue {
 	return &Queue{
 		policy: policy{float64(runtime.GOMAXPROCS(0))}, accounts: map[Caller]*account{}, intake: newIntake(), coreWait: func() time.Duration { return 0 },
 		wide: newWideLimit(), window: newWindow(), memory: Memory, reserved: searchMemory, holders: map[*Ticket]struct{}{},
+		lineWaits: frequency{silence: wideSilence},
 	}
 }
 

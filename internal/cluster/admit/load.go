@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -8,6 +9,8 @@ import (
 const (
 	// longWait is the wait for a shard's core from which more requests only make all slower. It is a few allowances.
 	longWait = 10 * time.Millisecond
+	// lineWait is about as long as a round on one gateway's range takes in a wide cluster.
+	lineWait = 50 * time.Millisecond
 	// mostInFlight is twice what a gateway would have in flight at peak if every search took its whole timeout.
 	mostInFlight = 2048
 	// Half of leastWide keeps the cores full, and one caller may have half of a limit.
@@ -27,6 +30,10 @@ type Load struct {
 	HighPriorityWait, LowPriorityWait time.Duration
 	// BusierWait is the HighPriorityWait that one process of twenty reaches.
 	BusierWait time.Duration
+	// LongestWait is that of the busiest process whose answer was needed.
+	LongestWait time.Duration
+	// IsWide is as in Delays.
+	IsWide bool
 }
 
 // Report takes a load.
@@ -41,6 +48,17 @@ func (q *Queue) Report(load Load) {
 	q.load = load
 	q.highWaits.add(load.HighPriorityWait >= longWait, now)
 	q.lowWaits.add(load.LowPriorityWait >= longWait, now)
+	if load.IsWide {
+		q.lineWaits.add(load.LongestWait >= lineWait, now)
+	}
+}
+
+// WaitsForShardCores reports whether most wide rounds have lately stood in a long line for some process's cores.
+// Less work for the shards then shortens a search by more than another round adds.
+func (q *Queue) WaitsForShardCores() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.lineWaits.isUsual(time.Now())
 }
 
 // Overloaded reports whether even light callers' work has lately been waiting for the cluster's cores, or at the intake.
@@ -56,16 +74,20 @@ const (
 	averagedOver = 32
 	// Each silence of calmSilence counts as a report in which nothing held. So shards that fall silent after an overload aren't taken for busy.
 	calmSilence = 30 * time.Millisecond
+	// wideSilence takes its place for wide rounds, of which one gateway among many has only a few each second.
+	wideSilence = 300 * time.Millisecond
 )
 
 // frequency is the part of recent reports in which something held.
 type frequency struct {
+	// silence, unless it is zero, replaces calmSilence.
+	silence    time.Duration
 	part       float64
 	lastReport time.Time
 }
 
 func (f *frequency) at(now time.Time) float64 {
-	silences := now.Sub(f.lastReport) / calmSilence
+	silences := now.Sub(f.lastReport) / cmp.Or(f.silence, calmSilence)
 	return f.part * math.Pow(1-1.0/averagedOver, float64(silences))
 }
 

@@ -301,6 +301,21 @@ func (o *Owners) cut(shards []uint32, mayShare bool) (d division, isWide bool) {
 	return d, true
 }
 
+// OwnRange returns those of a wide search's shards that this gateway asks itself, less any that seem lost. Its batches go to their processes
+// anyway, so a round on them alone adds no packet. It is empty while the gateway stands aside.
+func (o *Owners) OwnRange(shards []uint32) (own []uint32) {
+	r, patience := o.roster.Load(), o.line.patience()
+	if r == nil || !o.hasMap() {
+		return nil
+	}
+	for route, run := range o.runs(shards) {
+		if to, _ := r.ownerOf(route, patience); to == nil && route != nil && !route.seemsGone(patience) {
+			own = append(own, run...)
+		}
+	}
+	return own
+}
+
 // Search implements Shards.
 func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience Patience) (*Found, Verdict) {
 	parts, isWide := o.cut(req.Shards, !req.View.Background)

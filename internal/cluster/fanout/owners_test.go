@@ -361,6 +361,24 @@ func TestEachGatewayAsksOnlyItsOwnRange(t *testing.T) {
 	})
 }
 
+func TestOwnRangesDivideTheShardsAndLeaveOutAPairThatIsLost(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		var all []uint32
+		for i := range c.gateways {
+			all = append(all, c.gateways[i].OwnRange(c.shards)...)
+		}
+		require.Equal(t, c.shards, all)
+
+		first := c.gateways[0].Owners
+		c.strikePair(0, pause)
+		for range 3 {
+			c.search(t, first, &wire.View{})
+		}
+		require.Equal(t, c.shards[2:2*leastRange], first.OwnRange(c.shards))
+	})
+}
+
 func TestOnlyALookupWithoutTextGoesThroughOwners(t *testing.T) {
 	bubble(t, func(t *testing.T) {
 		c := newWideCluster()

@@ -89,6 +89,17 @@ func (f *frontier) unfinished() (todo []*shardScan) {
 	return todo
 }
 
+// unfinishedAmong returns the scans of those shards that may have more hits.
+func (f *frontier) unfinishedAmong(shards []uint32) []*shardScan {
+	var todo []*shardScan
+	for _, shard := range shards {
+		if s := f.scanOf(shard); !s.done {
+			todo = append(todo, s)
+		}
+	}
+	return todo
+}
+
 // request asks some shards for what the page still lacks.
 func (f *frontier) request(todo []*shardScan) *wire.SearchRequest {
 	req := &wire.SearchRequest{Until: f.bound(), Shards: make([]uint32, len(todo)), Resume: map[uint32][]byte{}}

@@ -153,12 +153,12 @@ func (p *page) join(whole *largerAnswer) {
 	}
 }
 
-func (p *page) keepHoldersOf(blobs []blob.ID) {
+func (j *job) keepHoldersOf(blobs []blob.ID) {
 	holders := roaring.New()
 	for _, id := range blobs {
-		holders.Add(p.begin.Cluster.Serving().ShardOf(id))
+		holders.Add(j.begin.Cluster.Serving().ShardOf(id))
 	}
-	p.shards = slices.DeleteFunc(slices.Clone(p.shards), func(shard uint32) bool { return !holders.Contains(shard) })
+	j.shards = slices.DeleteFunc(slices.Clone(j.shards), func(shard uint32) bool { return !holders.Contains(shard) })
 }
 
 // needOfPage returns what a search reserves in the queue for its first step.

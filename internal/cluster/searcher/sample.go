@@ -16,8 +16,10 @@ const (
 	mostExtrapolation = 256
 	// With manyShards, a sample's cut-off leaves under half of them a hit to find, and with 2,000 a sixth.
 	manyShards = 256
-	// In shards with less public text than largeShard, a round costs more time than a cut-off saves.
+	// In shards with less public text than largeShard, a round costs more time than a cut-off saves, unless their cores are full.
 	largeShard = 512 << 20
+	// The sample is then one shard in neighboursPart, which is about the range of one gateway in a wide cluster.
+	neighboursPart = 16
 )
 
 // beginOnSample takes some rounds on a few shards first, where that pays. A query that may be costly needs their estimate.
@@ -28,17 +30,32 @@ func (p *page) beginOnSample() (err error) {
 	case p.query.NewestFirst: // A shard gathers all its candidates, whatever the cut-off is.
 	case !LooksSelective(p.query):
 		err = p.trySample()
-	case p.cutOffPays():
-		if todo := p.unfinishedAmong(p.sample()); len(todo) > 0 {
-			_, err = p.sampleRound(todo)
-		}
+	case len(p.shards) < manyShards || p.timeout < defaultTimeout || isConfined(p.query):
+		// A cut-off would spare few shards a real search, or there is no time for the round that finds it.
+	case p.hasLargeShards.Load():
+		err = p.findCutOff(p.sample())
+	case p.OwnRange != nil && p.Queue.WaitsForShardCores():
+		err = p.findCutOff(p.neighbours(p.OwnRange(p.shards), len(p.shards)/neighboursPart))
 	}
 	return err
 }
 
-// cutOffPays reports whether one would spare many shards a real search, and there is time for the round that finds it.
-func (p *page) cutOffPays() bool {
-	return len(p.shards) >= manyShards && p.hasLargeShards.Load() && p.timeout >= defaultTimeout && !isConfined(p.query)
+func (p *page) findCutOff(sample []uint32) error {
+	todo := p.unfinishedAmong(sample)
+	if len(todo) == 0 {
+		return nil
+	}
+	_, err := p.sampleRound(todo, len(sample))
+	return err
+}
+
+// neighbours picks a run of up to count of the shards. Small shards cost by the call, and neighbours share their processes.
+func (j *job) neighbours(shards []uint32, count int) []uint32 {
+	if len(shards) <= count {
+		return shards
+	}
+	first := int(j.seed()%uint64(len(shards)/count)) * count
+	return shards[first : first+count]
 }
 
 // isConfined reports whether a query names its repositories. However many shards those are on, each has little of them.
@@ -59,9 +76,7 @@ func (j *job) sample() []uint32 { return j.spread(j.shards, sampleShards) }
 
 // spread picks up to count of the shards at even distances, from a starting point that varies between searches.
 func (j *job) spread(shards []uint32, count int) []uint32 {
-	view := j.begin.View
-	seed := view.User + view.ContentEpoch*7919 + uint64(len(view.Query))*104729 // Any primes would do.
-	first := int(seed % uint64(len(shards)))
+	first := int(j.seed() % uint64(len(shards)))
 	picked := make([]uint32, min(count, len(shards)))
 	for i := range picked {
 		picked[i] = shards[(first+i*len(shards)/len(picked))%len(shards)]
@@ -69,20 +84,14 @@ func (j *job) spread(shards []uint32, count int) []uint32 {
 	return picked
 }
 
-// unfinishedAmong returns the scans of those shards that may have more hits.
-func (p *page) unfinishedAmong(shards []uint32) []*shardScan {
-	var todo []*shardScan
-	for _, shard := range shards {
-		if s := p.scanOf(shard); !s.done {
-			todo = append(todo, s)
-		}
-	}
-	return todo
+func (j *job) seed() uint64 {
+	view := j.begin.View
+	return view.User + view.ContentEpoch*7919 + uint64(len(view.Query))*104729 // Any primes would do.
 }
 
-// sampleRound asks some of the sample for its share of the page. If it has that, the last such hit is the cut-off.
-func (p *page) sampleRound(todo []*shardScan) (*fanout.Found, error) {
-	quota := int(fanout.Quota(uint32(p.limit+1), sampleShards, len(p.shards)))
+// sampleRound asks some of a sample of so many shards for its share of the page. If it has that, the last such hit is the cut-off.
+func (p *page) sampleRound(todo []*shardScan, size int) (*fanout.Found, error) {
+	quota := int(fanout.Quota(uint32(p.limit+1), size, len(p.shards)))
 	req := p.nextRequest(todo)
 	req.Limit = uint32(max(1, quota-len(p.hits)))
 	found, err := p.round(inSample, req)
@@ -97,7 +106,7 @@ func (p *page) sampleRound(todo []*shardScan) (*fanout.Found, error) {
 func (p *page) trySample() error {
 	todo := p.unfinishedAmong(p.sample())
 	for len(todo) > 0 && !p.late() {
-		found, err := p.sampleRound(todo)
+		found, err := p.sampleRound(todo, sampleShards)
 		if err != nil {
 			return err
 		}

@@ -2,8 +2,10 @@ package searcher
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,6 +54,18 @@ func (w *sizedWorld) Search(ctx context.Context, req *wire.SearchRequest, patien
 	return found, verdict
 }
 
+// checkFirstPage makes a search, whose rounds are then the only ones kept.
+func (w *sizedWorld) checkFirstPage(t *testing.T, s *Searcher, query string, timeoutMS int) {
+	w.rounds = nil
+	var out blobList
+	_, err := s.Search(t.Context(), nil, &api.SearchRequest{Query: query, Limit: 50, TimeoutMS: timeoutMS}, &out)
+	require.NoError(t, err)
+	require.Len(t, out.results, 50)
+	for i, blob := range w.reachable()[:50] {
+		require.Equal(t, blob, out.results[i].Blob)
+	}
+}
+
 func TestALiteralBeginsOnASampleOnlyWhereItsCutOffPays(t *testing.T) {
 	for _, c := range []struct {
 		name, query string
@@ -73,14 +87,7 @@ func TestALiteralBeginsOnASampleOnlyWhereItsCutOffPays(t *testing.T) {
 				s := New(Config{Catalog: w, Shards: w, Queue: admit.New()})
 				// The first search teaches the gateway the shards' size.
 				for _, isSampled := range []bool{false, c.isSampled} {
-					w.rounds = nil
-					var out blobList
-					_, err := s.Search(t.Context(), nil, &api.SearchRequest{Query: c.query, Limit: 50, TimeoutMS: c.timeoutMS}, &out)
-					require.NoError(t, err)
-					require.Len(t, out.results, 50)
-					for i, blob := range w.reachable()[:50] {
-						require.Equal(t, blob, out.results[i].Blob)
-					}
+					w.checkFirstPage(t, s, c.query, c.timeoutMS)
 					if isSampled {
 						require.Len(t, w.rounds[0].Shards, sampleShards)
 						require.NotEmpty(t, w.rounds[1].Until)
@@ -106,5 +113,65 @@ func TestALiteralThatIsCostlyOnTheSampleStillGetsEveryShardsAllowance(t *testing
 		require.Len(t, w.rounds[0].Shards, sampleShards)
 		require.Len(t, w.rounds[1].Shards, manyShards)
 		require.Zero(t, w.rounds[1].FurtherUs)
+	})
+}
+
+func TestALiteralOnSmallShardsBeginsOnItsOwnRangeOnlyWhileWideRoundsWaitForCores(t *testing.T) {
+	const shards, sampled = 2 * manyShards, 2 * manyShards / neighboursPart
+	lastQuarter := func(all []uint32) []uint32 { return all[len(all)*3/4:] }
+	for _, c := range []struct {
+		name      string
+		load      admit.Load
+		ownRange  func([]uint32) []uint32
+		isSampled bool
+	}{
+		{"a long line", admit.Load{LongestWait: time.Second, IsWide: true}, lastQuarter, true},
+		{"a short line", admit.Load{LongestWait: 20 * time.Millisecond, IsWide: true}, lastQuarter, false},
+		{"only narrow rounds wait", admit.Load{LongestWait: time.Second}, lastQuarter, false},
+		{"it stands aside", admit.Load{LongestWait: time.Second, IsWide: true}, func([]uint32) []uint32 { return nil }, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := &sizedWorld{world: newWorld(shards, 3000)}
+				s := New(Config{Catalog: w, Shards: w, OwnRange: c.ownRange, Queue: admit.New()})
+				c.load.Cores = shards
+				for range 100 {
+					s.Queue.Report(c.load)
+				}
+				// The second search comes when the line has long gone.
+				for _, isSampled := range []bool{c.isSampled, false} {
+					w.checkFirstPage(t, s, "needle", 1000)
+					if isSampled {
+						sample := w.rounds[0].Shards
+						require.Len(t, sample, sampled)
+						require.GreaterOrEqual(t, sample[0], uint32(shards*3/4))
+						require.Equal(t, sample[0]+sampled-1, sample[sampled-1], "they are neighbours")
+						require.NotEmpty(t, w.rounds[1].Until)
+						require.Len(t, w.rounds[1].Shards, shards-sampled, "the sample's work isn't done twice")
+					} else {
+						require.Len(t, w.rounds[0].Shards, shards)
+					}
+					time.Sleep(time.Minute)
+				}
+			})
+		})
+	}
+}
+
+// Neighbours are a fair sample only on average. Here they have the best hits, so their cut-off lies far too early.
+func TestNeighboursThatHaveTheBestHitsLoseNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &sizedWorld{world: newWorld(manyShards, 600)}
+		var best []uint32
+		for _, key := range w.keys[:manyShards/neighboursPart] {
+			best = append(best, w.shardOf(key))
+		}
+		slices.Sort(best)
+		s := New(Config{Catalog: w, Shards: w, OwnRange: func([]uint32) []uint32 { return slices.Compact(best) }, Queue: admit.New()})
+		for range 100 {
+			s.Queue.Report(admit.Load{Cores: manyShards, LongestWait: time.Second, IsWide: true})
+		}
+		w.checkFirstPage(t, s, "needle", 1000)
+		require.Greater(t, len(w.rounds), 2)
 	})
 }

@@ -52,6 +52,8 @@ type Catalog interface {
 type Config struct {
 	Catalog Catalog
 	Shards  fanout.Shards
+	// OwnRange, if set, is that of the fanout.Owners in Shards.
+	OwnRange func(shards []uint32) []uint32
 	// Queue is the gateway's.
 	Queue *admit.Queue
 	// Signer signs exports' cursors. With none, only this Searcher can resume its exports.
@@ -202,13 +204,14 @@ func (j *job) scan(d *driver, in stage, req *wire.SearchRequest) (*fanout.Found,
 		return found, nil, errUnconfirmed
 	}
 	d.charged += time.Duration(found.Processes())*cost.Call + cost.Lookups(len(req.View.Query), len(req.Shards))
-	j.report(found)
-	d.observe(found.Loads.GetDelaysUs(), 10*len(req.Shards) >= 9*j.begin.Cluster.Serving().Len())
+	isWide := 10*len(req.Shards) >= 9*j.begin.Cluster.Serving().Len()
+	j.report(found, isWide)
+	d.observe(found.Loads.GetDelaysUs(), isWide)
 	return found, missing, err
 }
 
 // report tells the gateway's queue what the shards said of their cores.
-func (j *job) report(found *fanout.Found) {
+func (j *job) report(found *fanout.Found, isWide bool) {
 	loads := found.Loads
 	if loads.GetCores() == 0 || len(found.Answered) == 0 {
 		return
@@ -224,7 +227,7 @@ func (j *job) report(found *fanout.Found) {
 	j.Queue.Report(admit.Load{
 		Cores:            coresPerReplica * float64(cluster.Serving().Len()*int(cluster.Replicas)),
 		HighPriorityWait: median(highWaits), LowPriorityWait: median(lowWaits),
-		BusierWait: microseconds(highWaits[last*19/20]),
+		BusierWait: microseconds(highWaits[last*19/20]), LongestWait: microseconds(highWaits[last]), IsWide: isWide,
 	})
 }
 
