@@ -74,7 +74,8 @@ func (fd *finder) tryCopy(seen *seenList) {
 	sc.work += costOfRead
 	blocks := sc.takeBlocks()
 	for p := range fd.mask.regionsOf(0, fd.stored.blocks) {
-		blocks = fd.appendSome(blocks, &seen.openList, p, most-len(blocks))
+		// A copy may be long, so the list's stored length must not decide how far past enough it reads.
+		blocks = fd.appendGrowing(blocks, &seen.openList, p, most-len(blocks), 1)
 	}
 	if len(blocks) <= most {
 		sc.keepCopy(seen, blocks)
