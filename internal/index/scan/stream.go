@@ -63,11 +63,11 @@ func (s *stream) enterPiece() bool {
 	return true
 }
 
-// cut divides a source, whose blobs are in a class or a later one, into as few streams as it can.
+// cut divides a source into as few streams as it can. Its blobs are in a class or a later one, and match in no tier before floor.
 // A later page must also look at the partitions before the one that it starts in, since their
 // blobs may rank worse than their bounds. But it reads only the range of ids that it covers, so it
 // costs about as much as a first page.
-func (s *scan) cut(src source, class rank.Class, private bool) []stream {
+func (s *scan) cut(src source, class rank.Class, floor uint8, private bool) []stream {
 	pieces := s.space.piecesOfSource[:0]
 	add := func(p piece) {
 		if p.rank == s.to.rank {
@@ -78,7 +78,7 @@ func (s *scan) cut(src source, class rank.Class, private bool) []stream {
 		}
 	}
 	for _, whole := range s.partitionsOf(src, private) {
-		if bound := RankOf(class, whole.tier); !s.unranked && bound > s.from.rank {
+		if bound := RankOf(class, max(whole.tier, floor)); !s.unranked && bound > s.from.rank {
 			add(piece{whole, whole.first, whole.end, bound})
 			continue
 		}

@@ -61,6 +61,54 @@ func TestPagesOfForksAndTestsAgreeWithTheModel(t *testing.T) {
 	}
 }
 
+// newWorldOfCopies has forks that only copy better files. One in 20 of those is "rare", and a few are in forks of earlier tiers.
+func newWorldOfCopies(t *testing.T, copies int) *world {
+	w := newWorld(t, 1)
+	files, popular, private := map[string]string{}, map[string]string{}, map[string]string{}
+	for i := range copies {
+		path := fmt.Sprint("f", i, ".go")
+		files[path] = fmt.Sprintln([]string{"shared plain", "shared rare", "func shared() {} //"}[min(i%20, 2)], i)
+		if i < 20 {
+			popular[path] = files[path]
+		} else if i < 25 {
+			private[path] = files[path]
+		}
+	}
+	w.setWord(1, access.Public(1, 500))
+	w.setWord(2, access.Public(1, 0).With(true, false))
+	w.setWord(3, access.Private(3).With(true, false))
+	w.setWord(4, access.Public(1, 500).With(true, false))
+	w.push(1, files)
+	w.push(2, files)
+	w.push(3, private)
+	w.settle(w.shards[0])
+	w.push(4, popular)
+	return w
+}
+
+func TestAPageOfForksTakesNoWorkForEachCopy(t *testing.T) {
+	t.Parallel()
+	work := func(copies int) uint64 {
+		w := newWorldOfCopies(t, copies)
+		resp := w.search(&wire.SearchRequest{View: w.now("content:/hared.r/ is:fork"), Limit: 5}, member(3))
+		require.Len(t, resp.Hits, 5)
+		return resp.Work.IndexNs
+	}
+	assert.Less(t, work(5000), work(2000)*3/2)
+}
+
+func TestPagesOfCopiesAgreeWithTheModel(t *testing.T) {
+	t.Parallel()
+	w := newWorldOfCopies(t, 1200)
+	for _, source := range []string{"shared is:fork", "shared rare is:fork", "/shared|f1/ is:fork", "shared is:fork path:f1"} {
+		for _, run := range []scan.Run{member(), member(3), admin} {
+			req := all(w.now(source))
+			req.Limit = 250
+			w.check(req, run)
+		}
+	}
+}
+
 func TestHiddenForksDoNotChooseThePass(t *testing.T) {
 	t.Parallel()
 	work := func(hiddenWord string) float64 {
