@@ -50,6 +50,8 @@ type Repo struct {
 	Stars          int
 	Topics         Topics
 	Reach          Reach
+	// Activity changes with each push in a later second, and with the default branch. It is "" if the host gives no such sign.
+	Activity string
 
 	// hasNoCode says that its code is switched off, or that it awaits its deletion.
 	hasNoCode bool

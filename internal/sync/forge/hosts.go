@@ -92,7 +92,7 @@ func fromGitHub(r *github.Repository) Repo {
 	return Repo{
 		ID: r.GetID(), Created: unixTime(r.CreatedAt.GetTime()), Path: r.GetFullName(), SSHURL: r.GetSSHURL(),
 		Private: !public, Fork: r.GetFork(), Archived: r.GetArchived(), Stars: r.GetStargazersCount(), Reach: reachOf(r.GetVisibility()),
-		Topics: TopicsOf(r.Topics),
+		Topics: TopicsOf(r.Topics), Activity: activityOf(r.PushedAt.GetTime(), r.GetDefaultBranch()),
 	}
 }
 
@@ -241,11 +241,23 @@ func fromGitea(r giteaDetails) Repo {
 	// Gitea marks a repository neither private nor internal when its owner is for signed-in users only.
 	owner := cmp.Or(r.Owner, &gitea.User{})
 	public := !r.Private && !r.Internal && owner.Visibility == gitea.VisibleTypePublic
+	pushed := &r.Updated
+	if r.Mirror {
+		pushed = nil // It has the date of its newest commit, which a fetch may leave as it is.
+	}
 	return Repo{
 		ID: r.ID, Created: unixTime(&r.Created), Path: r.FullName, SSHURL: r.SSHURL,
 		Private: !public, Fork: r.Fork, Archived: r.Archived, Stars: r.Stars, Reach: giteaReach(r.Private, string(owner.Visibility)),
-		hasNoCode: r.HasCode != nil && !*r.HasCode, owner: owner.ID, Topics: TopicsOf(r.Topics),
+		hasNoCode: r.HasCode != nil && !*r.HasCode, owner: owner.ID, Topics: TopicsOf(r.Topics), Activity: activityOf(pushed, r.DefaultBranch),
 	}
+}
+
+// activityOf is for GitHub and Gitea. GitLab moves its own time at most once an hour.
+func activityOf(pushed *time.Time, defaultBranch string) string {
+	if unixTime(pushed) == 0 {
+		return ""
+	}
+	return fmt.Sprint(pushed.Unix(), " ", defaultBranch)
 }
 
 func unixTime(t *time.Time) int64 {

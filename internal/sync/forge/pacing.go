@@ -139,7 +139,7 @@ func (o *Org) AwaitPoll(ctx context.Context) {
 type Pacer struct {
 	// Waits has a request wait for the next window, where it would use the reserve. Otherwise requests are only counted.
 	Waits bool
-	// IsSpare has it leave most of each limit to other passes.
+	// IsSpare is for an event whose GraphQL queries may be many. Those leave the passes their part, and its other requests never wait.
 	IsSpare bool
 	// OutlastsRefusals has it wait out a long pause that the host demands, as when another program has used up the token's limit.
 	OutlastsRefusals bool
@@ -177,8 +177,8 @@ func (p *Pacer) Spent() (longest time.Duration) {
 }
 
 // admit returns once a request may be sent. The pacer may be nil.
-func (p *Pacer) admit(ctx context.Context, l *Limits, name string) error {
-	if p == nil {
+func (p *Pacer) admit(ctx context.Context, l *Limits, name string, isGraph bool) error {
+	if p == nil || p.IsSpare && !isGraph {
 		return nil
 	}
 	kept := 0.0

@@ -73,7 +73,7 @@ func (t *transport) retry(request *http.Request) (*http.Response, error) {
 	if err := limits.Await(ctx, t.limit); err != nil {
 		return nil, err
 	}
-	if err := pacerOf(ctx).admit(ctx, limits, t.limit); err != nil {
+	if err := pacerOf(ctx).admit(ctx, limits, t.limit, t.isGraph); err != nil {
 		return nil, err
 	}
 	pauses := backoff.NewExponentialBackOff()

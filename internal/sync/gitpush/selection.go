@@ -48,6 +48,15 @@ func (s *Selection) add(flag, prefix, written string) error {
 	return nil
 }
 
+// String returns the flags as they were given.
+func (s Selection) String() string {
+	var flags []string
+	for _, p := range s.patterns {
+		flags = append(flags, p.flag+" "+p.written)
+	}
+	return strings.Join(flags, " ")
+}
+
 // IsEmpty reports a selection without patterns.
 func (s Selection) IsEmpty() bool { return len(s.patterns) == 0 }
 

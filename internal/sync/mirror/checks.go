@@ -25,6 +25,8 @@ type checks struct {
 	relisted map[string][]audience
 	// awaiting has the records whose last job ended with errAwaitsRemovals.
 	awaiting map[*record]bool
+	// wanted has the repositories whose next fetch a grant waits for.
+	wanted map[checkedRepo]bool
 }
 
 // checkedRepo is a repository on the server, and the id of the one on the host whose files it was given.
@@ -51,6 +53,24 @@ func (c *checks) note(repo checkedRepo, began time.Time, err error) {
 	c.byRepo[repo] = last
 	close(c.ended)
 	c.ended = make(chan struct{})
+}
+
+// want replaces the repositories that aren't idle, whatever their listing says. A job that is under way may have begun
+// too early for the grant, so each stays until the next pass of permissions has judged that.
+func (c *checks) want(repos []api.Repo) {
+	wanted := make(map[checkedRepo]bool, len(repos))
+	for _, repo := range repos {
+		wanted[checkedAs(repo.Name, repo.Origin.HostID)] = true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wanted = wanted
+}
+
+func (c *checks) isWanted(repo *api.Repo) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.wanted[checkedAs(repo.Name, repo.Origin.HostID)]
 }
 
 func (c *checks) of(repo *api.Repo) lastChecks {

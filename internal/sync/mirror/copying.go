@@ -37,6 +37,7 @@ type copying struct {
 	server    *client.Client
 	log       *slog.Logger
 	rights    *rights
+	vetoes    *vetoes
 	maxDelete int
 	// fetched has the records' origins from before the survey.
 	fetched map[string][]state
@@ -128,7 +129,14 @@ func (c *copying) changeTeam(ctx context.Context, team string, change api.TeamPa
 		parts = append(parts, api.TeamPatch{Add: some})
 	}
 	for _, part := range parts {
-		if err := c.server.PatchTeam(ctx, team, part); err != nil {
+		err := c.vetoes.within(func(b bounds) error {
+			part.Add = b.admitted("team:"+team, part.Add)
+			if len(part.Add)+len(part.Remove) == 0 {
+				return nil
+			}
+			return c.server.PatchTeam(ctx, team, part)
+		})
+		if err != nil {
 			return fmt.Errorf("can't change the team %s: %w", team, fenced(err))
 		}
 		c.changes.Add(1)
@@ -192,8 +200,10 @@ func (c *copying) changeRepos(ctx context.Context, change func(*api.Repo) (hasWr
 			return cmp.Or(err, errSuperseded)
 		}
 	}
-	return errors.New("others keep changing the repositories whose readers must change")
+	return errKeepChanging
 }
+
+var errKeepChanging = errors.New("others keep changing the repositories whose readers must change")
 
 func (c *copying) factsOf(repo *api.Repo) facts {
 	f := facts{repo: repo, rights: c.rights}
@@ -211,7 +221,11 @@ func (c *copying) factsOf(repo *api.Repo) facts {
 }
 
 func (c *copying) setReaders(ctx context.Context, repo *api.Repo, readers []string) error {
-	if _, err := c.server.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Readers: &readers}); err != nil {
+	err := c.vetoes.within(func(b bounds) error {
+		_, err := c.server.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{Readers: new(b.admitted(repo.Origin.HostID, readers))})
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("can't change the readers of %s: %w", repo.Name, err)
 	}
 	c.changes.Add(1)

@@ -36,6 +36,8 @@ type facts struct {
 	syncs []string
 	// selection is --branch and --tag.
 	selection gitpush.Selection
+	// settings stands for the flags that change what is mirrored of a repository.
+	settings string
 
 	// copiesReaders is --permissions. rights is the host's word on readers, which only revoking and granting have.
 	copiesReaders bool
@@ -235,7 +237,7 @@ var (
 	mirroring = []rule{
 		rememberPush, followRename, followGates, storeCachedIdentity, readServersRefs, fetchSource, obeyDeletion, tryAsStranger, endOutage,
 		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, askHost, storeTrust, requireIdentity, askOrigin,
-		confirmFetch, requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs, followHistory,
+		confirmFetch, requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs, followHistory, rememberInStep,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
 	renaming = []rule{followRename}

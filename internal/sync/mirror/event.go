@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/sync/forge"
 )
 
 // event says that something happened to a repository, or to a group of them.
@@ -34,9 +36,10 @@ type event struct {
 // payload has the fields of every host's events.
 type payload struct {
 	// GitHub, Gitea and Bitbucket.
-	Action     string     `json:"action"`
-	Repository repository `json:"repository"`
-	Changes    struct {
+	Action       string                 `json:"action"`
+	Repository   repository             `json:"repository"`
+	Organization struct{ Login string } `json:"organization"`
+	Changes      struct {
 		Repository struct{ Name struct{ From string } }
 		Owner      struct {
 			From struct{ User, Organization struct{ Login string } }
@@ -84,6 +87,7 @@ func (p *payload) gerritProject() string {
 type repository struct {
 	// GitHub and Gitea.
 	ID       json.Number `json:"id"`
+	NodeID   string      `json:"node_id"`
 	FullName string      `json:"full_name"`
 	HTMLURL  string      `json:"html_url"`
 	Private  *bool       `json:"private"`
@@ -189,6 +193,34 @@ func mayChangeAccess(header http.Header, body []byte) bool {
 	var p payload
 	_ = json.Unmarshal(body, &p) // parseEvent has judged it.
 	return slices.Contains(accessEvents, cmp.Or(header.Get("X-GitHub-Event"), header.Get("X-Gitea-Event"))) || gitLabAccess.MatchString(p.EventName)
+}
+
+// withdrawnBy returns the part of the host to read again after an event that may have taken a right away, or else zero.
+func withdrawnBy(header http.Header, body []byte) forge.Change {
+	var p payload
+	_ = json.Unmarshal(body, &p) // parseEvent has judged it.
+	id := func(text json.Number) int64 {
+		number, _ := text.Int64() // An event without one names nothing.
+		return number
+	}
+	owner, _, _ := strings.Cut(p.Repository.FullName, "/")
+	owner = strings.ToLower(cmp.Or(p.Organization.Login, owner))
+	switch cmp.Or(p.EventName, header.Get("X-GitHub-Event")+" "+p.Action) {
+	case "user_remove_from_team", "user_update_for_team":
+		return forge.Change{Repo: id(p.ProjectID)}
+	case "user_remove_from_group", "user_update_for_group":
+		return forge.Change{Group: id(p.GroupID)}
+	case "member removed":
+		if p.Repository.NodeID != "" {
+			return forge.Change{Owner: owner, Repo: id(p.Repository.ID), Node: p.Repository.NodeID}
+		}
+		return forge.Change{Owner: owner}
+	case "membership removed":
+		return forge.Change{Owner: owner, OnlyTeams: true}
+	case "organization member_removed", "team deleted", "team edited", "team removed_from_repository", "repository privatized", "repository transferred":
+		return forge.Change{Owner: owner}
+	}
+	return forge.Change{}
 }
 
 func (p *payload) oldPath() string {

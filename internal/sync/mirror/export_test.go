@@ -19,3 +19,15 @@ func (m *Mirror) ReportCheck(ctx context.Context, repo string) error {
 	m.sources[0].health.noteCheck(repo, time.Now(), nil)
 	return m.report(ctx)
 }
+
+// PollIdle sets how many idle repositories a pass polls.
+func (m *Mirror) PollIdle(count int) { m.idlePolls = count }
+
+// AgeActivity has it seem that the listings' times were first seen so long ago.
+func (m *Mirror) AgeActivity(age time.Duration) {
+	for _, t := range m.plan.Load().targets {
+		t.record.mu.Lock()
+		t.record.activity.since = time.Now().Add(-age)
+		t.record.mu.Unlock()
+	}
+}

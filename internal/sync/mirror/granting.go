@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -45,6 +46,11 @@ func (g *grantTimes) update(lacking []grant, surveyed time.Time) {
 		pending[each] = since
 	}
 	g.pending = pending
+}
+
+// keepOnly forgets the grants that a recheck has found withdrawn. If one returns, it needs a fetch of its own.
+func (g *grantTimes) keepOnly(b bounds) {
+	maps.DeleteFunc(g.pending, func(each grant, _ time.Time) bool { return !b.admits(each) })
 }
 
 // granter makes the grants of a pass whose removals have succeeded.
@@ -230,7 +236,7 @@ func (g *granter) freeze(ctx context.Context, repo *api.Repo) error {
 	for _, reader := range repo.Readers {
 		team := strings.TrimPrefix(reader, "team:")
 		if growing[reader] || team == earlier {
-			members = append(members, without(g.teams[team], g.rights.leaving(team, g.teams[team]))...)
+			members = append(members, g.vetoes.admitted(repo, reader, without(g.teams[team], g.rights.leaving(team, g.teams[team])))...)
 		}
 		if !growing[reader] {
 			kept = append(kept, reader)

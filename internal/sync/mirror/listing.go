@@ -52,6 +52,7 @@ func listTargets(sources []*source) (all []target) {
 			s.err = err
 			continue
 		}
+		all = slices.Grow(all, len(s.targets))
 		for _, t := range s.targets {
 			// Two hosts under one name, at different paths, give out the same ids.
 			id := fmt.Sprint(t.id(), "\n", t.created())

@@ -98,6 +98,9 @@ type Mirror struct {
 	hadGoodPass atomic.Bool
 	checks      *checks
 	copier      *copier
+	// settings is facts.settings, and idlePolls is idlePollsPerPass.
+	settings  string
+	idlePolls int
 }
 
 // Open reads the sources, and locks their part of the data folder. Work goes on until ctx ends or Close.
@@ -108,6 +111,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	}
 	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}, checks: newChecks()}
 	m.passSoon, m.copier = make(chan struct{}, 1), newCopier(m)
+	m.settings, m.idlePolls = fmt.Sprint(config.Refs, config.History), idlePollsPerPass
 	m.listings = config.pacer("a listing", config.hasOneHost())
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
 	for _, arg := range config.Sources {
@@ -196,6 +200,7 @@ func (m *Mirror) add(s *source) error {
 // Close stops all work, and unlocks the data folder.
 func (m *Mirror) Close() {
 	m.jobs.close()
+	m.copier.rechecks.wait()
 	for _, lock := range m.locks {
 		_ = lock.Close() // The lock goes with the process anyway.
 	}

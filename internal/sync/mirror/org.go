@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/forge"
@@ -21,6 +22,8 @@ type listing struct {
 	org *forge.Org
 	// name is the one that its path gives it.
 	name string
+	// began is when the listing did.
+	began time.Time
 }
 
 func (l *listing) id() string { return strconv.FormatInt(l.ID, 10) }
@@ -73,18 +76,19 @@ func newOrgSource(ctx context.Context, org *forge.Org, config Config) *source {
 }
 
 func readOrg(ctx context.Context, org *forge.Org) ([]target, error) {
+	began := time.Now()
 	repos, err := org.List(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var targets []target
+	targets := make([]target, 0, len(repos))
 	for _, repo := range repos {
 		r, err := parseRemote(org.PageURL(repo.Path) + ".git")
 		if err != nil {
 			return nil, fmt.Errorf("%s lists %q, which can't be part of a git URL", org, repo.Path)
 		}
 		name := gitpush.Name(strings.Split(repo.Path, "/")...)
-		targets = append(targets, target{name: name, remote: r, listed: &listing{Repo: repo, org: org, name: name}})
+		targets = append(targets, target{name: name, remote: r, listed: &listing{Repo: repo, org: org, name: name, began: began}})
 	}
 	return targets, nil
 }

@@ -28,7 +28,7 @@ func (m *Mirror) pass() {
 	}
 	m.hasPlanned.Store(true)
 	// The longest unchecked go first, or a host's rate limit would stop each pass at the same repository.
-	targets := slices.SortedStableFunc(slices.Values(m.plan.Load().targets), func(a, b target) int { return a.lastChecked().Compare(b.lastChecked()) })
+	targets := slices.SortedStableFunc(slices.Values(m.toPoll(m.plan.Load().targets)), func(a, b target) int { return a.lastChecked().Compare(b.lastChecked()) })
 	byHost := map[string][]target{}
 	for _, t := range targets {
 		byHost[t.remote.service()] = append(byHost[t.remote.service()], t)
@@ -56,11 +56,10 @@ func (m *Mirror) learnEpoch(ctx context.Context) error {
 // awaitTurn returns a record's newest target, if it still has one, once its host's rate limit has room for a poll.
 // The wait keeps no repository busy, so it delays no webhook.
 func (m *Mirror) awaitTurn(r *record) (_ target, isListed bool) {
-	if listed := m.plan.Load().targetOf[r].onHost(); listed != nil {
-		listed.org.AwaitPoll(m.jobs.ctx)
+	if t, _ := m.plan.Load().targetOf(r); t.onHost() != nil {
+		t.onHost().org.AwaitPoll(m.jobs.ctx)
 	}
-	t, isListed := m.plan.Load().targetOf[r]
-	return t, isListed
+	return m.plan.Load().targetOf(r)
 }
 
 // latestJobs yields a job for each record that still has a target when its turn comes. A slow host's turns outlast their pass.
@@ -83,7 +82,11 @@ func (m *Mirror) syncJob(t target) job {
 			return m.watchExcluded(ctx, t)
 		}
 		began := time.Now()
+		t.mayRest = t.isAmongMany && t.wouldShowPush()
 		err := m.follow(ctx, t, mirroring)
+		if err != nil && ctx.Err() == nil {
+			_ = t.record.update(func(s *state) { s.InStep = "" }) // That holds in memory even if it can't be saved.
+		}
 		if errors.Is(err, errHeld) {
 			return nil
 		}

@@ -49,13 +49,15 @@ type Permissions struct {
 // errSuperseded says that the server has refused a write of a pass, since a later one has begun.
 var errSuperseded = errors.New("a later pass has begun, or the cluster was recovered; if another 'spur sync --permissions' runs, stop one of them")
 
-// copier makes the passes of permissions, one at a time. Only askForCopy and watchLease may be called beside them.
+// copier makes the passes of permissions, one at a time. Only askForCopy, noteEvent and watchLease may be called beside them.
 type copier struct {
 	config Config
 	// mirror fetches what a grant opens, and checks is what its jobs and the passes tell each other.
 	mirror *Mirror
 	checks *checks
 	pacer  *forge.Pacer
+	// rechecks runs beside the passes.
+	rechecks *rechecker
 	// soon holds a request for a pass before the next is due.
 	soon chan struct{}
 	// hasRenewed says that the last pass renewed the lease, and owesGrants that it left some for lack of time.
@@ -71,7 +73,10 @@ func newCopier(m *Mirror) *copier {
 	if p := m.config.Permissions; p.Host != nil {
 		p.Host.OwnerTimeout = p.TTL / (2 * passesPerLease)
 	}
-	return &copier{config: m.config, mirror: m, checks: m.checks, pacer: m.config.pacer("a pass of permissions", true), soon: make(chan struct{}, 1)}
+	return &copier{
+		config: m.config, mirror: m, checks: m.checks, soon: make(chan struct{}, 1),
+		pacer: m.config.pacer("a pass of permissions", true), rechecks: newRechecker(m.config, m.plan.Load),
+	}
 }
 
 // keepCopying makes passes of permissions until the mirror's context ends. They run beside those of content, and make their removals before they wait for any fetch.
@@ -119,6 +124,14 @@ func (k *copier) askForCopy() {
 	select {
 	case k.soon <- struct{}{}:
 	default:
+	}
+}
+
+// noteEvent follows a webhook that may have changed who can read. change is what it may have taken away, or zero.
+func (k *copier) noteEvent(change forge.Change) {
+	k.askForCopy()
+	if k.config.Permissions.Host != nil && change != (forge.Change{}) {
+		k.rechecks.follow(k.mirror.jobs.ctx, change)
 	}
 }
 
@@ -173,6 +186,7 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	}
 	k.lastPass = inPass.Pass()
 	k.checks.beginSurvey()
+	k.grantTimes.keepOnly(k.rechecks.vetoes.lift())
 	survey, err := p.Host.Survey(paced, rank)
 	if err != nil {
 		return false, err
@@ -181,6 +195,9 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 		return false, err
 	}
 	surveyed := time.Now()
+	if p.Host.IsLinked() {
+		k.rechecks.linked.Store(new(userNames(survey.Accounts, true)))
+	}
 	failedBefore, err := k.swapFailedParts(survey)
 	if err != nil {
 		k.mirror.fail("can't note which permissions have failed", err)
@@ -190,7 +207,7 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 		failedBefore = slices.Collect(maps.Keys(survey.Failed))
 	}
 	c := &copying{
-		server: inPass, log: k.config.Log, fetched: fetched, maxDelete: k.config.MaxDelete,
+		server: inPass, vetoes: k.rechecks.vetoes, log: k.config.Log, fetched: fetched, maxDelete: k.config.MaxDelete,
 		rights: rightsOf(survey, p.Host.IsLinked(), failedBefore, func(path string) string { return placeOf(p.Host.PageURL(path)) }),
 	}
 	if !mayDoubt {
@@ -200,7 +217,7 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 		return false, errors.Join(err, c.rights.doubt)
 	}
 	for _, held := range k.checks.narrowed(c.rights) {
-		if t, isListed := k.mirror.plan.Load().targetOf[held]; isListed {
+		if t, isListed := k.mirror.plan.Load().targetOf(held); isListed {
 			k.mirror.jobs.urge(k.mirror.syncJob(t))
 		}
 	}
@@ -244,8 +261,9 @@ func (k *copier) grant(ctx context.Context, c *copying, surveyed, deadline time.
 	}
 	g := &granter{copying: c, times: &k.grantTimes, checks: k.checks, incomplete: map[string]bool{}}
 	g.times.update(g.lacking(), surveyed)
+	behind := slices.Concat(g.behind())
 	// Until a pass has matched the targets with the server's repositories, a job might push to the wrong one.
-	if behind := slices.Concat(g.behind()); len(behind) > 0 && k.mirror.hasPlanned.Load() {
+	if len(behind) > 0 && k.mirror.hasPlanned.Load() {
 		fetching, stop := context.WithTimeout(ctx, min(k.fetchWait, time.Until(deadline)))
 		k.fetchAgain(fetching, behind)
 		stop()
@@ -253,6 +271,7 @@ func (k *copier) grant(ctx context.Context, c *copying, surveyed, deadline time.
 			return false, err
 		}
 	}
+	k.checks.want(slices.Concat(g.behind()))
 	err := g.grant(ctx)
 	return g.unfinished, err
 }
@@ -324,7 +343,7 @@ func (k *copier) fetchAgain(ctx context.Context, repos []api.Repo) {
 	for _, repo := range repos {
 		key := checkedAs(repo.Name, repo.Origin.HostID)
 		jobs.Go(func() error {
-			t, isListed := k.mirror.plan.Load().targetOf[targets[key]]
+			t, isListed := k.mirror.plan.Load().targetOf(targets[key])
 			switch {
 			case !isListed && k.isEmpty(ctx, &repo):
 				k.checks.note(key, asked, nil) // A grant opens nothing.

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 type plan struct {
 	// targets are the repositories to keep in step, and departed those that no source lists.
 	targets, departed []target
-	targetOf          map[*record]target
+	index             targetIndex
 	// secrets is nil, and departed empty, unless the server's list has been read.
 	secrets *secrets
 }
@@ -105,31 +106,52 @@ func (m *Mirror) warnOfLeftovers(matched *matching, perFolder map[string]int) {
 
 // adopt saves what a matching has found, and makes it the plan.
 func (m *Mirror) adopt(matched *matching, seen *secrets) (failures error) {
-	next := &plan{targetOf: map[*record]target{}, secrets: seen}
-	for _, p := range slices.Concat(matched.listed, matched.unlisted) {
-		failures = errors.Join(failures, m.saveMatch(p))
-	}
+	next := &plan{targets: make([]target, 0, len(matched.listed)), secrets: seen}
+	failures = m.saveMatches(slices.Concat(matched.listed, matched.unlisted))
 	matched.separate()
 	matched.listed = slices.DeleteFunc(matched.listed, func(p *pair) bool {
 		isAbsent := p.repo == nil && (seen != nil || p.isNew()) // Without the server's list, only the record can tell.
 		return isAbsent && m.config.Exclude.has(p.name)
 	})
+	ofOrgs := 0
+	for _, from := range m.sources {
+		if from.org != nil {
+			ofOrgs += len(from.targets)
+		}
+	}
 	for _, p := range matched.listed {
 		p.record.noteListed()
-		next.targets, next.targetOf[p.record] = append(next.targets, p.target), p.target
+		if p.listed != nil {
+			p.record.noteActivity(p.listed.Activity)
+			p.isAmongMany = ofOrgs > m.idlePolls
+		}
+		next.targets = append(next.targets, p.target)
 	}
 	for _, p := range matched.unlisted {
 		p.name = p.known.Name
 		next.departed = append(next.departed, p.target)
 	}
+	next.index = indexTargets(next.targets)
 	m.plan.Store(next)
 	return failures
 }
 
-func (m *Mirror) saveMatch(p *pair) error {
-	if p.record == nil {
-		p.record = m.records.create(p.from, recordID(p.was.Key, p.was.Given), p.was)
+// saveMatches saves several at a time, since a first listing writes a record for each repository, and each write waits for the disk.
+func (m *Mirror) saveMatches(pairs []*pair) error {
+	for _, p := range pairs {
+		if p.record == nil {
+			p.record = m.records.create(p.from, recordID(p.was.Key, p.was.Given), p.was)
+		}
 	}
+	return forAll(slices.Collect(slices.Chunk(pairs, len(pairs)/writesAtOnce+1)), func(some []*pair) (failure error) {
+		for _, p := range some {
+			failure = cmp.Or(failure, m.saveMatch(p))
+		}
+		return failure
+	})
+}
+
+func (m *Mirror) saveMatch(p *pair) error {
 	switch {
 	case p.known.Name == p.was.Name || p.hasLeft():
 	case p.was.Name != "":

@@ -43,6 +43,8 @@ type record struct {
 	lost time.Time
 	// publishing names the repository that a push under way may create as public, or is "". It isn't saved.
 	publishing string
+	// activity isn't saved.
+	activity activity
 
 	// refMemory isn't saved. Only the record's jobs use it, and those take turns.
 	refMemory gitpush.RefMemory

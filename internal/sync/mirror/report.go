@@ -98,6 +98,15 @@ func (h *health) noteCheck(repo string, began time.Time, err error) {
 	h.checks[strings.ToLower(repo)] = c
 }
 
+// noteUnchanged counts a listing that began at some time as a check, unless a look has failed.
+func (h *health) noteUnchanged(repo string, began time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if c := h.checks[strings.ToLower(repo)]; c != nil && c.failure == "" && began.After(c.passed) {
+		c.passed = began
+	}
+}
+
 // noteWaiting follows the check of a repository that waits for its host or for trust. It dates the last good check no later than staleSince,
 // since a report has no other way to say that a repository is stale at once.
 func (h *health) noteWaiting(repo string, staleSince time.Time) {
@@ -145,11 +154,22 @@ func brief(err error) string {
 func (h *health) next(now time.Time, staleAfter time.Duration) (name string, _ *api.SyncReport) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	// Of those that are simply in step, only the oldest shows in a report.
 	var checks []check
+	var oldest *check
+	overdueBefore := now.Add(-staleAfter / 2)
 	for _, c := range h.checks {
-		checks = append(checks, *c)
+		switch {
+		case c.failure != "" || c.awaited != nil || !c.isHeld || !c.shouldBeHeld || c.passed.Before(overdueBefore):
+			checks = append(checks, *c)
+		case oldest == nil || c.passed.Before(oldest.passed):
+			oldest = c
+		}
 	}
-	report := summarise(checks, now.Add(-staleAfter/2))
+	if oldest != nil {
+		checks = append(checks, *oldest)
+	}
+	report := summarise(checks, overdueBefore)
 	report.Error, report.StaleAfterSeconds = h.failure, staleAfter.Seconds()
 	if h.name == "" || reflect.DeepEqual(report, h.sent) {
 		return "", nil

@@ -37,6 +37,7 @@ import (
 var (
 	scaleOwners = flag.Int("owners", 0, "run TestALargeHost with so many organisations")
 	scaleRepos  = flag.Int("repos-each", 1000, "the repositories of each")
+	scaleEvery  = flag.Duration("every", time.Minute, "its --every")
 	scaleFor    = flag.Duration("for", 30*time.Minute, "how long it runs, by its own clock")
 )
 
@@ -59,7 +60,7 @@ type largeWorld struct {
 // TestALargeHost is a measurement. Every few minutes it makes a commit and two removals, and times each from its webhook.
 // It replaces http.DefaultTransport, so it runs only when it is asked for:
 //
-//	go test ./internal/sync/mirror -run ALargeHost -owners 1000 -timeout 1h -v
+//	go test ./internal/sync/mirror -run ALargeHost -owners 1000 -every 5m -timeout 1h -v
 func TestALargeHost(t *testing.T) {
 	if *scaleOwners == 0 {
 		t.Skip("give -owners")
@@ -68,15 +69,16 @@ func TestALargeHost(t *testing.T) {
 		w := newLargeWorld(t, *scaleOwners, *scaleRepos)
 		began := time.Now()
 		var running sync.WaitGroup
-		running.Go(func() { w.mirror.Run(time.Minute) })
+		running.Go(func() { w.mirror.Run(*scaleEvery) })
 		defer running.Wait()
 		defer w.mirror.Close()
 		for round := int64(1); time.Since(began) < *scaleFor; round++ {
 			time.Sleep(5 * time.Minute)
 			commit, member, collaborator := w.timeCommit(round), w.timeTeamRemoval(round), w.timeCollaboratorRemoval(round)
+			runtime.GC()
 			var memory runtime.MemStats
 			runtime.ReadMemStats(&memory)
-			t.Logf("at %s: commit %s, team's member %s, collaborator %s; %s; %d refused; CPU %s, heap %d MB",
+			t.Logf("at %s: commit %s, team's member %s, collaborator %s; %s; %d refused; CPU %s, live heap %d MB",
 				time.Since(began).Round(time.Second), commit, member, collaborator, w.server.describe(), w.refused(), cpuTime(), memory.HeapAlloc>>20)
 			if max(commit, member, collaborator) > time.Minute {
 				t.Error("an event took over a minute to hold")
@@ -116,7 +118,7 @@ func newLargeWorld(t *testing.T, owners, reposEach int) *largeWorld {
 	spur, err := client.New(client.Config{Server: "http://127.0.0.1", Transport: forgetest.InMemory{Handler: w.server}})
 	require.NoError(t, err)
 	w.mirror, err = Open(t.Context(), Config{
-		Client: spur, Orgs: []*forge.Org{org}, Data: t.TempDir(), IsService: true, MaxDelete: 10, StaleAfter: 15 * time.Minute,
+		Client: spur, Orgs: []*forge.Org{org}, Data: t.TempDir(), IsService: true, MaxDelete: 10, StaleAfter: max(api.DefaultStaleAfter, 3**scaleEvery),
 		Permissions: Permissions{Host: host, Every: 10 * time.Minute, TTL: time.Hour},
 		Log:         slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
@@ -216,6 +218,7 @@ func (w *largeWorld) seed(commit string) {
 			Readers: append(hostUsers("user:", w.host.Collaborators(id)), "team:"+team, "team:"+owners),
 		}
 		w.server.add(repo)
+		known.InStep = (&facts{target: t, repo: repo, epoch: 1, settings: w.mirror.settings}).fingerprint()
 		t.record.state = known
 	}
 	for user := range int64(w.host.Users()) {

@@ -42,6 +42,9 @@ type state struct {
 	// History is the last Config.History that the server was given.
 	History api.History `json:"history,omitempty"`
 
+	// InStep is the fingerprint that it had when it was last found in step, if it may be idle.
+	InStep string `json:"in_step,omitempty"`
+
 	News news `json:"news,omitzero"`
 }
 

@@ -42,6 +42,8 @@ type target struct {
 	alsoListed *listing
 	// hasCopies says that the server has it under several names.
 	hasCopies bool
+	// isAmongMany says that the organisations have too many to be polled whole. mayRest is set for a job after which it can be idle.
+	isAmongMany, mayRest bool
 	// clash says why it can't be created under its name.
 	clash error
 

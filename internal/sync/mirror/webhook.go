@@ -56,7 +56,7 @@ func (m *Mirror) Webhooks(currentSecret func() []byte) http.Handler {
 			return
 		}
 		if mayChangeAccess(r.Header, payload) {
-			m.copier.askForCopy()
+			m.copier.noteEvent(withdrawnBy(r.Header, payload))
 		}
 		concerned, err := m.react(r.Context(), e)
 		if err != nil {
@@ -111,7 +111,7 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 		m.listSoon()
 	}
 	err = m.markPrivate(e)
-	targets := m.plan.Load().targets
+	targets := m.plan.Load().near(e)
 	// A host may go by several names and ports. So those rule a repository out only if another fits better.
 	hasPath := func(t target) bool { return e.isAt(t, e.path) || e.isAt(t, e.from) }
 	ownHostOnly := slices.ContainsFunc(targets, func(t target) bool { return hasPath(t) && e.isFrom(t) })
@@ -123,7 +123,10 @@ func (m *Mirror) react(ctx context.Context, e event) (concerned int, err error) 
 			meant = false // It is about another repository, which has or had this one's path.
 		}
 		if meant {
-			err = errors.Join(err, t.record.update(func(s *state) { e.note(t, s, time.Now().UnixMilli()) }))
+			err = errors.Join(err, t.record.update(func(s *state) {
+				s.InStep = ""
+				e.note(t, s, time.Now().UnixMilli())
+			}))
 			m.forestallPublishing(ctx, t.record)
 			// The job may have to wait for a long fetch. If this fails, the job tries again, and logs why.
 			_ = m.follow(ctx, t, closing)

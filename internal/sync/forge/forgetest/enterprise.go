@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// TeamsPerOwner and MembersPerTeam are the same in each of an Enterprise's organisations.
-	TeamsPerOwner, MembersPerTeam = 5, 4
+	// teamsPerOwner and membersPerTeam are the same in each of an Enterprise's organisations.
+	teamsPerOwner, membersPerTeam = 5, 4
 	// collaboratorEvery is how many repositories there are for each that has a collaborator.
 	collaboratorEvery = 10
 )
@@ -34,7 +34,7 @@ func NewEnterprise(owners, reposPerOwner int) *Enterprise {
 }
 
 // Users is how many accounts it has.
-func (e *Enterprise) Users() int { return 1 + e.Owners*TeamsPerOwner*MembersPerTeam }
+func (e *Enterprise) Users() int { return 1 + e.Owners*teamsPerOwner*membersPerTeam }
 
 // OwnerOf returns the id of a repository's organisation.
 func (e *Enterprise) OwnerOf(repo int64) int64 { return 1 + (repo-1)/int64(e.ReposPerOwner) }
@@ -46,12 +46,12 @@ func (e *Enterprise) Path(repo int64) string {
 
 // TeamOf returns the team that reads a repository.
 func (e *Enterprise) TeamOf(repo int64) int64 {
-	return (e.OwnerOf(repo)-1)*TeamsPerOwner + 1 + (repo-1)%TeamsPerOwner
+	return (e.OwnerOf(repo)-1)*teamsPerOwner + 1 + (repo-1)%teamsPerOwner
 }
 
 // Members returns a team's.
 func (e *Enterprise) Members(team int64) []int64 {
-	return e.stillIn(fmt.Sprint("Team:", team), span(2+(team-1)*MembersPerTeam, MembersPerTeam))
+	return e.stillIn(fmt.Sprint("Team:", team), span(2+(team-1)*membersPerTeam, membersPerTeam))
 }
 
 // Collaborators returns a repository's.
@@ -156,7 +156,7 @@ func (e *Enterprise) DescribeRepo(repo int64) Object {
 func (e *Enterprise) isBroken(string) bool { return false }
 
 func (e *Enterprise) connection(field string, id int64) (ids []int64, exists bool) {
-	const perOwner = TeamsPerOwner * MembersPerTeam
+	const perOwner = teamsPerOwner * membersPerTeam
 	name, _, _ := strings.Cut(field, ",")
 	switch name {
 	case ".users":
@@ -164,13 +164,13 @@ func (e *Enterprise) connection(field string, id int64) (ids []int64, exists boo
 	case "Organization.membersWithRole":
 		return append([]int64{1}, span(2+(id-1)*perOwner, perOwner)...), true
 	case "Organization.teams":
-		return span(1+(id-1)*TeamsPerOwner, TeamsPerOwner), true
+		return span(1+(id-1)*teamsPerOwner, teamsPerOwner), true
 	case "Organization.repositories":
 		return e.reposOf(id), true
 	case "Repository.collaborators":
 		return e.Collaborators(id), true
 	case "Team.repositories":
-		return slices.DeleteFunc(e.reposOf(1+(id-1)/TeamsPerOwner), func(repo int64) bool { return e.TeamOf(repo) != id }), true
+		return slices.DeleteFunc(e.reposOf(1+(id-1)/teamsPerOwner), func(repo int64) bool { return e.TeamOf(repo) != id }), true
 	case "Team.members":
 		return e.Members(id), true
 	}
