@@ -67,7 +67,7 @@ func (s *cScope) readToken() {
 	case '[':
 		s.skipGroup()
 	case '<':
-		s.skipTemplateArguments()
+		skipTemplateArguments(s.lexer)
 		if s.kind == '{' {
 			s.readBlock()
 		}
@@ -119,7 +119,7 @@ func (s *cScope) readWord() {
 			s.define(name, Alias)
 		}
 		if s.kind != ';' {
-			s.skipStatement()
+			skipStatement(s.lexer)
 		}
 	case "concept":
 		s.isTypedef = s.previous.kind == '>'
@@ -257,7 +257,7 @@ func (s *cScope) readOperator() {
 		s.noteName()
 		return
 	}
-	s.skipToBody()
+	skipToBody(s.lexer)
 }
 
 func (s *cScope) readInitializer() {
@@ -270,10 +270,10 @@ func (s *cScope) readInitializer() {
 		s.define(s.function, Function)
 	}
 	s.endDeclarator(true)
-	s.skipExpression()
+	skipExpression(s.lexer)
 	// What follows a comma could be another declarator, or the rest of a template's arguments.
-	for s.kind == ',' && !s.isAtAssignedName() {
-		s.skipExpression()
+	for s.kind == ',' && !isAtAssignedName(s.lexer) {
+		skipExpression(s.lexer)
 	}
 }
 
@@ -371,7 +371,7 @@ func startsLocalType(l *lexer, i int) bool {
 func (s *cScope) readTypeBody() {
 	s.define(s.name, Type)
 	if s.isEnum {
-		s.findEnumerators()
+		findEnumerators(s.lexer)
 	} else {
 		s.enter(cScope{lexer: s.lexer, class: s.name, inClass: true})
 	}

@@ -65,7 +65,7 @@ func extentsOf(g Grammar, text []byte, definitions []Definition) []extent {
 func (w *extentWalk) read() {
 	for w.next() {
 		if w.startsLine {
-			w.indent = w.column()
+			w.indent = column(w.lexer)
 		}
 		here := w.followBrackets()
 		for len(w.open) > 0 && w.isPast(&w.open[len(w.open)-1], here) {

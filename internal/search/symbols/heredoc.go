@@ -52,10 +52,10 @@ func (l *lexer) shellWordEnd(i int) int {
 }
 
 // cutTerminator is bytes.CutPrefix for one as it was written.
-func (l *lexer) cutTerminator(line, terminator []byte) (rest []byte, found bool) {
+func (in *input) cutTerminator(line, terminator []byte) (rest []byte, found bool) {
 	for _, c := range terminator {
 		switch {
-		case l.grammar == Shell && strings.IndexByte(shellQuotes, c) >= 0:
+		case in.grammar == Shell && strings.IndexByte(shellQuotes, c) >= 0:
 		case len(line) == 0 || line[0] != c:
 			return line, false
 		default:

@@ -2,7 +2,7 @@ package symbols
 
 // skipJavaCode is skipCode, but reads the members of anonymous and local classes on its way.
 // Finding each "new T() {" would take every token, so it goes by words that begin no statement.
-func (l *lexer) skipJavaCode(depth int) {
+func skipJavaCode(l *lexer, depth int) {
 	for l.nesting < maxNesting && l.skipCode(depth, startsJavaDeclaration) {
 		l.nesting++
 		if startsJavaType(l, l.end) {

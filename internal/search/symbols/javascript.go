@@ -102,7 +102,7 @@ func (r *jsReader) readToken() {
 		// So they are in "extends Base(a)<{b: B}>", where the braces aren't the body.
 		isInHeader := r.top().nextBrace == jsClass
 		if isInHeader || r.top().holds >= jsClass && r.previous.kind == word && r.previous.end == r.start {
-			r.skipAngles()
+			skipAngles(r.lexer)
 		}
 	case ';':
 		r.top().nextBrace, r.top().declares = jsBlock, 0
@@ -190,7 +190,7 @@ func (r *jsReader) readWord() {
 		if r.takeName() && r.peek() == '{' {
 			r.define(r.token, Type)
 			r.next()
-			r.findEnumerators()
+			findEnumerators(r.lexer)
 			r.push(jsFrame{}) // for the current }
 		}
 	case "type":
@@ -328,7 +328,7 @@ func (r *jsReader) readMember(holds jsBracket) {
 		r.upcoming.method = name
 	case c == '<':
 		r.next()
-		r.skipAngles()
+		skipAngles(r.lexer)
 		if r.peek() == '(' {
 			r.upcoming.method = name
 		}
@@ -359,7 +359,7 @@ func (r *jsReader) readTypeHeader(body jsBracket) {
 	}
 	for r.kind == word || r.kind == '.' || r.kind == ',' || r.kind == '<' {
 		if r.kind == '<' {
-			r.skipAngles()
+			skipAngles(r.lexer)
 		}
 		r.next()
 	}
@@ -371,7 +371,7 @@ func (r *jsReader) readAlias() {
 	name := r.token
 	r.next()
 	if r.kind == '<' {
-		r.skipAngles()
+		skipAngles(r.lexer)
 		r.next()
 	}
 	if r.kind != '=' {
@@ -437,10 +437,10 @@ func (l *lexer) endsCondition() bool {
 }
 
 // pastRegex returns the end of a regex literal, or of its line.
-func (l *lexer) pastRegex(i int) int {
+func (in *input) pastRegex(i int) int {
 	inClass := false
-	for i++; i < len(l.text); i++ {
-		switch l.text[i] {
+	for i++; i < len(in.text); i++ {
+		switch in.text[i] {
 		case '\\':
 			i++
 		case '[':
@@ -455,5 +455,5 @@ func (l *lexer) pastRegex(i int) int {
 			}
 		}
 	}
-	return len(l.text)
+	return len(in.text)
 }

@@ -100,7 +100,7 @@ func (r *jsReader) readExportedPattern() {
 		case '}', ']':
 			open--
 		case '=':
-			r.skipExpression()
+			skipExpression(r.lexer)
 			if r.kind == '}' {
 				open--
 			}
@@ -151,7 +151,7 @@ func (r *jsReader) skipType() {
 	for r.next() {
 		switch r.kind {
 		case '<':
-			r.skipAngles()
+			skipAngles(r.lexer)
 		case '(', '[':
 			r.skipGroup()
 		case '{':
@@ -173,7 +173,7 @@ func (r *jsReader) readValue(a assignment) {
 		r.next()
 	}
 	if r.kind == '<' {
-		r.skipAngles()
+		skipAngles(r.lexer)
 		r.next()
 	}
 	switch {

@@ -75,8 +75,8 @@ func (l *lexer) beginsElement(i int) bool {
 func (l *lexer) enterElement() { l.jsx.jsxPlace = jsxPlace{inOpeningTag, 1, l.depth} }
 
 // jsxNameEnd is wordEnd for a name that may have hyphens, as aria-label does.
-func (l *lexer) jsxNameEnd(i int) int {
-	for l.isWordAt(i) || l.at(i) == '-' {
+func (in *input) jsxNameEnd(i int) int {
+	for in.isWordAt(i) || in.at(i) == '-' {
 		i++
 	}
 	return i

@@ -45,7 +45,7 @@ func readKotlinEntry(l *lexer) bool {
 	case l.kind == ';', l.is("fun"), l.is("val"), l.is("companion"):
 		return false
 	case l.kind == '@':
-		l.skipAnnotation()
+		skipAnnotation(l)
 	case l.kind == word:
 		l.define(l.token, Constant)
 	}
@@ -62,7 +62,7 @@ func kotlinName(l *lexer) (name token) {
 		switch {
 		case c == '<':
 			l.next()
-			l.skipAngles()
+			skipAngles(l)
 		case c == '.' || c == '?':
 			l.next()
 			name = token{}

@@ -1,9 +1,6 @@
 package symbols
 
 import (
-	"bytes"
-	"slices"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/spur-search/spur/internal/search/edition"
@@ -42,14 +39,8 @@ type lexer struct {
 	previous token // the one before it
 	depth    int   // braces that are open after the current token
 
-	// editionMattered says that hasNewRules has been called.
-	edition         edition.Edition
-	editionMattered bool
-
-	grammar Grammar
-	classes *[256]byteClass
-	text    []byte
-	found   []Definition
+	input
+	found []Definition
 	// foundEarlier counts those of found that are of other texts.
 	foundEarlier int
 	// rereadTo is the end of the last text that was read a second time. None is read a third.
@@ -64,14 +55,7 @@ type lexer struct {
 }
 
 func newLexer(g Grammar, e edition.Edition, text []byte) *lexer {
-	return &lexer{grammar: g, edition: e, classes: &byteClasses[g], text: text}
-}
-
-// hasNewRules guards each rule that the previous edition lacks. Call it last in a condition, since a text
-// for which it is called is read once more.
-func (l *lexer) hasNewRules() bool {
-	l.editionMattered = true
-	return l.edition == edition.Current
+	return &lexer{input: newInput(g, e, text)}
 }
 
 // readCode calls read at the start of the text's code, or of each script of a component.
@@ -189,106 +173,12 @@ func (l *lexer) next() bool {
 	return false
 }
 
-func (l *lexer) wordEnd(i int) int {
-	text, classes := l.text, l.classes
-	for i < len(text) && classes[text[i]] <= digit {
-		if text[i] >= utf8.RuneSelf && l.rareBlankAt(i) > 0 {
-			break
-		}
-		i++
-	}
-	return i
-}
-
-// rareBlankAt returns the size of a blank other than a space or a tab at an offset, such as a no-break space, or else 0.
-// Those outside ASCII are letters in PHP, Ruby and shell. Every other language takes them for blanks or refuses them.
-func (l *lexer) rareBlankAt(i int) int {
-	c, size := utf8.DecodeRune(l.text[i:])
-	isBlank := c == '\f' || c == '\v'
-	if c >= utf8.RuneSelf && l.grammar != PHP && l.grammar != Ruby && l.grammar != Shell {
-		const byteOrderMark, leftToRightMark, rightToLeftMark = '\ufeff', '\u200e', '\u200f'
-		isBlank = unicode.IsSpace(c) || c == byteOrderMark || c == leftToRightMark || c == rightToLeftMark
-	}
-	if isBlank && l.hasNewRules() {
-		return size
-	}
-	return 0
-}
-
-func (l *lexer) operatorAt(i int) (kind byte, end int) {
-	first, second := l.text[i], l.at(i+1)
-	switch {
-	case first == ':' && second == ':':
-		return scope, i + 2
-	case first != ':' && second == '>':
-		return arrow, i + 2
-	case first == '=' && (second == '=' || second == '~'):
-		return compare, i + 2
-	}
-	return first, i + 1
-}
-
 func (l *lexer) countBrace(c byte) {
 	if c == '{' {
 		l.depth++
 	} else if l.depth > 0 {
 		l.depth--
 		l.leaveJSXBraces()
-	}
-}
-
-// at returns the byte at an offset, or 0 outside the text.
-func (l *lexer) at(i int) byte {
-	if i < 0 || i >= len(l.text) {
-		return 0
-	}
-	return l.text[i]
-}
-
-func (l *lexer) hasAt(i int, s string) bool {
-	return i+len(s) <= len(l.text) && string(l.text[i:i+len(s)]) == s
-}
-
-func (l *lexer) isWordAt(i int) bool { return l.classes[l.at(i)] <= digit }
-
-// followsWord reports whether one of some whole words ends at an offset.
-func (l *lexer) followsWord(i int, words ...string) bool {
-	for _, word := range words {
-		if start := i - len(word); start >= 0 && l.hasAt(start, word) && !l.isWordAt(start-1) {
-			return true
-		}
-	}
-	return false
-}
-
-// past returns the offset after the next closer, or the text's end.
-func (l *lexer) past(i int, closer string) int {
-	n := bytes.Index(l.text[i:], []byte(closer))
-	if n < 0 {
-		return len(l.text)
-	}
-	return i + n + len(closer)
-}
-
-// lineEnd returns the offset of the next newline, or the text's end.
-func (l *lexer) lineEnd(i int) int {
-	n := bytes.IndexByte(l.text[i:], '\n')
-	if n < 0 {
-		return len(l.text)
-	}
-	return i + n
-}
-
-func (l *lexer) pastBlanks(i int) int {
-	for {
-		switch c := l.at(i); {
-		case c == ' ' || c == '\t':
-			i++
-		case (c == '\f' || c == '\v' || c >= utf8.RuneSelf) && l.rareBlankAt(i) > 0:
-			i += l.rareBlankAt(i)
-		default:
-			return i
-		}
 	}
 }
 
@@ -304,8 +194,6 @@ func (l *lexer) peekAssignment() bool {
 	kind, _ := l.operatorAt(i)
 	return kind == '='
 }
-
-func (l *lexer) bytesOf(t token) []byte { return l.text[t.start:t.end] }
 
 func (l *lexer) is(s string) bool { return string(l.bytesOf(l.token)) == s }
 
@@ -353,28 +241,4 @@ func (l *lexer) precedesNameAnd(signs ...byte) bool {
 	return isAnyOf(after, signs...)
 }
 
-// isCapitalAt reports whether a capital begins at an offset.
-func (l *lexer) isCapitalAt(i int) bool {
-	c, _ := utf8.DecodeRune(l.text[i:])
-	return unicode.IsUpper(c) && (c < utf8.RuneSelf || l.hasNewRules())
-}
-
 func (l *lexer) precedesCapital() bool { return l.isCapitalAt(l.pastBlanks(l.end)) }
-
-// isCapitalized reports whether a name begins with a capital, after any underscores.
-func (l *lexer) isCapitalized(t token) bool {
-	name := bytes.TrimLeft(l.bytesOf(t), "_")
-	return len(name) > 0 && l.isCapitalAt(t.end-len(name))
-}
-
-// isAllCaps reports whether a name is written as macros and constants usually are.
-func (l *lexer) isAllCaps(t token) bool {
-	if t.end-t.start > maxName {
-		return false
-	}
-	name := l.bytesOf(t)
-	if slices.ContainsFunc(name, isLower) || !l.isCapitalized(t) {
-		return false
-	}
-	return !bytes.ContainsFunc(name, unicode.IsLower) || !l.hasNewRules()
-}

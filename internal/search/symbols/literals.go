@@ -144,8 +144,8 @@ func (l *lexer) pastInterpolation(i int) int {
 }
 
 // formatEnd returns the end of the format in C#'s {value:format}, which is text.
-func (l *lexer) formatEnd(i int) int {
-	for i < len(l.text) && !isAnyOf(l.text[i], '}', '\n') {
+func (in *input) formatEnd(i int) int {
+	for i < len(in.text) && !isAnyOf(in.text[i], '}', '\n') {
 		i++
 	}
 	return i
@@ -234,9 +234,9 @@ func (l *lexer) pastRawC(quote int) int {
 }
 
 // countBefore returns how many of a sign stand right before i. Rust allows 255 of them, which is the most.
-func (l *lexer) countBefore(i int, sign byte) (count int) {
+func (in *input) countBefore(i int, sign byte) (count int) {
 	const most = 255
-	for count < most && l.at(i-1-count) == sign {
+	for count < most && in.at(i-1-count) == sign {
 		count++
 	}
 	return count
@@ -333,13 +333,13 @@ func (l *lexer) pastSingleQuoted(i int) int {
 }
 
 // separatesDigits reports whether a quote is within a number, as in 1'000 and 0xdead'beef.
-func (l *lexer) separatesDigits(quote int) bool {
+func (in *input) separatesDigits(quote int) bool {
 	const longestNumber = 256 // It has room for 128 bits, each after a separator.
 	start := quote
-	for quote-start < longestNumber && (l.isWordAt(start-1) || isAnyOf(l.at(start-1), '\'', '.') && l.isWordAt(start-2)) {
+	for quote-start < longestNumber && (in.isWordAt(start-1) || isAnyOf(in.at(start-1), '\'', '.') && in.isWordAt(start-2)) {
 		start--
 	}
-	return l.classes[l.at(start)] == digit && l.isWordAt(quote-1) && l.isWordAt(quote+1)
+	return in.classes[in.at(start)] == digit && in.isWordAt(quote-1) && in.isWordAt(quote+1)
 }
 
 func (l *lexer) backquoteAt(i int) (kind byte, end int) {
@@ -402,34 +402,34 @@ func (l *lexer) hashAt(i int) (kind byte, end int) {
 	return comment, l.pastLineComment(i)
 }
 
-func (l *lexer) pastLineComment(i int) int {
-	if l.grammar == C {
-		return l.splicedLineEnd(i)
+func (in *input) pastLineComment(i int) int {
+	if in.grammar == C {
+		return in.splicedLineEnd(i)
 	}
-	if l.grammar != PHP {
-		return l.lineEnd(i)
+	if in.grammar != PHP {
+		return in.lineEnd(i)
 	}
-	for i < len(l.text) && l.text[i] != '\n' && (l.text[i] != '?' || l.at(i+1) != '>') {
+	for i < len(in.text) && in.text[i] != '\n' && (in.text[i] != '?' || in.at(i+1) != '>') {
 		i++
 	}
 	return i
 }
 
-func (l *lexer) pastBlockComment(i int) int {
-	switch l.grammar {
+func (in *input) pastBlockComment(i int) int {
+	switch in.grammar {
 	case Kotlin, Scala, Swift, Rust: // Their comments nest.
 	default:
-		return l.past(i+2, "*/")
+		return in.past(i+2, "*/")
 	}
 	open := 1
 	i += 2
-	for open > 0 && i < len(l.text) {
+	for open > 0 && i < len(in.text) {
 		// Every opening and closing has a slash, and slashes are rarer in comments than stars.
 		from := i
-		i = l.past(i, "/")
-		if i-2 >= from && l.text[i-2] == '*' {
+		i = in.past(i, "/")
+		if i-2 >= from && in.text[i-2] == '*' {
 			open--
-		} else if l.at(i) == '*' {
+		} else if in.at(i) == '*' {
 			open++
 			i++
 		}
@@ -438,18 +438,18 @@ func (l *lexer) pastBlockComment(i int) int {
 }
 
 // pastEscape returns the end of a backslash and the byte or the line end that it hides.
-func (l *lexer) pastEscape(backslash int) int {
-	if l.hasAt(backslash, "\\\r\n") {
+func (in *input) pastEscape(backslash int) int {
+	if in.hasAt(backslash, "\\\r\n") {
 		return backslash + 3
 	}
 	return backslash + 2
 }
 
 // splicedLineEnd is lineEnd for C, where a backslash joins a line to the next.
-func (l *lexer) splicedLineEnd(i int) int {
-	end := l.lineEnd(i)
-	for end < len(l.text) && (l.at(end-1) == '\\' || l.at(end-1) == '\r' && l.at(end-2) == '\\') {
-		end = l.lineEnd(end + 1)
+func (in *input) splicedLineEnd(i int) int {
+	end := in.lineEnd(i)
+	for end < len(in.text) && (in.at(end-1) == '\\' || in.at(end-1) == '\r' && in.at(end-2) == '\\') {
+		end = in.lineEnd(end + 1)
 	}
 	return end
 }

@@ -27,27 +27,27 @@ func eachScript(l *lexer, read func(*lexer)) {
 }
 
 // pastScriptName returns the offset after the next <script that is in no comment, or the text's end.
-func (l *lexer) pastScriptName(i int) int {
-	for i < len(l.text) {
-		i = l.past(i, "<")
-		if l.hasAt(i, "script") {
+func (in *input) pastScriptName(i int) int {
+	for i < len(in.text) {
+		i = in.past(i, "<")
+		if in.hasAt(i, "script") {
 			return i + len("script")
 		}
-		if l.hasAt(i, "!--") {
-			i = l.past(i, "-->")
+		if in.hasAt(i, "!--") {
+			i = in.past(i, "-->")
 		}
 	}
 	return i
 }
 
 // pastTag returns the offset after the > that ends a tag. An attribute may hold another.
-func (l *lexer) pastTag(i int) int {
-	for i < len(l.text) && l.text[i] != '>' {
-		if l.text[i] == '"' || l.text[i] == '\'' && l.at(i-1) == '=' {
-			i = l.past(i+1, delimiter(l.text[i]))
+func (in *input) pastTag(i int) int {
+	for i < len(in.text) && in.text[i] != '>' {
+		if in.text[i] == '"' || in.text[i] == '\'' && in.at(i-1) == '=' {
+			i = in.past(i+1, delimiter(in.text[i]))
 		} else {
 			i++
 		}
 	}
-	return min(i+1, len(l.text))
+	return min(i+1, len(in.text))
 }

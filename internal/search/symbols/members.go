@@ -24,12 +24,12 @@ func findMembers(l *lexer, in memberScope) {
 			m.readWord(l)
 		case '@':
 			if l.grammar == Java && !l.hasAt(l.end, "interface ") {
-				l.skipAnnotation()
+				skipAnnotation(l)
 			}
 		case '[':
 			l.skipGroup()
 		case '<':
-			l.skipAngles()
+			skipAngles(l)
 		case '?':
 			m.name = token{}
 		case '(':
@@ -40,7 +40,7 @@ func findMembers(l *lexer, in memberScope) {
 			}
 			m.skipInitializer(l)
 		case arrow:
-			l.skipStatement()
+			skipStatement(l)
 		case ';':
 			if m.isStatic && m.isFinal {
 				l.define(m.name, Constant)
@@ -78,7 +78,7 @@ func (m *member) readWord(l *lexer) {
 		}
 	case "import", "package":
 		if l.depth == 0 {
-			l.skipStatement()
+			skipStatement(l)
 		}
 	case "operator":
 		m.name = l.token
@@ -118,9 +118,9 @@ func (m *member) readParameters(l *lexer, in memberScope) {
 // skipInitializer moves to the end of a field's declaration, or to the comma before its next name.
 func (m *member) skipInitializer(l *lexer) {
 	m.name = token{}
-	l.skipExpression()
-	for l.kind == ',' && !l.isAtAssignedName() {
-		l.skipExpression() // The comma was between type arguments.
+	skipExpression(l)
+	for l.kind == ',' && !isAtAssignedName(l) {
+		skipExpression(l) // The comma was between type arguments.
 	}
 }
 
@@ -132,7 +132,7 @@ func skipHeader(l *lexer) {
 		case '(', '[':
 			l.skipGroup()
 		case arrow:
-			l.skipStatement()
+			skipStatement(l)
 			return
 		}
 	}
@@ -148,7 +148,7 @@ func readType(l *lexer, body memberScope) {
 	l.define(l.token, Type)
 	skipHeader(l)
 	if isEnum && l.kind == '{' {
-		l.findEnumerators()
+		findEnumerators(l)
 		if l.kind == ';' {
 			l.kind = '{' // Ordinary members follow.
 		}

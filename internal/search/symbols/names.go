@@ -190,10 +190,10 @@ func (r *nameReader) isPartOfLiteral() bool {
 	return false
 }
 
-func (l *lexer) isStringPrefix(letters []byte) bool {
+func (in *input) isStringPrefix(letters []byte) bool {
 	const longestPrefix = len("u8R")
 	prefixLetters := [Component + 1]string{C: "u8ULR", Python: "rRbBuUfFtT", Rust: "bcr", PHP: "bB"}
-	return len(letters) <= longestPrefix && len(bytes.Trim(letters, prefixLetters[l.grammar])) == 0
+	return len(letters) <= longestPrefix && len(bytes.Trim(letters, prefixLetters[in.grammar])) == 0
 }
 
 // readShellWord yields the variables in a word such as $HOME/$NAME, or else the whole word, which may be a command.
@@ -216,12 +216,12 @@ func (r *nameReader) readVariable(i int) int {
 }
 
 // plainNameEnd returns the end of the name at i, which has none of the signs that some grammars take for letters.
-func (l *lexer) plainNameEnd(i int) int {
+func (in *input) plainNameEnd(i int) int {
 	plain := &byteClasses[None]
-	if plain[l.at(i)] != letter {
+	if plain[in.at(i)] != letter {
 		return i
 	}
-	for plain[l.at(i)] <= digit {
+	for plain[in.at(i)] <= digit {
 		i++
 	}
 	return i

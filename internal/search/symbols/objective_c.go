@@ -24,7 +24,7 @@ func (s *cScope) readObjectiveCMethod() {
 	s.next()
 	s.reset()
 	name := s.token
-	s.skipToBody()
+	skipToBody(s.lexer)
 	if s.kind == '{' || s.inProtocol && s.hasNewRules() {
 		s.define(name, Function)
 	}

@@ -150,7 +150,7 @@ func (w *ownerWalk) followIndentation() {
 	if !w.startsLine || w.kind != word {
 		return
 	}
-	w.indent = w.column()
+	w.indent = column(w.lexer)
 	// Some styles of Ruby put these at the indentation of their class.
 	if !w.is("private") && !w.is("protected") || w.peek() != '\n' {
 		w.closeFrom(w.indent)

@@ -121,7 +121,7 @@ func (w *ownerWalk) readExtensionHeader() {
 	for !w.isAtEndOfHeader() && w.advance() {
 		switch {
 		case w.kind == '<':
-			w.skipAngles()
+			skipAngles(w.lexer)
 		case w.is("for"):
 			trait = last
 		case w.kind == word:

@@ -49,7 +49,7 @@ func findPHPConstants(l *lexer) {
 			continue
 		}
 		l.define(l.previous, Constant)
-		l.skipExpression()
+		skipExpression(l)
 		if l.kind != ',' {
 			return
 		}
@@ -84,10 +84,10 @@ func (l *lexer) phpOpenerAt(i int) (kind byte, end int) {
 }
 
 // pastHTML returns the offset where PHP's code next begins.
-func (l *lexer) pastHTML(i int) int {
-	i = l.past(i, "<?")
-	for l.hasAt(i, "xml") {
-		i = l.past(i, "<?")
+func (in *input) pastHTML(i int) int {
+	i = in.past(i, "<?")
+	for in.hasAt(i, "xml") {
+		i = in.past(i, "<?")
 	}
 	return i
 }

@@ -66,14 +66,14 @@ func (l *lexer) directiveAt(hash int) (kind byte, end int) {
 }
 
 // isNever reports whether a condition is 0 or (0), with no alternative.
-func (l *lexer) isNever(condition int) bool {
-	end := l.wordEnd(condition)
-	if l.hasAt(condition, "(0)") {
+func (in *input) isNever(condition int) bool {
+	end := in.wordEnd(condition)
+	if in.hasAt(condition, "(0)") {
 		end = condition + len("(0)")
-	} else if l.at(condition) != '0' || end > condition+1 {
+	} else if in.at(condition) != '0' || end > condition+1 {
 		return false
 	}
-	return !isAnyOf(l.at(l.pastBlanks(end)), '|', '=', '!', '<', '>', '+', '?')
+	return !isAnyOf(in.at(in.pastBlanks(end)), '|', '=', '!', '<', '>', '+', '?')
 }
 
 // directiveEnd returns the end of a directive, which backslashes and comments may continue over several lines.
@@ -99,25 +99,25 @@ func (l *lexer) directiveEnd(i int) int {
 }
 
 // pastDisabled returns the start of the line that ends an #if 0, which is a comment in all but name.
-func (l *lexer) pastDisabled(i int) int {
+func (in *input) pastDisabled(i int) int {
 	open := 1
-	for i < len(l.text) {
-		i = l.past(i, "\n")
-		if start := l.pastBlanks(i); l.grammar == C && l.hasAt(start, "/*") {
-			i = l.pastBlockComment(start)
+	for i < len(in.text) {
+		i = in.past(i, "\n")
+		if start := in.pastBlanks(i); in.grammar == C && in.hasAt(start, "/*") {
+			i = in.pastBlockComment(start)
 			continue
 		}
-		hash := l.pastBlanks(i)
-		if l.at(hash) != '#' {
+		hash := in.pastBlanks(i)
+		if in.at(hash) != '#' {
 			continue
 		}
-		name := l.pastBlanks(hash + 1)
+		name := in.pastBlanks(hash + 1)
 		switch {
-		case l.hasAt(name, "if"):
+		case in.hasAt(name, "if"):
 			open++
-		case open == 1 && (l.hasAt(name, "endif") || l.hasAt(name, "el")):
+		case open == 1 && (in.hasAt(name, "endif") || in.hasAt(name, "el")):
 			return i - 1
-		case l.hasAt(name, "endif"):
+		case in.hasAt(name, "endif"):
 			open--
 		}
 	}

@@ -22,7 +22,7 @@ func findPython(l *lexer) {
 		if brackets > 0 {
 			continue
 		}
-		indent := l.column()
+		indent := column(l)
 		if indent <= functionIndent {
 			functionIndent = -1
 		}
@@ -91,7 +91,7 @@ func findPythonAssignment(l *lexer, isGlobal bool) {
 	}
 	for l.peekAssignment() {
 		assigned = len(l.found)
-		if !l.passToName('=') {
+		if !passToName(l, '=') {
 			break
 		}
 		findPythonTargets(l, isGlobal)
@@ -103,7 +103,7 @@ func findPythonAssignment(l *lexer, isGlobal bool) {
 func findPythonTargets(l *lexer, isGlobal bool) {
 	for {
 		isAttribute := false
-		for l.passToName('.') {
+		for passToName(l, '.') {
 			isAttribute = true
 		}
 		switch {
@@ -115,14 +115,14 @@ func findPythonTargets(l *lexer, isGlobal bool) {
 		case isGlobal:
 			l.define(l.token, Variable)
 		}
-		if !l.passToName(',') {
+		if !passToName(l, ',') {
 			return
 		}
 	}
 }
 
 // passToName moves past a sign to a name on the same line, and reports whether those come next.
-func (l *lexer) passToName(sign byte) bool {
+func passToName(l *lexer, sign byte) bool {
 	if l.peek() != sign || l.classes[l.at(l.pastBlanks(l.pastBlanks(l.end)+1))] != letter {
 		return false
 	}

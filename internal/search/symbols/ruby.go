@@ -110,14 +110,14 @@ func (l *lexer) precedesRubyOperand() bool {
 }
 
 // pastRubyCharacter returns the end of the escape in ?\t, ?\' or ?\M-\C-a.
-func (l *lexer) pastRubyCharacter(i int) int {
-	for l.hasAt(i, `\M-`) || l.hasAt(i, `\C-`) {
+func (in *input) pastRubyCharacter(i int) int {
+	for in.hasAt(i, `\M-`) || in.hasAt(i, `\C-`) {
 		i += len(`\M-`)
 	}
-	if l.at(i) == '\\' {
+	if in.at(i) == '\\' {
 		i++
 	}
-	return l.wordEnd(min(i+1, len(l.text)))
+	return in.wordEnd(min(i+1, len(in.text)))
 }
 
 // opensRubyHeredoc tells one from a shift, given the offsets of its << and its terminator.

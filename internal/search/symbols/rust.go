@@ -69,9 +69,9 @@ func findRustEnum(l *lexer) {
 	if l.kind != word {
 		return
 	}
-	l.skipToBody()
+	skipToBody(l)
 	if l.kind == '{' {
-		l.findEnumerators()
+		findEnumerators(l)
 	}
 }
 

@@ -7,7 +7,7 @@ func findScala(l *lexer) {
 	indent := 0
 	for l.next() {
 		if l.startsLine {
-			indent = l.column()
+			indent = column(l)
 			if indent <= enumIndent && l.kind != ')' {
 				enumIndent = -1
 			}
@@ -29,7 +29,7 @@ func findScala(l *lexer) {
 			}
 		case "case":
 			if enumIndent >= 0 && (l.precedesCapital() || l.precedesNameAnd(',', '\n', '\r', '}', '(') && l.hasNewRules()) {
-				l.findCases()
+				findCases(l)
 			}
 		case "val":
 			// Constants are capitalized by convention. With parentheses, the name is a pattern's.
@@ -53,7 +53,7 @@ func findScalaMethod(l *lexer) {
 }
 
 // findCases reads the names after a case of Scala or Swift, unless it turns out to be a pattern's.
-func (l *lexer) findCases() {
+func findCases(l *lexer) {
 	before := len(l.found)
 	for {
 		l.defineNext(Constant)
@@ -77,7 +77,7 @@ func (l *lexer) findCases() {
 }
 
 // column returns how many blanks stand before a token that starts a line.
-func (l *lexer) column() int {
+func column(l *lexer) int {
 	i := l.start
 	for l.at(i-1) == ' ' || l.at(i-1) == '\t' {
 		i--
@@ -86,7 +86,9 @@ func (l *lexer) column() int {
 }
 
 // mayBeginXML goes by what stands right before a <.
-func (l *lexer) mayBeginXML(i int) bool { return l.at(i-1) <= ' ' || isAnyOf(l.at(i-1), '(', '{', '>') }
+func (in *input) mayBeginXML(i int) bool {
+	return in.at(i-1) <= ' ' || isAnyOf(in.at(i-1), '(', '{', '>')
+}
 
 // scalaOpenerAt reads the literals of XML that are no elements.
 func (l *lexer) scalaOpenerAt(i int) (kind byte, end int) {

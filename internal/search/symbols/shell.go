@@ -166,32 +166,32 @@ func (l *lexer) shellOpenerAt(i int) (kind byte, end int) {
 }
 
 // isArithmetic is given the second of two parentheses. If they don't close together, they open subshells.
-func (l *lexer) isArithmetic(second int) bool {
+func (in *input) isArithmetic(second int) bool {
 	const longest = 256
 	open := 0
-	for i := second; i < min(len(l.text), second+longest); i++ {
-		switch l.text[i] {
+	for i := second; i < min(len(in.text), second+longest); i++ {
+		switch in.text[i] {
 		case '(':
 			open++
 		case ')':
 			open--
 		}
 		if open == 0 {
-			return l.at(i+1) == ')'
+			return in.at(i+1) == ')'
 		}
 	}
 	return true
 }
 
 // beginsShellComment reports whether a # begins a word. Zsh's patterns have (#i) and (a|#).
-func (l *lexer) beginsShellComment(hash int) bool {
-	switch before := l.at(hash - 1); before {
+func (in *input) beginsShellComment(hash int) bool {
+	switch before := in.at(hash - 1); before {
 	case ';', '&':
 		return true
 	case '(', ')', '|':
-		return l.at(hash+1) == ' '
+		return in.at(hash+1) == ' '
 	case ' ':
-		return l.at(hash-2) != '\\'
+		return in.at(hash-2) != '\\'
 	default:
 		return before < ' '
 	}

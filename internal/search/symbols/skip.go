@@ -6,7 +6,7 @@ func (l *lexer) skipBlock() { l.skipToDepth(l.depth - 1) }
 // skipToDepth moves to the } that leaves so many braces open.
 func (l *lexer) skipToDepth(depth int) {
 	if l.grammar == Java {
-		l.skipJavaCode(depth)
+		skipJavaCode(l, depth)
 	} else {
 		l.skipCode(depth, nil)
 	}
@@ -77,7 +77,7 @@ func (l *lexer) skipGroup() (last token) {
 }
 
 // skipAngles moves from a < to its >. If the < turns out to compare, it stops at the end of the statement.
-func (l *lexer) skipAngles() {
+func skipAngles(l *lexer) {
 	depth := l.depth
 	for open := 1; open > 0 && l.depth >= depth && l.next(); {
 		switch l.kind {
@@ -100,7 +100,7 @@ func (l *lexer) skipAngles() {
 }
 
 // skipToBody moves to the next brace or semicolon.
-func (l *lexer) skipToBody() {
+func skipToBody(l *lexer) {
 	depth := l.depth
 	for l.next() {
 		if l.kind == ';' || l.depth != depth {
@@ -110,7 +110,7 @@ func (l *lexer) skipToBody() {
 }
 
 // skipExpression moves to the comma, semicolon or } that ends the expression after the current token.
-func (l *lexer) skipExpression() {
+func skipExpression(l *lexer) {
 	depth := l.depth
 	for l.next() && l.depth >= depth {
 		switch l.kind {
@@ -125,7 +125,7 @@ func (l *lexer) skipExpression() {
 }
 
 // isAtAssignedName reports whether a name and an = follow the current token, as they do a comma between two declarators.
-func (l *lexer) isAtAssignedName() bool {
+func isAtAssignedName(l *lexer) bool {
 	name := l.pastBlanks(l.end)
 	for l.at(name) == '\n' || l.at(name) == '*' {
 		name = l.pastBlanks(name + 1)
@@ -134,20 +134,20 @@ func (l *lexer) isAtAssignedName() bool {
 }
 
 // skipStatement moves to the next semicolon, or to the } of the enclosing block.
-func (l *lexer) skipStatement() {
-	l.skipExpression()
+func skipStatement(l *lexer) {
+	skipExpression(l)
 	for l.kind == ',' {
-		l.skipExpression()
+		skipExpression(l)
 	}
 }
 
 // findEnumerators reads the members of an enumeration, from its { to its } or to a semicolon.
-func (l *lexer) findEnumerators() {
+func findEnumerators(l *lexer) {
 	depth := l.depth
 	for l.next() && l.depth >= depth && l.kind != ';' {
 		switch l.kind {
 		case '@':
-			l.skipAnnotation()
+			skipAnnotation(l)
 		case '(', '[':
 			l.skipGroup()
 		case word:
@@ -156,7 +156,7 @@ func (l *lexer) findEnumerators() {
 				continue
 			}
 			l.define(l.token, Constant)
-			l.skipExpression()
+			skipExpression(l)
 			if l.kind != ',' {
 				return
 			}
@@ -165,7 +165,7 @@ func (l *lexer) findEnumerators() {
 }
 
 // skipAnnotation moves from an @ to the end of a dotted name and its arguments.
-func (l *lexer) skipAnnotation() {
+func skipAnnotation(l *lexer) {
 	l.next()
 	for l.at(l.end) == '.' || l.at(l.end) == ':' {
 		l.next()

@@ -38,7 +38,7 @@ func findSwift(l *lexer) {
 			}
 		case "case":
 			if enums&(1<<l.depth) != 0 {
-				l.findCases()
+				findCases(l)
 			}
 		case "let":
 			if l.follows("static") || isSwiftGlobal(l) {

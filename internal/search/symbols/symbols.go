@@ -4,7 +4,7 @@
 // remaining tokens. So a file with syntax errors or unknown macros still yields most of its definitions.
 //
 // Replicas index for themselves, so the answer is a function of the grammar, the edition and the text alone. A new rule
-// goes behind lexer.hasNewRules, and needs a new version of the stored index. Time is linear in the text. Memory is bounded.
+// goes behind input.hasNewRules, and needs a new version of the stored index. Time is linear in the text. Memory is bounded.
 package symbols
 
 import (
@@ -141,7 +141,7 @@ func find(g Grammar, e edition.Edition, text []byte, into []Definition) (found [
 	if g == None || g > Component {
 		return into, false
 	}
-	l := lexer{grammar: g, edition: e, classes: &byteClasses[g], text: text, found: into, foundEarlier: len(into)}
+	l := lexer{input: newInput(g, e, text), found: into, foundEarlier: len(into)}
 	l.begin()
 	switch g {
 	case C:

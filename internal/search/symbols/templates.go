@@ -4,7 +4,7 @@ package symbols
 //
 // Only a compiler can tell that N < 8 begins no list of its own. If the brackets turn out not to
 // pair, the list is taken to have ended at the first > that a name follows.
-func (l *lexer) skipTemplateArguments() {
+func skipTemplateArguments(l *lexer) {
 	var atLikelyEnd lexer
 	depth := l.depth
 	for open := 1; l.depth >= depth && l.next(); {
@@ -19,7 +19,7 @@ func (l *lexer) skipTemplateArguments() {
 			return
 		case l.kind == '>':
 			open--
-			if atLikelyEnd.kind != '>' && l.start >= l.rereadTo && l.isBeforeName() {
+			if atLikelyEnd.kind != '>' && l.start >= l.rereadTo && isBeforeName(l) {
 				atLikelyEnd = *l
 			}
 		case l.kind == '{' || l.kind == ';':
@@ -33,7 +33,7 @@ func (l *lexer) skipTemplateArguments() {
 }
 
 // isBeforeName reports whether a name comes next, on this line or the following one.
-func (l *lexer) isBeforeName() bool {
+func isBeforeName(l *lexer) bool {
 	next := l.pastBlanks(l.end)
 	if l.at(next) == '\r' {
 		next++
