@@ -31,7 +31,7 @@ func (c *Client) FileLines(ctx context.Context, repo, path, snapshot string, lin
 	query := locate(repo, path, snapshot)
 	query.Set("start_line", strconv.Itoa(lines.StartLine))
 	query.Set("end_line", strconv.Itoa(lines.EndLine))
-	return c.openFile(ctx, query)
+	return c.link.openFile(ctx, query)
 }
 
 // noBlob is an id that no content has.
@@ -41,7 +41,7 @@ const noBlob = "ffffffffffffffffffffffffffffffffffffffff"
 func (c *Client) HasFile(ctx context.Context, repo, path string) (bool, error) {
 	query := locate(repo, path, "")
 	query.Set("blob", noBlob) // The server refuses another content before it turns to a shard.
-	text, err := c.openFile(ctx, query)
+	text, err := c.link.openFile(ctx, query)
 	switch {
 	case api.HasCode(err, api.CodeNotFound):
 		return false, nil

@@ -6,8 +6,6 @@
 package client
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,12 +18,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"github.com/go-json-experiment/json"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/secret"
-	"github.com/spur-search/spur/internal/base/wait"
 )
 
 const (
@@ -56,12 +52,7 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	server   *url.URL
-	token    func() string
-	http     *http.Client
-	retryFor time.Duration
-	// pass is set by BeginPass.
-	pass string
+	link link
 }
 
 // New checks the configuration. It makes no connection.
@@ -85,7 +76,7 @@ func New(config Config) (*Client, error) {
 	if config.TokenSource == nil {
 		config.TokenSource = func() string { return config.Token }
 	}
-	return &Client{
+	return &Client{link: link{
 		server:   server,
 		token:    config.TokenSource,
 		retryFor: config.RetryFor,
@@ -94,14 +85,14 @@ func New(config Config) (*Client, error) {
 			// Spur never redirects, and following one would hand the token to another server.
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
-	}, nil
+	}}, nil
 }
 
 // Server returns the server's URL, without any password.
-func (c *Client) Server() string { return c.server.Redacted() }
+func (c *Client) Server() string { return c.link.server.Redacted() }
 
 // CloseIdleConnections has the next call make a new connection.
-func (c *Client) CloseIdleConnections() { c.http.CloseIdleConnections() }
+func (c *Client) CloseIdleConnections() { c.link.http.CloseIdleConnections() }
 
 // request is one call to the API.
 type request struct {
@@ -126,7 +117,7 @@ type request struct {
 // call sends in, unless it is nil, as JSON, and decodes the answer.
 func call[Out any](ctx context.Context, c *Client, req request, in any) (*Out, error) {
 	var answer []byte
-	err := c.send(ctx, req, in, func(body io.ReadCloser) (err error) {
+	err := c.link.send(ctx, req, in, func(body io.ReadCloser) (err error) {
 		defer body.Close()
 		if answer, err = io.ReadAll(body); err != nil {
 			return fmt.Errorf("reading the answer to %s %s: %w", req.method, req.path, err)
@@ -138,7 +129,7 @@ func call[Out any](ctx context.Context, c *Client, req request, in any) (*Out, e
 	}
 	out := new(Out)
 	if json.Unmarshal(answer, out) != nil || !isOwnAnswer(answer, out) {
-		return nil, c.errNotSpur("200 OK with something else than the API's answer")
+		return nil, c.link.errNotSpur("200 OK with something else than the API's answer")
 	}
 	return out, nil
 }
@@ -182,122 +173,6 @@ func isVersion(text string) bool {
 func do[Out any](ctx context.Context, c *Client, req request, in any) error {
 	_, err := call[Out](ctx, c, req, in)
 	return err
-}
-
-func (c *Client) errNotSpur(answer string) error {
-	return fmt.Errorf("%s answered %s; is that a Spur server?", c.Server(), answer)
-}
-
-// open returns the body of a 200 answer, for the caller to stream.
-func (c *Client) open(ctx context.Context, req request, in any) (opened io.ReadCloser, err error) {
-	err = c.send(ctx, req, in, func(body io.ReadCloser) error {
-		opened = body
-		return nil
-	})
-	return opened, err
-}
-
-// send gives take the body of a 200 answer. If either fails, it tries again while that is safe.
-func (c *Client) send(ctx context.Context, req request, in any, take func(io.ReadCloser) error) error {
-	if in != nil {
-		encoded, err := json.Marshal(in)
-		if err != nil {
-			return err
-		}
-		if req.header == nil {
-			req.header = http.Header{}
-		}
-		req.header.Set("Content-Type", "application/json")
-		req.body = func() io.Reader { return bytes.NewReader(encoded) }
-	}
-	waits := backoff.NewExponentialBackOff()
-	waits.InitialInterval = 50 * time.Millisecond
-	var giveUp time.Time
-	for {
-		body, err := c.attempt(ctx, req)
-		if err == nil {
-			err = take(body)
-		}
-		if err == nil || !retryable(err, req.once) {
-			return err
-		}
-		pause := max(api.RetryAfter(err), waits.NextBackOff())
-		if giveUp.IsZero() {
-			giveUp = time.Now().Add(cmp.Or(c.retryFor, req.retryFor, defaultRetryFor))
-		}
-		if pause > time.Until(giveUp) {
-			return err
-		}
-		if !wait.Sleep(ctx, pause) {
-			return err
-		}
-	}
-}
-
-func (c *Client) attempt(ctx context.Context, req request) (io.ReadCloser, error) {
-	target := *c.server
-	target.Path += "/api/v1/" + req.path
-	target.RawQuery = req.query.Encode()
-	var content io.Reader
-	if req.body != nil {
-		content = req.body()
-	}
-	out, err := http.NewRequestWithContext(ctx, req.method, target.String(), content)
-	if err != nil {
-		return nil, err
-	}
-	if req.header != nil {
-		out.Header = req.header.Clone()
-	}
-	if token := c.token(); token != "" {
-		out.Header.Set("Authorization", "Bearer "+token)
-	}
-	if c.pass != "" {
-		out.Header.Set(api.PassHeader, c.pass)
-	}
-	send := c.roundTrip
-	if req.unbounded {
-		send = c.http.Do
-	}
-	req.watchdog.awaitStart()
-	resp, err := send(out)
-	req.watchdog.awaitEnd()
-	if err != nil {
-		return nil, err
-	}
-	if resp.StatusCode == http.StatusOK && (req.proof == "" || resp.Header.Get(req.proof) != "") {
-		return resp.Body, nil
-	}
-	defer resp.Body.Close()
-	err = c.refusal(resp)
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
-		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // Absent or odd: back off as usual.
-		refusal.RetryAfter = time.Duration(seconds) * time.Second
-	}
-	return nil, err
-}
-
-// refusal reads the error from an answer, which may be a proxy's and not Spur's.
-func (c *Client) refusal(resp *http.Response) error {
-	var answer api.ErrorResponse
-	err := json.UnmarshalRead(io.LimitReader(resp.Body, maxErrorBody), &answer)
-	isLimited := resp.StatusCode == http.StatusTooManyRequests
-	switch {
-	case err == nil && answer.Error != nil && (!isLimited || answer.Error.Status() == resp.StatusCode):
-		return answer.Error
-	case isLimited:
-		return api.Errorf(api.CodeRateLimited, "Try again shortly.", "%s answered %s", c.Server(), resp.Status)
-	case resp.StatusCode == http.StatusRequestEntityTooLarge:
-		return api.Errorf(api.CodeTooLarge, "Raise the limit on bodies in the proxy before Spur.", "%s answered %s", c.Server(), resp.Status)
-	case resp.StatusCode >= http.StatusInternalServerError:
-		return api.Errorf(api.CodeUnavailable, "Try again shortly.", "%s answered %s", c.Server(), resp.Status)
-	}
-	return c.errNotSpur(resp.Status)
-}
-
-// retryable reports whether a failed call may be sent again. A 429 changed nothing.
-func retryable(err error, once bool) bool {
-	return api.HasCode(err, api.CodeRateLimited) || (!once && IsUnanswered(err))
 }
 
 // IsUnanswered reports a 503 or a broken connection, after which a write may have landed. Read again, and decide

@@ -15,12 +15,12 @@ func (c *Client) BeginPass(ctx context.Context, pass api.PassRequest) (*Client, 
 		return nil, err
 	}
 	inPass := *c
-	inPass.pass = begun.Pass
+	inPass.link.pass = begun.Pass
 	return &inPass, nil
 }
 
 // Pass returns the number of the pass of a client from BeginPass.
-func (c *Client) Pass() string { return c.pass }
+func (c *Client) Pass() string { return c.link.pass }
 
 // FinishPass renews the lease, for a client from BeginPass that has written every removal.
 func (c *Client) FinishPass(ctx context.Context) error {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -80,7 +79,7 @@ func (c *Client) sendPush(ctx context.Context, push Push) (*api.PushResponse, er
 		req.query = url.Values{"wait": {"true"}}
 	}
 	write := push.write
-	if !c.onLoopback() {
+	if !c.link.onLoopback() {
 		req.header.Set("Content-Encoding", "zstd")
 		write = push.writeCompressed
 	}
@@ -96,7 +95,7 @@ func (c *Client) sendPush(ctx context.Context, push Push) (*api.PushResponse, er
 		return nil, source.error
 	}
 	if err == nil && answer.Commit != push.Header.Commit {
-		return nil, c.errNotSpur("200 OK for another commit")
+		return nil, c.link.errNotSpur("200 OK for another commit")
 	}
 	return answer, err
 }
@@ -113,13 +112,6 @@ func stream(write func(io.Writer) error) (body io.Reader, stop func()) {
 		r.Close()
 		<-done
 	}
-}
-
-// onLoopback reports whether the server is on this machine, where compressing
-// costs more time than sending.
-func (c *Client) onLoopback() bool {
-	host := c.server.Hostname()
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 func (p Push) write(w io.Writer) error { return buffered(w, p.writeHeader, p.writeLines) }

@@ -43,7 +43,7 @@ func (c *Client) Export(ctx context.Context, query string, each func(*api.Export
 
 // ExportPart is one request of Export. If its closing line has a Cursor, there is more.
 func (c *Client) ExportPart(ctx context.Context, req api.ExportRequest, each func(*api.ExportFile) error) (*api.ExportDone, error) {
-	body, err := c.open(ctx, request{method: http.MethodPost, path: "export"}, req)
+	body, err := c.link.open(ctx, request{method: http.MethodPost, path: "export"}, req)
 	if err != nil {
 		return nil, err
 	}
@@ -73,11 +73,11 @@ func (c *Client) ExportPart(ctx context.Context, req api.ExportRequest, each fun
 // File streams a file's text at a snapshot, or at the newest one if snapshot is "".
 // The caller closes it.
 func (c *Client) File(ctx context.Context, repo, path, snapshot string) (io.ReadCloser, error) {
-	return c.openFile(ctx, locate(repo, path, snapshot))
+	return c.link.openFile(ctx, locate(repo, path, snapshot))
 }
 
-func (c *Client) openFile(ctx context.Context, query url.Values) (io.ReadCloser, error) {
-	return c.open(ctx, request{method: http.MethodGet, path: "file", query: query, proof: "Spur-Blob"}, nil)
+func (l *link) openFile(ctx context.Context, query url.Values) (io.ReadCloser, error) {
+	return l.open(ctx, request{method: http.MethodGet, path: "file", query: query, proof: "Spur-Blob"}, nil)
 }
 
 func locate(repo, path, snapshot string) url.Values {

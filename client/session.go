@@ -14,6 +14,6 @@ func (c *Client) Session(ctx context.Context) (*api.Session, error) {
 
 // RevokeOwnToken ends the client's own token.
 func (c *Client) RevokeOwnToken(ctx context.Context) error {
-	_, err := call[api.Revocation](ctx, c, request{method: http.MethodDelete, path: "me/tokens"}, api.RevokeRequest{Token: c.token()})
+	_, err := call[api.Revocation](ctx, c, request{method: http.MethodDelete, path: "me/tokens"}, api.RevokeRequest{Token: c.link.token()})
 	return err
 }

@@ -13,15 +13,15 @@ const maxSilence = 6 * time.Minute
 
 // roundTrip sends a request, and ends it once the server has neither taken nor given a byte for
 // maxSilence, as a paused one doesn't. The time that the caller takes to write or to read doesn't count.
-func (c *Client) roundTrip(out *http.Request) (*http.Response, error) {
+func (l *link) roundTrip(out *http.Request) (*http.Response, error) {
 	ctx, giveUp := context.WithCancelCause(out.Context())
-	end := func() { giveUp(fmt.Errorf("%s has been silent for %s", c.Server(), maxSilence)) }
+	end := func() { giveUp(fmt.Errorf("%s has been silent for %s", l.server.Redacted(), maxSilence)) }
 	sending := time.AfterFunc(maxSilence, end)
 	out = out.WithContext(ctx)
 	if out.Body != nil && out.GetBody == nil {
 		out.Body = upload{out.Body, sending}
 	}
-	resp, err := c.http.Do(out)
+	resp, err := l.http.Do(out)
 	sending.Stop()
 	if err != nil {
 		giveUp(nil)
