@@ -117,26 +117,26 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 }
 
 // firstPageEpoch lets a search that began before the upgrade keep its order, until its snapshot expires.
-func (s *scope) firstPageEpoch(req *wire.BeginRequest) uint64 {
+func (vp *viewpoint) firstPageEpoch(req *wire.BeginRequest) uint64 {
 	isLaterPage := req.RankedAt != 0
-	if isLaterPage && s.content < s.catalog.Meta.SignedCursorsFrom {
-		return cmp.Or(req.FirstPageEpoch, s.content)
+	if isLaterPage && vp.content < vp.catalog.Meta.SignedCursorsFrom {
+		return cmp.Or(req.FirstPageEpoch, vp.content)
 	}
-	return cmp.Or(req.FirstPageEpoch, s.access)
+	return cmp.Or(req.FirstPageEpoch, vp.access)
 }
 
 // addFirstPage gives a view the rights that its caller had at the search's first page, if the first page came after the
 // snapshot.
-func (s *scope) addFirstPage(view *wire.View, who identity.Caller, epoch uint64) {
-	epoch = min(epoch, s.access)
-	if epoch <= s.content {
+func (vp *viewpoint) addFirstPage(view *wire.View, who identity.Caller, epoch uint64) {
+	epoch = min(epoch, vp.access)
+	if epoch <= vp.content {
 		return
 	}
 	view.FirstPageEpoch = epoch
-	if epoch == s.access {
+	if epoch == vp.access {
 		return
 	}
-	lists := wire.EncodeBitmap(s.catalog.rightsAt(who, epoch).Lists)
+	lists := wire.EncodeBitmap(vp.catalog.rightsAt(who, epoch).Lists)
 	if !bytes.Equal(lists, view.Reader.Lists) {
 		view.FirstPageReader = &wire.Caller{Admin: who.Admin, Lists: lists}
 	}

@@ -74,14 +74,14 @@ func (s *scope) ranks(repo uint32) bool {
 }
 
 // mayHaveChanged reports whether shards may lack some of a damaged repository as it was at the snapshot. They don't if all that it lost was published later.
-func (s *scope) mayHaveChanged(repo uint32) bool {
-	first := pushqueue.Stored(s.catalog.Rows, s.catalog.Damage.Row(repo).GetFirstLost())
-	return first == nil || first.PublishedEpoch != 0 && first.PublishedEpoch <= s.content
+func (vp *viewpoint) mayHaveChanged(repo uint32) bool {
+	first := pushqueue.Stored(vp.catalog.Rows, vp.catalog.Damage.Row(repo).GetFirstLost())
+	return first == nil || first.PublishedEpoch != 0 && first.PublishedEpoch <= vp.content
 }
 
-func (s *scope) damagedName(set *damage.Set, id uint32) string {
-	return set.CachedName(id, s.access, s.catalog.Meta.Epoch, func() string {
-		return cmp.Or(s.catalog.Repos.Brief(id, s.access), s.catalog.Repos.Brief(id, rows.Now)).GetName()
+func (vp *viewpoint) damagedName(set *damage.Set, id uint32) string {
+	return set.CachedName(id, vp.access, vp.catalog.Meta.Epoch, func() string {
+		return cmp.Or(vp.catalog.Repos.Brief(id, vp.access), vp.catalog.Repos.Brief(id, rows.Now)).GetName()
 	})
 }
 

@@ -267,10 +267,10 @@ func (s *scope) encodeGroups() (groups [][]byte) {
 }
 
 // listsOf returns the reader lists that a group's repositories have at the snapshot.
-func (s *scope) listsOf(g *group) *roaring.Bitmap {
+func (vp *viewpoint) listsOf(g *group) *roaring.Bitmap {
 	lists := roaring.New()
 	for id := range roaring.Values(g.members) {
-		lists.Add(s.catalog.Table.Word(id, s.content).List())
+		lists.Add(vp.catalog.Table.Word(id, vp.content).List())
 	}
 	return lists
 }

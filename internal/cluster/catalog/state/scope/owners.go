@@ -57,15 +57,15 @@ func (s *scope) resolveOwner(owner string) namedTerm {
 //
 // It goes through the caller's lists once, and touches no other list. So an owner that doesn't exist takes as long as an
 // owner that has nothing for the caller, and more org: terms take no longer.
-func (s *scope) listsByOwner(q *query.Query) map[uint32][]uint32 {
-	if s.then.Lists.GetCardinality() > maxScopedLists {
+func (vp *viewpoint) listsByOwner(q *query.Query) map[uint32][]uint32 {
+	if vp.then.Lists.GetCardinality() > maxScopedLists {
 		return nil
 	}
 	byOwner := map[uint32][]uint32{}
 	var mayBeNamed [1024]bool // It saves a look into the map for nearly every list.
 	for _, term := range q.Terms {
 		if term.Kind == query.Org {
-			owner := s.catalog.Repos.OwnerID(term.Name)
+			owner := vp.catalog.Repos.OwnerID(term.Name)
 			byOwner[owner], mayBeNamed[owner%uint32(len(mayBeNamed))] = nil, true
 		}
 	}
@@ -73,13 +73,13 @@ func (s *scope) listsByOwner(q *query.Query) map[uint32][]uint32 {
 		return byOwner
 	}
 	var batch [256]uint32
-	for all := s.then.Lists.ManyIterator(); ; {
+	for all := vp.then.Lists.ManyIterator(); ; {
 		count := all.NextMany(batch[:])
 		if count == 0 {
 			return byOwner
 		}
 		for _, list := range batch[:count] {
-			owner := s.catalog.Table.Owner(access.Private(list))
+			owner := vp.catalog.Table.Owner(access.Private(list))
 			if !mayBeNamed[owner%uint32(len(mayBeNamed))] {
 				continue
 			}

@@ -12,7 +12,6 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
-	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -23,11 +22,7 @@ const maxScopedOwner = 32
 
 // scope is what one caller may see of one snapshot, and what a query's names mean there.
 type scope struct {
-	catalog *Sources
-	// content is the snapshot's epoch, and access the present one.
-	content, access uint64
-	// then is the caller at the first, and reader at the second.
-	then, reader access.Reader
+	viewpoint
 	// withheld lists, in order, the repositories that an embargo or a refiling keeps from the caller. The caller may
 	// know of a repository that they have just been given, but may not look into it yet.
 	withheld []uint32
@@ -67,61 +62,16 @@ type namedTerm struct {
 	group *group
 }
 
-// addTo lists a repository under a term, if the caller could read it at the snapshot.
-func (s *scope) addTo(named *namedTerm, repo uint32) {
-	switch {
-	case s.mayRead(repo):
-		named.repos = append(named.repos, repo)
-	case s.couldRead(repo):
-		named.lost = append(named.lost, repo)
-	}
-}
-
 func (v *Sources) newScope(who identity.Caller, content, access uint64) *scope {
 	has := v.rightsAt(who, access)
 	had := has
 	if content != access {
 		had = v.rightsAt(who, content)
 	}
-	s := &scope{catalog: v, content: content, access: access, then: had.Reader, reader: has.Reader, withheld: v.embargoed(who, had, content)}
+	from := viewpoint{catalog: v, content: content, access: access, then: had.Reader, reader: has.Reader}
+	s := &scope{viewpoint: from, withheld: v.embargoed(who, had, content)}
 	s.addRefilings()
 	return s
-}
-
-// couldRead reports whether the caller could read a repository at the snapshot.
-func (s *scope) couldRead(repo uint32) bool {
-	return s.then.CanRead(s.catalog.Table.Word(repo, s.content))
-}
-
-// mayRead reports whether the caller could read a repository at the snapshot, and still can.
-func (s *scope) mayRead(repo uint32) bool {
-	return s.couldRead(repo) && s.reader.CanRead(s.catalog.Table.Word(repo, s.access))
-}
-
-// mayKnow is mayRead, but also holds for a readable repository that was made after the snapshot.
-func (s *scope) mayKnow(repo uint32) bool {
-	if s.catalog.Table.Word(repo, s.content) != 0 {
-		return s.mayRead(repo)
-	}
-	return s.reader.CanRead(s.wordOfNew(repo))
-}
-
-// wordOfNew returns the Word of a repository that the snapshot lacks. A repository that was created by its first push
-// may be even newer than the access epoch.
-func (s *scope) wordOfNew(repo uint32) access.Word {
-	if word := s.catalog.Table.Word(repo, s.access); word != 0 {
-		return word
-	}
-	return s.catalog.Table.Word(repo, rows.Now)
-}
-
-// ownerOf returns a repository's owner at the snapshot, or if it is newer, since.
-func (s *scope) ownerOf(repo uint32) uint32 {
-	word := s.catalog.Table.Word(repo, s.content)
-	if word == 0 {
-		word = s.wordOfNew(repo)
-	}
-	return s.catalog.Table.Owner(word)
 }
 
 func (s *scope) withholds(repo uint32) bool {
