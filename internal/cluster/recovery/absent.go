@@ -92,10 +92,10 @@ func (c *copier) absentItems(ctx context.Context, v *state.View) iter.Seq[item] 
 	return func(yield func(item) bool) {
 		var yielded nameSet // The halves of a shard share files, and so do its checkpoints.
 		isNew := func(it item) bool {
-			known := yielded.has(it.Name) || c.wasGoodBefore(it.Name) || c.checked.has(it.Name) || c.spoilt.has(it.Name)
-			return !known && len(it.objects()) > 0 && !slices.ContainsFunc(it.objects(), c.targetHas)
+			known := yielded.has(it.Name) || c.held.wasGoodBefore(it.Name) || c.held.checked.has(it.Name) || c.held.spoilt.has(it.Name)
+			return !known && len(it.objects()) > 0 && !slices.ContainsFunc(it.objects(), c.held.has)
 		}
-		for file := range c.checkpointFiles(v) {
+		for file := range c.changes.checkpointFiles(v) {
 			it := item{Name: file.ID(), File: file}
 			if isNew(it) && !yield(it) {
 				return
@@ -103,7 +103,7 @@ func (c *copier) absentItems(ctx context.Context, v *state.View) iter.Seq[item] 
 			yielded.add(it.Name)
 		}
 		pending := pendingRuns(v)
-		for name := range c.objectsToCopy(ctx, v) {
+		for name := range c.changes.objectsToCopy(ctx, v) {
 			if !isNew(item{Name: name}) {
 				continue
 			}
@@ -114,7 +114,7 @@ func (c *copier) absentItems(ctx context.Context, v *state.View) iter.Seq[item] 
 	}
 }
 
-func (c *copier) checkpointFiles(v *state.View) iter.Seq[*wire.CheckpointFile] {
+func (ch *changes) checkpointFiles(v *state.View) iter.Seq[*wire.CheckpointFile] {
 	return func(yield func(*wire.CheckpointFile) bool) {
 		yieldAll := func(kept []*wire.Checkpoint) bool {
 			for _, one := range kept {
@@ -124,10 +124,10 @@ func (c *copier) checkpointFiles(v *state.View) iter.Seq[*wire.CheckpointFile] {
 			}
 			return true
 		}
-		if !yieldAll(c.catalogToCopy(v)) {
+		if !yieldAll(ch.catalogToCopy(v)) {
 			return
 		}
-		for shard := range c.shardsToCopy(v) {
+		for shard := range ch.shardsToCopy(v) {
 			if !yieldAll(v.Checkpoints.Of(&shard)) {
 				return
 			}

@@ -96,7 +96,7 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer c.unpin()
+	defer c.pin.release()
 	h, proved, err := c.backUp(ctx, earlier)
 	if err != nil {
 		return c.result(), err
@@ -108,7 +108,7 @@ func Backup(ctx context.Context, config BackupConfig) (*BackupResult, error) {
 	return c.result(), nil
 }
 
-// begin claims the target and pins the source, and returns the target's marks. The caller must unpin.
+// begin claims the target and pins the source, and returns the target's marks. The caller must release the pin.
 func (c BackupConfig) begin(ctx context.Context) (_ *copier, earlier archive.Listing, _ error) {
 	listing, id, err := c.listSource(ctx)
 	if err != nil {
@@ -126,13 +126,13 @@ func (c BackupConfig) begin(ctx context.Context) (_ *copier, earlier archive.Lis
 		return nil, nil, err
 	}
 	run := newCopier(c, id)
-	run.pinSource(ctx, listing)
+	run.pin.take(ctx, listing)
 	return run, earlier, nil
 }
 
 // backUp makes the target a backup of the source's newest state. It returns that state, which the caller must close, and whether it is proved current.
 func (c *copier) backUp(ctx context.Context, earlier archive.Listing) (_ *history, proved bool, _ error) {
-	if err := cmp.Or(c.progress.load(ctx, &c.resumed), c.spoilt.load(ctx)); err != nil {
+	if err := cmp.Or(c.progress.load(ctx, &c.held.resumed), c.held.spoilt.load(ctx)); err != nil {
 		return nil, false, err
 	}
 	if err := c.loadVouched(ctx, earlier); err != nil {
@@ -263,7 +263,7 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 }
 
 // storeCatalog returns the base that names two new checkpoints of h. Each shares what it can with its parent, which may be nil.
-func (c *copier) storeCatalog(ctx context.Context, h *history, uploaders *[2]checkpoint.Uploader, parent, parentSpare *wire.Checkpoint) (*wire.LogTail, error) {
+func (c BackupConfig) storeCatalog(ctx context.Context, h *history, uploaders *[2]checkpoint.Uploader, parent, parentSpare *wire.Checkpoint) (*wire.LogTail, error) {
 	// Without the catalog all the rest is of no use, so there is a spare that shares no object with it, and no bytes.
 	uploaders[0].Store, uploaders[1].Store = readingBack{c.To}, checkpoint.Inverting(readingBack{c.To})
 	uploaded, err := h.checkpointWith(ctx, &uploaders[0], parent)
@@ -296,7 +296,7 @@ func (c *copier) releaseAndPrune(ctx context.Context, h *history, earlier archiv
 // copyAndGuard is copyAll with stand-ins. Only those that are stored after the mark miss no note. These are for a run that is killed just then.
 func (c *copier) copyAndGuard(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
 	own, err = c.copyAll(ctx, h)
-	if err := errors.Join(err, c.spoilt.save(ctx)); err != nil {
+	if err := errors.Join(err, c.held.spoilt.save(ctx)); err != nil {
 		return nil, err
 	}
 	_, err = c.storeStandIns(ctx, h)
@@ -304,7 +304,7 @@ func (c *copier) copyAndGuard(ctx context.Context, h *history) (own *wire.Checkp
 }
 
 // dropSeeds removes those that an earlier run of a restore has left, since their state's objects are about to be pruned.
-func (c *copier) dropSeeds(ctx context.Context) error {
+func (c BackupConfig) dropSeeds(ctx context.Context) error {
 	if !c.Restore {
 		return nil
 	}
@@ -337,12 +337,12 @@ func (c *copier) trimNotes(ctx context.Context, h *history) error {
 		return err
 	}
 	return h.Read(func(v *state.View) error {
-		return c.spoilt.forget(ctx, func(name string) bool { return c.Restore || v.Objects.Collectable(name) })
+		return c.held.spoilt.forget(ctx, func(name string) bool { return c.Restore || v.Objects.Collectable(name) })
 	})
 }
 
 // checkSupersedes refuses a target whose last backup has writes that h lacks. A higher epoch doesn't show that h has them: a recovery's jump.
-func (c *copier) checkSupersedes(ctx context.Context, h *history, earlier archive.Listing) error {
+func (c BackupConfig) checkSupersedes(ctx context.Context, h *history, earlier archive.Listing) error {
 	last := earlier.Newest().Last
 	if last == 0 {
 		return nil
@@ -365,7 +365,7 @@ func (c *copier) targetHasCatalog(ctx context.Context, marks archive.Listing) bo
 	mark, err := archive.ReadNewest(ctx, c.To, basesOf(marks))
 	for _, saved := range mark.GetAnchor() {
 		for part := range saved.Parts() {
-			if !c.targetHas(part) {
+			if !c.held.has(part) {
 				return false
 			}
 		}
@@ -380,7 +380,7 @@ func (c *copier) earlierSpare(ctx context.Context, earlier archive.Listing) *wir
 		return nil
 	}
 	spare := onlyInverted(mark.Anchor[1])
-	spare.Files = slices.DeleteFunc(spare.Files, func(file *wire.CheckpointFile) bool { return !c.targetHasAll(file) })
+	spare.Files = slices.DeleteFunc(spare.Files, func(file *wire.CheckpointFile) bool { return !c.held.hasAll(file) })
 	return spare
 }
 

@@ -61,8 +61,8 @@ func (f *follower) beginBase(ctx context.Context) error {
 	c := newCopier(f.BackupConfig, f.cluster)
 	c.marksAtListing, c.ownMarks, c.reliesOnAll = f.marksAtListing, f.ownMarks, true
 	c.onRemoved = func(name string) {
-		f.added.remove(name)
-		f.checked.remove(name)
+		f.held.added.remove(name)
+		f.held.checked.remove(name)
 	}
 	ended := make(chan error, 1)
 	f.bases.ended, f.basedAt = ended, f.h.epoch()

@@ -12,6 +12,7 @@ import (
 
 // changes is where a state may need more than the last one that the target was given whole. An object gains its first hold
 // only by a command that names it, so the entries between the two tell, and a pass costs as much as they do.
+// A nil one stands for all of a state.
 type changes struct {
 	objects map[string]bool
 	// shards holds those that have taken a checkpoint.
@@ -31,24 +32,24 @@ func (ch *changes) note(v *state.View, cmd *wire.Command) {
 }
 
 // objectsToCopy yields the held objects that a pass must look at, in order.
-func (c *copier) objectsToCopy(ctx context.Context, v *state.View) iter.Seq[string] {
-	if c.changes == nil {
+func (ch *changes) objectsToCopy(ctx context.Context, v *state.View) iter.Seq[string] {
+	if ch == nil {
 		return heldObjects(ctx, v)
 	}
-	names := slices.Sorted(maps.Keys(c.changes.objects))
+	names := slices.Sorted(maps.Keys(ch.objects))
 	return slices.Values(slices.DeleteFunc(names, func(name string) bool { return !v.Objects.IsHeld(name) }))
 }
 
 // shardsToCopy yields the shards whose checkpoints a pass must look at.
-func (c *copier) shardsToCopy(v *state.View) iter.Seq[uint32] {
+func (ch *changes) shardsToCopy(v *state.View) iter.Seq[uint32] {
 	shards := v.Meta().Cluster.Live().List()
-	return slices.Values(slices.DeleteFunc(slices.Clone(shards), func(shard uint32) bool { return c.changes != nil && !c.changes.shards[shard] }))
+	return slices.Values(slices.DeleteFunc(slices.Clone(shards), func(shard uint32) bool { return ch != nil && !ch.shards[shard] }))
 }
 
 // catalogToCopy returns the catalog's own newest checkpoint, if it has one. That only saves storing its files anew
 // for the backup's, so a backup can do without it, and a follower does.
-func (c *copier) catalogToCopy(v *state.View) []*wire.Checkpoint {
-	if c.changes != nil {
+func (ch *changes) catalogToCopy(v *state.View) []*wire.Checkpoint {
+	if ch != nil {
 		return nil
 	}
 	kept := v.Checkpoints.Of(nil)

@@ -42,9 +42,7 @@ type copier struct {
 	// archive is the source's, and summary describes the state, that is being copied.
 	archive archive.Listing
 	summary BackupResult
-	// pin holds that state in the source. It is nil if the source took none, and pinFailure then says why.
-	pin        *archive.Pin
-	pinFailure error
+	pin     sourcePin
 
 	copied, copiedBytes, replaced, removed atomic.Int64
 	transfers                              *transfers
@@ -54,15 +52,11 @@ type copier struct {
 	// lastGiven is when the source was last seen to work.
 	lastGiven atomic.Pointer[time.Time]
 
-	// listed is what the target had at its last listing, and added what has been copied since.
-	listed objstore.Inventory
-	added  nameSet
-	// marksAtListing are those that it had just before. reliedOn holds the good copies that the pass since then has found or made,
+	held holdings
+	// marksAtListing are those that the target had just before its last listing. reliedOn holds the good copies that the pass since then has found or made,
 	// and unanswered the objects with a write that may still be on its way: see overlap.go.
 	marksAtListing       archive.Listing
 	reliedOn, unanswered nameSet
-	// hollow holds the listed names that count as absent, since their bytes are cut short or erased.
-	hollow nameSet
 	// changes narrows the passes of a follower. It is nil while all of a state is looked at.
 	changes *changes
 	// ownMarks holds the spans of the marks that this run has stored, and basedAt is the epoch of its last base.
@@ -71,44 +65,28 @@ type copier struct {
 	// reliesOnAll stands in for reliedOn in a follower's base, which makes no pass. onRemoved is told of each object that is pruned.
 	reliesOnAll bool
 	onRemoved   func(name string)
-	// onlyLists is set by lackIn, which vouches for nothing, and so reads no copy.
-	onlyLists bool
-	// standIns count for their objects. Only lackIn is given any.
-	standIns standIns
 	// storedStandIns are those that the target is known to have.
 	storedStandIns standIns
-	// verifying is set for the first pass of a run with Verify.
-	verifying bool
-	spoilt    *spoilt
-	progress  *progress
-	// vouched holds what the last complete run needed, resumed what unfinished ones have read in the target, and checked what this one has: see vouched.go.
-	vouched, resumed, checked nameSet
-	// shardOf holds the shard of each checkpoint, by its name in lacking.
-	shardOf map[string]uint32
-
-	mu sync.Mutex
-	// lacking holds what it lacks in this pass, and why.
-	lacking map[string]error
-	// flawed lists the shards of whose checkpoints it lacks any file in this pass.
-	flawed []uint32
-	// salvaged holds the damaged objects that a restore has copied as they are, in any pass.
-	salvaged map[string]error
+	progress       *progress
+	lacks          lacks
 }
 
 func newCopier(config BackupConfig, cluster string) *copier {
 	return &copier{
-		BackupConfig: config, cluster: cluster, began: time.Now(), verifying: config.Verify, spoilt: &spoilt{target: config.To, cluster: cluster},
+		BackupConfig: config, cluster: cluster, began: time.Now(),
+		pin:      sourcePin{source: config.From, cluster: cluster},
+		held:     holdings{verifying: config.Verify, spoilt: &spoilt{target: config.To, cluster: cluster}},
 		progress: &progress{target: config.To, cluster: cluster, began: time.Now(), savedAt: time.Now()},
 		ownMarks: &nameSet{}, onRemoved: func(string) {}, storedStandIns: standIns{},
-		transfers: newTransfers(config.From), salvaged: map[string]error{}, shardOf: map[string]uint32{},
+		transfers: newTransfers(config.From), lacks: lacks{salvaged: map[string]error{}, shardOf: map[string]uint32{}},
 	}
 }
 
 func (c *copier) result() *BackupResult {
 	result := c.summary
 	if c.Restore {
-		damaged := maps.Clone(c.salvaged)
-		maps.Copy(damaged, c.lacking)
+		damaged := maps.Clone(c.lacks.salvaged)
+		maps.Copy(damaged, c.lacks.causes)
 		result.Damaged = slices.Sorted(maps.Keys(damaged))
 	}
 	result.Copied, result.CopiedBytes, result.Replaced, result.Removed = c.copied.Load(), c.copiedBytes.Load(), c.replaced.Load(), c.removed.Load()
@@ -116,20 +94,6 @@ func (c *copier) result() *BackupResult {
 		result.Assistants++
 	}
 	return &result
-}
-
-func (c *copier) targetHas(name string) bool {
-	return (c.listed.Has(name) || c.added.has(name)) && !c.hollow.has(name) || len(c.standIns.of(name)) > 0
-}
-
-func (c *copier) wasGoodBefore(name string) bool { return c.vouched.has(name) || c.resumed.has(name) }
-
-// trusts reports whether a copy that the target has needn't be read. It takes an object's name, or a file's id.
-func (c *copier) trusts(name string) bool {
-	if c.onlyLists {
-		return true
-	}
-	return !c.spoilt.has(name) && (c.checked.has(name) || c.wasGoodBefore(name) && !c.verifying)
 }
 
 // copyAll makes passes until a fresh listing of the target shows all that h needs. It
@@ -147,8 +111,8 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 		if err != nil {
 			return nil, err
 		}
-		c.verifying = false
-		if len(c.lacking) > 0 && !c.Restore {
+		c.held.verifying = false
+		if len(c.lacks.causes) > 0 && !c.Restore {
 			return nil, c.errLacking()
 		}
 		if err := c.judgeForRestore(ctx); err != nil {
@@ -161,14 +125,14 @@ func (c *copier) copyAll(ctx context.Context, h *history) (own *wire.Checkpoint,
 	return nil, errors.New("the destination doesn't list the objects that it has taken")
 }
 
-// listAndCopy makes one pass, and leaves in lacking what h needs and neither store has.
+// listAndCopy makes one pass, and leaves in lacks what h needs and neither store has.
 func (c *copier) listAndCopy(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
-	c.reliedOn, c.added = nameSet{}, nameSet{}
+	c.reliedOn, c.held.added = nameSet{}, nameSet{}
 	c.marksAtListing, err = archive.List(ctx, c.To)
 	if err != nil {
 		return nil, err
 	}
-	c.listed, err = objstore.TakeInventory(ctx, c.To)
+	c.held.listed, err = objstore.TakeInventory(ctx, c.To)
 	if err != nil {
 		return nil, err
 	}
@@ -177,7 +141,7 @@ func (c *copier) listAndCopy(ctx context.Context, h *history) (own *wire.Checkpo
 
 // copyState is listAndCopy, by what is known of the target already.
 func (c *copier) copyState(ctx context.Context, h *history) (own *wire.Checkpoint, err error) {
-	c.lacking, c.flawed, c.shardOf = map[string]error{}, nil, map[string]uint32{}
+	c.lacks.causes, c.lacks.flawed, c.lacks.shardOf = map[string]error{}, nil, map[string]uint32{}
 	err = h.Read(func(v *state.View) (err error) {
 		if err := c.copyAbsent(ctx, v); err != nil {
 			return err
@@ -198,16 +162,16 @@ func (c *copier) copyState(ctx context.Context, h *history) (own *wire.Checkpoin
 // That is what a restore into it would have to fetch, so it makes a pass from a source that has nothing.
 func (h *history) lackIn(ctx context.Context, store objstore.Store, spare standIns) (lack state.Lack, err error) {
 	c := newCopier(BackupConfig{From: emptySource{}, To: store, Restore: true}, h.Meta().Cluster.Id)
-	c.onlyLists, c.standIns = true, spare
-	c.lacking = map[string]error{}
-	c.listed, err = objstore.TakeInventory(ctx, store)
+	c.held.onlyLists, c.held.standIns = true, spare
+	c.lacks.causes = map[string]error{}
+	c.held.listed, err = objstore.TakeInventory(ctx, store)
 	if err != nil {
 		return lack, err
 	}
 	err = h.Read(func(v *state.View) error {
-		for name, isCutShort := range v.ObjectsLackingIn(c.listed) {
+		for name, isCutShort := range v.ObjectsLackingIn(c.held.listed) {
 			if isCutShort {
-				c.hollow.add(name)
+				c.held.hollow.add(name)
 			}
 		}
 		if _, err := c.pass(ctx, v); err != nil {
@@ -215,8 +179,8 @@ func (h *history) lackIn(ctx context.Context, store objstore.Store, spare standI
 		}
 		return c.forgive(ctx, v)
 	})
-	for _, what := range slices.Sorted(maps.Keys(c.lacking)) {
-		if c.hollow.has(what) {
+	for _, what := range slices.Sorted(maps.Keys(c.lacks.causes)) {
+		if c.held.hollow.has(what) {
 			what = "the end of " + what
 		}
 		lack.Add(what)
@@ -233,15 +197,15 @@ func (emptySource) Get(context.Context, string, int64, int64) ([]byte, error) {
 
 // errLacking describes what the last pass lacked.
 func (c *copier) errLacking() error {
-	first := slices.Min(slices.Collect(maps.Keys(c.lacking)))
-	cause := fmt.Errorf("the store lacks %d things that the cluster needs, so the backup stays as it was. One is %w%s", len(c.lacking), c.lacking[first], c.notePin())
-	return &damageError{error: cause, cluster: c.cluster, suspects: c.suspects()}
+	first := slices.Min(slices.Collect(maps.Keys(c.lacks.causes)))
+	cause := fmt.Errorf("the store lacks %d things that the cluster needs, so the backup stays as it was. One is %w%s", len(c.lacks.causes), c.lacks.causes[first], c.pin.explain(c.began))
+	return &damageError{error: cause, cluster: c.cluster, suspects: c.lacks.suspects()}
 }
 
 // judgeForRestore returns nil if a restore may go on without what is lacking. It must not give up what a backup
 // that ran meanwhile has pruned, or what the source's store may yet give. Only a tree can be rebuilt from the rest.
 func (c *copier) judgeForRestore(ctx context.Context) error {
-	if len(c.lacking) == 0 {
+	if len(c.lacks.causes) == 0 {
 		return nil
 	}
 	now, err := archive.List(ctx, c.From)
@@ -249,9 +213,9 @@ func (c *copier) judgeForRestore(ctx context.Context) error {
 		return err
 	}
 	if !slices.Contains(now, c.archive.Newest()) {
-		return fmt.Errorf("a later backup has replaced the state that was being restored; run this again%s", c.notePin())
+		return fmt.Errorf("a later backup has replaced the state that was being restored; run this again%s", c.pin.explain(c.began))
 	}
-	for what, err := range c.lacking {
+	for what, err := range c.lacks.causes {
 		if errors.Is(err, objstore.ErrUnread) && kindOf(what) != tree.Kind {
 			return fmt.Errorf("%w\nNo other object has its data. Run this again once the backup's store is well. "+
 				"If the object is lost for good, delete it from the backup", err)
@@ -285,9 +249,9 @@ func (c *copier) note(ctx context.Context, what string, err error) error {
 	if !c.isObjectsFault(ctx, err) {
 		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.lacking[what] = fmt.Errorf("%s: %w", what, err)
+	c.lacks.mu.Lock()
+	defer c.lacks.mu.Unlock()
+	c.lacks.causes[what] = fmt.Errorf("%s: %w", what, err)
 	return nil
 }
 
@@ -303,7 +267,7 @@ func (c *copier) pass(ctx context.Context, v *state.View) (own *wire.Checkpoint,
 func (c *copier) copyAllCheckpoints(ctx context.Context, v *state.View) (own *wire.Checkpoint, err error) {
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(parallelCopies)
-	if kept := c.catalogToCopy(v); len(kept) > 0 {
+	if kept := c.changes.catalogToCopy(v); len(kept) > 0 {
 		copies.Go(func() error {
 			_, err := c.copyCheckpoints(ctx, kept)
 			if err == nil {
@@ -318,16 +282,16 @@ func (c *copier) copyAllCheckpoints(ctx context.Context, v *state.View) (own *wi
 	for shard := range v.Meta().Cluster.Live().All() {
 		c.noteUnstored(v, shard)
 	}
-	for shard := range c.shardsToCopy(v) {
+	for shard := range c.changes.shardsToCopy(v) {
 		if kept := v.Checkpoints.Of(&shard); len(kept) > 0 {
 			what := fmt.Sprintf("checkpoint %s of shard %d", kept[0].Id, shard)
-			c.mu.Lock()
-			c.shardOf[what] = shard
-			c.mu.Unlock()
+			c.lacks.mu.Lock()
+			c.lacks.shardOf[what] = shard
+			c.lacks.mu.Unlock()
 			copies.Go(func() error {
 				flawed, err := c.copyCheckpoints(ctx, kept)
 				if flawed {
-					c.noteFlawed(shard)
+					c.lacks.noteFlawed(shard)
 				}
 				return c.note(ctx, what, err)
 			})
@@ -342,8 +306,8 @@ type objectChecks map[string]func([]byte) error
 
 func (c *copier) copyBundlesAndTrees(ctx context.Context, v *state.View) error {
 	pending, batch := pendingRuns(v), objectChecks{}
-	for name := range c.objectsToCopy(ctx, v) {
-		if c.targetHas(name) && c.trusts(name) {
+	for name := range c.changes.objectsToCopy(ctx, v) {
+		if c.held.has(name) && c.held.trusts(name) {
 			c.reliedOn.add(name)
 			continue
 		}
@@ -395,7 +359,7 @@ func heldObjects(ctx context.Context, v *state.View) iter.Seq[string] {
 
 // copyKeptFiles copies the segments that may yet heal a repository, as far as the source gives them. Some are known to be lost.
 func (c *copier) copyKeptFiles(ctx context.Context, v *state.View) error {
-	for shard := range c.shardsToCopy(v) {
+	for shard := range c.changes.shardsToCopy(v) {
 		for _, file := range v.Checkpoints.KeptFiles(shard) {
 			if wire.ListsFile(v.Checkpoints.Of(&shard), file.ID()) {
 				continue
@@ -415,9 +379,9 @@ func (c *copier) noteUnstored(v *state.View, shard uint32) {
 		return
 	}
 	what := fmt.Sprintf("a checkpoint of shard %d from epoch %d on", shard, unstored)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.shardOf[what], c.lacking[what] = shard, errors.New(what)
+	c.lacks.mu.Lock()
+	defer c.lacks.mu.Unlock()
+	c.lacks.shardOf[what], c.lacks.causes[what] = shard, errors.New(what)
 }
 
 func kindOf(name string) string {
@@ -478,7 +442,7 @@ func checkFile(ctx context.Context, store objstore.Store, file *wire.CheckpointF
 
 // copyObject replaces a damaged copy in the target only with a good one, as parts of it may be the last that are good.
 func (c *copier) copyObject(ctx context.Context, name string, check func([]byte) error) error {
-	if c.targetHas(name) {
+	if c.held.has(name) {
 		err := checkObject(ctx, c.To, name, check)
 		if !c.noteSpoilt(name, err) {
 			return err
@@ -500,24 +464,24 @@ func (c *copier) copyObject(ctx context.Context, name string, check func([]byte)
 		c.progress.add(name)
 		return nil
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.salvaged[name] = damage
+	c.lacks.mu.Lock()
+	defer c.lacks.mu.Unlock()
+	c.lacks.salvaged[name] = damage
 	return damage
 }
 
 // noteSpoilt takes the outcome of checking the target's copy, and reports whether that must be replaced.
 func (c *copier) noteSpoilt(name string, outcome error) bool {
 	if outcome == nil {
-		c.spoilt.remove(name)
-		c.checked.add(name)
+		c.held.spoilt.remove(name)
+		c.held.checked.add(name)
 		c.progress.add(name)
 	}
 	if !unusable(outcome) && !errors.Is(outcome, objstore.ErrUnread) {
 		return false
 	}
 	slog.Warn("the backup has a damaged object", "object", name, "reason", outcome)
-	c.spoilt.add(name)
+	c.held.spoilt.add(name)
 	return true
 }
 
@@ -525,13 +489,13 @@ func (c *copier) noteSpoilt(name string, outcome error) bool {
 func (c *copier) noteCopied(name string, objects []string, bytes int64) {
 	c.copied.Add(int64(len(objects)))
 	c.copiedBytes.Add(bytes)
-	c.checked.add(name)
-	if c.spoilt.remove(name) && c.targetHas(name) {
+	c.held.checked.add(name)
+	if c.held.spoilt.remove(name) && c.held.has(name) {
 		c.replaced.Add(1)
 	}
 	for _, object := range objects {
-		c.added.add(object)
-		c.hollow.remove(object)
+		c.held.added.add(object)
+		c.held.hollow.remove(object)
 	}
 }
 
@@ -545,16 +509,16 @@ func (c *copier) put(ctx context.Context, name string, data []byte) error {
 
 // putPart stores an object of what is copied. A write that fails may leave a name that is listed and can't be read, so the next run must check it.
 func (c *copier) putPart(ctx context.Context, what, name string, data []byte) error {
-	if c.wasGoodBefore(what) || c.checked.has(what) {
-		if err := c.spoilt.noteAhead(ctx, what); err != nil {
+	if c.held.wasGoodBefore(what) || c.held.checked.has(what) {
+		if err := c.held.spoilt.noteAhead(ctx, what); err != nil {
 			return err
 		}
 	}
-	c.vouched.remove(name)
-	c.hollow.remove(name)
+	c.held.vouched.remove(name)
+	c.held.hollow.remove(name)
 	err := putAndReadBack(ctx, c.To, name, data, func() { c.unanswered.add(name) })
 	if err != nil {
-		c.spoilt.add(what)
+		c.held.spoilt.add(what)
 	}
 	return err
 }

@@ -28,7 +28,7 @@ func (c *copier) copyCheckpoints(ctx context.Context, kept []*wire.Checkpoint) (
 				return false, err
 			}
 			failures = errors.Join(failures, err)
-			leavesBadFile = leavesBadFile || err != nil && c.spoilt.has(file.ID())
+			leavesBadFile = leavesBadFile || err != nil && c.held.spoilt.has(file.ID())
 		}
 		whole = whole || failures == nil
 		damage = errors.Join(damage, failures)
@@ -51,8 +51,8 @@ func (c *copier) copyFile(ctx context.Context, file *wire.CheckpointFile) error 
 
 // copyParts relies on EachPart: a file whose last part is in the target was checked whole.
 func (c *copier) copyParts(ctx context.Context, file *wire.CheckpointFile) error {
-	if c.targetHasAll(file) {
-		if c.trusts(file.ID()) {
+	if c.held.hasAll(file) {
+		if c.held.trusts(file.ID()) {
 			return nil
 		}
 		if err := checkFile(ctx, c.To, file); !c.noteSpoilt(file.ID(), err) {
@@ -60,7 +60,7 @@ func (c *copier) copyParts(ctx context.Context, file *wire.CheckpointFile) error
 		}
 	}
 	// A part is unchecked as it is copied, and must not replace one that is good.
-	if slices.ContainsFunc(file.Parts, c.targetHas) {
+	if slices.ContainsFunc(file.Parts, c.held.has) {
 		if err := checkFile(ctx, c.From, file); err != nil {
 			return err
 		}
@@ -73,8 +73,4 @@ func (c *copier) copyParts(ctx context.Context, file *wire.CheckpointFile) error
 		c.progress.add(file.ID())
 	}
 	return err
-}
-
-func (c *copier) targetHasAll(file *wire.CheckpointFile) bool {
-	return !slices.ContainsFunc(file.Parts, func(name string) bool { return !c.targetHas(name) })
 }

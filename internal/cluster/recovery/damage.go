@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -26,10 +27,24 @@ func (s *source) catalogDamage(cause error) error {
 	return &damageError{error: cause, cluster: s.listing.Newest().Cluster, suspects: archive.Suspects{Catalog: true}}
 }
 
+// lacks is what a run has been unable to copy.
+type lacks struct {
+	// shardOf holds the shard of each checkpoint, by its name in causes.
+	shardOf map[string]uint32
+
+	mu sync.Mutex
+	// causes holds what the run lacks in this pass, and why.
+	causes map[string]error
+	// flawed lists the shards of whose checkpoints it lacks any file in this pass.
+	flawed []uint32
+	// salvaged holds the damaged objects that a restore has copied as they are, in any pass.
+	salvaged map[string]error
+}
+
 // suspects returns what the last pass lacked.
-func (c *copier) suspects() (suspects archive.Suspects) {
-	for _, what := range slices.Sorted(maps.Keys(c.lacking)) {
-		if shard, ok := c.shardOf[what]; ok {
+func (l *lacks) suspects() (suspects archive.Suspects) {
+	for _, what := range slices.Sorted(maps.Keys(l.causes)) {
+		if shard, ok := l.shardOf[what]; ok {
 			suspects.Shards = append(suspects.Shards, shard)
 		} else if len(suspects.Objects) < maxSuspects {
 			suspects.Objects = append(suspects.Objects, what)
@@ -53,19 +68,19 @@ func ReportDamage(ctx context.Context, store objstore.Store, failure error) erro
 		"Try again in a minute, once `spur status` shows no repairs", failure)
 }
 
-func (c *copier) noteFlawed(shard uint32) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.flawed = append(c.flawed, shard)
+func (l *lacks) noteFlawed(shard uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.flawed = append(l.flawed, shard)
 }
 
 // reportFlawed asks the cluster to repair the shards that are down to one whole checkpoint. The backup is good without that.
 func (c *copier) reportFlawed(ctx context.Context) {
-	if len(c.flawed) == 0 || c.Restore {
+	if len(c.lacks.flawed) == 0 || c.Restore {
 		return
 	}
-	slog.Warn("one checkpoint of some shards has a bad file in the cluster's store; the backup has the other", "shards", c.flawed)
-	if err := archive.WriteSuspects(ctx, c.From, c.cluster, archive.Suspects{Shards: c.flawed}); err != nil {
+	slog.Warn("one checkpoint of some shards has a bad file in the cluster's store; the backup has the other", "shards", c.lacks.flawed)
+	if err := archive.WriteSuspects(ctx, c.From, c.cluster, archive.Suspects{Shards: c.lacks.flawed}); err != nil {
 		slog.Warn("the cluster can't be told of that, so only its scrub will repair them", "error", err)
 	}
 }

@@ -21,7 +21,7 @@ type EarlierState struct {
 }
 
 // marksToKeep returns those of a target's marks in whose states some repository may be whole that is damaged in h.
-func (c *copier) marksToKeep(h *history, marks archive.Listing) (kept archive.Listing, _ error) {
+func (c BackupConfig) marksToKeep(h *history, marks archive.Listing) (kept archive.Listing, _ error) {
 	if c.Restore {
 		return nil, nil
 	}

@@ -76,7 +76,7 @@ func followFromBackup(ctx context.Context, config BackupConfig, whole func(*Back
 	if err != nil {
 		return err
 	}
-	defer c.unpin()
+	defer c.pin.release()
 	withdraw, err := config.announceFollower(ctx, c.cluster)
 	if err != nil {
 		return err
@@ -148,7 +148,7 @@ func (f *follower) round(ctx context.Context) (isBehind bool, err error) {
 		return false, err
 	}
 	// A follower with no pin has said that its keys can't write there.
-	if err := archive.WriteFollowerReceipt(ctx, f.From, f.cluster, f.h.asOf); err != nil && f.pin != nil {
+	if err := archive.WriteFollowerReceipt(ctx, f.From, f.cluster, f.h.asOf); err != nil && f.pin.isHeld() {
 		return false, fmt.Errorf("the backup is current, but the cluster can't be told: %w", err)
 	}
 	return isBehind, nil
@@ -182,7 +182,7 @@ func (f *follower) readOn(ctx context.Context) (isBehind bool, _ error) {
 		return false, f.errStuck(s.listing.Newest())
 	}
 	f.stuckRounds = 0
-	f.advancePin(ctx, f.h)
+	f.pin.advance(ctx, f.h)
 	return isBehind, f.h.Read(s.checkOneHistory)
 }
 
@@ -214,10 +214,10 @@ func (f *follower) noteEntry(entry log.Entry) error {
 func (f *follower) copyChanges(ctx context.Context) error {
 	f.reliedOn = nameSet{}
 	_, err := f.copyState(ctx, f.h)
-	if err := cmp.Or(err, f.spoilt.save(ctx)); err != nil {
+	if err := cmp.Or(err, f.held.spoilt.save(ctx)); err != nil {
 		return err
 	}
-	if len(f.lacking) > 0 {
+	if len(f.lacks.causes) > 0 {
 		return f.errLacking()
 	}
 	_, err = f.storeStandIns(ctx, f.h) // As in copyAndGuard.

@@ -21,7 +21,7 @@ func (c *copier) forgive(ctx context.Context, v *state.View) error {
 		return err
 	}
 	for _, name := range append(bundles, trees...) {
-		if !c.targetHas(name) || c.spoilt.has(name) {
+		if !c.held.has(name) || c.held.spoilt.has(name) {
 			data, err := c.remains(ctx, name)
 			if err == nil && data != nil {
 				err = c.announcing(ctx, []string{name}, func() error { return c.put(ctx, name, data) })
@@ -30,15 +30,15 @@ func (c *copier) forgive(ctx context.Context, v *state.View) error {
 				return err
 			}
 		}
-		delete(c.lacking, name)
-		delete(c.salvaged, name)
+		delete(c.lacks.causes, name)
+		delete(c.lacks.salvaged, name)
 	}
 	return nil
 }
 
 // remains reads an object that is lacking again. It is nil if the source gives nothing of it.
 func (c *copier) remains(ctx context.Context, name string) ([]byte, error) {
-	if first := c.lacking[name]; errors.Is(first, objstore.ErrNotFound) || errors.Is(first, objstore.ErrUnread) {
+	if first := c.lacks.causes[name]; errors.Is(first, objstore.ErrNotFound) || errors.Is(first, objstore.ErrUnread) {
 		return nil, nil
 	}
 	data, err := objstore.ReadUnchecked(ctx, c.From, name)
@@ -52,7 +52,7 @@ func (c *copier) remains(ctx context.Context, name string) ([]byte, error) {
 // a bundle by making those slices needless, and holds it for as long as any other is needed.
 func (c *copier) needlessBundles(ctx context.Context, v *state.View) ([]string, error) {
 	bad := map[string][]uint32{}
-	for name := range c.lacking {
+	for name := range c.lacks.causes {
 		salt, held := v.Objects.BundleSalt(name)
 		if !held || !isBundle(name) {
 			continue
@@ -69,7 +69,7 @@ func (c *copier) needlessBundles(ctx context.Context, v *state.View) ([]string, 
 // needlessTrees returns the objects whose bad runs are all of damaged repositories. Nothing can rebuild those, and a full push needs none.
 func (c *copier) needlessTrees(ctx context.Context, v *state.View) (needless []string, _ error) {
 	pending := pendingRuns(v)
-	for name := range c.lacking {
+	for name := range c.lacks.causes {
 		if kindOf(name) != tree.Kind {
 			continue
 		}

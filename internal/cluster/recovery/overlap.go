@@ -34,7 +34,7 @@ const (
 var errListingOutdated = errors.New("another run has finished since the destination was listed")
 
 // guardsWrites is false for a folder, which replaces a file whole, and for a restore, which has its target to itself.
-func (c *copier) guardsWrites() bool { return !c.Restore && !objstore.IsFolder(c.To) }
+func (c BackupConfig) guardsWrites() bool { return !c.Restore && !objstore.IsFolder(c.To) }
 
 // announcing calls write, which may write these objects to the target.
 func (c *copier) announcing(ctx context.Context, names []string, write func() error) error {

@@ -50,7 +50,7 @@ func (c *copier) storeStandIns(ctx context.Context, h *history) (keep []string, 
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(endangered, c.hollow.has) {
+	if slices.ContainsFunc(endangered, c.held.hollow.has) {
 		return nil, errErased
 	}
 	for i, name := range endangered {
@@ -113,14 +113,14 @@ func (c *copier) endangered(ctx context.Context, h *history, notes map[string]ar
 		}
 	}
 	return c.copiesWhere(ctx, h, func(name string) bool {
-		return noted.has(name) || someIllegible && (!c.vouched.has(name) || len(stored.of(name)) > 0)
+		return noted.has(name) || someIllegible && (!c.held.vouched.has(name) || len(stored.of(name)) > 0)
 	})
 }
 
 // copiesWhere picks from those that the last pass relied on.
 func (c *copier) copiesWhere(ctx context.Context, h *history, pick func(name string) bool) (names []string, _ error) {
 	err := h.Read(func(v *state.View) error {
-		for name := range c.objectsToCopy(ctx, v) {
+		for name := range c.changes.objectsToCopy(ctx, v) {
 			if (c.reliesOnAll || c.reliedOn.has(name)) && pick(name) {
 				names = append(names, name)
 			}
@@ -142,24 +142,24 @@ func (c *copier) standInFor(ctx context.Context, name string, epoch uint64, stor
 		return "", err
 	}
 	if err != nil {
-		c.hollow.add(name)
+		c.held.hollow.add(name)
 		return "", ctx.Err()
 	}
 	standIn, err := readingBack{c.To}.Put(ctx, c.cluster, standInKind(name), epoch, data)
 	if err == nil {
-		c.checked.add(standIn)
+		c.held.checked.add(standIn)
 	}
 	return standIn, err
 }
 
 func (c *copier) givesStandIn(ctx context.Context, name string) bool {
-	if c.checked.has(name) {
+	if c.held.checked.has(name) {
 		return true
 	}
 	if _, err := c.To.Get(ctx, name, 0, -1); err != nil {
 		return false
 	}
-	c.checked.add(name)
+	c.held.checked.add(name)
 	return true
 }
 

@@ -69,7 +69,7 @@ func (c *copier) loadVouched(ctx context.Context, marks archive.Listing) error {
 	defer h.close()
 	return h.Read(func(v *state.View) error {
 		for name := range heldObjects(ctx, v) {
-			c.vouched.add(name)
+			c.held.vouched.add(name)
 		}
 		return ctx.Err()
 	})
