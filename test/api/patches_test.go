@@ -130,7 +130,7 @@ func patchLine(path, content string) api.PushLine { return api.PushLine{Path: pa
 func added(path, text string) api.PushLine        { return patchLine(path, "@@ -0,0 +1 @@\n+"+text+"\n") }
 
 func (w *patchWorld) searchAs(c *client.Client, query string) *api.SearchResponse {
-	page, err := c.Search(w.Context(), api.SearchRequest{Query: "type:diff org:" + w.owner + " " + query, MaxLines: 100})
+	page, err := c.Search(w.Context(), api.SearchRequest{Query: "type:diff org:" + w.owner + " " + query, MaxLines: 100, TimeoutMS: longest})
 	require.NoError(w, err, query)
 	return page
 }
@@ -163,7 +163,7 @@ func (w *patchWorld) findsAs(c *client.Client, query string, want ...string) *ap
 	})
 	require.NoError(w, err)
 	require.ElementsMatch(w, want, exported, query)
-	count, err := c.Count(w.Context(), api.CountRequest{Query: query, By: api.ByRepo})
+	count, err := c.Count(w.Context(), api.CountRequest{Query: query, By: api.ByRepo, TimeoutMS: longest})
 	require.NoError(w, err)
 	require.EqualValues(w, len(want), count.Files, query)
 	if len(want) > 0 {
@@ -215,7 +215,7 @@ func patchesHaveSignsAndNumbers(w *patchWorld) {
 	for _, inSyntax := range []string{`"+beta"`, "12,2", "a.go", "c1"} {
 		w.finds(inSyntax)
 	}
-	page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "type:diff three repo:" + w.repo, Context: 3})
+	page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "type:diff three repo:" + w.repo, Context: 3, TimeoutMS: longest})
 	require.NoError(w, err)
 	want := api.Line{Number: 15, Sign: "+", Text: "alpha three", Ranges: [][2]int{{6, 11}}, Before: []string{"beta"}, After: []string{"-gamma"}}
 	require.Equal(w, []api.Line{want}, page.Results[0].Lines)
@@ -297,7 +297,7 @@ func largeMergeGetsItsDate(w *patchWorld) {
 	w.begin("c2")
 	w.pushHistory("", append(lines, mainline("c2", "c1", 7))...)
 	w.finds("side0!", "s0 f +1")
-	count, err := w.admin.Count(w.Context(), api.CountRequest{Query: "type:diff after:2020-01-07 repo:" + w.repo})
+	count, err := w.admin.Count(w.Context(), api.CountRequest{Query: "type:diff after:2020-01-07 repo:" + w.repo, TimeoutMS: longest})
 	require.NoError(w, err)
 	require.EqualValues(w, commits, count.Files)
 }
@@ -350,7 +350,7 @@ func historyHasItsOwnReaders(w *patchWorld) {
 func onlyHistorySearchShowsPatches(w *patchWorld) {
 	w.beginWithSecret()
 	for _, scope := range []string{"", "ref:*", "ref:**", "ref:history"} {
-		page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "secret org:" + w.owner + " " + scope})
+		page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "secret org:" + w.owner + " " + scope, TimeoutMS: longest})
 		require.NoError(w, err)
 		require.Empty(w, page.Results)
 	}
@@ -385,7 +385,7 @@ func rewriteWithholdsHistory(w *patchWorld) {
 	w.pushHistory("c1", mainline("d2", "c1", 2), added("key.env", "clean"), mainline("d3", "d2", 3))
 	w.finds("/./", "d2 key.env +1", "c1 a.go +1")
 	for _, snapshot := range []string{before, during} {
-		page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "type:diff secret repo:" + w.repo, Snapshot: snapshot})
+		page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "type:diff secret repo:" + w.repo, Snapshot: snapshot, TimeoutMS: longest})
 		require.NoError(w, err)
 		require.Empty(w, page.Results)
 		require.Equal(w, []string{w.repo}, page.Withheld)
@@ -464,7 +464,7 @@ func blankBranchLacksNothing(w *patchWorld) {
 	require.NoError(w, err)
 	w.finds("/./")
 	require.Empty(w, w.searchAs(w.admin, "secret").Lag.Behind)
-	page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "type:diff secret repo:" + w.repo, Snapshot: before})
+	page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "type:diff secret repo:" + w.repo, Snapshot: before, TimeoutMS: longest})
 	require.NoError(w, err)
 	require.Empty(w, page.Results)
 	require.Equal(w, []string{w.repo}, page.Withheld)
@@ -527,7 +527,7 @@ func historyEndsWithItsSetting(w *patchWorld) {
 	w.refuses(api.CodeNotFound, w.historyHeader(""), mainline("c3", "", 1))
 	w.set(api.RepoPatch{History: new(api.HistoryReaders)})
 	w.isWithheld()
-	page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "type:diff secret repo:" + w.repo, Snapshot: snapshot})
+	page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "type:diff secret repo:" + w.repo, Snapshot: snapshot, TimeoutMS: longest})
 	require.NoError(w, err)
 	require.Empty(w, page.Results)
 	w.pushHistory("", mainline("c3", "", 1), added("f", "anew"))

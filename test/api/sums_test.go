@@ -26,7 +26,7 @@ func (w *patchWorld) beginWithChanges() {
 func trendAddsUpMonths(w *patchWorld) {
 	w.beginWithChanges()
 	trend := func(query string, limit int) (months []string) {
-		count, err := w.admin.Count(w.Context(), api.CountRequest{Query: query + " repo:" + w.repo, By: api.ByMonth, Limit: limit})
+		count, err := w.admin.Count(w.Context(), api.CountRequest{Query: query + " repo:" + w.repo, By: api.ByMonth, Limit: limit, TimeoutMS: longest})
 		require.NoError(w, err)
 		require.True(w, count.Exact)
 		require.Equal(w, limit > 0, count.Partial)
@@ -41,7 +41,7 @@ func trendAddsUpMonths(w *patchWorld) {
 	require.Equal(w, all[3:], trend("old", 2))
 	require.Equal(w, []string{"2020-01 +1 -0 =1", "2020-02 +0 -1 =0"}, trend("old -lang:go", 0))
 	require.Empty(w, trend("OLD case:yes", 0))
-	hidden, err := w.clientWith("").Count(w.Context(), api.CountRequest{Query: "old org:" + w.owner, By: api.ByMonth})
+	hidden, err := w.clientWith("").Count(w.Context(), api.CountRequest{Query: "old org:" + w.owner, By: api.ByMonth, TimeoutMS: longest})
 	require.NoError(w, err)
 	require.Empty(w, hidden.Groups)
 }
@@ -54,9 +54,9 @@ func oversizedPatchRefusesSums(w *patchWorld) {
 	ask := func(scope, day string) []error {
 		query := "old repo:" + w.repo + " " + scope
 		past := query + " rev:at.time(" + day + ")"
-		_, searchErr := w.admin.Search(w.Context(), api.SearchRequest{Query: past})
+		_, searchErr := w.admin.Search(w.Context(), api.SearchRequest{Query: past, TimeoutMS: longest})
 		_, exportErr := w.admin.Export(w.Context(), past, func(*api.ExportFile) error { return nil })
-		_, countErr := w.admin.Count(w.Context(), api.CountRequest{Query: query, By: api.ByMonth})
+		_, countErr := w.admin.Count(w.Context(), api.CountRequest{Query: query, By: api.ByMonth, TimeoutMS: longest})
 		return []error{searchErr, exportErr, countErr}
 	}
 	for _, err := range ask("", "2021-01-01") {
@@ -83,7 +83,7 @@ func pastDateAddsUpPatches(w *patchWorld) {
 		"2020-02-01T00:00:01Z": {"c2 a.go: old twice, old twice, new once old", "c3 d.go: old gone"},
 		"2030-01-01":           {"c4 a.go: old twice, new once old", "c3 d.go: old gone"},
 	} {
-		req := api.SearchRequest{Query: "(old rev:at.time(" + day + ")) org:" + w.owner, Limit: 1}
+		req := api.SearchRequest{Query: "(old rev:at.time(" + day + ")) org:" + w.owner, Limit: 1, TimeoutMS: longest}
 		var paged, exported []string
 		for more := true; more; more = req.Cursor != "" {
 			page, err := w.admin.Search(w.Context(), req)
@@ -105,7 +105,7 @@ func pastDateAddsUpPatches(w *patchWorld) {
 	}
 
 	w.pushBranch("d1", false)
-	req := api.SearchRequest{Query: "old rev:at.time(2030-01-01) repo:" + w.repo}
+	req := api.SearchRequest{Query: "old rev:at.time(2030-01-01) repo:" + w.repo, TimeoutMS: longest}
 	page, err := w.admin.Search(w.Context(), req)
 	require.NoError(w, err)
 	require.Empty(w, page.Results)

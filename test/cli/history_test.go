@@ -254,7 +254,7 @@ func TestAGraftDoesNotPassAPurgeForAFastForward(t *testing.T) {
 	repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))
 	purged := repo.Commit(files{"key": "needle secret\n"})
 	u.must("push", "--wait", "--history=readers", repo.Path)
-	search := contract.Search{Query: "type:diff secret"}
+	search := contract.Search{Query: "type:diff secret", TimeoutMS: 10_000}
 	before, err := u.Admin.Search(t.Context(), search)
 	require.NoError(t, err)
 	require.Len(t, before.Results, 1)

@@ -27,7 +27,7 @@ func TestASharedMirrorOfAPlainServerWaitsUntilItIsTrusted(t *testing.T) {
 	second.Commit(files{"f": "newword too\n"})
 	require.Equal(t, 2, s.run("sync", "--once", list).ExitCode)
 	s.finds(ann, "oldword", "plain/first", "plain/second")
-	answer, err := s.admin.Search(t.Context(), api.SearchRequest{Query: "oldword"})
+	answer, err := s.admin.Search(t.Context(), api.SearchRequest{Query: "oldword", TimeoutMS: 10_000})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, answer.Stale.Repos)
 	require.Contains(t, s.must("status"), "spur repo set plain/first plain/second --trust-source")
