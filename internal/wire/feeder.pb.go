@@ -373,9 +373,11 @@ func (x *StoredSlice) GetData() []byte {
 }
 
 type SliceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bundle        *BundleRef             `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bundle *BundleRef             `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Shard  uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The replica is replaying what it missed before it was opened, so its reads yield to the store's other work.
+	Replays       bool `protobuf:"varint,3,opt,name=replays,proto3" json:"replays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +424,13 @@ func (x *SliceRequest) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *SliceRequest) GetReplays() bool {
+	if x != nil {
+		return x.Replays
+	}
+	return false
 }
 
 type SliceResponse struct {
@@ -610,10 +619,11 @@ const file_feeder_proto_rawDesc = "" +
 	"\vStoredSlice\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"M\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"g\n" +
 	"\fSliceRequest\x12'\n" +
 	"\x06bundle\x18\x01 \x01(\v2\x0f.spur.BundleRefR\x06bundle\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"Q\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
+	"\areplays\x18\x03 \x01(\bR\areplays\"Q\n" +
 	"\rSliceResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
 	"\adamaged\x18\x02 \x01(\bR\adamaged\x12\x12\n" +

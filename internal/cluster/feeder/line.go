@@ -27,26 +27,47 @@ var errBusy = errors.New("the read is waiting in a line that moves")
 // none in time. Nor may a process that waits in line give up and ask another feeder: its own reads a bundle once for all
 // of its shards, and another would read it for that shard alone. So while the line moves, a feeder answers that it is busy,
 // and takes on nothing for shards that it doesn't feed. One whose store has stalled says no such thing, and is left as ever.
+//
+// The reads of replays first pass a window, so they neither fill the line nor queue in the store ahead of pushes.
 type storeLine struct {
-	places *semaphore.Weighted
+	places  *semaphore.Weighted
+	replays *window
 	// moved is when a read that had to wait last succeeded.
 	moved lastTime
 }
 
-func newStoreLine() *storeLine { return &storeLine{places: semaphore.NewWeighted(storeReads)} }
+func newStoreLine() *storeLine {
+	return &storeLine{places: semaphore.NewWeighted(storeReads), replays: newWindow()}
+}
 
-func (l *storeLine) read(ctx context.Context, read source) (slicesByShard, error) {
-	mustWait := !l.places.TryAcquire(1)
-	if mustWait {
-		inLine, cancel := context.WithTimeout(ctx, longestInLine)
-		defer cancel()
-		if err := l.places.Acquire(inLine, 1); err != nil {
+func (l *storeLine) read(ctx context.Context, isReplay bool, read source) (slicesByShard, error) {
+	inLine, cancel := context.WithTimeout(ctx, longestInLine)
+	defer cancel()
+	hasWaited := false
+	enter := func(places *semaphore.Weighted) error {
+		if places.TryAcquire(1) {
+			return nil
+		}
+		hasWaited = true
+		err := places.Acquire(inLine, 1)
+		if err != nil && l.isMoving() {
+			return errBusy
+		}
+		return err
+	}
+	if isReplay {
+		if err := enter(l.replays.places); err != nil {
 			return nil, err
 		}
+		defer l.replays.leave()
+		read = l.replays.timed(read)
+	}
+	if err := enter(l.places); err != nil {
+		return nil, err
 	}
 	defer l.places.Release(1)
 	slices, err := read(ctx)
-	if mustWait && err == nil {
+	if hasWaited && err == nil {
 		l.moved.mark()
 	}
 	return slices, err

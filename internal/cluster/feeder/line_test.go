@@ -103,7 +103,7 @@ func TestAReadThatReachesTheStoreHasTheTimeToFinish(t *testing.T) {
 			callers.Go(func() {
 				own := proto.CloneOf(ref)
 				own.Object = fmt.Sprint("bundle-", object)
-				if _, err := f.readSpan(t.Context(), own, shard); err == nil {
+				if _, err := f.readSpan(t.Context(), &wire.SliceRequest{Bundle: own, Shard: shard}); err == nil {
 					served.Add(1)
 				}
 			})

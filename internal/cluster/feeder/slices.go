@@ -58,8 +58,8 @@ func (f *Feeder) ReadSlice(ctx context.Context, req *wire.SliceRequest) (*wire.S
 	}
 	patience, stop := f.slices.line.endIfBusy(ctx)
 	defer stop()
-	span, err := f.readSpan(patience, req.Bundle, req.Shard)
-	if err != nil && errors.Is(context.Cause(patience), errBusy) {
+	span, err := f.readSpan(patience, req)
+	if errors.Is(err, errBusy) || err != nil && errors.Is(context.Cause(patience), errBusy) {
 		return &wire.SliceResponse{Busy: true}, nil
 	}
 	data := span[req.Shard]
@@ -83,28 +83,28 @@ func spanKey(span *wire.SlicesRequest) string {
 }
 
 // readSpan returns the slices of spanOf.
-func (f *Feeder) readSpan(ctx context.Context, ref *wire.BundleRef, shard uint32) (slicesByShard, error) {
-	span := f.spanOf(ref, shard)
-	return f.slices.once(ctx, spanKey(span), func(ctx context.Context) (slicesByShard, error) {
-		if ref.Size > largeBundle {
-			bytes := int64(min(ref.Size, largeReads))
+func (f *Feeder) readSpan(ctx context.Context, req *wire.SliceRequest) (slicesByShard, error) {
+	span := f.spanOf(req.Bundle, req.Shard)
+	return f.slices.once(ctx, spanKey(span), req.Replays, func(ctx context.Context) (slicesByShard, error) {
+		if req.Bundle.Size > largeBundle {
+			bytes := int64(min(req.Bundle.Size, largeReads))
 			if err := f.slices.large.Acquire(ctx, bytes); err != nil {
 				return nil, err
 			}
 			defer f.slices.large.Release(bytes)
 		}
-		return f.load(ctx, span)
+		return f.load(ctx, span, req.Replays)
 	})
 }
 
 type source func(context.Context) (slicesByShard, error)
 
-// once returns what is cached under a key, or reads it for all who are waiting.
-func (c *sliceCache) once(ctx context.Context, key string, read source) (slicesByShard, error) {
+// once returns what is cached under a key, or reads it for all who are waiting. No other read joins that of a replay, which may have a long wait.
+func (c *sliceCache) once(ctx context.Context, key string, isReplay bool, read source) (slicesByShard, error) {
 	if slices, ok := c.cache.Get(key); ok {
 		return slices, nil
 	}
-	filled := c.flight.DoChan(key, func() (any, error) { return c.fill(ctx, key, read) })
+	filled := c.flight.DoChan(fmt.Sprint(key, isReplay), func() (any, error) { return c.fill(ctx, key, read) })
 	select {
 	case result := <-filled:
 		return result.Val.(slicesByShard), result.Err
@@ -132,7 +132,7 @@ func (c *sliceCache) fill(ctx context.Context, key string, read source) (slicesB
 }
 
 // load asks the gateway that wrote a bundle, and the store if that fails or is slow.
-func (f *Feeder) load(ctx context.Context, req *wire.SlicesRequest) (slicesByShard, error) {
+func (f *Feeder) load(ctx context.Context, req *wire.SlicesRequest, isReplay bool) (slicesByShard, error) {
 	var sources []source
 	if holder := req.Bundle.Holder; holder != "" {
 		sources = append(sources, func(ctx context.Context) (slicesByShard, error) {
@@ -141,7 +141,7 @@ func (f *Feeder) load(ctx context.Context, req *wire.SlicesRequest) (slicesBySha
 		})
 	}
 	sources = append(sources, func(ctx context.Context) (slicesByShard, error) {
-		return f.slices.line.read(ctx, func(ctx context.Context) (slicesByShard, error) {
+		return f.slices.line.read(ctx, isReplay, func(ctx context.Context) (slicesByShard, error) {
 			return bundle.ReadSlices(ctx, f.config.Store, req.Bundle, req.First, req.Last)
 		})
 	})

@@ -126,7 +126,7 @@ func (f *follower) gatherSlices(ctx context.Context, updates []*update) (slices 
 			continue
 		}
 		reads.Go(func() {
-			span, _ := f.readSpan(ctx, want.ref, want.shard) // The process asks for it, and hears of the failure then.
+			span, _ := f.readSpan(ctx, &wire.SliceRequest{Bundle: want.ref, Shard: want.shard}) // The process asks for it, and hears of the failure then.
 			data, found := span[want.shard]
 			mu.Lock()
 			defer mu.Unlock()

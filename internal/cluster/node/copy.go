@@ -106,7 +106,7 @@ func sendCopy(ctx context.Context, folder *shard.Folder, send func(*wire.CopyPie
 //
 // It first replays for as long as a copy of its own files would take. So a restart costs no copy, though its twin has more dead content.
 func (r *replica) seekShortcut() {
-	isReplaying := func() bool { return r.position.applied.Load() < r.position.firstHead }
+	isReplaying := r.position.isReplaying
 	pauses := wait.Doubling(firstShortcut, rarestShortcut)
 	wait.Sleep(r.life.ctx, time.Duration(r.engine.Stats().IndexBytes/copyRate)*time.Second)
 	for isReplaying() && !r.host.shortcutFailed.Load() && wait.Sleep(r.life.ctx, pauses.NextBackOff()) && isReplaying() {

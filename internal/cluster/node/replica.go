@@ -184,6 +184,9 @@ func (r *replica) queue(next step) {
 	}
 }
 
+// isReplaying reports whether the replica has yet to apply what it missed before it was opened.
+func (p *position) isReplaying() bool { return p.applied.Load() < p.firstHead }
+
 // backlog returns how many steps wait.
 func (p *position) backlog() uint64 {
 	applied := p.applied.Load() // First, since it follows received.

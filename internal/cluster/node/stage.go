@@ -276,7 +276,8 @@ func (r *replica) fetchStored(ctx context.Context, part share, attempt int, time
 		return data, nil
 	}
 	slicesFetched.Inc()
-	resp, left, err := r.feed.feeders.readSlice(ctx, &wire.SliceRequest{Bundle: part.ref, Shard: part.slice}, attempt, timeout)
+	req := &wire.SliceRequest{Bundle: part.ref, Shard: part.slice, Replays: r.position.isReplaying()}
+	resp, left, err := r.feed.feeders.readSlice(ctx, req, attempt, timeout)
 	ctx, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
 	if resp.GetDamaged() || err != nil && attempt >= feederAttempts && ctx.Err() == nil {
