@@ -208,12 +208,12 @@ func (t *trail) made(row *wire.AddToken) {
 }
 
 // takeTokenBack ends a token that was made for a request which then failed, as when its line couldn't be written.
-func (s *Server) takeTokenBack(c *call) {
+func (w *writer) takeTokenBack(c *call) {
 	if c.trail.newToken == nil || !c.changed || c.written {
 		return
 	}
-	if _, err := s.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{Hash: c.trail.newToken}}}); err != nil {
-		s.cfg.Log.Warn("a token that nobody was given stays until it expires", "request", c.id, "error", err)
+	if _, err := w.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{Hash: c.trail.newToken}}}); err != nil {
+		w.cfg.Log.Warn("a token that nobody was given stays until it expires", "request", c.id, "error", err)
 	}
 }
 
@@ -272,5 +272,5 @@ func (s *Server) noteMembers(c *call, name string, members []string) (func(conte
 		before := found.Team.GetMembers()
 		c.trail.Added, c.trail.Removed = fold.Without(members, before), fold.Without(before, members)
 		return nil
-	}, s.takeTeamRoom(c)
+	}, s.door.takeTeamRoom(c)
 }

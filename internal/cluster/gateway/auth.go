@@ -10,14 +10,14 @@ import (
 )
 
 // authorize refuses a caller that the route isn't for.
-func (s *Server) authorize(c *call, route route) (err error) {
+func (d *door) authorize(c *call, route route) (err error) {
 	allowed, atMCP := route.who, route.pattern == mcpPath
 	// MCP refuses every request from another site's page. The check alone would let a GET pass.
-	if atMCP && s.origins.Check(&http.Request{Method: http.MethodPost, Host: c.r.Host, URL: c.r.URL, Header: c.r.Header}) != nil {
+	if atMCP && d.origins.Check(&http.Request{Method: http.MethodPost, Host: c.r.Host, URL: c.r.URL, Header: c.r.Header}) != nil {
 		return api.Errorf(api.CodeForbidden, "Call /mcp from a program, which sends no Origin header.", "the request comes from another site")
 	}
 	// A bearer token is never sent by a browser on its own. All else may be another site's doing.
-	if (allowed == open || c.who.Proof == auth.ByCookie) && s.origins.Check(c.r) != nil {
+	if (allowed == open || c.who.Proof == auth.ByCookie) && d.origins.Check(c.r) != nil {
 		return api.Errorf(api.CodeForbidden, "Call the API from Spur's own page, or with a bearer token.", "the request comes from another site")
 	}
 	if c.who.OnlyMCP && !atMCP && c.outer == nil {
@@ -26,17 +26,17 @@ func (s *Server) authorize(c *call, route route) (err error) {
 	// The tools pass on only a bearer token, so they would answer as to nobody.
 	if route.load == toolCall && c.who.Proof == auth.ByCookie {
 		c.who.Proof = auth.NoProof // The session is good, so the refusal must not clear its cookie.
-		return api.Errorf(api.CodeUnauthenticated, s.auth.HowToGetToken(), "%.100s takes a bearer token, and no cookie", c.r.URL.Path)
+		return api.Errorf(api.CodeUnauthenticated, d.auth.HowToGetToken(), "%.100s takes a bearer token, and no cookie", c.r.URL.Path)
 	}
 	// Only a 401 makes an agent offer its user a sign-in.
-	needsUser := allowed == readers && s.cfg.RequireSignIn || atMCP && s.grants != nil
+	needsUser := allowed == readers && d.cfg.RequireSignIn || atMCP && d.grants != nil
 	if needsUser && c.who.Role == auth.Anonymous {
-		return api.Errorf(api.CodeUnauthenticated, s.auth.HowToGetToken(), "this server answers only those who are signed in")
+		return api.Errorf(api.CodeUnauthenticated, d.auth.HowToGetToken(), "this server answers only those who are signed in")
 	}
 	if allowed < adminReader {
 		return nil
 	}
-	c.who, err = s.auth.Confirm(c.r.Context(), c.who)
+	c.who, err = d.auth.Confirm(c.r.Context(), c.who)
 	if err != nil {
 		return err
 	}

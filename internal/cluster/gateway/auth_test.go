@@ -108,7 +108,7 @@ func TestEveryRouteChecksItsCaller(t *testing.T) {
 	c := start(t)
 	user, adminCookie := c.token("u1"), c.signIn(root)
 	c.ok(root, "PUT teams/o/r", "")
-	for _, route := range routes {
+	for _, route := range new(Server).routes() {
 		line := strings.NewReplacer("{name...}", "o/r", "{name}", "m0").Replace(route.pattern)
 		if route.who == readers || route.who == visitors {
 			query := map[string]string{"search": "?q=a", "export": "?q=a", "count": "?q=a", "file": "?repo=o/r&path=a", "tree": "?repo=o/r"}

@@ -53,14 +53,36 @@ const (
 	doorPatience = 15 * time.Second
 )
 
+// door decides whether a request may begin: who sends it, whether they may call its route, and whether there is room.
+type door struct {
+	cfg  *Config
+	auth *auth.Resolver
+	// grants is nil unless users sign in at a provider.
+	grants  *auth.Grants
+	origins http.CrossOriginProtection
+	// The rooms hold the memory that the door gives out.
+	readersRoom, writersRoom, teamsRoom, lobby *admit.Queue
+	// writersPlaces bounds the brief calls that the admin and pushers have in flight.
+	writersPlaces *admit.Queue
+	newTokens     *tokenChecker
+}
+
+func newDoor(cfg *Config, resolver *auth.Resolver, grants *auth.Grants) *door {
+	return &door{
+		cfg: cfg, auth: resolver, grants: grants, newTokens: newTokenChecker(cfg.Catalog),
+		readersRoom: admit.NewRoom(roomBytes), writersRoom: admit.NewRoom(roomBytes),
+		teamsRoom: admit.NewRoom(teamsRoomBytes), lobby: admit.NewRoom(lobbyBytes), writersPlaces: admit.NewRoom(writersCalls),
+	}
+}
+
 // admit returns once a request's handler may run. Whatever it returns, the caller must call c.leave.
-func (s *Server) admit(c *call, route route) error {
+func (d *door) admit(c *call, route route) error {
 	if c.outer != nil {
 		c.outer.endTurn() // This request would wait for the place that the outer one holds.
 	}
-	if err := s.recognize(c, route); err != nil {
+	if err := d.recognize(c, route); err != nil {
 		_, token, _ := strings.Cut(c.r.Header.Get("Authorization"), " ")
-		return s.auth.Advise(err, token)
+		return d.auth.Advise(err, token)
 	}
 	// Strangers mustn't keep users from signing in, so that is checked once it is known whose it is.
 	if route.who != open && route.who != visitors {
@@ -70,11 +92,11 @@ func (s *Server) admit(c *call, route route) error {
 	}
 	if route.who >= adminReader && c.who.Role != auth.Admin {
 		// The check that follows asks the catalog.
-		if err := s.takeBriefTurn(c, route); err != nil {
+		if err := d.takeBriefTurn(c, route); err != nil {
 			return err
 		}
 	}
-	err := s.authorize(c, route)
+	err := d.authorize(c, route)
 	c.endTurn()
 	if err != nil || route.load == streamed {
 		return err
@@ -87,18 +109,18 @@ func (s *Server) admit(c *call, route route) error {
 	}
 	switch route.load {
 	case brief:
-		return s.takeBriefTurn(c, route)
+		return d.takeBriefTurn(c, route)
 	case wholeTeam:
-		if err := s.takeTeamRoom(c); err != nil {
+		if err := d.takeTeamRoom(c); err != nil {
 			return err
 		}
-		return s.takeBriefTurn(c, route)
+		return d.takeBriefTurn(c, route)
 	case listing:
-		return s.takeTurn(c, listingWork)
+		return d.takeTurn(c, listingWork)
 	case toolCall:
-		return s.takeTurn(c, toolCallWork)
+		return d.takeTurn(c, toolCallWork)
 	case webPage:
-		return s.takeTurn(c, cost.Request+editWork(c.r.URL.Query()))
+		return d.takeTurn(c, cost.Request+editWork(c.r.URL.Query()))
 	}
 	return nil
 }
@@ -113,10 +135,10 @@ func editWork(params url.Values) (work time.Duration) {
 }
 
 // takeTurn waits until the request may do some work in the gateway and the catalog. The turn ends when its answer begins.
-func (s *Server) takeTurn(c *call, work time.Duration) error {
+func (d *door) takeTurn(c *call, work time.Duration) error {
 	ctx, cancel := context.WithTimeout(c.r.Context(), doorPatience)
 	defer cancel()
-	ticket, err := s.cfg.Queue.Enter(ctx, c.account, admit.Need{Work: work, Local: true})
+	ticket, err := d.cfg.Queue.Enter(ctx, c.account, admit.Need{Work: work, Local: true})
 	if err != nil {
 		return err
 	}
@@ -129,13 +151,13 @@ func (s *Server) takeTurn(c *call, work time.Duration) error {
 
 // takeBriefTurn is takeTurn for a call or two to the catalog. The admin and pushers wait apart from all searches, and in a
 // line for each route. So a write waits only for its caller's others of the same kind.
-func (s *Server) takeBriefTurn(c *call, route route) error {
+func (d *door) takeBriefTurn(c *call, route route) error {
 	if !c.account.Writes() {
-		return s.takeTurn(c, cost.Request)
+		return d.takeTurn(c, cost.Request)
 	}
 	ctx, cancel := context.WithTimeout(c.r.Context(), doorPatience)
 	defer cancel()
-	place, err := s.writersPlaces.Enter(ctx, c.account.InLine(route.pattern), admit.Need{Memory: 1})
+	place, err := d.writersPlaces.Enter(ctx, c.account.InLine(route.pattern), admit.Need{Memory: 1})
 	if err != nil {
 		return err
 	}
@@ -150,16 +172,16 @@ func (c *call) leave() {
 }
 
 // mounted makes a route's handler of one from another package.
-func mounted(handler http.Handler) func(*Server, *call) error {
-	return func(_ *Server, c *call) error {
+func mounted(handler http.Handler) func(*call) error {
+	return func(c *call) error {
 		handler.ServeHTTP(c, c.asOuter())
 		return nil
 	}
 }
 
 // answerAsGitHub leaves refusals to the gateway, which must write those of its door in GitHub's form too.
-func answerAsGitHub(github *githubapi.Server) func(*Server, *call) error {
-	return func(_ *Server, c *call) error { return github.SearchCode(c, c.asOuter()) }
+func answerAsGitHub(github *githubapi.Server) func(*call) error {
+	return func(c *call) error { return github.SearchCode(c, c.asOuter()) }
 }
 
 // asOuter returns the request for a handler that calls other routes.

@@ -108,7 +108,7 @@ func TestBodiesTakeBoundedMemoryAndStalledOnesGiveWay(t *testing.T) {
 	padded := func(bytes int) string { return `{"query": "word"` + strings.Repeat(" ", bytes-17) + "}" }
 	c.refused(api.CodeTooLarge, "", "POST search", padded(limits.ReadRequestBytes+1))
 	// Each user takes half of what the others leave.
-	room := c.server.readersRoom
+	room := c.server.door.readersRoom
 	for user := 0; room.State().Memory+limits.ReadRequestBytes*bodyGrowth <= roomBytes; user++ {
 		before := room.State().Memory
 		c.begin(c.token(fmt.Sprint("u", user)), "POST /api/v1/search", limits.ReadRequestBytes, padded(2*freeBodyBytes))

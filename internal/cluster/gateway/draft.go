@@ -15,7 +15,7 @@ import (
 // draft is a list of members that is sent ahead in short commands, so that other writes go on between them.
 // The team changes only with the one command that puts it in force.
 type draft struct {
-	server   *Server
+	writer   *writer
 	call     *call
 	id, team string
 	// members are those that the catalog has, in order, once begun is set.
@@ -24,7 +24,7 @@ type draft struct {
 }
 
 func (s *Server) newDraft(c *call, team string) *draft {
-	return &draft{server: s, call: c, id: rand.Text(), team: team}
+	return &draft{writer: s.writer, call: c, id: rand.Text(), team: team}
 }
 
 // bringTo makes the draft hold these sorted members. It sends only the difference.
@@ -41,7 +41,7 @@ func (d *draft) bringTo(members []string) error {
 	}
 	for _, step := range steps {
 		step.Id, step.Team, step.Continues = []byte(d.id), d.team, d.begun
-		if _, err := d.server.write(d.call, &wire.Command{Kind: &wire.Command_DraftTeam{DraftTeam: step}}); err != nil {
+		if _, err := d.writer.write(d.call, &wire.Command{Kind: &wire.Command_DraftTeam{DraftTeam: step}}); err != nil {
 			return err
 		}
 		d.begun = true
@@ -52,7 +52,7 @@ func (d *draft) bringTo(members []string) error {
 
 // follow makes the draft hold the team's present members, with a change.
 func (d *draft) follow(ctx context.Context, change *wire.ChangeTeam) error {
-	found, err := d.server.cfg.Catalog.GetTeam(ctx, &wire.GetTeamRequest{Name: d.team})
+	found, err := d.writer.cfg.Catalog.GetTeam(ctx, &wire.GetTeamRequest{Name: d.team})
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/tree"
@@ -42,12 +43,19 @@ type view struct {
 	length int
 }
 
+// browser shows a reader the repositories that they may read, and the refs, folders, files and definitions in those.
+type browser struct {
+	cfg     *Config
+	auth    *auth.Resolver
+	metrics *metrics
+}
+
 // admitView waits for the caller's turn to read a tree. The request is charged at once, so that
 // waiting for the catalog or the store holds none of the cores.
-func (s *Server) admitView(c *call) (*admit.Ticket, error) {
+func (b *browser) admitView(c *call) (*admit.Ticket, error) {
 	queueCtx, cancel := context.WithTimeout(c.r.Context(), viewTimeout)
 	defer cancel()
-	ticket, err := s.cfg.Queue.Enter(queueCtx, c.account, admit.Need{Work: cost.Request, Memory: viewMemory})
+	ticket, err := b.cfg.Queue.Enter(queueCtx, c.account, admit.Need{Work: cost.Request, Memory: viewMemory})
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +63,7 @@ func (s *Server) admitView(c *call) (*admit.Ticket, error) {
 	return ticket, nil
 }
 
-func (s *Server) openView(c *call) (*view, error) {
+func (b *browser) openView(c *call) (*view, error) {
 	p := c.params()
 	exact, err := base64.StdEncoding.DecodeString(p.Get("path_base64"))
 	if err != nil {
@@ -64,10 +72,10 @@ func (s *Server) openView(c *call) (*view, error) {
 	path := api.DecodePath(p.Get("path"), exact)
 	c.trail.Repo, c.trail.Path = p.Get("repo"), path
 	orLatest := p.flag("or_latest")
-	found, err := s.readRepo(c, p.Get("repo"), p)
+	found, err := b.readRepo(c, p.Get("repo"), p)
 	if orLatest && (api.HasCode(err, api.CodeSnapshotExpired) || awaitsIndexing(found)) {
 		p.Del("snapshot")
-		found, err = s.readRepo(c, p.Get("repo"), p)
+		found, err = b.readRepo(c, p.Get("repo"), p)
 	}
 	if err != nil {
 		return nil, err
@@ -78,7 +86,7 @@ func (s *Server) openView(c *call) (*view, error) {
 	if awaitsIndexing(found) {
 		return nil, errNotIndexed(found, p.Get("snapshot"))
 	}
-	return &view{GetRepoResponse: found, tree: s.cfg.Trees.Open(found.Repo.Indexed.GetTree()), path: path}, nil
+	return &view{GetRepoResponse: found, tree: b.cfg.Trees.Open(found.Repo.Indexed.GetTree()), path: path}, nil
 }
 
 // awaitsIndexing reports whether a repository has a commit, but none that the caller sees at the snapshot. It mustn't pass for empty.
@@ -110,18 +118,18 @@ func (v *view) lacks(what string) error {
 }
 
 // readTree runs read on the view's tree. If that is damaged, it has it rebuilt and runs read again.
-func (s *Server) readTree(ctx context.Context, v *view, read func(tree.Tree) error) error {
+func (b *browser) readTree(ctx context.Context, v *view, read func(tree.Tree) error) error {
 	err := read(v.tree)
-	if !archive.IsObjectsFault(ctx, s.cfg.Store, v.StoreMarker, err) {
+	if !archive.IsObjectsFault(ctx, b.cfg.Store, v.StoreMarker, err) {
 		return err
 	}
 	repair, cancel := context.WithTimeout(ctx, maxRepairWait)
 	defer cancel()
-	rebuilt, failure := s.cfg.Catalog.RepairTree(repair, &wire.RepairTreeRequest{Repo: v.Repo.Id})
+	rebuilt, failure := b.cfg.Catalog.RepairTree(repair, &wire.RepairTreeRequest{Repo: v.Repo.Id})
 	if failure != nil || rebuilt.Number != v.Repo.Indexed.GetNumber() {
 		return err
 	}
-	return read(s.cfg.Trees.Open(rebuilt.Tree))
+	return read(b.cfg.Trees.Open(rebuilt.Tree))
 }
 
 // unreadableTree keeps the cause for the log, and tells the caller only which part failed.
@@ -130,13 +138,13 @@ func unreadableTree(cause error) error {
 }
 
 // locateText finds the text that a request for a file names.
-func (s *Server) locateText(c *call) (v *view, text searcher.Text, err error) {
-	ticket, err := s.admitView(c)
+func (b *browser) locateText(c *call) (v *view, text searcher.Text, err error) {
+	ticket, err := b.admitView(c)
 	if err != nil {
 		return nil, text, err
 	}
 	defer ticket.Leave()
-	if v, err = s.openView(c); err != nil {
+	if v, err = b.openView(c); err != nil {
 		return nil, text, err
 	}
 	if v.path == "" {
@@ -148,24 +156,24 @@ func (s *Server) locateText(c *call) (v *view, text searcher.Text, err error) {
 	if err := cmp.Or(p.err, text.Check()); err != nil {
 		return nil, text, err
 	}
-	text.Blob, err = s.findFile(c.r.Context(), v)
+	text.Blob, err = b.findFile(c.r.Context(), v)
 	if err == nil && p.Has("blob") && !strings.EqualFold(p.Get("blob"), text.Spread.Blob(text.Blob).String()) {
 		err = api.Errorf(api.CodeSnapshotExpired, "Open the file again, to read it as it is now.", "%.200q has changed, and is no longer that blob", v.path)
 	}
 	return v, text, err
 }
 
-func (s *Server) file(c *call) error {
-	v, text, err := s.locateText(c)
+func (b *browser) file(c *call) error {
+	v, text, err := b.locateText(c)
 	if v != nil && (err == nil || api.HasCode(err, api.CodeTooLarge)) {
 		v.nameCommit(c.w.Header())
 	}
 	if err != nil {
 		return err
 	}
-	err = s.sendText(c, v, text)
+	err = b.sendText(c, v, text)
 	if errors.Is(err, errNeedsLength) {
-		err = s.sendWithLength(c, v, text)
+		err = b.sendWithLength(c, v, text)
 	}
 	return v.explainMissingShard(err)
 }
@@ -173,9 +181,9 @@ func (s *Server) file(c *call) error {
 // errNeedsLength is for a long text over HTTP/1.0, which has no chunks. Under TLS, nginx takes even a reset for the end of an answer with no length.
 var errNeedsLength = errors.New("the text must be measured first")
 
-func (s *Server) sendWithLength(c *call, v *view, text searcher.Text) error {
+func (b *browser) sendWithLength(c *call, v *view, text searcher.Text) error {
 	length := 0
-	err := s.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error {
+	err := b.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error {
 		length += len(piece.Text)
 		return nil
 	})
@@ -183,11 +191,11 @@ func (s *Server) sendWithLength(c *call, v *view, text searcher.Text) error {
 		return err
 	}
 	v.length = length
-	return s.sendText(c, v, text)
+	return b.sendText(c, v, text)
 }
 
-func (s *Server) sendText(c *call, v *view, text searcher.Text) error {
-	return s.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error {
+func (b *browser) sendText(c *call, v *view, text searcher.Text) error {
+	return b.cfg.Searcher.ReadText(c.r.Context(), c.who.Credentials(), text, func(piece *wire.Found) error {
 		if piece.More && v.length == 0 && !c.r.ProtoAtLeast(1, 1) {
 			return errNeedsLength
 		}
@@ -195,7 +203,7 @@ func (s *Server) sendText(c *call, v *view, text searcher.Text) error {
 			if err := c.checkProof(); err != nil {
 				return err
 			}
-			if err := s.cfg.Searcher.CheckStillReadable(c.r.Context(), c.who.Credentials(), text.Epoch, v.Repo.Id); err != nil {
+			if err := b.cfg.Searcher.CheckStillReadable(c.r.Context(), c.who.Credentials(), text.Epoch, v.Repo.Id); err != nil {
 				return err
 			}
 		}
@@ -253,12 +261,12 @@ func (v *view) errOversized() error {
 	return api.Errorf(api.CodeTooLarge, readElsewhere, "%.200q is over %d MiB", v.path, blob.MaxSize>>20)
 }
 
-func (s *Server) findFile(ctx context.Context, v *view) (blob.ID, error) {
+func (b *browser) findFile(ctx context.Context, v *view) (blob.ID, error) {
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
 	var entry tree.Entry
 	var ok bool
-	err := s.readTree(ctx, v, func(t tree.Tree) (err error) {
+	err := b.readTree(ctx, v, func(t tree.Tree) (err error) {
 		entry, ok, err = t.Get(ctx, []byte(v.path))
 		return err
 	})

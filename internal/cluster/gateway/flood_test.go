@@ -85,7 +85,7 @@ func (s *stuckCatalog) flood(c *cluster, spared []string, line string, token fun
 		c.begin(token(i), line, 0, "")
 	}
 	c.eventually(func() bool {
-		return int(s.stuck.Load())+c.cfg.Queue.State().Waiting+c.server.writersPlaces.State().Waiting >= floodSize
+		return int(s.stuck.Load())+c.cfg.Queue.State().Waiting+c.server.door.writersPlaces.State().Waiting >= floodSize
 	})
 }
 
@@ -314,7 +314,7 @@ func TestFewRequestsHoldAWholeTeamAtOnce(t *testing.T) {
 		for range requests {
 			c.begin(root, line, len(body), body)
 		}
-		c.eventually(func() bool { return int(catalog.stuck.Load())+c.server.teamsRoom.State().Waiting == requests })
+		c.eventually(func() bool { return int(catalog.stuck.Load())+c.server.door.teamsRoom.State().Waiting == requests })
 		require.LessOrEqual(t, int(catalog.stuck.Load()), 2, line)
 		c.ok(root, "PATCH teams/t", `{"remove": ["u1"]}`)
 	}

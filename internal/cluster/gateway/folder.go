@@ -17,13 +17,13 @@ import (
 )
 
 // folder reads and writes its list in parts, since git allows names that make it over 100 MB of JSON.
-func (s *Server) folder(c *call) error {
-	ticket, err := s.admitView(c)
+func (b *browser) folder(c *call) error {
+	ticket, err := b.admitView(c)
 	if err != nil {
 		return err
 	}
 	defer ticket.Leave()
-	v, err := s.openView(c)
+	v, err := b.openView(c)
 	if err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ func (s *Server) folder(c *call) error {
 	}
 	var last *tree.Child
 	for {
-		children, more, err := s.listPart(c.r.Context(), v, last, limits.FolderEntries-out.entries)
+		children, more, err := b.listPart(c.r.Context(), v, last, limits.FolderEntries-out.entries)
 		if err != nil {
 			return unreadableTree(err)
 		}
@@ -58,10 +58,10 @@ func (s *Server) folder(c *call) error {
 	}
 }
 
-func (s *Server) listPart(ctx context.Context, v *view, after *tree.Child, limit int) (children []tree.Child, more bool, err error) {
+func (b *browser) listPart(ctx context.Context, v *view, after *tree.Child, limit int) (children []tree.Child, more bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, viewTimeout)
 	defer cancel()
-	err = s.readTree(ctx, v, func(t tree.Tree) (err error) {
+	err = b.readTree(ctx, v, func(t tree.Tree) (err error) {
 		children, more, err = t.List(ctx, []byte(v.path), after, limit)
 		return err
 	})

@@ -10,12 +10,12 @@ import (
 	"github.com/spur-search/spur/internal/store/tree"
 )
 
-func (s *Server) outline(c *call) error {
-	v, _, err := s.locateText(c)
+func (b *browser) outline(c *call) error {
+	v, _, err := b.locateText(c)
 	if err != nil {
 		return err
 	}
-	outline, err := s.cfg.Searcher.Outline(c.r.Context(), c.who.Credentials(), s.sourceFile(v))
+	outline, err := b.cfg.Searcher.Outline(c.r.Context(), c.who.Credentials(), b.sourceFile(v))
 	if err != nil {
 		return v.explainMissingShard(err)
 	}
@@ -35,8 +35,8 @@ func outlineBytes(outline *api.Outline) (size int) {
 	return size
 }
 
-func (s *Server) definitions(c *call) error {
-	v, _, err := s.locateText(c)
+func (b *browser) definitions(c *call) error {
+	v, _, err := b.locateText(c)
 	if err != nil {
 		return err
 	}
@@ -45,23 +45,23 @@ func (s *Server) definitions(c *call) error {
 	if err := cmp.Or(p.err, click.Normalize()); err != nil {
 		return err
 	}
-	list, err := s.cfg.Searcher.Definitions(c.r.Context(), c.who.Credentials(), s.sourceFile(v), click)
+	list, err := b.cfg.Searcher.Definitions(c.r.Context(), c.who.Credentials(), b.sourceFile(v), click)
 	if err != nil {
 		return v.explainMissingShard(err)
 	}
 	c.trail.Query = list.Name
 	c.trail.found(len(list.Definitions))
-	s.metrics.partial(list.PartialReasons)
+	b.metrics.partial(list.PartialReasons)
 	list.Stats.TookMS = milliseconds(time.Since(c.began))
 	return c.answer(list)
 }
 
-func (s *Server) sourceFile(v *view) searcher.SourceFile {
+func (b *browser) sourceFile(v *view) searcher.SourceFile {
 	return searcher.SourceFile{
 		Point: v.Point(), Repo: v.Repo.Name, Commit: v.Repo.Indexed.GetId(), Path: v.path, Blob: v.file.Blob, Attributes: v.file.Attributes,
 		ID: v.Repo.Id, RepoID: cmp.Or(v.Parent, v.Repo).Id,
 		InTree: func(ctx context.Context, read func(tree.Tree) error) error {
-			if err := s.readTree(ctx, v, read); err != nil {
+			if err := b.readTree(ctx, v, read); err != nil {
 				return unreadableTree(err)
 			}
 			return nil

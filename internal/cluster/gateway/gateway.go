@@ -123,15 +123,15 @@ type Server struct {
 	grants  *auth.Grants
 	mux     *http.ServeMux
 	unclean http.HandlerFunc
-	origins http.CrossOriginProtection
 	ids     requestIDs
 	metrics *metrics
-	// The rooms hold the memory that the door gives out.
-	readersRoom, writersRoom, teamsRoom, lobby *admit.Queue
-	// writersPlaces bounds the brief calls that the admin and pushers have in flight.
-	writersPlaces *admit.Queue
-	newTokens     *tokenChecker
-	watches       *watch.Service
+
+	door     *door
+	writer   *writer
+	accounts *accounts
+	browser  *browser
+	watcher  *watcher
+
 	// served holds the API's routes and the mounted ones.
 	served []route
 	// readiness lets concurrent checks share one call to the catalog.
@@ -147,124 +147,36 @@ type Server struct {
 	exportEnded wait.Signal
 }
 
-// audience says who may call a route.
-type audience int
-
-const (
-	// open routes look at no credentials.
-	open audience = iota
-	// visitors are everyone, even where a sign-in is required.
-	visitors
-	// readers are all who may search. The catalog then decides what each may see.
-	readers
-	// adminReader is the admin, by token or by cookie.
-	adminReader
-	// adminToken is the admin by token alone, so that no other site can make a browser write.
-	adminToken
-	// pushers are the admin by token, and tokens that can only push. The handler holds those to their owners.
-	pushers
-)
-
-type route struct {
-	pattern string
-	who     audience
-	load    load
-	handle  func(*Server, *call) error
-}
-
-// routes is the API. A test holds api/openapi.yaml to it.
-var routes = []route{
-	{"GET /api/v1/search", readers, inSteps, (*Server).search},
-	{"POST /api/v1/search", readers, inSteps, (*Server).search},
-	{"GET /api/v1/export", readers, inSteps, (*Server).export},
-	{"POST /api/v1/export", readers, inSteps, (*Server).export},
-	{"GET /api/v1/count", readers, inSteps, (*Server).count},
-	{"POST /api/v1/count", readers, inSteps, (*Server).count},
-	{"GET /api/v1/file", readers, inSteps, (*Server).file},
-	{"GET /api/v1/tree", readers, inSteps, (*Server).folder},
-	{"GET /api/v1/outline", readers, inSteps, (*Server).outline},
-	{"GET /api/v1/definitions", readers, inSteps, (*Server).definitions},
-
-	{"GET /api/v1/watches", readers, listing, forWatchers(listWatches)},
-	{"POST /api/v1/watches", readers, brief, forWatchers(addWatch)},
-	{"DELETE /api/v1/watches/{id}", readers, brief, forWatchers(deleteWatch)},
-	{"GET /api/v1/watches/{id}/events", readers, brief, forWatchers(watchEvents)},
-	{"GET /api/v1/watches/{id}/feed", open, brief, watchFeed},
-
-	{"POST /api/v1/push", pushers, streamed, (*Server).push},
-	{"POST /api/v1/blobs/missing", pushers, brief, (*Server).missingBlobs},
-
-	{"GET /api/v1/readable", readers, listing, (*Server).listReadable},
-	{"GET /api/v1/repos", adminReader, listing, (*Server).listRepos},
-	{"GET /api/v1/repos/{name...}", readers, brief, (*Server).getRepo},
-	{"PUT /api/v1/repos/{name...}", pushers, brief, (*Server).putRepo},
-	{"PATCH /api/v1/repos/{name...}", pushers, brief, (*Server).patchRepo},
-	{"DELETE /api/v1/repos/{name...}", pushers, brief, (*Server).deleteRepo},
-	{"GET /api/v1/refs", readers, listing, (*Server).listRefs},
-	{"GET /api/v1/former-names", pushers, listing, (*Server).listFormerNames},
-	{"GET /api/v1/syncs", adminReader, listing, (*Server).listSyncs},
-	{"PUT /api/v1/syncs/{name...}", adminToken, brief, (*Server).putSync},
-	{"DELETE /api/v1/syncs/{name...}", adminToken, brief, (*Server).retireSync},
-	{"PUT /api/v1/waits/{name...}", pushers, brief, (*Server).putWait},
-	{"GET /api/v1/permissions", adminReader, brief, (*Server).getPermissions},
-	{"DELETE /api/v1/permissions", adminToken, brief, (*Server).resetPermissions},
-	{"POST /api/v1/permissions/begin", adminToken, brief, (*Server).beginPass},
-	{"POST /api/v1/permissions/finish", adminToken, brief, (*Server).finishPass},
-	{"GET /api/v1/teams", adminReader, listing, (*Server).listTeams},
-	{"GET /api/v1/teams/{name...}", adminReader, wholeTeam, (*Server).getTeam},
-	{"PUT /api/v1/teams/{name...}", adminToken, brief, (*Server).putTeam},
-	{"PATCH /api/v1/teams/{name...}", adminToken, brief, (*Server).patchTeam},
-	{"GET /api/v1/tokens", adminReader, listing, (*Server).listTokens},
-	{"POST /api/v1/tokens", adminToken, brief, (*Server).createToken},
-	{"DELETE /api/v1/tokens", adminToken, brief, (*Server).revokeTokens},
-	{"GET /api/v1/me/tokens", readers, listing, (*Server).listOwnTokens},
-	{"POST /api/v1/me/tokens", readers, brief, (*Server).createOwnToken},
-	{"DELETE /api/v1/me/tokens", readers, brief, (*Server).revokeOwnToken},
-	{"POST /api/v1/consent", readers, brief, (*Server).consent},
-
-	{"GET /api/v1/session", visitors, brief, (*Server).getSession},
-	{"POST /api/v1/session", open, brief, (*Server).signIn},
-	{"POST /api/v1/session/start", open, brief, (*Server).startSignIn},
-	{"DELETE /api/v1/session", open, brief, (*Server).signOut},
-
-	{"GET /api/v1/status", adminReader, brief, (*Server).status},
-	{"PATCH /api/v1/cluster", adminToken, brief, (*Server).resize},
-	{"POST /api/v1/cluster/weights", adminToken, brief, (*Server).weigh},
-	{"POST /api/v1/machines/{name}/drain", adminToken, brief, (*Server).drainMachine},
-	{"POST /api/v1/upgrade/finish", adminToken, brief, (*Server).finishUpgrade},
-	{"POST /api/v1/etcd/move", adminToken, brief, (*Server).moveEtcd},
-	{"POST /api/v1/verify", adminToken, brief, (*Server).verify},
-	{"GET /healthz", open, probe, (*Server).healthz},
-	{"GET /readyz", open, probe, (*Server).readyz},
-}
-
 // New returns a Server, and registers its metrics.
 func New(cfg Config) *Server {
 	cfg.StallTime = cmp.Or(cfg.StallTime, limits.StallTime)
 	s := &Server{cfg: cfg, mux: http.NewServeMux(), ids: newRequestIDs(), started: time.Now()}
-	s.readersRoom, s.writersRoom = admit.NewRoom(roomBytes), admit.NewRoom(roomBytes)
-	s.teamsRoom, s.lobby = admit.NewRoom(teamsRoomBytes), admit.NewRoom(lobbyBytes)
-	s.writersPlaces = admit.NewRoom(writersCalls)
 	s.auth = auth.NewResolver(auth.Config{Catalog: cfg.Catalog, CatalogTimeout: catalogTimeout, Admin: cfg.Admin, JWT: cfg.JWT, Provider: cfg.Provider})
-	s.newTokens = newTokenChecker(cfg.Catalog)
-	s.watches = &watch.Service{Catalog: cfg.Catalog, Searcher: cfg.Searcher, Signer: cfg.Signer, Admin: cfg.Admin}
-	s.metrics = newMetrics(cfg, s.writersPlaces)
+	if cfg.Provider != nil {
+		s.grants = auth.NewGrants(cfg.Provider, cfg.Clients)
+	}
+	s.door = newDoor(&s.cfg, s.auth, s.grants)
+	s.metrics = newMetrics(cfg, s.door.writersPlaces)
+	s.writer = &writer{cfg: &s.cfg, auth: s.auth}
+	s.accounts = &accounts{cfg: &s.cfg, auth: s.auth, grants: s.grants, newTokens: s.door.newTokens, writer: s.writer, started: s.started}
+	s.browser = &browser{cfg: &s.cfg, auth: s.auth, metrics: s.metrics}
+	watches := &watch.Service{Catalog: cfg.Catalog, Searcher: cfg.Searcher, Signer: cfg.Signer, Admin: cfg.Admin}
+	s.watcher = &watcher{cfg: &s.cfg, auth: s.auth, metrics: s.metrics, writer: s.writer, watches: watches}
 	s.refusalLog = rate.NewLimiter(rate.Every(time.Second), 1)
 	s.strangers.limiter = rate.NewLimiter(rate.Every(time.Second), strangersBurst)
-	for _, r := range routes {
+	for _, r := range s.routes() {
 		s.add(r)
 	}
 	if cfg.Provider != nil {
-		s.grants = auth.NewGrants(cfg.Provider, cfg.Clients)
-		for _, r := range oauthRoutes {
+		for _, r := range s.accounts.oauthRoutes() {
 			s.add(r)
 		}
 	}
 	s.add(route{githubapi.Route, readers, toolCall, answerAsGitHub(githubapi.New(s))})
-	s.add(route{"/api/", open, probe, func(_ *Server, c *call) error {
+	s.add(route{"/api/", open, probe, func(c *call) error {
 		return api.Errorf(api.CodeNotFound, "Check the method and the path against docs/api.md.", "there is no %.20s %.200q", c.r.Method, c.r.URL.Path)
 	}})
-	s.unclean = s.handler(route{"/api/", open, probe, func(_ *Server, c *call) error {
+	s.unclean = s.handler(route{"/api/", open, probe, func(c *call) error {
 		return api.Errorf(api.CodeInvalidRequest, "Use a name that has no empty, . or .. part.", "the path %.200q is not in its plain form", c.r.URL.Path)
 	}})
 	return s
@@ -320,19 +232,19 @@ func (s *Server) handle(c *call, route route) error {
 	defer c.leave()
 	// A load balancer's checks may have any Host.
 	if route.load != probe {
-		if err := s.checkHost(c.r); err != nil {
+		if err := s.door.checkHost(c.r); err != nil {
 			return err
 		}
 	}
-	if err := s.admit(c, route); err != nil {
+	if err := s.door.admit(c, route); err != nil {
 		return err
 	}
 	if err := c.checkParams(route); err != nil {
 		return err
 	}
-	err := route.handle(s, c)
+	err := route.handle(c)
 	if err != nil {
-		s.takeTokenBack(c)
+		s.writer.takeTokenBack(c)
 	}
 	return err
 }

@@ -47,8 +47,8 @@ func (names HostNames) has(host string) bool {
 }
 
 // checkHost refuses a request that was meant for another site.
-func (s *Server) checkHost(r *http.Request) error {
-	if s.cfg.Names.has(r.Host) {
+func (d *door) checkHost(r *http.Request) error {
+	if d.cfg.Names.has(r.Host) {
 		return nil
 	}
 	return api.Errorf(api.CodeForbidden, "If users reach Spur by that name, start it with that name in --public-url.", "this server doesn't answer to the name %.100q", r.Host)

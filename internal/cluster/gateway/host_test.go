@@ -48,7 +48,7 @@ func TestWhichNamesAGatewayAnswersTo(t *testing.T) {
 			r := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
 			r.Host, r.RemoteAddr = host, c.at+":1234"
 			r.Header.Set("X-Forwarded-Host", "localhost") // A page can send this.
-			return (&Server{cfg: c.cfg}).checkHost(r)
+			return (&door{cfg: &c.cfg}).checkHost(r)
 		}
 		for _, host := range c.answers {
 			require.NoError(t, check(host), host)

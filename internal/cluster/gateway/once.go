@@ -13,19 +13,19 @@ func addTokenCommand(row *wire.AddToken) *wire.Command {
 
 // addOnce adds a session or a token, unless the code has given one. Uses that overlap all find it unused, so their commands
 // have one id, and the log runs only the first. It keeps that id as long as a snapshot, which outlasts a write.
-func (s *Server) addOnce(c *call, code *auth.SingleUse, row *wire.AddToken) error {
+func (a *accounts) addOnce(c *call, code *auth.SingleUse, row *wire.AddToken) error {
 	add := addTokenCommand(row)
 	add.Id = code.Mark[:]
-	if _, err := s.writeAfter(c, add, func(ctx context.Context) error { return s.auth.CheckUnused(ctx, code) }); err != nil {
+	if _, err := a.writer.writeAfter(c, add, func(ctx context.Context) error { return a.auth.CheckUnused(ctx, code) }); err != nil {
 		return err
 	}
-	added, err := s.auth.Works(c.r.Context(), auth.TokenHash(row.Hash))
+	added, err := a.auth.Works(c.r.Context(), auth.TokenHash(row.Hash))
 	if err != nil {
 		return err
 	}
 	if !added {
 		return code.Refusal
 	}
-	_, err = s.write(c, addTokenCommand(code.Row(row.User)))
+	_, err = a.writer.write(c, addTokenCommand(code.Row(row.User)))
 	return err
 }

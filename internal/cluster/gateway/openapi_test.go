@@ -35,7 +35,7 @@ func TestOpenAPIListsExactlyTheRoutes(t *testing.T) {
 			listed[method+" "+path] = operation.Security != nil && len(*operation.Security) > 0 && (*operation.Security)[0]["admin"] != nil
 		}
 	}
-	for _, route := range routes {
+	for _, route := range new(Server).routes() {
 		served[strings.Replace(route.pattern, "...", "", 1)] = route.who >= adminReader
 	}
 	require.Equal(t, served, listed, "each route, and whether it needs the admin")

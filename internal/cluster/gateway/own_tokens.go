@@ -21,8 +21,8 @@ const (
 )
 
 // requireProviderSession refuses all but a browser whose user has signed in at the provider. If a token could lead to another, a leaked one would never end.
-func (s *Server) requireProviderSession(c *call) error {
-	if _, err := s.auth.Confirm(c.r.Context(), c.who); err != nil {
+func (a *accounts) requireProviderSession(c *call) error {
+	if _, err := a.auth.Confirm(c.r.Context(), c.who); err != nil {
 		return err
 	}
 	const hint = "Sign in through the provider on Spur's web page, or ask the admin for a token."
@@ -36,13 +36,13 @@ func (s *Server) requireProviderSession(c *call) error {
 }
 
 // tokensOf returns those that read as a user. Of the thousands that only the admin could have made, it returns some, and says that there are more.
-func (s *Server) tokensOf(c *call, user string) (tokens []*wire.AddToken, more bool, err error) {
+func (a *accounts) tokensOf(c *call, user string) (tokens []*wire.AddToken, more bool, err error) {
 	ctx, cancel := c.briefly()
 	defer cancel()
 	// Sessions and expired tokens take up a page too, so even a few tokens may be spread over many.
 	var after []byte
 	for len(tokens) < listedOwnTokens {
-		page, err := s.cfg.Catalog.ListTokens(ctx, &wire.ListTokensRequest{User: user, After: after})
+		page, err := a.cfg.Catalog.ListTokens(ctx, &wire.ListTokensRequest{User: user, After: after})
 		if err != nil {
 			return nil, false, err
 		}
@@ -56,8 +56,8 @@ func (s *Server) tokensOf(c *call, user string) (tokens []*wire.AddToken, more b
 }
 
 // roomForTokens returns how many tokens of their own making the caller may have beside the admin's for them, unless they have no room left.
-func (s *Server) roomForTokens(c *call) (ownLimit uint32, _ error) {
-	tokens, more, err := s.tokensOf(c, c.who.User)
+func (a *accounts) roomForTokens(c *call) (ownLimit uint32, _ error) {
+	tokens, more, err := a.tokensOf(c, c.who.User)
 	if more || len(tokens) >= limits.OwnTokens {
 		return 0, identity.ErrTooManyTokens()
 	}
@@ -65,20 +65,20 @@ func (s *Server) roomForTokens(c *call) (ownLimit uint32, _ error) {
 	return uint32(limits.OwnTokens - len(others)), err
 }
 
-func (s *Server) listOwnTokens(c *call) error {
-	if err := s.requireProviderSession(c); err != nil {
+func (a *accounts) listOwnTokens(c *call) error {
+	if err := a.requireProviderSession(c); err != nil {
 		return err
 	}
-	tokens, _, err := s.tokensOf(c, c.who.User)
+	tokens, _, err := a.tokensOf(c, c.who.User)
 	if err != nil {
 		return err
 	}
 	return c.answer(api.TokenList{Tokens: describeTokens(tokens)})
 }
 
-func (s *Server) createOwnToken(c *call) error {
+func (a *accounts) createOwnToken(c *call) error {
 	var req api.OwnTokenRequest
-	if err := cmp.Or(s.requireProviderSession(c), c.decode(&req)); err != nil {
+	if err := cmp.Or(a.requireProviderSession(c), c.decode(&req)); err != nil {
 		return err
 	}
 	if err := limits.CheckName("the token's label", req.Label); err != nil {
@@ -88,24 +88,24 @@ func (s *Server) createOwnToken(c *call) error {
 	if days < 0 || days > maxOwnTokenDays {
 		return api.Errorf(api.CodeInvalidRequest, "Ask the admin for a token that lasts longer.", "days must be between 1 and %d", maxOwnTokenDays)
 	}
-	room, err := s.roomForTokens(c)
+	room, err := a.roomForTokens(c)
 	if err != nil {
 		return err
 	}
 	token, row := newToken(tokenPrefix, c.who.User, time.Duration(days)*24*time.Hour)
 	row.Label, row.OwnLimit = req.Label, room
 	c.trail.made(row)
-	return s.submit(c, addTokenCommand(row), api.Token{Token: token})
+	return a.writer.submit(c, addTokenCommand(row), api.Token{Token: token})
 }
 
 // revokeOwnToken ends one of the caller's tokens. A token can end only itself.
-func (s *Server) revokeOwnToken(c *call) error {
+func (a *accounts) revokeOwnToken(c *call) error {
 	if c.who.Proof != auth.ByToken {
-		if err := s.requireProviderSession(c); err != nil {
+		if err := a.requireProviderSession(c); err != nil {
 			return err
 		}
 	}
-	revoke, err := s.revocationOf(c)
+	revoke, err := a.revocationOf(c)
 	if err != nil {
 		return err
 	}
@@ -114,21 +114,21 @@ func (s *Server) revokeOwnToken(c *call) error {
 	}
 	if c.who.Proof == auth.ByToken && c.who.Token == auth.TokenHash(revoke.Hash) {
 		// Only a live token is worth an entry in the log.
-		owner, err := s.ownerOfSession(c, c.who.Token)
+		owner, err := a.ownerOfSession(c, c.who.Token)
 		if !owner.GetLive() {
 			return cmp.Or[error](err, identity.ErrNoToken())
 		}
-		return s.revoke(c, revoke)
+		return a.revoke(c, revoke)
 	}
 	if c.who.Proof == auth.ByToken {
 		return api.Errorf(api.CodeForbidden, "Revoke it on the page Tokens.", "a token can end only itself")
 	}
-	tokens, _, err := s.tokensOf(c, c.who.User)
+	tokens, _, err := a.tokensOf(c, c.who.User)
 	if err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(tokens, func(token *wire.AddToken) bool { return slices.Equal(token.Hash, revoke.Hash) }) {
 		return c.answer(api.Revocation{})
 	}
-	return s.revoke(c, revoke)
+	return a.revoke(c, revoke)
 }

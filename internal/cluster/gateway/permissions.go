@@ -47,7 +47,7 @@ func (s *Server) beginPass(c *call) error {
 		return err
 	}
 	begin := &wire.BeginPass{Host: auth.PlainURL(req.Host), Issuer: issuer, TtlMs: int64(1000 * seconds)}
-	result, err := s.write(c, &wire.Command{Kind: &wire.Command_BeginPass{BeginPass: begin}})
+	result, err := s.writer.write(c, &wire.Command{Kind: &wire.Command_BeginPass{BeginPass: begin}})
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (s *Server) finishPass(c *call) error {
 	if pass == "" {
 		return api.Errorf(api.CodeInvalidRequest, "Send the number that permissions/begin gave.", "the header %s is missing", api.PassHeader)
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_FinishPass{FinishPass: &wire.FinishPass{}}}, api.Pass{Pass: pass})
+	return s.writer.submit(c, &wire.Command{Kind: &wire.Command_FinishPass{FinishPass: &wire.FinishPass{}}}, api.Pass{Pass: pass})
 }
 
 // pass returns the number of the pass that a write belongs to, or 0. It refuses a header that it can't honour, since the write would go ahead unguarded.

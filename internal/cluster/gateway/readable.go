@@ -14,14 +14,14 @@ import (
 )
 
 // listReadable lists the caller's repositories. The cursor is only a place in that list, so it carries no rights.
-func (s *Server) listReadable(c *call) error {
+func (b *browser) listReadable(c *call) error {
 	p := c.params()
 	limit, owner := cmp.Or(p.number("limit"), limits.RepoPage), p.Get("owner")
 	if p.err != nil {
 		return p.err
 	}
 	req := &wire.ListReadableRequest{Credentials: c.who.Credentials(), Owner: owner, Prefix: p.Get("prefix"), Limit: uint32(limit)}
-	err := s.parsePlace(p.Get("cursor"), req)
+	err := b.parsePlace(p.Get("cursor"), req)
 	if err != nil || limit < 0 || limit > limits.RepoPage {
 		return api.Errorf(api.CodeInvalidRequest, "Leave both out for the first page.",
 			"limit must be between 1 and %d, and cursor that of the page before", limits.RepoPage)
@@ -34,12 +34,12 @@ func (s *Server) listReadable(c *call) error {
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	page, err := s.cfg.Catalog.ListReadable(ctx, req)
+	page, err := b.cfg.Catalog.ListReadable(ctx, req)
 	if err != nil {
 		return err
 	}
 	c.trail.found(len(page.Repos))
-	return c.answer(api.RepoList{Repos: describeAll(page, c.who.Credentials()), Cursor: s.formatPlace(page)})
+	return c.answer(api.RepoList{Repos: describeAll(page, c.who.Credentials()), Cursor: b.formatPlace(page)})
 }
 
 // placePurpose keeps the signature of a list's cursor from passing for any other.
@@ -47,21 +47,21 @@ const placePurpose = "list of repositories\n"
 
 // formatPlace returns the cursor that follows a page: its last name, and the epoch of that name.
 // It is signed, since the time of a list from a made-up name would tell which hidden names follow that.
-func (s *Server) formatPlace(page *wire.ListReadableResponse) string {
+func (b *browser) formatPlace(page *wire.ListReadableResponse) string {
 	if len(page.Last) == 0 {
 		return ""
 	}
 	place := fmt.Sprintf("%s.%d", base64.RawURLEncoding.EncodeToString(page.Last), page.NamesAt)
-	return base64.RawURLEncoding.EncodeToString(s.cfg.Signer.Sign(placePurpose+place)) + "." + place
+	return base64.RawURLEncoding.EncodeToString(b.cfg.Signer.Sign(placePurpose+place)) + "." + place
 }
 
-func (s *Server) parsePlace(cursor string, req *wire.ListReadableRequest) error {
+func (b *browser) parsePlace(cursor string, req *wire.ListReadableRequest) error {
 	if cursor == "" {
 		return nil
 	}
 	encoded, place, _ := strings.Cut(cursor, ".")
 	signature, err := base64.RawURLEncoding.DecodeString(encoded)
-	if err != nil || !s.cfg.Signer.Signed(placePurpose+place, signature) {
+	if err != nil || !b.cfg.Signer.Signed(placePurpose+place, signature) {
 		return errors.New("this cluster didn't give that cursor")
 	}
 	name, epoch, _ := strings.Cut(place, ".")

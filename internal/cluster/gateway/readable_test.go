@@ -12,7 +12,7 @@ import (
 )
 
 func TestAListGoesOnOnlyFromAPlaceThatTheClusterGave(t *testing.T) {
-	gateway := func(secret string) *Server { return &Server{cfg: Config{Signer: rpc.NewSigner(secret)}} }
+	gateway := func(secret string) *browser { return &browser{cfg: &Config{Signer: rpc.NewSigner(secret)}} }
 	cursor := gateway("ours").formatPlace(&wire.ListReadableResponse{Last: []byte("acme/api"), NamesAt: 7})
 	req := &wire.ListReadableRequest{}
 	require.NoError(t, gateway("ours").parsePlace(cursor, req))

@@ -14,60 +14,60 @@ import (
 )
 
 // recognize sets c.who, and the account that the request's work belongs to.
-func (s *Server) recognize(c *call, route route) (err error) {
-	c.who.Address = addressOf(c.r, s.cfg.TrustedProxies)
+func (d *door) recognize(c *call, route route) (err error) {
+	c.who.Address = addressOf(c.r, d.cfg.TrustedProxies)
 	if route.who != open {
-		c.who, err = s.auth.Resolve(c.r, c.who.Address)
+		c.who, err = d.auth.Resolve(c.r, c.who.Address)
 		if err != nil {
 			return err
 		}
 	}
 	if c.who.Role == auth.Unknown {
-		if err := s.learnToken(c, route); err != nil {
+		if err := d.learnToken(c, route); err != nil {
 			return err
 		}
 	}
-	c.checkProof = func() error { return s.auth.Recheck(c.r, c.who) }
-	c.lobby = s.lobby
+	c.checkProof = func() error { return d.auth.Recheck(c.r, c.who) }
+	c.lobby = d.lobby
 	c.answerHasRoom = route.load == listing || route.load == wholeTeam || route.load == toolCall
-	c.account, c.room = accountOf(c.who), s.readersRoom
+	c.account, c.room = accountOf(c.who), d.readersRoom
 	if c.account.Writes() {
-		c.room = s.writersRoom
+		c.room = d.writersRoom
 	}
 	return nil
 }
 
 // learnToken asks the catalog whose token this is.
-func (s *Server) learnToken(c *call, route route) error {
+func (d *door) learnToken(c *call, route route) error {
 	timeout, err := c.timeout(route)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(c.r.Context(), searcher.CatalogTime(timeout))
 	defer cancel()
-	if begun := s.beginAhead(ctx, c, route); begun != nil {
-		c.who = s.auth.Learn(c.who, ownerIn(begun.BeginResponse))
+	if begun := d.beginAhead(ctx, c, route); begun != nil {
+		c.who = d.auth.Learn(c.who, ownerIn(begun.BeginResponse))
 		c.r = c.r.WithContext(searcher.WithBegun(c.r.Context(), begun))
 		return nil
 	}
-	owner, err := s.newTokens.ownerOf(ctx, c.who.Token[:])
+	owner, err := d.newTokens.ownerOf(ctx, c.who.Token[:])
 	if err != nil {
 		return err
 	}
 	if !owner.Live {
 		deadline, _ := ctx.Deadline()
-		owner, err = s.refuseUnlessLive(c, owner, time.Until(deadline))
+		owner, err = d.refuseUnlessLive(c, owner, time.Until(deadline))
 	}
 	if err != nil {
 		return err
 	}
-	c.who = s.auth.Learn(c.who, owner)
+	c.who = d.auth.Learn(c.who, owner)
 	return nil
 }
 
 // beginAhead makes a search's own call to the catalog, which also says whose its token is. It returns nil for any
 // other request, and after any failure: the usual checks then give the refusal, in their order.
-func (s *Server) beginAhead(ctx context.Context, c *call, route route) *searcher.Begun {
+func (d *door) beginAhead(ctx context.Context, c *call, route route) *searcher.Begun {
 	if path.Base(route.pattern) != "search" || !c.read {
 		return nil
 	}
@@ -75,16 +75,16 @@ func (s *Server) beginAhead(ctx context.Context, c *call, route route) *searcher
 	if err != nil {
 		return nil
 	}
-	begun, _ := s.cfg.Searcher.BeginAhead(ctx, c.who.Credentials(), req)
+	begun, _ := d.cfg.Searcher.BeginAhead(ctx, c.who.Credentials(), req)
 	return begun
 }
 
 // refuseUnlessLive takes a turn, which slows a flood. One that gets none is still told that its token is wrong, since no retry would mend that.
 //
 // A catalog can't say so if its log may be an old copy, or its clock ahead. The usual check then decides, at another catalog or as 503.
-func (s *Server) refuseUnlessLive(c *call, owner *wire.TokenOwner, catalogTime time.Duration) (*wire.TokenOwner, error) {
+func (d *door) refuseUnlessLive(c *call, owner *wire.TokenOwner, catalogTime time.Duration) (*wire.TokenOwner, error) {
 	c.account = admit.RefusedTokens(c.who.Address)
-	noTurn := s.takeTurn(c, cost.Request)
+	noTurn := d.takeTurn(c, cost.Request)
 	if !owner.Unsure {
 		return nil, identity.ErrNoToken()
 	}
@@ -93,7 +93,7 @@ func (s *Server) refuseUnlessLive(c *call, owner *wire.TokenOwner, catalogTime t
 	}
 	ctx, cancel := context.WithTimeout(c.r.Context(), catalogTime)
 	defer cancel()
-	begun, err := s.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.who.Credentials()})
+	begun, err := d.cfg.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: c.who.Credentials()})
 	if err != nil {
 		return nil, err
 	}

@@ -10,18 +10,18 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-func (s *Server) listRefs(c *call) error {
+func (b *browser) listRefs(c *call) error {
 	p := c.params()
 	name := p.Get("repo")
 	c.trail.Repo = name
 	if err := checkPlainName(name, "Give the repository's own name, to list all its refs."); err != nil {
 		return err
 	}
-	_, reader, err := s.readerOf(c, name)
+	_, reader, err := b.readerOf(c, name)
 	if err != nil {
 		return err
 	}
-	found, err := s.readRepoAs(c, &wire.GetRepoRequest{Credentials: reader, Name: name, WithRefs: true}, p)
+	found, err := b.readRepoAs(c, &wire.GetRepoRequest{Credentials: reader, Name: name, WithRefs: true}, p)
 	if err != nil {
 		return err
 	}

@@ -20,11 +20,11 @@ import (
 )
 
 // readRepo returns a repository that the caller can read, with its indexed commit at p's snapshot.
-func (s *Server) readRepo(c *call, name string, p *params) (*wire.GetRepoResponse, error) {
-	return s.readRepoAs(c, &wire.GetRepoRequest{Credentials: c.who.Credentials(), Name: name}, p)
+func (b *browser) readRepo(c *call, name string, p *params) (*wire.GetRepoResponse, error) {
+	return b.readRepoAs(c, &wire.GetRepoRequest{Credentials: c.who.Credentials(), Name: name}, p)
 }
 
-func (s *Server) readRepoAs(c *call, req *wire.GetRepoRequest, p *params) (found *wire.GetRepoResponse, err error) {
+func (b *browser) readRepoAs(c *call, req *wire.GetRepoRequest, p *params) (found *wire.GetRepoResponse, err error) {
 	if err := cmp.Or(p.err, limits.CheckRepoOrRef(req.Name)); err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func (s *Server) readRepoAs(c *call, req *wire.GetRepoRequest, p *params) (found
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	found, err = s.cfg.Catalog.GetRepo(ctx, req)
+	found, err = b.cfg.Catalog.GetRepo(ctx, req)
 	if err == nil && snapshot != "" {
 		err = searcher.CheckSnapshot(snapshot, found.Point())
 	}
@@ -54,8 +54,8 @@ func (s *Server) readRepoAs(c *call, req *wire.GetRepoRequest, p *params) (found
 
 // readerOf returns who asks about a repository, and as whom the catalog is to read it.
 // A push needs its commits and source, so a token that can push there reads it as the admin.
-func (s *Server) readerOf(c *call, name string) (who auth.Principal, reader *wire.Credentials, err error) {
-	who, err = s.auth.Confirm(c.r.Context(), c.who)
+func (b *browser) readerOf(c *call, name string) (who auth.Principal, reader *wire.Credentials, err error) {
+	who, err = b.auth.Confirm(c.r.Context(), c.who)
 	if err != nil {
 		return who, nil, err
 	}
@@ -68,13 +68,13 @@ func (s *Server) readerOf(c *call, name string) (who auth.Principal, reader *wir
 	return who, &wire.Credentials{Admin: true}, nil
 }
 
-func (s *Server) getRepo(c *call) error {
+func (b *browser) getRepo(c *call) error {
 	name := c.r.PathValue("name")
-	who, reader, err := s.readerOf(c, name)
+	who, reader, err := b.readerOf(c, name)
 	if err != nil {
 		return err
 	}
-	found, err := s.readRepoAs(c, &wire.GetRepoRequest{Credentials: reader, Name: name}, c.params())
+	found, err := b.readRepoAs(c, &wire.GetRepoRequest{Credentials: reader, Name: name}, c.params())
 	if err != nil {
 		return err
 	}
@@ -200,7 +200,7 @@ func (s *Server) setRepo(c *call, create bool, patch api.RepoPatch) error {
 	}
 	set.Name, set.Create = name, create
 	set.UnlinkOldSource = c.who.Role == auth.Pusher // Such a token can't mend the links itself.
-	return s.changeAfter(c, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}}, s.noteAccess(c, set))
+	return s.writer.changeAfter(c, &wire.Command{Kind: &wire.Command_SetRepo{SetRepo: set}}, s.noteAccess(c, set))
 }
 
 // encodeSettings checks settings, and returns them as a command that has yet to name its repository.
@@ -286,7 +286,7 @@ func (s *Server) deleteRepo(c *call) error {
 	if err != nil {
 		return err
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: deletion}, Precondition: required}, api.Deletion{Deleted: name})
+	return s.writer.submit(c, &wire.Command{Kind: &wire.Command_DeleteRepo{DeleteRepo: deletion}, Precondition: required}, api.Deletion{Deleted: name})
 }
 
 // replaceReader translates between the API's name for everyone who is signed in and the catalog's.

@@ -22,7 +22,7 @@ const resetWritesAtOnce = 64
 // A running sync may meanwhile admit users whose rights are then taken, so the last command locks them out again.
 func (s *Server) resetPermissions(c *call) error {
 	reset := &wire.Command{Kind: &wire.Command_ResetPermissions{ResetPermissions: &wire.ResetPermissions{}}}
-	if _, err := s.write(c, reset); err != nil {
+	if _, err := s.writer.write(c, reset); err != nil {
 		return err
 	}
 	c.endTurn()
@@ -32,7 +32,7 @@ func (s *Server) resetPermissions(c *call) error {
 	if err := s.dropCopiedReaders(c); err != nil {
 		return err
 	}
-	if err := s.writeAll(c, []*wire.Command{{Kind: reset.Kind}}); err != nil {
+	if err := s.writer.writeAll(c, []*wire.Command{{Kind: reset.Kind}}); err != nil {
 		return err
 	}
 	return c.answer(api.Permissions{})
@@ -53,7 +53,7 @@ func (s *Server) emptyCopiedTeams(c *call) error {
 				commands = append(commands, &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: name}}})
 			}
 		}
-		if err := s.writeAll(c, commands); err != nil || !page.More {
+		if err := s.writer.writeAll(c, commands); err != nil || !page.More {
 			return err
 		}
 		req = &wire.ListTeamsRequest{After: page.Names[len(page.Names)-1]}
@@ -69,7 +69,7 @@ func (s *Server) dropCopiedReaders(c *call) error {
 		if err != nil {
 			return err
 		}
-		err = s.writeAll(c, withoutCopiedReaders(page.Repos))
+		err = s.writer.writeAll(c, withoutCopiedReaders(page.Repos))
 		switch {
 		case api.HasCode(err, api.CodeChanged), api.HasCode(err, api.CodeNotFound):
 			continue // One has been changed or renamed, so the page is read again.
@@ -99,14 +99,14 @@ func withoutCopiedReaders(repos []*wire.Repo) (commands []*wire.Command) {
 }
 
 // writeAll lands several commands at a time, and returns the first error.
-func (s *Server) writeAll(c *call, commands []*wire.Command) error {
+func (w *writer) writeAll(c *call, commands []*wire.Command) error {
 	var writes errgroup.Group
 	writes.SetLimit(resetWritesAtOnce)
 	for _, command := range commands {
 		writes.Go(func() error {
 			ctx, cancel := c.briefly()
 			defer cancel()
-			_, err := caller.Write(ctx, s.cfg.Catalog, command, func(context.Context) error { return s.auth.ConfirmAdmin(c.who) })
+			_, err := caller.Write(ctx, w.cfg.Catalog, command, func(context.Context) error { return w.auth.ConfirmAdmin(c.who) })
 			return err
 		})
 	}

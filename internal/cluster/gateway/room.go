@@ -57,9 +57,9 @@ func (c *call) takeRoom(memory int64) error {
 }
 
 // takeTeamRoom waits for the memory of a whole team. It ends the request's turn, for which those who have that memory may be waiting.
-func (s *Server) takeTeamRoom(c *call) error {
+func (d *door) takeTeamRoom(c *call) error {
 	c.endTurn()
-	return c.hold(s.teamsRoom, admit.Caller{Kind: admit.Admin, Line: c.r.Method}, teamMemory)
+	return c.hold(d.teamsRoom, admit.Caller{Kind: admit.Admin, Line: c.r.Method}, teamMemory)
 }
 
 func (c *call) hold(room *admit.Queue, account admit.Caller, memory int64) error {

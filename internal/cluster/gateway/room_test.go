@@ -52,7 +52,7 @@ func TestLongChangesOfTeamsDoNotWaitForEachOthersRoom(t *testing.T) {
 		c.ok(root, fmt.Sprint("PUT teams/t", i), `{"members": `+list+"}")
 	}
 	change := `{"remove": ` + list + "}"
-	c.sendTogether(c.server.writersRoom, teams, func(i int) net.Conn {
+	c.sendTogether(c.server.door.writersRoom, teams, func(i int) net.Conn {
 		return c.sendChunked(root, fmt.Sprint("PATCH /api/v1/teams/t", i), change)
 	})
 }
@@ -68,7 +68,7 @@ func TestToolCallsDoNotWaitForEachOthersRoom(t *testing.T) {
 			return c.sendChunked("", "POST /mcp", listRepos+strings.Repeat(" ", freeBodyBytes))
 		},
 	} {
-		answers := c.sendTogether(c.server.readersRoom, calls, begin)
+		answers := c.sendTogether(c.server.door.readersRoom, calls, begin)
 		for _, answer := range answers {
 			require.Contains(t, answer, "o/r")
 		}
@@ -84,7 +84,7 @@ func TestAChunkedBodyKeepsOnlyTheRoomThatItNeeds(t *testing.T) {
 		c.sendChunked(root, "PATCH /api/v1/teams/t", change)
 	}
 	c.eventually(func() bool { return catalog.stuck.Load() == changes })
-	require.EqualValues(t, changes*len(change)*bodyGrowth, c.server.writersRoom.State().Memory)
+	require.EqualValues(t, changes*len(change)*bodyGrowth, c.server.door.writersRoom.State().Memory)
 }
 
 func TestLargeAnswersHaveRoomOrAreFew(t *testing.T) {

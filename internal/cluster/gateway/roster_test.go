@@ -14,7 +14,7 @@ import (
 	"github.com/spur-search/spur/test/tier"
 )
 
-func accounts(from, to int) (users []string) {
+func accountsNamed(from, to int) (users []string) {
 	for id := from; id < to; id++ {
 		users = append(users, fmt.Sprint("host:", 1_000_000+id))
 	}
@@ -23,7 +23,7 @@ func accounts(from, to int) (users []string) {
 
 func TestASessionDoesNotReturnWithItsAccount(t *testing.T) {
 	c := start(t)
-	crowd := `"host:7", "` + strings.Join(accounts(0, identity.MembersAtOnce), `", "`) + `"`
+	crowd := `"host:7", "` + strings.Join(accountsNamed(0, identity.MembersAtOnce), `", "`) + `"`
 	for _, back := range []struct{ line, body string }{
 		{"PATCH teams/host/accounts", `{"add": ["host:7"]}`},
 		{"PUT teams/host/accounts", `{"members": ["host:7"]}`},
@@ -50,9 +50,9 @@ func TestTheRosterOutgrowsOneRequest(t *testing.T) {
 	require.NoError(t, err)
 	const step, people = 1000, limits.TeamMembers + 1000
 	for from := 0; from < people; from += step {
-		require.NoError(t, admin.PatchTeam(t.Context(), api.RosterTeam, api.TeamPatch{Add: accounts(from, from+step)}))
+		require.NoError(t, admin.PatchTeam(t.Context(), api.RosterTeam, api.TeamPatch{Add: accountsNamed(from, from+step)}))
 	}
-	all := accounts(0, people)
+	all := accountsNamed(0, people)
 	c.ok(c.token(all[people-1]), "GET session", "")
 
 	err = admin.PatchTeam(t.Context(), api.RosterTeam, api.TeamPatch{Remove: all[:2*step]})

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/cluster/audit"
@@ -12,18 +13,29 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-func (s *Server) getSession(c *call) error {
-	who, err := s.auth.Confirm(c.r.Context(), c.who)
+// accounts serves sign-ins, sessions and tokens, and the grants of tokens to programs.
+type accounts struct {
+	cfg  *Config
+	auth *auth.Resolver
+	// grants is nil unless users sign in at a provider.
+	grants    *auth.Grants
+	newTokens *tokenChecker
+	writer    *writer
+	started   time.Time
+}
+
+func (a *accounts) getSession(c *call) error {
+	who, err := a.auth.Confirm(c.r.Context(), c.who)
 	if err != nil {
 		return err
 	}
-	return c.answer(s.describeSession(who))
+	return c.answer(a.describeSession(who))
 }
 
-func (s *Server) describeSession(who auth.Principal) api.Session {
-	session := api.Session{User: who.User, Name: who.Name, Admin: who.Role == auth.Admin, Push: who.PushOwners, SignInRequired: s.cfg.RequireSignIn}
+func (a *accounts) describeSession(who auth.Principal) api.Session {
+	session := api.Session{User: who.User, Name: who.Name, Admin: who.Role == auth.Admin, Push: who.PushOwners, SignInRequired: a.cfg.RequireSignIn}
 	session.ByProvider = who.SignedInAtProvider
-	if provider := s.cfg.Provider; provider != nil {
+	if provider := a.cfg.Provider; provider != nil {
 		session.SignIn = &api.SignInOffer{Provider: provider.Title(), PublicURL: provider.PublicURL()}
 	}
 	return session
@@ -33,12 +45,12 @@ func errNoProvider() error {
 	return api.Errorf(api.CodeNotFound, "Ask Spur's admin for a token.", "this server has no provider to sign in at")
 }
 
-func (s *Server) startSignIn(c *call) error {
-	if s.cfg.Provider == nil {
+func (a *accounts) startSignIn(c *call) error {
+	if a.cfg.Provider == nil {
 		return errNoProvider()
 	}
 	c.endTurn() // A slow provider must hold up no search.
-	begun, err := s.cfg.Provider.Begin(c.r.Context())
+	begun, err := a.cfg.Provider.Begin(c.r.Context())
 	if err != nil {
 		return err
 	}
@@ -46,28 +58,28 @@ func (s *Server) startSignIn(c *call) error {
 }
 
 // checkSignIn returns the session that a request's token or code earns.
-func (s *Server) checkSignIn(c *call) (*auth.Session, error) {
+func (a *accounts) checkSignIn(c *call) (*auth.Session, error) {
 	var req api.SignInRequest
 	if err := c.decode(&req); err != nil {
 		return nil, err
 	}
 	switch {
 	case req == api.SignInRequest{Token: req.Token}:
-		session, err := s.auth.SessionOfToken(c.r.Context(), req.Token, s.started)
-		return session, s.auth.Advise(err, req.Token)
+		session, err := a.auth.SessionOfToken(c.r.Context(), req.Token, a.started)
+		return session, a.auth.Advise(err, req.Token)
 	case req.Token != "":
 		return nil, api.Errorf(api.CodeInvalidRequest, "Send either token, or code, state and pending.", "the body has both a token and a provider's code")
-	case s.cfg.Provider == nil:
+	case a.cfg.Provider == nil:
 		return nil, errNoProvider()
 	}
 	c.endTurn() // A slow provider must hold up no search.
-	session, err := s.auth.SessionOfCode(c.r.Context(), req)
+	session, err := a.auth.SessionOfCode(c.r.Context(), req)
 	if err != nil {
 		return nil, err
 	}
 	// Every request would refuse someone who isn't on the roster. Refusing them now keeps strangers at a public host from adding rows.
 	c.become(session.Who)
-	_, err = s.auth.Confirm(c.r.Context(), c.who)
+	_, err = a.auth.Confirm(c.r.Context(), c.who)
 	return session, err
 }
 
@@ -78,8 +90,8 @@ func (c *call) become(who auth.Principal) {
 }
 
 // signIn begins a session in place of any that the browser had.
-func (s *Server) signIn(c *call) error {
-	session, err := s.checkSignIn(c)
+func (a *accounts) signIn(c *call) error {
+	session, err := a.checkSignIn(c)
 	if err != nil {
 		return err
 	}
@@ -90,27 +102,27 @@ func (s *Server) signIn(c *call) error {
 	if err := c.checkAuditShare(); err != nil {
 		return err
 	}
-	if err := s.endSession(c); err != nil {
+	if err := a.endSession(c); err != nil {
 		return err
 	}
 	row := session.Row()
 	c.trail.made(row)
 	if session.Once != nil {
-		err = s.addOnce(c, session.Once, row)
+		err = a.addOnce(c, session.Once, row)
 	} else {
-		_, err = s.write(c, addTokenCommand(row))
+		_, err = a.writer.write(c, addTokenCommand(row))
 	}
 	if err != nil {
 		return err
 	}
 	c.w.Header().Set("Spur-Session", session.ID)
 	c.setCookie(string(session.Cookie), int(row.LifeMs/1000))
-	return c.answer(s.describeSession(session.Who))
+	return c.answer(a.describeSession(session.Who))
 }
 
 // signOut keeps the cookie if it fails, so that it can be tried again.
-func (s *Server) signOut(c *call) error {
-	if err := s.endSession(c); err != nil {
+func (a *accounts) signOut(c *call) error {
+	if err := a.endSession(c); err != nil {
 		return err
 	}
 	c.clearCookie()
@@ -118,31 +130,31 @@ func (s *Server) signOut(c *call) error {
 }
 
 // endSession ends the session of the request's cookie, if there is one.
-func (s *Server) endSession(c *call) error {
+func (a *accounts) endSession(c *call) error {
 	cookie, err := c.r.Cookie(auth.CookieName)
 	if errors.Is(err, http.ErrNoCookie) {
 		return nil
 	}
 	hash := auth.Cookie(cookie.Value).Hash()
 	// Anyone can send a cookie, and only a live one is worth an entry in the log.
-	owner, err := s.ownerOfSession(c, hash)
+	owner, err := a.ownerOfSession(c, hash)
 	if !owner.GetLive() {
 		return err
 	}
 	c.trail.Token = &audit.Token{ID: hex.EncodeToString(hash[:]), User: owner.User}
-	_, err = s.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{Hash: hash[:]}}})
+	_, err = a.writer.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: &wire.RevokeTokens{Hash: hash[:]}}})
 	return err
 }
 
 // ownerOfSession counts a session as live if it works, or would if its user were back on the roster, and the lease renewed.
-func (s *Server) ownerOfSession(c *call, hash auth.TokenHash) (*wire.TokenOwner, error) {
-	who, err := s.auth.Confirm(c.r.Context(), auth.Principal{Role: auth.Unknown, Proof: auth.ByCookie, Token: hash})
+func (a *accounts) ownerOfSession(c *call, hash auth.TokenHash) (*wire.TokenOwner, error) {
+	who, err := a.auth.Confirm(c.r.Context(), auth.Principal{Role: auth.Unknown, Proof: auth.ByCookie, Token: hash})
 	if !api.HasCode(err, api.CodeUnauthenticated) && !api.HasCode(err, wire.CodeLeaseEnded) {
 		return &wire.TokenOwner{Live: err == nil, User: who.User}, err
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	return s.newTokens.ownerOf(ctx, hash[:])
+	return a.newTokens.ownerOf(ctx, hash[:])
 }
 
 func (c *call) clearCookie() { c.setCookie("", -1) }

@@ -42,7 +42,7 @@ func (s *Server) resize(c *call) error {
 		}
 		change.Replicas = uint32(*shape.Replicas)
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_SetShape{SetShape: change}}, shape)
+	return s.writer.submit(c, &wire.Command{Kind: &wire.Command_SetShape{SetShape: change}}, shape)
 }
 
 // shardsOf describes the shards, and their growth.

@@ -235,7 +235,7 @@ func TestOnlyThoseOnTheRosterGetIn(t *testing.T) {
 func TestRequireSignInLeavesAnonymousCallersOnlyTheWayIn(t *testing.T) {
 	c := start(t, func(cfg *Config) { cfg.RequireSignIn = true })
 	c.ok(root, "PUT repos/o/r", `{"public": true}`)
-	for _, route := range routes {
+	for _, route := range new(Server).routes() {
 		if route.who != open && route.pattern != "GET /api/v1/session" {
 			line := strings.NewReplacer("{name...}", "o/r", "{name}", "m0").Replace(route.pattern)
 			c.refused(api.CodeUnauthenticated, "", line, "")

@@ -122,7 +122,7 @@ func (s *Server) drainMachine(c *call) error {
 	if err := cmp.Or(limits.CheckName("a machine's name", req.Machine), c.decode(&req)); err != nil {
 		return err
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_Drain{Drain: &wire.Drain{Machine: req.Machine, Draining: req.Draining}}}, req)
+	return s.writer.submit(c, &wire.Command{Kind: &wire.Command_Drain{Drain: &wire.Drain{Machine: req.Machine, Draining: req.Draining}}}, req)
 }
 
 func (s *Server) verify(c *call) error {

@@ -31,7 +31,7 @@ func (s *Server) putSync(c *call) error {
 		row.Failing = append(row.Failing, &wire.SyncFailure{Name: failure.Repo, CheckedMs: toMillis(failure.LastChecked), Error: failure.Error})
 	}
 	command := &wire.ReportSync{Sync: row, Add: report.Add, Remove: report.Remove}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_ReportSync{ReportSync: command}}, api.SyncName{Name: name})
+	return s.writer.submit(c, &wire.Command{Kind: &wire.Command_ReportSync{ReportSync: command}}, api.SyncName{Name: name})
 }
 
 func checkSyncReport(report api.SyncReport) error {
@@ -62,7 +62,7 @@ func (s *Server) retireSync(c *call) error {
 	if err := limits.CheckName("a sync's name", name); err != nil {
 		return err
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_RetireSync{RetireSync: &wire.RetireSync{Name: name}}}, api.SyncName{Name: name})
+	return s.writer.submit(c, &wire.Command{Kind: &wire.Command_RetireSync{RetireSync: &wire.RetireSync{Name: name}}}, api.SyncName{Name: name})
 }
 
 // waitReasons are Spur's own words, since the admin is shown commands to run, and a token that can only push may set a wait.
@@ -87,7 +87,7 @@ func (s *Server) putWait(c *call) error {
 	if !isKnown {
 		return api.Errorf(api.CodeInvalidRequest, `Give "origin", "git_push", "remote_name" or "agreement", or "" to end the wait.`, "a push can't wait for %.80q", wait.For)
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_SetWait{SetWait: &wire.SetWait{Name: name, Reason: reason}}}, api.SyncName{Name: name})
+	return s.writer.submit(c, &wire.Command{Kind: &wire.Command_SetWait{SetWait: &wire.SetWait{Name: name, Reason: reason}}}, api.SyncName{Name: name})
 }
 
 func (s *Server) listSyncs(c *call) error {

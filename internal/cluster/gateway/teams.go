@@ -81,13 +81,13 @@ func (s *Server) putTeam(c *call) error {
 		return err
 	}
 	if len(members) <= identity.MembersAtOnce {
-		return s.changeAfter(c, &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: name, Members: members}}}, note)
+		return s.writer.changeAfter(c, &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: name, Members: members}}}, note)
 	}
 	next := s.newDraft(c, name)
 	if err := next.bringTo(members); err != nil {
 		return err
 	}
-	return s.changeAfter(c, next.command(), note)
+	return s.writer.changeAfter(c, next.command(), note)
 }
 
 func (s *Server) patchTeam(c *call) error {
@@ -114,7 +114,7 @@ func (s *Server) patchTeam(c *call) error {
 		return err
 	}
 	if len(change.Add)+len(change.Remove) <= identity.MembersAtOnce {
-		return s.change(c, command)
+		return s.writer.change(c, command)
 	}
 	return s.patchByDraft(c, change)
 }
@@ -122,7 +122,7 @@ func (s *Server) patchTeam(c *call) error {
 // patchByDraft replaces a team with a changed copy. The copy is brought up to date before each attempt,
 // and an attempt is dropped if the team is written after that. So it undoes no other write.
 func (s *Server) patchByDraft(c *call, change *wire.ChangeTeam) error {
-	if err := s.takeTeamRoom(c); err != nil {
+	if err := s.door.takeTeamRoom(c); err != nil {
 		return err
 	}
 	next := s.newDraft(c, change.Name)
@@ -134,5 +134,5 @@ func (s *Server) patchByDraft(c *call, change *wire.ChangeTeam) error {
 	}
 	command := next.command()
 	command.GetSetTeam().OnlyRemoves = len(change.Add) == 0
-	return s.changeAfter(c, command, follow)
+	return s.writer.changeAfter(c, command, follow)
 }

@@ -35,7 +35,7 @@ func checkOwner(name string) error {
 	return nil
 }
 
-func (s *Server) createToken(c *call) error {
+func (a *accounts) createToken(c *call) error {
 	var req api.TokenRequest
 	if err := c.decode(&req); err != nil {
 		return err
@@ -61,7 +61,7 @@ func (s *Server) createToken(c *call) error {
 	token, add := newToken(tokenPrefix, req.User, time.Duration(seconds)*time.Second)
 	add.PushOwners = owners
 	c.trail.made(add)
-	return s.submit(c, addTokenCommand(add), api.Token{Token: token})
+	return a.writer.submit(c, addTokenCommand(add), api.Token{Token: token})
 }
 
 // newToken returns a token, and what the catalog keeps of it.
@@ -72,7 +72,7 @@ func newToken(prefix, user string, life time.Duration) (string, *wire.AddToken) 
 }
 
 // revocationOf reads which tokens a request wants ended.
-func (s *Server) revocationOf(c *call) (*wire.RevokeTokens, error) {
+func (a *accounts) revocationOf(c *call) (*wire.RevokeTokens, error) {
 	var req api.RevokeRequest
 	if err := c.decode(&req); err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func (s *Server) revocationOf(c *call) (*wire.RevokeTokens, error) {
 	case api.RevokeRequest{}:
 		err = errRevokeWhich()
 	case api.RevokeRequest{Token: req.Token}:
-		revoke.Hash, err = s.revocableHash(req.Token)
+		revoke.Hash, err = a.revocableHash(req.Token)
 	case api.RevokeRequest{ID: req.ID}:
 		revoke.Hash, err = parseTokenID(req.ID)
 	case api.RevokeRequest{User: req.User}:
@@ -94,17 +94,17 @@ func (s *Server) revocationOf(c *call) (*wire.RevokeTokens, error) {
 	return revoke, err
 }
 
-func (s *Server) revokeTokens(c *call) error {
-	revoke, err := s.revocationOf(c)
+func (a *accounts) revokeTokens(c *call) error {
+	revoke, err := a.revocationOf(c)
 	if err != nil {
 		return err
 	}
-	return s.revoke(c, revoke)
+	return a.revoke(c, revoke)
 }
 
-func (s *Server) revoke(c *call, revoke *wire.RevokeTokens) error {
+func (a *accounts) revoke(c *call, revoke *wire.RevokeTokens) error {
 	c.trail.Token = &audit.Token{ID: hex.EncodeToString(revoke.Hash), User: revoke.User}
-	result, err := s.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: revoke}})
+	result, err := a.writer.write(c, &wire.Command{Kind: &wire.Command_RevokeTokens{RevokeTokens: revoke}})
 	if err != nil {
 		return err
 	}
@@ -112,9 +112,9 @@ func (s *Server) revoke(c *call, revoke *wire.RevokeTokens) error {
 }
 
 // revocableHash refuses any text that a revocation couldn't end, so that none passes for ended.
-func (s *Server) revocableHash(token string) ([]byte, error) {
+func (a *accounts) revocableHash(token string) ([]byte, error) {
 	hash := auth.HashToken(token)
-	if s.cfg.Admin.Has(hash) {
+	if a.cfg.Admin.Has(hash) {
 		return nil, api.Errorf(api.CodeInvalidRequest, "Replace it in each gateway's file of admin tokens.", "an admin token can't be revoked")
 	}
 	if !issuedToken.MatchString(strings.TrimSpace(token)) {
@@ -142,7 +142,7 @@ func parseTokenID(id string) ([]byte, error) {
 	return hash, nil
 }
 
-func (s *Server) listTokens(c *call) (err error) {
+func (a *accounts) listTokens(c *call) (err error) {
 	p := c.params()
 	req := &wire.ListTokensRequest{User: p.Get("user")}
 	if p.err != nil {
@@ -160,7 +160,7 @@ func (s *Server) listTokens(c *call) (err error) {
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	page, err := s.cfg.Catalog.ListTokens(ctx, req)
+	page, err := a.cfg.Catalog.ListTokens(ctx, req)
 	if err != nil {
 		return err
 	}

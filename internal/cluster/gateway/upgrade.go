@@ -87,7 +87,7 @@ func (s *Server) finishUpgrade(c *call) error {
 			"the upgrade can't be finished while a shard is missing, or replicas are starting or indexing definitions")
 	}
 	finish := &wire.Command_FinishUpgrade{FinishUpgrade: &wire.FinishUpgrade{Format: uint32(upgrade.Format)}}
-	return s.submit(c, &wire.Command{Kind: finish}, api.FinishedUpgrade{Format: upgrade.Format, Raised: true})
+	return s.writer.submit(c, &wire.Command{Kind: finish}, api.FinishedUpgrade{Format: upgrade.Format, Raised: true})
 }
 
 // mayBeReindexing allows for a process that this leader hasn't heard yet, and for a shard whose replicas are down, or still being opened.

@@ -11,51 +11,60 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// forWatchers lets only users and the admin reach a handler.
-func forWatchers(handle func(*Server, *call) error) func(*Server, *call) error {
-	return func(s *Server, c *call) error {
+// watcher serves watches and their feeds.
+type watcher struct {
+	cfg     *Config
+	auth    *auth.Resolver
+	metrics *metrics
+	writer  *writer
+	watches *watch.Service
+}
+
+// onlySignedIn lets only users and the admin reach a handler.
+func (w *watcher) onlySignedIn(handle func(*call) error) func(*call) error {
+	return func(c *call) error {
 		switch c.who.Role {
 		case auth.Anonymous:
-			return api.Errorf(api.CodeUnauthenticated, s.auth.HowToGetToken(), "only those who are signed in have watches")
+			return api.Errorf(api.CodeUnauthenticated, w.auth.HowToGetToken(), "only those who are signed in have watches")
 		case auth.Pusher:
 			return identity.ErrPushOnly()
 		}
-		return handle(s, c)
+		return handle(c)
 	}
 }
 
 // originOf returns the beginning of links to Spur.
-func originOf(s *Server, c *call) string {
+func (w *watcher) originOf(c *call) string {
 	scheme := "http://"
 	if c.isSecure() {
 		scheme = "https://"
 	}
-	return cmp.Or(s.cfg.PublicURL, scheme+c.r.Host)
+	return cmp.Or(w.cfg.PublicURL, scheme+c.r.Host)
 }
 
-func addWatch(s *Server, c *call) error {
+func (w *watcher) addWatch(c *call) error {
 	var req api.WatchRequest
 	if err := c.decode(&req); err != nil {
 		return err
 	}
 	c.trail.Query = req.Query
-	made, err := s.watches.New(c.r.Context(), c.who, req.Query)
+	made, err := w.watches.New(c.r.Context(), c.who, req.Query)
 	if err != nil {
 		return err
 	}
 	c.trail.Watch = made.Id
-	if _, err := s.write(c, &wire.Command{Kind: &wire.Command_AddWatch{AddWatch: made}}); err != nil {
+	if _, err := w.writer.write(c, &wire.Command{Kind: &wire.Command_AddWatch{AddWatch: made}}); err != nil {
 		return err
 	}
-	stored, err := s.watches.Get(c.r.Context(), c.who, made.Id)
+	stored, err := w.watches.Get(c.r.Context(), c.who, made.Id)
 	if err != nil {
 		return api.Errorf(api.CodeUnavailable, "Find it with 'spur watch list'.", "the watch was made, and can't be read back: %v", err)
 	}
-	return c.answer(s.watches.Describe(stored, originOf(s, c)))
+	return c.answer(w.watches.Describe(stored, w.originOf(c)))
 }
 
-func listWatches(s *Server, c *call) error {
-	list, err := s.watches.List(c.r.Context(), c.who, originOf(s, c))
+func (w *watcher) listWatches(c *call) error {
+	list, err := w.watches.List(c.r.Context(), c.who, w.originOf(c))
 	if err != nil {
 		return err
 	}
@@ -64,49 +73,49 @@ func listWatches(s *Server, c *call) error {
 }
 
 // ownWatch returns the watch that the path names.
-func ownWatch(s *Server, c *call) (*wire.Watch, error) {
-	found, err := s.watches.Get(c.r.Context(), c.who, c.r.PathValue("id"))
+func (w *watcher) ownWatch(c *call) (*wire.Watch, error) {
+	found, err := w.watches.Get(c.r.Context(), c.who, c.r.PathValue("id"))
 	c.trail.Watch, c.trail.Query = found.GetId(), found.GetQuery()
 	return found, err
 }
 
-func deleteWatch(s *Server, c *call) error {
-	found, err := ownWatch(s, c) // Only a watch that exists is worth an entry in the log.
+func (w *watcher) deleteWatch(c *call) error {
+	found, err := w.ownWatch(c) // Only a watch that exists is worth an entry in the log.
 	if err != nil {
 		return err
 	}
-	return s.submit(c, &wire.Command{Kind: &wire.Command_DeleteWatch{DeleteWatch: &wire.DeleteWatch{Id: found.Id, User: found.User}}}, api.Deletion{Deleted: found.Id})
+	return w.writer.submit(c, &wire.Command{Kind: &wire.Command_DeleteWatch{DeleteWatch: &wire.DeleteWatch{Id: found.Id, User: found.User}}}, api.Deletion{Deleted: found.Id})
 }
 
-func watchEvents(s *Server, c *call) error {
+func (w *watcher) watchEvents(c *call) error {
 	p := c.params()
 	req := api.EventsRequest{Cursor: p.Get("cursor"), Limit: p.number("limit"), Newest: p.flag("newest")}
 	if err := cmp.Or(p.err, req.Normalize()); err != nil {
 		return err
 	}
-	found, err := ownWatch(s, c)
+	found, err := w.ownWatch(c)
 	if err != nil {
 		return err
 	}
-	events, err := readWatch(s, c, found, req)
+	events, err := w.readWatch(c, found, req)
 	if err != nil {
 		return err
 	}
 	return c.answer(events)
 }
 
-func watchFeed(s *Server, c *call) error {
-	found, owner, err := s.watches.OpenFeed(c.r.Context(), c.r.PathValue("id"), c.r.URL.Query().Get("key"))
+func (w *watcher) watchFeed(c *call) error {
+	found, owner, err := w.watches.OpenFeed(c.r.Context(), c.r.PathValue("id"), c.r.URL.Query().Get("key"))
 	if err != nil {
 		return err
 	}
 	c.become(owner)
 	c.trail.Watch, c.trail.Query = found.Id, found.Query
-	events, err := readWatch(s, c, found, watch.FeedRequest)
+	events, err := w.readWatch(c, found, watch.FeedRequest)
 	if err != nil {
 		return err
 	}
-	feed, err := watch.Atom(found, events, originOf(s, c))
+	feed, err := watch.Atom(found, events, w.originOf(c))
 	if err != nil {
 		return err
 	}
@@ -114,13 +123,13 @@ func watchFeed(s *Server, c *call) error {
 	return c.send(http.StatusOK, watch.FeedType, feed)
 }
 
-func readWatch(s *Server, c *call, found *wire.Watch, req api.EventsRequest) (*api.Events, error) {
+func (w *watcher) readWatch(c *call, found *wire.Watch, req api.EventsRequest) (*api.Events, error) {
 	c.endTurn() // Each round takes its own.
-	events, err := s.watches.Events(c.r.Context(), c.who, found, req)
+	events, err := w.watches.Events(c.r.Context(), c.who, found, req)
 	if err != nil {
 		return nil, err
 	}
-	s.metrics.partial(events.PartialReasons)
+	w.metrics.partial(events.PartialReasons)
 	c.trail.found(len(events.Events))
 	// A follower asks every few seconds, and would fill its user's share of the audit log with answers that name nothing.
 	if len(events.Events)+len(events.PartialReasons)+events.Lag.Repos+events.Stale.Repos == 0 {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/caller"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -19,13 +20,19 @@ import (
 // A write that has taken slowWrite is waiting, for shards or for a leader. It then gives up its place, or a removal would wait behind grants.
 const slowWrite = 100 * time.Millisecond
 
+// writer submits the commands of requests to the catalog, in their callers' names.
+type writer struct {
+	cfg  *Config
+	auth *auth.Resolver
+}
+
 // write sends one command to the catalog, and returns once it holds for every later request.
-func (s *Server) write(c *call, command *wire.Command) (*wire.Result, error) {
-	return s.writeAfter(c, command, context.Context.Err)
+func (w *writer) write(c *call, command *wire.Command) (*wire.Result, error) {
+	return w.writeAfter(c, command, context.Context.Err)
 }
 
 // writeAfter is write, with a step before each attempt. What that step reads of the command's target still holds when the command lands.
-func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context.Context) error) (*wire.Result, error) {
+func (w *writer) writeAfter(c *call, command *wire.Command, prepare func(context.Context) error) (*wire.Result, error) {
 	pass, err := c.pass()
 	if err := cmp.Or(err, checkSize(command)); err != nil {
 		return nil, err
@@ -41,7 +48,7 @@ func (s *Server) writeAfter(c *call, command *wire.Command, prepare func(context
 	}
 	ctx, cancel := c.briefly()
 	defer cancel()
-	result, err := caller.Write(ctx, s.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), s.auth.ConfirmAdmin(c.who)) })
+	result, err := caller.Write(ctx, w.cfg.Catalog, command, func(ctx context.Context) error { return cmp.Or(prepare(ctx), w.auth.ConfirmAdmin(c.who)) })
 	if err != nil {
 		c.noteFailedWrite(err)
 		return nil, err
@@ -66,35 +73,35 @@ func checkSize(command *wire.Command) error {
 }
 
 // submit is write, with an answer that is known beforehand.
-func (s *Server) submit(c *call, command *wire.Command, answer any) error {
-	if _, err := s.write(c, command); err != nil {
+func (w *writer) submit(c *call, command *wire.Command, answer any) error {
+	if _, err := w.write(c, command); err != nil {
 		return err
 	}
 	return c.answer(answer)
 }
 
 // change writes something that has a version, if the request's precondition holds.
-func (s *Server) change(c *call, command *wire.Command) error {
-	return s.changeAfter(c, command, context.Context.Err)
+func (w *writer) change(c *call, command *wire.Command) error {
+	return w.changeAfter(c, command, context.Context.Err)
 }
 
 // changeAfter is to change as writeAfter is to write.
-func (s *Server) changeAfter(c *call, command *wire.Command, prepare func(context.Context) error) (err error) {
+func (w *writer) changeAfter(c *call, command *wire.Command, prepare func(context.Context) error) (err error) {
 	if command.Precondition, err = c.precondition(); err != nil {
 		return err
 	}
-	result, err := s.writeAfter(c, command, prepare)
+	result, err := w.writeAfter(c, command, prepare)
 	if err != nil {
 		return err
 	}
-	answer := api.Change{Version: formatVersion(result.Version), Pending: s.newReadersStillWait(c, result)}
+	answer := api.Change{Version: formatVersion(result.Version), Pending: w.newReadersStillWait(c, result)}
 	c.setETag(answer.Version)
 	return c.answer(answer)
 }
 
 // newReadersStillWait gives the pushes that a change's new readers wait for some time to become searchable.
 // The change has landed, so nothing that goes wrong here may turn the answer into an error.
-func (s *Server) newReadersStillWait(c *call, result *wire.Result) (pending bool) {
+func (w *writer) newReadersStillWait(c *call, result *wire.Result) (pending bool) {
 	c.endTurn()
 	pushes := result.Awaited
 	if slices.ContainsFunc(pushes, (*wire.AwaitedPush).GetPostponed) {
@@ -109,7 +116,7 @@ func (s *Server) newReadersStillWait(c *call, result *wire.Result) (pending bool
 		if ctx.Err() != nil {
 			return true
 		}
-		_, err := s.cfg.Catalog.AwaitPush(ctx, &wire.AwaitPushRequest{Repo: push.Repo, PushNumber: push.PushNumber, Accepted: result.Epoch})
+		_, err := w.cfg.Catalog.AwaitPush(ctx, &wire.AwaitPushRequest{Repo: push.Repo, PushNumber: push.PushNumber, Accepted: result.Epoch})
 		pending = pending || err != nil && !api.HasCode(err, api.CodeNotFound)
 	}
 	return pending

@@ -66,7 +66,7 @@ func (s *Server) weigh(c *call) error {
 		return c.answer(weightsOf(status.Nodes, speeds))
 	}
 	command := &wire.Command{Kind: &wire.Command_SetSpeeds{SetSpeeds: &wire.SetSpeeds{ByMachine: speeds}}}
-	return s.submit(c, command, weightsOf(status.Nodes, speeds))
+	return s.writer.submit(c, command, weightsOf(status.Nodes, speeds))
 }
 
 // speedsOf compares the machines that have searched for long enough.
