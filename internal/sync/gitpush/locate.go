@@ -58,8 +58,8 @@ func newPlaces(ctx context.Context, c *client.Client) places {
 
 // Find returns the repository that a push of the source would update, or nil if it would create one. Only the admin is shown enough to tell.
 func (s *Source) Find(ctx context.Context, c *client.Client) (*api.Repo, error) {
-	p := &pusher{client: c, source: s, options: Options{places: newPlaces(ctx, c)}}
-	if err := p.locate(ctx); err != nil {
+	l := &locator{client: c, source: s, options: Options{places: newPlaces(ctx, c)}}
+	if err := l.locate(ctx); err != nil {
 		return nil, err
 	}
 	repo, err := Lookup(ctx, c, s.Name)
@@ -69,36 +69,45 @@ func (s *Source) Find(ctx context.Context, c *client.Client) (*api.Repo, error) 
 	return repo, nil
 }
 
+// locator finds the repository that a source belongs to, also under a new name, and gives the source that name.
+type locator struct {
+	client  *client.Client
+	source  *Source
+	options Options
+}
+
+func (p *pusher) locator() *locator { return &locator{p.client, p.source, p.options} }
+
 // locate gives the source the name of the repository that it already has, whichever that is.
-func (p *pusher) locate(ctx context.Context) error {
-	names := append([]string{p.source.Name}, p.source.Aliases...)
-	if found, err := p.source.Locate(ctx, p.client); found || err != nil {
+func (l *locator) locate(ctx context.Context) error {
+	names := append([]string{l.source.Name}, l.source.Aliases...)
+	if found, err := l.source.Locate(ctx, l.client); found || err != nil {
 		return err
 	}
-	if p.source.hasHooksName {
-		return p.followRenames(ctx, names) // Its folder's repositories of other names aren't meant.
+	if l.source.hasHooksName {
+		return l.followRenames(ctx, names) // Its folder's repositories of other names aren't meant.
 	}
-	onServer, err := p.options.places()
+	onServer, err := l.options.places()
 	if err != nil {
 		return err
 	}
-	if own := onServer.own(&p.source.Identity); len(own) > 0 {
-		return p.takeName(ctx, own)
+	if own := onServer.own(&l.source.Identity); len(own) > 0 {
+		return l.takeName(ctx, own)
 	}
-	name := p.source.Name
-	if err := p.followRenames(ctx, names); err != nil || p.source.Name != name {
+	name := l.source.Name
+	if err := l.followRenames(ctx, names); err != nil || l.source.Name != name {
 		return err
 	}
-	return p.refuseIfHeld(ctx, onServer.byFolder[FolderOf(p.source.Origin.Place)])
+	return l.refuseIfHeld(ctx, onServer.byFolder[FolderOf(l.source.Origin.Place)])
 }
 
 // refuseIfHeld is given the repositories that came from the source's path on other machines, under names that the path
 // doesn't give. This machine may have a new name, or it may have a fork there. Neither a push to one nor a second copy is safe.
-func (p *pusher) refuseIfHeld(ctx context.Context, repos []api.Repo) error {
+func (l *locator) refuseIfHeld(ctx context.Context, repos []api.Repo) error {
 	for _, repo := range repos {
-		if !IsBlank(&repo) && p.source.Holds(ctx, p.client, &repo) {
+		if !IsBlank(&repo) && l.source.Holds(ctx, l.client, &repo) {
 			return api.Errorf(api.CodeOtherSource, "Give that name, or a new one, with --repo.",
-				"%s may be the source of %s, which came from %s", p.source.Path, repo.Name, repo.Origin.Place)
+				"%s may be the source of %s, which came from %s", l.source.Path, repo.Name, repo.Origin.Place)
 		}
 	}
 	return nil
@@ -106,7 +115,7 @@ func (p *pusher) refuseIfHeld(ctx context.Context, repos []api.Repo) error {
 
 // takeName is given the repositories that came from the source's place. No one has given their names
 // for this push, and something else may have taken the place, so a git repository must hold the commit or have the recorded origin.
-func (p *pusher) takeName(ctx context.Context, own []api.Repo) error {
+func (l *locator) takeName(ctx context.Context, own []api.Repo) error {
 	if len(own) == 0 {
 		return nil
 	}
@@ -115,44 +124,44 @@ func (p *pusher) takeName(ctx context.Context, own []api.Repo) error {
 		for _, repo := range own {
 			names = append(names, repo.Name)
 		}
-		return api.Errorf(api.CodeOtherSource, "Give one of them, or a new name, with --repo.", "%s is the source of %s", p.source.Path, strings.Join(names, " and of "))
+		return api.Errorf(api.CodeOtherSource, "Give one of them, or a new name, with --repo.", "%s is the source of %s", l.source.Path, strings.Join(names, " and of "))
 	}
 	repo := &own[0]
-	isChangedFolder := !p.source.IsGit() && isOfFolder(repo) && p.source.cameByItsPath(repo.Origin)
-	isSameClone := IsShared(repo) && p.source.NeedsOrigin(ctx, repo) && p.source.hasNoteOf(ctx, repo)
-	if !isUnused(repo) && !isChangedFolder && !isSameClone && !p.source.Holds(ctx, p.client, repo) {
-		hint := fmt.Sprintf("If it is the same, use --repo %s. If it is new, use --repo %s, or another name.", repo.Name, p.source.Name)
-		return api.Errorf(api.CodeOtherSource, hint, "%s may now be another repository than the one that %s holds", p.source.Path, repo.Name)
+	isChangedFolder := !l.source.IsGit() && isOfFolder(repo) && l.source.cameByItsPath(repo.Origin)
+	isSameClone := IsShared(repo) && l.source.NeedsOrigin(ctx, repo) && l.source.hasNoteOf(ctx, repo)
+	if !isUnused(repo) && !isChangedFolder && !isSameClone && !l.source.Holds(ctx, l.client, repo) {
+		hint := fmt.Sprintf("If it is the same, use --repo %s. If it is new, use --repo %s, or another name.", repo.Name, l.source.Name)
+		return api.Errorf(api.CodeOtherSource, hint, "%s may now be another repository than the one that %s holds", l.source.Path, repo.Name)
 	}
-	p.source.Name = repo.Name
+	l.source.Name = repo.Name
 	return nil
 }
 
 // lookup returns the source's repository, or nil. It may have been renamed since it was located, as during an upload.
-func (p *pusher) lookup(ctx context.Context) (*api.Repo, error) {
-	name := p.source.Name
-	repo, err := Lookup(ctx, p.client, name)
-	if repo != nil || err != nil || p.source.TakeOver || p.options.Base != nil {
+func (l *locator) lookup(ctx context.Context) (*api.Repo, error) {
+	name := l.source.Name
+	repo, err := Lookup(ctx, l.client, name)
+	if repo != nil || err != nil || l.source.TakeOver || l.options.Base != nil {
 		return repo, err
 	}
-	if err := p.followRenames(ctx, []string{name}); err != nil || p.source.Name == name {
+	if err := l.followRenames(ctx, []string{name}); err != nil || l.source.Name == name {
 		return nil, err
 	}
-	return Lookup(ctx, p.client, p.source.Name)
+	return Lookup(ctx, l.client, l.source.Name)
 }
 
 // followRenames finds the source's repository by one of the names that it may have had. That needs no list of the server's.
-func (p *pusher) followRenames(ctx context.Context, names []string) error {
+func (l *locator) followRenames(ctx context.Context, names []string) error {
 	var own []api.Repo
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		for former, err := range p.client.FormerNames(ctx, name) {
+		for former, err := range l.client.FormerNames(ctx, name) {
 			if api.HasCode(err, api.CodeForbidden) {
 				break // The token can only push, and not to that owner.
 			}
 			if err != nil {
 				return err
 			}
-			current, err := p.renamedTo(ctx, former)
+			current, err := l.renamedTo(ctx, former)
 			if err != nil {
 				return err
 			}
@@ -161,23 +170,23 @@ func (p *pusher) followRenames(ctx context.Context, names []string) error {
 			}
 		}
 	}
-	return p.takeName(ctx, own)
+	return l.takeName(ctx, own)
 }
 
 // renamedTo returns the repository that has lost a name, if it came from the source's place. Otherwise it returns nil.
-func (p *pusher) renamedTo(ctx context.Context, former api.FormerName) (*api.Repo, error) {
+func (l *locator) renamedTo(ctx context.Context, former api.FormerName) (*api.Repo, error) {
 	if former.Deleted {
 		return nil, nil
 	}
 	if former.CurrentName == "" {
-		if !p.source.isSourceOf(ctx, p.client, &api.Repo{Name: former.Name, Source: former.Source, Origin: former.Origin, AcknowledgedCommit: former.Commit}) {
+		if !l.source.isSourceOf(ctx, l.client, &api.Repo{Name: former.Name, Source: former.Source, Origin: former.Origin, AcknowledgedCommit: former.Commit}) {
 			return nil, nil
 		}
 		return nil, api.Errorf(api.CodeForbidden, "Use a token that can push to its new owner as well as to the old one, or give its new name with --repo.",
 			"%s has been moved to an owner to which this token can't push", former.Name)
 	}
-	repo, err := Lookup(ctx, p.client, former.CurrentName)
-	if err != nil || repo == nil || !p.source.isSourceOf(ctx, p.client, repo) {
+	repo, err := Lookup(ctx, l.client, former.CurrentName)
+	if err != nil || repo == nil || !l.source.isSourceOf(ctx, l.client, repo) {
 		return nil, err
 	}
 	return repo, nil

@@ -19,7 +19,6 @@
 package gitpush
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +27,6 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/base/blob"
-	"github.com/spur-search/spur/internal/sync/git"
 )
 
 const (
@@ -104,7 +102,7 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 		p.options.places = newPlaces(ctx, c)
 	}
 	if !source.TakeOver {
-		err = p.locate(ctx)
+		err = p.locator().locate(ctx)
 	}
 	if p.isNeedless(ctx) {
 		return Result{}, ErrNoRest
@@ -265,19 +263,6 @@ type pusher struct {
 	unproved bool
 }
 
-func (p *pusher) originAfter(repo *api.Repo, pushing bool) api.Origin {
-	if p.unproved {
-		return api.Origin{}
-	}
-	after := p.source.originAfter(repo, pushing)
-	after.Branch, after.Held = cmp.Or(p.branchNote, after.Branch), cmp.Or(p.heldNote, after.Held)
-	after.Remote = joinNotes(p.remoteNote, p.source.linkNoteAfter(repo))
-	if pushing && !IsBlank(repo) && (p.source.TakeOver || p.doubt != "") {
-		after.Held = p.heldNote // The old one may be of another project than the one that comes now.
-	}
-	return after
-}
-
 // publish makes the repository public, unless another source has taken it since the push.
 func (p *pusher) publish(ctx context.Context, pushed Result) (pending bool, err error) {
 	if err := p.refuseUnknownRefs(ctx, pushed); err != nil {
@@ -343,108 +328,6 @@ func (p *pusher) turnsToOrigin(ctx context.Context) bool {
 	return true
 }
 
-func (p *pusher) attempt(ctx context.Context) (Result, error) {
-	repo, err := p.lookup(ctx)
-	if err != nil {
-		return Result{}, err
-	}
-	p.before, p.dropped, p.keepsRefs = repo, nil, false
-	p.needsDates = repo != nil && (repo.NeedsDates || repo.Damaged)
-	if p.options.Base != nil && *p.options.Base != CommitOf(repo) {
-		return Result{}, ErrMoved
-	}
-	if repo != nil {
-		if err := cmp.Or(p.source.Check(ctx, p.client, repo), p.checkKind(repo)); err != nil {
-			return Result{}, err
-		}
-	}
-	if err := p.askOriginIfShared(ctx, repo); err != nil {
-		return Result{}, err
-	}
-	commit, branch, err := p.source.head(ctx)
-	if err != nil {
-		return Result{}, err
-	}
-	isNamed := p.keepsNamedCommit(ctx, CommitOf(repo))
-	if isNamed {
-		commit, branch = repo.AcknowledgedCommit, git.Branch{Ref: api.BranchPrefix + repo.Branch}
-	} else {
-		p.source.notNamed = []string{CommitOf(repo), commit}
-	}
-	p.defaultBranch, p.heldNote = branch.Ref, ""
-	if p.source.isWorkTree() {
-		branch = git.Branch{}
-	}
-	p.branchNote = noteOfBranch(branch.Ref)
-	if repo == nil {
-		return p.create(ctx, commit)
-	}
-	if err := p.checkBranch(repo, branch); err != nil {
-		return Result{}, err
-	}
-	base := repo.AcknowledgedCommit
-	if isSameCommit(base, commit) {
-		commit = base
-	}
-	p.unproved = false
-	if isSourceless(repo) {
-		switch may, err := p.mayAdopt(ctx, repo); {
-		case err != nil:
-			return Result{}, err
-		case !may && (commit != base || repo.Public):
-			return Result{}, p.errNotAdopted(repo)
-		default:
-			p.unproved = !may
-		}
-	}
-	p.remoteNote, err = p.remoteNoteAfter(ctx, repo, commit)
-	if err != nil {
-		return Result{}, err
-	}
-	p.doubt = p.whyGuess(ctx, repo, commit)
-	p.heldNote = p.ancestorAfter(ctx, repo, commit)
-	switch {
-	case commit == "" && IsBlank(repo):
-		return p.leave(ctx, repo)
-	case p.doubt != "" && IsShared(repo):
-		return Result{}, p.errGuess() // The server would say the same.
-	case p.doubt != "" && p.options.publishes():
-		return Result{}, p.errStaysPrivate(p.doubt)
-	}
-	p.branchName = p.nameOfBranch(ctx, repo, commit)
-	if err := p.decideRefs(ctx, repo, commit); err != nil {
-		return Result{}, err
-	}
-	result, err := p.update(ctx, repo, commit)
-	if err == nil && !isNamed {
-		p.source.notNamed = []string{commit}
-	}
-	if result.Changed {
-		for _, ref := range p.dropped {
-			p.refs.DeletedRefs = append(p.refs.DeletedRefs, ref.Ref)
-		}
-	}
-	return result, err
-}
-
-// update gives a repository that is the source's the commit, which is "" for none.
-func (p *pusher) update(ctx context.Context, repo *api.Repo, commit string) (Result, error) {
-	base := repo.AcknowledgedCommit
-	switch {
-	case commit == "":
-		return p.replace(ctx, repo, change{commit: api.NoCommit, full: true, files: each[file](nil)})
-	case repo.Damaged:
-		return p.replace(ctx, repo, p.source.content().changes(ctx, "", commit))
-	case isSourceless(repo) && len(p.dropped) == 0:
-		return p.adopt(ctx, repo, commit)
-	case commit == base && (p.branchName != repo.Branch || len(p.dropped) > 0):
-		return p.replace(ctx, repo, change{commit: commit, files: each[file](nil)})
-	case commit == base:
-		return p.leave(ctx, repo)
-	}
-	return p.replace(ctx, repo, p.source.content().changes(ctx, base, commit))
-}
-
 func isSourceless(repo *api.Repo) bool { return repo.Source == "" && !IsBlank(repo) }
 
 // CommitOf is the commit that a push to a repository replaces. The repository may be nil.
@@ -453,152 +336,6 @@ func CommitOf(repo *api.Repo) string {
 		return ""
 	}
 	return repo.AcknowledgedCommit
-}
-
-// create makes the repository. A push alone makes a private one.
-func (p *pusher) create(ctx context.Context, commit string) (_ Result, err error) {
-	p.remoteNote, err = p.source.remoteNote(ctx)
-	if err != nil {
-		return Result{}, err
-	}
-	origin := p.source.Origin
-	origin.Branch = p.branchNote
-	origin.Remote = joinNotes(p.remoteNote, p.source.linkNoteAfter(&api.Repo{}))
-	repo := &api.Repo{Source: origin.Place, Origin: origin}
-	// A new repository has no earlier commit to hide. Turning it public later would make shards write its locations twice.
-	public := p.options.CreatePublic || p.options.publishes()
-	if commit == "" {
-		settings := api.RepoSettings{Public: public, Origin: &origin}
-		if _, err := p.client.CreateRepo(ctx, p.source.Name, settings); err != nil {
-			return Result{}, markUnanswered(err)
-		}
-		return Result{Repo: p.source.Name, Origin: origin, Searchable: true}, nil
-	}
-	if public {
-		p.settings = &api.FirstSettings{Public: true}
-		defer func() { p.settings = nil }()
-	}
-	p.branchName = p.nameOfBranch(ctx, repo, commit)
-	p.doubt = p.whyGuess(ctx, repo, commit) // Someone may be creating it too, with readers.
-	p.heldNote = p.ancestorAfter(ctx, repo, commit)
-	repo.Origin.Held = p.heldNote
-	return p.replace(ctx, repo, p.source.content().changes(ctx, "", commit))
-}
-
-// leave records the source of a repository that has the commit already, and any dates that it lacks.
-func (p *pusher) leave(ctx context.Context, repo *api.Repo) (Result, error) {
-	result := p.unchanged(repo)
-	result.Origin = p.originAfter(repo, false)
-	err := p.recordOrigin(ctx, repo, result.Origin)
-	if err == nil && repo.NeedsDates && !p.unproved {
-		result.Dated, result.DatesErr = p.addDates(ctx, result.Repo, result.Commit, result.Origin)
-	}
-	return result, err
-}
-
-func (p *pusher) unchanged(repo *api.Repo) Result {
-	commit := repo.AcknowledgedCommit
-	return Result{Repo: p.source.Name, Commit: commit, Origin: repo.Origin, Searchable: repo.IndexedCommit == commit && repo.LagSeconds == 0}
-}
-
-func (p *pusher) recordOrigin(ctx context.Context, repo *api.Repo, origin api.Origin) error {
-	if origin == repo.Origin {
-		return nil
-	}
-	// Refs that must go do so with a push, and never here.
-	fate := api.RefFate{KeepRefs: p.keepsRefs && !origin.IsSame(repo.Origin)}
-	_, err := p.client.PatchRepoAt(ctx, p.source.Name, repo.Version, api.RepoPatch{Origin: &origin, RefFate: fate})
-	return err
-}
-
-// replace sends a change to the commit that repo has.
-func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Result, error) {
-	var end func()
-	change.dates, end = p.beginDates(ctx, p.source.Name, change.commit, repo.AcknowledgedCommit)
-	defer end()
-	attributes, err := readAttributes(ctx, p.source.content(), change)
-	if err != nil {
-		return Result{}, err
-	}
-	header := p.header(repo, true)
-	if change.commit == api.NoCommit {
-		header.Origin.Held = LastCommit(repo) // It will tell whether what returns is the same.
-	}
-	if header.DropRefs && change.commit == repo.AcknowledgedCommit && *header.Origin == repo.Origin {
-		// Such a push may pass for the repeat of one that has dropped them before.
-		drop := api.RepoPatch{RefFate: api.RefFate{DropRefs: true}}
-		if _, err := p.client.PatchRepoAt(ctx, p.source.Name, repo.Version, drop); err != nil {
-			return Result{}, err
-		}
-	}
-	if repo.Source == "" || header.TakeOver {
-		result, err := p.send(ctx, header, change, attributes)
-		if !header.KeepRefs || !api.HasCode(err, api.CodeInvalidRequest) {
-			return result, err
-		}
-		// A cluster takes keep_refs in a push only once its upgrade is finished.
-		header.TakeOver, header.KeepRefs = false, false
-	}
-	// The origin is a write of its own. Unlike take_over, that fails if another source has had the repository since it was checked.
-	if !header.Guess {
-		if err := p.recordOrigin(ctx, repo, *header.Origin); err != nil {
-			return Result{}, err
-		}
-		return p.send(ctx, header, change, attributes)
-	}
-	// A guess goes first, so that it has changed nothing if it is refused.
-	after := *header.Origin
-	header.Origin = &repo.Origin
-	result, err := p.send(ctx, header, change, attributes)
-	if err != nil {
-		return Result{}, err
-	}
-	result.Origin = after
-	return result, p.recordOrigin(ctx, repo, after)
-}
-
-func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
-	header := api.PushHeader{
-		Repo: p.source.Name, Base: &repo.AcknowledgedCommit, Branch: p.branchName,
-		Origin: new(p.originAfter(repo, pushing)), TakeOver: p.source.TakeOver, Guess: p.doubt != "", Settings: p.settings,
-	}
-	header.KeepRefs = p.keepsRefs && header.TakeOver && header.Origin.Place != repo.Origin.Place
-	if len(p.dropped) > 0 {
-		// The files, the origin and the refs change in one write. A take-over from another place drops them by itself.
-		header.TakeOver = true
-		header.DropRefs = repo.Source == "" || header.Origin.Place == repo.Origin.Place
-	}
-	return header
-}
-
-// adopt pushes to a repository that has files but no source. Whatever pushed those didn't
-// send their attributes either, so all are sent again if any has some.
-func (p *pusher) adopt(ctx context.Context, repo *api.Repo, commit string) (Result, error) {
-	whole := p.source.content().changes(ctx, "", commit)
-	attributes, err := readAttributes(ctx, p.source.content(), whole)
-	if err != nil {
-		return Result{}, err
-	}
-	isNew := commit != repo.AcknowledgedCommit
-	header := p.header(repo, isNew)
-	switch {
-	case len(attributes) == 0 && isNew:
-		return p.replace(ctx, repo, p.source.content().changes(ctx, repo.AcknowledgedCommit, commit))
-	case len(attributes) == 0:
-		return p.leave(ctx, repo)
-	case isNew:
-		return p.send(ctx, header, whole, attributes)
-	}
-	// The server refuses its current commit with other files, so they arrive under another name first.
-	whole.commit += "+attributes"
-	result, err := p.send(ctx, header, whole, attributes)
-	if err != nil {
-		return Result{}, err
-	}
-	header.Base = &whole.commit
-	renamed, err := p.send(ctx, header, change{commit: commit, files: each[file](nil)}, nil)
-	result.Commit, result.Searchable = commit, renamed.Searchable
-	return result, err
 }
 
 // Empty takes all files and refs out of a repository, and leaves its settings.
