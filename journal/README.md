@@ -30,6 +30,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [rights-in-time](rights-in-time.md) | When an embargo, a push and a session are judged, and how an export outlasts a leader |
 | [refs-in-the-catalog](refs-in-the-catalog.md) | Why a branch or tag is a hidden repository, and how `ref:` is resolved |
 | [history](history.md) | Why a history is a hidden repository of patches, how a rewrite withholds it, and what it costs other searches |
+| [watches](watches.md) | Why a watch is a saved query that runs when it is read, how a page comes in order of arrival, and when a feed ends |
 | [groups-of-repositories](groups-of-repositories.md) | How globs, subgroups and topics become sets of ids without passing a hidden name |
 | [searching-refs](searching-refs.md) | How shards keep branches and tags out of ordinary searches, and why a ref search is an ordinary scan |
 | [abandoned-writes](abandoned-writes.md) | How a write that was given up on is kept from undoing a later one |

@@ -49,6 +49,7 @@ A request keeps its newest 16,384 candidates. If all of those prove false, the n
 [The manual](../docs/performance/pushes.md#dates) has the figures. At first the walk ran beside the question about blobs alone, and a small push took 177 ms against 158. It now also runs while attributes are read, and the difference is gone.
 
 **A first push of a long history misses the goal of 10%:** Django's took about half as long again on three cores. Git must inflate every changed tree of every commit.
+Naming the undated files to git lost: 4,096 commits took 0.34 s of CPU without names, 0.51 with 100 and 6.4 with 599. Listing the commits and reading only their root trees takes 1.0 s of the walk's 3.0, so no such pruning could reach the goal.
 Sending the files first and the dates in a second push would hide that from whoever waits for the files. But every location would be written twice, and a search could see a commit without its dates. We didn't build it.
 
 ## What failed
