@@ -65,6 +65,8 @@ var errUnfit = errors.New("the gateway is out of touch with the catalogs")
 // A process leaves its feeder when a stream fails, and only for a gateway that has just answered a ping and is fit, or at
 // least fitter. So during an election, when no gateway reaches a leader, no process moves. From time to time, and
 // whenever a briefing names another feeder, the process returns to the first gateway in the briefing's order that is fit.
+// If none has been fit for longer than an election, it waits at its own. A zone's gateways don't lose the others at the same
+// instant, so all of its processes would otherwise wait at the last that did, and catch up through that one alone.
 //
 // A feeder whose line for the store moves reads only for the processes that it feeds. So a process whose own feeder
 // can't reach the store takes a detour: for a time, a feeder that has shown that it can comes first in the order.
@@ -265,13 +267,7 @@ func (f *feeders) leave(ctx context.Context, failed string, cause error) {
 		return // Another stream is looking.
 	}
 	defer f.leaving.Unlock()
-	others := slices.DeleteFunc(f.inTurn(), func(address string) bool { return address == failed })
-	f.mu.Lock()
-	// Each search that misses goes on where the last one ended.
-	tried := f.recentMisses() * mostPinged % max(1, len(others))
-	f.mu.Unlock()
-	candidates := slices.Concat(others[tried:], others[:tried])[:min(mostPinged, len(others))]
-	next, found := f.fittest(ctx, append(candidates, failed))
+	next, found := f.fittest(ctx, f.candidatesAfter(failed))
 	if ctx.Err() != nil {
 		return
 	}
@@ -287,6 +283,21 @@ func (f *feeders) leave(ctx context.Context, failed string, cause error) {
 			slog.Warn("a gateway failed or fell silent, so another is used", "gateway", failed, "error", cause, "next", next)
 		})
 	}
+}
+
+// candidatesAfter lists the gateways to ping when one has failed. The last is where the process waits if none is fitter.
+func (f *feeders) candidatesAfter(failed string) []string {
+	f.mu.Lock()
+	misses := f.recentMisses()
+	f.mu.Unlock()
+	last := []string{failed}
+	if before, _, _ := f.split(); len(before) > 0 && before[0] != failed && misses+1 >= strandedAfter {
+		last = append(last, before[0])
+	}
+	others := slices.DeleteFunc(f.inTurn(), func(address string) bool { return slices.Contains(last, address) })
+	// Each search that misses goes on where the last one ended.
+	tried := misses * mostPinged % max(1, len(others))
+	return append(slices.Concat(others[tried:], others[:tried])[:min(mostPinged, len(others))], last...)
 }
 
 func (f *feeders) noteMiss() {

@@ -182,6 +182,30 @@ func TestAProcessTakesTheLogFromAFeederThatLacksTheLeaderIfItsOwnIsGone(t *testi
 	})
 }
 
+// A zone's processes all move to the last of its gateways that is cut off.
+func TestAProcessWaitsOutACutAtItsOwnFeeder(t *testing.T) {
+	for name, test := range map[string]struct {
+		own     wire.FeederClient
+		waitsAt string
+	}{
+		"its own is as unfit": {leaderlessFeeder{}, "0"},
+		"its own is gone":     {silentFeeder{}, "2"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := feedersOf(test.own, silentFeeder{}, leaderlessFeeder{}, leaderlessFeeder{})
+			f.move("0", "2")
+			for range strandedAfter - 1 {
+				f.stream(t.Context(), failAtOnce)
+				require.Equal(t, "2", f.pick(0), "it may only be an election")
+			}
+			for range 2 * strandedAfter {
+				f.stream(t.Context(), failAtOnce)
+				require.Equal(t, test.waitsAt, f.pick(0), name)
+			}
+		})
+	}
+}
+
 func TestAProcessWhoseFeedersAllFailAsksTheLeaderForOthers(t *testing.T) {
 	for name, useless := range uselessFeeders {
 		synctest.Test(t, func(t *testing.T) {
