@@ -1,10 +1,14 @@
 package feeder
 
 import (
+	"math"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/spur-search/spur/internal/store/bundle"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 var openStreams = promauto.NewGauge(prometheus.GaugeOpts{
@@ -14,7 +18,7 @@ var openStreams = promauto.NewGauge(prometheus.GaugeOpts{
 const (
 	// A read of slices passes over up to spanGap shards that nobody here follows, to save a request.
 	spanGap = 16
-	// spanLimit bounds one read of slices, at an eighth of a bundle of 2,000 shards.
+	// spanLimit bounds one read of a large bundle's slices, at an eighth of 2,000 shards.
 	spanLimit = 256
 )
 
@@ -49,21 +53,34 @@ func (d *demand) follows(shard uint32) bool {
 	return d.followed[shard] > 0
 }
 
+// section is the shards of one bundle that a single read may span.
+type section struct {
+	object      string
+	first, last uint32
+}
+
+func sectionOf(ref *wire.BundleRef, shard uint32) section {
+	if bundle.IsReadWhole(ref) {
+		return section{ref.Object, 0, math.MaxUint32}
+	}
+	first := shard - shard%spanLimit
+	return section{ref.Object, first, first + spanLimit - 1}
+}
+
 // span returns the run of followed shards around one shard. Their slices are read together, since each will be asked for.
-func (d *demand) span(shard uint32) (first, last uint32) {
+func (d *demand) span(shard uint32, within section) (first, last uint32) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	first, last = shard, shard
 	if d.followed[shard] == 0 {
 		return first, last
 	}
-	start := shard - shard%spanLimit
-	for s := shard; s > start && first-s <= spanGap; s-- {
+	for s := shard; s > within.first && first-s <= spanGap; s-- {
 		if d.followed[s-1] > 0 {
 			first = s - 1
 		}
 	}
-	for s := shard; s+1 < start+spanLimit && s-last <= spanGap; s++ {
+	for s := shard; s < within.last && s-last <= spanGap; s++ {
 		if d.followed[s+1] > 0 {
 			last = s + 1
 		}

@@ -106,7 +106,7 @@ func TestTicksBringEachProcessItsEntriesAndSlicesFromOneRead(t *testing.T) {
 func TestAFeederReadsTheSlicesThatItsProcessesFollow(t *testing.T) {
 	d := demand{followed: map[uint32]int{}}
 	span := func(shard uint32) []uint32 {
-		first, last := d.span(shard)
+		first, last := d.span(shard, sectionOf(&wire.BundleRef{Size: largeBundle}, shard))
 		return []uint32{first, last}
 	}
 	done := d.open([]uint32{68, 69, 70, 71})
@@ -117,6 +117,57 @@ func TestAFeederReadsTheSlicesThatItsProcessesFollow(t *testing.T) {
 	require.Equal(t, []uint32{255, 255}, span(255))
 	done()
 	require.Equal(t, []uint32{76, 77}, span(76))
+}
+
+// returningZone has a feeder of a fifth of 2,000 shards, and a bundle of the size that the peak writes.
+func returningZone(t *testing.T) (f *Feeder, store *pacedStore, askAll func(shards []uint32), processes [][]uint32) {
+	data, ref, _ := randomBundle(2000, 200, 2000)
+	require.Greater(t, len(data), 400_000)
+	want, err := bundle.ReadSlices(t.Context(), sameStore{data: data}, ref, 0, 2000)
+	require.NoError(t, err)
+	store = &pacedStore{sameStore: sameStore{data: data}}
+	f = New(Config{Store: store})
+	for first := uint32(400); first < 800; first += 13 {
+		processes = append(processes, []uint32{first, first + 1, first + 2, first + 3, first + 4, first + 5, first + 6, first + 7, first + 8})
+	}
+	askAll = func(shards []uint32) {
+		for _, shard := range shards {
+			resp, err := f.ReadSlice(t.Context(), &wire.SliceRequest{Bundle: ref, Shard: shard})
+			require.NoError(t, err)
+			require.Equal(t, want[shard], resp.Data)
+		}
+	}
+	return f, store, askAll, processes
+}
+
+func TestAFeederThatIsBehindAsksTheStoreOnceForEachBundle(t *testing.T) {
+	f, store, askAll, processes := returningZone(t)
+	for _, shards := range processes {
+		f.demand.open(shards)
+	}
+	for _, shards := range processes {
+		askAll(shards)
+	}
+	require.EqualValues(t, 1, store.gets.Load())
+}
+
+func TestAProcessThatComesOrGoesHasNoBundleReadAgainForTheOthers(t *testing.T) {
+	f, store, askAll, processes := returningZone(t)
+	var leaves []func()
+	for _, shards := range processes {
+		leaves = append(leaves, f.demand.open(shards))
+	}
+	for i, shards := range processes {
+		askAll(shards)
+		leaves[i]()
+	}
+	require.EqualValues(t, 1, store.gets.Load())
+
+	newcomer := []uint32{1500, 1501, 1502, 1503, 1504, 1505, 1506, 1507}
+	f.demand.open(newcomer)
+	askAll(newcomer)
+	askAll(processes[0])
+	require.EqualValues(t, 2, store.gets.Load())
 }
 
 func TestAFeederThatHasLostTheLeaderWaitsLittleForASilentHolder(t *testing.T) {

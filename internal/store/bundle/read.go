@@ -25,8 +25,8 @@ const magic = "SPURBDL\x01"
 const (
 	// maxSlice bounds a decoded slice: a full bundle and one file of the largest size, with room to spare.
 	maxSlice = 256 << 20
-	// wholeRead is the size up to which one request for a whole bundle beats two for its parts.
-	wholeRead = 256 << 10
+	// wholeRead is the size up to which one request for a whole bundle beats two for its parts. The peak's bundles are within it.
+	wholeRead = 1 << 20
 	// One request reads at most pieceBytes, in pieceTime. That allows a quarter of the rate that a write needs, since several feeders read at once.
 	pieceBytes = 16 << 20
 	pieceTime  = time.Minute
@@ -50,7 +50,7 @@ func ReadSlices(ctx context.Context, source Source, ref *wire.BundleRef, first, 
 func readSlices(ctx context.Context, source Source, ref *wire.BundleRef, first, last uint32) (map[uint32][]byte, error) {
 	offset := int64(ref.GetHeaderLength())
 	length := offset
-	if ref.GetSize() <= wholeRead {
+	if IsReadWhole(ref) {
 		length = max(length, int64(ref.GetSize()))
 	}
 	head, err := readExactly(ctx, source, ref, 0, length)
@@ -81,6 +81,9 @@ func readSlices(ctx context.Context, source Source, ref *wire.BundleRef, first, 
 	}
 	return cut(body, wanted, frame.Salt(ref.GetSalt()))
 }
+
+// IsReadWhole reports whether a bundle is so small that any of its slices cost the store what all of them do.
+func IsReadWhole(ref *wire.BundleRef) bool { return ref.GetSize() <= wholeRead }
 
 // ReadTime is the longest that reading slices of a bundle may take, if the store never stalls.
 func ReadTime(ref *wire.BundleRef) time.Duration {
