@@ -93,6 +93,15 @@ func (s *scatterer[Resp]) chooseWay(c *call) mux.Caller {
 	return &detour{detours: s.detours, to: c.peer}
 }
 
+// isBeyondACut reports whether the catalog hears a process to which this gateway has no link. Its own pings then go nowhere,
+// so their silence is no reason to give up a detour. That fails by itself if no other gateway reaches the process.
+func (p *Peer) isBeyondACut() bool { return p.read().state != down && p.caller.IsCutOff() }
+
+// awaitsDetour reports whether a peer beyond a cut has been asked by a detour that hasn't failed.
+func (g *group) awaitsDetour(peer *Peer) bool {
+	return slices.Contains(g.detoured, peer) && !slices.Contains(g.unreached, peer) && peer.isBeyondACut()
+}
+
 // reroute returns the groups of a call that left before its peer was known to be cut off, with that peer as the next to ask.
 func (s *scatterer[Resp]) reroute(c *call) []*group {
 	if c.rerouted || !s.needsDetour(c) {

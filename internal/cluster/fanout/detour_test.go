@@ -159,3 +159,43 @@ func TestABusyPairThatIgnoresPingsIsNotAskedAgainByADetour(t *testing.T) {
 		require.Equal(t, c.gateways[0].calls.Load(), c.calls())
 	})
 }
+
+// The survivors of a zone's loss are busy when it returns, and its gateways' pings have long gone nowhere.
+func TestABusyProcessBeyondACutIsNotMissing(t *testing.T) {
+	for name, test := range map[string]struct {
+		takes          time.Duration
+		allAreCut      bool
+		answered, late int
+	}{
+		"it answers in time": {takes: roundTime * 4 / 5, answered: 2},
+		"it is late":         {takes: 2 * roundTime, late: 2},
+		"nobody reaches it":  {allAreCut: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble(t, func(t *testing.T) {
+				defer time.Sleep(2 * pingTimeout)
+				c := newWideCluster()
+				returning := &c.gateways[0]
+				c.processes[0].isBehind.Store(true)
+				lost := cut{heals: time.Now().Add(pingTimeout), isKnown: true}
+				returning.cuts.Store(&c.processes[1], lost)
+				returning.peerAt(peerKey{"1", "process1"}).ping()
+				time.Sleep(2 * minGiveUpAfter)
+				c.processes[1].slowBy(test.takes)
+				for g := range c.gateways[1:] {
+					other := &c.gateways[1+g]
+					other.peerAt(peerKey{"1", "process1"}).serve()
+					if test.allAreCut {
+						other.cuts.Store(&c.processes[1], lost)
+					}
+				}
+
+				ctx, cancel := context.WithTimeout(t.Context(), roundTime)
+				defer cancel()
+				found, verdict := returning.Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: c.shards[:2]}, 0)
+				require.Len(t, found.Answered, test.answered)
+				require.Len(t, verdict.Late, test.late)
+			})
+		})
+	}
+}

@@ -90,8 +90,8 @@ type group struct {
 	unlinked []*Peer
 	// declined lists the peers that have failed for good, or have answered without the shards.
 	declined []*Peer
-	// detoured lists those that have been asked through another gateway.
-	detoured []*Peer
+	// detoured lists those that have been asked through another gateway, and unreached those of them that none could reach.
+	detoured, unreached []*Peer
 	// isTwinless says that at most one of its replicas was in use when the request began.
 	isTwinless bool
 }
@@ -363,7 +363,7 @@ func (s *scatterer[Resp]) finish(c *call, resp Resp) {
 		g.shards = s.unanswered(g.shards)
 		// The next peer is asked even with a call in flight: if a hedge was in vain, the first call is still late.
 		if len(g.shards) > 0 {
-			g.noteLack(c.peer, c.err, c.took)
+			g.noteLack(c)
 			again = append(again, g)
 		}
 	}
@@ -381,15 +381,19 @@ func (s *scatterer[Resp]) askAgain(groups []*group) {
 	s.launch(groups, wait)
 }
 
-// noteLack records that a call to a peer has ended, with an error or none, and left some of the shards unanswered.
-func (g *group) noteLack(peer *Peer, err error, took time.Duration) {
-	if err == nil {
+// noteLack records that a call has ended, with an error or none, and left some of the shards unanswered.
+func (g *group) noteLack(c *call) {
+	peer, code := c.peer, status.Code(c.err)
+	if c.err == nil {
 		peer.lag.add(g.shards)
 	}
-	switch code := status.Code(err); {
+	if _, isDetour := c.way.(*detour); isDetour && code == codes.Unavailable {
+		g.unreached = append(g.unreached, peer)
+	}
+	switch {
 	case code == codes.DeadlineExceeded:
 		// The request's own time ran out, which says nothing of the peer.
-	case code == codes.Unavailable && (took >= slowFailure || g.tries(peer) < mostTries):
+	case code == codes.Unavailable && (c.took >= slowFailure || g.tries(peer) < mostTries):
 		g.unlinked = append(g.unlinked, peer)
 		g.untried = append(g.untried, peer)
 	default:

@@ -41,6 +41,8 @@ func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
 	switch {
 	case s.waits == briefly:
 		return s.patience.seemsGone(h)
+	case isDetour && c.peer.isBeyondACut():
+		return false
 	case now-c.began < s.work+linkGrace && (isDetour || s.detours.isCutOff(c.peer, h)):
 		return false
 	case h.state == down:
@@ -82,7 +84,8 @@ func (s *scatterer[Resp]) isGivenUp(g *group) bool {
 func (s *scatterer[Resp]) verdict(groups []*group) (v Verdict) {
 	for _, g := range groups {
 		mayServe := func(peer *Peer) bool {
-			return !s.patience.isIgnored(peer.read(), leastSilence) && !slices.Contains(g.declined, peer)
+			mayBeUp := !s.patience.isIgnored(peer.read(), leastSilence) || g.awaitsDetour(peer)
+			return mayBeUp && !slices.Contains(g.declined, peer)
 		}
 		if len(g.shards) > 0 && slices.ContainsFunc(g.route.Peers, mayServe) {
 			v.Late = append(v.Late, g.shards...)
