@@ -242,7 +242,7 @@ Each tells of one run or review.
 | [ten-minutes-at-the-peak](ten-minutes-at-the-peak.md) | What makes slow spells on real machines |
 | [the-large-corpus](the-large-corpus.md) | The import, the peak and five times its searches on real machines, with a large corpus |
 | [where-the-time-goes](where-the-time-goes.md) | The full width on real machines: the limit, each phase, what machines did, and why the last were last |
-| [a-thousand-machines](a-thousand-machines.md) | The full width on machines of one core, with one process each |
+| [a-thousand-machines](a-thousand-machines.md) | The full width on 459 machines of one core: the floor, each phase, and why a zone's return was slow |
 | [earlier-wide-runs](earlier-wide-runs.md) | Stand-ins, simulated machines, half the width and 5d20ddae: figures of earlier commits |
 | [floods-and-worst-inputs](floods-and-worst-inputs.md) | How floods, slow clients and the worst inputs are tried on real processes, and what they showed |
 | [limits-on-real-processes](limits-on-real-processes.md) | What each path took at its limit, and what came of the testers' leads |

@@ -1,10 +1,90 @@
-# A thousand machines of one core
+# Hundreds of machines of one core
 
-## The question
+**The design has still not run on 1,000 machines.** No more than 500 could be had, so the 2,016 shards ran on 459 of one core, with one process each. A search then makes about half the calls that it would on 1,000, each for twice the shards.
+The peak had a p99 of 288 ms. A lost zone cost 3.8% of searches, and its return cost more, for a cause that is now fixed but not measured again.
 
-[Every run at the full width](where-the-time-goes.md) has had eight shard processes on each of 126 machines. Does the design hold on about 950 machines of one core, with one process each?
-A search then waits for the slowest of eight times as many machines, no process can borrow a neighbour's core, and a gateway has a thousand peers on the network. One machine can't show any of those.
+## The questions
+
+[Every earlier run at the full width](where-the-time-goes.md) had eight processes on each of 126 machines. With one, a search waits for the slowest of more machines, and no process can borrow a neighbour's core. One machine can't show that.
 
 1. What do the import and the peak take, beside a bare fan-out of empty calls on the same machines?
-2. Is a shard missing, or a search given up, when a zone is lost or returns? db019314 and 7c0db0a2 change how a silence is judged, and haven't run at this width.
+2. Is a shard missing, or a search given up, when a zone is lost or returns? db019314 and 7c0db0a2 change how a silence is judged, and hadn't run at this width.
 3. What gives way first at 2,000 searches a second?
+
+This is one run of bb5efe47, of 169 core-hours. All but the shards' machines were as before: 15 gateways, three catalogs, Garage on 15, three zones, default flags and the whole corpus of 29 million files.
+The checker ran through the peak and the zone's loss and return, and found no broken promise. Packets pass through tunnels that use the machines' cores, and processors can differ twofold.
+
+## Where the time went
+
+| How long it took | Measured | The limit | How we counted the limit |
+|---|---|---|---|
+| A search at the peak, for 120 s: p50; p99, ms | **82; 288** | 22; 45 | The floor's round, and a round trip of 3 ms each to the client, the catalog and the owner |
+| Its round | 59; 220 | 13; 36 | `spur-lab floor` on the idle machines. Each gateway called 15 pairs 80 times a second, and hedged after 5 ms. This is the slowest of one draw from each gateway |
+| That floor with no hedges, as without a zone | | 16; 59 | |
+| One gateway's empty call to each of the 14 others | | 9; 42 | The same, with no hedges. The limit above leaves this tail out |
+| A push's acknowledgement, ms | 403; **1,057** | 159; 677 | One write to the store and one append, as they were measured |
+| Good answers a second, of 2,000 offered for 30 s | **1,330** | 2,700 | The shard processes' measured CPU, on all of their cores |
+| The import | 196 s | 88 s | The catalogs' and etcd's measured CPU, on all of their cores. The shards' would take 70 s, and the gateways' 60 |
+
+| Phase | Half had finished | 90% | The last, or the slowest 1% | The same without a zone |
+|---|---|---|---|---|
+| A search begins, ms | 9 | 24 | 58 | 73 |
+| A part's way to its owner and back | 6 | 17 | 42 | 47 |
+| Its wait for a batch | 6 | 13 | 21 | 23 |
+| One call, outside its handler; inside | 7; 0.2 | 15; 1.2 | 31; 8 | 74; 15 |
+| All of a part's calls | 17 | 38 | 91 | 562 |
+| A part | 32 | 60 | 120 | 583 |
+| The round, which is the slowest part | 59 | 114 | 220 | 916 |
+| A push is stored; is accepted | 235; 130 | 403; 228 | 712; 481 | 610; 286 |
+| The import's loaders end, s | 172 | 179 | 179 | |
+| Its shard machines end, s | 196 | 196 | 196 | |
+
+These are shares of all of a role's cores. Computing is our processes' time, with their system calls.
+
+| Machines | Computing | Other work, such as sending | On disk | Taken by other tenants: mean; most | Waiting |
+|---|---|---|---|---|---|
+| Shards at the peak | 22% | 6% | 0 | 7%; 46% | 63% |
+| Gateways at the peak | 21% | 17% | 0 | 19%; 42% | 41% |
+| Catalogs and etcd at the peak | 43% | 13% | 0 | 6%; 6% | 36% |
+| The store at the peak | 16% | 15% | 2% | 7%; 24% | 56% |
+| Shards without a zone | 31% | 6% | 0 | 7%; 46% | 55% |
+| Shards at 2,000 a second | 49% | 8% | 0 | 6% | 36% |
+| Gateways at 2,000 a second | 38% | 23% | 0 | 14% | 25% |
+| Shards in the import | 36% | 6% | 0 | 5% | 53% |
+| Gateways in the import | 31% | 20% | 0 | 10% | 39% |
+| Catalogs and etcd in the import | 47% | 15% | 0 | 6% | 32% |
+
+**At the peak, machines wait for each other.** The median call takes 7 ms, a part's slowest 17, and the slowest part 59. Five gateways stood aside as noisy on average. Two thirds of a shard process's CPU is the scan, an eighth is staging and upkeep, and a call takes 0.76 ms in all.
+
+**The import has no tail.** Its mean push waited 658 ms for the store, 525 to be accepted and 114 to be resolved. The leader wrote nine entries a second. It spent 0.28 s of each second deciding what to publish, and the median entry took 24 ms to append and 46 to apply.
+
+## Why the last were last
+
+| Seconds from the cut | Search p50, ms | Given up | Lacking shards | A push's p99, s |
+|---|---|---|---|---|
+| The 120 before | 82 | None | None | 1.06 |
+| 0 to 46, without a zone that didn't hold the leader | 244 | **3.8%** | None | 1.35 |
+| 46 to 65, as it returns | 297 | **6.6%** | **31** | 1.66 |
+| 65 to 130 | 108 | **3.4%,** all in the first 15 s | None | 1.06 |
+
+The cut and the return took 3 and 5 s to reach every machine.
+
+**Without a zone, a few slow machines had no twin.** In each burst of searches that were given up, up to five of the 306 survivors were full, while the mean one was 55% idle. They were mostly the same eight, which lost 30 to 60% of their core to other tenants.
+With a twin, such a machine leaves its turns to that. We read this from the machines' counters, since the middle of the gateways' logs wasn't kept.
+
+**At 2,000 a second the same slow machines set the limit.** The median shard machine was 64% busy, and the busiest 94%. 36% of searches were refused, after 167 ms at the median, and good answers took 516.
+
+**The zone's return took 33 s,** and two thirds of the searches that were given up came after it began. Four of the ten returning processes that we sampled used 5% of their core for 25 s. [The bug's page](bugs/a-returning-zone-waited-for-the-store.md) has the causes.
+The answers that lacked shards all began within 3 s of the return, and [have a page too](bugs/a-detour-was-given-up-for-its-own-silence.md).
+
+## Wrong guesses
+
+- We expected one core to be the harder shape. The peak's p99 was under half of the last run's on four cores, but other tenants also took under half as much of the shards' machines, and the run was shorter.
+- We expected the returning processes to be short of CPU.
+
+## What stands in the way
+
+1. **A twinless machine with half a core** sets every search's wait. Only a cheaper scan or a third replica helps.
+2. **The floor is half of the goal.** On idle machines, one round's p99 is 36 ms, and the way to the slowest owner adds up to 42. A search has both, and a round trip to the catalog before them.
+3. A push waits 145 ms for one write to Garage, 90 for its group, and 130 to be accepted, of which the append is 14.
+4. The import waits for the store and for the leader's one line of entries, with every role a third idle or more.

@@ -51,6 +51,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [An interrupted recovery left a poorer seed in force](an-interrupted-recovery-left-a-poorer-seed.md)
 - [A leader that had missed a recovery took pushes while it listed the store](a-leader-that-missed-a-recovery-took-pushes.md)
 - [A gateway that returned from a cut lacked shards](a-returning-gateway-lacked-shards.md)
+- [A detour was given up for the silence of the way that it avoided](a-detour-was-given-up-for-its-own-silence.md)
+- [A zone that returned waited half a minute for the store](a-returning-zone-waited-for-the-store.md)
 - [An excluded repository kept newcomers out](an-excluded-repository-kept-newcomers-out.md)
 
 ## From fed33ff0 to 5d20ddae
