@@ -24,7 +24,7 @@ var errNoDetour = status.Error(codes.Unavailable, "no other gateway reaches the 
 //
 // A cut doesn't end everywhere at once. A gateway that hears the catalog again takes searches, and its own zone's replicas are then
 // still behind. So each link that it lacks would be a missing shard. A call takes a detour in place of its own way, and only if no
-// replica can answer directly, so no process gets more work. A gateway that can't reach the process is passed over for a while.
+// replica can answer directly, so no process gets more work. A gateway that reaches no process is passed over for a while.
 type detours struct {
 	dial func(address string) mux.Caller
 	// gateways has the others. It is replaced, never changed.
@@ -35,12 +35,14 @@ type detours struct {
 type forwarder struct {
 	address string
 	caller  mux.Caller
-	// uselessUntil is a reading of clock.
-	uselessUntil atomic.Int64
+	// These are readings of clock: until when its last failure counts, and its last success.
+	uselessUntil, provenUntil atomic.Int64
 }
 
+// isOfUse doesn't hold one process against a gateway that has just reached another. That process may only be too busy for a ping.
 func (f *forwarder) isOfUse() bool {
-	return clock() >= time.Duration(f.uselessUntil.Load()) && !f.caller.IsCutOff()
+	now := int64(clock())
+	return (now >= f.uselessUntil.Load() || now < f.provenUntil.Load()) && !f.caller.IsCutOff()
 }
 
 func (d *detours) forwarders() []*forwarder {
@@ -127,6 +129,9 @@ func (d *detours) forward(ctx context.Context, req *wire.ForwardRequest) ([]byte
 		err := mux.Invoke(ctx, via.caller, wire.Ranges_Forward_FullMethodName, req, resp)
 		code := status.Code(err)
 		if !resp.Unreachable && code != codes.Unavailable && code != codes.Unimplemented {
+			if err == nil {
+				via.provenUntil.Store(int64(clock() + suspicion))
+			}
 			return resp.Answer, err
 		}
 		via.uselessUntil.Store(int64(clock() + suspicion))

@@ -199,3 +199,29 @@ func TestABusyProcessBeyondACutIsNotMissing(t *testing.T) {
 		})
 	}
 }
+
+// No gateway reaches a process that is so busy that it ignores their pings. That says nothing of their ways to the others.
+func TestOneProcessThatNoGatewayReachesClosesNoDetourToAnother(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		defer time.Sleep(2 * pingTimeout)
+		c := newWideCluster()
+		returning := &c.gateways[0]
+		for i := range 4 {
+			returning.cuts.Store(&c.processes[i], cut{heals: time.Now().Add(pingTimeout), isKnown: true, fails: true})
+		}
+		c.strikePair(0, func(w *way) { w.slowBy(2 * silentHedge) })
+		answered := func(shards []uint32) []uint32 {
+			ctx, cancel := context.WithTimeout(t.Context(), roundTime)
+			defer cancel()
+			found, _ := returning.Search(ctx, &wire.SearchRequest{View: &wire.View{}, Shards: shards}, 0)
+			return found.Answered
+		}
+		var searches sync.WaitGroup
+		for i := range 40 {
+			searches.Go(func() { answered(c.shards[:2]) })
+			searches.Go(func() { assert.Len(t, answered(c.shards[2:4]), 2, "search %d", i) })
+			time.Sleep(silenceTick)
+		}
+		searches.Wait()
+	})
+}
