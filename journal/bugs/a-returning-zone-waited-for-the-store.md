@@ -20,3 +20,4 @@ The time of a return hasn't been measured again.
 **Tests.** `TestAProcessWaitsOutACutAtItsOwnFeeder`, `TestAFeederThatIsBehindAsksTheStoreOnceForEachBundle`, `TestAProcessThatComesOrGoesHasNoBundleReadAgainForTheOthers`.
 
 **Cost.** A lone replica that replays the log now downloads all of a bundle of up to 1 MiB, in one request, where it took its own part of those over 256 KiB in two.
+Steady traffic shows no change. In three pairs of runs of `width real` with 600 shards and 100 pushes a second, on four cores of a busy machine, the gateway used 0.34 cores before and 0.32 to 0.34 after. Pushes were searchable at p99 in 461, 410 and 398 ms before, and 463, 495 and 318 after.
