@@ -24,8 +24,6 @@ type Matcher struct {
 	pattern *query.Pattern
 	// needles, if any, occur in every line that matches, or in the text if it is Multiline.
 	needles *needles
-	// others, if any, occur in every such line too. They come from the pattern's other literals, as in a.*b.
-	others *needles
 	// literal means that there is one needle, and its finds are the matches.
 	literal bool
 
@@ -53,13 +51,12 @@ func Compile(p *query.Pattern) *Matcher {
 	if needle := literalNeedle(p.Regexp); needle != nil {
 		return &Matcher{pattern: p, needles: needle, literal: true, baseMemory: baseMemory, programs: new(programs)}
 	}
-	first, others := requiredNeedles(planner.For(p))
-	return &Matcher{pattern: p, needles: first, others: others, baseMemory: baseMemory, programs: new(programs)}
+	return &Matcher{pattern: p, needles: requiredNeedles(planner.For(p)), baseMemory: baseMemory, programs: new(programs)}
 }
 
 // Anew returns a Matcher for the same pattern that has built no DFA. So its steps depend only on the texts that it is given.
 func (m *Matcher) Anew() *Matcher {
-	return &Matcher{pattern: m.pattern, needles: m.needles, others: m.others, literal: m.literal, baseMemory: m.baseMemory, programs: m.programs}
+	return &Matcher{pattern: m.pattern, needles: m.needles, literal: m.literal, baseMemory: m.baseMemory, programs: m.programs}
 }
 
 // OneOffSteps returns the steps so far that further text may not repeat: those that built a DFA whose states will come to an end.

@@ -63,17 +63,9 @@ func literalNeedle(re *syntax.Regexp) *needles {
 	return newNeedles([]string{literal}, folded)
 }
 
-// requiredNeedles returns two searches, each of which finds something in all text that satisfies plan, or is nil.
-func requiredNeedles(plan *planner.Plan) (first, others *needles) {
-	set, _ := cover(plan, nil)
-	second, _ := cover(plan, set)
-	if !slices.Equal(set, second) {
-		others = needlesOf(second)
-	}
-	return needlesOf(set), others
-}
-
-func needlesOf(set []string) *needles {
+// requiredNeedles returns a search that finds something in all text that satisfies plan, or nil.
+func requiredNeedles(plan *planner.Plan) *needles {
+	set, _ := cover(plan)
 	if len(set) == 0 || len(set) > maxNeedles {
 		return nil
 	}
@@ -82,16 +74,13 @@ func needlesOf(set []string) *needles {
 }
 
 // cover picks literals, one of which is in all text that satisfies the plan. Its cost
-// guesses how often they occur, taking each further byte to halve that. It avoids the literals that are taken, where it can.
-func cover(plan *planner.Plan, taken []string) (set []string, cost float64) {
-	if plan.Op == planner.Literal && len(taken) <= bucketCount && slices.Contains(taken, plan.Literal) {
-		return []string{plan.Literal}, 1
-	}
+// guesses how often they occur, taking each further byte to halve that.
+func cover(plan *planner.Plan) (set []string, cost float64) {
 	if plan.Op == planner.Literal {
 		return []string{plan.Literal}, 1 / float64(uint64(1)<<min(len(plan.Literal), 32))
 	}
 	for _, kid := range plan.Kids {
-		kidSet, kidCost := cover(kid, taken)
+		kidSet, kidCost := cover(kid)
 		switch {
 		case plan.Op == planner.Or:
 			set = append(set, kidSet...)

@@ -16,8 +16,6 @@ type scan struct {
 	last int
 	// needles is nil where the DFA must read everything.
 	needles *needles
-	// others is nil unless it can rule out lines that have a needle.
-	others *needles
 	// The DFA may read up to limit without asking the needles again.
 	limit             int
 	forward, backward *dfa
@@ -41,9 +39,6 @@ func (s *scan) begin(m *Matcher, text []byte, work *meter) {
 	s.needles = m.needles
 	if s.needles != nil && s.needles.hasKS && planner.FoldShortens(text) {
 		s.needles = nil
-	}
-	if s.needles != nil && m.others != nil && (s.needles.hasKS || !m.others.hasKS || !planner.FoldShortens(text)) {
-		s.others = m.others
 	}
 	if s.needles != nil && !m.literal && m.pattern.Multiline {
 		// A match may start far before its needle, so the needles can only rule the text out.
@@ -120,9 +115,6 @@ func (s *scan) matchEnd(anyMatch bool, work *meter) int {
 				s.needles, s.limit = nil, len(s.text)
 			default:
 				s.from, s.limit = lineAround(s.text, s.from, hit)
-				if !s.hasOther(work) {
-					continue
-				}
 			}
 		}
 		if s.forward == nil {
@@ -134,24 +126,6 @@ func (s *scan) matchEnd(anyMatch bool, work *meter) int {
 		s.from = s.limit + 1
 	}
 	return -1
-}
-
-// hasOther reports whether the line at s.from may have one of the others. If not, it moves on to the next line that has.
-func (s *scan) hasOther(work *meter) bool {
-	if s.others == nil {
-		return true
-	}
-	switch hit := s.others.index(s.text, s.from, work); {
-	case hit == tooManyAlarms:
-		s.others = nil
-	case hit == -1:
-		s.from = s.last + 1
-		return false
-	case hit > s.limit:
-		s.from, _ = lineAround(s.text, s.limit+1, hit)
-		return false
-	}
-	return true
 }
 
 // lineAround returns the line that holds offset at, without its newline. It starts at from or later.
