@@ -100,22 +100,6 @@ func (c *Candidates) Narrowed(other *Candidates, both *Query) (_ *Candidates, ok
 	return c.narrowed(both, other.set.keep), true
 }
 
-func (c *Candidates) NarrowedBy(other *Query, both func() *Query) (_ *Candidates, ok bool) {
-	if c.estimate == 0 {
-		return noCandidates, true
-	}
-	if !c.isWhole {
-		return nil, false
-	}
-	return c.narrowed(both(), func(blocks []uint32) []uint32 {
-		blocks = c.finder.keepAdmitted(blocks, other.root)
-		if len(blocks) == 0 {
-			return blocks
-		}
-		return c.finder.keepAdmitted(blocks, c.finder.refinementOf(other))
-	}), true
-}
-
 func (c *Candidates) narrowed(q *Query, keep func([]uint32) []uint32) *Candidates {
 	sc := c.finder.scratch
 	defer sc.spend()
