@@ -77,7 +77,6 @@ type Scheduler struct {
 	cores int
 	// highPriority counts the requests at high priority. lastHigh has the last of those to begin, and the last of another owner.
 	highPriority int
-	highByOwner  map[uint64]int
 	lastHigh     [2]highPriorityRequest
 	// running holds the turns that have a core.
 	running, waiting []*Turn
@@ -119,7 +118,7 @@ type owner struct {
 
 // New returns a scheduler for so many cores.
 func New(cores int) *Scheduler {
-	s := &Scheduler{cores: cores, stepAside: yieldThread, highByOwner: map[uint64]int{}}
+	s := &Scheduler{cores: cores, stepAside: yieldThread}
 	for i := range s.lanes {
 		s.lanes[i].owners = map[uint64]*owner{}
 	}

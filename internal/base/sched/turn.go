@@ -54,25 +54,13 @@ func (s *Scheduler) Begin(ctx context.Context, job Job) *Turn {
 		t.awaitCore()
 		return t
 	}
-	t.isHighPriority = s.admitHighPriority(job.Owner)
-	if !t.isHighPriority {
-		t.awaitCore()
-	}
-	return t
-}
-
-// admitHighPriority counts a request in, unless its owner has one for each core already, and another owner has lately searched.
-func (s *Scheduler) admitHighPriority(owner uint64) bool {
+	t.isHighPriority = true
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.noteHighPriority(highPriorityRequest{owner, now})
-	if s.highByOwner[owner] >= s.cores && now.Sub(s.lastHigh[1].began) < highPriorityMemory {
-		return false
-	}
 	s.highPriority++
-	s.highByOwner[owner]++
-	return true
+	s.noteHighPriority(highPriorityRequest{job.Owner, now})
+	return t
 }
 
 // Yield is told all the work that the job has done, every 150 µs or so. It waits if the job must give up its core, and returns ctx's error.
@@ -148,10 +136,6 @@ func (t *Turn) leave() {
 	if t.isHighPriority {
 		t.isHighPriority = false
 		t.s.highPriority--
-		t.s.highByOwner[t.job.Owner]--
-		if t.s.highByOwner[t.job.Owner] == 0 {
-			delete(t.s.highByOwner, t.job.Owner)
-		}
 	} else if t.owner != nil {
 		t.s.release(t)
 	}
