@@ -61,13 +61,17 @@ func TestPagesOfForksAndTestsAgreeWithTheModel(t *testing.T) {
 	}
 }
 
-// newWorldOfCopies has forks that only copy better files. One in 20 of those is "rare", and a few are in forks of earlier tiers.
+// newWorldOfCopies has forks that only copy better files. One in 40 of those has both "left" and "right", and a few are in forks of earlier tiers.
 func newWorldOfCopies(t *testing.T, copies int) *world {
 	w := newWorld(t, 1)
 	files, popular, private := map[string]string{}, map[string]string{}, map[string]string{}
 	for i := range copies {
 		path := fmt.Sprint("f", i, ".go")
-		files[path] = fmt.Sprintln([]string{"shared plain", "shared rare", "func shared() {} //"}[min(i%20, 2)], i)
+		sides := []string{"left", "right"}[i%2]
+		if i%40 == 39 {
+			sides = "left right"
+		}
+		files[path] = fmt.Sprintln([]string{"shared", "unshared", "func shared() {} //"}[i%3], sides, i)
 		if i < 20 {
 			popular[path] = files[path]
 		} else if i < 25 {
@@ -90,17 +94,17 @@ func TestAPageOfForksTakesNoWorkForEachCopy(t *testing.T) {
 	t.Parallel()
 	work := func(copies int) uint64 {
 		w := newWorldOfCopies(t, copies)
-		resp := w.search(&wire.SearchRequest{View: w.now("content:/hared.r/ is:fork"), Limit: 5}, member(3))
+		resp := w.search(&wire.SearchRequest{View: w.now("content:/left.*right/ is:fork"), Limit: 5}, member(3))
 		require.Len(t, resp.Hits, 5)
 		return resp.Work.IndexNs
 	}
-	assert.Less(t, work(5000), work(2000)*3/2)
+	assert.Less(t, work(8000), work(3000)*3/2)
 }
 
 func TestPagesOfCopiesAgreeWithTheModel(t *testing.T) {
 	t.Parallel()
 	w := newWorldOfCopies(t, 1200)
-	for _, source := range []string{"shared is:fork", "shared rare is:fork", "/shared|f1/ is:fork", "shared is:fork path:f1"} {
+	for _, source := range []string{"shared is:fork", "left right is:fork", "/shared|f1/ is:fork", "shared is:fork path:f1"} {
 		for _, run := range []scan.Run{member(), member(3), admin} {
 			req := all(w.now(source))
 			req.Limit = 250
