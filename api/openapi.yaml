@@ -359,6 +359,14 @@ paths:
       security: [{admin: []}]
       responses: *permissions
 
+  /api/v1/permissions/shares/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: endShare
+      summary: End one share's lease, and empty its teams
+      security: [{admin: []}]
+      responses: *permissions
+
   /api/v1/permissions/begin:
     post:
       operationId: beginPass
@@ -1314,6 +1322,7 @@ components:
       properties:
         host: {type: string, description: "The code host's URL. If users sign in there, it must be the gateway's --sign-in-url."}
         linked: {type: boolean, description: Users are named by their subjects at the gateway's OIDC provider.}
+        share: {type: string, description: "One of several syncs that divide the host, each with passes and a lease of its own."}
         ttl_seconds: {type: number, minimum: 30, maximum: 604800, default: 3600}
     Pass:
       type: object
@@ -1325,6 +1334,7 @@ components:
       properties:
         host: {type: string}
         issuer: {type: string, description: The provider whose users the permissions are for.}
+        share: {type: string}
         pass: {type: string, description: The newest that has begun.}
         copied_at: {type: string, format: date-time, description: The beginning of the last pass that finished.}
         ttl_seconds: {type: number}
@@ -1335,6 +1345,7 @@ components:
       properties:
         copied: {type: boolean}
         lease: {$ref: "#/components/schemas/Lease"}
+        shares: {type: array, items: {$ref: "#/components/schemas/Lease"}, description: "With these, lease is the one of which the most has passed."}
     Wait:
       type: object
       required: [for]

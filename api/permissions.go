@@ -22,6 +22,8 @@ type PassRequest struct {
 	Host string `json:"host,omitempty"`
 	// Linked says that users are named by their subjects at an OIDC provider, and not by the host's ids.
 	Linked bool `json:"linked,omitzero"`
+	// Share names one of several syncs that divide the host. Each has passes and a lease of its own.
+	Share string `json:"share,omitempty"`
 	// TTLSeconds is how long after this beginning the host's users may read, if the pass finishes.
 	TTLSeconds float64 `json:"ttl_seconds,omitzero"`
 }
@@ -37,6 +39,8 @@ type Lease struct {
 	Host string `json:"host"`
 	// Issuer is the provider whose users they are for.
 	Issuer string `json:"issuer"`
+	// Share is empty for a cluster's only sync.
+	Share string `json:"share,omitempty"`
 	// Pass is the newest that has begun.
 	Pass string `json:"pass"`
 	// CopiedAt is the beginning of the last pass that finished.
@@ -52,6 +56,9 @@ func (l Lease) HasEnded() bool { return l.SecondsLeft <= 0 }
 // String says in one line how the lease stands.
 func (l Lease) String() string {
 	copied := fmt.Sprintf("copied from %s at %s", l.Host, l.CopiedAt.Format(time.RFC3339))
+	if l.Share != "" {
+		copied += " by the share " + l.Share
+	}
 	if l.HasEnded() {
 		return copied + "; the lease has ended, so its users read nothing until 'spur sync --permissions' finishes a pass"
 	}
@@ -61,6 +68,18 @@ func (l Lease) String() string {
 // Permissions is the answer of GET and DELETE /api/v1/permissions.
 type Permissions struct {
 	// Copied says that a sync keeps the roster. Otherwise the admin does, and there is no Lease.
-	Copied bool  `json:"copied"`
-	Lease  Lease `json:"lease,omitzero"`
+	Copied bool `json:"copied"`
+	// With Shares, Lease is the one of them of which the most has passed.
+	Lease  Lease   `json:"lease,omitzero"`
+	Shares []Lease `json:"shares,omitempty"`
+}
+
+// LeaseOf returns that of a share, or with "", of the only sync. If there is none, it has ended.
+func (p *Permissions) LeaseOf(share string) Lease {
+	for _, lease := range append([]Lease{p.Lease}, p.Shares...) {
+		if lease.Share == share {
+			return lease
+		}
+	}
+	return Lease{}
 }

@@ -36,3 +36,8 @@ func (c *Client) Permissions(ctx context.Context) (*api.Permissions, error) {
 func (c *Client) ResetPermissions(ctx context.Context) error {
 	return do[api.Permissions](ctx, c, request{method: http.MethodDelete, path: "permissions", once: true}, nil)
 }
+
+// EndShare ends the lease of one of several syncs, and takes away the rights that it has copied.
+func EndShare(ctx context.Context, c *Client, share string) error {
+	return do[api.Permissions](ctx, c, request{method: http.MethodDelete, path: "permissions/shares/" + share, once: true}, nil)
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/copied"
 )
 
 func accessCommand() *cobra.Command {
@@ -29,11 +30,22 @@ Someone who signs in at the code host is host:ID, by their account's number ther
 Use it before you change to another host or provider, after the host was restored from a backup, or to
 stop copying permissions. It empties the roster, ends the lease, and removes the copied teams' members and every
 reader user:host:ID. If it fails, run it again. 'spur sync --permissions' copies them all
-again, and users then sign in anew. Without a sync, the roster is yours to keep.`,
+again, and users then sign in anew. Without a sync, the roster is yours to keep.
+
+With --share, it only takes away what that one of several syncs has given. Stop that sync first.`,
 		Args: cobra.NoArgs,
 	}
+	share := reset.Flags().String("share", "", "end only the share with this `NAME`")
 	return parent("access", "Explain who can read what, or reset the permissions from the code host", calling(explain, explainAccess),
-		calling(reset, func(cmd *cobra.Command, c *client.Client, _ []string) error { return c.ResetPermissions(cmd.Context()) }))
+		calling(reset, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			if !cmd.Flags().Changed("share") {
+				return c.ResetPermissions(cmd.Context())
+			}
+			if err := copied.CheckShare(*share); err != nil {
+				return err
+			}
+			return client.EndShare(cmd.Context(), c, *share)
+		}))
 }
 
 func explainAccess(cmd *cobra.Command, c *client.Client, args []string) error {
@@ -114,10 +126,36 @@ func barOf(ctx context.Context, c *client.Client, user string, permissions *api.
 		return "they aren't on the roster: their account is disabled, unknown, not linked, or newer than the last pass", err
 	case !isOnRoster:
 		return "they aren't on the roster, the team " + api.RosterTeam, err
+	case len(permissions.Shares) > 0:
+		return barOfShares(ctx, c, user, permissions)
 	case permissions.Copied && permissions.Lease.HasEnded():
 		return "the lease has ended", nil
 	}
 	return "", nil
+}
+
+func barOfShares(ctx context.Context, c *client.Client, user string, permissions *api.Permissions) (string, error) {
+	bar := "no share that has a lease has found their account"
+	for team, err := range c.Teams(ctx) {
+		if err != nil {
+			return "", err
+		}
+		share, _ := copied.SplitTeam(team)
+		hasEnded := permissions.LeaseOf(string(share)).HasEnded()
+		matters := hasEnded && copied.GivesRights(team) || !hasEnded && team == share.Accounts()
+		if share == "" || !matters {
+			continue
+		}
+		switch isIn, err := isMember(ctx, c, user, team); {
+		case err != nil:
+			return "", err
+		case isIn && hasEnded:
+			return fmt.Sprintf("the lease of the share %s has ended, and they are in its team %s", share, team), nil
+		case isIn:
+			bar = ""
+		}
+	}
+	return bar, nil
 }
 
 func isMember(ctx context.Context, c *client.Client, user, name string) (bool, error) {
@@ -136,6 +174,8 @@ var readerMeanings = map[string]string{
 	"team:host/site/admins":       "the host's site admins",
 	"team:host/site/unrestricted": "the host's accounts that aren't restricted",
 	"team:host/site/internal":     "the host's accounts that aren't external",
+	"team:host/site/everyone":     "every account that its share has found",
+	"team:host/user/":             "its owner, a collaborator or a direct member",
 	"team:host/org/":              "the members of the host's organisation with that id",
 	"team:host/owners/":           "the owners of the host's organisation with that id",
 	"team:host/roles/":            "those with a role on all repositories of the host's organisation with that id",
@@ -144,8 +184,12 @@ var readerMeanings = map[string]string{
 }
 
 func describeReader(reader string) string {
+	plain := reader
+	if share, group := copied.SplitTeam(reader); share != "" {
+		plain = "team:" + copied.TeamPrefix + group
+	}
 	for start, meaning := range readerMeanings {
-		if strings.HasPrefix(reader, start) {
+		if strings.HasPrefix(plain, start) {
 			return reader + ": " + meaning
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/copied"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/probes"
 	"github.com/spur-search/spur/internal/base/secret"
@@ -97,6 +98,9 @@ its id. Where no host can be asked, as over ssh, it waits until you trust its so
 	flags.DurationVar(&s.config.Permissions.Every, "permissions-every", api.DefaultPermissionsTTL/passesPerLease,
 		"how often to copy them; by default at most a sixth of --permissions-ttl")
 	flags.DurationVar(&s.config.Permissions.TTL, "permissions-ttl", api.DefaultPermissionsTTL, "how long the host's users may go on reading if copying stops")
+	// It lets several syncs, each with its own token and machine, divide a host, and one that stops locks out only its own people. It is off because
+	// each direct reader then costs a team. Turn it on when one token's rate limit or one machine is too small. See journal/a-million-mirrors.md.
+	flags.StringVar((*string)(&s.config.Permissions.Share), "share", "", "copy only these organisations' permissions, under a lease with this `NAME`, beside other syncs")
 	flags.StringVar(&s.linkProvider, "link-provider", "", "if users sign in with OIDC, the host's `ID` for that provider")
 	s.config.Refs.AddFlags(flags)
 	gitpush.AddHistoryFlag(flags, &s.config.History)
@@ -195,10 +199,12 @@ func (s *syncFlags) run(cmd *cobra.Command, c *client.Client, sources []string) 
 func (s *syncFlags) openPermissions(flags *pflag.FlagSet) (err error) {
 	p := &s.config.Permissions
 	switch {
-	case !s.permissions && slices.ContainsFunc([]string{"permissions-every", "permissions-ttl", "link-provider"}, flags.Changed):
-		return errors.New("--permissions-every, --permissions-ttl and --link-provider need --permissions")
+	case !s.permissions && slices.ContainsFunc([]string{"permissions-every", "permissions-ttl", "link-provider", "share"}, flags.Changed):
+		return errors.New("--permissions-every, --permissions-ttl, --share and --link-provider need --permissions")
 	case !s.permissions:
 		return nil
+	case flags.Changed("share") && copied.CheckShare(string(p.Share)) != nil:
+		return copied.CheckShare(string(p.Share))
 	case p.TTL < api.MinPermissionsTTL || p.TTL > api.MaxPermissionsTTL || p.Every <= 0:
 		return fmt.Errorf("--permissions-ttl must be from %s to %s, and --permissions-every above 0", api.MinPermissionsTTL, api.MaxPermissionsTTL)
 	case !flags.Changed("permissions-every"):

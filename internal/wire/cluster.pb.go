@@ -2315,7 +2315,10 @@ type LeaseStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Permissions *Permissions           `protobuf:"bytes,1,opt,name=permissions,proto3" json:"permissions,omitempty"`
 	// Zero once it has ended.
-	LeftMs        int64 `protobuf:"varint,2,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	LeftMs int64 `protobuf:"varint,2,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	// With shares, it describes the one of whose lease the most has passed, and lists all.
+	Share         string         `protobuf:"bytes,730,opt,name=share,proto3" json:"share,omitempty"`
+	Shares        []*LeaseStatus `protobuf:"bytes,731,rep,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2362,6 +2365,20 @@ func (x *LeaseStatus) GetLeftMs() int64 {
 		return x.LeftMs
 	}
 	return 0
+}
+
+func (x *LeaseStatus) GetShare() string {
+	if x != nil {
+		return x.Share
+	}
+	return ""
+}
+
+func (x *LeaseStatus) GetShares() []*LeaseStatus {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
 }
 
 type ListSyncsRequest struct {
@@ -5764,10 +5781,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05stale\x18\x01 \x01(\v2\t.spur.LagR\x05stale\x12#\n" +
 	"\rfailing_syncs\x18\x02 \x01(\rR\ffailingSyncs\x12,\n" +
 	"\btroubled\x18\x03 \x03(\v2\x10.spur.SyncStatusR\btroubled\x12'\n" +
-	"\x05lease\x18\x04 \x01(\v2\x11.spur.LeaseStatusR\x05lease\"[\n" +
+	"\x05lease\x18\x04 \x01(\v2\x11.spur.LeaseStatusR\x05lease\"\x9e\x01\n" +
 	"\vLeaseStatus\x123\n" +
 	"\vpermissions\x18\x01 \x01(\v2\x11.spur.PermissionsR\vpermissions\x12\x17\n" +
-	"\aleft_ms\x18\x02 \x01(\x03R\x06leftMs\"(\n" +
+	"\aleft_ms\x18\x02 \x01(\x03R\x06leftMs\x12\x15\n" +
+	"\x05share\x18\xda\x05 \x01(\tR\x05share\x12*\n" +
+	"\x06shares\x18\xdb\x05 \x03(\v2\x11.spur.LeaseStatusR\x06shares\"(\n" +
 	"\x10ListSyncsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"O\n" +
 	"\x11ListSyncsResponse\x12&\n" +
@@ -6274,128 +6293,129 @@ var file_cluster_proto_depIdxs = []int32{
 	24,  // 31: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
 	26,  // 32: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
 	87,  // 33: spur.LeaseStatus.permissions:type_name -> spur.Permissions
-	24,  // 34: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	88,  // 35: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	89,  // 36: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	90,  // 37: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	5,   // 38: spur.ListWatchesRequest.credentials:type_name -> spur.Credentials
-	91,  // 39: spur.ListWatchesResponse.watches:type_name -> spur.Watch
-	40,  // 40: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	80,  // 41: spur.Map.cluster:type_name -> spur.Cluster
-	92,  // 42: spur.Map.nodes:type_name -> spur.Node
-	93,  // 43: spur.Map.placements:type_name -> spur.Placement
-	94,  // 44: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	95,  // 45: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	96,  // 46: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	85,  // 47: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	97,  // 48: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	95,  // 49: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	96,  // 50: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	92,  // 51: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
-	52,  // 52: spur.AccessPage.history:type_name -> spur.PastWord
-	98,  // 53: spur.Updates.list:type_name -> spur.Update
-	57,  // 54: spur.Reports.list:type_name -> spur.NodeReport
-	99,  // 55: spur.Reports.release:type_name -> spur.Release
-	92,  // 56: spur.NodeReport.node:type_name -> spur.Node
-	58,  // 57: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	75,  // 58: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	94,  // 59: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	59,  // 60: spur.ReplicaReport.holdings:type_name -> spur.Holdings
-	76,  // 61: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
-	80,  // 62: spur.Assignment.cluster:type_name -> spur.Cluster
-	83,  // 63: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	77,  // 64: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	80,  // 65: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	12,  // 66: spur.ClusterStatus.lag:type_name -> spur.Lag
-	25,  // 67: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	69,  // 68: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 69: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	78,  // 70: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	79,  // 71: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	68,  // 72: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	99,  // 73: spur.CatalogHealth.release:type_name -> spur.Release
-	68,  // 74: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	99,  // 75: spur.EtcdMember.release:type_name -> spur.Release
-	92,  // 76: spur.NodeStatus.node:type_name -> spur.Node
-	23,  // 77: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	23,  // 78: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 79: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	99,  // 80: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	9,   // 81: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	15,  // 82: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	17,  // 83: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	19,  // 84: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	21,  // 85: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	29,  // 86: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	33,  // 87: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	31,  // 88: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	27,  // 89: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	35,  // 90: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	37,  // 91: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
-	6,   // 92: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	39,  // 93: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	43,  // 94: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	47,  // 95: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	50,  // 96: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	53,  // 97: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	4,   // 98: spur.Catalog.Health:input_type -> spur.Empty
-	100, // 99: spur.Catalog.Submit:input_type -> spur.Command
-	39,  // 100: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 101: spur.Catalog.Pin:input_type -> spur.PinRequest
-	55,  // 102: spur.Catalog.Report:input_type -> spur.Reports
-	4,   // 103: spur.Catalog.Status:input_type -> spur.Empty
-	64,  // 104: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	45,  // 105: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	46,  // 106: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	49,  // 107: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	4,   // 108: spur.Catalog.MoveLog:input_type -> spur.Empty
-	100, // 109: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	4,   // 110: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	45,  // 111: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	42,  // 112: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	39,  // 113: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	61,  // 114: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	101, // 115: spur.Trees.ReadRun:input_type -> spur.Run
-	11,  // 116: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	16,  // 117: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	18,  // 118: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	20,  // 119: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	22,  // 120: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	30,  // 121: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	34,  // 122: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	32,  // 123: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	28,  // 124: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	36,  // 125: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	38,  // 126: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
-	7,   // 127: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	4,   // 128: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	44,  // 129: spur.Catalog.GetMap:output_type -> spur.Map
-	48,  // 130: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	51,  // 131: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	54,  // 132: spur.Catalog.Follow:output_type -> spur.Updates
-	66,  // 133: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	102, // 134: spur.Catalog.Submit:output_type -> spur.Result
-	41,  // 135: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	4,   // 136: spur.Catalog.Pin:output_type -> spur.Empty
-	56,  // 137: spur.Catalog.Report:output_type -> spur.Feeders
-	63,  // 138: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	65,  // 139: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	103, // 140: spur.Catalog.RepairTree:output_type -> spur.Commit
-	46,  // 141: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	4,   // 142: spur.Catalog.FindObject:output_type -> spur.Empty
-	67,  // 143: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	102, // 144: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	63,  // 145: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	103, // 146: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	4,   // 147: spur.Catalog.RelayPin:output_type -> spur.Empty
-	41,  // 148: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	62,  // 149: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	3,   // 150: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	116, // [116:151] is the sub-list for method output_type
-	81,  // [81:116] is the sub-list for method input_type
-	81,  // [81:81] is the sub-list for extension type_name
-	81,  // [81:81] is the sub-list for extension extendee
-	0,   // [0:81] is the sub-list for field type_name
+	26,  // 34: spur.LeaseStatus.shares:type_name -> spur.LeaseStatus
+	24,  // 35: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
+	88,  // 36: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	89,  // 37: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	90,  // 38: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	5,   // 39: spur.ListWatchesRequest.credentials:type_name -> spur.Credentials
+	91,  // 40: spur.ListWatchesResponse.watches:type_name -> spur.Watch
+	40,  // 41: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	80,  // 42: spur.Map.cluster:type_name -> spur.Cluster
+	92,  // 43: spur.Map.nodes:type_name -> spur.Node
+	93,  // 44: spur.Map.placements:type_name -> spur.Placement
+	94,  // 45: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	95,  // 46: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	96,  // 47: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	85,  // 48: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	97,  // 49: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	95,  // 50: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	96,  // 51: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	92,  // 52: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
+	52,  // 53: spur.AccessPage.history:type_name -> spur.PastWord
+	98,  // 54: spur.Updates.list:type_name -> spur.Update
+	57,  // 55: spur.Reports.list:type_name -> spur.NodeReport
+	99,  // 56: spur.Reports.release:type_name -> spur.Release
+	92,  // 57: spur.NodeReport.node:type_name -> spur.Node
+	58,  // 58: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	75,  // 59: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	94,  // 60: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	59,  // 61: spur.ReplicaReport.holdings:type_name -> spur.Holdings
+	76,  // 62: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
+	80,  // 63: spur.Assignment.cluster:type_name -> spur.Cluster
+	83,  // 64: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	77,  // 65: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	80,  // 66: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	12,  // 67: spur.ClusterStatus.lag:type_name -> spur.Lag
+	25,  // 68: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	69,  // 69: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 70: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	78,  // 71: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	79,  // 72: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	68,  // 73: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	99,  // 74: spur.CatalogHealth.release:type_name -> spur.Release
+	68,  // 75: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	99,  // 76: spur.EtcdMember.release:type_name -> spur.Release
+	92,  // 77: spur.NodeStatus.node:type_name -> spur.Node
+	23,  // 78: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	23,  // 79: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 80: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	99,  // 81: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	9,   // 82: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	15,  // 83: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	17,  // 84: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	19,  // 85: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	21,  // 86: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	29,  // 87: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	33,  // 88: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	31,  // 89: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	27,  // 90: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	35,  // 91: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	37,  // 92: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
+	6,   // 93: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	39,  // 94: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	43,  // 95: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	47,  // 96: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	50,  // 97: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	53,  // 98: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	4,   // 99: spur.Catalog.Health:input_type -> spur.Empty
+	100, // 100: spur.Catalog.Submit:input_type -> spur.Command
+	39,  // 101: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 102: spur.Catalog.Pin:input_type -> spur.PinRequest
+	55,  // 103: spur.Catalog.Report:input_type -> spur.Reports
+	4,   // 104: spur.Catalog.Status:input_type -> spur.Empty
+	64,  // 105: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	45,  // 106: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	46,  // 107: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	49,  // 108: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	4,   // 109: spur.Catalog.MoveLog:input_type -> spur.Empty
+	100, // 110: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	4,   // 111: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	45,  // 112: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	42,  // 113: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	39,  // 114: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	61,  // 115: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	101, // 116: spur.Trees.ReadRun:input_type -> spur.Run
+	11,  // 117: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	16,  // 118: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	18,  // 119: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	20,  // 120: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	22,  // 121: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	30,  // 122: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	34,  // 123: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	32,  // 124: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	28,  // 125: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	36,  // 126: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	38,  // 127: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
+	7,   // 128: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	4,   // 129: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	44,  // 130: spur.Catalog.GetMap:output_type -> spur.Map
+	48,  // 131: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	51,  // 132: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	54,  // 133: spur.Catalog.Follow:output_type -> spur.Updates
+	66,  // 134: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	102, // 135: spur.Catalog.Submit:output_type -> spur.Result
+	41,  // 136: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	4,   // 137: spur.Catalog.Pin:output_type -> spur.Empty
+	56,  // 138: spur.Catalog.Report:output_type -> spur.Feeders
+	63,  // 139: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	65,  // 140: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	103, // 141: spur.Catalog.RepairTree:output_type -> spur.Commit
+	46,  // 142: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	4,   // 143: spur.Catalog.FindObject:output_type -> spur.Empty
+	67,  // 144: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	102, // 145: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	63,  // 146: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	103, // 147: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	4,   // 148: spur.Catalog.RelayPin:output_type -> spur.Empty
+	41,  // 149: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	62,  // 150: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	3,   // 151: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	117, // [117:152] is the sub-list for method output_type
+	82,  // [82:117] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

@@ -29,8 +29,10 @@ type BeginPass struct {
 	// The code host's URL. It and issuer may be empty, and must otherwise be those of earlier passes.
 	Host string `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	// The URL of the provider whose ids name the users.
-	Issuer        string `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
-	TtlMs         int64  `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Issuer string `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	TtlMs  int64  `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// From format 7: the share whose pass it is. It then ends only that share's earlier pass.
+	Share         string `protobuf:"bytes,4,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,13 @@ func (x *BeginPass) GetTtlMs() int64 {
 	return 0
 }
 
+func (x *BeginPass) GetShare() string {
+	if x != nil {
+		return x.Share
+	}
+	return ""
+}
+
 // FinishPass makes the pass that Command.pass names the lease.
 type FinishPass struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -125,7 +134,9 @@ func (*FinishPass) Descriptor() ([]byte, []int) {
 
 // ResetPermissions ends the lease, empties the roster, and ends the tokens of all the host's users.
 type ResetPermissions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From format 7: if it is set, the command only ends that share's lease and pass.
+	Share         string `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +171,13 @@ func (*ResetPermissions) Descriptor() ([]byte, []int) {
 	return file_permissions_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *ResetPermissions) GetShare() string {
+	if x != nil {
+		return x.Share
+	}
+	return ""
+}
+
 // Permissions is the catalog's record of the passes.
 type Permissions struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -168,7 +186,9 @@ type Permissions struct {
 	// Only this pass may write.
 	Newest *Pass `protobuf:"bytes,3,opt,name=newest,proto3" json:"newest,omitempty"`
 	// The last that finished, or until one has, the first.
-	Lease         *Pass `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	Lease *Pass `protobuf:"bytes,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	// From format 7: if there are any, they take the place of newest and lease.
+	Shares        []*Share `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +251,74 @@ func (x *Permissions) GetLease() *Pass {
 	return nil
 }
 
+func (x *Permissions) GetShares() []*Share {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+// Share is one of several syncs that divide a host. Its passes are as in Permissions.
+type Share struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Newest        *Pass                  `protobuf:"bytes,2,opt,name=newest,proto3" json:"newest,omitempty"`
+	Lease         *Pass                  `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Share) Reset() {
+	*x = Share{}
+	mi := &file_permissions_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Share) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Share) ProtoMessage() {}
+
+func (x *Share) ProtoReflect() protoreflect.Message {
+	mi := &file_permissions_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Share.ProtoReflect.Descriptor instead.
+func (*Share) Descriptor() ([]byte, []int) {
+	return file_permissions_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Share) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Share) GetNewest() *Pass {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+func (x *Share) GetLease() *Pass {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
 type Pass struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of its BeginPass.
@@ -245,7 +333,7 @@ type Pass struct {
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_permissions_proto_msgTypes[4]
+	mi := &file_permissions_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +345,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_permissions_proto_msgTypes[4]
+	mi := &file_permissions_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +358,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_permissions_proto_rawDescGZIP(), []int{4}
+	return file_permissions_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pass) GetNumber() uint64 {
@@ -305,20 +393,29 @@ var File_permissions_proto protoreflect.FileDescriptor
 
 const file_permissions_proto_rawDesc = "" +
 	"\n" +
-	"\x11permissions.proto\x12\x04spur\"N\n" +
+	"\x11permissions.proto\x12\x04spur\"d\n" +
 	"\tBeginPass\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x15\n" +
-	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\"\f\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12\x14\n" +
+	"\x05share\x18\x04 \x01(\tR\x05share\"\f\n" +
 	"\n" +
-	"FinishPass\"\x12\n" +
-	"\x10ResetPermissions\"\x7f\n" +
+	"FinishPass\"(\n" +
+	"\x10ResetPermissions\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\tR\x05share\"\xa4\x01\n" +
 	"\vPermissions\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\"\n" +
 	"\x06newest\x18\x03 \x01(\v2\n" +
 	".spur.PassR\x06newest\x12 \n" +
 	"\x05lease\x18\x04 \x01(\v2\n" +
+	".spur.PassR\x05lease\x12#\n" +
+	"\x06shares\x18\x05 \x03(\v2\v.spur.ShareR\x06shares\"a\n" +
+	"\x05Share\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
+	"\x06newest\x18\x02 \x01(\v2\n" +
+	".spur.PassR\x06newest\x12 \n" +
+	"\x05lease\x18\x03 \x01(\v2\n" +
 	".spur.PassR\x05lease\"r\n" +
 	"\x04Pass\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
@@ -339,22 +436,26 @@ func file_permissions_proto_rawDescGZIP() []byte {
 	return file_permissions_proto_rawDescData
 }
 
-var file_permissions_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_permissions_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_permissions_proto_goTypes = []any{
 	(*BeginPass)(nil),        // 0: spur.BeginPass
 	(*FinishPass)(nil),       // 1: spur.FinishPass
 	(*ResetPermissions)(nil), // 2: spur.ResetPermissions
 	(*Permissions)(nil),      // 3: spur.Permissions
-	(*Pass)(nil),             // 4: spur.Pass
+	(*Share)(nil),            // 4: spur.Share
+	(*Pass)(nil),             // 5: spur.Pass
 }
 var file_permissions_proto_depIdxs = []int32{
-	4, // 0: spur.Permissions.newest:type_name -> spur.Pass
-	4, // 1: spur.Permissions.lease:type_name -> spur.Pass
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: spur.Permissions.newest:type_name -> spur.Pass
+	5, // 1: spur.Permissions.lease:type_name -> spur.Pass
+	4, // 2: spur.Permissions.shares:type_name -> spur.Share
+	5, // 3: spur.Share.newest:type_name -> spur.Pass
+	5, // 4: spur.Share.lease:type_name -> spur.Pass
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_permissions_proto_init() }
@@ -368,7 +469,7 @@ func file_permissions_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_permissions_proto_rawDesc), len(file_permissions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

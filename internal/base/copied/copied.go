@@ -12,7 +12,10 @@ import (
 // TeamPrefix makes a team's name of that of one of the host's groups.
 const TeamPrefix = "host/"
 
-var teams = regexp.MustCompile(`^` + TeamPrefix + `(accounts|site/(admins|unrestricted|internal|absent)|(org|owners|roles|internal|team|group|earlier)/\d+)$`)
+// groups are those of any sync. A share also has a team for each direct reader, and one that reads in the roster's place.
+const groups = `accounts|site/(admins|unrestricted|internal|absent)|(org|owners|roles|internal|team|group|earlier)/\d+`
+
+var teams = regexp.MustCompile(`^(` + TeamPrefix + `(` + groups + `)|` + sharePrefix + sharePattern + `/(` + groups + `|user/\d+|site/everyone))$`)
 
 // IsTeam reports a team that is the sync's. Any other is the admin's, even of an owner called host.
 func IsTeam(name string) bool { return teams.MatchString(name) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/copied"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/wire"
@@ -46,7 +47,10 @@ func (s *Server) beginPass(c *call) error {
 	if err := cmp.Or(limits.CheckSource(req.Host), err); err != nil {
 		return err
 	}
-	begin := &wire.BeginPass{Host: auth.PlainURL(req.Host), Issuer: issuer, TtlMs: int64(1000 * seconds)}
+	if err := copied.CheckShare(req.Share); err != nil && req.Share != "" {
+		return err
+	}
+	begin := &wire.BeginPass{Share: req.Share, Host: auth.PlainURL(req.Host), Issuer: issuer, TtlMs: int64(1000 * seconds)}
 	result, err := s.writer.write(c, &wire.Command{Kind: &wire.Command_BeginPass{BeginPass: begin}})
 	if err != nil {
 		return err
@@ -83,17 +87,21 @@ func (s *Server) getPermissions(c *call) error {
 		return err
 	}
 	lease := status.Mirrors.GetLease()
-	return c.answer(api.Permissions{Copied: lease != nil, Lease: describeLease(lease)})
+	answer := api.Permissions{Copied: lease != nil, Lease: describeLease(lease)}
+	for _, share := range lease.GetShares() {
+		answer.Shares = append(answer.Shares, describeLease(share))
+	}
+	return c.answer(answer)
 }
 
 func describeLease(status *wire.LeaseStatus) api.Lease {
 	if status == nil {
 		return api.Lease{}
 	}
-	copied := status.Permissions
+	known := status.Permissions
 	return api.Lease{
-		Host: copied.Host, Issuer: copied.Issuer, Pass: formatVersion(copied.Newest.Number), CopiedAt: fromMillis(copied.Lease.BeganMs),
-		TTLSeconds: float64(copied.Lease.TtlMs) / 1000, SecondsLeft: float64(status.LeftMs) / 1000,
+		Host: known.Host, Issuer: known.Issuer, Share: status.Share, Pass: formatVersion(known.Newest.Number), CopiedAt: fromMillis(known.Lease.BeganMs),
+		TTLSeconds: float64(known.Lease.TtlMs) / 1000, SecondsLeft: float64(status.LeftMs) / 1000,
 	}
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -26,7 +27,7 @@ func (s *Server) resetPermissions(c *call) error {
 		return err
 	}
 	c.endTurn()
-	if err := s.emptyCopiedTeams(c); err != nil {
+	if err := s.emptyTeams(c, copied.IsTeam); err != nil {
 		return err
 	}
 	if err := s.dropCopiedReaders(c); err != nil {
@@ -38,7 +39,31 @@ func (s *Server) resetPermissions(c *call) error {
 	return c.answer(api.Permissions{})
 }
 
-func (s *Server) emptyCopiedTeams(c *call) error {
+// endShare takes away all that one of several syncs has given. Its empty teams stay among readers, until a pass that lists those repositories.
+func (s *Server) endShare(c *call) error {
+	name := c.r.PathValue("name")
+	if err := copied.CheckShare(name); err != nil {
+		return err
+	}
+	_, unknown := s.writer.write(c, &wire.Command{Kind: &wire.Command_ResetPermissions{ResetPermissions: &wire.ResetPermissions{Share: name}}})
+	if unknown != nil && !api.HasCode(unknown, api.CodeNotFound) {
+		return unknown
+	}
+	c.endTurn()
+	err := s.emptyTeams(c, func(team string) bool {
+		isOwn := copied.IsTeam(team) && copied.ShareOf(team) == copied.Share(name)
+		if isOwn {
+			unknown = nil // An earlier call has ended its lease, and may have failed afterwards.
+		}
+		return isOwn
+	})
+	if err := cmp.Or(err, unknown); err != nil {
+		return err
+	}
+	return s.getPermissions(c)
+}
+
+func (s *Server) emptyTeams(c *call, isMeant func(team string) bool) error {
 	req := &wire.ListTeamsRequest{After: copied.TeamPrefix}
 	for {
 		ctx, cancel := c.briefly()
@@ -49,7 +74,7 @@ func (s *Server) emptyCopiedTeams(c *call) error {
 		}
 		var commands []*wire.Command
 		for _, name := range page.Names {
-			if copied.IsTeam(name) {
+			if isMeant(name) {
 				commands = append(commands, &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: name}}})
 			}
 		}

@@ -62,6 +62,7 @@ func (s *Server) routes() []route {
 		{"PUT /api/v1/waits/{name...}", pushers, brief, s.putWait},
 		{"GET /api/v1/permissions", adminReader, brief, s.getPermissions},
 		{"DELETE /api/v1/permissions", adminToken, brief, s.resetPermissions},
+		{"DELETE /api/v1/permissions/shares/{name}", adminToken, brief, s.endShare},
 		{"POST /api/v1/permissions/begin", adminToken, brief, s.beginPass},
 		{"POST /api/v1/permissions/finish", adminToken, brief, s.finishPass},
 		{"GET /api/v1/teams", adminReader, listing, s.listTeams},

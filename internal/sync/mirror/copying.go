@@ -59,8 +59,8 @@ func (c *copying) revoke(ctx context.Context) error {
 		return c.changeTeam(ctx, team, api.TeamPatch{Remove: c.rights.leaving(team, c.teams[team])})
 	}
 	// No list shows sessions. So if the pass ends early, only this note tells the next one whose to delete.
-	notNoted := c.changeTeam(ctx, absentTeam, api.TeamPatch{Add: c.rights.leaving(api.RosterTeam, c.teams[api.RosterTeam])})
-	notRemoved := errors.Join(notNoted, leave(api.RosterTeam), forAll(groupTeams(c.teams), leave))
+	notNoted := c.changeTeam(ctx, c.rights.absentTeam(), api.TeamPatch{Add: c.rights.leaving(api.RosterTeam, c.teams[api.RosterTeam])})
+	notRemoved := errors.Join(notNoted, forAll(c.rights.rosters(), leave), forAll(c.rights.groupTeams(c.teams), leave))
 	if errors.Is(notRemoved, errSuperseded) {
 		return errSuperseded
 	}
@@ -71,11 +71,6 @@ func (c *copying) revoke(ctx context.Context) error {
 	c.rights.doubtVanished(c.repos, c.maxDelete)
 	notDropped := c.changeRepos(ctx, func(repo *api.Repo) (bool, error) { return c.apply(ctx, repo, revoking) })
 	return errors.Join(notRemoved, notDropped, c.endAbsentUsers(ctx))
-}
-
-// groupTeams returns the names of the teams that stand for the host's groups.
-func groupTeams(teams map[string][]string) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(teams)), func(team string) bool { return team == api.RosterTeam || team == absentTeam })
 }
 
 // forAll does several at a time, and returns the first error.
@@ -96,26 +91,38 @@ func fenced(err error) error {
 	return err
 }
 
-func (c *copying) readTeams(ctx context.Context) error {
+func (c *copying) readTeams(ctx context.Context) (err error) {
+	c.teams, err = c.readTeamsIf(ctx, func(team string) bool { return !c.rights.IsOthers(team) })
+	if err != nil || c.rights.Share == "" || !c.rights.knowsOnlyGrantees {
+		return err
+	}
+	// A share adds a newcomer to its own accounts before the roster. So this later reading has all whom another has put there.
+	others, err := c.readTeamsIf(ctx, func(team string) bool { return c.rights.IsOthers(team) && isOfKind(team, copied.AccountsGroup) })
+	c.rights.othersAccounts = sortedSet(slices.Concat(slices.Collect(maps.Values(others))...))
+	return err
+}
+
+// readTeamsIf returns the sorted members of some copied teams.
+func (c *copying) readTeamsIf(ctx context.Context, isWanted func(team string) bool) (map[string][]string, error) {
 	var names []string
 	for name, err := range c.server.Teams(ctx) {
 		if err != nil {
-			return fmt.Errorf("can't list the server's teams: %w", err)
+			return nil, fmt.Errorf("can't list the server's teams: %w", err)
 		}
-		if copied.IsTeam(name) {
+		if copied.IsTeam(name) && isWanted(name) {
 			names = append(names, name)
 		}
 	}
 	var mu sync.Mutex
-	c.teams = map[string][]string{}
-	return forAll(names, func(name string) error {
+	teams := map[string][]string{}
+	return teams, forAll(names, func(name string) error {
 		team, err := c.server.Team(ctx, name)
 		if err != nil {
 			return fmt.Errorf("can't read the team %s: %w", name, err)
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		c.teams[name] = sortedSet(team.Members)
+		teams[name] = sortedSet(team.Members)
 		return nil
 	})
 }
@@ -150,7 +157,7 @@ func (c *copying) readRepos(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("can't list the server's repositories: %w", err)
 		}
-		if _, isListed := c.rights.of(&repo); isListed || slices.ContainsFunc(repo.Readers, copied.IsReader) {
+		if _, isListed := c.rights.of(&repo); isListed || slices.ContainsFunc(repo.Readers, c.rights.OwnsReader) {
 			repos = append(repos, repo)
 		}
 	}
@@ -196,7 +203,7 @@ func (c *copying) changeRepos(ctx context.Context, change func(*api.Repo) (hasWr
 			return err
 		}
 		now, err := c.server.Permissions(ctx)
-		if err != nil || now.Lease.Pass != c.server.Pass() {
+		if err != nil || now.LeaseOf(string(c.rights.Share)).Pass != c.server.Pass() {
 			return cmp.Or(err, errSuperseded)
 		}
 	}
@@ -229,6 +236,9 @@ func (c *copying) setReaders(ctx context.Context, repo *api.Repo, readers []stri
 		return fmt.Errorf("can't change the readers of %s: %w", repo.Name, err)
 	}
 	c.changes.Add(1)
+	if slices.ContainsFunc(without(repo.Readers, sortedSet(readers)), c.rights.IsOthers) {
+		c.log.Warn("loses another share's readers; if this recurs, two shares have its organisation", "repo", repo.Name)
+	}
 	if repo.Origin.HostID == "" {
 		c.log.Warn("loses its readers from the code host, which doesn't list it; grant it to a team of your own", "repo", repo.Name,
 			"readers", without(repo.Readers, sortedSet(readers)))
@@ -247,12 +257,12 @@ func (c *copying) endAbsentUsers(ctx context.Context) error {
 			known = append(known, token.User)
 		}
 	}
-	before := c.teams[absentTeam]
+	before := c.teams[c.rights.absentTeam()]
 	absent, gone := c.rights.absences(known, before)
 	err := forAll(gone, func(user string) error { return c.server.RevokeTokens(ctx, api.RevokeRequest{User: user}) })
 	if err != nil {
 		return fmt.Errorf("can't revoke the tokens of an account that has gone: %w", fenced(err))
 	}
 	unnoted := without(without(absent, before), c.teams[api.RosterTeam])
-	return c.changeTeam(ctx, absentTeam, api.TeamPatch{Add: unnoted, Remove: without(before, absent)})
+	return c.changeTeam(ctx, c.rights.absentTeam(), api.TeamPatch{Add: unnoted, Remove: without(before, absent)})
 }

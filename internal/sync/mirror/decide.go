@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/copied"
 	"github.com/spur-search/spur/internal/sync/forge"
 	"github.com/spur-search/spur/internal/sync/git"
 	"github.com/spur-search/spur/internal/sync/gitpush"
@@ -39,8 +40,9 @@ type facts struct {
 	// settings stands for the flags that change what is mirrored of a repository.
 	settings string
 
-	// copiesReaders is --permissions. rights is the host's word on readers, which only revoking and granting have.
+	// copiesReaders is --permissions, and share --share. rights is the host's word on readers, which only revoking and granting have.
 	copiesReaders bool
+	share         copied.Share
 	rights        *rights
 	// surveyed is checks.audiences.
 	surveyed map[string]audience

@@ -71,9 +71,6 @@ type granter struct {
 	unfinished bool
 }
 
-// earlierTeam has those who read a frozen repository.
-func earlierTeam(hostID string) string { return earlierPrefix + hostID }
-
 // lackedBy returns the readers that a repository is to get.
 func (g *granter) lackedBy(repo *api.Repo) []string {
 	_, next := decide(g.factsOf(repo), granting)
@@ -161,11 +158,14 @@ func (g *granter) grant(ctx context.Context) error {
 		}
 	}
 	oldest := g.oldestFetches()
-	failures = errors.Join(failures, forAll(groupTeams(g.rights.teams), func(team string) error {
+	failures = errors.Join(failures, forAll(g.rights.groupTeams(g.rights.teams), func(team string) error {
 		return g.join(ctx, team, g.rights.joining(team, g.teams[team]), oldest)
 	}))
 	failures = errors.Join(failures, g.giveReaders(ctx))
-	return errors.Join(failures, g.join(ctx, api.RosterTeam, g.completeNewcomers(), oldest))
+	for _, roster := range g.rights.rosters() {
+		failures = errors.Join(failures, g.join(ctx, roster, g.completeNewcomers(roster), oldest))
+	}
+	return failures
 }
 
 // toFreeze returns the next of some failing repositories that keep a team from growing.
@@ -231,7 +231,7 @@ func (g *granter) giveReaders(ctx context.Context) error {
 
 // freeze replaces a repository's growing teams with their present members.
 func (g *granter) freeze(ctx context.Context, repo *api.Repo) error {
-	growing, earlier := g.growing(), earlierTeam(repo.Origin.HostID)
+	growing, earlier := g.growing(), g.rights.earlierTeam(repo.Origin.HostID)
 	var kept, members []string
 	for _, reader := range repo.Readers {
 		team := strings.TrimPrefix(reader, "team:")
@@ -261,8 +261,8 @@ func (g *granter) noteIncomplete(readers ...string) {
 }
 
 // completeNewcomers returns the new accounts that have all their rights.
-func (g *granter) completeNewcomers() []string {
-	users := g.rights.joining(api.RosterTeam, g.teams[api.RosterTeam])
+func (g *granter) completeNewcomers(roster string) []string {
+	users := g.rights.joining(roster, g.teams[roster])
 	for reader := range g.incomplete {
 		if team, isTeam := strings.CutPrefix(reader, "team:"); isTeam {
 			users = without(users, g.rights.teams[team])

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/copied"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/sync/forge"
@@ -32,7 +33,7 @@ const (
 	runningFetchWait = 30 * time.Second
 	// passesPerLease is the least that leaves time for one to fail.
 	passesPerLease = 3
-	// permissionsSync is the name under which a failure is reported to the server.
+	// permissionsSync begins Permissions.reportName.
 	permissionsSync = "permissions"
 	// failedSuffix ends the name of the file that lists the parts which the last survey couldn't read, one on each line.
 	failedSuffix = ".failed"
@@ -44,6 +45,13 @@ type Permissions struct {
 	Host *forge.Host
 	// Every is the time from one pass to the next, and TTL how long the host's users may read after the last one began.
 	Every, TTL time.Duration
+	// Share is empty unless other syncs copy the host's other organisations.
+	Share copied.Share
+}
+
+// reportName is that under which a failure is reported to the server.
+func (p Permissions) reportName() string {
+	return strings.TrimSuffix(permissionsSync+"-"+string(p.Share), "-")
 }
 
 // errSuperseded says that the server has refused a write of a pass, since a later one has begun.
@@ -116,7 +124,11 @@ func (k *copier) keepCopying(ctx context.Context) {
 // hasRival reports whether another sync may have begun the server's newest pass.
 func (k *copier) hasRival(ctx context.Context) bool {
 	now, err := k.config.Client.Permissions(ctx)
-	return err != nil || now.Copied && now.Lease.Pass != k.lastPass
+	if err != nil {
+		return true
+	}
+	newest := now.LeaseOf(string(k.config.Permissions.Share)).Pass
+	return newest != "" && newest != k.lastPass
 }
 
 // askForCopy brings the next pass of permissions forward.
@@ -141,7 +153,7 @@ func (k *copier) watchLease(ctx context.Context) {
 		return
 	}
 	now, err := k.config.Client.Permissions(ctx)
-	if err == nil && now.Lease.HasEnded() && k.hasRenewed.Swap(false) {
+	if err == nil && now.LeaseOf(string(k.config.Permissions.Share)).HasEnded() && k.hasRenewed.Swap(false) {
 		k.askForCopy()
 	}
 }
@@ -158,7 +170,7 @@ func (k *copier) copyPermissions(ctx context.Context) error {
 	k.hasRenewed.Store(isRenewed)
 	switch {
 	case err == nil:
-		_ = k.config.Client.RetireSync(ctx, permissionsSync) // Usually there is no failure to take back.
+		_ = k.config.Client.RetireSync(ctx, p.reportName()) // Usually there is no failure to take back.
 		return nil
 	case isRenewed:
 		k.mirror.fail("some permissions aren't copied; the rest are, and the lease is renewed", err)
@@ -167,7 +179,7 @@ func (k *copier) copyPermissions(ctx context.Context) error {
 	}
 	if !errors.Is(err, errSuperseded) {
 		report := api.SyncReport{Source: "permissions of " + p.Host.String(), Error: brief(err), StaleAfterSeconds: p.TTL.Seconds()}
-		_ = k.config.Client.ReportSync(ctx, permissionsSync, report) // If the server is down, the failure says so.
+		_ = k.config.Client.ReportSync(ctx, p.reportName(), report) // If the server is down, the failure says so.
 	}
 	return err
 }
@@ -180,7 +192,7 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 		return false, err
 	}
 	began, fetched := time.Now(), k.fetchedOrigins()
-	inPass, err := k.config.Client.BeginPass(ctx, api.PassRequest{Host: p.Host.String(), Linked: p.Host.IsLinked(), TTLSeconds: p.TTL.Seconds()})
+	inPass, err := k.config.Client.BeginPass(ctx, api.PassRequest{Host: p.Host.String(), Share: string(p.Share), Linked: p.Host.IsLinked(), TTLSeconds: p.TTL.Seconds()})
 	if err != nil {
 		return false, err
 	}
@@ -208,7 +220,7 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	}
 	c := &copying{
 		server: inPass, vetoes: k.rechecks.vetoes, log: k.config.Log, fetched: fetched, maxDelete: k.config.MaxDelete,
-		rights: rightsOf(survey, p.Host.IsLinked(), failedBefore, func(path string) string { return placeOf(p.Host.PageURL(path)) }),
+		rights: rightsOf(survey, naming{p.Share}, p.Host.IsLinked(), failedBefore, func(path string) string { return placeOf(p.Host.PageURL(path)) }),
 	}
 	if !mayDoubt {
 		c.maxDelete = math.MaxInt
@@ -249,7 +261,7 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 // It allows for writes that take as long as the survey has.
 func (k *copier) leaseOutlastsAnotherPass(ctx context.Context, surveyTook time.Duration) bool {
 	now, err := k.config.Client.Permissions(ctx)
-	return err != nil || now.Lease.SecondsLeft > (k.config.Permissions.Every+3*surveyTook).Seconds()
+	return err != nil || now.LeaseOf(string(k.config.Permissions.Share)).SecondsLeft > (k.config.Permissions.Every+3*surveyTook).Seconds()
 }
 
 // grant fetches what a survey's grants open, until a deadline at the latest, and makes those that then wait for nothing.
@@ -289,7 +301,7 @@ func (k *copier) fetchedOrigins() map[string][]state {
 
 // swapFailedParts saves the parts that a survey couldn't read, and returns those of the last. They are on disk for a sync that cron runs.
 func (k *copier) swapFailedParts(survey *forge.Survey) (before []string, _ error) {
-	path := filepath.Join(k.config.Data, hash(k.config.Client.Server()+"\n"+k.config.Permissions.Host.String())+failedSuffix)
+	path := filepath.Join(k.config.Data, hash(k.config.Client.Server()+"\n"+k.config.Permissions.Host.String()+string(k.config.Permissions.Share))+failedSuffix)
 	saved, _ := os.ReadFile(path) // Without it, a failure counts as the first.
 	var now strings.Builder
 	for part := range survey.Failed {

@@ -115,22 +115,18 @@ func (r *rechecker) recheck(ctx context.Context, change forge.Change) error {
 	if err != nil {
 		return err
 	}
-	b := boundsOf(read, r.namesOf)
+	b := boundsOf(read, naming{r.config.Permissions.Share}, r.nameOf)
 	r.vetoes.add(b)
 	notLeft := forAll(slices.Collect(maps.Keys(b.members)), func(team string) error { return r.trimTeam(ctx, team, b) })
 	repos, notRead := r.readRepos(ctx, b)
 	return errors.Join(notLeft, notRead, forAll(repos, func(repo *api.Repo) error { return r.trimReaders(ctx, repo, b) }))
 }
 
-func (r *rechecker) namesOf(ids []int64) []string {
+func (r *rechecker) nameOf(account int64) string {
 	if linked := r.linked.Load(); linked != nil {
-		return namesOf(ids, *linked)
+		return (*linked)[account]
 	}
-	accounts := map[int64]string{}
-	for _, id := range ids {
-		accounts[id] = ""
-	}
-	return namesOf(ids, userNames(accounts, false))
+	return hostUser(account)
 }
 
 func (r *rechecker) trimTeam(ctx context.Context, name string, b bounds) error {

@@ -10,20 +10,8 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/base/copied"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/sync/forge"
-)
-
-const (
-	// teamPrefix makes a team's name of a group's. That of forge.Everyone is then api.RosterTeam.
-	teamPrefix = copied.TeamPrefix
-	// absentTeam reads nothing. It remembers who was missing from the last list of accounts, and may still have tokens.
-	absentTeam = teamPrefix + "site/absent"
-	// earlierPrefix begins the name of a frozen repository's team. See granter.
-	earlierPrefix = teamPrefix + "earlier/"
-	// everyone is the roster, as a reader.
-	everyone = "team:" + api.RosterTeam
 )
 
 // rights is a survey in the server's names: what its teams and readers should be. It is a pure function of the survey and of the last one's failures.
@@ -31,12 +19,16 @@ const (
 // A team or a repository that has failed once is spared: it keeps what it has, and the pass is in doubt, so it grants
 // nothing and renews no lease. One that has failed twice running admits no one. That is safe to renew, so it can't lock everyone out.
 type rights struct {
+	naming
 	// teams has the sorted members of the roster, and of each team that reads something.
 	teams map[string][]string
 	// repos has the listed repositories by their ids on the host.
 	repos map[string]repoRights
 	// sparedTeams keep their members, and stay among readers.
 	sparedTeams map[string]bool
+	// othersAccounts are sorted. They are those of the other shares, where no share knows all of the host's.
+	othersAccounts    []string
+	knowsOnlyGrantees bool
 	// sparedOwners begin the places, in lower case, of the repositories of organisations that are spared whole.
 	sparedOwners []string
 	// doubt is why nothing may be granted or renewed, or nil. emptied is why some parts admit no one, or nil.
@@ -54,37 +46,51 @@ type repoRights struct {
 }
 
 // rightsOf takes a function that gives the place of a path on the host.
-func rightsOf(survey *forge.Survey, isLinked bool, failedBefore []string, placeOf func(path string) string) *rights {
-	r := &rights{teams: map[string][]string{}, repos: map[string]repoRights{}, sparedTeams: map[string]bool{}}
+func rightsOf(survey *forge.Survey, names naming, isLinked bool, failedBefore []string, placeOf func(path string) string) *rights {
+	r := &rights{naming: names, knowsOnlyGrantees: survey.AccountsAreGrantees, teams: map[string][]string{}, repos: map[string]repoRights{}, sparedTeams: map[string]bool{}}
 	for _, part := range slices.Sorted(maps.Keys(survey.Failed)) {
 		if slices.Contains(failedBefore, part) {
 			r.emptied = errors.Join(r.emptied, fmt.Errorf("%s admits no one, since it has failed twice running, or as the lease runs out: %w", part, survey.Failed[part]))
 			continue
 		}
 		r.doubt = errors.Join(r.doubt, fmt.Errorf("%s can't be read: %w", part, survey.Failed[part]))
-		r.sparedTeams[teamPrefix+part] = true
+		r.sparedTeams[r.Team(part)] = true
 		if owner, isOwner := strings.CutPrefix(part, forge.OwnerPart("")); isOwner {
 			r.sparedOwners = append(r.sparedOwners, strings.ToLower(path.Dir(placeOf(owner+"/any")))+"/")
 		}
 	}
-	r.sparedTeams[api.RosterTeam] = r.doubt != nil && survey.AccountsAreGrantees
-
 	users := userNames(survey.Accounts, isLinked)
-	r.teams[api.RosterTeam] = slices.Sorted(maps.Values(users))
+	accounts := slices.Sorted(maps.Values(users))
+	for _, team := range []string{api.RosterTeam, r.Accounts()} {
+		r.teams[team], r.sparedTeams[team] = accounts, r.doubt != nil && survey.AccountsAreGrantees
+	}
 	if r.doubt != nil {
 		// A repository that is spared may have any of them.
 		for group, members := range survey.Groups {
-			r.teams[teamPrefix+group] = namesOf(members, users)
+			r.teams[r.teamOf(group)] = namesOf(members, users)
 		}
+		r.teams[r.teamOf(forge.Everyone)], r.sparedTeams[r.teamOf(forge.Everyone)] = accounts, survey.AccountsAreGrantees
 	}
 	for id, grant := range survey.Repos {
 		var readers []string
-		for _, user := range namesOf(grant.Users, users) {
-			readers = append(readers, "user:"+user)
+		for _, account := range grant.Users {
+			user, isAccount := users[account]
+			if !isAccount {
+				continue
+			}
+			reader, team := r.directReader(account, user)
+			readers = append(readers, reader)
+			if team != "" {
+				r.teams[team] = []string{user}
+			}
 		}
 		for _, group := range grant.Groups {
-			team := teamPrefix + group
-			if _, isKnown := r.teams[team]; !isKnown {
+			team := r.teamOf(group)
+			switch _, isKnown := r.teams[team]; {
+			case isKnown:
+			case group == forge.Everyone:
+				r.teams[team] = accounts
+			default:
 				r.teams[team] = namesOf(survey.Groups[group], users)
 			}
 			readers = append(readers, "team:"+team)
@@ -106,13 +112,15 @@ func userNames(accounts map[int64]string, isLinked bool) map[int64]string {
 		linked := api.LinkedUserPrefix + subject
 		switch {
 		case !isLinked:
-			names[id] = api.HostUserPrefix + strconv.FormatInt(id, 10)
+			names[id] = hostUser(id)
 		case subject != "" && holders[subject] == 1 && limits.CheckName("a user's name", linked) == nil:
 			names[id] = linked
 		}
 	}
 	return names
 }
+
+func hostUser(id int64) string { return api.HostUserPrefix + strconv.FormatInt(id, 10) }
 
 func namesOf(ids []int64, users map[int64]string) (names []string) {
 	for _, id := range ids {
@@ -163,13 +171,13 @@ func (r *rights) noteSparedReaders(repos []api.Repo) {
 }
 
 func (r *rights) isSparedReader(reader string) bool {
-	return r.sparedTeams[strings.TrimPrefix(reader, "team:")] && reader != everyone
+	return r.sparedTeams[strings.TrimPrefix(reader, "team:")] && reader != "team:"+r.teamOf(forge.Everyone)
 }
 
 // keepEarlier takes the server's teams, and lets those of frozen repositories keep the members whom the host still admits.
 func (r *rights) keepEarlier(teams map[string][]string) {
 	for team, members := range teams {
-		id, isEarlier := strings.CutPrefix(team, earlierPrefix)
+		id, isEarlier := strings.CutPrefix(team, r.earlierTeam(""))
 		listed, isListed := r.repos[id]
 		if !isEarlier || !isListed {
 			continue
@@ -188,10 +196,20 @@ func (r *rights) admits(repo repoRights, user string) bool {
 // leaving returns those of a team's members who must go.
 func (r *rights) leaving(team string, members []string) []string {
 	_, isKnown := r.teams[team]
-	if r.sparedTeams[team] || !isKnown && len(r.sparedOwners) > 0 {
+	// A repository that is spared may have any direct reader.
+	isOfSparedPart := !isKnown && (len(r.sparedOwners) > 0 || r.doubt != nil && isOfKind(team, userGroup))
+	if r.sparedTeams[team] || isOfSparedPart {
 		return nil
 	}
+	if team == api.RosterTeam {
+		return r.notAccounts(members)
+	}
 	return without(members, r.teams[team])
+}
+
+// notAccounts returns those of some users who may not be on the roster.
+func (r *rights) notAccounts(users []string) []string {
+	return without(without(users, r.teams[api.RosterTeam]), r.othersAccounts)
 }
 
 // joining returns who must be added to a team's sorted members.
@@ -208,15 +226,15 @@ func (r *rights) absences(known, absentBefore []string) (absent, gone []string) 
 	if r.sparedTeams[api.RosterTeam] {
 		return absentBefore, nil
 	}
-	gone = without(absentBefore, r.teams[api.RosterTeam])
-	return without(without(sortedSet(known), r.teams[api.RosterTeam]), gone), gone
+	gone = r.notAccounts(absentBefore)
+	return without(r.notAccounts(sortedSet(known)), gone), gone
 }
 
 // doubtVanished doubts a listing that suddenly lacks many of the repositories that have readers from it. They lose those, so the next pass believes it.
 func (r *rights) doubtVanished(repos []api.Repo, maxDelete int) {
 	vanished := 0
 	for _, repo := range repos {
-		if _, isListed := r.of(&repo); !isListed && !r.isOfSparedOwner(&repo) && repo.Origin.HostID != "" && slices.ContainsFunc(repo.Readers, copied.IsReader) {
+		if _, isListed := r.of(&repo); !isListed && !r.isOfSparedOwner(&repo) && repo.Origin.HostID != "" && slices.ContainsFunc(repo.Readers, r.OwnsReader) {
 			vanished++
 		}
 	}

@@ -22,7 +22,7 @@ func usualSurvey() *forge.Survey {
 }
 
 func rightsIn(survey *forge.Survey, failedBefore ...string) *rights {
-	return rightsOf(survey, false, failedBefore, func(path string) string { return "git.example/" + path })
+	return rightsOf(survey, naming{}, false, failedBefore, func(path string) string { return "git.example/" + path })
 }
 
 func TestDecisionsForReaders(t *testing.T) {

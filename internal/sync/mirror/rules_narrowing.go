@@ -38,6 +38,9 @@ func awaitRemovals(f *facts) action {
 	if !f.copiesReaders {
 		return dropSiteWideReaders(f)
 	}
+	if slices.ContainsFunc(f.repo.Readers, f.share.IsOthers) {
+		return finish{errAwaitsRemovals} // A pass of its former share has given those since this one's.
+	}
 	now := audienceOf(f.relisted.Path, f.relisted.Reach)
 	surveyed, isSurveyed := f.surveyed[f.target.onHost().id()]
 	// One that has no copied reader yet may be about to get those of the last survey.
@@ -47,12 +50,15 @@ func awaitRemovals(f *facts) action {
 	return finish{errAwaitsRemovals}
 }
 
-// siteWideReaders are given only for a repository's visibility.
-var siteWideReaders = []string{everyone, "team:" + teamPrefix + "site/internal", "team:" + teamPrefix + "site/unrestricted"}
+// isSiteWide reports a reader that is given only for a repository's visibility.
+func isSiteWide(reader string) bool {
+	_, group := copied.SplitTeam(reader)
+	return slices.Contains([]string{copied.AccountsGroup, "site/everyone", "site/internal", "site/unrestricted"}, group)
+}
 
 // dropSiteWideReaders is what a sync that makes no surveys can do for a repository that has turned private.
 func dropSiteWideReaders(f *facts) action {
-	kept := without(f.repo.Readers, siteWideReaders)
+	kept := slices.DeleteFunc(slices.Clone(f.repo.Readers), isSiteWide)
 	if f.relisted.Reach == forge.OnlyGranted && len(kept) < len(f.repo.Readers) {
 		return setReaders{kept}
 	}

@@ -14,8 +14,10 @@ func dropReaders(f *facts) action {
 	listed, isListed := f.rights.of(f.repo)
 	kept := slices.DeleteFunc(slices.Clone(f.repo.Readers), func(reader string) bool {
 		isSpared := listed.isSpared || f.rights.isSparedReader(reader)
-		standsIn := isListed && reader == "team:"+earlierTeam(f.repo.Origin.HostID)
-		return copied.IsReader(reader) && !holdsName(listed.readers, reader) && !isSpared && !standsIn
+		standsIn := isListed && reader == "team:"+f.rights.earlierTeam(f.repo.Origin.HostID)
+		// Another share's readers go only from a repository that has come to this one's organisations.
+		isCopied := f.rights.OwnsReader(reader) || isListed && copied.IsReader(reader)
+		return isCopied && !holdsName(listed.readers, reader) && !isSpared && !standsIn
 	})
 	if len(kept) < len(f.repo.Readers) {
 		return setReaders{kept}
@@ -33,7 +35,7 @@ func addReaders(f *facts) action {
 	if f.rights.doubt != nil || !isListed || !isFetched {
 		return nil
 	}
-	all := without(sortedSet(slices.Concat(f.repo.Readers, listed.readers)), []string{"team:" + earlierTeam(f.repo.Origin.HostID)})
+	all := without(sortedSet(slices.Concat(f.repo.Readers, listed.readers)), []string{"team:" + f.rights.earlierTeam(f.repo.Origin.HostID)})
 	if !slices.Equal(all, sortedSet(f.repo.Readers)) {
 		return setReaders{all}
 	}

@@ -21,26 +21,29 @@ func newBounds() bounds {
 	return bounds{members: map[string][]string{}, users: map[string][]string{}, teams: map[string][]string{}}
 }
 
-// boundsOf takes a function that names accounts.
-func boundsOf(read *forge.Recheck, names func([]int64) []string) bounds {
+// boundsOf takes a function that returns an account's name, or "".
+func boundsOf(read *forge.Recheck, n naming, nameOf func(id int64) string) bounds {
 	b := newBounds()
 	for group, members := range read.Members {
-		b.members[teamPrefix+group] = names(members)
+		b.members[n.teamOf(group)] = sortedNames(members, nameOf)
 	}
 	for id, users := range read.Users {
-		b.users[strconv.FormatInt(id, 10)] = withPrefix("user:", names(users))
+		b.users[strconv.FormatInt(id, 10)] = sortedNames(users, func(account int64) string {
+			reader, _ := n.directReader(account, nameOf(account))
+			return reader
+		})
 	}
 	for id, groups := range read.Groups {
-		b.teams[strconv.FormatInt(id, 10)] = withPrefix("team:"+teamPrefix, groups)
+		b.teams[strconv.FormatInt(id, 10)] = sortedNames(groups, func(group string) string { return "team:" + n.teamOf(group) })
 	}
 	return b
 }
 
-func withPrefix(prefix string, names []string) (prefixed []string) {
-	for _, name := range names {
-		prefixed = append(prefixed, prefix+name)
+func sortedNames[T any](items []T, nameOf func(T) string) (names []string) {
+	for _, item := range items {
+		names = append(names, nameOf(item))
 	}
-	return sortedSet(prefixed)
+	return sortedSet(names)
 }
 
 func isWithin(bound map[string][]string, key, name string) bool {
@@ -54,9 +57,9 @@ func (b bounds) admits(g grant) bool {
 		return isWithin(b.members, team, g.who)
 	}
 	switch {
-	case !copied.IsReader(g.who), g.who == "team:"+earlierTeam(g.to):
+	case !copied.IsReader(g.who), isOfKind(g.who, earlierGroup):
 		return true
-	case strings.HasPrefix(g.who, "user:"):
+	case strings.HasPrefix(g.who, "user:"), isOfKind(g.who, userGroup):
 		return isWithin(b.users, g.to, g.who)
 	}
 	return isWithin(b.teams, g.to, g.who)

@@ -10,7 +10,7 @@ import (
 	"github.com/spur-search/spur/internal/sync/forge"
 )
 
-func boundsFor(read forge.Recheck) bounds { return boundsOf(&read, new(rechecker).namesOf) }
+func boundsFor(read forge.Recheck) bounds { return boundsOf(&read, naming{}, hostUser) }
 
 func TestBoundsTakeAwayOnlyCopiedReadersOfWhatWasReadAgain(t *testing.T) {
 	readers := []string{"team:auditors", "team:host/earlier/7", "team:host/team/1", "team:host/team/2", "user:ann", "user:host:1", "user:host:2"}

@@ -7,7 +7,7 @@ import (
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// trustFormat is the first format in which every catalog knows Origin.Trusted, SetWait, SpreadBlob, topics and histories.
+// trustFormat is the first format in which every catalog knows Origin.Trusted, SetWait, SpreadBlob, topics, histories and shares.
 const trustFormat = 7
 
 // checkIsUnderstood refuses a command that a catalog of the last release would fold differently.
@@ -24,6 +24,8 @@ func (c *Client) checkIsUnderstood(ctx context.Context, cmd *wire.Command) error
 		what = "a repository has a history"
 	case cmd.GetSpreadBlob() != nil:
 		what = "a blob is spread"
+	case cmd.GetBeginPass().GetShare() != "", cmd.GetResetPermissions().GetShare() != "":
+		what = "permissions are copied in shares"
 	default:
 		return nil
 	}

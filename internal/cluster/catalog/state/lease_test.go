@@ -113,3 +113,59 @@ func TestARecoveryEndsTheLeaseAndThePass(t *testing.T) {
 	h.run(0, 0, finishPass(pass))
 	require.True(t, h.readsAt(0))
 }
+
+func beginShare(name string) *wire.Command {
+	cmd := beginPass()
+	cmd.GetBeginPass().Share = name
+	return cmd
+}
+
+func endShare(name string) *wire.Command {
+	return &wire.Command{Kind: &wire.Command_ResetPermissions{ResetPermissions: &wire.ResetPermissions{Share: name}}}
+}
+
+func (h leased) setTeam(name string, members ...string) {
+	require.Nil(h.t, h.run(0, 0, &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: name, Members: members}}}).Refusal)
+}
+
+func TestAUserNeedsTheLeasesOfOnlyTheSharesThatGiveThemRights(t *testing.T) {
+	h := newLeased(t, t.TempDir())
+	a := h.run(0, 0, beginShare("a")).Version
+	h.run(0, 0, beginShare("b"))
+	require.False(t, h.readsAt(0), "no share has found their account")
+	for _, team := range []string{"a/accounts", "a/team/1", "b/accounts", "b/site/absent", "c/of-the-admins"} {
+		h.setTeam("host/share/"+team, "host:1")
+	}
+	require.Nil(t, h.run(0, 0, finishPass(a)).Refusal, "another share's pass doesn't end it")
+	require.True(t, h.readsAt(0))
+
+	h.setTeam("host/share/b/user/1", "host:1")
+	newer := h.run(30, 30, beginShare("a")).Version
+	require.Equal(t, api.CodeChanged, h.run(30, 0, finishPass(a)).Refusal.GetCode())
+	require.Nil(t, h.run(30, 0, finishPass(newer)).Refusal)
+	require.Equal(t, []bool{true, false}, []bool{h.readsAt(59), h.readsAt(60)}, "one share renews no other")
+	h.setTeam("host/share/b/user/1")
+	require.Equal(t, []bool{true, false}, []bool{h.readsAt(89), h.readsAt(90)})
+}
+
+func TestAShareThatHasEndedLeavesNoRightWithoutALease(t *testing.T) {
+	h := newLeased(t, t.TempDir())
+	h.run(0, 0, beginShare("a"))
+	b := h.run(0, 0, beginShare("b")).Version
+	h.setTeam("host/share/a/accounts", "host:1")
+	h.setTeam("host/share/b/team/1", "host:1")
+	require.True(t, h.readsAt(0))
+	require.Nil(t, h.run(0, 0, endShare("b")).Refusal)
+	require.False(t, h.readsAt(0), "its teams have yet to be emptied")
+	require.Equal(t, api.CodeChanged, h.run(0, 0, finishPass(b)).Refusal.GetCode())
+	h.setTeam("host/share/b/team/1")
+	require.True(t, h.readsAt(0))
+
+	require.Equal(t, api.CodeNotFound, h.run(0, 0, endShare("b")).Refusal.GetCode())
+	require.Equal(t, api.CodeInvalidRequest, h.run(0, 0, endShare("a")).Refusal.GetCode())
+	require.Equal(t, api.CodeInvalidRequest, h.run(0, 0, beginPass()).Refusal.GetCode())
+	require.Equal(t, api.CodeChanged, h.run(0, 0, finishPass(0)).Refusal.GetCode())
+	h.run(0, 0, endShare(""))
+	require.Nil(t, h.run(0, 0, beginPass()).Refusal)
+	require.Equal(t, api.CodeInvalidRequest, h.run(0, 0, beginShare("a")).Refusal.GetCode())
+}

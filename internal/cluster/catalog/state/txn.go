@@ -229,9 +229,9 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 	case *wire.Command_BeginPass:
 		return t.identity.BeginPass(kind.BeginPass, result)
 	case *wire.Command_FinishPass:
-		t.identity.FinishPass()
+		t.identity.FinishPass(cmd.Pass)
 	case *wire.Command_ResetPermissions:
-		return t.identity.ResetPermissions(result)
+		return t.identity.ResetPermissions(kind.ResetPermissions, result)
 	case *wire.Command_SetShape:
 		return t.placement.SetShape(kind.SetShape)
 	case *wire.Command_FinishUpgrade: // Its entry is in the new format.

@@ -47,7 +47,7 @@ func (v *View) checkAccount(user, issuer string, at time.Time) error {
 	case issuer != "" && issuer != copied.Issuer:
 		return api.Errorf(api.CodeUnauthenticated, "Tell Spur's admin that the gateways' --sign-in-url doesn't fit the permissions that 'spur sync' copies.",
 			"Spur has no permissions for the users of %s", issuer)
-	case v.leaseLeft(at) <= 0:
+	case !v.hasLease(user, at):
 		return api.Errorf(wire.CodeLeaseEnded, "Tell Spur's admin to check 'spur sync --permissions'. You needn't sign in again.",
 			"your permissions haven't been copied from the code host for too long, so Spur can't tell what you may read")
 	}

@@ -21,13 +21,23 @@ import (
 // BeginPass starts a pass over the host's permissions, which ends any earlier pass. The result's version is its number.
 func (t *Txn) BeginPass(c *wire.BeginPass, result *wire.Result) *api.Error {
 	pass := &wire.Pass{Number: t.entry.Version(), BeganMs: t.entry.Batch.TimeMs, BeganAgeUs: t.meta.AgeUs, TtlMs: c.TtlMs}
-	// The first pass's grants must end too, even if it never finishes.
-	known := cmp.Or(t.meta.Permissions, &wire.Permissions{Lease: pass})
+	known := cmp.Or(t.meta.Permissions, &wire.Permissions{})
 	if namesDiffer(known.Host, c.Host) || namesDiffer(known.Issuer, c.Issuer) {
 		return api.Errorf(api.CodeInvalidRequest, "Another host or provider may give the same ids to other people. To change to it, run 'spur access reset' first.",
 			"this cluster has the permissions of %s, for the users of %s", known.Host, known.Issuer)
 	}
-	known.Host, known.Issuer, known.Newest = cmp.Or(known.Host, c.Host), cmp.Or(known.Issuer, c.Issuer), pass
+	switch {
+	case c.Share != "" && t.meta.HasFormat(sharesFormat):
+		if err := beginShare(known, c.Share, pass); err != nil {
+			return err
+		}
+	case len(known.Shares) > 0:
+		return errMixedShares()
+	default:
+		// The first pass's grants must end too, even if it never finishes.
+		known.Newest, known.Lease = pass, cmp.Or(known.Lease, pass)
+	}
+	known.Host, known.Issuer = cmp.Or(known.Host, c.Host), cmp.Or(known.Issuer, c.Issuer)
 	t.meta.Permissions, result.Version = known, pass.Number
 	return nil
 }
@@ -39,19 +49,28 @@ func (t *Txn) CheckPass(cmd *wire.Command) *api.Error {
 	if cmd.Pass == 0 && cmd.GetFinishPass() == nil {
 		return nil
 	}
-	newest := t.meta.Permissions.GetNewest()
+	newest := cmp.Or(t.meta.Permissions.GetNewest(), t.shareInPass(cmd.Pass).GetNewest())
 	if newest == nil || cmd.Pass != newest.Number || t.precedesRecovery(newest) {
 		return api.Errorf(api.CodeChanged, "Begin another pass, and read the host again.", "pass %d has been ended by a later one, a reset or a recovery", cmd.Pass)
 	}
 	return nil
 }
 
-// FinishPass renews the lease, from the moment at which the newest pass began.
-func (t *Txn) FinishPass() { t.meta.Permissions.Lease = t.meta.Permissions.Newest }
+// FinishPass renews a lease, from the moment at which its newest pass began. CheckPass has found the number to be that one's.
+func (t *Txn) FinishPass(number uint64) {
+	if share := t.shareInPass(number); share != nil {
+		share.Lease = share.Newest
+		return
+	}
+	t.meta.Permissions.Lease = t.meta.Permissions.Newest
+}
 
 // ResetPermissions empties the roster, and ends the lease and the tokens of the host's users. It leaves the readers and
 // teams that were copied, which may be too many for one entry. The gateway removes them afterwards.
-func (t *Txn) ResetPermissions(result *wire.Result) *api.Error {
+func (t *Txn) ResetPermissions(c *wire.ResetPermissions, result *wire.Result) *api.Error {
+	if c.GetShare() != "" && t.meta.HasFormat(sharesFormat) {
+		return t.endShare(c.Share)
+	}
 	if err := t.SetTeam(&wire.SetTeam{Name: api.RosterTeam}, nil, result); err != nil {
 		return err
 	}
@@ -63,14 +82,12 @@ func (v *View) precedesRecovery(pass *wire.Pass) bool {
 	return fold.EpochOf(pass.Number) < v.meta.GenerationStart
 }
 
-// leaseLeft returns how long the host's users may go on reading. It is zero or negative once they may not. There must
-// be a lease.
+// leaseLeft returns how long the host's users may go on reading. It is zero or negative once they may not.
 //
 // Two clocks measure the lease's age, and the greater age counts. The log's age can't be set back, but it misses the
 // time in which no catalog ran. The wall clock includes that time, but may be wrong. A wall clock by which the lease
 // begins far in the future is surely wrong, so that difference counts as age too.
-func (v *View) leaseLeft(at time.Time) time.Duration {
-	lease := v.meta.Permissions.Lease
+func (v *View) leaseLeft(lease *wire.Pass, at time.Time) time.Duration {
 	byWall := at.Sub(time.UnixMilli(lease.BeganMs)).Abs()
 	byLog := time.Duration(v.meta.AgeUs-lease.BeganAgeUs)*time.Microsecond + time.Since(v.issued)
 	left := time.Duration(lease.TtlMs)*time.Millisecond - max(byWall, byLog)
@@ -82,8 +99,23 @@ func (v *View) leaseLeft(at time.Time) time.Duration {
 
 // Lease describes the lease for the status. It is nil if no permissions are copied.
 func (v *View) Lease(at time.Time) *wire.LeaseStatus {
-	if v.meta.Permissions == nil {
+	switch known := v.meta.Permissions; {
+	case known == nil:
 		return nil
+	case len(known.Shares) > 0:
+		return v.leaseOfShares(at)
 	}
-	return &wire.LeaseStatus{Permissions: v.meta.Permissions, LeftMs: max(v.leaseLeft(at), 0).Milliseconds()}
+	return v.describeLease(v.meta.Permissions, at)
+}
+
+func (v *View) describeLease(p *wire.Permissions, at time.Time) *wire.LeaseStatus {
+	return &wire.LeaseStatus{Permissions: p, LeftMs: max(v.leaseLeft(p.Lease, at), 0).Milliseconds()}
+}
+
+// hasLease reports whether a user's copied rights still count. Some must have been copied.
+func (v *View) hasLease(user string, at time.Time) bool {
+	if len(v.meta.Permissions.Shares) > 0 {
+		return v.hasLeasesOfShares(user, at)
+	}
+	return v.leaseLeft(v.meta.Permissions.Lease, at) > 0
 }
