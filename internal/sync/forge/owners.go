@@ -46,8 +46,8 @@ type ownerReading struct {
 func (g gitHubSurveyor) readOwner(ctx context.Context, owner string) ownerReading {
 	r := ownerReading{found: newFindings(), subjects: map[int64]string{}}
 	r.err = g.readOrg(ctx, owner, r.subjects, r.found)
-	if r.err == nil {
-		r.err = ctx.Err() // The parts that it has cut short are not at fault.
+	if ctx.Err() != nil {
+		r.err = context.Cause(ctx) // The parts that it has cut short are not at fault.
 	}
 	if r.err != nil {
 		r.err = fmt.Errorf("%s: %w", owner, r.err)
@@ -68,7 +68,7 @@ func (g gitHubSurveyor) readOwners(ctx context.Context, rank Rank, into *finding
 		}
 		if haveOwnLimits && g.OwnerTimeout > 0 {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, g.OwnerTimeout)
+			ctx, cancel = context.WithTimeoutCause(ctx, g.OwnerTimeout, fmt.Errorf("it takes over %s, which is too long for --permissions-ttl", g.OwnerTimeout))
 			defer cancel()
 		}
 		readings[i] = g.readOwner(ctx, owner)

@@ -79,7 +79,7 @@ type copier struct {
 
 func newCopier(m *Mirror) *copier {
 	if p := m.config.Permissions; p.Host != nil {
-		p.Host.OwnerTimeout = p.TTL / (2 * passesPerLease)
+		p.Host.OwnerTimeout = p.TTL * 9 / 20 // Two passes must fit into a lease.
 	}
 	return &copier{
 		config: m.config, mirror: m, checks: m.checks, soon: make(chan struct{}, 1),
