@@ -139,10 +139,14 @@ func (r *Run) Narrow(v *Mask, list Postings) SeenList {
 			return SeenList{list, v, min(count+v.private, v.Estimate())}
 		}
 	}
-	var found List
+	var space [4 * sampledInTier]uint32
+	found := List(space[:0])
 	rest, count, isExact := SeenList{list: list, mask: v}, 0, true
 	for position := rest.Seek(0); position != segment.End; {
 		first, end := r.InTier(r.tierOf(position))
+		if !isExact {
+			found = found[:0]
+		}
 		before := len(found)
 		for ; position < end && len(found) < before+sampledInTier; position = rest.Seek(position + 1) {
 			found = append(found, position)
@@ -155,7 +159,7 @@ func (r *Run) Narrow(v *Mask, list Postings) SeenList {
 		position, isExact = rest.Seek(end), false
 	}
 	if isExact {
-		return SeenList{list: PostingsOf(found), count: count}
+		return SeenList{list: PostingsOf(append(List(nil), found...)), count: count}
 	}
 	return SeenList{list, v, min(count, v.Estimate())}
 }
