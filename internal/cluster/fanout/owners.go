@@ -301,17 +301,26 @@ func (o *Owners) cut(shards []uint32, mayShare bool) (d division, isWide bool) {
 	return d, true
 }
 
-// OwnRange returns those of a wide search's shards that this gateway asks itself, less any that seem lost. Its batches go to their processes
-// anyway, so a round on them alone adds no packet. It is empty while the gateway stands aside.
-func (o *Owners) OwnRange(shards []uint32) (own []uint32) {
+// OwnRange returns those of a wide search's shards that this gateway asks itself, less any that seem lost. Its batches go to their
+// processes anyway, so a round on them alone adds no packet. A gateway without a range has packets to spare, and may ask any.
+func (o *Owners) OwnRange(shards []uint32) []uint32 {
 	r, patience := o.roster.Load(), o.line.patience()
 	if r == nil || !o.hasMap() {
 		return nil
 	}
+	var own, others []uint32
 	for route, run := range o.runs(shards) {
-		if to, _ := r.ownerOf(route, patience); to == nil && route != nil && !route.seemsGone(patience) {
-			own = append(own, run...)
+		if route == nil || route.seemsGone(patience) {
+			continue
 		}
+		if to, _ := r.ownerOf(route, patience); to == nil {
+			own = append(own, run...)
+		} else if len(own) == 0 {
+			others = append(others, run...)
+		}
+	}
+	if len(own) == 0 {
+		return others
 	}
 	return own
 }

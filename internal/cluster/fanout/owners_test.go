@@ -376,6 +376,9 @@ func TestOwnRangesDivideTheShardsAndLeaveOutAPairThatIsLost(t *testing.T) {
 			c.search(t, first, &wire.View{})
 		}
 		require.Equal(t, c.shards[2:2*leastRange], first.OwnRange(c.shards))
+
+		first.List([]string{"1", "2", "3"})
+		require.Equal(t, c.shards[2:], first.OwnRange(c.shards), "it has no range")
 	})
 }
 

@@ -128,7 +128,7 @@ func TestALiteralOnSmallShardsBeginsOnItsOwnRangeOnlyWhileWideRoundsWaitForCores
 		{"a long line", admit.Load{LongestWait: time.Second, IsWide: true}, lastQuarter, true},
 		{"a short line", admit.Load{LongestWait: 20 * time.Millisecond, IsWide: true}, lastQuarter, false},
 		{"only narrow rounds wait", admit.Load{LongestWait: time.Second}, lastQuarter, false},
-		{"it stands aside", admit.Load{LongestWait: time.Second, IsWide: true}, func([]uint32) []uint32 { return nil }, false},
+		{"no shard can be asked", admit.Load{LongestWait: time.Second, IsWide: true}, func([]uint32) []uint32 { return nil }, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
