@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -88,4 +89,17 @@ func TestAPairThatIsGivenUpGetsNoCallsUntilItAnswersAPing(t *testing.T) {
 		time.Sleep(stall)
 		require.Len(t, c.search(t, searcher, &wire.View{}).answered, len(c.shards))
 	})
+}
+
+func TestAnOldPartIsReviewedSeldomButOnTime(t *testing.T) {
+	const lateAfter = 333 * time.Millisecond
+	var reviews []time.Duration
+	for age := leastLatePart; age < 500*time.Millisecond; age += untilReview(age, lateAfter) {
+		reviews = append(reviews, age)
+	}
+	require.Less(t, len(reviews), 32)
+	for _, due := range []time.Duration{pingAfter, lateAfter} {
+		next, _ := slices.BinarySearch(reviews, due)
+		require.Less(t, reviews[next]-due, soonestReview)
+	}
 }

@@ -20,8 +20,10 @@ const (
 	// Until there is a median, a part with little work is late after surelyLatePart. That leaves a search of the default timeout the
 	// time to find out which shards are missing, even if most parts wait for some.
 	surelyLatePart = 200 * time.Millisecond
-	// reviewPartsEvery is how often a part that has taken that long is looked at again.
-	reviewPartsEvery = 5 * time.Millisecond
+	// A part that has taken that long is looked at again after a share of its age, within these bounds.
+	// In an overload every part is old, and a fixed pause would give each search a thousand timers.
+	reviewShare               = 6
+	soonestReview, lastReview = 5 * time.Millisecond, 25 * time.Millisecond
 	// savedRaces covers the parts that are in flight when an owner stalls.
 	savedRaces = 20
 	// trialTimeout is longer than any trial that passes.
@@ -159,8 +161,19 @@ func (r *relay[A]) deliverByOwner(ctx context.Context, p portion) delivery[A] {
 		if r.isBypassed(p.owner) || r.isLate(p.owner) && r.spendRace() {
 			return r.race(ctx, p, replies)
 		}
-		review.Reset(reviewPartsEvery)
+		review.Reset(untilReview(clock()-r.began, time.Duration(r.lateAfter.Load())))
 	}
+}
+
+// untilReview returns when to look again at a part of some age. That is no later than it becomes late, or its owner is due a ping.
+func untilReview(age, lateAfter time.Duration) time.Duration {
+	pause := min(age/reviewShare, lastReview)
+	for _, due := range []time.Duration{lateAfter, pingAfter} {
+		if due > age {
+			pause = min(pause, due-age)
+		}
+	}
+	return max(pause, soonestReview)
 }
 
 // seemsLost reports whether an owner ignores a ping, or is stuck: it has delivered nothing, and no process has answered it.

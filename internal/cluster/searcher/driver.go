@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/bits-and-blooms/bitset"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
@@ -196,7 +197,15 @@ func roundTrip[Req any, A answer](d *driver, in stage, asked []uint32, send func
 
 // unheard returns the shards that were asked and did not answer.
 func unheard(asked, answered []uint32) *roaring.Bitmap {
-	silent := roaring.BitmapOf(asked...)
-	silent.AndNot(roaring.BitmapOf(answered...))
+	var heard bitset.BitSet // Answers come in no order, and a roaring bitmap would sort them in one by one.
+	for _, shard := range answered {
+		heard.Set(uint(shard))
+	}
+	silent := roaring.New()
+	for _, shard := range asked {
+		if !heard.Test(uint(shard)) {
+			silent.Add(shard)
+		}
+	}
 	return silent
 }
