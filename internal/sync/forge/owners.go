@@ -82,6 +82,7 @@ func (g gitHubSurveyor) readOwners(ctx context.Context, rank Rank, into *finding
 	}
 	subjects, failures := map[int64]string{}, 0
 	for i, r := range readings {
+		into.HasSilentOwner = into.HasSilentOwner || r.err != nil && !errors.Is(r.err, errNotInstalled)
 		if r.err == nil {
 			r.err = r.found.Failed[OwnerPart(rank.owners[i])]
 		}

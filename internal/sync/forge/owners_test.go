@@ -112,6 +112,7 @@ func TestAnOrganisationThatFailsCostsOnlyItsOwnReaders(t *testing.T) {
 			require.NoError(t, err, name)
 			require.LessOrEqual(t, time.Since(began), host.OwnerTimeout, name)
 			require.Equal(t, []string{OwnerPart("o1")}, slices.Collect(maps.Keys(survey.Failed)), name)
+			require.True(t, survey.HasSilentOwner, name)
 			for repo := int64(1); repo <= 30; repo++ {
 				for user := range int64(e.Users()) {
 					require.Equal(t, repo > 10 && e.CanRead(user+1, repo), survey.Repos[repo] != nil && survey.admits(user+1, repo), name)

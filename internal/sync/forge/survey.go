@@ -34,6 +34,8 @@ type Survey struct {
 	Accounts map[int64]string
 	// AccountsAreGrantees says that the host has no list of them, so a part that has failed may hide some.
 	AccountsAreGrantees bool
+	// HasSilentOwner says that an organisation has failed with no word of its end. So its grantees may well be there still.
+	HasSilentOwner bool
 	// Groups has the members of each group, by a name of the form KIND/ID. Those who aren't among the Accounts don't count.
 	Groups map[string][]int64
 	// Repos has each repository by its id.

@@ -31,6 +31,8 @@ type rights struct {
 	knowsOnlyGrantees bool
 	// sparedOwners begin the places, in lower case, of the repositories of organisations that are spared whole.
 	sparedOwners []string
+	// mayHideAccounts says that someone who is off the roster may only be of an organisation that is down.
+	mayHideAccounts bool
 	// doubt is why nothing may be granted or renewed, or nil. emptied is why some parts admit no one, or nil.
 	doubt, emptied error
 }
@@ -63,6 +65,10 @@ func rightsOf(survey *forge.Survey, names naming, isLinked bool, failedBefore []
 	accounts := slices.Sorted(maps.Values(users))
 	for _, team := range []string{api.RosterTeam, r.Accounts()} {
 		r.teams[team], r.sparedTeams[team] = accounts, r.doubt != nil && survey.AccountsAreGrantees
+	}
+	r.mayHideAccounts = survey.HasSilentOwner && survey.AccountsAreGrantees
+	if r.mayHideAccounts && r.Share != "" {
+		r.sparedTeams[r.Accounts()] = true // It gives no right, and keeps other shares from deleting their tokens.
 	}
 	if r.doubt != nil {
 		// A repository that is spared may have any of them.
@@ -223,7 +229,7 @@ func (r *rights) joining(team string, members []string) []string {
 // absences sorts out the users who have had a place or a token, and aren't among the accounts. A listing can skip
 // someone, so only those who were absent from the last one too have gone. Until then the roster keeps them out.
 func (r *rights) absences(known, absentBefore []string) (absent, gone []string) {
-	if r.sparedTeams[api.RosterTeam] {
+	if r.sparedTeams[api.RosterTeam] || r.mayHideAccounts {
 		return absentBefore, nil
 	}
 	gone = r.notAccounts(absentBefore)

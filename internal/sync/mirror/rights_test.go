@@ -99,6 +99,23 @@ func TestAFailureThatMayHideAccountsSparesTheRoster(t *testing.T) {
 	require.Empty(t, gone)
 }
 
+func TestAnOrganisationThatIsDownCostsNoOneTheirTokens(t *testing.T) {
+	survey, part, hidden := usualSurvey(), forge.OwnerPart("other"), []string{"host:3"}
+	survey.Failed[part], survey.HasSilentOwner, survey.AccountsAreGrantees = errDown, true, true
+	r := rightsIn(survey, part)
+	require.Equal(t, hidden, r.leaving(api.RosterTeam, hidden), "the lease is renewed, so they mustn't read")
+	_, gone := r.absences(hidden, hidden)
+	require.Empty(t, gone)
+
+	r = rightsOf(survey, naming{"east"}, false, []string{part}, func(path string) string { return "git.example/" + path })
+	require.Empty(t, r.leaving(r.Accounts(), hidden), "other shares would delete their tokens")
+	require.Equal(t, hidden, r.leaving(r.teamOf(forge.Everyone), hidden))
+
+	survey.HasSilentOwner = false
+	_, gone = rightsIn(survey, part).absences(hidden, hidden)
+	require.Equal(t, hidden, gone, "an organisation that has ended keeps no tokens alive")
+}
+
 func TestAListingThatLacksManyRepositoriesIsDoubted(t *testing.T) {
 	var repos []api.Repo
 	for id := range 3 {
