@@ -999,7 +999,7 @@ components:
         id: {type: string}
         query: {type: string}
         created: {type: string, format: date-time}
-        feed: {type: string, description: "A secret URL, or empty once the feed has ended."}
+        feed: {type: string, description: "A secret URL, or empty if the feed has ended or could outlast the caller's token."}
         feed_expires: {type: string, format: date-time, description: When the feed ends at the latest.}
     WatchList:
       type: object

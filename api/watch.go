@@ -23,7 +23,7 @@ type Watch struct {
 	ID      string    `json:"id"`
 	Query   string    `json:"query"`
 	Created time.Time `json:"created"`
-	// Feed is the secret URL of an Atom feed. It is empty once the feed has ended.
+	// Feed is the secret URL of an Atom feed. It is empty once the feed has ended, or if it could outlast the caller's token.
 	Feed string `json:"feed"`
 	// FeedExpires is when the feed ends at the latest, if that is known.
 	FeedExpires time.Time `json:"feed_expires,omitzero"`

@@ -67,7 +67,7 @@ func watchListCommand() *cobra.Command {
 		return printList(cmd.OutOrStdout(), each, *asJSON, func(watch api.Watch) []any {
 			feed := watch.Feed
 			if feed == "" {
-				feed = "(the feed has ended)"
+				feed = "(the feed has ended, or is another token's)"
 			}
 			return []any{watch.ID, watch.Created.Format(time.DateOnly), feed, watch.Query}
 		})

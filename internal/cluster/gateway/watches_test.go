@@ -21,6 +21,26 @@ func (c *cluster) addWatch(token string, headers ...string) (watch api.Watch, ge
 	return watch, "GET " + feed.RequestURI()
 }
 
+// feedsShown has the feed of each of the caller's watches, oldest first.
+func (c *cluster) feedsShown(token string, headers ...string) (feeds []string) {
+	for _, watch := range as[api.WatchList](c, c.ok(token, "GET watches", "", headers...)).Watches {
+		feeds = append(feeds, watch.Feed)
+	}
+	return feeds
+}
+
+func TestATokenIsShownNoFeedThatWouldOutlastItsRevocation(t *testing.T) {
+	c, _ := startWithProvider(t, auth.GitHub)
+	atProvider := c.signInAtProvider()
+	leaked := c.token("host:17")
+	byProvider, _ := c.addWatch("", atProvider...)
+	byOther, _ := c.addWatch(c.token("host:17"))
+	own, _ := c.addWatch(leaked)
+	require.Equal(t, []string{"", "", own.Feed}, c.feedsShown(leaked))
+	require.Equal(t, []string{"", "", own.Feed}, c.feedsShown("", c.signIn(leaked)...))
+	require.Equal(t, []string{byProvider.Feed, byOther.Feed, own.Feed}, c.feedsShown("", atProvider...))
+}
+
 func TestAWatchIsAuditedAndPassesNoMissingShard(t *testing.T) {
 	c := startAudited(t, func(cfg *Config) { cfg.PublicURL, cfg.RequireSignIn = publicURL, true })
 	c.ok(root, "PATCH repos/o/r", `{"history": "readers"}`)

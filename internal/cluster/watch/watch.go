@@ -70,6 +70,9 @@ func (s *Service) list(ctx context.Context, who auth.Principal, req *wire.ListWa
 	resp, err := s.Catalog.ListWatches(ctx, req)
 	for _, watch := range resp.GetWatches() {
 		watch.FeedEnded = watch.FeedEnded || watch.User == "" && !s.isAdminToken(watch.Token)
+		if who.Proof == auth.ByJWT {
+			watches.Bound{EndsMs: who.Expires.UnixMilli()}.Hide(watch)
+		}
 	}
 	return resp.GetWatches(), err
 }

@@ -100,7 +100,7 @@ function watchSection(watch, limit, signal) {
   const feed = watch.feed
     ? h("p", { class: "feed" }, h("label", {}, "Feed ", h("input", { readonly: "", value: watch.feed })),
       h("small", {}, `Keep it secret. It shows repositories and paths, and no code${watch.feed_expires ? `, until ${day(watch.feed_expires)}` : ""}.`))
-    : h("p", { class: "feed" }, "Its feed has ended. Watch the query again for a new one.");
+    : h("p", { class: "feed" }, "Its feed has ended, or is another token's. Watch the query again for a new one.");
   feed.querySelector("input")?.addEventListener("focus", ({ target }) => /** @type {HTMLInputElement} */ (target).select());
   const element = h("section", { class: "watched", tabindex: "-1" },
     h("div", { class: "bar" }, h("h2", {}, h("a", { href: matches }, h("code", {}, watch.query)), h("small", {}, `since ${day(watch.created)}`)), button("Delete", "delete", remove)),

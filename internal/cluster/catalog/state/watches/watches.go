@@ -5,6 +5,7 @@
 package watches
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -87,9 +88,11 @@ func (v *View) List(req *wire.ListWatchesRequest, at time.Time) (*wire.ListWatch
 	if req.Id == "" {
 		candidates = v.allOf(who.User)
 	}
+	bound := v.boundOf(req.Credentials.GetTokenHash(), req.Credentials.GetIssuer(), at)
 	for _, watch := range candidates {
 		if v.isOwnedBy(watch, who.User) {
 			resp.Watches = append(resp.Watches, v.describeFeed(watch, at))
+			bound.Hide(watch)
 		}
 	}
 	slices.SortFunc(resp.Watches, func(a, b *wire.Watch) int { return cmp.Compare(a.Epoch, b.Epoch) })
@@ -106,6 +109,36 @@ func (v *View) describeFeed(watch *wire.Watch, at time.Time) *wire.Watch {
 	hasExpired := watch.FeedEndsMs != 0 && at.UnixMilli() >= watch.FeedEndsMs
 	watch.FeedEnded = watch.FeedEnded || hasExpired || !v.identity.KeepsTokensOf(watch.User, watch.Epoch)
 	return watch
+}
+
+// Bound is what ends a credential. A feed that it makes or is shown must end with it, or a leaked one would go on reading.
+type Bound struct {
+	// Token is nil if no token of Spur's ends it, and EndsMs is zero if no time but that token's does.
+	Token  []byte
+	EndsMs int64
+}
+
+// Hide marks a described feed as ended, if it could outlast the bound.
+func (b Bound) Hide(watch *wire.Watch) {
+	isOfOtherToken := b.Token != nil && !bytes.Equal(b.Token, watch.Token)
+	mayEndLater := earlier(b.EndsMs, watch.FeedEndsMs) != watch.FeedEndsMs
+	watch.FeedEnded = watch.FeedEnded || isOfOtherToken || mayEndLater
+}
+
+// boundOf takes a user's token or session. A JWT's end is the gateway's to tell. A provider's session has no bound, since it can make tokens.
+func (v *View) boundOf(hash []byte, issuer string, at time.Time) Bound {
+	row := v.identity.TokenAt(hash, at)
+	switch {
+	case row == nil:
+		return Bound{}
+	case len(row.Parent) == 0:
+		return Bound{Token: hash}
+	case v.identity.TokenAt(row.Parent, at) != nil:
+		return Bound{Token: row.Parent}
+	case issuer == "":
+		return Bound{EndsMs: row.ExpiresMs} // A JWT has signed it in.
+	}
+	return Bound{}
 }
 
 // earlier takes zero for never.
@@ -138,8 +171,9 @@ func (t *Txn) Add(c *wire.Watch) *api.Error {
 			t.drop(other)
 		}
 	}
+	bound := t.boundOfFeed(c)
 	watch := &wire.Watch{
-		Id: c.Id, User: c.User, Issuer: c.Issuer, Query: c.Query, Token: t.tokenOfFeed(c), FeedEndsMs: c.FeedEndsMs,
+		Id: c.Id, User: c.User, Issuer: c.Issuer, Query: c.Query, Token: bound.Token, FeedEndsMs: earlier(c.FeedEndsMs, bound.EndsMs),
 		Epoch: t.entry.Meta.Epoch, CreatedMs: t.entry.Batch.TimeMs, Visible: t.entry.Meta.Visible,
 	}
 	t.entry.Rows.Put(watchKey(c.Id), watch)
@@ -147,17 +181,15 @@ func (t *Txn) Add(c *wire.Watch) *api.Error {
 	return nil
 }
 
-// tokenOfFeed returns the token that made a watch, or that signed its session in. Otherwise a leaked token could lead to a feed
-// that outlasts it. It returns nil for a JWT or a provider's sign-in, which have no row.
-func (t *Txn) tokenOfFeed(c *wire.Watch) []byte {
-	token := c.Token
-	if parent := t.identity.LiveToken(token).GetParent(); len(parent) > 0 {
-		token = parent
+// boundOfFeed gives the admin's feed the token that made it or signed its session in, though that has no row.
+func (t *Txn) boundOfFeed(c *wire.Watch) Bound {
+	if c.User != "" {
+		return t.boundOf(c.Token, c.Issuer, time.UnixMilli(t.entry.Batch.TimeMs))
 	}
-	if c.User != "" && t.identity.LiveToken(token) == nil {
-		return nil
+	if parent := t.identity.LiveToken(c.Token).GetParent(); len(parent) > 0 {
+		return Bound{Token: parent}
 	}
-	return token
+	return Bound{Token: c.Token}
 }
 
 // Delete deletes one of a user's watches.
