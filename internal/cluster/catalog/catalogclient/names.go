@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/internal/base/release"
@@ -14,9 +13,6 @@ import (
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/wire"
 )
-
-// keptNames takes about 25 MB. Ranking favours popular repositories, so they fill most pages.
-const keptNames = 100_000
 
 // names caches the answers of Describe. Each Begin lists the repositories that have changed
 // since the last, and those are dropped. So every entry is true from its Since through epoch.
@@ -26,13 +22,10 @@ type names struct {
 	leader string
 	// hash is that of the entry at epoch. It catches a leader whose whole machine was rolled back, which keeps its name.
 	epoch, hash uint64
-	byID        *simplelru.LRU[uint32, *wire.RepoName]
+	byID        nameCache
 }
 
-func newNames() *names {
-	byID, _ := simplelru.NewLRU[uint32, *wire.RepoName](keptNames, nil)
-	return &names{byID: byID}
-}
+func newNames() *names { return new(names) }
 
 func (n *names) known() (epoch, hash uint64) {
 	n.mu.Lock()
@@ -48,10 +41,10 @@ func (n *names) advance(known uint64, begin *wire.BeginResponse) {
 	case begin.Leader == n.leader && begin.Head <= n.epoch && begin.ListsChanges:
 		return
 	case begin.Leader != n.leader || known > n.epoch || !begin.ListsChanges:
-		n.byID.Purge()
+		n.byID = nameCache{}
 	}
 	for _, id := range begin.Changed {
-		n.byID.Remove(id)
+		n.byID.remove(id)
 	}
 	n.leader, n.epoch, n.hash = begin.Leader, begin.Head, begin.HeadHash
 }
@@ -64,8 +57,8 @@ func (n *names) recall(begin *wire.BeginResponse, mayRead func(*wire.RepoName) b
 		return nil, ids
 	}
 	for _, id := range ids {
-		repo, ok := n.byID.Get(id)
-		if ok && repo.Since <= begin.View.ContentEpoch && mayRead(repo) {
+		repo := n.byID.get(id)
+		if repo != nil && repo.Since <= begin.View.ContentEpoch && mayRead(repo) {
 			found = append(found, repo)
 		} else {
 			rest = append(rest, id)
@@ -83,7 +76,7 @@ func (n *names) remember(resp *wire.DescribeResponse) {
 	}
 	for _, repo := range resp.Repos {
 		if repo.Since != 0 {
-			n.byID.Add(repo.Id, repo)
+			n.byID.add(repo)
 		}
 	}
 }

@@ -17,7 +17,7 @@ func TestAnswerThatPredatesAListedChangeIsNotRemembered(t *testing.T) {
 	late := &wire.DescribeResponse{Leader: "l", Head: 5, Repos: []*wire.RepoName{{Id: 1, Since: 2, Word: 1}}}
 	n.advance(5, &wire.BeginResponse{Leader: "l", Head: 6, ListsChanges: true, Changed: []uint32{1}})
 	n.remember(late)
-	require.Zero(t, n.byID.Len())
+	require.Zero(t, n.byID.count())
 }
 
 func TestNamesAreForgottenWhenChangesCannotBeListed(t *testing.T) {
@@ -29,9 +29,9 @@ func TestNamesAreForgottenWhenChangesCannotBeListed(t *testing.T) {
 		n := newNames()
 		n.advance(0, &wire.BeginResponse{Leader: "l", Head: 5})
 		n.remember(&wire.DescribeResponse{Leader: "l", Head: 5, Repos: []*wire.RepoName{{Id: 1, Since: 2, Word: 1}}})
-		require.Equal(t, 1, n.byID.Len())
+		require.Equal(t, 1, n.byID.count())
 		n.advance(5, begin)
-		require.Zero(t, n.byID.Len(), name)
+		require.Zero(t, n.byID.count(), name)
 	}
 }
 
