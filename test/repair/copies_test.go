@@ -29,9 +29,9 @@ func startLarge(t *testing.T) (*cluster, world) {
 	return c, w
 }
 
-// largeFiles returns 1.6 MB of new text.
+// largeFiles returns 3.2 MB of new text.
 func largeFiles() []contract.File {
-	list := files(rand.Text(), 20, 0)
+	list := files(rand.Text(), 40, 0)
 	for i := range list {
 		list[i].Content += strings.Repeat(rand.Text()+"\n", 3000)
 	}
@@ -92,4 +92,17 @@ func TestReplicaThatMissedAnImportCopiesItsTwinOnceThatReturns(t *testing.T) {
 	c.awaitLog("a replica is waiting to retry", late)
 	twin.Resume()
 	c.requireServesAlone(late, w)
+}
+
+func TestHalvesAreCutOutOfTheirParentWithoutTheStore(t *testing.T) {
+	c, w := startLarge(t)
+	c.loseAllButReplicas()
+	c.Await("the resize to be taken", func(ctx context.Context) error { return c.admin.Resize(ctx, 2) })
+	harness.AwaitShards(t, c.admin, 2)
+	c.requireAll(w)
+
+	c.Store.Down.Store(false)
+	w["o/late"] = files("late", 5)
+	c.pushFull("o/late", "1", w["o/late"])
+	c.requireAll(w)
 }

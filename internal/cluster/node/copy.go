@@ -120,19 +120,20 @@ func (r *replica) seekShortcut() {
 	}
 }
 
-// copyTwin reports whether it has replaced the folder with the files of a twin that has applied an epoch.
-// If the last copy went bad, the fault may be the twin's, and it makes none.
-func (r *restorer) copyTwin(epoch uint64) bool {
+// copyReplica reports whether it has replaced the folder from a twin that has applied an epoch, or for a new half from its parent.
+// If the last such folder went bad, the fault may be in its source, and it makes none.
+func (r *restorer) copyReplica(kept *wire.GetCheckpointsResponse, epoch uint64) bool {
 	lastWentBad := r.isCopy && errors.Is(r.unfit, shard.ErrDamaged)
-	r.isCopy = false
-	if lastWentBad {
-		return false
-	}
+	r.isCopy = !lastWentBad && (r.copyTwin(epoch) || r.cutParent(kept))
+	r.isNew = r.isCopy
+	return r.isCopy
+}
+
+func (r *restorer) copyTwin(epoch uint64) bool {
 	req := &wire.CopyRequest{Epoch: epoch}
 	for range copyRounds {
 		err := r.askTwins(r.ctx, req, func(twin *wire.Node) error { return r.copyFrom(twin, req) })
 		if err == nil {
-			r.isCopy, r.isNew = true, true
 			return true
 		}
 		if errors.Is(err, errDeclined) || r.ctx.Err() != nil {
@@ -154,10 +155,7 @@ func (h *host) askTwins(ctx context.Context, req *wire.CopyRequest, try func(twi
 	if err != nil {
 		return err
 	}
-	req.Shard, req.History, req.Format, req.Epoch = h.number, h.feed.history, release.ShardFormat, max(req.Epoch, kept.LogFloor)
-	if len(kept.List) > 0 {
-		req.Epoch = max(req.Epoch, kept.List[0].Epoch)
-	}
+	req.Shard, req.History, req.Format, req.Epoch = h.number, h.feed.history, release.ShardFormat, newestEpoch(kept.List, max(req.Epoch, kept.LogFloor))
 	twins := slices.DeleteFunc(kept.Holders, func(holder *wire.Node) bool { return holder.Name == h.feed.Self.Name })
 	rand.Shuffle(len(twins), func(i, j int) { twins[i], twins[j] = twins[j], twins[i] })
 	failure := errDeclined
@@ -172,6 +170,14 @@ func (h *host) askTwins(ctx context.Context, req *wire.CopyRequest, try func(twi
 		}
 	}
 	return failure
+}
+
+// newestEpoch returns the highest of an epoch and those of some checkpoints.
+func newestEpoch(list []*wire.Checkpoint, epoch uint64) uint64 {
+	for _, c := range list {
+		epoch = max(epoch, c.Epoch)
+	}
+	return epoch
 }
 
 // pieces returns the next piece of a copy, and io.EOF after the last.
@@ -236,7 +242,7 @@ func (r *restorer) adopt(copied string) error {
 
 // receiveCopy makes dir a durable folder of the files that sendCopy sent.
 func receiveCopy(dir string, next pieces) error {
-	if err := errors.Join(os.RemoveAll(dir), durable.MkdirAll(dir)); err != nil {
+	if err := emptyFolder(dir); err != nil {
 		return err
 	}
 	for {
@@ -256,6 +262,8 @@ func receiveCopy(dir string, next pieces) error {
 		}
 	}
 }
+
+func emptyFolder(dir string) error { return errors.Join(os.RemoveAll(dir), durable.MkdirAll(dir)) }
 
 func receiveFile(w io.Writer, size uint64, next pieces) error {
 	for left := size; left > 0; {

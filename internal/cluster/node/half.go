@@ -1,18 +1,24 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -23,7 +29,7 @@ const cutUrgency = 0.25
 //
 // Gateways slice pushes for a shard only once its parent is retired, and a push may have been sliced long before it is read. So
 // a replica follows the pushes of all its ancestors too, for good, and takes its own blobs out of their slices. Its first folder is
-// cut out of a checkpoint of its parent, which is called a seed. state/split.go has the steps of a split.
+// cut out of a seed: its parent's files in the same process, or else a checkpoint of its parent. state/split.go has the steps of a split.
 type descent struct {
 	shard uint32
 	// family is any span of the cluster's.
@@ -79,15 +85,78 @@ func (r *restorer) restoreFrom(own, seeds []*wire.Checkpoint, rescue func(replac
 	if !needsSeed || len(seeds) == 0 {
 		return err
 	}
-	if !r.feed.uploads(r.number) {
-		wait.Sleep(r.ctx, retryPause) // The other half is cut first, so that its upload, which takes longest, goes on during this cut.
-	}
+	r.yieldToOtherHalf()
 	return r.download(seeds, r.feed.cuts, func(seed string) error {
 		if err := r.cut(seed); err != nil {
 			return err
 		}
 		return rescue(seed)
 	})
+}
+
+// yieldToOtherHalf has the half that this process uploads cut first. Its upload, which takes longest, then goes on during the other cut.
+func (h *host) yieldToOtherHalf() {
+	if !h.feed.uploads(h.number) {
+		wait.Sleep(h.ctx, retryPause)
+	}
+}
+
+// cutParent reports whether it has replaced a new half's folder with one that is cut out of the parent beside it.
+// That needs nothing of the store, which may have no checkpoint of the parent yet, or only one from before an import.
+func (r *restorer) cutParent(kept *wire.GetCheckpointsResponse) bool {
+	if len(kept.List) > 0 || !isSoundSplit(kept) || len(r.lineage) < 2 {
+		return false
+	}
+	parent, err := r.feed.openReplica(r.lineage[1])
+	req := &wire.CopyRequest{History: r.feed.history, Format: release.ShardFormat, Epoch: newestEpoch(kept.Seeds, kept.LogFloor)}
+	if err != nil || !parent.isWorthCopying(req) {
+		return false
+	}
+	r.yieldToOtherHalf()
+	if r.feed.cuts.Acquire(r.ctx, 1) != nil {
+		return false
+	}
+	defer r.feed.cuts.Release(1)
+	err = checkpoint.ReplaceWith(r.dir, func(seed string) error {
+		if err := linkSaved(r.ctx, parent, seed); err != nil {
+			return err
+		}
+		// A parent gets no pushes once it has retired, so it must have been live after its save.
+		if kept, err := r.checkpoints(r.ctx); err != nil || !isSoundSplit(kept) {
+			return cmp.Or(err, errors.New("the parent has retired, or needs a repair"))
+		}
+		if err := r.cut(seed); err != nil {
+			return err
+		}
+		return r.rescue(seed)
+	})
+	if err != nil && r.ctx.Err() == nil {
+		slog.Warn("can't cut a half out of the replica beside it", "shard", r.number, "error", err)
+	}
+	return err == nil
+}
+
+// isSoundSplit reports whether a half's parent is live, and no repair is under way.
+func isSoundSplit(kept *wire.GetCheckpointsResponse) bool {
+	return kept.SplitWaits && !kept.AnyDamaged && kept.Renewal == nil && kept.SeedsRenewal == nil
+}
+
+// linkSaved saves a replica, and makes dir a durable folder with links to its files.
+func linkSaved(ctx context.Context, r *replica, dir string) error {
+	saved, err := r.engine.Folder.Save(ctx)
+	if err != nil {
+		return err
+	}
+	defer saved.Release()
+	if err := emptyFolder(dir); err != nil {
+		return err
+	}
+	for _, name := range saved.Files {
+		if err := os.Link(filepath.Join(r.host.dir, name), filepath.Join(dir, name)); err != nil {
+			return err
+		}
+	}
+	return durable.Sync(dir)
 }
 
 // cut turns a whole copy of a seed into a folder of this shard.

@@ -30,7 +30,7 @@ type restorer struct {
 	unfit error
 	// isNew says that the last call of prepare has downloaded the folder.
 	isNew bool
-	// isCopy says that the folder was last replaced with a twin's files.
+	// isCopy says that the folder was last replaced with another replica's files.
 	isCopy bool
 	// failures counts the times that the folder was found damaged.
 	failures int
@@ -103,7 +103,7 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 		}
 		return nil
 	case errors.Is(r.unfit, errOutrun) && contents != nil:
-		r.shortcutFailed.Store(!r.copyTwin(contents.Epoch + 1))
+		r.shortcutFailed.Store(!r.copyReplica(kept, contents.Epoch+1))
 		return nil
 	case errors.Is(r.unfit, shard.ErrDamaged) && contents != nil:
 		mended, err := checkpoint.Mend(r.ctx, r.feed.Store, list, r.dir, contents.Needs)
@@ -115,7 +115,7 @@ func (r *restorer) repair(kept *wire.GetCheckpointsResponse) error {
 			return err
 		}
 	}
-	if r.copyTwin(0) {
+	if r.copyReplica(kept, 0) {
 		return nil
 	}
 	if len(list)+len(kept.Seeds) == 0 {

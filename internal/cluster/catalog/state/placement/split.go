@@ -11,8 +11,8 @@ import (
 
 // A shard splits in three steps, and wire.Splits counts the shards that have taken each.
 //
-//  1. Begin. Its two halves become live, on the same processes. Each cuts its part out of one of the
-//     parent's checkpoints, which it gets as seeds, and then follows the log like any shard.
+//  1. Begin. Its two halves become live, on the same processes. Each cuts its part out of the parent's
+//     files, or one of its checkpoints, which it gets as seeds, and then follows the log like any shard.
 //  2. Switch. Searches turn to the halves.
 //  3. Retire. The parent's rows go, and gateways slice pushes for the halves.
 //
