@@ -147,6 +147,8 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [spreading-blobs](spreading-blobs.md) | How the empty file and popular blobs are divided among the shards, and stay one result |
 | [zones-and-weights](zones-and-weights.md) | How replicas are spread over zones and unequal machines, and how a new one is warmed |
 | [twinless-machines](twinless-machines.md) | Why one full machine failed searches without a zone, and why narrow searches hid it from the limit |
+| [filling-replicas](filling-replicas.md) | Why a new replica copies its twin, and how a replay yields to pushes |
+| [three-replicas](three-replicas.md) | What a third replica gains in three zones, on simulated machines |
 | [losing-a-zone](losing-a-zone.md) | Where twins and feeders go, so that a lost zone costs the others only half as much again |
 | [fanout-transport](fanout-transport.md) | What carries calls to shards |
 | [search-fixed-cost](search-fixed-cost.md) | What a search costs outside the index |

@@ -15,6 +15,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A cursor skipped files once its caller had lost a damaged repository](a-cursor-skipped-files-after-damage.md)
 - [A lost zone of the store held pushes for 11 seconds, or failed them](a-lost-zone-held-pushes-for-eleven-seconds.md)
 - [A flag dropped a host from a recovery](a-flag-dropped-a-host-from-a-recovery.md)
+- [A third replica flooded the store](a-third-replica-flooded-the-store.md)
 - [A zone's return failed more searches than its loss](a-returning-zone-failed-searches.md)
 - [A large push crowded its segments' tables of ids](large-pushes-crowded-the-table-of-ids.md)
 - [A clone's local commits reached its readers](a-clones-local-commits-reached-readers.md)

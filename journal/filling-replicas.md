@@ -1,0 +1,62 @@
+# Filling replicas
+
+## The problem
+
+A new replica restored its shard's checkpoint, and replayed the log from there. That failed in three ways soon after an import, when checkpoints are old or absent:
+
+- [A resize on 2,016 shards](bugs/a-third-replica-flooded-the-store.md) flooded the store, and with it the pushes and the serving replicas.
+- A full shard that lost its disk had gigabytes to index again, at 3 to 10 MB/s. Its first checkpoint takes 20 minutes, during which the replica wasn't saved.
+- A split begins whether or not the parent has a checkpoint, so its halves replayed the import too.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Add a few replicas at a time | Not built. The store and the cores would do the same work for longer, and a lost disk would be no quicker |
+| Take checkpoints sooner and faster | Not built. [They yield to pushes](pacing-upkeep.md) for good reason, and a zone's rebuild would still read terabytes from the store |
+| Have the leader's governor pace reads | Not built. With no twin a shard is missing, and must not wait at 2 MiB/s behind pushes |
+| **Copy the twin's files** | Chosen. They are seconds old, nothing is indexed, and the senders grow with the cluster |
+| **Narrow replays until the store has no queue** | Chosen for when no twin is up. It costs the replay nothing, since the store stays busy |
+
+The copy is in `node/copy.go`, and the window in `feeder/window.go`. A half is cut from links to the files of its parent, which is in the same process.
+
+- **A shard of under 1 MiB of text still restores from the store.** Its checkpoints never wait. That also leaves the tests of damaged checkpoints their subject.
+- **A replica that is replaying may turn to a copy,** if its twin has a sixteenth more text. The first draft asked after two seconds. But twins can differ by a third in dead text, so a restart could have copied 8 GB. It now first replays for as long as a copy would take.
+- **A copy doesn't read as merges do.** Those get 6 MiB/s while searches wait for the disk, which would be 22 minutes for a full shard.
+
+## In miniature
+
+    go test -tags stress ./test/repair -run - -bench Filling -benchtime 1x
+
+This has 48 shards of 3 MB in six processes, no checkpoint, a store of 8 MB/s and ten pushes a second. It ran on four cores of a busy host.
+
+Each cell has every run. The later runs of the two builds were side by side, and a push that fails counts as 30 s.
+
+| | Time to fill, s | From the store, MB | A push's acknowledgement: p50, s | p99 |
+|---|---|---|---|---|
+| A third replica, before | 106, 217, 158 | 822, 1,687, 1,240 | 3.7, 9.6, 6.4 | 29, 30, 30 |
+| With copies | 2.9, 1.8, 1.6 | 0 | 0.02, 0.07, 0.04 | 0.05, 0.18, 0.11 |
+| Every disk lost, before | 207, 123 | 1,589, 936 | 5.0, 7.9 | 24, 29 |
+| With copies, which can't help | 112 | 816 | 11 | 28 |
+| With the window too | 107, 118, 123 | 837, 891, 948 | 0.6, 0.6, 0.6 | 2.3, 1.6, 2.0 |
+
+So a replay with no twin still misses the goal of a second for pushes. It also reads several times the 150 MB of text, since each of three gateways reads the bundles. We didn't find out what explains the rest.
+
+## A shard of 2 GB
+
+It had 2.4 GB of files, from `corpus load --repos 10000 --mean-files 120`, and no checkpoint. Each replica had one core of a busy Xeon and 650 MiB of cache, and the kernel's cache wasn't limited. The traffic was `load --as-part-of 2000`. Each row is one run.
+
+| | Time | Search p99, ms | Given up, all with `budget` |
+|---|---|---|---|
+| Two replicas, at 316 searches a second | | 59 to 282 in each five seconds | 3 of 12,700 |
+| One loses its disk, and copies its twin | 37 s, of which 31 to copy and 4 to warm | 74 to 186 | 9 of 12,700 |
+| Both lose their disks, and one replays the log | Over 200 s | | |
+| One replica splits, at 157 searches a second | 265 s until searches turn to the halves | 74 over the run, and at most 156 | 3 of 52,264 |
+
+At that rate a full replica of 8 GB is copied in 100 s. The twin bears both replicas' searches meanwhile, and on a slow core some of the costliest run out of budget. The split was stopped before its parent retired.
+
+## What is left
+
+- Checkpoints that many shards download at once, with no twin, are bounded only for each process.
+- If the copied replica is its shard's uploader, its files aren't those of the last checkpoint, so its next one uploads everything.
+- Checkpoints still go at 8 MiB/s. A shard that loses all its replicas soon after an import still replays it.
