@@ -87,6 +87,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [one-measure-of-cost](one-measure-of-cost.md) | How work is counted, shared among callers and refused |
 | [fair-refusals](fair-refusals.md) | What a search must have done before it is refused |
 | [shard-summaries](shard-summaries.md) | Why a shard rules itself out by its lists of names, and not by Bloom filters |
+| [cost-of-a-search](cost-of-a-search.md) | What an unscoped search costs, and what keeps alternations, `a.*b` and floods from their goals |
 | [cheap-refusals](cheap-refusals.md) | Why one hit forbids a refusal, so that an eighth of the shards can decide it |
 | [priority-for-brief-requests](priority-for-brief-requests.md) | How floods, long searches and indexing give way to ordinary searches. **Partly superseded by [pressure](pressure.md)** |
 | [pressure](pressure.md) | How a crowd of flooders is told from light users, and what yielding and very long lines cost |

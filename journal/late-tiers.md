@@ -62,6 +62,33 @@ Two steps were repeated for nothing (822a91b5). A class's pass tried to gather a
 
 Skipping the cover's gathering too gave `is:test` 1.5 ms in the last row. But that gathering is what proves an answer empty: without it `is:fork` took 2.5 ms there, and with a sample of forks first it did work for each file again, which a test caught.
 
+## A floor under the partitions
+
+A word in one file of 10 to 100 still took 2 to 4 ms, where the aim was 2. We had blamed five dependent misses for each try, and the cause was their number.
+The first option above was wrong only in *skipping* the early partitions. They can be **entered late**: no fork ranks before the first tier that has one, so those partitions all enter at that tier, side by side and in order of id.
+The pass then ends where the page is full, and meets a few dozen copies in place of a thousand.
+
+| Step | Outcome |
+|---|---|
+| The floor is the first tier with any such location | `is:fork` fell to 0.6 ms, and `is:test` stayed at 2. The caller had one private test, whose tier came first |
+| **Gather the first 32 locations of each run, and put the floor where they end** (9a2ca123) | Both fell to 0.5 ms, but for the last row below |
+| A class's pass reuses the stretches that the cover has evaluated (59734f0d) | That row fell from 1.8 to 2.1 ms to 1.1 to 1.2. Ordinary queries didn't change |
+| Skip the test of a path when the index of paths has no candidate | No gain here or for `a.*b`. Not kept |
+
+These are three runs of each build in turn, on a busy machine, in ms.
+
+| The word is in | `is:fork` at bb5efe47 | After | `is:test` at bb5efe47 | After |
+|---|---|---|---|---|
+| Every file | 0.49 to 0.66 | 0.47 to 0.61 | 0.48 to 0.62 | 0.43 to 0.58 |
+| One file of 13 | 2.5 to 3.0 | **0.48 to 0.70** | 2.4 to 2.6 | **0.47 to 0.80** |
+| One of 97 | 2.8 to 3.2 | **0.52 to 0.82** | 1.4 to 1.6 | **0.57 to 0.66** |
+| One of 10, and in no fork | 0.58 to 0.61 | 0.54 to 0.76 | 1.5 to 1.8 | 1.2 to 1.3 |
+
+On [four shards of real code](cost-of-a-search.md#the-shards), 70 model-written queries with such qualifiers went from 4.5 and 4.3 ms to 3.7 and 2.9, with the same answers and charges. The slowest had two common words, and went from 46 ms to 31 to 38.
+
+The change made a test of hidden forks fail, by 64 µs where it allows 60. More probes had earned a list a try at a copy, and the list's stored length decided how far that read.
+A copy now grows only by what it finds (a06c07d1), and the difference is 29 µs, where it had been 38.
+
 ## What remains
 
-A word in one file of 10 to 100 still takes 2 to 4 ms, where the aim was 2. Each try or candidate costs five dependent misses of the processor's cache, in the run's tables. `is:archived` has no label.
+If the floor's tier has over 32 locations and still can't fill the page, the scan goes on as before, at 2 to 3 ms for such a word. A hundred popular forks among 200,000 would do that, and the benchmark has none. `is:archived` has no label.
