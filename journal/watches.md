@@ -44,7 +44,7 @@ A history that is lost in the middle of a read gets 503. To leave it out there w
 A feed's key is the cluster's signature of the watch's id. So no secret is stored, and a wrong key costs the catalog nothing. It is a parameter, since logs have paths.
 
 Any token can sign a browser in. A feed that lasted 90 days from any session would let a leaked token outlive its revocation, so it also ends with the token behind the session.
-The page lists feeds, so a leaked token can still read its user's other feeds' URLs. Revoking all of that user's tokens ends those. Agents get neither a way to make a watch nor a feed's URL.
+At first any of a user's tokens could list all their feeds, which had the same effect. A review found that, and no token is now shown a feed that could outlast it. Agents get neither a way to make a watch nor a feed's URL.
 
 The admin's session couldn't make a watch at first: every write checked that the caller's hash was an admin token's. No session had written before.
 
@@ -64,6 +64,8 @@ These are of d875f58c, on three cores of a busy machine, with four shards in one
 |---|---|---|
 | `spur watch follow --once` | 72 ms, or 480 with `--exec true` | 3.9 s |
 | MCP's `read_watch` | 8 ms | 79 ms |
+
+On two cores, Chromium had loaded `/watches` with all its events after 0.7 to 0.9 s, for those five watches and for 100 that had none.
 
 A running follower printed a match 1.5 s after `spur push` began at the median, and 2.1 s at worst in 15 pushes. Nearly all of that is its 2 s between reads.
 
