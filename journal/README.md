@@ -264,6 +264,7 @@ Each tells of one run or review.
 | [leads-on-stores-and-growth](leads-on-stores-and-growth.md) | What came of the testers' leads on backups, splits and disks |
 | [tests-of-the-stores-fixes](tests-of-the-stores-fixes.md) | Whether each of those tests fails without its fix, and the one that did not |
 | [promise-checks](promise-checks.md) | What independent checks found of each promise, and at which commits |
+| [checking-watches-twins-and-shares](checking-watches-twins-and-shares.md) | What an independent check of those found, and what a slow disk, a limit on memory and a jump of the clock did |
 | [main-job-since-d26cf91](main-job-since-d26cf91.md) | What the peak on a small cluster gained, and where pushes lost |
 | [main-job-since-5d20ddae](main-job-since-5d20ddae.md) | The main job and the stand-ins beside 5d20ddae |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 688d9fc cost a search and a push |
