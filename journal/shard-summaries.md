@@ -41,7 +41,7 @@ A right guess was within 5 µs of a wrong one for 66, and within 33 for all. Two
 ## The cut-off
 
 A bound needs a cut-off, and literals had none, since the sample that gives it is another round. They now take one round on it, but only unscoped, and with 256 shards of 512 MiB of public text.
-That size is a judgement from the shards below. **The round's wait hasn't been measured at width.** A wide cluster of tiny shards has the rounds that it had.
+That size is a judgement from the shards below. **The round's wait hasn't been measured at width.** A wide cluster of small shards takes that round [only while its cores are full](cheaper-calls.md).
 
 One process can't know the cut-off of 2,000 shards, so each figure has two ends. At **worst**, the sample has hits only where this process does, and none that are better. At **best**, it also has enough definitions of every name, unless the query is for absent text.
 
