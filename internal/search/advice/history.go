@@ -47,7 +47,7 @@ func ForWatch(src string) (string, error) {
 // forHistory is For with type:diff. The likeliest cause of a miss is then a history that isn't there, and the rules for pasted text don't apply.
 // A history that the caller can't read gets the same words as none.
 func forHistory(q *query.Query, facts Facts) Advice {
-	const howToTurnOn = "History is off until the admin turns it on, with 'spur repo set NAME --history=readers'."
+	const howToTurnOn = "A repository has a history only once the admin has run 'spur repo set NAME --history=readers'."
 	var hints, absent []string
 	if facts.HasWithheld {
 		hints = append(hints, "A history is withheld until it is pushed, and again after each rewrite of its branch.")
