@@ -43,8 +43,8 @@ type request struct {
 	isNext bool
 }
 
-// SearchCode answers a request for Route, or returns why it can't. Refusal puts that in GitHub's form.
-func (s *Server) SearchCode(w http.ResponseWriter, r *http.Request) error {
+// SearchCode answers a request for Route, or returns why it can't. Refusal puts that in GitHub's form. Links begin with site.
+func (s *Server) SearchCode(w http.ResponseWriter, r *http.Request, site string) error {
 	req, err := readRequest(r.URL.Query())
 	if err != nil {
 		return err
@@ -54,7 +54,6 @@ func (s *Server) SearchCode(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	site := siteOf(r)
 	items, err := s.describe(ctx, site, found)
 	if err != nil {
 		return err
@@ -100,14 +99,6 @@ func readRequest(params url.Values) (req request, err error) {
 
 // first returns how many items come before the page.
 func (r request) first() int { return (r.page - 1) * r.perPage }
-
-// siteOf returns the URL at which the client has reached Spur. The gateway has checked its host.
-func siteOf(r *http.Request) string {
-	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
-		return "https://" + r.Host
-	}
-	return "http://" + r.Host
-}
 
 // linksOf returns the Link header. Each link has the snapshot, and the next one also a cursor, so that it needn't pass the earlier pages again.
 func linksOf(address string, req request, found *page) string {

@@ -180,8 +180,9 @@ func mounted(handler http.Handler) func(*call) error {
 }
 
 // answerAsGitHub leaves refusals to the gateway, which must write those of its door in GitHub's form too.
+// answerAsGitHub links to the name that the client has used, since it sends its token to no other.
 func answerAsGitHub(github *githubapi.Server) func(*call) error {
-	return func(c *call) error { return github.SearchCode(c, c.asOuter()) }
+	return func(c *call) error { return github.SearchCode(c, c.asOuter(), c.site()) }
 }
 
 // asOuter returns the request for a handler that calls other routes.

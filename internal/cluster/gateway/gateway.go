@@ -210,7 +210,7 @@ func (s *Server) handler(route route) http.HandlerFunc {
 	meter, action := s.metrics.route(route.pattern), actions[route.pattern]
 	return func(w http.ResponseWriter, r *http.Request) {
 		c := newCall(w, r, s.ids.of(r), s.cfg.StallTime)
-		c.behindTLS = s.cfg.Provider != nil && strings.HasPrefix(s.cfg.Provider.PublicURL(), "https:")
+		c.behindTLS = s.cfg.PublicURL == "https://"+r.Host || s.cfg.Provider != nil && strings.HasPrefix(s.cfg.Provider.PublicURL(), "https:")
 		c.trail.log, c.trail.action = s.cfg.Audit, action
 		if route.pattern == mcpPath && s.grants != nil {
 			c.resourceMetadata = s.grants.Issuer() + resourceMetadataPath

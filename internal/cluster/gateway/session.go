@@ -170,3 +170,11 @@ func (c *call) setCookie(value string, seconds int) {
 func (c *call) isSecure() bool {
 	return c.behindTLS || c.r.TLS != nil || c.r.Header.Get("X-Forwarded-Proto") == "https"
 }
+
+// site returns the URL at which the client has reached Spur. The door has checked its host.
+func (c *call) site() string {
+	if c.isSecure() {
+		return "https://" + c.r.Host
+	}
+	return "http://" + c.r.Host
+}

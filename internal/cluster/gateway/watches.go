@@ -35,11 +35,7 @@ func (w *watcher) onlySignedIn(handle func(*call) error) func(*call) error {
 
 // originOf returns the beginning of links to Spur.
 func (w *watcher) originOf(c *call) string {
-	scheme := "http://"
-	if c.isSecure() {
-		scheme = "https://"
-	}
-	return cmp.Or(w.cfg.PublicURL, scheme+c.r.Host)
+	return cmp.Or(w.cfg.PublicURL, c.site())
 }
 
 func (w *watcher) addWatch(c *call) error {
