@@ -310,3 +310,20 @@ Each search now acts only at its own nanosecond of a cycle of 20 µs, and every 
 We meant to lower the last bound to the 180 that it once was. But the fixed order gives 198, so 180 had held by chance, and the bound stays.
 
 To repeat such tests cheaply, we built them with an overlay that sets the runtime's `randomizeScheduler`. That shuffles goroutines as the race detector does, at none of its cost.
+
+## A search for the next failure
+
+We then read most of the tests that had been added since 5d20ddae, and aimed at them on four crowded cores. No assertion failed.
+
+| Runs | Under |
+|---|---|
+| The new and changed tests of processes, once each, and most of those with faults two or three times more | Some process paused for up to 0.3 or 0.5 s, about once a second |
+| Those of watches, twins' copies and several syncs, 6 to 15 times each | Mostly pauses of up to 0.8 s |
+| The page's new tests, 2 to 12 times each | Half of the answers held for up to 0.7 s |
+| New tests of concurrent packages, 1 to 800 times each | The race detector with pauses, or shuffled goroutines |
+| 15 fuzz targets, for 20 s each | Nothing |
+
+So few runs find only what fails often. The tests of histories judged answers that had the default second, and now ask with the longest timeout. That is a precaution: pauses of up to 2 s didn't fail them in nine runs.
+
+The shards' tests took 20 minutes under the race detector. One that ran alone had the model find a text's words again at each match, which took 16 s without the detector. The model now finds them once, and that test runs beside the others.
+The catalog's tests are as slow as they were. They run one at a time, and most of the longest open a Pebble database for each step at which they break something.
