@@ -88,3 +88,11 @@ The answers that lacked shards all began within 3 s of the return, and [have a p
 2. **The floor is half of the goal.** On idle machines, one round's p99 is 36 ms, and the way to the slowest owner adds up to 42. A search has both, and a round trip to the catalog before them.
 3. A push waits 145 ms for one write to Garage, 90 for its group, and 130 to be accepted, of which the append is 14.
 4. The import waits for the store and for the leader's one line of entries, with every role a third idle or more.
+
+## The second run
+
+Three changes have come since, and none has run at this width: four fixes for a zone's return, [a round for a cut-off](cheaper-calls.md) under overload, and new replicas that copy their twins. One machine has neither the slow twinless machines that start that round, nor hundreds of processes that return at once.
+
+1. On the same 498 machines, does any promise break? The checker has never run over that round.
+2. What are the import, the peak, a zone's loss and return, and 2,000 searches a second now? In simulation, that round made the first seconds without a zone worse.
+3. If there is time: does `spur resize --replicas 3` fill under the peak, and what do three replicas give, with all zones and without one?
