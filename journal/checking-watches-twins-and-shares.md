@@ -24,10 +24,13 @@ So it covers only what used to end the pass. A team or a repository that fails t
 |---|---|---|---|
 | Every promise | 5fdf0f19 | Seed 70111: 30 kills, pauses, cuts, wipes and rollbacks on 15 processes in three zones, with 10,094 first pages, 1,453 pushes and 2,973 reads of watches | No broken promise |
 | The same | 43c5ee2a | Seed 70222: 36 faults, 10,976 first pages, 1,789 pushes and 3,096 reads of watches | No broken promise |
+| The same, after both mends | 6bc7e7cc | Seed 70333: 32 faults, 10,406 first pages, 1,663 pushes and 2,826 reads of watches | No broken promise |
 | Twins' copies | 5fdf0f19 | 20 rounds under the checker, while 2 shards became 10: twins with flipped bytes, killed in mid-copy, rolled back, or merging an import | 57 of 73 copies ended, and 62 restores. No broken promise, and `spur verify` agreed |
 | The same, with a third replica that comes and goes | f6801690 | Two more seeds, once halves were cut out of the parent beside them | 105 copies in each, and no broken promise |
 | The same in an upgrade | 2d2a00b0 | Eight wiped disks between 5d20ddae and this release, forwards, back, and after the finish | 10 copies, and no broken promise |
 | Gaps in watches | 5fdf0f19 | Five followers, with pages of 7 to 1,000, through 147 pushes and rewrites, 78 changes of settings, a split and three kills | Each had all 10,884 patches that remained, and none twice |
+| The same | 6bc7e7cc | Two more seeds, with nine resizes and 17 kills | None of 62,543 patches was skipped or repeated |
+| Shares' leases | 6bc7e7cc | Through the API, one of two shares lapsed, began a pass, was ended, and began anew | Only its members got 503, also for feeds and an old snapshot. An ended pass renewed nothing, and no right came back |
 | Watches' access and text | 5fdf0f19 | Access lost and regained, a purge, bad cursors, and escapes and shell text in a path and a line | Feeds followed at once. Text stayed text in the feed, the terminal and `--exec` |
 | The scan | 01a738eb | `spur-lab bench exact` with 400 queries on moby, test262 and zig | All 800 exports and pagings were exact |
 | Pages of forks and tests | 01a738eb | 447 searches by three callers, in pages of 1 to 300, beside f4043ce1's pages of 1,000 | The same files in the same order |
@@ -59,5 +62,5 @@ Of six reproducers that were fitted to the loss of `--table-mib` or to trust, tw
 
 ## Not checked
 
-Shares, rechecks and idle repositories were only read. Feeders' whole bundles were read, and ran in every cluster above, but no zone returned at width.
+The sync's side of shares, its rechecks and idle repositories were only read. Feeders' whole bundles were read, and ran in every cluster above, but no zone returned at width.
 Nor were recoveries under the checker, a power cut, S3 under a wrong clock, or the latency beside earlier releases.
