@@ -136,7 +136,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [relays-or-owners](relays-or-owners.md) | Two kinds of relay against owners, and why owners stay |
 | [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
 | [one-overload-controller](one-overload-controller.md) | How one limit on searches in flight replaced the throttles and the ramp, and what each old controller was worth |
-| [the-deep-cluster](the-deep-cluster.md) | How 32 full shards stand for a part of 2,000, and why their first import never finished |
+| [the-deep-cluster](the-deep-cluster.md) | How a few full shards stand for a part of 2,000, why their import was dear, and by how much their searches miss |
 | [full-shards](full-shards.md) | How a few full shard machines collapsed a wide cluster, and what refuses the excess now |
 | [finding-the-leader](finding-the-leader.md) | Why late writes leave the follower catalogs alone |
 | [layout](layout.md) | Who relayed for whom in 8a4a678, how repairs keep a shape, and why restarts move nothing. **Partly superseded by [owners-of-ranges](owners-of-ranges.md) and [placement-through-outages](placement-through-outages.md)** |

@@ -55,7 +55,7 @@ Aging by ordinary pushes would take about a million of them. `corpus age` joins 
 
 ## The first run
 
-**It failed: the import didn't finish, so nothing was searched.** It ran 90b51678 on 122 virtual machines with 179 cores, for 156 core-hours. [The manual](../docs/performance/import.md) has the import's size, rate, memory and disk.
+**It failed: the import didn't finish, so nothing was searched.** It ran 90b51678 on 122 virtual machines with 179 cores, for 156 core-hours. It took in 1.1 million repositories and 157 GB of unique text, at 1.8 MB/s a shard.
 
 | Target | Result |
 |---|---|
@@ -156,6 +156,7 @@ Its cost rose with its size, from 153 ns a byte at 0.2 GB to 228 at 1.9, and its
 | With all three | 166; 3.4 | 178; 4.0 |
 | And with slots kept from staging, which are otherwise found twice | 165; 3.2 | 180; 3.7, at 1.05 GB |
 
+Those had pieces of a 32nd. As it landed, the two builds then ran side by side three times, for about 207 s of CPU each. The old took in 933, 1,032 and 881 MB, and wrote 6.1, 6.9 and 6.2 times that. The new took in 1,087, 1,167 and 1,020, and wrote 4.6, 4.8 and 4.6 times.
 The three weren't timed apart. Keeping slots saved what making their sets cost, so the commit after it takes it back.
 What remains is the flat cost of [indexing](cost-of-indexing.md), so one core won't fill a shard in under half an hour. With three cores, that shard took in 9 MB/s, and its last merges went at 85 MB/s.
 
@@ -166,3 +167,74 @@ What remains is the flat cost of [indexing](cost-of-indexing.md), so one core wo
 - It has 12 shards, so that the catalogs and the store are no limit. Their sample gives a looser cut-off than one of 36, which overstates a call's cost.
 - Their hosts have six cores for the import. Each replica is then restarted on one of them, in a cgroup of 4 GB, with its files dropped from the kernel's cache.
 - The import has a fixed time (`corpus load --for`), and traffic keeps to what has arrived.
+
+## What the second run found
+
+**Full shards were searched, and one core didn't carry its share of the peak.** It ran 26313735 once, on 52 virtual machines with 278 EPYC cores, for 282 core-hours.
+The whole corpus arrived: 525,000 repositories and 66 million files. After aging, a shard had 9.9 GB of text in 11.9 GB of files, with two to five large segments.
+
+| Target | Result |
+|---|---|
+| The peak for ten minutes, through gateways: p99 100 ms, 0.01% given up | **Missed.** p50 454 ms, and 23% given up: 21% refused and 2% with `budget` |
+| Pushes meanwhile: acknowledged in 1 s and searchable in 5, at p99 | Met: 0.51 and 4.6 s |
+| The checker | No broken promise in 2,072 pushes and 19,700 pages, over the peak and the lost disk. The load found no wrong answer |
+| One shard's p99 of 15 ms, at 150 calls a second with cut-offs | **Missed.** p50 9.6 ms, p90 65, p99 433, as the client saw them |
+| The wait over 2,000 such shards: p99 100 ms | **Missed.** With hedges, 88% would be given up |
+| A replica's share of 1,600 searches a second; of 4,000 | **Missed.** 70% and 97% of calls timed out |
+| 0.6 core-seconds and 1,200 reads a search | **Missed.** At the peak a call took 5.5 ms with upkeep, and 3.9 reads. Times 2,000, that is 11 core-seconds and 7,800 reads |
+| A replica without its disk serves within 5 minutes | **Not measured.** The script started it while the killed process still held its port, so it ended at once |
+| Meanwhile none given up, and p99 250 ms | **Missed,** with that replica down throughout: 56% were given up, and 237 answers lacked a shard and said so |
+| Checkpoints | The store took 11 GB during the peak, but no shard had finished its first after 29 minutes |
+
+**The limits bound.** Each replica was allowed one core. Each cgroup reached its 4,000 MB and was refused memory over a million times, and none killed a process. A host's whole page cache was at most 670 MB, a process had at most 3.7 GB resident, and each disk served 900 to 1,600 reads a second.
+
+### What differs from the intended shape
+
+- **Two things overstate the cost, by an unknown amount.** The corpus has a 76th of the full size's repositories. So the caller who reads nearly 100,000 private ones reads over half of each shard's private files, where at full size that is under 1%. An owner's files likewise lie on 12 shards and not on 2,000. And 12 shards are each asked for more of the page, or get a looser cut-off.
+- The text is generated, with 1.75 times real code's reads. [One shard of real code](../docs/performance/shard.md) had a p99 of 18 to 28 ms at the same rate. This run doesn't say how much of the gap is the text, the callers or the hosts.
+- The hosts' tunnels ran on the five other cores, which flatters. Other tenants took 5% of those hosts' time, and 15 to 17% of the gateways' and catalogs'.
+- The store kept one copy. Checkpoints began only after the import, with `--checkpoint-every 30s`, so half of the replicas were uploading their whole shard.
+
+### Where the time went
+
+The limit is the busiest role's CPU time in our processes, divided by its cores. That role was the shards in each phase. A host has finished once it has used 99% of its CPU time, and the shares are of the shard hosts' six cores, until 90% had.
+
+| Phase | Took, s | Limit | Half had finished | 90% | The last | Computing | Other work, such as sending | On disk | Other tenants | Waiting |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The import, of 102 GB | 1,154 | 331 | 1,128 | 1,143 | 1,147 | 29% | 1% | 0% | 7% | 63% |
+| Merges after it, with the aging in their midst | 641 | 83 | 606 | 620 | 634 | 13% | 1% | 0% | 3% | 83% |
+| The aging alone, of 17 GB | 112 | 33 | 107 | 112 | 112 | 29% | 1% | 0% | 6% | 63% |
+
+The import has no long tail, since all shards go at the pace of the slowest. Gateways held their lines for the shards 86% of the time, and a push waited 4.8 s there, 0.5 for the store and 0.2 for the log. No other role was over 34% busy at the median, and the leader never changed.
+A replica used 227 ns a byte at the median (198 to 283), and wrote 6 times its text. The first run had 343 and 12, on other hosts and at a smaller size. The merges wait until a shard has been quiet, and each uses one core. The last host of the aging lost 36% of its time to other tenants.
+
+| A request at the peak, ms | Typical | The slowest 1% |
+|---|---|---|
+| A search, as its client saw it | 454 | Given up |
+| In the gateway's queue | 12 | 326 |
+| Beginning | 7 | 49 |
+| Its round of calls | 277 | 991 |
+| One call: inside its handler; outside; of that, waiting for the replica's core | 6; 16; 9 | 647; 216; 162 |
+
+With idle replicas a search would need about 15 ms: its beginning, a call's 5 ms, and a round trip of 2. But a replica's core was 90% busy at the median (78 to 97%), and its disk 8%, so searches waited for the shards' cores. Gateways were 20% busy, and catalogs 34%.
+
+### What stands in the way
+
+Three replicas were profiled for ten seconds of the peak. Searches took 86% of their time.
+
+| Share of a replica's CPU | Work |
+|---|---|
+| 34% | Finding and ranking hits. Choosing a blob's best location alone is 13% |
+| 25% | Opening the query's candidates, of which 10% keeps them to a scope |
+| 24% | Making the caller's masks, of which 18% brings up to date those that are kept for readers of very many files |
+| 15%, within those | Copying pages out of the cache. Reading from disk is 4% |
+| 3%, and 18% under the lighter load of the twins | The audit for dead content, which looks up every blob of the shard again whenever a merge of runs meets an expired event |
+
+1. **Callers and scopes of the full size's proportions must be measured first,** since up to half of the time may come from the small corpus. The other half alone is nine times the goal of 0.3 ms a call.
+2. **The audit should follow what died, and not the size of the shard.** A replica that got no calls used 0.11 to 0.21 cores, and 0.22 to 0.32 while it uploaded.
+3. **In the import, replicas still stayed full of unwritten text for over 10 s, with idle cores.** Only 9 of 112 readings of the status had both replicas of every shard, though all had one. Why indexing stood still wasn't found. A guess is that large merges took all three mergers, or their shared memory.
+
+### Wrong guesses
+
+I expected the import to be the risk, and spent the preparation on it. The rehearsal's shards had 200 MB, so it showed neither the cost of a call nor the script's race, which took a process that was slow to free its memory.
+The rates for the later steps were fixed beforehand, so all but one were far past what a replica could do. Its capacity lies between 150 and 300 calls a second, and wasn't found.
