@@ -186,7 +186,7 @@ The whole corpus arrived: 525,000 repositories and 66 million files. After aging
 | Meanwhile none given up, and p99 250 ms | **Missed,** with that replica down throughout: 56% were given up, and 237 answers lacked a shard and said so |
 | Checkpoints | The store took 11 GB during the peak, but no shard had finished its first after 29 minutes |
 
-**The limits bound.** Each replica was allowed one core. Each cgroup reached its 4,000 MB and was refused memory over a million times, and none killed a process. A host's whole page cache was at most 670 MB, a process had at most 3.7 GB resident, and each disk served 900 to 1,600 reads a second.
+**The limits bound.** Each replica was allowed one core. Each cgroup reached its 4,000 MB and was refused memory over a million times, and none killed a process. A host's whole page cache was under 700 MB, a process had at most 3.7 GB resident, and each disk served 900 to 1,600 reads a second.
 
 ### What differs from the intended shape
 
