@@ -103,10 +103,10 @@ func (m *merger) nextIndexing(quiet time.Duration) job {
 }
 
 func (m *merger) nextAudit(time.Duration) job {
-	if !m.retention.auditDue {
+	if !m.retention.auditDue || !m.policy.mayAudit(m.state.current.stats.ContentBytes) {
 		return nil
 	}
-	m.retention.auditDue = false
+	m.retention.auditDue, m.policy.audited = false, m.policy.clock.now()
 	return m.audit
 }
 
