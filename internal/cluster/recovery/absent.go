@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -20,32 +21,37 @@ const (
 	leastBatchBytes, mostBatchBytes, batchShare = 64 << 20, 1 << 30, 32
 )
 
-// dealer hands batches to whoever is free.
+// taker copies a batch, and reports whether it would take another.
+type taker func([]item) (more bool, _ error)
+
+// dealer hands each batch to the taker that has been free for longest.
 type dealer struct {
-	batches chan []item
-	takers  sync.WaitGroup
+	takers sync.WaitGroup
 	// dealing ends when there are no more batches, or with the first failure. Batches that are under way then go on.
 	dealing context.Context
 	stop    context.CancelFunc
+	freed   wait.Signal
 
 	mu      sync.Mutex
+	free    []taker
 	failure error
 }
 
-// addTaker has take called with one batch after another, for as long as it asks for more.
-func (d *dealer) addTaker(take func([]item) (more bool, _ error)) {
-	d.takers.Go(func() {
-		for more := true; more; {
-			select {
-			case <-d.dealing.Done():
-				return
-			case batch := <-d.batches:
-				var err error
-				more, err = take(batch)
-				d.fail(err)
-			}
-		}
-	})
+func (d *dealer) addTaker(take taker) {
+	d.mu.Lock()
+	d.free = append(d.free, take)
+	d.mu.Unlock()
+	d.freed.Fire()
+}
+
+// nextTaker returns nil if none is free.
+func (d *dealer) nextTaker() (take taker) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.free) > 0 {
+		take, d.free = d.free[0], d.free[1:]
+	}
+	return take
 }
 
 func (d *dealer) fail(err error) {
@@ -58,12 +64,22 @@ func (d *dealer) fail(err error) {
 }
 
 func (d *dealer) deal(batch []item) bool {
-	select {
-	case <-d.dealing.Done():
+	var take taker
+	err := d.freed.Until(d.dealing, func() bool {
+		take = d.nextTaker()
+		return take != nil
+	})
+	if err != nil || d.dealing.Err() != nil {
 		return false
-	case d.batches <- batch:
-		return true
 	}
+	d.takers.Go(func() {
+		more, err := take(batch)
+		d.fail(err)
+		if more {
+			d.addTaker(take)
+		}
+	})
+	return true
 }
 
 func (c *copier) copyAbsent(ctx context.Context, v *state.View) error {
@@ -73,7 +89,7 @@ func (c *copier) copyAbsent(ctx context.Context, v *state.View) error {
 	if !more {
 		return nil
 	}
-	d := &dealer{batches: make(chan []item)}
+	d := new(dealer)
 	d.dealing, d.stop = context.WithCancel(ctx)
 	crew := c.watchAssistants(ctx, d)
 	for more && d.deal(batch) {
