@@ -1,7 +1,7 @@
 # Hundreds of machines of one core
 
 **The design has still not run on 1,000 machines.** No more than 500 could be had, so the 2,016 shards ran on 459 of one core, with one process each. A search then makes about half the calls that it would on 1,000, each for twice the shards.
-The peak had a p99 of 288 ms. A lost zone cost 3.8% of searches, and its return cost more, for a cause that is now fixed but not measured again.
+The peak had a p99 of 288 ms. A lost zone cost 3.8% of searches, and its return cost more. In [a second run](#the-second-run) the return was shorter but no cheaper, and a third replica carried the loss of a zone far better.
 
 ## The questions
 
@@ -96,3 +96,73 @@ Three changes have come since, and none has run at this width: four fixes for a 
 1. On the same 498 machines, does any promise break? The checker has never run over that round.
 2. What are the import, the peak, a zone's loss and return, and 2,000 searches a second now? In simulation, that round made the first seconds without a zone worse.
 3. If there is time: does `spur resize --replicas 3` fill under the peak, and what do three replicas give, with all zones and without one?
+
+**No promise broke, and only the peak's pushes newly met their target.** This is one run of b3bbb138, of 226 core-hours, on new machines of the same shape. The checker ran three times: through the peak and the zone, at 2,000 a second, and through the resize and the second cut.
+These machines were noisier, as the floor shows. So one run each can't say whether the code made the peak and the import slower.
+
+| How long it took | bb5efe47 | b3bbb138 | Its limit, counted as above |
+|---|---|---|---|
+| The floor's round, hedged: p50; p99, ms | 13; 36 | 20; 63 | |
+| A search at the peak | 82; 288 | **91; 357** | 29; 72 |
+| Its round | 59; 220 | 64; 281 | 20; 63 |
+| A push's acknowledgement | 403; 1,057 | 408; 958 | Not counted again |
+| Good answers a second, of 2,000, here over all 30 s in both | 1,295 | **1,305** | 2,500 |
+| The import, s | 196 | **244** | 93 |
+
+| Phase | Half had finished | 90% | The last, or the slowest 1% | The same without a zone |
+|---|---|---|---|---|
+| A search begins, ms | 12 | 33 | 78 | 66 |
+| A part's way to its owner and back | 4 | 12 | 40 | 30 |
+| Its wait for a batch | 6 | 13 | 22 | 23 |
+| One call, outside its handler; inside | 6; 0.3 | 13; 1.3 | 29; 10 | 68; 14 |
+| All of a part's calls | 19 | 44 | 125 | 603 |
+| The round | 64 | 139 | 281 | 959 |
+| A push is stored; is accepted | 235; 133 | 426; 221 | 688; 377 | 580; 412 |
+| The import's loaders end, s | 227 | 230 | 230 | |
+
+| Machines | Computing | Other work, such as sending | On disk | Taken by other tenants: mean; most | Waiting |
+|---|---|---|---|---|---|
+| Shards at the peak | 24% | 7% | 0 | 8%; 51% | 61% |
+| Gateways at the peak | 22% | 19% | 0 | 14%; 50% | 46% |
+| Catalogs and etcd at the peak | 44% | 13% | 0 | 13%; 18% | 29% |
+| The store at the peak | 21% | 17% | 3% | 11%; 47% | 49% |
+| Shards without a zone | 30% | 7% | 0 | 7%; 53% | 55% |
+| Shards at 2,000 a second | 52% | 10% | 0 | 7%; 46% | 31% |
+| Gateways at 2,000 a second | 38% | 24% | 0 | 15%; 47% | 23% |
+| Shards in the import | 29% | 6% | 0 | 6%; 35% | 58% |
+| Catalogs and etcd in the import | 39% | 12% | 0 | 14%; 27% | 35% |
+
+**The import waited for the leader.** A mean push waited 1,006 ms to be accepted, where it had waited 525, and 738 for the store. The catalogs used about as much CPU as before, but the busiest one's machine lost 27% of its cores to other tenants, where it had lost 10%.
+
+**The round for a cut-off gained nothing that shows.** It did run: at 2,000 a second the mean sample stage took 70 ms, where it had taken 8. A call took 0.52 ms of CPU against 0.54, and 36% of searches were again given up.
+
+| Seconds from the cut | Search p50, ms | Given up | Before | Lacking shards | A push's p99, s |
+|---|---|---|---|---|---|
+| The 120 before | 91 | None | None | None | 0.96 |
+| The first 5 | 288 | 2.2% | 12% | 1 | 1.9 |
+| 0 to 47, without a zone that didn't hold the leader | 279 | **4.5%** | 3.8% | 1 | 1.5 |
+| 47 to 65, as it returns | 361 | **17%** | 6.6% | **54** | **7.2** |
+| 65 to 121 | 117 | 0.05% | 3.4% | None | **2.1** |
+
+**Without a zone, the last were again slow machines with no twin.** The four fullest lost 42 to 50% of their core to other tenants. The first seconds weren't worse, as they had been in simulation.
+
+**The return took 14 s, where it had taken 33, but cost the same 4.2%** of the searches from then on. The zone's feeders stayed even, with 20 to 31 streams each.
+Pushes did much worse. In the first 11 s the median one waited 1.6 to 1.8 s for the store. Our guess is that the replicas now all catch up at once, but we didn't count their reads.
+
+**More answers lacked shards,** though each at most 47, where it had been 328. All but a few began within 3 s of the return, and the rest 12 s after it. The returning gateways counted most of them, and logged 786 dials that timed out in the return's first seconds.
+This network can delay packets for seconds between machines that have been silent for half a minute, so some of that may be its doing.
+
+### A third replica
+
+| At the peak | Search p50; p99, ms | Given up | A push's p99, s |
+|---|---|---|---|
+| The 19 s in which all 2,016 new replicas copied their twins | 428; endless | **26%** | 2.3 |
+| The minute after | 112; 404 | 0.10% | 1.9 |
+| 26 s without a zone | 184; 878 | 0.21% | 1.8 |
+| The 21 s from its return | 131; endless | 1.4% | 2.6 |
+| The next 130 s | 95; 273 | None | 0.98 |
+
+No answer lacked a shard. **Without a zone, three replicas gave up a twentieth as many searches as two,** with a p50 a third lower. The cut was shorter, though, so the returns don't compare. With all zones the gain is within the noise.
+
+**The filling is too eager.** Three quarters of the shards filled within five seconds, and searches were refused for 13. The mean shard machine was 39% idle, but the fullest had nothing left.
+The resize began 13 s after the overload had ended, and the three seconds of traffic before it gave up nothing. A filling that yields to searches hasn't been built.

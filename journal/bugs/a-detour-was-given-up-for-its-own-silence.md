@@ -12,4 +12,4 @@ We reproduced both on a fake clock. The run's logs don't say how many of the 31 
 
 **Tests.** `TestABusyProcessBeyondACutIsNotMissing`, and `TestOneProcessThatNoGatewayReachesClosesNoDetourToAnother`, in which 24 of 40 searches lacked healthy shards before. A first draft looked for detours in flight, and so missed one that the deadline had just ended.
 
-**Still open.** A gateway that hears the catalog before any gateway of another zone has no detour, and rightly says that those shards are missing. So may one whose process is too busy for any gateway's ping. Each of its calls then costs that process a ping from every gateway that is tried.
+**Still open.** In [the next run](../a-thousand-machines.md#the-second-run) 55 answers lacked shards, though at most 47 each. A gateway that hears the catalog before any gateway of another zone has no detour, and rightly says that those shards are missing. So may one whose process is too busy for any gateway's ping. Each of its calls then costs that process a ping from every gateway that is tried.

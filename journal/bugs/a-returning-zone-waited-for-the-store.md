@@ -15,7 +15,7 @@
 | All are there | 6 | 1 |
 | They leave one by one | 66 | 1 |
 
-The time of a return hasn't been measured again.
+[On the same shape again](../a-thousand-machines.md#the-second-run), the return took 14 s. It cost as many searches, and pushes waited longer.
 
 **Tests.** `TestAProcessWaitsOutACutAtItsOwnFeeder`, `TestAFeederThatIsBehindAsksTheStoreOnceForEachBundle`, `TestAProcessThatComesOrGoesHasNoBundleReadAgainForTheOthers`.
 

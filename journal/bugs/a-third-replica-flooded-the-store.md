@@ -4,7 +4,7 @@
 
 **Cause.** Every new replica was filled from the store, and most had no checkpoint, so they replayed the import. Each gateway kept 16 such reads under way, however slow that made the store, and the reads of serving replicas waited in the same line.
 
-**Fix.** A new replica copies its twin, and a half is cut out of the parent beside it. Replays that remain keep only as many reads under way as the store takes without a queue. [The decision](../filling-replicas.md) has the figures. It hasn't run on those machines again.
+**Fix.** A new replica copies its twin, and a half is cut out of the parent beside it. Replays that remain keep only as many reads under way as the store takes without a queue. [The decision](../filling-replicas.md) has the figures. [On 459 machines](../a-thousand-machines.md#a-third-replica), it then took 19 s.
 
 **Tests.** `test/repair/copies_test.go`, in which the store is down, and `feeder/window_test.go`.
 
