@@ -170,7 +170,9 @@ func TestContentHealsFromFormerHoldersThatComeBackInTurnBesideOneThatIsPaused(t 
 	c.setAsideWith(first, split[0])
 	c.setAsideWith(second, split[1])
 	c.setAsideWith(paused, needless[0])
-	c.restart(harness.Gateway)
+	// Once the damage is older than a snapshot, the holder takes what is handed over into its own folder at once.
+	c.flags[harness.Catalog] = append(c.flags[harness.Catalog], "--snapshot-age=1h")
+	c.restart(harness.Catalog, harness.Gateway)
 	for _, process := range c.Members(harness.Shard) {
 		if process != second {
 			process.Start()
@@ -186,6 +188,8 @@ func TestContentHealsFromFormerHoldersThatComeBackInTurnBesideOneThatIsPaused(t 
 	holder.Start()
 	c.awaitSetAside(holder, split[:1], needless)
 	first.Kill()
+	c.setFlags(often)
+	c.restart(harness.Catalog)
 
 	home := filepath.Join(second.Dir, "shard-0")
 	require.NoError(t, os.Rename(aside.Places(home)[0], aside.Rescued(home)))
