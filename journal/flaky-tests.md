@@ -327,3 +327,15 @@ So few runs find only what fails often. The tests of histories judged answers th
 
 The shards' tests took 20 minutes under the race detector. One that ran alone had the model find a text's words again at each match, which took 16 s without the detector. The model now finds them once, and that test runs beside the others.
 The catalog's tests are as slow as they were. They run one at a time, and most of the longest open a Pebble database for each step at which they break something.
+
+## Three that a full CI found
+
+Reading and a few runs each had found none of these. Hundreds of runs on an idle machine found the second in 23 s.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestABackupDoesWhatItsAssistantsFailTo` | The test's. The assistant on the spoilt store could be dealt the last batch, and rightly copied its one sound object | It requires that spoilt objects were read, and that none was written |
+| `TestEightMachinesShareABackup` | Spur's. Takers raced for batches, so one machine could get four and another none. It failed 14 of 700 runs | The dealer hands them out in turn. 750 runs of the unchanged test passed |
+| `TestContentHealsFromFormerHoldersThatComeBackInTurnBesideOneThatIsPaused` | The test's. It looked for a rescued copy that a narrowing had moved into the replica's own folder 20 ms after it came | The damage stays recent until both hand-overs are seen, so nothing narrows. Its assertions are unchanged. Looking in both places was tried first, and a second reader showed that a checkpoint could then stand in for the second hand-over |
+
+Then each of the 543 tests of `internal` and `client` that are new since 5d20ddae, or concern backups, ran for 20 s or about 300 times, 40 at once. None of the 119,000 runs failed. 78 tests got fewer than 20 runs, and the tests of processes got none.

@@ -15,3 +15,16 @@
 
 In the third pair the host took so much that 13% and 15% of the stand-ins' searches were given up. No difference between the commits is larger than that between their runs.
 Nothing that landed was meant to shorten this wait: [relays didn't beat owners](relays-or-owners.md), and [the summary](shard-summaries.md) is only a prototype.
+
+## With watches and twins' copies
+
+These ran in the same way, but each commit's own `spur-lab` drove it, and the real shards had 10 s. Each cell has three runs with writes. The two pairs of columns ran at different times.
+
+| p50; p99, ms | bb5efe47 | 746598de | 5d20ddae | e2079a04 |
+|---|---|---|---|---|
+| Stand-ins | 305; endless, 169; 594, 58; 208 | 81; 260, 100; 365, 202; 739 | 91; 299, 65; 210, 60; 202 | 80; 290, 84; 276, 99; 516 |
+| 48 real shards | 12; 67, 9.8; 56, 7.5; 45 | 9.6; 53, 8.5; 46, 13; 65 | 9.5; 52, 7.8; 46, 7.6; 43 | 8.0; 43, 7.5; 37, 38; 163 |
+| Seconds for which the host took its cores | 49, 52, 1 | 14, 5, 14 | 46, 5, 2 | 7, 2, 128 |
+
+On 48 shards the runs follow the host's noise, and the calm ones are no slower. **On the stand-ins with writes, each run of 746598de and e2079a04 that lost under 10 s was slower:** 276 to 365 ms at p99, against 202 to 210 for the others. Searches alone had 132 to 197 there, against 124 to 144.
+We didn't find the cause. The stand-ins use two thirds of the machine, and [a third of their tail is their own garbage collection](cheaper-calls.md).
