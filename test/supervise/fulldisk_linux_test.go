@@ -90,13 +90,11 @@ func TestForksThatWouldFitDoNotFillAShardsDisk(t *testing.T) {
 	store := c.Dir
 	c.Dir = filepath.Join(disk, "data")
 	c.Start("--store", store, "--shards=1", "--nodes=1")
-	filler, err := os.Create(filepath.Join(disk, "filler"))
-	require.NoError(t, err)
-	defer filler.Close()
-	fill(t, filler)
-	info, err := filler.Stat()
-	require.NoError(t, err)
-	require.NoError(t, filler.Truncate(info.Size()-24<<20))
+	// The disk must not be full even for a moment, or the filler itself could fail one of Spur's writes.
+	var space syscall.Statfs_t
+	require.NoError(t, syscall.Statfs(disk, &space))
+	filler := make([]byte, int64(space.Bavail)*space.Bsize-24<<20)
+	require.NoError(t, os.WriteFile(filepath.Join(disk, "filler"), filler, 0o600))
 
 	var text strings.Builder
 	for text.Len() < 900<<10 {
