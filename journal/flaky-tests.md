@@ -339,3 +339,9 @@ Reading and a few runs each had found none of these. Hundreds of runs on an idle
 | `TestContentHealsFromFormerHoldersThatComeBackInTurnBesideOneThatIsPaused` | The test's. It looked for a rescued copy that a narrowing had moved into the replica's own folder 20 ms after it came | The damage stays recent until both hand-overs are seen, so nothing narrows. Its assertions are unchanged. Looking in both places was tried first, and a second reader showed that a checkpoint could then stand in for the second hand-over |
 
 Then each of the 543 tests of `internal` and `client` that are new since 5d20ddae, or concern backups, ran for 20 s or about 300 times, 40 at once. None of the 119,000 runs failed. 78 tests got fewer than 20 runs, and the tests of processes got none.
+
+The next full run failed in two more.
+
+- `TestForksThatWouldFitDoNotFillAShardsDisk` filled its disk to the last byte before it freed 24 MiB, and the shard process saved its access table just then. The test now writes only as much as leaves those 24 MiB.
+- In `TestABucketsBackupIsRestoredOntoNewMachines`, the third of three recoveries in turn refused, saying that another had begun to decide. **That is open.** The likely cause, which wasn't confirmed, is that a slow write of its claim left a second copy under another name, which it took for a rival's.
+  Passing over claims of its own epoch would mend that, but would also let two runs go on that began in one millisecond. A claim should name its run instead.
