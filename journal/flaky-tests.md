@@ -343,5 +343,4 @@ Then each of the 543 tests of `internal` and `client` that are new since 5d20dda
 The next full run failed in two more.
 
 - `TestForksThatWouldFitDoNotFillAShardsDisk` filled its disk to the last byte before it freed 24 MiB, and the shard process saved its access table just then. The test now writes only as much as leaves those 24 MiB.
-- In `TestABucketsBackupIsRestoredOntoNewMachines`, the third of three recoveries in turn refused, saying that another had begun to decide. **That is open.** The likely cause, which wasn't confirmed, is that a slow write of its claim left a second copy under another name, which it took for a rival's.
-  Passing over claims of its own epoch would mend that, but would also let two runs go on that began in one millisecond. A claim should name its run instead.
+- In `TestABucketsBackupIsRestoredOntoNewMachines`, the third of three recoveries in turn refused, saying that another had begun to decide. It [is fixed](bugs/a-recovery-took-a-spare-copy-for-a-rival.md). The likely cause, which wasn't confirmed, is that a slow write of its claim left a second copy under another name, which it took for a rival's.

@@ -493,3 +493,42 @@ func TestNoClusterStartsFromASeedThatALaterRunIsReplacing(t *testing.T) {
 		c.requireStartsWith("o/a")
 	})
 }
+
+// hedgingStore leaves a spare copy of each marker, as an S3 store does when a write is slow. The copy lands at once, or with the next marker.
+type hedgingStore struct {
+	objstore.Store
+	isLate bool
+	spares *[]string
+}
+
+func (s hedgingStore) Put(ctx context.Context, cluster, label string, begun uint64, data []byte) (string, error) {
+	name, err := s.Store.Put(ctx, cluster, label, begun, data)
+	if err != nil || !strings.HasSuffix(label, "_marker") {
+		return name, err
+	}
+	landing := *s.spares
+	*s.spares = []string{objstore.NameOfAttempt(name, 1)}
+	if !s.isLate {
+		landing = *s.spares
+	}
+	for _, spare := range landing {
+		if err := s.PutAs(ctx, spare, data); err != nil {
+			return "", err
+		}
+	}
+	return name, nil
+}
+
+func TestASpareCopyOfAClaimIsNoRival(t *testing.T) {
+	for name, isLate := range map[string]bool{"of its own claim": false, "of the last run's claim": true} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(_ *testing.T, c *cluster) {
+				config := c.machine("a", c.stopWithUnarchived("o/a"))
+				config.Store = hedgingStore{Store: c.store, isLate: isLate, spares: new([]string)}
+				c.requireDecides(config)
+				c.requireDecides(config)
+				c.requireStartsWith("o/a")
+			})
+		})
+	}
+}

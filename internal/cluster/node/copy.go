@@ -84,7 +84,8 @@ func sendCopy(ctx context.Context, folder *shard.Folder, send func(*wire.CopyPie
 	defer saved.Release()
 	files := make([]*disk.Reader, len(saved.Files))
 	for i, name := range saved.Files {
-		if files[i], err = saved.Open(name); err != nil {
+		files[i], err = saved.Open(name)
+		if err != nil {
 			return err
 		}
 		defer files[i].Close()

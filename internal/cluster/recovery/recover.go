@@ -233,7 +233,8 @@ func (r *Recovery) handIn(ctx context.Context) (name string, _ error) {
 	return recoveryName(note.Name), err
 }
 
-// claim stores the new generation's marker, and fails if the store has another that the survey didn't show.
+// claim stores the new generation's marker, and fails if another run has claimed an epoch that the survey hadn't reached.
+// This run takes over from earlier claims, whether or not the survey showed each of their copies.
 func (r *Recovery) claim(ctx context.Context) (*wire.StoreMarker, error) {
 	store := r.survey.config.Store
 	marker, err := archive.WriteMarker(ctx, store, r.Cluster.Id, r.survey.reached+r.epochsToSkip())
@@ -244,7 +245,11 @@ func (r *Recovery) claim(ctx context.Context) (*wire.StoreMarker, error) {
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(found.Others, func(name string) bool { return !slices.Contains(r.survey.markers, name) }) {
+	isOwn := func(name string) bool {
+		return slices.ContainsFunc(marker.Copies, func(own string) bool { return objstore.AreOfOnePut(own, name) })
+	}
+	found.Others = slices.DeleteFunc(found.Others, isOwn)
+	if found.LastBegun() > r.survey.reached {
 		return nil, r.withdraw(ctx, marker)
 	}
 	return marker, nil

@@ -28,7 +28,6 @@ type survey struct {
 	// listing is the cluster's archive, as it was at listed.
 	listing archive.Listing
 	listed  time.Time
-	markers []string
 	notes   []archive.Gathered
 	// own are this machine's disks, and gathered are those of the notes.
 	own, gathered []disk
@@ -51,7 +50,6 @@ func takeSurvey(ctx context.Context, config Config) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.markers = markers.Others
 	s.notes, err = archive.ReadGathered(ctx, config.Store, s.cluster, s.listing.BeforeSeeds().Last)
 	if err != nil {
 		return nil, err

@@ -31,7 +31,7 @@ type Store interface {
 	// Put stores data under a name from NewName, and doesn't keep the slice. The
 	// store picks the name because no name may be written twice, even with the same
 	// bytes: on Garage, a second write that is cut off can erase the first. So a
-	// call may leave copies under other names, for garbage collection.
+	// call may leave copies under other names, for garbage collection. AreOfOnePut tells them.
 	Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (name string, err error)
 	// Get returns exactly length bytes from offset, or with length -1 all from offset on.
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
@@ -74,14 +74,35 @@ const Archive = "_log"
 // InArchive reports whether an object belongs to the log's archive.
 func InArchive(name string) bool { return strings.HasPrefix(name, Archive+".") }
 
-// randomLength is 80 bits of base 32. Names need differ only within one epoch.
-const randomLength = 16
+const (
+	// A name ends in randomLength letters of base 32. The last attemptLength of them tell the attempts of one Put apart, and the
+	// other 65 bits tell the Puts of one epoch apart.
+	randomLength  = 16
+	attemptLength = 3
+	base32Letters = "abcdefghijklmnopqrstuvwxyz234567"
+)
 
 // NewName returns a name that was never used. begun is an epoch read before the
 // object was begun, by which garbage collection tells its age. cluster and kind
 // hold only letters, digits, "-" and "_".
 func NewName(cluster, kind string, begun uint64) string {
 	return fmt.Sprintf("%s.%s.%d.%s", cluster, kind, begun, strings.ToLower(rand.Text()[:randomLength]))
+}
+
+// NameOfAttempt returns the name under which a Put that has drawn a name makes an attempt. Attempts count from 0, and the first keeps the name.
+func NameOfAttempt(drawn string, attempt int) string {
+	name := []byte(drawn)
+	for i := len(name) - attemptLength; i < len(name); i++ {
+		digit := strings.IndexByte(base32Letters, name[i]) + attempt
+		name[i] = base32Letters[digit%len(base32Letters)]
+		attempt /= len(base32Letters)
+	}
+	return string(name)
+}
+
+// AreOfOnePut reports whether two objects were left by the same call of Put.
+func AreOfOnePut(a, b string) bool {
+	return len(a) == len(b) && strings.HasPrefix(a, b[:max(0, len(b)-attemptLength)])
 }
 
 // ParseName undoes NewName. ok is false for a name that NewName can't have made.

@@ -51,7 +51,8 @@ func formatChecksum(sum uint64) string { return strconv.FormatUint(sum, 16) }
 // Put gives each attempt a name of its own, so the one that is cancelled can't
 // touch the one that was answered.
 func (s *s3Store) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
-	if err := CheckPut(NewName(cluster, kind, begun), data); err != nil {
+	drawn := NewName(cluster, kind, begun)
+	if err := CheckPut(drawn, data); err != nil {
 		return "", err
 	}
 	u, err := newUpload(ctx, data)
@@ -59,8 +60,9 @@ func (s *s3Store) Put(ctx context.Context, cluster, kind string, begun uint64, d
 		return "", err
 	}
 	defer u.body.end()
+	var attempts atomic.Int32
 	name, err := try(ctx, s.hosts, putHedgeDelay(ctx, u.size), func(a *attempt) (string, error) {
-		name := NewName(cluster, kind, begun)
+		name := NameOfAttempt(drawn, int(attempts.Add(1)-1))
 		err := s.write(a, name, u)
 		if err != nil && a.disputed.Load() {
 			// No collector lists the wrong bucket. If this fails, the write's own error still says more.

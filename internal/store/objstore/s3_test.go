@@ -135,6 +135,7 @@ func TestACancelledHedgeCannotEraseTheAnsweredPut(t *testing.T) {
 	t.Parallel()
 	s := newFakeS3(t, 2)
 	var arrived atomic.Int32
+	var spare string
 	hedged, erased := make(chan struct{}), make(chan error)
 	for _, host := range s.hosts {
 		host.fault.Store(new(fault(func(w http.ResponseWriter, r *http.Request, healthy http.HandlerFunc) {
@@ -146,7 +147,8 @@ func TestACancelledHedgeCannotEraseTheAnsweredPut(t *testing.T) {
 				healthy(httptest.NewRecorder(), r)
 				close(hedged)
 				<-r.Context().Done()
-				_, err := s.backend.DeleteObject("bucket", path.Base(r.URL.Path))
+				spare = path.Base(r.URL.Path)
+				_, err := s.backend.DeleteObject("bucket", spare)
 				erased <- err
 			default:
 				healthy(w, r)
@@ -155,6 +157,8 @@ func TestACancelledHedgeCannotEraseTheAnsweredPut(t *testing.T) {
 	}
 	object := put(t, s.store, "c", []byte("content"))
 	require.NoError(t, <-erased)
+	require.True(t, objstore.AreOfOnePut(object, spare))
+	require.False(t, objstore.AreOfOnePut(object, put(t, s.store, "c", []byte("content"))))
 	got, err := s.store.Get(t.Context(), object, 0, -1)
 	require.NoError(t, err)
 	require.Equal(t, "content", string(got))
@@ -330,4 +334,15 @@ func TestAStoreThatSendsNoLastModifiedWorks(t *testing.T) {
 	stamp, err := s.store.Stamp(t.Context(), object)
 	require.NoError(t, err)
 	require.Zero(t, stamp)
+}
+
+func TestNoTwoAttemptsOfAPutShareAName(t *testing.T) {
+	drawn := objstore.NewName("c", "bundle", 7)
+	seen := map[string]bool{}
+	for attempt := range 1 << 15 {
+		name := objstore.NameOfAttempt(drawn, attempt)
+		_, _, _, isName := objstore.ParseName(name)
+		require.True(t, isName && !seen[name] && objstore.AreOfOnePut(drawn, name), name)
+		seen[name] = true
+	}
 }
