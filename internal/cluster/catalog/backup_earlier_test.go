@@ -176,7 +176,7 @@ func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) 
 			c.backUpKeeping()
 			c.part = c.checkpointShard(c.part)
 			var overtaken atomic.Bool
-			_, err := c.backUpUnpinned(hookedStore{c.backup, func(kind string) error {
+			_, err := backUpUnpinned(c.cluster, hookedStore{c.backup, func(kind string) error {
 				if kind == checkpoint.Kind && !overtaken.Swap(true) {
 					c.lose("o/a")
 					c.backUpKeeping(0)
@@ -191,7 +191,7 @@ func TestABackupThatAnotherOvertakesLeavesTheStateFromBeforeALoss(t *testing.T) 
 		runLosing(t, func(t *testing.T, c *losingCluster) {
 			c.backUpKeeping()
 			var kept recovery.EarlierState
-			_, err := c.backUpUnpinned(hookedStore{c.backup, func(kind string) error {
+			_, err := backUpUnpinned(c.cluster, hookedStore{c.backup, func(kind string) error {
 				if storesMark(kind) && kept.Epoch == 0 {
 					c.lose("o/a")
 					kept = c.backUpKeeping(0)[0]
@@ -211,7 +211,7 @@ func TestABackupEndsThoughOthersKeepOvertakingIt(t *testing.T) {
 		const most = 30
 		overtakers := 0
 		var overtaking sync.Mutex // Parts are stored side by side, and one overtaker at a time is enough.
-		_, err := c.backUpUnpinned(hookedStore{c.backup, func(kind string) error {
+		_, err := backUpUnpinned(c.cluster, hookedStore{c.backup, func(kind string) error {
 			if kind != checkpoint.Kind || !overtaking.TryLock() {
 				return nil
 			}
@@ -235,7 +235,7 @@ func TestABackupThatIsOvertakenAsItStoresItsMarkLeavesOnlyStatesThatRestore(t *t
 		c.backUpKeeping()
 		c.part = c.checkpointShard(c.part)
 		var overtaken atomic.Bool
-		said, err := c.backUpUnpinned(hookedStore{c.backup, func(kind string) error {
+		said, err := backUpUnpinned(c.cluster, hookedStore{c.backup, func(kind string) error {
 			if storesMark(kind) && !overtaken.Swap(true) {
 				c.lose("o/a")
 				c.backUpKeeping(0)

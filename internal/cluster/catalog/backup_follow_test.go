@@ -33,7 +33,7 @@ type background struct {
 	wholeBackups atomic.Int32
 }
 
-func (c *cluster) inBackground(work func(context.Context, *background) error) *background {
+func inBackground(c *cluster, work func(context.Context, *background) error) *background {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	result, b := make(chan error, 1), &background{}
 	b.stop = sync.OnceValue(func() error {
@@ -50,14 +50,14 @@ func (c *cluster) inBackground(work func(context.Context, *background) error) *b
 
 func (c *cluster) follow(from, to objstore.Store) *background {
 	config := recovery.BackupConfig{From: from, To: to, Work: c.t.TempDir()}
-	b := c.inBackground(func(ctx context.Context, b *background) error {
+	b := inBackground(c, func(ctx context.Context, b *background) error {
 		return recovery.Follow(ctx, config, func(*recovery.BackupResult) { b.wholeBackups.Add(1) })
 	})
 	time.Sleep(aRound)
 	return b
 }
 
-func (c *cluster) clusterStatus() *wire.ClusterStatus {
+func clusterStatus(c *cluster) *wire.ClusterStatus {
 	status, err := c.Status(c.t.Context(), &wire.Empty{})
 	require.NoError(c.t, err)
 	return status
@@ -157,10 +157,10 @@ func TestAFollowedBackupIsWholeAfterEachOfItsMarksAndDeletes(t *testing.T) {
 func TestTheStatusHasAFollowersLag(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
-		require.Zero(t, c.clusterStatus().FollowedUntil)
+		require.Zero(t, clusterStatus(c).FollowedUntil)
 		backup := memstore.New()
 		follower := c.follow(c.store, backup)
-		lag := func() time.Duration { return time.Since(time.Unix(c.clusterStatus().FollowedUntil, 0)) }
+		lag := func() time.Duration { return time.Since(time.Unix(clusterStatus(c).FollowedUntil, 0)) }
 		time.Sleep(aRound)
 		require.Less(t, lag(), 15*time.Second)
 
@@ -172,7 +172,7 @@ func TestTheStatusHasAFollowersLag(t *testing.T) {
 		require.NoError(t, archive.WriteReceipt(t.Context(), c.store, elsewhere.Cluster, elsewhere.AsOf))
 		time.Sleep(aRound)
 		require.Greater(t, lag(), time.Minute, "another backup hides no follower that has stopped")
-		require.Equal(t, elsewhere.AsOf.Unix(), c.clusterStatus().LastBackup)
+		require.Equal(t, elsewhere.AsOf.Unix(), clusterStatus(c).LastBackup)
 
 		same, err := c.backUp(backup)
 		require.NoError(t, err)
@@ -379,7 +379,7 @@ func TestAFollowerThatIsTooFarAheadOfItsDestinationStoresABase(t *testing.T) {
 }
 
 // checkpointOfFiles gives shard 0 a checkpoint of many objects.
-func (c *cluster) checkpointOfFiles(n int) (parts []string) {
+func checkpointOfFiles(c *cluster, n int) (parts []string) {
 	begin := c.begin(admin, 0)
 	files := make([]*wire.CheckpointFile, n)
 	for i := range files {
@@ -417,7 +417,7 @@ func (s *copyCounter) Put(ctx context.Context, cluster, kind string, begun uint6
 }
 
 func (c *cluster) assist(from, to objstore.Store) *background {
-	return c.inBackground(func(ctx context.Context, _ *background) error {
+	return inBackground(c, func(ctx context.Context, _ *background) error {
 		return recovery.Assist(ctx, recovery.BackupConfig{From: from, To: to})
 	})
 }
@@ -427,7 +427,7 @@ func TestEightMachinesShareABackup(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
 		const machines, files = 8, 8 * 2 * 256
-		parts, backup := c.checkpointOfFiles(files), memstore.New()
+		parts, backup := checkpointOfFiles(c, files), memstore.New()
 		require.NoError(t, c.members[0].stop())
 		counters := make([]copyCounter, machines)
 		for i := range counters {
@@ -461,7 +461,7 @@ func TestABackupDoesWhatItsAssistantsFailTo(t *testing.T) {
 	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
-		parts, backup := c.checkpointOfFiles(6*256), memstore.New()
+		parts, backup := checkpointOfFiles(c, 6*256), memstore.New()
 		cutOff := &copyCounter{Store: backup, failsAfter: 40}
 		c.assist(c.store, cutOff)
 		spoilt := c.copyOfStore()

@@ -79,7 +79,7 @@ func (readOnly) Put(context.Context, string, string, uint64, []byte) (string, er
 }
 
 // outlastingCollection returns the cluster's store. When its only checkpoint of shard 0 is first read, that is replaced, and the collector gets time to take it.
-func (c *cluster) outlastingCollection() (_ objstore.Store, part string) {
+func outlastingCollection(c *cluster) (_ objstore.Store, part string) {
 	part = c.checkpointShard("")
 	var once sync.Once
 	return hookedStore{c.store, func(name string) error {
@@ -96,7 +96,7 @@ func (c *cluster) outlastingCollection() (_ objstore.Store, part string) {
 func TestABackupPinsItsStateUntilItEnds(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
-		slow, part := c.outlastingCollection()
+		slow, part := outlastingCollection(c)
 		backup := memstore.New()
 		_, err := recovery.Backup(t.Context(), recovery.BackupConfig{From: slow, To: backup, Work: t.TempDir()})
 		require.NoError(t, err)
@@ -110,7 +110,7 @@ func TestABackupPinsItsStateUntilItEnds(t *testing.T) {
 func TestABackupThatCanTakeNoPinEndsAndSaysSo(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
-		slow, _ := c.outlastingCollection()
+		slow, _ := outlastingCollection(c)
 		config := recovery.BackupConfig{From: readOnly{slow}, To: memstore.New(), Work: t.TempDir()}
 		_, err := recovery.Backup(t.Context(), config)
 		require.ErrorContains(t, err, "The state couldn't be pinned")
@@ -223,6 +223,6 @@ func TestABackupThatIsCutShortAnywhereLeavesAWholeOne(t *testing.T) {
 }
 
 // backUpUnpinned is for a run that is stalled while the cluster loses and collects objects.
-func (c *cluster) backUpUnpinned(to objstore.Store) (*recovery.BackupResult, error) {
+func backUpUnpinned(c *cluster, to objstore.Store) (*recovery.BackupResult, error) {
 	return recovery.Backup(c.t.Context(), recovery.BackupConfig{From: readOnly{c.store}, To: to, Work: c.t.TempDir()})
 }

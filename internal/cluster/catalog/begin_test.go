@@ -27,12 +27,12 @@ func runFarFromWitnesses(t *testing.T, test func(t *testing.T, leads, follows *m
 			leads.beginHastily()
 			follows.beginHastily()
 		}
-		c.awaitEntry()
+		awaitEntry(c)
 		test(t, leads, follows)
 	})
 }
 
-func (c *cluster) awaitEntry() {
+func awaitEntry(c *cluster) {
 	for head := c.head(); c.head() == head; {
 		time.Sleep(time.Millisecond)
 	}
@@ -69,7 +69,7 @@ func TestTheLeaderAnswersWhileItAsksFarWitnesses(t *testing.T) {
 		require.Equal(t, witnessesTake, time.Since(began))
 		require.True(t, follows.confirm(first).Confirms)
 
-		leads.awaitEntry()
+		awaitEntry(leads.cluster)
 		require.True(t, leads.confirm(first).Confirms, "that entry came after the search")
 		require.Equal(t, leads.head(), follows.confirm(first).Head, "a follower can't know that")
 	})
@@ -86,7 +86,7 @@ func TestOtherAnswersWaitForTheWitnesses(t *testing.T) {
 		require.Equal(t, witnessesTake, time.Since(began))
 
 		leads.fromLog.set(true)
-		leads.awaitEntry()
+		awaitEntry(leads.cluster)
 		head := leads.head()
 		time.AfterFunc(witnessesTake, func() { leads.fromLog.set(false) })
 		behind := leads.beginHastily()

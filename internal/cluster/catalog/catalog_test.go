@@ -44,7 +44,7 @@ func TestCommandWhoseAnswerIsLostRunsOnce(t *testing.T) {
 	})
 }
 
-func (c *cluster) awaitTrim() {
+func awaitTrim(c *cluster) {
 	time.Sleep(4 * checkpointEvery)
 	require.ErrorIs(c.t, c.log.Follow(c.t.Context(), log.Position{}, func(log.Entry) error { return os.ErrExist }), log.ErrTrimmed)
 }
@@ -85,7 +85,7 @@ func TestBadDiskIsRestoredFromACheckpoint(t *testing.T) {
 				_, m := c.roles()
 				require.NoError(t, m.stop())
 				spoil(m)
-				c.awaitTrim()
+				awaitTrim(c)
 				c.set(&wire.SetRepo{Name: "o/late"})
 				m.start()
 				time.Sleep(time.Second)
@@ -127,7 +127,7 @@ func TestSparseTreeObjectIsRepackedAndTheDeadAreCollected(t *testing.T) {
 			require.NoError(t, err)
 			return name
 		}
-		runs := c.writeRuns(begin, strings.Repeat("replaced", 20), "kept", "bad")
+		runs := writeRuns(c, begin, strings.Repeat("replaced", 20), "kept", "bad")
 		shared, err := c.store.Get(t.Context(), runs[0].Object, 0, -1)
 		require.NoError(t, err)
 		shared[runs[2].Offset] ^= 1
@@ -151,7 +151,7 @@ func TestSparseTreeObjectIsRepackedAndTheDeadAreCollected(t *testing.T) {
 }
 
 // writeRuns stores one object with a run of one file for each path.
-func (c *cluster) writeRuns(begin *wire.BeginResponse, paths ...string) []*wire.Run {
+func writeRuns(c *cluster, begin *wire.BeginResponse, paths ...string) []*wire.Run {
 	trees := tree.NewStore(c.store, 1<<20)
 	var runs []*tree.Encoded
 	for _, path := range paths {

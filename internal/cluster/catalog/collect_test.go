@@ -12,7 +12,7 @@ import (
 )
 
 // replaceTrees pushes to one repository, each time with a tree in a new object, and returns the objects.
-func (c *cluster) replaceTrees(pushes int) (objects []string) {
+func replaceTrees(c *cluster, pushes int) (objects []string) {
 	for range pushes {
 		begin := c.begin(admin, 0)
 		name, err := c.store.Put(c.t.Context(), begin.Cluster.Id, "tree", begin.Head, []byte("run"))
@@ -35,7 +35,7 @@ func TestAFollowerCollectsWithoutListingTheStore(t *testing.T) {
 	run(t, 2, func(t *testing.T, c *cluster) {
 		c.report()
 		c.unlistable.Store(true)
-		objects := c.replaceTrees(5)
+		objects := replaceTrees(c, 5)
 		time.Sleep(3 * objectAge)
 		_, follower := c.roles()
 		for _, name := range objects[:4] {
@@ -50,7 +50,7 @@ func TestAFollowerCollectsWithoutListingTheStore(t *testing.T) {
 func TestAnObjectThatCannotBeDeletedHoldsUpNoOther(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
-		objects := c.replaceTrees(3)
+		objects := replaceTrees(c, 3)
 		c.undeletable.Store(objects[0], true)
 		time.Sleep(3 * objectAge)
 		require.NotContains(t, c.store.Names(), objects[1])
@@ -65,7 +65,7 @@ func TestAnObjectThatCannotBeDeletedHoldsUpNoOther(t *testing.T) {
 func TestAnObjectThatIsHeldAgainIsNotCollected(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()
-		first := c.replaceTrees(2)[0]
+		first := replaceTrees(c, 2)[0]
 		time.Sleep(snapshotAge + 2*time.Second) // It has lost its hold, and is still young.
 		c.push("o/b", "1", &wire.Run{Object: first, Length: 3, ObjectSize: 3})
 		time.Sleep(3 * objectAge)

@@ -213,7 +213,7 @@ func TestASeedWithoutItsDisksIsNotDecidedAgain(t *testing.T) {
 // which is only on its newest disk. The other has run for longer, and has o/other.
 type copiesOnOneStore struct{ beforeParting, behind, newest, other string }
 
-func (c *cluster) partCopies() (disks copiesOnOneStore) {
+func partCopies(c *cluster) (disks copiesOnOneStore) {
 	m := c.members[0]
 	write := func(repo string, runTime time.Duration) (disk string) {
 		config := m.server.Load().config
@@ -247,7 +247,7 @@ func TestARecoveryKeepsTheCopyThatADiskFollowedInAnyOrderOfMachines(t *testing.T
 	for _, order := range []string{"newest behind old none", "none old behind newest"} {
 		t.Run(order, func(t *testing.T) {
 			run(t, 1, func(t *testing.T, c *cluster) {
-				copies := c.partCopies()
+				copies := partCopies(c)
 				disks := map[string][]string{"none": nil, "old": {copies.beforeParting}, "behind": {copies.behind}, "newest": {copies.newest}}
 				hosts := strings.Fields(order)
 				for _, host := range hosts[:3] {
@@ -267,7 +267,7 @@ func TestARecoveryKeepsTheCopyThatADiskFollowedInAnyOrderOfMachines(t *testing.T
 
 func TestEitherCopyCanBeKeptFromTheStoreAlone(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
-		c.partCopies()
+		partCopies(c)
 		choices := regexp.MustCompile(`--keep (copy-\w+)`).FindAllStringSubmatch(c.requireRefused(c.machine("a")).Error(), -1)
 		require.Len(t, choices, 2)
 		var hasOther []bool
@@ -286,7 +286,7 @@ func TestEitherCopyCanBeKeptFromTheStoreAlone(t *testing.T) {
 
 func TestOfCopiesWhoseHostsHaveOneNameTheMachineThatDecidesIsKept(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
-		copies := c.partCopies()
+		copies := partCopies(c)
 		c.requireDecides(keeping(c.machine("a", copies.other), "a"))
 		require.ErrorIs(t, c.requireRefused(c.machine("b")), recovery.ErrDiverged, "an earlier choice is no reason to lose writes")
 		c.requireDecides(keeping(c.machine("a", copies.newest), "a"))
@@ -430,7 +430,7 @@ func TestAnOverlappingRecoveryThatIsInterruptedLosesNoWrite(t *testing.T) {
 func TestOfTwoRunsThatChooseDifferentCopiesTheLastToSucceedStands(t *testing.T) {
 	tier.Integration(t)
 	run(t, 1, func(t *testing.T, c *cluster) {
-		copies := c.partCopies()
+		copies := partCopies(c)
 		c.gather(c.machine("first", copies.newest))
 		c.gather(c.machine("other", copies.other))
 		c.eachBreak(func(nth int64) bool {

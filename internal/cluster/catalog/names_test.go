@@ -52,7 +52,7 @@ func TestRememberedNamesAgreeWithTheCatalog(t *testing.T) {
 				user := func() string { return fmt.Sprint("u", rng.IntN(2)) }
 				searches, at := []*wire.BeginResponse{c.begin(admin, 0)}, []time.Time{time.Now()}
 				for step := range 60 {
-					c.changeAtRandom(rng, fmt.Sprint(step), user)
+					changeAtRandom(c, rng, fmt.Sprint(step), user)
 					for len(at) > 0 && time.Since(at[0]) > snapshotAge/2 {
 						searches, at = searches[1:], at[1:]
 					}
@@ -73,7 +73,7 @@ func TestRememberedNamesAgreeWithTheCatalog(t *testing.T) {
 	}
 }
 
-func (c *cluster) changeAtRandom(rng *rand.Rand, commit string, user func() string) {
+func changeAtRandom(c *cluster, rng *rand.Rand, commit string, user func() string) {
 	repo := func() string { return fmt.Sprint("o/r", rng.IntN(4)) }
 	var cmd wire.Command
 	switch rng.IntN(9) {

@@ -17,7 +17,7 @@ import (
 )
 
 // snapshotBeforePush returns a snapshot of the store's disk that has the given age, and lacks a push.
-func (c *cluster) snapshotBeforePush(age time.Duration) *memstore.Store {
+func snapshotBeforePush(c *cluster, age time.Duration) *memstore.Store {
 	c.report()
 	time.Sleep(2 * archiveEvery)
 	snapshot := c.store.Snapshot()
@@ -40,7 +40,7 @@ func TestALeaderWhoseStoreIsSwappedForASnapshotOfItsDiskGivesWay(t *testing.T) {
 		age, pushAfter := c.age, c.pushAfter
 		t.Run(name, func(t *testing.T) {
 			run(t, 3, func(t *testing.T, c *cluster) {
-				snapshot := c.snapshotBeforePush(age)
+				snapshot := snapshotBeforePush(c, age)
 				leads, _ := c.roles()
 				leads.remounted.Store(snapshot)
 				time.Sleep(pushAfter)
@@ -57,7 +57,7 @@ func TestASnapshotThatTakesTheStoresPlaceDuringAStopIsNotVouchedFor(t *testing.T
 		for _, swapAt := range []int32{1, 2} {
 			t.Run(fmt.Sprint(name, " after write ", swapAt), func(t *testing.T) {
 				run(t, 1, func(t *testing.T, c *cluster) {
-					snapshot, only := c.snapshotBeforePush(0), c.members[0]
+					snapshot, only := snapshotBeforePush(c, 0), c.members[0]
 					var writes atomic.Int32
 					only.onPut.Store(new(func(string) {
 						if writes.Add(1) == swapAt {
@@ -81,7 +81,7 @@ func TestASnapshotThatTakesTheStoresPlaceDuringAStopIsNotVouchedFor(t *testing.T
 func TestACatalogOnASnapshotThatLacksOnlyTheLastPushLeavesTheLeadToAnother(t *testing.T) {
 	for range 10 { // Which of two followers stands first is random.
 		run(t, 3, func(t *testing.T, c *cluster) {
-			snapshot := c.snapshotBeforePush(0)
+			snapshot := snapshotBeforePush(c, 0)
 			leads, follows := c.roles()
 			follows.remounted.Store(snapshot)
 			leads.pause(true)
@@ -103,7 +103,7 @@ func TestASnapshotThatLacksAPushStopsALoneCatalogUntilItIsAdopted(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, 1, func(t *testing.T, c *cluster) {
-				snapshot := c.snapshotBeforePush(youngAge)
+				snapshot := snapshotBeforePush(c, youngAge)
 				moveTo(c.members[0], snapshot)
 				require.Error(t, c.pushInto(snapshot, "o/astray"))
 
@@ -130,7 +130,7 @@ func TestALoneLeaderGoesOnWithASnapshotThatLacksNoPushAndThenRefusesTheOldStore(
 func TestPushesThatChangeNoFileDoNotHideASnapshot(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		oldRun := &wire.Run{Object: c.upload(c.store, "tree")}
-		snapshot := c.snapshotBeforePush(0)
+		snapshot := snapshotBeforePush(c, 0)
 		for i := range storeguard.FindsAtOnce {
 			unchanged := acceptOf(fmt.Sprint("o/r", i), "", oldRun)
 			unchanged.GetAccept().Bundles = nil
@@ -167,7 +167,7 @@ func TestPushesThatArriveTogetherShareTheirChecksOfTheStore(t *testing.T) {
 // This is a stated limit: the two are the same in every byte, and a store that has lost a push must not stop its cluster.
 func TestASnapshotThatLacksOnlyTheLastSecondCountsAsAStoreThatLostIt(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
-		c.store = c.snapshotBeforePush(0)
+		c.store = snapshotBeforePush(c, 0)
 		c.members[0].remounted.Store(c.store)
 		_, err := c.backUp(memstore.New())
 		require.ErrorContains(t, err, "the store lacks 1 things")

@@ -156,7 +156,7 @@ func TestFailedWritesLoseNothing(t *testing.T) {
 }
 
 // useEverything reads a shard in each way that a node does, and applies the log's last entry.
-func (w *world) useEverything(fs *disktest.FS) error {
+func useEverything(w *world, fs *disktest.FS) error {
 	ctx := w.t.Context()
 	s, err := w.openOn(fs)
 	if err != nil {
@@ -249,7 +249,7 @@ func harmEachRead(t *testing.T, h *history) {
 				}
 				return nil
 			}
-			err := h.useEverything(fs)
+			err := useEverything(h.world, fs)
 			if reads < bad {
 				require.NoError(t, err)
 				require.Greater(t, reads, 30)

@@ -55,7 +55,7 @@ func hexFunctions(random *rand.Rand, count int) map[string]string {
 }
 
 // pushPopular adds files that rank before those of any other push.
-func (w *world) pushPopular(files map[string]string) {
+func pushPopular(w *world, files map[string]string) {
 	w.setWord(2, access.Public(1, 10_000))
 	w.push(2, files)
 }
@@ -101,11 +101,11 @@ func TestRefusalsAreFairInBothDirections(t *testing.T) {
 		"no match":                {slowRegex, 50, barren, true},
 		"no match, and a limit 1": {slowRegex, 1, barren, true},
 		"the best files have no match, and all others do": {slowRegex, 50, func(w *world, random *rand.Rand) {
-			w.pushPopular(slowFiles(random, 500/scale, 20, ""))
+			pushPopular(w, slowFiles(random, 500/scale, 20, ""))
 			w.push(1, slowFiles(random, 5000/scale, 20, slowMatch))
 		}, false},
 		"most of the page comes at once": {slowRegex, 50, func(w *world, random *rand.Rand) {
-			w.pushPopular(slowFiles(random, 47, 1, slowMatch))
+			pushPopular(w, slowFiles(random, 47, 1, slowMatch))
 			barren(w, random)
 		}, true},
 		"the allowance ends in the first file": {slowRegex, 50, func(w *world, random *rand.Rand) {

@@ -32,7 +32,7 @@ func TestRandomHistoriesWithDemotionsAgreeWithTheModel(t *testing.T) {
 		for range 60 {
 			h.act()
 			if h.IntN(4) == 0 {
-				demoted += h.demoteHoweverFew()
+				demoted += demoteHoweverFew(h.world)
 			}
 			h.ask()
 		}
@@ -40,7 +40,7 @@ func TestRandomHistoriesWithDemotionsAgreeWithTheModel(t *testing.T) {
 	require.Positive(t, demoted)
 }
 
-func (w *world) demoteHoweverFew() (docs int) {
+func demoteHoweverFew(w *world) (docs int) {
 	for _, s := range w.shards {
 		snap, err := s.state.snapshot()
 		require.NoError(w.t, err)

@@ -115,16 +115,16 @@ func (w *world) pushReadable() {
 
 // totalWork returns all the work of each kind of request, uncharged work too, in both ways of reading a segment.
 func (w *world) totalWork(view *wire.View, run scan.Run) map[string]time.Duration {
-	work := w.workOfEach(view, run)
+	work := workOfEach(w, view, run)
 	run.ByStretches = true
-	for kind, own := range w.workOfEach(view, run) {
+	for kind, own := range workOfEach(w, view, run) {
 		work[kind+" by stretches"] = own
 	}
 	return work
 }
 
 // workOfEach asks twice, since the first may fill caches.
-func (w *world) workOfEach(view *wire.View, run scan.Run) (work map[string]time.Duration) {
+func workOfEach(w *world, view *wire.View, run scan.Run) (work map[string]time.Duration) {
 	for range 2 {
 		found := w.search(&wire.SearchRequest{View: view, Limit: 20, CountOversized: true}, run)
 		bounded := w.search(&wire.SearchRequest{View: view, Limit: 20, Until: before(rank.WordExactly)}, run)

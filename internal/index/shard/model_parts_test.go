@@ -21,7 +21,7 @@ func (q *modelQuery) linesMayDiffer() bool {
 }
 
 // checkParts requires that a ranked file has its best locations, each with its own lines, and no two parts with the same.
-func (w *world) checkParts(req *wire.SearchRequest, run scan.Run, q *modelQuery, hit *wire.Hit, want modelHit) {
+func checkParts(w *world, req *wire.SearchRequest, run scan.Run, q *modelQuery, hit *wire.Hit, want modelHit) {
 	shown := want.places[:min(len(want.places), int(req.Detail.MaxLocations))]
 	if len(shown) < 2 || !q.linesMayDiffer() {
 		w.checkFile(req, run, hit, want)

@@ -31,7 +31,7 @@ func privatePathsWorld(t *testing.T) *world {
 	return w
 }
 
-func (w *world) checkPrivatePaths() {
+func checkPrivatePaths(w *world) {
 	for _, source := range []string{"alpha", "beta1", "path:f14", "f0002", "lang:go path:f6"} {
 		for _, caller := range []scan.Run{admin, member(1), member(1, 2), {}} {
 			w.check(all(w.now(source)), caller)
@@ -51,11 +51,11 @@ func TestAStoredRunOfVersion5IsSearchedFromDiskAndThenGetsItsSieve(t *testing.T)
 	w.openStored(stored)
 	require.False(t, w.shards[0].state.current.runs[0].Files.InMemory())
 	require.True(t, w.needsIndex())
-	w.checkPrivatePaths()
+	checkPrivatePaths(w)
 
 	require.NoError(t, maintainNow(t.Context(), w.shards[0]))
 	require.False(t, w.needsIndex())
-	w.checkPrivatePaths()
+	checkPrivatePaths(w)
 	require.NotContains(t, fmt.Sprint(listDir(t, w.checkpoint(w.shards[0]))), ".long")
 }
 
@@ -79,7 +79,7 @@ func TestAStoredRunOfVersion6Opens(t *testing.T) {
 	}
 	w.openStored(stored)
 	require.False(t, w.needsIndex())
-	w.checkPrivatePaths()
+	checkPrivatePaths(w)
 }
 
 func TestNoMergeOfContentOutgrowsItsBound(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 const pieceRoom = 64 << 10
 
 // firstPiece returns the first piece of a query's only hit, and the bytes that were allocated for it.
-func (w *world) firstPiece(source string, maxLines uint32) (piece *wire.File, allocated int) {
+func firstPiece(w *world, source string, maxLines uint32) (piece *wire.File, allocated int) {
 	hits := w.search(&wire.SearchRequest{View: w.now(source), Limit: 1}, admin).Hits
 	require.Len(w.t, hits, 1)
 	fetch := &wire.FetchRequest{View: w.now(source), Detail: &wire.Detail{MaxLines: maxLines, MaxLocations: 1}, MaxBytes: pieceRoom}
@@ -29,7 +29,7 @@ func TestAPieceKeepsToItsRoomAfterALineHasGivenWayToNames(t *testing.T) {
 	for source, line := range map[string]string{"uses:row /./": "var _ = row", `symbol:row /(?s)./`: "func row() {}"} {
 		w := newWorld(t, 1)
 		w.push(1, map[string]string{"a.go": "package a\n" + strings.Repeat(line+" // "+padding+"\n", 2000)})
-		piece, _ := w.firstPiece(source, 2000)
+		piece, _ := firstPiece(w, source, 2000)
 		require.Less(t, piece.SizeVT(), 2*pieceRoom, source)
 		require.True(t, piece.MoreLines, "only this piece knows that the first line was left out")
 	}
@@ -39,7 +39,7 @@ func TestAPieceListsOnlyTheUsesThatItMayShow(t *testing.T) {
 	text := "package p\n" + strings.Repeat("var _ = f("+strings.Repeat("a,", 500)+")\n", 4000)
 	w := newWorld(t, 1)
 	w.push(1, map[string]string{"a.go": text})
-	piece, allocated := w.firstPiece("uses:a", 10_000)
+	piece, allocated := firstPiece(w, "uses:a", 10_000)
 	require.Less(t, allocated, 8*len(text))
 	for _, line := range unpack(t, piece) {
 		require.Len(t, line.Ranges, 500)

@@ -79,7 +79,7 @@ func TestStoredVersions4To6Open(t *testing.T) {
 		w := fixtureWorld(t)
 		w.openFixture(stored)
 		w.checkThroughUpgrade()
-		w.checkFixture()
+		checkFixture(w)
 	}
 }
 
@@ -90,10 +90,10 @@ func TestAStoredFolderOfThisReleaseAnswersAtOnce(t *testing.T) {
 	}
 	w.openFixture("testdata/v7")
 	require.Zero(t, w.shards[0].Stats().OutdatedBytes)
-	w.checkFixture()
+	checkFixture(w)
 }
 
-func (w *world) checkFixture() {
+func checkFixture(w *world) {
 	for _, source := range fixtureQueries {
 		for _, caller := range []scan.Run{admin, member(1), {}} {
 			w.check(all(w.now(source)), caller)

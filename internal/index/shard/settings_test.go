@@ -73,7 +73,7 @@ func (w *world) addRefilings(view *wire.View, who access.Reader) *wire.View {
 }
 
 // allocatedByStep applies an entry to the only shard.
-func (w *world) allocatedByStep(u *wire.Update) uint64 {
+func allocatedByStep(w *world, u *wire.Update) uint64 {
 	w.append(u)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -89,7 +89,7 @@ func TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository(t *testing.T) {
 		w := newWorld(t, 1)
 		w.push(1, filesOfEveryRole(count, "alpha"))
 		for i, word := range words {
-			allocated := w.allocatedByStep(&wire.Update{Access: []*wire.AccessChange{w.deferred(1, word)}})
+			allocated := allocatedByStep(w, &wire.Update{Access: []*wire.AccessChange{w.deferred(1, word)}})
 			w.prepare()
 			// Pushes and merges come between the preparation and its step.
 			if i == 0 {
@@ -97,7 +97,7 @@ func TestAChangeOfSettingsIsAShortStepHoweverLargeItsRepository(t *testing.T) {
 				require.NoError(t, maintainNow(t.Context(), w.shards[0]))
 			}
 			w.push(2, map[string]string{"other.go": fmt.Sprintln("shared", i)})
-			byWord = append(byWord, allocated+w.allocatedByStep(&wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: uint32(word)}}}))
+			byWord = append(byWord, allocated+allocatedByStep(w, &wire.Update{Access: []*wire.AccessChange{{Repo: 1, Word: uint32(word)}}}))
 		}
 		return byWord
 	}
@@ -136,7 +136,7 @@ func TestPublishingIsAShortStepHoweverLargeItsPush(t *testing.T) {
 			entry := &wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}}
 			meanwhile(w, entry)
 			require.Zero(t, w.shards[0].Unprepared())
-			allocated := w.allocatedByStep(entry)
+			allocated := allocatedByStep(w, entry)
 			w.checkPathsAndText(w.epoch())
 			return allocated
 		}
@@ -447,7 +447,7 @@ func TestASearchFromBetweenAPreparationAndItsStepFindsEverything(t *testing.T) {
 	}
 }
 
-func (w *world) exactCount(at *wire.View, run scan.Run) (files int) {
+func exactCount(w *world, at *wire.View, run scan.Run) (files int) {
 	counted, err := scan.Count(w.t.Context(), w.shards, &wire.CountRequest{View: at, Rate: 1}, 0, run)
 	require.NoError(w.t, err)
 	require.False(w.t, counted.OutOfBudget)
@@ -477,7 +477,7 @@ func TestACountFromBetweenAPreparationAndItsStepHasEveryFileOfARef(t *testing.T)
 	w.stage(p, p.ops)
 	w.apply(&wire.Update{Access: []*wire.AccessChange{{Repo: ref(1), Word: uint32(access.Private(2))}}, Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 	reader := member(1, 2)
-	require.Equal(t, 4, w.exactCount(w.addRefilings(view("needle ref:v1", between, between), reader.Ranker), reader))
+	require.Equal(t, 4, exactCount(w, w.addRefilings(view("needle ref:v1", between, between), reader.Ranker), reader))
 }
 
 // Few files and few repositories make steps meet in every order. Each epoch is then counted again, after each later step.
@@ -521,7 +521,7 @@ func TestCountsAtEveryEpochAroundSmallPreparedSteps(t *testing.T) {
 					for _, hit := range w.ask(at).hits(run, true) {
 						want += len(hit.places)
 					}
-					require.Equal(t, want, w.exactCount(at, run), "seed %d, epoch %d of %d", seed, epoch, w.epoch())
+					require.Equal(t, want, exactCount(w, at, run), "seed %d, epoch %d of %d", seed, epoch, w.epoch())
 				}
 			}
 		}

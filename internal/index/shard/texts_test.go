@@ -15,7 +15,7 @@ import (
 )
 
 // namingPush stores texts at paths with no language, and returns a push that names them by id as Python.
-func (w *world) namingPush(count, size int) *testPush {
+func namingPush(w *world, count, size int) *testPush {
 	stored, named := map[string]string{}, map[string]string{}
 	for i := range count {
 		text := fmt.Sprintf("def table_%d():\n    pass\n", i) + strings.Repeat("# "+strings.Repeat("x", 61)+"\n", size/64)
@@ -31,7 +31,7 @@ func (w *world) namingPush(count, size int) *testPush {
 func TestTextsThatAPushNamesAreIndexedABatchAtATime(t *testing.T) {
 	const files, size = 30, 1 << 20
 	w := newWorld(t, 1)
-	p := w.namingPush(files, size)
+	p := namingPush(w, files, size)
 	require.Greater(t, w.shards[0].Staging.NamedBytes(p.ops), files*size)
 	w.stage(p, p.ops)
 	for _, c := range w.shards[0].state.current.contents {
@@ -44,7 +44,7 @@ func TestTextsThatAPushNamesAreIndexedABatchAtATime(t *testing.T) {
 
 func TestALargeTextWaitsForMemoryAndASmallOneDoesNot(t *testing.T) {
 	for name, push := range map[string]func(w *world) *testPush{
-		"named by id": func(w *world) *testPush { return w.namingPush(1, largeText) },
+		"named by id": func(w *world) *testPush { return namingPush(w, 1, largeText) },
 		"tripled by its repair": func(w *world) *testPush {
 			return w.newPush(2, map[string]string{"a.txt": strings.Repeat("\xE9", largeText/2)})
 		},

@@ -36,7 +36,7 @@ func outdatedWorld(t *testing.T) *world {
 	return w
 }
 
-func (w *world) requireUpgradedLike(other *world) {
+func requireUpgradedLike(w *world, other *world) {
 	require.Zero(w.t, w.shards[0].Stats().OutdatedBytes)
 	for _, format := range []uint32{release.OldestFormat, release.Format} {
 		require.Equal(w.t, other.keysIn(format), w.keysIn(format))
@@ -56,7 +56,7 @@ func TestAReplicaWaitsForItsOlderTwinAndTakesItsSegments(t *testing.T) {
 
 	older.settle(older.shards[0])
 	younger.settle(younger.shards[0])
-	younger.requireUpgradedLike(older)
+	requireUpgradedLike(younger, older)
 	require.Zero(t, *toOlder)
 	require.Positive(t, *toYounger)
 }
@@ -82,7 +82,7 @@ func TestABadDownloadIsIndexedFromTheReplicasOwnText(t *testing.T) {
 			sent := w.twinOf(done, true, spoil)
 			w.settle(w.shards[0])
 			require.Positive(t, *sent)
-			w.requireUpgradedLike(done)
+			requireUpgradedLike(w, done)
 		})
 	}
 }

@@ -343,7 +343,7 @@ func (w *world) check(req *wire.SearchRequest, run scan.Run) {
 			require.Equal(t, i < int(req.Inline), hit.File != nil)
 			switch {
 			case !req.Detail.Unranked:
-				w.checkParts(req, run, q, hit, want[got])
+				checkParts(w, req, run, q, hit, want[got])
 			case q.linesMayDiffer():
 				w.checkLinesOfEachLocation(req, run, q, hit, want[got])
 			default:

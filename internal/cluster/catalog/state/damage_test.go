@@ -234,7 +234,7 @@ func TestAShardIsHealingUntilTheHorizonPassesTheEndOfItsDamage(t *testing.T) {
 }
 
 // commitKeeping commits an empty checkpoint that keeps some earlier files.
-func (h *history) commitKeeping(shard uint32, ids ...string) {
+func commitKeeping(h *history, shard uint32, ids ...string) {
 	next := &wire.Checkpoint{Id: h.newObject("id"), Epoch: h.Meta().Epoch}
 	h.view(func(v *View) { next.Parent = v.Checkpoints.Of(&shard)[0].Id })
 	commit := &wire.CommitCheckpoint{Shard: &shard, Checkpoint: next, Keep: ids}
@@ -248,7 +248,7 @@ func TestAnEarlierCheckpointsFileIsHeldForAsLongAsEachNewOneAsks(t *testing.T) {
 	other := &wire.CheckpointFile{Name: "other", Parts: []string{h.newObject("part")}}
 	h.commit(shard, lost, other)
 	for range 3 {
-		h.commitKeeping(shard, lost.ID(), "no file's id")
+		commitKeeping(h, shard, lost.ID(), "no file's id")
 		h.passHorizons()
 	}
 	h.view(func(v *View) {

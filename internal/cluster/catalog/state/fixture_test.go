@@ -63,13 +63,13 @@ func TestWriteFixture(t *testing.T) {
 	}
 	h := replayFixture(t, fixtures[Format-2])
 	useNewestFormat(h)
-	h.storeAs(t, fixtures[Format-1])
+	storeAs(h, t, fixtures[Format-1])
 }
 
 // siftedFixture goes on from that of format 6, until the log floor allows a ReplaceKept.
 const siftedFixture = "testdata/format6-sifted"
 
-func (h *history) storeAs(t *testing.T, fixture string) {
+func storeAs(h *history, t *testing.T, fixture string) {
 	require.NoError(t, os.RemoveAll(fixture))
 	require.NoError(t, os.MkdirAll(filepath.Join(fixture, "objects"), 0o755))
 

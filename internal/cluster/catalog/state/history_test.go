@@ -20,14 +20,14 @@ func setHistory(name string, setting wire.HistorySetting) *wire.Command {
 }
 
 // preparePatches returns a push to a repository's history, as a gateway would make it now.
-func (h *history) preparePatches(repo string) *wire.Command {
+func preparePatches(h *history, repo string) *wire.Command {
 	name := api.LongName(repo, api.HistoryRef)
 	end := &wire.HistoryEnd{Rewrites: h.repo(name).Rewrites, BegunMs: dawn.UnixMilli()}
 	return h.prepare(name, &wire.Commit{Id: h.repo(repo).Acknowledged.Id, Files: 5, History: end})
 }
 
 func (h *history) pushPatches(repo string) (seq uint64) {
-	require.Empty(h.t, h.refusal(h.preparePatches(repo)))
+	require.Empty(h.t, h.refusal(preparePatches(h, repo)))
 	return h.Meta().LastPush
 }
 
@@ -62,7 +62,7 @@ func TestOnlyAHistoryPushThatBeganAfterARewriteEndsItsWithholding(t *testing.T) 
 	h.write(&wire.Batch{}, h.fastForward("o/r", "c2"))
 	require.False(t, h.withholdsPatches(0))
 	pending := h.pushPatches("o/r")
-	uploading := h.preparePatches("o/r")
+	uploading := preparePatches(h, "o/r")
 
 	h.pushPending("o/r", "d1")
 	require.True(t, h.withholdsPatches(0))

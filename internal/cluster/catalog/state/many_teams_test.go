@@ -19,9 +19,9 @@ func TestAUsersLaterSearchesDoNotReadAllTheirTeamsAgain(t *testing.T) {
 	for i := range teams {
 		h.write(&wire.Batch{}, setTeam(fmt.Sprint("t", i), "bob"))
 	}
-	h.rowsOfASearch("bob", "needle")
+	rowsOfASearch(h, "bob", "needle")
 	h.write(&wire.Batch{}, setTeam("t0", "bob", "ann"))
-	require.Less(t, h.rowsOfASearch("bob", "needle"), teams/2)
+	require.Less(t, rowsOfASearch(h, "bob", "needle"), teams/2)
 }
 
 func TestCachedTeamsEqualTheRowsAtEveryEpoch(t *testing.T) {

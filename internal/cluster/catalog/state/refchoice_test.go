@@ -34,10 +34,10 @@ func (h *history) namesIn(encoded []byte, epoch uint64) string {
 
 // selected names what a query selects at a snapshot, without "refs/". A last "+" stands for other default branches.
 func (h *history) selected(user, text string, snapshot uint64) string {
-	return h.selectedIn(h.begin(user, text, snapshot).View)
+	return selectedIn(h, h.begin(user, text, snapshot).View)
 }
 
-func (h *history) selectedIn(view *wire.View) string {
+func selectedIn(h *history, view *wire.View) string {
 	names := h.namesIn(view.Refs.Selected, view.ContentEpoch)
 	if view.Refs.OtherDefaults {
 		names += " +"
@@ -75,7 +75,7 @@ func TestWhatRefTermsSelect(t *testing.T) {
 	for text, want := range map[string]string{"ref:v1 -org:o": "p/open:heads/v1 p/secret:tags/v1", "ref:main org:p": "p/secret p/twice:heads/main"} {
 		begun, err := h.search(&wire.Credentials{Admin: true}, text, dawn)
 		require.NoError(t, err)
-		require.Equal(t, want, h.selectedIn(begun.View), text)
+		require.Equal(t, want, selectedIn(h, begun.View), text)
 	}
 
 	begun := h.begin("ann", "repo:o/r (ref:dev OR ref:gone OR ref:v1)", 0)
@@ -89,7 +89,7 @@ func TestWhatRefTermsSelect(t *testing.T) {
 
 	// Shards try the terms on every other default branch, so they must know those that a name rules out.
 	excluding := h.begin("ann", "ref:* -ref:main org:o", 0).View
-	require.Equal(t, "o/r:heads/dev o/r:tags/v1 +", h.selectedIn(excluding))
+	require.Equal(t, "o/r:heads/dev o/r:tags/v1 +", selectedIn(h, excluding))
 	require.Equal(t, "o/plain o/r", h.namesIn(excluding.Refs.Terms[1].Ids, rows.Now))
 }
 
@@ -202,7 +202,7 @@ func TestADefaultBranchThatIsLeftOutByItsNameIsNeverReportedAsBehind(t *testing.
 	requireLags()
 }
 
-func (h *history) addTagged(owner string, repos, tags int, settings func(name string) *wire.Command) {
+func addTagged(h *history, owner string, repos, tags int, settings func(name string) *wire.Command) {
 	for i := range repos {
 		name := fmt.Sprint(owner, "/", i)
 		h.write(&wire.Batch{}, settings(name))
@@ -224,13 +224,13 @@ func TestUnreadableRefsChangeNoAnswerAndNoCharge(t *testing.T) {
 		}
 		return all
 	}
-	before, rowsBefore := answers(), h.rowsOfASearch("ann", "ref:*")
+	before, rowsBefore := answers(), rowsOfASearch(h, "ann", "ref:*")
 	onlyBobs := func(name string) *wire.Command { return setReaders(name, "user:bob") }
-	h.addTagged("o", api.MaxRefsInScope/250, 250, onlyBobs)
-	h.addTagged("hidden", 1, 2, onlyBobs)
+	addTagged(h, "o", api.MaxRefsInScope/250, 250, onlyBobs)
+	addTagged(h, "hidden", 1, 2, onlyBobs)
 	require.Equal(t, before, answers())
 	// Nor do they take time, since their rows aren't read.
-	require.Equal(t, rowsBefore, h.rowsOfASearch("ann", "ref:*"))
+	require.Equal(t, rowsBefore, rowsOfASearch(h, "ann", "ref:*"))
 
 	for text, isRefused := range map[string]bool{"ref:t*": true, "ref:t1": false, "ref:t1 org:o": false, "ref:* -org:hidden": false, "ref:* repo:o/1": false, "ref:HEAD": false} {
 		_, err := h.search(&wire.Credentials{User: "bob"}, text, dawn)
@@ -257,7 +257,7 @@ func (r *countingReader) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error
 }
 
 // rowsOfASearch returns what a countingReader counts for a first page.
-func (h *history) rowsOfASearch(user, text string) int {
+func rowsOfASearch(h *history, user, text string) int {
 	q, err := query.Parse(text)
 	require.NoError(h.t, err)
 	reader := &countingReader{}
@@ -332,8 +332,8 @@ func TestMoreRepositoriesWithoutRefsCostARefSearchNothing(t *testing.T) {
 // BenchmarkBeginWithRefs also reports what each Begin is charged.
 func BenchmarkBeginWithRefs(b *testing.B) {
 	h := newHistory(b)
-	h.addTagged("o", api.MaxRefsInScope/api.MaxRefs, api.MaxRefs, setPublic)
-	h.addTagged("p", 5000, 0, func(name string) *wire.Command { return setReaders(name, "user:wide", "user:"+name) })
+	addTagged(h, "o", api.MaxRefsInScope/api.MaxRefs, api.MaxRefs, setPublic)
+	addTagged(h, "p", 5000, 0, func(name string) *wire.Command { return setReaders(name, "user:wide", "user:"+name) })
 	require.NoError(b, h.db.Flush())
 	for _, c := range [][2]string{
 		{"ann", "needle"}, {"ann", "repo:o/1"}, {"ann", "repo:o/1 ref:t7"}, {"ann", "repo:o/1 ref:*"}, {"ann", "ref:t7"}, {"ann", "ref:t*"},
@@ -351,7 +351,7 @@ func BenchmarkBeginWithRefs(b *testing.B) {
 
 func BenchmarkChangeOfAccessWithRefs(b *testing.B) {
 	h := newHistory(b)
-	h.addTagged("o", 1, api.MaxRefs, setPublic)
+	addTagged(h, "o", 1, api.MaxRefs, setPublic)
 	for i := 0; b.Loop(); i++ {
 		h.write(&wire.Batch{SnapshotHorizon: h.Meta().Epoch}, setReaders("o/0", fmt.Sprint("user:", i)))
 	}

@@ -19,7 +19,7 @@ func (h *history) awaitedBy(cmd *wire.Command) (awaited []*wire.AwaitedPush) {
 }
 
 // draftedTeam returns the command that gives a team its members as a large change does.
-func (h *history) draftedTeam(team string, members ...string) *wire.Command {
+func draftedTeam(h *history, team string, members ...string) *wire.Command {
 	id := fmt.Sprint("draft", h.Meta().Epoch)
 	h.write(&wire.Batch{}, &wire.Command{Kind: &wire.Command_DraftTeam{DraftTeam: &wire.DraftTeam{Id: []byte(id), Team: team, Members: members}}})
 	return &wire.Command{Kind: &wire.Command_SetTeam{SetTeam: &wire.SetTeam{Name: team, Roster: id}}}
@@ -36,7 +36,7 @@ func TestANewcomerToTheRosterSeesNoReplacedCommit(t *testing.T) {
 
 			join := setTeam(api.RosterTeam, "host:1", "host:7")
 			if isLarge {
-				join = h.draftedTeam(api.RosterTeam, "host:1", "host:7")
+				join = draftedTeam(h, api.RosterTeam, "host:1", "host:7")
 			}
 			require.Len(t, h.awaitedBy(join), 1)
 			commitFor := func(user string) string { return h.begin(user, "repo:o/r", 0).Named[0].Commit }
@@ -53,5 +53,5 @@ func TestALargeChangeOfATeamWaitsForARefiling(t *testing.T) {
 	h.withFiles(refiling.HugeFiles)
 	h.write(&wire.Batch{}, setReaders("o/r", "team:new"))
 	require.Len(t, h.awaitedBy(setTeam("new", "ann")), 1)
-	require.Len(t, h.awaitedBy(h.draftedTeam("new", "ann", "bob")), 1)
+	require.Len(t, h.awaitedBy(draftedTeam(h, "new", "ann", "bob")), 1)
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // readableByRows works out what a user may read from the rows of repositories and teams, which every format has.
-func (h *history) readableByRows(user string) (names []string) {
+func readableByRows(h *history, user string) (names []string) {
 	h.view(func(v *View) {
 		admits := func(principal string) bool {
 			team, _ := strings.CutPrefix(principal, "team:")
@@ -37,7 +37,7 @@ func (h *history) readableByRows(user string) (names []string) {
 }
 
 // readableByAudience finds the same through the index by audience, which a list by prefix and an org: search both use.
-func (h *history) readableByAudience(user string, owners ...string) (names []string) {
+func readableByAudience(h *history, user string, owners ...string) (names []string) {
 	h.view(func(v *View) {
 		for _, owner := range owners {
 			req := &wire.ListReadableRequest{Credentials: &wire.Credentials{User: user}, Prefix: owner + "/", Limit: fold.MaxListed}
@@ -75,7 +75,7 @@ func TestConversionKeepsWhatEveryoneCanRead(t *testing.T) {
 			}
 			want := map[string][]string{}
 			for _, user := range []string{"", "ann", "bob", "cy", "di"} {
-				want[user] = o.readableByRows(user)
+				want[user] = readableByRows(o.history, user)
 			}
 			before := o.Meta()
 			var hadOldLists bool
@@ -83,7 +83,7 @@ func TestConversionKeepsWhatEveryoneCanRead(t *testing.T) {
 			require.False(t, IsCurrent(before))
 			require.True(t, IsCurrent(o.upgraded().Meta()))
 			for user, names := range want {
-				require.ElementsMatch(t, names, o.readableByAudience(user, "a", "b", "c"), user)
+				require.ElementsMatch(t, names, readableByAudience(o.history, user, "a", "b", "c"), user)
 			}
 			o.view(func(v *View) {
 				require.True(t, v.rows.IsEmpty(rows.TableUserTeams))
@@ -96,7 +96,7 @@ func TestConversionKeepsWhatEveryoneCanRead(t *testing.T) {
 }
 
 // fillInFormat1 makes public repositories whose popularity was too coarse, and a private one of a team.
-func (h *history) fillInFormat1(repos int) {
+func fillInFormat1(h *history, repos int) {
 	commands := []*wire.Command{setTeam("t", "u"), setReaders("o/private", "team:t")}
 	for i := range repos {
 		set := &wire.SetRepo{Name: fmt.Sprint("o/", i), Create: true, Public: new(true), Stars: new(uint32(50))}
@@ -115,12 +115,12 @@ func TestAPowerCutInTheConversionLosesNothing(t *testing.T) {
 	const repos = fold.ConvertedPerEntry + 1
 	fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
 	h := openOn(t, fs, "db")
-	h.fillInFormat1(repos)
+	fillInFormat1(h, repos)
 	require.NoError(t, h.Sync())
 	// The entry that converts has commands of its own.
 	h.write(&wire.Batch{}, setReaders("o/private", "team:t", "user:v"))
 	h.write(&wire.Batch{})
-	require.Len(t, h.readableByAudience("u", "o"), repos+1)
+	require.Len(t, readableByAudience(h, "u", "o"), repos+1)
 	require.EqualValues(t, access.Public(1, 50), h.repo(fmt.Sprint("o/", repos-1)).Word)
 
 	want := h.dump()
@@ -136,7 +136,7 @@ func TestAPowerCutInTheConversionLosesNothing(t *testing.T) {
 func BenchmarkConversion(b *testing.B) {
 	const repos = 200_000
 	h := openAt(b, b.TempDir())
-	h.fillInFormat1(repos)
+	fillInFormat1(h, repos)
 	require.NoError(b, h.db.Flush())
 	b.ReportAllocs()
 	for b.Loop() {

@@ -27,7 +27,7 @@ func (h *history) rowsOf(table byte) (count int) {
 	return count
 }
 
-func (h *history) choresOf(table byte) (chores int) {
+func choresOf(h *history, table byte) (chores int) {
 	h.view(func(v *View) {
 		for _, row := range v.rows.Under(rows.In(table)) {
 			chores += v.rows.WorkIn(table, row)
@@ -78,7 +78,7 @@ func TestACheckpointCostsOnlyWhatHasChanged(t *testing.T) {
 	h.commit(0, segment, h.newFile("manifest-0", 1))
 	for i := range 5 {
 		require.Less(t, h.commit(0, segment, h.newFile(fmt.Sprint("manifest-", i+1), 1)), 300)
-		require.Less(t, h.choresOf(rows.TableAtHorizon), 5, "only the manifest is released")
+		require.Less(t, choresOf(h, rows.TableAtHorizon), 5, "only the manifest is released")
 		h.passHorizons()
 		require.False(t, slices.ContainsFunc(segment.Parts, h.collectable))
 	}
