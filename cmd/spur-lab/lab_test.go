@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/lab/corpus"
+	"github.com/spur-search/spur/internal/lab/oneshard"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -106,6 +107,13 @@ func TestAgeThenPlayAsAPartOfALargerCluster(t *testing.T) {
 	require.Regexp(t, `a call of the others +320 `, report)
 	require.Regexp(t, `with a cut-off +[1-9]`, report)
 	require.Regexp(t, `\n3\t\d+\t0\t0\t`, l.run("shard checkpoints"+inside))
+
+	searches := filepath.Join(t.TempDir(), "searches.json")
+	l.onCluster("shard record --seed 1 --searches 40 --own-callers --out " + searches + inside)
+	var recorded []oneshard.Query
+	require.NoError(t, readJSON(searches, &recorded))
+	require.Len(t, recorded, 40)
+	require.NotEmpty(t, recorded[0].View)
 }
 
 // Each scenario fails on a wrong answer. Its goals of speed are for benchmarks.

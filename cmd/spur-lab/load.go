@@ -27,6 +27,8 @@ func rateFlags(cmd *cobra.Command, t *load.Traffic) {
 
 const tokensUsage = "a `file` that keeps the users' tokens for later runs on the same cluster, which then start at once"
 
+const ownCallersUsage = "keep the corpus's callers and owners, some of whom have most of a shard, as in one company's cluster"
+
 // playerFlags makes a player.
 type playerFlags struct {
 	part load.Part
@@ -65,6 +67,7 @@ func loadCommand() *cobra.Command {
 	flags.Float64Var(&traffic.WeakShare, "weak", 0, "add this share of weak regexes from many users, such as 0.05")
 	flags.IntVar(&traffic.Flood, "flood", 0, "add one user who sends costly searches, exports and downloads without pause, on this many connections")
 	flags.IntVar(&traffic.Share.Of, "as-part-of", 0, "give each shard the traffic that it would get in a cluster of so many `shards`, for which the rates then are")
+	flags.BoolVar(&traffic.Share.OwnCallers, "own-callers", false, "with --as-part-of, "+ownCallersUsage)
 	startAt := flags.Int64("start-at", 0, "wait until this Unix time, so that parts start together")
 	out := flags.String("out", "", "a `folder` for samples-PART.csv (every request) and series-PART.csv (every second)")
 	tokens := flags.String("tokens", "", tokensUsage)

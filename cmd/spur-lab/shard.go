@@ -25,7 +25,7 @@ import (
 func shardCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "shard", Short: "Measure one full-size replica, as one shard of 2,000"}
 	cmd.AddCommand(shardLoadCommand(), shardRunCommand(), shardEngineCommand(), shardDeepCommand(), shardEachCommand(), shardFeaturesCommand(),
-		shardTwinsCommand(), shardProjectCommand(), shardCheckpointsCommand())
+		shardTwinsCommand(), shardRecordCommand(), shardProjectCommand(), shardCheckpointsCommand())
 	return cmd
 }
 

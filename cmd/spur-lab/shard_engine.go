@@ -19,7 +19,8 @@ import (
 type engineFlags struct {
 	source
 	terms, typed, answers, profile string
-	mix, cutOffs                   string
+	recorded, mix, cutOffs         string
+	hits                           uint32
 	cutOffRule                     oneshard.CutOffRule
 	seed                           uint64
 	count, warmUp, rounds, slowest int
@@ -34,6 +35,8 @@ func shardEngineCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&f.terms, "terms", "", termsUsage)
 	flags.StringVar(&f.typed, "from", "", "a `file` with a query on each line, in place of drawn ones")
+	flags.StringVar(&f.recorded, "recorded", "", "a `file` from shard record, whose searches and callers replace drawn ones")
+	flags.Uint32Var(&f.hits, "hits", 0, "ask for so many hits with their lines, as a small cluster does (default: as one of 2,000 shards)")
 	flags.StringVar(&f.mix, "mix", "ordinary", mixUsage)
 	addCutOffsFlag(cmd, &f.cutOffs)
 	flags.BoolVar(&f.merge, "merge", false, "at the end, merge all runs of locations, and report the time and memory that this takes")
@@ -73,11 +76,10 @@ func shardEngineCommand() *cobra.Command {
 		for _, stats := range engine.Stats() {
 			fmt.Fprintf(out, "%d MB of content in %d segments, %d runs, %d MB stored\n", stats.ContentBytes/1e6, stats.Segments, stats.Runs, stats.IndexBytes/1e6)
 		}
-		if err := engine.DealLists(); err != nil {
+		engine.Hits = f.hits
+		if err := f.findCallers(engine, timed, others); err != nil {
 			return err
 		}
-		engine.Spread(timed)
-		engine.Spread(others)
 		memory.Restart()
 		if err := f.measure(cmd, engine, timed, others); err != nil {
 			return err
@@ -107,7 +109,33 @@ func cutOffRuleNamed(name string) (oneshard.CutOffRule, error) {
 	return rule, nil
 }
 
+func (f *engineFlags) findCallers(engine *oneshard.Engine, timed, others []oneshard.Query) error {
+	if f.recorded != "" {
+		return engine.Learn(slices.Concat(timed, others))
+	}
+	if err := engine.DealLists(); err != nil {
+		return err
+	}
+	engine.Spread(timed)
+	engine.Spread(others)
+	return nil
+}
+
+func (f *engineFlags) recordedQueries() (timed, others []oneshard.Query, err error) {
+	var all []oneshard.Query
+	if err := readJSON(f.recorded, &all); err != nil {
+		return nil, nil, err
+	}
+	if len(all) < f.count+f.warmUp {
+		return nil, nil, fmt.Errorf("%s has only %d searches", f.recorded, len(all))
+	}
+	return all[:f.count], all[f.count:][:f.warmUp], nil
+}
+
 func (f *engineFlags) queries(cmd *cobra.Command) (timed, others []oneshard.Query, err error) {
+	if f.recorded != "" {
+		return f.recordedQueries()
+	}
 	texts, err := f.termTexts(cmd.Context(), f.terms)
 	if err != nil {
 		return nil, nil, err

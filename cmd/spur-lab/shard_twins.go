@@ -73,28 +73,18 @@ func shardTwinsCommand() *cobra.Command {
 		Long: "Time the replicas of a few dozen shards as a part of 2,000, and project a search's wait.\n" +
 			"One replica of each shard plays a gateway's sample. Its twin then gets each search with that sample's cut-off. Answers aren't checked.",
 	}
-	var in inside
-	var f playerFlags
-	in.addFlags(cmd)
+	var f wideFlags
 	f.add(cmd)
 	flags := cmd.Flags()
-	count := flags.Int("searches", 9000, "how many searches to send")
 	rate := flags.Float64("rate", 150, "searches a second for each twin")
 	sampleRate := flags.Float64("sample-rate", 150, "searches a second for each replica of the sample")
 	out := flags.String("out", "", "write the timings to this JSON `file`, for shard project")
-	tokens := flags.String("tokens", "", tokensUsage)
 	return onHost(cmd, func(cmd *cobra.Command, host *load.Host, _ string) error {
-		if !(*count > 0 && *rate > 0 && *sampleRate > 0) {
-			return errors.New("--searches and the rates must be over 0")
+		if !(*rate > 0 && *sampleRate > 0) {
+			return errors.New("the rates must be over 0")
 		}
-		host.TokenFile = *tokens
-		player, err := f.player(cmd, host)
-		if err != nil {
-			return err
-		}
-		searches := player.WideSearches(*count)
-		return in.with(cmd.Context(), func() error {
-			twins, err := in.twins()
+		return f.withSearches(cmd, host, func(searches []load.Search) error {
+			twins, err := f.twins()
 			if err != nil {
 				return err
 			}
@@ -105,6 +95,53 @@ func shardTwinsCommand() *cobra.Command {
 			return errors.Join(writeJSON(*out, timings), oneshard.Project(cmd.OutOrStdout(), timings))
 		})
 	})
+}
+
+func shardRecordCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "record", Short: "Write the searches that shard twins would send, with their callers, for shard engine"}
+	var f wideFlags
+	f.add(cmd)
+	out := cmd.Flags().String("out", "searches.json", "the `file` to write")
+	return onHost(cmd, func(cmd *cobra.Command, host *load.Host, _ string) error {
+		return f.withSearches(cmd, host, func(searches []load.Search) error {
+			list, err := oneshard.Record(cmd.Context(), f.catalog, searches)
+			if err != nil {
+				return err
+			}
+			return writeJSON(*out, list)
+		})
+	})
+}
+
+// wideFlags draw the searches that would reach every one of 2,000 shards.
+type wideFlags struct {
+	inside
+	players    playerFlags
+	count      int
+	tokens     string
+	ownCallers bool
+}
+
+func (f *wideFlags) add(cmd *cobra.Command) {
+	f.addFlags(cmd)
+	f.players.add(cmd)
+	cmd.Flags().IntVar(&f.count, "searches", 9000, "how many searches to draw")
+	cmd.Flags().StringVar(&f.tokens, "tokens", "", tokensUsage)
+	cmd.Flags().BoolVar(&f.ownCallers, "own-callers", false, ownCallersUsage)
+}
+
+// withSearches draws them, and connects for the time that work takes.
+func (f *wideFlags) withSearches(cmd *cobra.Command, host *load.Host, work func([]load.Search) error) error {
+	if f.count < 1 {
+		return errors.New("--searches must be over 0")
+	}
+	host.TokenFile = f.tokens
+	player, err := f.players.player(cmd, host)
+	if err != nil {
+		return err
+	}
+	searches := player.WideSearches(f.count, load.Share{Of: oneshard.ClusterShards, OwnCallers: f.ownCallers})
+	return f.with(cmd.Context(), func() error { return work(searches) })
 }
 
 func shardProjectCommand() *cobra.Command {

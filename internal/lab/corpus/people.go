@@ -32,6 +32,7 @@ func UserName(user int) string { return "u" + strconv.Itoa(user) }
 
 // Owner is an organisation. Its team reads its private repositories.
 type Owner struct {
+	Index   int
 	Name    string
 	Members []int
 }
@@ -42,7 +43,7 @@ func (c *Corpus) Owners() int { return 1 + c.Repos/reposPerOwner }
 // Owner returns an owner. Low indexes have the most repositories.
 func (c *Corpus) Owner(index int) Owner {
 	s := c.stream(labelOwner, index)
-	owner := Owner{Name: c.name(&s) + strconv.Itoa(index)}
+	owner := Owner{Index: index, Name: c.name(&s) + strconv.Itoa(index)}
 	first := s.below(c.Users())
 	for i := range 1 + s.below(maxTeamSize) {
 		owner.Members = append(owner.Members, (first+i)%c.Users())
@@ -93,8 +94,13 @@ func inWideTeam(user, team int) bool {
 }
 
 func (r *Repo) readByWideTeam(team int) bool {
+	return r.reach < reachOf(team, r.corpus.Repos)
+}
+
+// reachOf returns how many of a corpus's repositories a company-wide team would read, if all were private.
+func reachOf(team, repos int) int {
 	wide := wideTeams[team]
-	return r.reach < min(r.corpus.Repos*wide.percent/100, wide.limit*100/privatePercent)
+	return min(repos*wide.percent/100, wide.limit*100/privatePercent)
 }
 
 // Settings returns the repository's settings, as the API takes them.

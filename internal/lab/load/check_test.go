@@ -94,7 +94,7 @@ func TestSearchesHaveThePeakMix(t *testing.T) {
 	const n = 1500
 	share, patterns := map[string]float64{}, map[string]int{}
 	for range n {
-		s := p.nextSearch(random)
+		s := p.nextSearch(random, Share{})
 		patterns[s.Pattern]++
 		for name, has := range map[string]bool{"org": s.Org != "", "repo": s.Repo != "", "filter": s.Path+s.Language != ""} {
 			if has {

@@ -39,18 +39,20 @@ func (p *Player) As(user int, s Search) Search {
 	return s
 }
 
-func (p *Player) nextSearch(random *rand.Rand) Search {
+func (p *Player) nextSearch(random *rand.Rand, share Share) Search {
 	c := p.Corpus
 	user := corpus.Zipf(random.Uint64(), c.Users())
 	if p.evenUsers {
 		user = random.IntN(c.Users())
 	}
+	user = share.userFor(c, user)
 	repo, source := c.Repo(corpus.Zipf(random.Uint64(), p.Loaded())), queries.FromCorpus(c)
 	var s Search
 	switch choice := random.IntN(100); {
 	case choice < plantedPercent:
 		return p.As(user, p.plantSearch(random.IntN(p.Loaded())))
 	case choice < plantedPercent+orgPercent:
+		repo = share.scopeFor(random, c, repo, p.Loaded())
 		s.Org = repo.Owner.Name
 	case choice < plantedPercent+orgPercent+repoPercent:
 		s.Repo = repo.Name
@@ -76,9 +78,9 @@ func (p *Player) nextSearch(random *rand.Rand) Search {
 }
 
 // WideSearches draws ordinary searches that reach every shard of a large cluster.
-func (p *Player) WideSearches(count int) (list []Search) {
+func (p *Player) WideSearches(count int, share Share) (list []Search) {
 	for len(list) < count {
-		s := p.nextSearch(p.random)
+		s := p.nextSearch(p.random, share)
 		if s.Repo == "" {
 			list = append(list, s)
 		}
@@ -88,7 +90,7 @@ func (p *Player) WideSearches(count int) (list []Search) {
 
 func (p *Player) ordinarySearches(share Share) event {
 	return func(ctx context.Context, random *rand.Rand, due time.Time) {
-		s := p.nextSearch(random)
+		s := p.nextSearch(random, share)
 		if share.takes(random, p.Corpus, s) {
 			time.Sleep(time.Until(due))
 			p.search(ctx, s, due)

@@ -11,7 +11,37 @@ import (
 //
 // Each shard then gets the traffic that it would get there: all searches that have no scope or an owner's, since
 // those reach every shard, and its part of the writes and of the searches in one repository.
-type Share struct{ Shards, Of int }
+//
+// Its callers and owners have as small a share of each shard as they would have there.
+type Share struct {
+	Shards, Of int
+	// OwnCallers keeps the callers and owners of the corpus instead, as in one company's cluster. Some then read most of a shard.
+	OwnCallers bool
+}
+
+// reposPerShard is that of the full size, where 2,000 shards hold 40 million.
+const reposPerShard = 20_000
+
+// userFor returns the stand-in for a caller.
+func (s Share) userFor(c *corpus.Corpus, user int) int {
+	if s.Of == 0 || s.OwnCallers {
+		return user
+	}
+	return c.UserAmong(user, s.Of*reposPerShard)
+}
+
+// scopeFor returns a repository whose owner stands in for that of another, from among the first so many.
+func (s Share) scopeFor(random *rand.Rand, c *corpus.Corpus, repo *corpus.Repo, loaded int) *corpus.Repo {
+	const tries = 1000
+	if s.Of == 0 || s.OwnCallers {
+		return repo
+	}
+	first, end := c.OwnersAmong(repo.Owner.Index, s.Of*reposPerShard)
+	for try := 0; try < tries && (repo.Owner.Index < first || repo.Owner.Index >= end); try++ {
+		repo = c.Repo(random.IntN(loaded))
+	}
+	return repo
+}
 
 // ofWrites returns the fraction of all writes that the part gets.
 func (s Share) ofWrites() float64 {

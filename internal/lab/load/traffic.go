@@ -168,7 +168,7 @@ func (p *Player) Play(ctx context.Context, t Traffic) Run {
 		random := fork(p.random)
 		all.Go(func() {
 			for ctx.Err() == nil {
-				p.search(context.WithoutCancel(ctx), p.nextSearch(random), time.Now())
+				p.search(context.WithoutCancel(ctx), p.nextSearch(random, t.Share), time.Now())
 			}
 		})
 	}

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// The cluster that the replica is taken to be part of.
-	clusterShards, clusterCores = 2000, 4000
+	// ClusterShards and clusterCores are those of the cluster that the replica is taken to be part of.
+	ClusterShards, clusterCores = 2000, 4000
 	// sampleShards are asked first, for most regexes.
 	sampleShards = 36
 	// inlineHits is what a gateway asks of a large cluster.
@@ -24,7 +24,7 @@ const (
 )
 
 // pageLimit is the most work that the cluster does for one page.
-var pageLimit = cost.Limit(clusterCores, clusterShards, timeout)
+var pageLimit = cost.Limit(clusterCores, ClusterShards, timeout)
 
 // Answer is what became of a query.
 type Answer struct {
@@ -60,16 +60,16 @@ type Replica struct {
 // ask runs the number-th query, and returns how long the catalog took.
 func (r Replica) ask(ctx context.Context, number int, answer *Answer) (aside time.Duration, err error) {
 	began := time.Now()
-	begin, err := r.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{User: answer.User}, Query: answer.String()})
+	begun, err := r.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{User: answer.User}, Query: answer.String()})
 	if err != nil {
 		return 0, err
 	}
 	aside = time.Since(began)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	req := firstRound(begin.View, r.Shards)
+	req := firstRound(begun.View, r.Shards)
 	req.BudgetMs = uint32(timeout.Milliseconds() * 2 / 3)
-	if inSample := number%(clusterShards/sampleShards) == 0; !inSample {
+	if inSample := number%(ClusterShards/sampleShards) == 0; !inSample {
 		req.Until = r.CutOffs[answer.key()]
 	}
 	hits, err := r.search(ctx, req, answer)
@@ -81,7 +81,7 @@ func (r Replica) ask(ctx context.Context, number int, answer *Answer) (aside tim
 		answer.Blobs = append(answer.Blobs, hex.EncodeToString(hit.Blob()))
 	}
 	// The process holds one of the page's files this often.
-	if len(hits) > 0 && hits[0].File == nil && number%max(1, clusterShards/api.DefaultLimit/r.Shards) == 0 {
+	if len(hits) > 0 && hits[0].File == nil && number%max(1, ClusterShards/api.DefaultLimit/r.Shards) == 0 {
 		_, err = r.Shard.Fetch(ctx, &wire.FetchRequest{View: req.View, Detail: req.Detail, Wants: []*wire.Want{{Blob: hits[0].Blob()}}})
 	}
 	return aside, err
@@ -92,7 +92,7 @@ func firstRound(view *wire.View, shards int) *wire.SearchRequest {
 	return &wire.SearchRequest{
 		View: view, Shards: firstShards(shards), Limit: quota(shards), Inline: inlineHits,
 		Detail:   &wire.Detail{MaxLines: api.DefaultMaxLines, MaxLocations: api.DefaultMaxLocations},
-		BudgetUs: uint64(cost.Allowance.Microseconds()), CountOversized: true, OfShards: clusterShards,
+		BudgetUs: uint64(cost.Allowance.Microseconds()), CountOversized: true, OfShards: ClusterShards,
 	}
 }
 
@@ -104,13 +104,13 @@ func firstShards(count int) (shards []uint32) {
 }
 
 // quota returns the hits that a gateway asks of so many shards.
-func quota(shards int) uint32 { return fanout.Quota(api.DefaultLimit+1, shards, clusterShards) }
+func quota(shards int) uint32 { return fanout.Quota(api.DefaultLimit+1, shards, ClusterShards) }
 
 // search sends the rounds that a gateway would, if all other shards were like this one. If it has a
 // match anywhere, 2,000 shards fill the page within their allowances. If not, none has, and all go on.
 func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *Answer) ([]*wire.Hit, error) {
 	var work wire.Work
-	processes := time.Duration(clusterShards / r.Shards)
+	processes := time.Duration(ClusterShards / r.Shards)
 	for {
 		resp, err := r.scan(ctx, req)
 		if err != nil {
@@ -126,12 +126,12 @@ func (r Replica) search(ctx context.Context, req *wire.SearchRequest, answer *An
 		}
 		progress := cost.Progress{
 			Spent: cost.Charged(&work) * processes, Remaining: time.Duration(resp.Work.GetRemainingUs()) * time.Microsecond * processes,
-			Asked: clusterShards, Shards: clusterShards, Wanted: api.DefaultLimit + 1,
+			Asked: ClusterShards, Shards: ClusterShards, Wanted: api.DefaultLimit + 1,
 		}
 		budget, tooBroad := progress.Decide(pageLimit)
 		if tooBroad {
 			return nil, errors.New("too broad")
 		}
-		req.After, req.BudgetUs, req.FurtherUs = reached, 0, uint64(budget.Microseconds())/clusterShards+1
+		req.After, req.BudgetUs, req.FurtherUs = reached, 0, uint64(budget.Microseconds())/ClusterShards+1
 	}
 }

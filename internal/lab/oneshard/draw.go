@@ -21,6 +21,10 @@ type Query struct {
 	Language, Extension string
 	// Text, if set, is the query as it was typed. The rest is then empty.
 	Text string `json:",omitzero"`
+	// View, if set, is the encoded view that a catalog gave for Text. It has the caller's reader lists, and the scope's id.
+	View []byte `json:",omitzero"`
+	// IsScoped says that Text names an owner, whose few files give a sample no cut-off.
+	IsScoped bool `json:",omitzero"`
 }
 
 func (q Query) String() string {

@@ -62,7 +62,7 @@ func (r Replica) AskEach(ctx context.Context, metrics string, list []Query, w io
 // askAsSample has the shard do the work that a gateway would spread over its sample, until
 // the page is known to be within the limit or beyond it, or the shard has no more candidates.
 func (r Replica) askAsSample(ctx context.Context, q Query) (cost.Progress, error) {
-	progress := cost.Progress{Asked: r.Shards, Shards: clusterShards, Wanted: api.DefaultLimit + 1}
+	progress := cost.Progress{Asked: r.Shards, Shards: ClusterShards, Wanted: api.DefaultLimit + 1}
 	begin, err := r.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{User: q.User}, Query: q.String()})
 	if err != nil {
 		return progress, err

@@ -31,6 +31,10 @@ type Engine struct {
 	links string
 	// lists has each user's reader lists.
 	lists map[string]*roaring.Bitmap
+	// recorded has what Learn found, by a query's key.
+	recorded map[string]recorded
+	// Hits, unless it is 0, is how many to ask for, all with their lines, as a cluster of a few dozen shards does.
+	Hits uint32
 	// members counts the users among whom the private files are dealt.
 	members uint32
 	// format is that of the cluster which the replica can answer for. The last release's files answer only by its rules.
@@ -44,7 +48,7 @@ func OpenEngine(folders ...string) (_ *Engine, err error) {
 			return nil, fmt.Errorf("%s is no replica's folder: %w", folder, err)
 		}
 	}
-	e := &Engine{lists: map[string]*roaring.Bitmap{}, format: release.Format}
+	e := &Engine{lists: map[string]*roaring.Bitmap{}, recorded: map[string]recorded{}, format: release.Format}
 	e.links, err = os.MkdirTemp(filepath.Dir(filepath.Clean(folders[0])), "engine-")
 	if err != nil {
 		return nil, err
@@ -175,7 +179,14 @@ func (e *Engine) request(q Query) (*wire.SearchRequest, scan.Run) {
 		epoch = min(epoch, opened.Position().Epoch)
 	}
 	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch, Format: e.format}
-	return firstRound(view, len(e.shards)), scan.Run{Reader: access.Reader{Lists: e.lists[q.User]}, MemoryPerShard: replicaCache}
+	req, run := firstRound(view, len(e.shards)), scan.Run{Reader: access.Reader{Lists: e.lists[q.User]}, MemoryPerShard: replicaCache}
+	if known, ok := e.recorded[q.key()]; ok {
+		view.Names, run.Reader = known.names, known.reader
+	}
+	if e.Hits > 0 {
+		req.Limit, req.Inline, req.OfShards = e.Hits, e.Hits, 0
+	}
+	return req, run
 }
 
 // Reference is what a query finds when no budget stops it. Every build must give the same, for the same folder.
@@ -220,7 +231,7 @@ func (e *Engine) References(ctx context.Context, list []Query) ([]Reference, err
 			}
 		}
 		all[i] = Reference{Query: strconv.Quote(q.key()), Digest: digest.Sum64()}
-		if len(q.Terms) > 0 {
+		if len(q.Terms) > 0 || q.View != nil && !q.IsScoped {
 			all[i].CutOff = cutOff(found.Hits[:min(quota, len(found.Hits))], len(e.shards))
 		}
 	}

@@ -65,9 +65,9 @@ func TestAHedgeHidesRareStragglersAndNotCommonOnes(t *testing.T) {
 		return slices.Concat(slices.Repeat([]time.Duration{time.Millisecond}, 1000-slow), slices.Repeat([]time.Duration{time.Second}, slow))
 	}
 	const delay = 25 * time.Millisecond
-	require.Equal(t, time.Millisecond, slowestHedged(waits(0), delay, clusterShards))
-	require.Equal(t, delay+time.Millisecond, slowestHedged(waits(2), delay, clusterShards)) // 2,000 × 0.002² is under 1%.
-	require.Equal(t, time.Second, slowestHedged(waits(3), delay, clusterShards))
+	require.Equal(t, time.Millisecond, slowestHedged(waits(0), delay, ClusterShards))
+	require.Equal(t, delay+time.Millisecond, slowestHedged(waits(2), delay, ClusterShards)) // 2,000 × 0.002² is under 1%.
+	require.Equal(t, time.Second, slowestHedged(waits(3), delay, ClusterShards))
 }
 
 func TestTheJudgeFindsDeadFilesAndThoseOfOthers(t *testing.T) {

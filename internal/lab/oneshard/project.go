@@ -68,7 +68,7 @@ func (p projection) round(measured []time.Duration, calls int, hedges bool) (slo
 
 // wait adds up a search's steps. The catalog is asked twice, since it also names the page's repositories.
 func (p projection) wait(t Steps, hedges bool) time.Duration {
-	wait := 2*t.Begin + p.round(t.Sample, sampleShards, hedges) + p.round(t.Calls, clusterShards, hedges) + t.Further
+	wait := 2*t.Begin + p.round(t.Sample, sampleShards, hedges) + p.round(t.Calls, ClusterShards, hedges) + t.Further
 	if t.OutOfBudget || wait >= timeout {
 		return load.Endless
 	}

@@ -102,7 +102,7 @@ func (r *Result) Print(w io.Writer) {
 	}
 	printClasses(w, r.Measured)
 
-	waits, processes := sortedWaits(r.Measured), clusterShards/r.shards
+	waits, processes := sortedWaits(r.Measured), ClusterShards/r.shards
 	delay := max(leastHedge, hedgeMedians*load.Quantile(waits, 0.5))
 	fmt.Fprintf(w, "slowest of %d independent processes, hedged after %s ms: p99 %s ms\n", processes, ms(delay), ms(slowestHedged(waits, delay, processes)))
 	each := func(metric string, unit float64) string {
@@ -111,7 +111,7 @@ func (r *Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "for each query, pushes and merges included: %s ms of CPU, %s reads, %s KB read\n",
 		each("process_cpu_seconds_total", 1e-3), each("spur_shard_disk_reads_total", 1), each("spur_shard_disk_read_bytes_total", 1e3))
 	fmt.Fprintf(w, "over %d shards, in %d such processes: %s core-seconds, %s reads\n",
-		clusterShards, processes, each("process_cpu_seconds_total", 1/float64(processes)), each("spur_shard_disk_reads_total", 1/float64(processes)))
+		ClusterShards, processes, each("process_cpu_seconds_total", 1/float64(processes)), each("spur_shard_disk_reads_total", 1/float64(processes)))
 	fmt.Fprintf(w, "at the end: %.0f MB resident, of which %.0f MB of cache; %d pushes\n",
 		r.after["process_resident_memory_bytes"]/1e6, r.after["spur_shard_cache_bytes"]/1e6, len(r.pushed))
 }

@@ -73,17 +73,12 @@ func atRate(ctx context.Context, count int, rate float64, task func(i int, due t
 	return cmp.Or(ctx.Err(), cmp.Or(failures...))
 }
 
-func (t Twins) begin(ctx context.Context, s load.Search) (*wire.View, error) {
-	begin, err := t.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: &wire.Credentials{User: s.User}, Query: s.Request().Query})
-	return begin.GetView(), err
-}
-
 func (t Twins) askSample(ctx context.Context, s load.Search, timing *Steps) (cutOff []byte, err error) {
 	parsed, err := query.Parse(s.Request().Query)
 	if err != nil || s.Org != "" && searcher.LooksSelective(parsed) {
 		return nil, err
 	}
-	view, err := t.begin(ctx, s)
+	view, err := begin(ctx, t.Catalog, s)
 	if err != nil {
 		return nil, err
 	}
@@ -97,14 +92,14 @@ func (t Twins) askSample(ctx context.Context, s load.Search, timing *Steps) (cut
 }
 
 func (t Twins) askOthers(ctx context.Context, s load.Search, number int, cutOff []byte, due time.Time, timing *Steps) error {
-	view, err := t.begin(ctx, s)
+	view, err := begin(ctx, t.Catalog, s)
 	if err != nil {
 		return err
 	}
 	timing.Class, timing.Begin, timing.CutOff = s.Class, time.Since(due), cutOff != nil
 	calls := callAll(ctx, t.Others, func(shard int) *wire.SearchRequest {
 		req := firstRoundOf(view, shard)
-		if inSample := (number+shard)%(clusterShards/sampleShards) == 0; !inSample {
+		if inSample := (number+shard)%(ClusterShards/sampleShards) == 0; !inSample {
 			req.Until = cutOff
 		}
 		return req
@@ -122,7 +117,7 @@ func (t Twins) askOthers(ctx context.Context, s load.Search, number int, cutOff 
 		}
 		req := firstRoundOf(view, shard)
 		req.After, req.Until, req.Brief = calls[shard].scan.Covered, end, false
-		req.BudgetUs, req.FurtherUs = 0, uint64(pageLimit.Microseconds())/clusterShards
+		req.BudgetUs, req.FurtherUs = 0, uint64(pageLimit.Microseconds())/ClusterShards
 		req.BudgetMs = uint32(timeout.Milliseconds() * 2 / 3)
 		return req
 	})
