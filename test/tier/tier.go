@@ -11,7 +11,7 @@ import "testing"
 var integration, stress bool
 
 // Integration skips the calling test unless the integration tier runs.
-// It is for a test that takes over two seconds or so.
+// It is for a test that takes over a second or so.
 func Integration(t testing.TB) {
 	t.Helper()
 	if !integration {

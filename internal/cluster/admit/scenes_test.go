@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/test/knownbug"
+	"github.com/spur-search/spur/test/tier"
 )
 
 const sceneSeconds = 10
@@ -43,6 +44,7 @@ var bottlenecks = map[string]func(s *scene, capacity int){
 }
 
 func TestThreeTimesTheCapacityGetsNineTenthsOfItAndQuickRefusals(t *testing.T) {
+	tier.Integration(t)
 	for where, limit := range bottlenecks {
 		// quick is the share of the refusals that must be quick. One gateway of many has few searches, so its line is sometimes short.
 		for name, c := range map[string]struct {
@@ -65,6 +67,7 @@ func TestThreeTimesTheCapacityGetsNineTenthsOfItAndQuickRefusals(t *testing.T) {
 
 // They press so hard that they are a crowd, and few of them have high priority.
 func TestAFewHundredUsersWhoOverloadACoreGetItsCapacityAndQuickRefusals(t *testing.T) {
+	tier.Integration(t)
 	for _, users := range []int{100, 500} {
 		t.Run(fmt.Sprint(users), func(t *testing.T) {
 			got := small.with(func(s *scene) { s.searches, s.users, s.shard.search = 2000, users, takes(1, 500) }).play(t)
@@ -87,6 +90,7 @@ func TestThoseWhoOverloadAClusterAreRefusedAndOthersAreNot(t *testing.T) {
 }
 
 func TestNineTenthsOfTheCapacityAreAllAnswered(t *testing.T) {
+	tier.Integration(t)
 	for where, limit := range bottlenecks {
 		for _, gateways := range []int{1, 15} {
 			t.Run(where, func(t *testing.T) {
@@ -99,6 +103,7 @@ func TestNineTenthsOfTheCapacityAreAllAnswered(t *testing.T) {
 }
 
 func TestSlownessThatIsNoOverloadRefusesNobody(t *testing.T) {
+	tier.Integration(t)
 	stall := func(m *model) {
 		for i := range m.shards {
 			m.shards[i].book(300*time.Millisecond, m.random)
@@ -154,6 +159,7 @@ func TestOneFullMachineWithNoTwinSetsTheCapacity(t *testing.T) {
 
 // Two searches in five have a scope. Samples and hints ask few shards too.
 func TestNarrowSearchesDoNotHideAFullMachine(t *testing.T) {
+	tier.Integration(t)
 	const capacity, narrow = 300, 0.5
 	for name, c := range map[string]struct{ full, searches int }{"one with no twin": {1, 700}, "one, thrice": {1, 1800}, "a few, thrice": {4, 1800}} {
 		t.Run(name, func(t *testing.T) {
@@ -293,6 +299,7 @@ func TestNoSearchIsRefusedForPushesOnCoresThatWereNearlyFull(t *testing.T) {
 }
 
 func TestAFloodOfCostlySearchesHoldsUpNoOrdinaryOne(t *testing.T) {
+	tier.Integration(t)
 	for name, c := range map[string]struct{ flooders, connections int }{"one caller": {1, 200}, "a few": {30, 1}, "a few with many": {50, 4}, "a crowd": {500, 1}} {
 		t.Run(name, func(t *testing.T) {
 			got := small.with(func(s *scene) {
@@ -305,6 +312,7 @@ func TestAFloodOfCostlySearchesHoldsUpNoOrdinaryOne(t *testing.T) {
 }
 
 func TestALoneCallerWhoFloodsGetsTheCapacity(t *testing.T) {
+	tier.Integration(t)
 	for where, limit := range bottlenecks {
 		t.Run(where, func(t *testing.T) {
 			got := small.with(func(s *scene) { s.before, s.searches, s.users = 0, 1500, 1; limit(s, 500) }).play(t)

@@ -244,6 +244,7 @@ func partCopies(c *cluster) (disks copiesOnOneStore) {
 }
 
 func TestARecoveryKeepsTheCopyThatADiskFollowedInAnyOrderOfMachines(t *testing.T) {
+	tier.Integration(t)
 	for _, order := range []string{"newest behind old none", "none old behind newest"} {
 		t.Run(order, func(t *testing.T) {
 			run(t, 1, func(t *testing.T, c *cluster) {

@@ -113,6 +113,7 @@ func TestACatalogOnACopyOfTheStoreLeavesTheLeadToAnother(t *testing.T) {
 }
 
 func TestACatalogOnACopyOfTheStoreDoesNotLeadAlone(t *testing.T) {
+	tier.Integration(t)
 	refuses := func(t *testing.T, age time.Duration) {
 		run(t, 2, func(t *testing.T, c *cluster) {
 			c.report()

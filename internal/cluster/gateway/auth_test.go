@@ -24,6 +24,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // signIn returns what the page would then send, in the form that call takes.
@@ -131,6 +132,7 @@ func TestEveryRouteChecksItsCaller(t *testing.T) {
 }
 
 func TestTokensEnd(t *testing.T) {
+	tier.Integration(t)
 	c := start(t)
 	first, second, other := c.token("u1"), c.token("u1"), c.token("u2")
 	c.ok(root, "DELETE tokens", `{"token": "`+first+`"}`)
@@ -173,6 +175,7 @@ func TestSessions(t *testing.T) {
 }
 
 func TestJWTs(t *testing.T) {
+	tier.Integration(t)
 	public, key, _ := ed25519.GenerateKey(nil)
 	_, otherKey, _ := ed25519.GenerateKey(nil)
 	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

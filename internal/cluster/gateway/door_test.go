@@ -82,6 +82,7 @@ func (c *cluster) pushPublic(files map[string]string) {
 }
 
 func TestEveryRouteClosesARequestWhoseBodyStalls(t *testing.T) {
+	tier.Integration(t)
 	c := start(t, func(cfg *Config) { cfg.StallTime = time.Second })
 	lines := []string{"POST /api/v1/../unclean", "POST /assets/../redirected"}
 	for _, r := range c.server.served {
@@ -119,6 +120,7 @@ func TestBodiesTakeBoundedMemoryAndStalledOnesGiveWay(t *testing.T) {
 }
 
 func TestStalledDownloadsGiveWayToASearch(t *testing.T) {
+	tier.Integration(t)
 	c := start(t)
 	c.pushPublic(map[string]string{"large": strings.Repeat(strings.Repeat("x", 999)+"\n", 20_000), "small": "word\n"})
 	download := c.begin(c.token("slow"), "GET /api/v1/file?repo=o/r&path=large", 0, "")

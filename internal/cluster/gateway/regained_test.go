@@ -28,6 +28,7 @@ func (w *teamWalk) turn(members string, limit int) {
 }
 
 func TestAWalkTellsOfWhatItPassedWhileItsReaderWasOut(t *testing.T) {
+	tier.Integration(t)
 	c := start(t)
 	ann := c.token("ann")
 	c.pushNeedles("o/own", "user:ann", 100)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // pushNeedles gives a repository some files that all match, and one reader.
@@ -35,6 +36,7 @@ func (c *cluster) exportAround(token, query, snapshot string, meanwhile func()) 
 }
 
 func TestAResumedExportOfALargeOwnerTellsOfItsLoss(t *testing.T) {
+	tier.Integration(t)
 	c := start(t)
 	c.ok(root, "PUT teams/eng", `{"members": ["ann"]}`)
 	for i := range 40 {

@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/cluster/auth/authtest"
 	"github.com/spur-search/spur/internal/rpc"
+	"github.com/spur-search/spur/test/tier"
 )
 
 const publicURL = "https://spur.example"
@@ -102,6 +103,7 @@ func TestASignInBegunOnOneGatewayEndsOnAnother(t *testing.T) {
 }
 
 func TestNoCodeOrStateSignsInTwice(t *testing.T) {
+	tier.Integration(t)
 	for _, kind := range []string{auth.GitHub, auth.GitLab} {
 		c, _ := startWithProvider(t, kind)
 		begun := as[api.SignInStart](c, c.ok("", "POST session/start", ""))
@@ -129,6 +131,7 @@ func TestNoCodeOrStateSignsInTwice(t *testing.T) {
 }
 
 func TestAnotherTabsNonceSignsNoOneInAndAsksForANewSignIn(t *testing.T) {
+	tier.Integration(t)
 	c, host := startWithProvider(t, auth.Gitea)
 	for claim, beginsAgain := range map[string]bool{"nonce": true, "aud": false} {
 		host.Claims = fields{claim: "another"}

@@ -17,6 +17,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func (c *cluster) tokenThatPushes() string {
@@ -24,6 +25,7 @@ func (c *cluster) tokenThatPushes() string {
 }
 
 func TestAPushTokenWritesNothingThatASyncTrusts(t *testing.T) {
+	tier.Integration(t)
 	c := start(t)
 	ci := c.tokenThatPushes()
 	const details = `"host_id": "1", "sync": "ab", "runner": "cd", "host_closed_ms": 5`
@@ -96,6 +98,7 @@ func longFile(name, word string, lines int) string {
 }
 
 func TestARemovalHoldsForEveryLaterPieceOfAnAnswer(t *testing.T) {
+	tier.Integration(t)
 	c := start(t)
 	c.push("c1", longFile("a.txt", "secret", 4000))
 	for _, path := range []string{"export?q=secret", "search?q=secret&max_lines=10000&timeout_ms=10000", "file?repo=o/r&path=a.txt"} {

@@ -126,6 +126,7 @@ func TestAReplicasEndpointDoesNotVouchForItselfWhileTheRightOneIsSlow(t *testing
 }
 
 func TestAnUploadCountsOnlyIfTheEndpointThatAloneAnsweredWasRight(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	for _, isWrong := range []bool{false, true} {
 		c := newS3Cluster(t, 3, 1)

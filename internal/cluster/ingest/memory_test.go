@@ -25,6 +25,7 @@ import (
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func allocatedBy(work func()) int {
@@ -290,6 +291,7 @@ func TestSmallPushesThatRemoveManyFilesShareABudget(t *testing.T) {
 }
 
 func TestPathsThatPackBadlyAreCharged(t *testing.T) {
+	tier.Integration(t)
 	if testing.Short() {
 		t.Skip("it packs 130 MB of paths")
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestEveryKindOfLine(t *testing.T) {
@@ -237,6 +238,7 @@ func (e endless) Read(p []byte) (int, error) {
 }
 
 func TestTheLargestFiles(t *testing.T) {
+	tier.Integration(t)
 	c := newCluster(t)
 	send := func(commit string, size int64) string {
 		return c.send(io.MultiReader(strings.NewReader(`{"repo": "o/r", "commit": "`+commit+`", "full": true, "files": 1}

@@ -48,6 +48,7 @@ func TestOversizedFilesAddLittleWorkToASearchThatExcludesAPath(t *testing.T) {
 }
 
 func TestOversizedFilesAddLittleWorkToASearchByLanguageOrClass(t *testing.T) {
+	tier.Integration(t)
 	for _, source := range []string{"needle lang:sql", "needle -lang:go", "needle -is:test"} {
 		requireOversizedFilesAreNotEachTested(t, source)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // newForkedWorld has thousands of files with the word "common", in repositories that rank well. Its forks have copies of some, and files of their own.
@@ -127,6 +128,7 @@ func TestHiddenForksDoNotChooseThePass(t *testing.T) {
 }
 
 func TestAWordThatNoForkHasTakesNoWorkForEachFileThatHasIt(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	work := func(originals int) uint64 {
 		w := newForkedWorld(t, 0)
@@ -141,6 +143,7 @@ func TestAWordThatNoForkHasTakesNoWorkForEachFileThatHasIt(t *testing.T) {
 }
 
 func TestARepositoryIsAForkFromTheEntryThatSaysSo(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	w := newForkedWorld(t, 3000)
 	var epochs []uint64

@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/disk/disktest"
 	"github.com/spur-search/spur/internal/index/scan"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // privatePathsWorld has one run, with public files, those of two reader lists, and some long paths.
@@ -83,6 +84,7 @@ func TestAStoredRunOfVersion6Opens(t *testing.T) {
 }
 
 func TestNoMergeOfContentOutgrowsItsBound(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	const pushes, filesInEach, mostDocs = 12, 300, 1000
 	w := newWorldOn(t, smallCache(), 1)

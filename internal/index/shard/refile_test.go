@@ -127,6 +127,7 @@ func TestABorrowedIndexTellsNoMoreOfOthersPaths(t *testing.T) {
 }
 
 func TestASearchFromJustBeforeAHugeStepPutsNothingBack(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	w := newWorld(t, 1)
 	s := w.shards[0]

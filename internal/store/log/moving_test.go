@@ -381,6 +381,7 @@ func raceMove(t *testing.T, from, to place) {
 
 // The first mover's write of the copy is held up until a second has finished, and the log has gone on and been trimmed.
 func TestALateWriteOfTheCopyChangesNothing(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	from, to := newPlace(t), newPlace(t)
 	entries := fill(t, from.client(), 3)
@@ -422,6 +423,7 @@ func TestAnotherLogInTheNextEtcdIsNotTakenForThisOne(t *testing.T) {
 }
 
 func TestSeenNeedsNoWriteDuringTheSwitchAndTrustsNoOtherEtcd(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	from, to := newPlace(t), newPlace(t)
 	entries := fill(t, from.client(), 3)

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // fakeS3 is one bucket behind several hosts, each of which can be given a fault.
@@ -179,6 +180,7 @@ func TestACopyTellsOfAnAttemptThatMayYetLand(t *testing.T) {
 }
 
 func TestAStoreThatIsSlowEverywhereGetsFewHedges(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	const calls = 200
 	s := newFakeS3(t, 3)

@@ -86,6 +86,7 @@ func TestTwoEndpointsThatServeAnotherBucketDoNotOutvoteTheThird(t *testing.T) {
 }
 
 func TestAWrongEndpointTakesNoWriteWhileTheRightOneIsSlowOrHasGoneDown(t *testing.T) {
+	tier.Integration(t)
 	t.Parallel()
 	s := newFakeS3(t, 2)
 	misdirect(t, s.hosts[0])

@@ -410,6 +410,7 @@ func TestWhatIsMadeAgainHasANameThatItsHookFinds(t *testing.T) {
 }
 
 func TestWhatClosesTurnsPrivateWhileARecordIsDamaged(t *testing.T) {
+	tier.Integration(t)
 	w := withTwo(t)
 	records, err := filepath.Glob(w.home.Join("data/*/*.json"))
 	require.NoError(t, err)

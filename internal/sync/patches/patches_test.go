@@ -196,7 +196,7 @@ func TestWrongClocksRepeatNoSideCommit(t *testing.T) {
 
 func TestSteppingThroughARandomHistoryGivesTheWhole(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(tier.Size(1, 6)) {
+	for seed := range uint64(tier.Size(6, 1)) {
 		history := pushtest.NewRandomHistory(pushtest.Init(t, t.TempDir()), seed)
 		var held collected
 		have := ""
