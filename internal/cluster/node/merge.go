@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// mergers is three, so that small merges go on during a large one of segments and one of runs.
-	mergers    = 3
-	mergeEvery = 500 * time.Millisecond
+	// A replica has a merger for each core, and spareMergers, so that small merges go on during a large one of segments and one of runs.
+	spareMergers = 2
+	mergeEvery   = 500 * time.Millisecond
 	// A replica with nothing to merge looks only every idleMergeEvery, for what the horizon has passed.
 	idleMergeEvery = 15 * time.Second
 	// A replica that keeps up with its pushes has up to calmSegments. With urgentSegments, its merges get all that they can.

@@ -101,7 +101,7 @@ func (r *replica) run() error {
 	for _, task := range []func(){r.warmUp, r.seekShortcut, r.keeper.keep, r.keeper.noteCached, r.keeper.spreadPopular, r.keeper.renewCheckpoints, r.clearObstacles, r.keeper.scrubDisk, r.keeper.scrubCheckpoints} {
 		r.life.tasks.Go(task)
 	}
-	r.freeMergers.Store(mergers)
+	r.freeMergers.Store(spareMergers + int32(max(1, r.feed.Cores)))
 	r.life.fail(r.feed.serve(r.life.ctx, r))
 	r.mu.Lock() // Waits out a receive or an offer to merge, which may start tasks.
 	r.steps = nil

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 func TestATrickleLeavesASmallShardOneSegmentAndFewRunsAndWritesNoFile(t *testing.T) {
@@ -83,4 +85,22 @@ func TestASaveAfterJoiningWritesOneSegmentForTheLastPushes(t *testing.T) {
 	w.shards[0] = w.open(w.checkpoint(s))
 	require.Equal(t, 1, w.shards[0].Stats().Segments)
 	require.Len(t, w.find("alpha", admin), pushes)
+}
+
+func TestALoadOfALargeShardKeepsOnlyItsComingPieceInMemory(t *testing.T) {
+	tier.Integration(t)
+	t.Parallel()
+	const size = segment.BufferedText / 16
+	w := newWorld(t, 1)
+	s := w.shards[0]
+	for i := range 2 * largestPiece / size {
+		w.push(1, map[string]string{fmt.Sprint(i, ".txt"): fmt.Sprintln(i) + strings.Repeat("filler\n", size/7)})
+		s.merger.policy.loadPiece.Store(largestPiece) // As in a shard of 2 GB.
+		require.NoError(t, maintainNow(t.Context(), s))
+		s.merger.policy.loadPiece.Store(largestPiece)
+		for _, c := range s.state.current.contents {
+			require.Equal(t, c.onDisk, c.Indexed(), "no merge is due to write a segment that has its index")
+			require.True(t, !c.onDisk || c.TextBytes() > 2*segment.BufferedText, "an index of %d bytes of text is dear to merge", c.TextBytes())
+		}
+	}
 }

@@ -112,6 +112,7 @@ func (m *merger) nextAudit(time.Duration) job {
 
 func (m *merger) nextContentMerge(quiet time.Duration) job {
 	for contents, weights := range m.policy.contentGroups() {
+		contents, weights = m.policy.withoutComingPiece(contents, weights, quiet)
 		if merge := m.nextMergeAmong(contents, weights, quiet); merge != nil {
 			return merge
 		}

@@ -187,7 +187,8 @@ func (m *merger) mergeContents(inputs []content, output mergeOutput) job {
 		parts[i], segments[i] = c.part, c.Segment
 	}
 	isIndexedFile := func(c content) bool { return c.onDisk && c.Indexed() }
-	large := textBytes(inputs) > output.unindexedLimit || docCount(inputs) > segment.BufferedDocs || slices.ContainsFunc(inputs, isIndexedFile)
+	// Past BufferedText it gets an index, and no later merge would be due to take it out of memory.
+	large := textBytes(inputs) > min(output.unindexedLimit, segment.BufferedText) || docCount(inputs) > segment.BufferedDocs || slices.ContainsFunc(inputs, isIndexedFile)
 	return m.claim(parts, contentMergeMemory(inputs), func(ctx context.Context, snap snapshot) error {
 		sources := reindexer{maker: m.maker, done: &m.reindexed, segments: segments}
 		defer sources.close()

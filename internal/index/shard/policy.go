@@ -327,6 +327,20 @@ func (pol *policy) unindexedLimit() int64 {
 // piece is how much text a load indexes at once.
 func (pol *policy) piece() int64 { return max(segment.BufferedText, pol.loadPiece.Load()) }
 
+// withoutComingPiece leaves a load's fresh text to chooseUnindexed, which writes it a whole piece at a time. Any other merge
+// would give it a smaller index, or keep it in memory for as long as a large merge takes. The caller holds write.
+func (pol *policy) withoutComingPiece(contents []content, weights []weight, quiet time.Duration) (rest []content, restWeights []weight) {
+	if pol.piece() == segment.BufferedText {
+		return contents, weights
+	}
+	for i, w := range weights {
+		if !w.isFresh(quiet) {
+			rest, restWeights = append(rest, contents[i]), append(restWeights, w)
+		}
+	}
+	return rest, restWeights
+}
+
 // maxUnwritten is four times what waits in memory while the disk keeps up.
 func (pol *policy) maxUnwritten() int64 { return 8 * pol.piece() }
 
