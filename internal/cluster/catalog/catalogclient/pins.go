@@ -3,6 +3,7 @@ package catalogclient
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
@@ -12,46 +13,72 @@ import (
 // HoldPin pins now, and renews the pin until ctx ends. A pin that lapses costs
 // its holder a refusal later, never a wrong answer.
 func (c *Client) HoldPin(ctx context.Context, req *wire.PinRequest) error {
+	if req.Objects != 0 {
+		return c.pins.hold(ctx, epochs{req.Snapshot, req.Objects}, c)
+	}
+	// The leader remembers each export's snapshot, so no other can stand for it.
 	if _, err := c.Pin(ctx, req); err != nil {
 		return err
 	}
-	if req.Objects == 0 {
-		// The leader remembers each export's snapshot, so no other can stand for it.
-		go c.renew(ctx, func() *wire.PinRequest { return req })
-		return nil
-	}
-	c.pins.hold(ctx, req, c.renew)
+	go renew(ctx, func() { _, _ = c.Pin(ctx, req) })
 	return nil
 }
 
-func (c *Client) renew(ctx context.Context, pin func() *wire.PinRequest) {
+// renew ignores a failure, since the next renewal tries again.
+func renew(ctx context.Context, pin func()) {
 	for wait.Sleep(ctx, leader.PinRenewal) {
-		_, _ = c.Pin(ctx, pin()) // The next renewal tries again.
+		pin()
 	}
 }
 
 // sharedPins renews many pins as one, of their oldest epochs. A thousand pushes may be waiting for
 // a gateway's cores, and a call for each, every second, would take those from them and from searches.
+// Nor does a new pin need a call if the leader has just taken an older one.
 type sharedPins struct {
 	mu sync.Mutex
 	// held counts the holders of each pin. While there are any, stop ends the renewals.
 	held map[epochs]int
 	stop context.CancelFunc
+	// taken is the last pin that the leader has taken, which was sent at takenAt.
+	taken   epochs
+	takenAt time.Time
 }
 
 type epochs struct{ snapshot, objects uint64 }
 
-func (s *sharedPins) hold(ctx context.Context, req *wire.PinRequest, renew func(context.Context, func() *wire.PinRequest)) {
+func (s *sharedPins) send(ctx context.Context, pin epochs, c *Client) error {
+	sent := time.Now()
+	if _, err := c.Pin(ctx, &wire.PinRequest{Snapshot: pin.snapshot, Objects: pin.objects}); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.taken, s.takenAt = pin, sent
+	return nil
+}
+
+func (s *sharedPins) covers(pin epochs) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.takenAt) < leader.PinRenewal && s.taken.with(pin) == s.taken
+}
+
+func (s *sharedPins) hold(ctx context.Context, pin epochs, c *Client) error {
+	if !s.covers(pin) {
+		if err := s.send(ctx, pin, c); err != nil {
+			return err
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.held) == 0 {
 		renewing, stop := context.WithCancel(context.WithoutCancel(ctx))
 		s.held, s.stop = map[epochs]int{}, stop
-		go renew(renewing, s.oldest)
+		go renew(renewing, func() { _ = s.send(renewing, s.oldest(), c) })
 	}
-	pin := epochs{req.Snapshot, req.Objects}
 	s.held[pin]++
 	context.AfterFunc(ctx, func() { s.release(pin) })
+	return nil
 }
 
 func (s *sharedPins) release(pin epochs) {
@@ -66,14 +93,18 @@ func (s *sharedPins) release(pin epochs) {
 	}
 }
 
-func (s *sharedPins) oldest() *wire.PinRequest {
+func (s *sharedPins) oldest() (all epochs) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	req := &wire.PinRequest{}
 	for pin := range s.held {
-		req.Snapshot, req.Objects = older(req.Snapshot, pin.snapshot), older(req.Objects, pin.objects)
+		all = all.with(pin)
 	}
-	return req
+	return all
+}
+
+// with returns the pin that holds back what either does.
+func (e epochs) with(other epochs) epochs {
+	return epochs{older(e.snapshot, other.snapshot), older(e.objects, other.objects)}
 }
 
 // older takes zero for no epoch.

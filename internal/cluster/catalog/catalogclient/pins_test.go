@@ -43,6 +43,26 @@ func (n *pinNoter) nextRenewal() []epochs {
 	return n.take()
 }
 
+func TestAPinNeedsNoCallJustAfterAnOlderOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		noter := &pinNoter{}
+		c := NewFromStubs([]wire.CatalogClient{noter}, 0)
+		callsFor := func(snapshot, objects uint64) []epochs {
+			ctx, release := context.WithCancel(t.Context())
+			require.NoError(t, c.HoldPin(ctx, &wire.PinRequest{Snapshot: snapshot, Objects: objects}))
+			release()
+			return noter.take()
+		}
+		require.Equal(t, []epochs{{0, 20}}, callsFor(0, 20))
+		require.Equal(t, []epochs{{10, 20}}, callsFor(10, 20), "the first holds no snapshot")
+		require.Empty(t, callsFor(11, 21))
+		require.Empty(t, callsFor(0, 20))
+		require.Equal(t, []epochs{{11, 19}}, callsFor(11, 19))
+		time.Sleep(leader.PinRenewal)
+		require.Equal(t, []epochs{{12, 22}}, callsFor(12, 22), "the leader may soon forget the last")
+	})
+}
+
 func TestAThousandPinsAreRenewedAsOneOfTheirOldestEpochs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		noter := &pinNoter{}
