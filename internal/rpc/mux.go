@@ -28,11 +28,14 @@ type Server struct {
 	cancel context.CancelFunc
 }
 
-func newServer(config *tls.Config, options ...grpc.ServerOption) *Server {
+// NewServerAround is NewServer for a gRPC server that another package builds, which must use the credentials that it is given.
+// Only the services that are registered with the result are offered by package mux.
+func (t *Trust) NewServerAround(build func(credentials grpc.ServerOption) *grpc.Server) *Server {
+	config := t.TLS()
 	s := &Server{mux: mux.NewServer(sendUnaryError)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	config.NextProtos = []string{muxProtocol}
-	s.Server = grpc.NewServer(append(options, grpc.Creds(diverter{credentials.NewTLS(config), s}))...)
+	s.Server = build(grpc.Creds(diverter{credentials.NewTLS(config), s}))
 	return s
 }
 

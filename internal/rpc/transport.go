@@ -41,8 +41,10 @@ var reconnect = grpc.ConnectParams{
 }
 
 // NewServer returns a server that admits only holders of the cluster secret.
-func (t *Trust) NewServer() *Server {
-	return newServer(t.TLS(),
+func (t *Trust) NewServer() *Server { return t.NewServerAround(newGRPCServer) }
+
+func newGRPCServer(credentials grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(credentials,
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.UnaryInterceptor(sendUnaryError),
 		grpc.StreamInterceptor(sendStreamError),

@@ -175,7 +175,7 @@ func (m *member) servePeers() (stop func(), err error) {
 	return func() { _ = server.Close() }, nil
 }
 
-// serveClients serves gRPC alone. Beside HTTP, as embed has it, each call would
+// serveClients serves no HTTP. Beside HTTP, as embed has it, each call would
 // go through net/http's slower HTTP/2.
 func (m *member) serveClients(ctx context.Context, server *etcdserver.EtcdServer) error {
 	// A member is ready once it has applied its own first write.
@@ -229,11 +229,13 @@ func checkVotes(server *etcdserver.EtcdServer) error {
 
 // newClientServer returns a server whose Stop waits for its calls, since one that read etcd's database once that
 // was closed would crash the process. The interceptor may be nil.
-func (m *member) newClientServer(server *etcdserver.EtcdServer, interceptor grpc.UnaryServerInterceptor) *grpc.Server {
-	return v3rpc.Server(server, m.Trust.TLS(), interceptor, grpc.WaitForHandlers(true), grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
+func (m *member) newClientServer(server *etcdserver.EtcdServer, interceptor grpc.UnaryServerInterceptor) *rpc.Server {
+	return m.Trust.NewServerAround(func(credentials grpc.ServerOption) *grpc.Server {
+		return v3rpc.Server(server, nil, interceptor, credentials, grpc.WaitForHandlers(true), grpc.ConnectionTimeout(handshakeTimeout),
+			grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
+			grpc.KeepaliveParams(keepalive.ServerParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
+			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
+	})
 }
 
 // checkHead ends a member whose copy of the log has gone bad, so that the others refill it at its next start.

@@ -22,8 +22,8 @@ import (
 type Etcd struct {
 	addrs   []string
 	members []*grpc.ClientConn
-	// witnessed says that they are witnesses too.
-	witnessed bool
+	// witnesses has the same members, if they are witnesses too.
+	witnesses []witnessClient
 	// preferred is the member that last answered first.
 	preferred atomic.Int32
 	// seen is a recent head's epoch. It tells Follow that its watch is late.

@@ -36,7 +36,7 @@ func (l *Etcd) Members(ctx context.Context) []Member {
 			hasLeader := status.GetLeader() != 0
 			leads := hasLeader && status.Leader == status.Header.GetMemberId()
 			members[i] = Member{Address: l.addrs[i], Answers: err == nil, HasLeader: hasLeader, Leads: leads, Used: status.GetDbSizeInUse(), Quota: status.GetDbSizeQuota()}
-			if err == nil && l.witnessed {
+			if err == nil && l.isWitnessed() {
 				members[i].Release, _ = wire.NewWitnessClient(conn).Describe(ctx, &wire.DescribeMemberRequest{}) // It has just stopped.
 			}
 		})

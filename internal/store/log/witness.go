@@ -87,13 +87,28 @@ func positionOf(message *wire.LogPosition) Position {
 // NewWitnessedEtcd is NewEtcd for members that are witnesses. All clients of a log must be of one kind.
 func NewWitnessedEtcd(pool *rpc.Pool, addrs []string) *Etcd {
 	l := NewEtcd(pool, addrs)
-	l.witnessed = true
+	for _, addr := range addrs {
+		l.witnesses = append(l.witnesses, witnessClient{quick: wire.NewWitnessClient(pool.Mux(addr)), plain: wire.NewWitnessClient(pool.Conn(addr))})
+	}
 	return l
 }
 
+// witnessClient calls one member. Nearly every search and push makes such calls, and by gRPC they cost both ends more.
+type witnessClient struct{ quick, plain wire.WitnessClient }
+
+func (w witnessClient) tell(ctx context.Context, told *wire.LogPosition) (*wire.Testimony, error) {
+	testimony, err := w.quick.Tell(ctx, told)
+	if err != nil && ctx.Err() == nil {
+		return w.plain.Tell(ctx, told) // A member of release 0.6 speaks only gRPC.
+	}
+	return testimony, err
+}
+
+func (l *Etcd) isWitnessed() bool { return len(l.witnesses) > 0 }
+
 // Seen returns a position that covers every entry that any client has handed out.
 func (l *Etcd) Seen(ctx context.Context) (Position, error) {
-	if !l.witnessed {
+	if !l.isWitnessed() {
 		return l.Head(ctx)
 	}
 	for {
@@ -116,7 +131,7 @@ func (l *Etcd) Seen(ctx context.Context) (Position, error) {
 // After a failure, the caller must get the entry from etcd again: the members that answer by
 // then may hold another history.
 func (l *Etcd) witness(ctx context.Context, p Position) (through uint64, err error) {
-	if !l.witnessed {
+	if !l.isWitnessed() {
 		return p.Epoch, nil
 	}
 	heard, err := l.tell(ctx, p.message(), callLimit)
@@ -125,7 +140,7 @@ func (l *Etcd) witness(ctx context.Context, p Position) (through uint64, err err
 
 // witnessSeal makes every later Seen fail with ErrMoved. The seal must be in etcd.
 func (l *Etcd) witnessSeal(ctx context.Context) error {
-	if !l.witnessed {
+	if !l.isWitnessed() {
 		return nil
 	}
 	_, err := l.tell(ctx, &wire.LogPosition{Sealed: true}, callLimit)
@@ -145,12 +160,12 @@ func (l *Etcd) tell(ctx context.Context, told *wire.LogPosition, limit time.Dura
 		err error
 	}
 	answers := make(chan answer, len(l.members))
-	for _, member := range l.members {
+	for _, member := range l.witnesses {
 		go func() {
 			// The last call is left to end by itself, which costs less than cancelling it.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
 			defer cancel()
-			testimony, err := wire.NewWitnessClient(member).Tell(ctx, told)
+			testimony, err := member.tell(ctx, told)
 			answers <- answer{testimony, err}
 		}()
 	}

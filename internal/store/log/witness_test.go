@@ -120,3 +120,13 @@ func TestAnyMajorityHasSeenWhatWasHandedOut(t *testing.T) {
 	require.NoError(t, err)
 	requireSeen(entries[0])
 }
+
+// The fronts above speak only gRPC, as a member of the last release does. A client falls back to that without a word.
+func TestAMemberIsAWitnessByTheCheaperProtocolToo(t *testing.T) {
+	pool, addr := startEtcd(t)
+	entry, err := log.NewWitnessedEtcd(pool, []string{addr}).Append(t.Context(), log.Position{}, []byte("first"), nil)
+	require.NoError(t, err)
+	testimony, err := wire.NewWitnessClient(pool.Mux(addr)).Tell(t.Context(), &wire.LogPosition{})
+	require.NoError(t, err)
+	require.Equal(t, entry.Epoch, testimony.Newest.Epoch)
+}
