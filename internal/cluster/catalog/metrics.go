@@ -28,6 +28,11 @@ var (
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 14),
 	}, []string{"part"})
 	beginWaitSeconds, beginReadSeconds = beginSeconds.WithLabelValues("wait"), beginSeconds.WithLabelValues("read")
+	acceptSeconds                      = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "spur_catalog_accept_seconds", Help: "On the leader, time to take a push: the look for its objects in the store, and its way through the log.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+	}, []string{"part"})
+	acceptStoreSeconds, acceptLogSeconds = acceptSeconds.WithLabelValues("store"), acceptSeconds.WithLabelValues("log")
 
 	_ = promauto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "spur_catalog_archive_lag_seconds", Help: "On the leader, the age of the log's copy in the object store.",
@@ -45,6 +50,12 @@ func archiveLag() float64 {
 		return time.Since(*at).Seconds()
 	}
 	return 0
+}
+
+// observeAccept takes the times at which the leader began on a push that it has just answered, and found its objects.
+func observeAccept(began, found time.Time) {
+	acceptStoreSeconds.Observe(found.Sub(began).Seconds())
+	acceptLogSeconds.Observe(time.Since(found).Seconds())
 }
 
 func observeEntry(meta *wire.Meta, leads bool, took time.Duration) {

@@ -275,8 +275,12 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if err := r.checkKeepsOrigin(cmd); err != nil {
 		return nil, err
 	}
+	began := time.Now()
 	if err := r.finder.CheckUploaded(ctx, cmd); err != nil {
 		return nil, err
+	}
+	if cmd.GetAccept() != nil {
+		defer observeAccept(began, time.Now())
 	}
 	if refused := r.checkQuota(cmd); refused != nil {
 		return refused, nil

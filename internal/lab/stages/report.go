@@ -79,6 +79,9 @@ func writeWaits(table io.Writer, processes []process) {
 	for _, part := range []string{"wait", "read"} {
 		row("a catalog: a begin's "+part, "spur_catalog_begin_seconds", part)
 	}
+	for _, part := range []string{"store", "log"} {
+		row("a catalog: a push's wait for the "+part, "spur_catalog_accept_seconds", part)
+	}
 	row("a catalog: appending an entry", "spur_catalog_append_seconds", "")
 	row("a catalog: applying an entry", "spur_catalog_apply_seconds", "")
 	for _, stage := range []string{"repo", "backlog", "resolve", "store", "write", "accept"} {
