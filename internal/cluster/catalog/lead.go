@@ -134,7 +134,7 @@ const (
 
 // write appends an entry if there is a reason to.
 func (r *replica) write() (nodes int, wrote written) {
-	limit := commandLimit(r.lastDecision + r.appender.lastAppend)
+	var limit int
 	var batch *wire.Batch
 	var after log.Position
 	var anchor []byte
@@ -145,6 +145,7 @@ func (r *replica) write() (nodes int, wrote written) {
 		if v.Meta().Leader != r.name {
 			return nil
 		}
+		limit = commandLimit(r.lastDecision+r.appender.lastAppend, pace(nodes))
 		decided, urgent := r.leader.Decide(now, v)
 		r.lastDecision = time.Since(now)
 		closed := r.guard.AwaitsArchive()

@@ -128,8 +128,9 @@ func (q *queue) next() *ticket {
 }
 
 // commandLimit returns how many commands an entry may have, given how long it took to decide and append the last.
-func commandLimit(overhead time.Duration) int {
-	return min(max(usualCommands, int(overhead/timePerCommand)), maxCommands)
+// Every replica of every shard works on each entry, so at a wide cluster's slower pace, entries get larger before they get more frequent.
+func commandLimit(overhead, pace time.Duration) int {
+	return min(max(int(usualCommands*pace/leastPace), int(overhead/timePerCommand)), maxCommands)
 }
 
 // take returns the commands for the next entry. Without mayAnchor, it stops before a checkpoint of the catalog.

@@ -14,9 +14,9 @@ import (
 )
 
 func TestShortEntriesStillCarryThreeTimesThePeakOnASlowEtcd(t *testing.T) {
-	require.Equal(t, usualCommands, commandLimit(5*time.Millisecond))
+	require.Equal(t, usualCommands, commandLimit(5*time.Millisecond, leastPace))
 	for took := time.Millisecond; took < 600*time.Millisecond; took *= 2 {
-		require.Greater(t, float64(commandLimit(took))/took.Seconds(), 1500.0, took)
+		require.Greater(t, float64(commandLimit(took, leastPace))/took.Seconds(), 1500.0, took)
 	}
 }
 

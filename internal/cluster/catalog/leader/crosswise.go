@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
@@ -9,30 +10,15 @@ import (
 
 // unpublished is the pushes that are still pending, as one decision goes on. Few decisions ask about it, so it is listed only then.
 type unpublished struct {
-	pending map[uint32][]*pushqueue.Pending
-	// chosen is those that the decision publishes so far.
-	chosen []uint64
-	seqs   map[uint64]bool
-}
-
-func (u *unpublished) publish(seq uint64) {
-	u.chosen = append(u.chosen, seq)
-	delete(u.seqs, seq)
+	// pending is by sequence number.
+	pending []*pushqueue.Pending
+	// chosen has those that the decision publishes so far.
+	chosen map[uint64]bool
 }
 
 func (u *unpublished) has(seq uint64) bool {
-	if u.seqs == nil {
-		u.seqs = map[uint64]bool{}
-		for _, queue := range u.pending {
-			for _, push := range queue {
-				u.seqs[push.Push.Seq] = true
-			}
-		}
-		for _, chosen := range u.chosen {
-			delete(u.seqs, chosen)
-		}
-	}
-	return u.seqs[seq]
+	_, isPending := slices.BinarySearchFunc(u.pending, seq, func(push *pushqueue.Pending, seq uint64) int { return cmp.Compare(push.Push.Seq, seq) })
+	return isPending && !u.chosen[seq]
 }
 
 // isLeftBehind reports whether some push has been published that a replica hasn't staged. It can apply no later entry until it has.

@@ -36,6 +36,9 @@ func (n *node) followReturn(shard uint32, replica readiness) {
 
 // awaitsOnlyReturns reports whether a shard's other replicas have staged a push that those on returning processes are at work on.
 func (s *survey) awaitsOnlyReturns(shard uint32, push *pushqueue.Pending) bool {
+	if !slices.ContainsFunc(s.roster.placed.At(shard), func(n *node) bool { return n.isReturning }) {
+		return false
+	}
 	var others []*wire.ReplicaReport
 	for _, n := range s.roster.placed.At(shard) {
 		if !n.isReturning && slices.Contains(s.synced.At(shard).reports, n.replicas[shard]) {

@@ -42,8 +42,9 @@ type Leader struct {
 	// exports holds, by snapshot, when the log last told of an export's pin.
 	exports map[uint64]time.Time
 
-	// synced is as of the last decision.
-	synced sharding.Table[inSync]
+	// These are as of the last decision.
+	synced      sharding.Table[inSync]
+	stagedMarks sharding.Table[stagedMark]
 
 	// These start afresh with each term.
 	since time.Time
@@ -52,8 +53,8 @@ type Leader struct {
 	roster                  roster
 	feeders                 map[string]time.Time // by address: when it last called
 	pins                    map[pin]time.Time
-	unlogged                []uint64            // the snapshots that exports have pinned since the last entry
-	waits                   map[uint64]pushWait // by push
+	unlogged                []uint64   // the snapshots that exports have pinned since the last entry
+	waits, spareWaits       []pushWait // by sequence number
 	steps                   steps
 	lastPlan                time.Time
 	// recount is nil unless a change of the number of replicas is under way.
@@ -130,7 +131,7 @@ func (l *Leader) Decide(now time.Time, v *state.View) (batch *wire.Batch, urgent
 	l.nextHorizon = v.Refilings.NextHorizon()
 	s := &survey{Leader: l, now: now, meta: meta, refilings: v.Refilings.Running(), stalled: l.markBefore(now, stalledAfter).head}
 	s.findInSync()
-	batch = &wire.Batch{Publish: s.publishable(v.Pending()), RefileThrough: s.refileThrough(), Visible: s.visible(), Nodes: s.nodeChanges()}
+	batch = &wire.Batch{Publish: s.publishable(v.Backlog()), RefileThrough: s.refileThrough(), Visible: s.visible(), Nodes: s.nodeChanges()}
 	if len(batch.Nodes) == 0 && (now.Sub(l.lastPlan) >= planEvery || len(v.Placement.Map().Placements) == 0) {
 		l.lastPlan = now
 		batch.Placements, batch.ForgetNodes, batch.Splits = s.plan(v)

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -26,34 +27,64 @@ const (
 
 // publishable returns the pushes to publish now, in the order of their acceptance. The
 // caller may leave any number of the last for a later entry.
-func (s *survey) publishable(pending map[uint32][]*pushqueue.Pending) []uint64 {
+func (s *survey) publishable(backlog *pushqueue.Backlog) []uint64 {
 	if s.roster.placed.Len() == 0 {
 		return nil
 	}
-	waits := make(map[uint64]pushWait, len(s.waits))
-	rest := &unpublished{pending: pending}
-	s.steps.review(s.meta.Visible, pending)
-	for repo, queue := range pending {
-		for _, push := range queue {
-			if refiling.HoldsBack(s.refilings[repo], push) {
-				break
-			}
-			wait, isOver := s.review(push, s.waits[push.Push.Seq], rest)
-			waits[push.Push.Seq] = wait
-			if !isOver || !s.steps.hasRoomFor(push) {
-				break
-			}
-			s.steps.add(push, s.meta.Epoch+1)
-			rest.publish(push.Push.Seq)
+	s.forgetMarks()
+	s.alignWaits(backlog.InOrder)
+	s.steps.review(s.meta.Visible, backlog.ByRepo)
+	rest := &unpublished{pending: backlog.InOrder, chosen: map[uint64]bool{}}
+	// Each repository's oldest push goes first, so that one with many waiting doesn't take every step.
+	var followers []int
+	for i, push := range backlog.InOrder {
+		if backlog.IsNext(push) {
+			s.consider(push, &s.waits[i], rest)
+		} else {
+			followers = append(followers, i)
 		}
 	}
-	s.waits = waits
-	slices.Sort(rest.chosen)
-	return rest.chosen
+	for _, i := range followers {
+		if push := backlog.InOrder[i]; rest.chosen[push.Follows] {
+			s.consider(push, &s.waits[i], rest)
+		} else {
+			s.waits[i].begin()
+		}
+	}
+	return slices.Sorted(maps.Keys(rest.chosen))
+}
+
+// alignWaits leaves a wait for each pending push, at the same index.
+func (s *survey) alignWaits(pending []*pushqueue.Pending) {
+	old, aligned := s.waits, s.spareWaits[:0]
+	for _, push := range pending {
+		wait := pushWait{seq: push.Push.Seq}
+		for len(old) > 0 && old[0].seq < wait.seq {
+			old = old[1:]
+		}
+		if len(old) > 0 && old[0].seq == wait.seq {
+			wait = old[0]
+		}
+		aligned = append(aligned, wait)
+	}
+	s.waits, s.spareWaits = aligned, s.waits
+}
+
+// consider publishes a push if nothing holds it back. No earlier push to its repository may be left out.
+func (s *survey) consider(push *pushqueue.Pending, wait *pushWait, rest *unpublished) {
+	if refiling.HoldsBack(s.refilings[push.Push.Repo], push) {
+		wait.begin()
+		return
+	}
+	if s.review(push, wait, rest) && s.steps.hasRoomFor(push) {
+		s.steps.add(push, s.meta.Epoch+1)
+		rest.chosen[push.Push.Seq] = true
+	}
 }
 
 // pushWait is what the last decision found of a pending push.
 type pushWait struct {
+	seq uint64
 	// ready is when one replica of each shard had staged it, or zero.
 	ready time.Time
 	// slowest is the index of one of its shards that held it back. That usually still does, so the next look begins and ends there.
@@ -61,8 +92,11 @@ type pushWait struct {
 	slowest int
 }
 
-// review returns a push's wait as it is now, and whether that is over.
-func (s *survey) review(push *pushqueue.Pending, wait pushWait, rest *unpublished) (_ pushWait, isOver bool) {
+// begin has twins get all of their time once the push is next considered.
+func (w *pushWait) begin() { w.ready = time.Time{} }
+
+// review brings a push's wait up to date, and reports whether it is over.
+func (s *survey) review(push *pushqueue.Pending, wait *pushWait, rest *unpublished) bool {
 	least, first := staged, wait.slowest
 	for step := range push.Shards {
 		i := (first + step) % len(push.Shards)
@@ -72,22 +106,23 @@ func (s *survey) review(push *pushqueue.Pending, wait pushWait, rest *unpublishe
 		}
 		least, wait.slowest = progress, i
 		if progress == unstaged {
-			return pushWait{slowest: i}, false
+			wait.begin()
+			return false
 		}
 		if !wait.ready.IsZero() && s.isWithinGrace(push, wait, progress) {
-			return wait, false
+			return false
 		}
 	}
 	if wait.ready.IsZero() {
 		wait.ready = s.now
 	}
 	if s.isWithinGrace(push, wait, least) {
-		return wait, false
+		return false
 	}
-	return wait, least == staged || !s.wouldStrand(push, rest)
+	return least == staged || !s.wouldStrand(push, rest)
 }
 
-func (s *survey) isWithinGrace(push *pushqueue.Pending, wait pushWait, progress staging) bool {
+func (s *survey) isWithinGrace(push *pushqueue.Pending, wait *pushWait, progress staging) bool {
 	return s.now.Sub(wait.ready) < progress.grace(wait.ready.Sub(push.Since))
 }
 
@@ -121,27 +156,36 @@ func (progress staging) grace(took time.Duration) time.Duration {
 // progress returns the least that any shard has made with one of a push's slices. One with no
 // replica in sync is missing anyway, and holds nothing back unless it is catching up.
 func (s *survey) progress(push *pushqueue.Pending, sliced uint32) staging {
-	least, serving := staged, s.meta.Cluster.Serving()
+	least := staged
 	for shard := range s.synced.Span().Relatives(sliced) {
-		replicas := s.synced.At(shard).reports
-		if !serving.Has(shard) {
-			least = min(least, progressAside(replicas, push))
-			continue
+		if !s.isSurelyStaged(push, shard) {
+			least = min(least, s.progressOfShard(push, shard))
 		}
-		if len(replicas) == 0 {
-			replicas = s.catchingUp(shard)
-		}
-		progress := progressOn(replicas, push)
-		if progress.isAwaited() && s.awaitsOnlyReturns(shard, push) {
-			progress = twinHindered
-		}
-		// A new leader must not take the first twin that it hears for the only one.
-		if !isLight(push) && slices.ContainsFunc(s.roster.placed.At(shard), (*node).isUnheard) {
-			progress = min(progress, twinUnderWay)
-		}
-		least = min(least, progress)
 	}
 	return least
+}
+
+func (s *survey) progressOfShard(push *pushqueue.Pending, shard uint32) staging {
+	replicas := s.synced.At(shard).reports
+	if !s.meta.Cluster.Serving().Has(shard) {
+		return progressAside(replicas, push)
+	}
+	if len(replicas) == 0 {
+		replicas = s.catchingUp(shard)
+	}
+	progress := progressOn(replicas, push)
+	if progress.isAwaited() && s.awaitsOnlyReturns(shard, push) {
+		progress = twinHindered
+	}
+	// A new leader must not take the first twin that it hears for the only one.
+	if s.hasUnheard(shard) && !isLight(push) {
+		progress = min(progress, twinUnderWay)
+	}
+	return progress
+}
+
+func (s *survey) hasUnheard(shard uint32) bool {
+	return slices.ContainsFunc(s.roster.placed.At(shard), (*node).isUnheard)
 }
 
 func (n *node) isUnheard() bool { return n.readiness == unheard }
@@ -162,9 +206,11 @@ func progressOn(replicas []*wire.ReplicaReport, push *pushqueue.Pending) staging
 	if len(replicas) == 0 {
 		return staged
 	}
-	some := func(wanted wire.PushState) bool {
-		return slices.ContainsFunc(replicas, func(replica *wire.ReplicaReport) bool { return stateOf(replica, push) == wanted })
+	var states uint
+	for _, replica := range replicas {
+		states |= 1 << stateOf(replica, push)
 	}
+	some := func(wanted wire.PushState) bool { return states&(1<<wanted) != 0 }
 	isUnfed := func(replica *wire.ReplicaReport) bool { return replica != nil && replica.Received < push.AcceptedEpoch }
 	switch {
 	// A twin may be borrowing what the others lack. If none is, only publishing the push can show it to be lost.
@@ -244,7 +290,7 @@ func (s *survey) visible() uint64 {
 	visible := max(everyReplica, min(everyShard, s.markBefore(s.now, twinGrace).head))
 	for number := range s.synced.All() {
 		if serving.Has(number) && visible > s.meta.Visible {
-			visible = min(visible, s.survivable(number))
+			visible = s.survivable(number, visible)
 		}
 	}
 	// The log reaches shards through gateways too, so only the time in which those were heard counts against a shard.
@@ -254,7 +300,7 @@ func (s *survey) visible() uint64 {
 	return max(visible, s.markBefore(s.now, applyGrace).head)
 }
 
-// survivable returns the newest epoch that leaves behind no replica that may be serving a shard, unless
+// survivable returns the newest epoch up to limit that leaves behind no replica that may be serving a shard, unless
 // for a twin that was still heard a whole twinGrace after that epoch was written.
 //
 // When a zone is lost, its replica's last report may be an entry ahead of the survivor's, whose gateway was in that zone
@@ -262,10 +308,13 @@ func (s *survey) visible() uint64 {
 // If the zone only takes no calls, its replica goes on reporting. So a silent one is given the time to find another gateway.
 // Where only two zones are cut apart, both replicas report, and each is the only one for its zone's gateways. So one
 // that hasn't received an entry gets that time too.
-func (s *survey) survivable(shard uint32) uint64 {
+func (s *survey) survivable(shard uint32, limit uint64) uint64 {
+	nodes := s.roster.placed.At(shard)
+	if !slices.ContainsFunc(nodes, func(n *node) bool { return n.isUnheard() || n.replicas[shard].GetApplied() < limit }) {
+		return limit
+	}
 	reachedByAll, vouchedFor := s.meta.Epoch, uint64(0)
 	hadItsChance := s.meta.Epoch
-	nodes := s.roster.placed.At(shard)
 	for _, n := range nodes {
 		replica := n.replicas[shard]
 		switch {
@@ -283,5 +332,5 @@ func (s *survey) survivable(shard uint32) uint64 {
 		}
 	}
 	hadItsChance = max(hadItsChance, s.markBefore(s.now, unfedTwinGrace).head)
-	return max(reachedByAll, min(vouchedFor, hadItsChance))
+	return min(limit, max(reachedByAll, min(vouchedFor, hadItsChance)))
 }

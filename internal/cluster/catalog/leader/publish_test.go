@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,6 +12,42 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/wire"
 )
+
+// backlogOf completes some pushes, and indexes them as the fold does.
+func backlogOf(pending map[uint32][]*pushqueue.Pending) *pushqueue.Backlog {
+	backlog := &pushqueue.Backlog{ByRepo: pending}
+	for repo, queue := range pending {
+		for i, push := range queue {
+			push.Push.Repo = repo
+			if i > 0 {
+				push.Follows = queue[i-1].Push.Seq
+			}
+		}
+		backlog.InOrder = append(backlog.InOrder, queue...)
+	}
+	slices.SortFunc(backlog.InOrder, func(a, b *pushqueue.Pending) int { return cmp.Compare(a.Push.Seq, b.Push.Seq) })
+	return backlog
+}
+
+func TestAMarkNeverPassesAPushThatItsShardHoldsBack(t *testing.T) {
+	const most = 6
+	s, random, passed := surveyOfTwins(t), rand.New(rand.NewPCG(1, 2)), 0
+	for range 10_000 {
+		for _, report := range s.synced.At(0).reports {
+			report.Received, report.UnderWayFrom, report.Pushes = random.Uint64N(most), random.Uint64N(most), map[uint64]wire.PushState{}
+			for range random.IntN(3) {
+				report.Pushes[1+random.Uint64N(most)] = wire.PushState(random.IntN(len(wire.PushState_name)))
+			}
+		}
+		s.forgetMarks()
+		push := &pushqueue.Pending{PushRow: &wire.PushRow{Push: &wire.Push{Seq: 1 + random.Uint64N(most)}, AcceptedEpoch: random.Uint64N(most)}}
+		if s.isSurelyStaged(push, 0) {
+			passed++
+			require.Equal(t, staged, s.progressOfShard(push, 0))
+		}
+	}
+	require.Greater(t, passed, 500)
+}
 
 func TestAReportIsAWatermarkWithExceptions(t *testing.T) {
 	report := &wire.ReplicaReport{Received: 5, UnderWayFrom: 3, Pushes: map[uint64]wire.PushState{1: wire.PushState_UNDER_WAY, 4: wire.PushState_FAILING}}
@@ -39,9 +76,9 @@ func TestTwinsThatEachLackAnotherPushAreNotBothLeftBehind(t *testing.T) {
 		pending[uint32(seq)] = []*pushqueue.Pending{{PushRow: &wire.PushRow{Push: &wire.Push{Seq: seq}}, Shards: []uint32{0}, Since: f.now}}
 	}
 	publishAfterTheGrace := func() []uint64 {
-		require.Empty(t, s.publishable(pending))
+		require.Empty(t, s.publishable(backlogOf(pending)))
 		s.now = s.now.Add(time.Hour)
-		return s.publishable(pending)
+		return s.publishable(backlogOf(pending))
 	}
 	first := publishAfterTheGrace()
 	require.Len(t, first, 1)
@@ -49,7 +86,7 @@ func TestTwinsThatEachLackAnotherPushAreNotBothLeftBehind(t *testing.T) {
 	require.Empty(t, publishAfterTheGrace(), "the twin that has the other push can't apply it")
 
 	twins[first[0]-1].Pushes = nil
-	require.Len(t, s.publishable(pending), 1, "it has caught up")
+	require.Len(t, s.publishable(backlogOf(pending)), 1, "it has caught up")
 }
 
 // BenchmarkBacklog times a decision in an import. Three seconds of pushes are pending on 2,000 shards, and all wait for the slowest twentieth of the replicas.
@@ -78,9 +115,11 @@ func BenchmarkBacklog(b *testing.B) {
 		}
 		pending[repo] = []*pushqueue.Pending{push}
 	}
+	for _, seq := range s.publishable(backlogOf(pending)) {
+		delete(pending, uint32(seq-1))
+	}
+	backlog := backlogOf(pending)
 	for b.Loop() {
-		for _, seq := range s.publishable(pending) {
-			delete(pending, uint32(seq-1))
-		}
+		s.publishable(backlog)
 	}
 }

@@ -30,5 +30,5 @@ func TestARefilingEndsOnceEveryTwinHasPreparedIt(t *testing.T) {
 	for repo := range uint32(4) {
 		pending[repo] = []*pushqueue.Pending{{PushRow: &wire.PushRow{Push: &wire.Push{Seq: 10 + uint64(repo)}}, Shards: []uint32{0}, Since: f.now}}
 	}
-	require.Equal(t, []uint64{10, 13}, s.publishable(pending))
+	require.Equal(t, []uint64{10, 13}, s.publishable(backlogOf(pending)))
 }

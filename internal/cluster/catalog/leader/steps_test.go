@@ -30,17 +30,20 @@ func TestPushesThatHaveQueuedArePublishedAFewAtATime(t *testing.T) {
 	for seq := range uint64(300) {
 		add(1, 1+seq, 5<<20)
 	}
-	require.Equal(t, []uint64{1, 2}, s.publishable(pending))
-	require.Equal(t, []uint64{1, 2}, s.publishable(pending), "after an entry that wasn't written")
+	require.Equal(t, []uint64{1, 2}, s.publishable(backlogOf(pending)))
+	require.Equal(t, []uint64{1, 2}, s.publishable(backlogOf(pending)), "after an entry that wasn't written")
 	pending[1] = pending[1][2:]
 	s.meta.Epoch++
 
 	add(2, 301, 1000)
-	require.Equal(t, []uint64{301}, s.publishable(pending), "only a light push goes before the shard has applied the step")
+	require.Equal(t, []uint64{301}, s.publishable(backlogOf(pending)), "only a light push goes before the shard has applied the step")
 	delete(pending, 2)
 
 	s.meta.Visible = s.meta.Epoch
-	require.Equal(t, []uint64{3, 4}, s.publishable(pending))
+	require.Equal(t, []uint64{3, 4}, s.publishable(backlogOf(pending)))
+
+	add(2, 302, 5<<20)
+	require.Equal(t, []uint64{3, 302}, s.publishable(backlogOf(pending)), "one repository's queue doesn't take every step")
 }
 
 func TestAReplicaIsLeftBehindOnlyForATwinThatIsStillHeard(t *testing.T) {
@@ -80,12 +83,12 @@ func TestANewLeaderHearsBothTwinsBeforeItPublishesALargePush(t *testing.T) {
 	slower := s.roster.placed.At(0)[1]
 	s.since, s.listeningSince, s.lastFed, slower.heard = s.now, s.now, s.now, time.Time{}
 	s.findInSync()
-	require.Empty(t, s.publishable(pending))
+	require.Empty(t, s.publishable(backlogOf(pending)))
 	require.False(t, s.HasHeardAll())
 
 	slower.heard = s.now
 	s.findInSync()
-	require.Len(t, s.publishable(pending), 1)
+	require.Len(t, s.publishable(backlogOf(pending)), 1)
 	require.True(t, s.HasHeardAll())
 }
 
@@ -122,7 +125,7 @@ func TestAReplicaThatReportsIsGivenTimeToReceiveTheLog(t *testing.T) {
 		s.now = written.Add(wait)
 		fed.heard, unfed.heard = s.now, s.now
 		s.findInSync()
-		return s.visible(), s.publishable(pending)
+		return s.visible(), s.publishable(backlogOf(pending))
 	}
 	for wait := time.Duration(0); wait < unfedTwinGrace; wait += 100 * time.Millisecond {
 		visible, published := decideAfter(wait)

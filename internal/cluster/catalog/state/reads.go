@@ -78,11 +78,7 @@ func (v *View) PendingBytes() uint64 { return v.backlog.Bytes }
 
 // PendingPushes counts the pushes that searches don't see yet.
 func (v *View) PendingPushes() int {
-	n := len(v.backlog.PublishedAfter(v.meta.Visible))
-	for _, queue := range v.backlog.ByRepo {
-		n += len(queue)
-	}
-	return n
+	return len(v.backlog.PublishedAfter(v.meta.Visible)) + len(v.backlog.InOrder)
 }
 
 // ResultOf returns the result of a command that was applied lately, or else nil.
@@ -117,6 +113,9 @@ func (v *View) Outgrown(listing archive.Listing, archived uint64) archive.Listin
 
 // Pending returns each repository's pending pushes, oldest first, in no order of repositories.
 func (v *View) Pending() map[uint32][]*pushqueue.Pending { return v.backlog.ByRepo }
+
+// Backlog returns the pending pushes, which the caller must not change.
+func (v *View) Backlog() *pushqueue.Backlog { return v.backlog }
 
 // membersPerRef is how many members take as long to fold as a change of one ref.
 const membersPerRef = 4

@@ -93,7 +93,7 @@ func (f *flow) shortestLag(ageUs uint64) time.Duration {
 }
 
 // rates returns the rates that hold when the log's age is ageUs.
-func (f *flow) rates(pending map[uint64]*Pending, shards int, ageUs uint64) Rates {
+func (f *flow) rates(pending []*Pending, shards int, ageUs uint64) Rates {
 	since := func(thenUs uint64) time.Duration { return time.Duration(ageUs-thenUs) * time.Microsecond }
 	settledWithin := func(span time.Duration) []settledPush {
 		first := sort.Search(len(f.settled), func(i int) bool { return since(f.settled[i].ageUs) <= span })

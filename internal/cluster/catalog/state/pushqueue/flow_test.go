@@ -1,6 +1,8 @@
 package pushqueue
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,7 +27,7 @@ func playAt(chosen func(Rates) float64, leastLag time.Duration, capacity float64
 	var mayBegin, mayEnd float64
 	for now := time.Duration(0); now < 30*time.Second; now += step {
 		ageUs := uint64(now.Microseconds())
-		for mayBegin += chosen(f.rates(pending, 16, ageUs)) * step.Seconds(); mayBegin >= 1; mayBegin-- {
+		for mayBegin += chosen(f.rates(slices.Collect(maps.Values(pending)), 16, ageUs)) * step.Seconds(); mayBegin >= 1; mayBegin-- {
 			accepted++
 			pending[accepted] = &Pending{PushRow: &wire.PushRow{Push: &wire.Push{Bytes: 60 << 10}, AcceptedAgeUs: ageUs}, Shards: make([]uint32, 5)}
 		}
@@ -81,7 +83,7 @@ func longestInLine(lag func(accepted time.Duration) time.Duration) (longest time
 	var mayBegin float64
 	for now := time.Duration(0); now < 30*time.Second; now += step {
 		ageUs := uint64(now.Microseconds())
-		rate := f.rates(pending, 48, ageUs).Usual
+		rate := f.rates(slices.Collect(maps.Values(pending)), 48, ageUs).Usual
 		for mayBegin = min(mayBegin+rate*step.Seconds(), rate); mayBegin >= 1 && time.Duration(accepted)*apart <= now; mayBegin-- {
 			longest = max(longest, now-time.Duration(accepted)*apart)
 			pending[accepted] = &Pending{PushRow: &wire.PushRow{Push: &wire.Push{Bytes: 60 << 10}, AcceptedAgeUs: ageUs}, Shards: make([]uint32, 7)}

@@ -18,6 +18,8 @@ type Pending struct {
 	Shards []uint32
 	// Since is when it was accepted, by this process's clock.
 	Since time.Time
+	// Follows is the sequence number of the push to its repository that was last pending as it was accepted, or 0.
+	Follows uint64
 }
 
 // Published is what a report of lag needs to know of a push that some snapshot lacks. A push that was dropped with its
@@ -38,7 +40,9 @@ type Published struct {
 type Queue struct {
 	Backlog
 	bySeq map[uint64]*Pending
-	flow  flow
+	// settled holds those of InOrder that are no longer pending, until dropSettled.
+	settled []*Pending
+	flow    flow
 	// lastPublished holds, by repository, the epoch of its last entry in published that is no refill.
 	lastPublished map[uint32]uint64
 }
@@ -47,6 +51,9 @@ type Queue struct {
 // front and appended to, so copies can share them.
 type Backlog struct {
 	ByRepo map[uint32][]*Pending // oldest first
+	// InOrder has them all, as they were accepted. They lie in memory in about that order, so going through an import's
+	// thousands this way takes a fraction of the time that it does by ByRepo.
+	InOrder []*Pending
 	// Bytes sums the pending pushes' sizes, of which largest is the greatest.
 	Bytes, Largest uint64
 	// published runs from the snapshot horizon on, by epoch.
@@ -79,7 +86,10 @@ func (p *Queue) add(r *rows.Reader, row *wire.PushRow, since time.Time) {
 	shards, err := wire.DecodeBitmap(row.Push.Shards)
 	r.Check(err)
 	push := &Pending{PushRow: row, Shards: shards.ToArray(), Since: since}
-	p.bySeq[row.Push.Seq] = push
+	if earlier := p.ByRepo[row.Push.Repo]; len(earlier) > 0 {
+		push.Follows = earlier[len(earlier)-1].Push.Seq
+	}
+	p.bySeq[row.Push.Seq], p.InOrder = push, append(p.InOrder, push)
 	p.ByRepo[row.Push.Repo] = append(p.ByRepo[row.Push.Repo], push)
 	p.Bytes, p.Largest = p.Bytes+row.Push.Bytes, max(p.Largest, row.Push.Bytes)
 }
@@ -88,6 +98,7 @@ func (p *Queue) add(r *rows.Reader, row *wire.PushRow, since time.Time) {
 func (p *Queue) removeOldest(repo uint32) {
 	queue := p.ByRepo[repo]
 	delete(p.bySeq, queue[0].Push.Seq)
+	p.settled = append(p.settled, queue[0])
 	p.Bytes -= queue[0].Push.Bytes
 	if queue[0].Push.Bytes == p.Largest {
 		p.findLargest()
@@ -96,6 +107,28 @@ func (p *Queue) removeOldest(repo uint32) {
 	if len(queue) == 1 {
 		delete(p.ByRepo, repo)
 	}
+}
+
+// dropSettled brings InOrder up to date, in a new slice.
+func (p *Queue) dropSettled() {
+	if len(p.settled) == 0 {
+		return
+	}
+	slices.SortFunc(p.settled, func(a, b *Pending) int { return cmp.Compare(a.Push.Seq, b.Push.Seq) })
+	kept, settled := make([]*Pending, 0, len(p.InOrder)), p.settled
+	for _, push := range p.InOrder {
+		if len(settled) > 0 && push == settled[0] {
+			settled = settled[1:]
+		} else {
+			kept = append(kept, push)
+		}
+	}
+	p.InOrder, p.settled = kept, nil
+}
+
+// IsNext reports whether a pending push is its repository's oldest.
+func (p *Backlog) IsNext(push *Pending) bool {
+	return push.Follows == 0 || p.ByRepo[push.Push.Repo][0] == push
 }
 
 // findLargest looks for the largest pending push after the previous largest has left. It stops at a push of the same
@@ -113,7 +146,8 @@ func (p *Queue) findLargest() {
 
 // OldestReuseEpoch returns the oldest epoch that a pending push depends on, or limit if that is older.
 func (p *Queue) OldestReuseEpoch(limit uint64) uint64 {
-	for _, push := range p.bySeq {
+	p.dropSettled()
+	for _, push := range p.InOrder {
 		if push.ReuseEpoch != 0 {
 			limit = min(limit, push.ReuseEpoch)
 		}
@@ -159,15 +193,16 @@ func (t *Txn) KeepForLag(push *Pending) {
 
 // Snapshot returns a copy of the backlog that later entries don't change, and the rates at which pushes may begin.
 func (p *Queue) Snapshot(meta *wire.Meta) (Backlog, Rates) {
+	p.dropSettled()
 	copied := p.Backlog
 	copied.ByRepo = maps.Clone(copied.ByRepo)
-	return copied, p.flow.rates(p.bySeq, meta.Cluster.Serving().Len(), meta.AgeUs)
+	return copied, p.flow.rates(p.InOrder, meta.Cluster.Serving().Len(), meta.AgeUs)
 }
 
 // Next returns the pending push with a sequence number, if no earlier push to its repository is pending. Otherwise it returns nil.
 func (p *Queue) Next(seq uint64) *Pending {
 	push := p.bySeq[seq]
-	if push == nil || p.ByRepo[push.Push.Repo][0] != push {
+	if push == nil || !p.IsNext(push) {
 		return nil
 	}
 	return push

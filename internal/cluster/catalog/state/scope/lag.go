@@ -46,32 +46,34 @@ type repoAt struct {
 
 // waiting yields each such repository once.
 func (v *Sources) waiting(epoch uint64) iter.Seq[waitingRepo] {
+	all := v.findWaiting(epoch, v.Backlog.ByRepo, func(uint32) bool { return true })
 	if epoch != v.Meta.Visible {
-		return v.findWaiting(epoch)
+		return all
 	}
 	list := v.Memo.waiting.Load()
 	if list == nil || list.epoch != epoch {
-		list = &waitingList{epoch: epoch, repos: slices.Collect(v.findWaiting(epoch))}
+		list = &waitingList{epoch: epoch, repos: slices.Collect(all)}
 		v.Memo.waiting.Store(list)
 	}
 	return slices.Values(list.repos)
 }
 
-func (v *Sources) findWaiting(epoch uint64) iter.Seq[waitingRepo] {
+// findWaiting is waiting for the repositories that are wanted, which have these pending pushes.
+func (v *Sources) findWaiting(epoch uint64, pending map[uint32][]*pushqueue.Pending, isWanted func(repo uint32) bool) iter.Seq[waitingRepo] {
 	return func(yield func(waitingRepo) bool) {
 		yielded := map[uint32]bool{} // of those that also have a pending push
 		for _, push := range v.Backlog.PublishedAfter(epoch) {
-			if push.Refill || push.Before > epoch {
+			if push.Refill || push.Before > epoch || !isWanted(push.Repo) {
 				continue
 			}
-			if len(v.Backlog.ByRepo[push.Repo]) > 0 {
+			if len(pending[push.Repo]) > 0 {
 				yielded[push.Repo] = true
 			}
 			if !yield(waitingRepo{id: push.Repo, since: v.acceptedAt(push.Since, push.AgeUs), newer: push.Epoch <= v.Meta.Visible}) {
 				return
 			}
 		}
-		for repo, queue := range v.Backlog.ByRepo {
+		for repo, queue := range pending {
 			oldest := slices.IndexFunc(queue, func(push *pushqueue.Pending) bool { return !push.Push.Refill })
 			if oldest < 0 || yielded[repo] {
 				continue

@@ -9,6 +9,7 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/pushqueue"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
@@ -18,11 +19,8 @@ import (
 func (v *Sources) pendingBytesOf(owner uint32) uint64 {
 	v.Memo.addingUp.Do(func() {
 		v.Memo.pendingBytes = map[uint32]uint64{}
-		for repo, queue := range v.Backlog.ByRepo {
-			pusher := v.Table.Owner(v.Table.Word(repo, rows.Now))
-			for _, push := range queue {
-				v.Memo.pendingBytes[pusher] += push.Push.Bytes
-			}
+		for _, push := range v.Backlog.InOrder {
+			v.Memo.pendingBytes[v.Table.Owner(v.Table.Word(push.Push.Repo, rows.Now))] += push.Push.Bytes
 		}
 	})
 	return v.Memo.pendingBytes[owner]
@@ -95,10 +93,16 @@ func (s *scope) setWatermarks(repos []*wire.Repo, at time.Time) map[uint32]float
 	if len(lag) == 0 {
 		return nil
 	}
-	for repo := range s.catalog.waiting(s.content) {
-		if seconds, behind := lag[repo.id]; behind {
-			lag[repo.id] = max(seconds, at.Sub(repo.since).Seconds())
-		}
+	pending := map[uint32][]*pushqueue.Pending{}
+	for id := range lag {
+		pending[id] = s.catalog.Backlog.ByRepo[id]
+	}
+	isBehind := func(id uint32) bool {
+		_, found := pending[id]
+		return found
+	}
+	for repo := range s.catalog.findWaiting(s.content, pending, isBehind) {
+		lag[repo.id] = max(0, at.Sub(repo.since).Seconds())
 	}
 	for r := range s.catalog.Refilings.At(s.content) {
 		if seconds, behind := lag[r.Repo]; behind && seconds == 0 {
