@@ -39,8 +39,7 @@ func (s Span) each(epoch uint64, newer Spans, f Filter, visit func(Ref)) bool {
 	if n == s.end || s.tiers == 0 {
 		return true
 	}
-	rest := Span{s.run, n, s.end, s.tiers}.positions()
-	positions := segment.And(rest, f.Narrow(Remainder{s.run, rest.bounds[0], rest.bounds[len(rest.bounds)-1], rest.Estimate(), s}))
+	positions := s.narrowed(n, 0, f)
 	for position := positions.Seek(0); position != segment.End; position = positions.Seek(position) {
 		switch test(s.run.At(position)) {
 		case Stop:

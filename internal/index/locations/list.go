@@ -81,23 +81,3 @@ func (l List) interpolate(n uint32) int {
 	}
 	return guess + table.Gallop(l[guess:], n)
 }
-
-// intervals yields [bounds[0], bounds[1]), then [bounds[2], bounds[3]) and so on.
-type intervals struct{ bounds []uint32 }
-
-func (v *intervals) Seek(n uint32) uint32 {
-	for ; len(v.bounds) > 0; v.bounds = v.bounds[2:] {
-		n = max(n, v.bounds[0])
-		if n < v.bounds[1] {
-			return n
-		}
-	}
-	return segment.End
-}
-
-func (v *intervals) Estimate() (n int) {
-	for i := 0; i < len(v.bounds); i += 2 {
-		n += int(v.bounds[i+1] - v.bounds[i])
-	}
-	return n
-}

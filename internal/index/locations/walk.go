@@ -2,7 +2,6 @@ package locations
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"sort"
 	"weak"
@@ -194,13 +193,11 @@ func (s Span) walkAll(epoch uint64, newer Spans, f Filter, best *ranking) {
 // walkMany goes in rank order, so it ends once the ranking is full. If the first few
 // don't fill it, it lets the indexes skip those that can't pass.
 func (s Span) walkMany(epoch uint64, newer Spans, f Filter, best *ranking) {
-	own := s.positions()
-	if len(own.bounds) == 0 {
-		return
-	}
-	var positions segment.Iterator = own
-	last, size := own.bounds[len(own.bounds)-1], own.Estimate()
-	for position, failures := own.Seek(0), 0; position != segment.End; position = positions.Seek(position) {
+	// Each of these failures reads three tables.
+	const failuresBeforeIndex = manyEvents / 4
+	own := spanPositions(s)
+	var positions segment.Iterator // nil until the indexes are asked
+	for position, failures := own.Seek(0), 0; position != segment.End; {
 		e := s.run.At(position)
 		if !best.admits(e) {
 			return
@@ -210,30 +207,54 @@ func (s Span) walkMany(epoch uint64, newer Spans, f Filter, best *ranking) {
 			return
 		case Accept:
 			best.add(e)
+			if best.isDoneWith(s) {
+				return
+			}
 			position++
-			continue
 		case RejectPath:
 			position = s.run.SkipPath(position)
+			failures++
 		default:
 			position++
+			failures++
 		}
-		failures++
-		if failures == manyEvents {
-			positions = segment.And(own, f.Narrow(Remainder{s.run, position, last, size, s}))
+		if failures == failuresBeforeIndex && positions == nil {
+			positions = s.narrowed(s.first, position, f)
+		}
+		if positions == nil {
+			position = own.Seek(position)
+		} else {
+			position = positions.Seek(position)
 		}
 	}
 }
 
-// positions returns the span's positions: one interval for each of its tiers.
-func (s Span) positions() *intervals {
-	bounds := make([]uint32, 0, 2*bits.OnesCount64(uint64(s.tiers)))
-	for tier := range Tiers {
-		if s.tiers.Has(tier) {
-			first := s.run.seekEvent(s.run.summary.tierStart[tier], tier, s.first)
-			bounds = append(bounds, first, s.run.seekEvent(first, tier, s.end))
+// narrowed returns a superset of the positions that pass a filter, among those from first on of the span's events from n on.
+// The span must have more than tombstones.
+func (s Span) narrowed(n, first uint32, f Filter) segment.Iterator {
+	rest, worst := spanPositions{s.run, n, s.end, s.tiers}, s.tiers.Worst()
+	end := s.run.seekFarEvent(s.run.summary.tierStart[worst], worst, s.end)
+	return segment.And(rest, f.Narrow(Remainder{s.run, min(rest.Seek(first), end), end, rest.Estimate(), s}))
+}
+
+// spanPositions is a segment.Iterator over a span's positions, which are an interval in each of its tiers. It keeps no place.
+type spanPositions Span
+
+func (s spanPositions) Estimate() int { return int(s.end - s.first) }
+
+func (s spanPositions) Seek(position uint32) uint32 {
+	if position >= s.run.Positions() {
+		return segment.End
+	}
+	from := s.run.tierOf(position)
+	for tiers := s.tiers >> from << from; tiers != 0; tiers &= tiers - 1 {
+		first, end := s.run.InTier(tiers.Best())
+		position = s.run.seekFarEvent(max(position, first), tiers.Best(), s.first)
+		if position < end && s.run.ranked.At(position) < s.end {
+			return position
 		}
 	}
-	return &intervals{bounds}
+	return segment.End
 }
 
 // Page is Best in order of path, attributes and repository, starting beyond the location of an event. A nil path
@@ -280,8 +301,7 @@ func (k *skipper) from(n uint32, s Span, f Filter) uint32 {
 	const failuresBeforeIndex, few = 1024, 8192
 	k.failures++
 	if k.failures == failuresBeforeIndex && s.tiers != 0 {
-		own := s.positions()
-		positions := segment.And(own, f.Narrow(Remainder{s.run, own.bounds[0], own.bounds[len(own.bounds)-1], own.Estimate(), s}))
+		positions := s.narrowed(s.first, 0, f)
 		position := positions.Seek(0)
 		for ; position != segment.End && len(k.events) < few; position = positions.Seek(position + 1) {
 			k.events = append(k.events, s.run.ranked.At(position))

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/prefetch"
 	"github.com/spur-search/spur/internal/index/disk"
 )
 
@@ -135,6 +136,26 @@ func (s *Segment) Find(id blob.ID) (doc uint32, ok bool) {
 		return doc, true
 	}
 	return 0, false
+}
+
+// AppendFound appends what Find gives for some ids. Their reads wait for memory together.
+func (s *Segment) AppendFound(docs []uint32, ids []blob.ID) []uint32 {
+	if table := s.stored.builtIDs(); table.file == nil {
+		for i := range ids {
+			prefetch.Value(&table.entries[table.home(&ids[i])])
+		}
+		for i := range ids {
+			if entry := table.entries[table.home(&ids[i])]; entry != 0 && entry&^table.docBits == table.tag(&ids[i]) {
+				prefetch.Range(prefetch.Address(s.stored.docTable)+uintptr(entry&table.docBits-1)*docSize, 2*docSize)
+			}
+		}
+	}
+	for i := range ids {
+		if doc, ok := s.Find(ids[i]); ok {
+			docs = append(docs, doc)
+		}
+	}
+	return docs
 }
 
 // Copies yields each doc that has an id, by tier.

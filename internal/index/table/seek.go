@@ -43,3 +43,31 @@ func Seek(t *Table[uint32], first, end, v uint32) uint32 {
 	}
 	return low + uint32(Gallop(t.Slice(int(low), int(high), space[:]), v))
 }
+
+// Interpolate is Seek for a value that is probably far, in rows that are spread about evenly below a limit.
+// It reads about five of a million, and at worst three times as many as a binary search.
+func Interpolate(t *Table[uint32], first, end, v, limit uint32) uint32 {
+	const near = 16
+	if first == end {
+		return end
+	}
+	// The row at low is less than v, and none from high on is.
+	low, atLow, high, atHigh := first, t.At(first), end, max(limit, v)
+	if atLow >= v {
+		return first
+	}
+	for step := 1; high-low > near; step++ {
+		guess := low + (high-low)/2
+		if step%3 != 0 {
+			guess = low + uint32(uint64(v-atLow)*uint64(high-low)/uint64(atHigh-atLow))
+			// A guess right beside a bound would hardly narrow the range.
+			guess = min(max(guess, low+near/2), high-near/2)
+		}
+		if row := t.At(guess); row < v {
+			low, atLow = guess, row
+		} else {
+			high, atHigh = guess, row
+		}
+	}
+	return Seek(t, low+1, high, v)
+}

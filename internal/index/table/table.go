@@ -91,6 +91,18 @@ func (t *Table[T]) Preload(n uint32) {
 	}
 }
 
+// PreloadAll is Preload for several rows.
+func (t *Table[T]) PreloadAll(rows []uint32) {
+	if t.stored != nil {
+		for _, n := range rows {
+			t.stored.file.PreloadPlace(t.offsetOf(int(n)))
+		}
+	}
+	for _, n := range rows {
+		t.Preload(n)
+	}
+}
+
 func (t *Table[T]) fetchOne(n int) T {
 	var row [1]T
 	t.checkRange(n, n+1)
