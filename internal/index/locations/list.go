@@ -49,6 +49,31 @@ func (l List) Union(other List) List {
 	return append(append(both, l...), other...)
 }
 
+// Compare returns the numbers that only this list has, and those that only another has. It is quickest if they are nearly equal.
+// It is not ok, and stops, once over so many are only this one's.
+func (l List) Compare(other List, most int) (onlyOwn, onlyOther List, ok bool) {
+	const stretch = 64
+	for len(l) > 0 && len(other) > 0 && len(onlyOwn) <= most {
+		switch {
+		case l[0] < other[0]:
+			onlyOwn, l = append(onlyOwn, l[0]), l[1:]
+		case l[0] > other[0]:
+			before := table.Gallop(other, l[0])
+			onlyOther, other = append(onlyOther, other[:before]...), other[before:]
+		case min(len(l), len(other)) >= stretch && [stretch]uint32(l) == [stretch]uint32(other):
+			l, other = l[stretch:], other[stretch:]
+		default:
+			for len(l) > 0 && len(other) > 0 && l[0] == other[0] {
+				l, other = l[1:], other[1:]
+			}
+		}
+	}
+	if len(onlyOwn)+len(l) > most {
+		return nil, nil, false
+	}
+	return append(onlyOwn, l...), append(onlyOther, other...), true
+}
+
 // IndexesIn yields the indexes of the list's numbers in another list, which needn't have them all.
 func (l List) IndexesIn(other List) iter.Seq[int] {
 	return func(yield func(int) bool) {

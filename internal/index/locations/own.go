@@ -2,7 +2,6 @@ package locations
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/segment"
@@ -11,36 +10,23 @@ import (
 // Own is a private part of a run's mask, for some reader lists at some epoch. It is immutable, and doesn't keep the run in memory.
 //
 // A request that adds its caller's positions one by one takes some tens of nanoseconds for each. One that starts from
-// the Own of an earlier request takes a nanosecond for each word of the bitmaps, and more only for what has changed since.
+// the Own of an earlier request takes a nanosecond for each page of the bitmaps, and more only for what has changed since.
 type Own struct {
 	// all has every position of the lists, live or not, and live those that are visible.
 	all, live segment.Subset
 	// lines are those of the sieve that are visible.
 	lines segment.Subset
+	// dead has the run's positions that had ended by the epoch, whatever their lists.
+	dead segment.Subset
 }
 
-const (
-	// positionsPerNanosecond are compared or joined, since they are a word of a bitmap.
-	positionsPerNanosecond = 64
-	// costOfChange is that of finding a position's line in the sieve.
-	costOfChange = 200
-)
+// costOfChange is that of finding a position's line in the sieve.
+const costOfChange = 200
 
 // manyOwn returns how many of a run's positions are worth an Own. Its bitmaps take a page for nearly each of fewer, which would fill a cache for little gain.
 func manyOwn(r *Run) uint32 {
 	const least, most, oneIn = 256, 4096, 512
 	return min(max(least, r.Positions()/oneIn), most)
-}
-
-// SplitBySize divides some of the Lists into those that are worth an Own each, and the rest.
-func (l *Lives) SplitBySize(lists List) (large, small List) {
-	for i := range lists.IndexesIn(l.largeLists) {
-		large = append(large, l.largeLists[i])
-	}
-	if len(large) == 0 {
-		return nil, lists
-	}
-	return large, slices.DeleteFunc(slices.Clone(lists), large.Has)
 }
 
 // HasManyOwn reports whether some of the Lists are worth an Own together. Their dead positions count too.
@@ -59,37 +45,42 @@ func (l *Lives) HasManyOwn(r *Run, lists List) bool {
 	return positions >= many
 }
 
-// NewOwn returns that of some of the Lists, as if none of their positions had ended. It is nil if spend says to stop.
-func (l *Lives) NewOwn(r *Run, lists List, spend func(ns int) bool) *Own {
-	all, paths := segment.NewSubset(r.Positions()), l.public.own.fork(nil)
-	var space [positionsAtOnce]uint32
-	for i := range l.indexesOf(r, lists) {
-		for first := l.starts[i]; first < l.starts[i+1]; first += positionsAtOnce {
-			end := min(first+positionsAtOnce, l.starts[i+1])
-			if !spend(costOfList + costOfPosition*int(end-first)) {
-				return nil
-			}
-			paths.add(first, end)
-			all.AddAll(r.postings.Slice(int(first), int(end), space[:]))
+// NewOwn returns that of some of the Lists at an epoch. It is nil if sc.Spend says to stop.
+// The run must have no position that came after the epoch.
+func (l *Lives) NewOwn(r *Run, epoch uint64, lists List, sc *segment.Scratch) *Own {
+	dead, ok := l.deadAt(epoch, nil, sc.Spend)
+	live, paths := segment.NewSubset(r.Positions()), l.public.own.fork(nil)
+	var ended []uint32
+	isHidden := func(position uint32) bool {
+		if !dead.Has(position) {
+			return false
 		}
+		ended = append(ended, position)
+		return true
 	}
-	return &Own{all: all, live: all, lines: paths.lines}
-}
-
-// OwnAt takes an Own of any epoch, and returns that of the same lists at this one. It is the same Own if nothing of
-// theirs differs, and nil if sc.Spend says to stop. The run must have no position that came after the epoch.
-func (l *Lives) OwnAt(r *Run, epoch uint64, known *Own, sc *segment.Scratch) *Own {
-	dead, ok := l.deadAt(epoch, sc)
-	if !ok || !sc.Spend(int(r.Positions())/positionsPerNanosecond) {
+	if !ok || !l.addLists(r, lists, &live, &paths, isHidden, sc.Spend) {
 		return nil
 	}
-	live, changes := known.live.Fork(nil), 0
-	paths := ownPaths{privatePaths: l.public.own.privatePaths, lines: known.lines.Fork(nil)}
-	for position := range known.live.Differences(&known.all, &dead) {
+	all := live.Fork(nil)
+	all.AddAll(ended)
+	return &Own{all, live, paths.lines, dead}
+}
+
+// OwnAt takes an Own of any epoch, and returns that of the same lists at this one. It is the same Own if nothing has
+// ended in between, and nil if sc.Spend says to stop. The run must have no position that came after the epoch.
+func (l *Lives) OwnAt(r *Run, epoch uint64, known *Own, sc *segment.Scratch) *Own {
+	dead, ok := l.deadAt(epoch, nil, sc.Spend)
+	if !ok {
+		return nil
+	}
+	if dead.IsSame(&known.dead) {
+		return known
+	}
+	live, paths := known.live.Fork(nil), ownPaths{privatePaths: l.public.own.privatePaths, lines: known.lines.Fork(nil)}
+	for position := range dead.Differences(&known.dead, &known.all) {
 		if !sc.Spend(costOfChange) {
 			return nil
 		}
-		changes++
 		posting := postingOf(r, position)
 		if dead.Has(position) {
 			live.Remove(position)
@@ -99,10 +90,21 @@ func (l *Lives) OwnAt(r *Run, epoch uint64, known *Own, sc *segment.Scratch) *Ow
 			paths.add(posting, posting+1)
 		}
 	}
-	if changes == 0 {
-		return known
+	return &Own{known.all, live, paths.lines, dead}
+}
+
+// OwnWithout returns an Own less some of its lists, which must not be worth an Own themselves.
+func (l *Lives) OwnWithout(r *Run, known *Own, lists List) *Own {
+	all, live := known.all.Fork(nil), known.live.Fork(nil)
+	paths := ownPaths{privatePaths: l.public.own.privatePaths, lines: known.lines.Fork(nil)}
+	for i := range lists.IndexesIn(l.lists) {
+		for posting, position := range r.postings.All(int(l.starts[i]), int(l.starts[i+1])) {
+			all.Remove(position)
+			live.Remove(position)
+			paths.remove(posting)
+		}
 	}
-	return &Own{all: known.all, live: live, lines: paths.lines}
+	return &Own{all, live, paths.lines, known.dead}
 }
 
 // AddOwn adds to a mask from MaskAt the positions of lists that it lacks.
@@ -112,25 +114,29 @@ func (v *Mask) AddOwn(own *Own) {
 	v.private += own.live.Estimate()
 }
 
-// ChangesSince yields the positions that are visible in only one of two Owns of the same lists.
+// ChangesSince yields the positions that are visible in only one of two Owns of a run.
 func (o *Own) ChangesSince(earlier *Own) iter.Seq[uint32] {
 	return earlier.live.Differences(&o.live, nil)
 }
 
-// HasBlob reports whether any visible position has a blob.
-func (o *Own) HasBlob(r *Run, id blob.ID) bool {
-	for tiers := Private; tiers != 0; tiers &= tiers - 1 {
-		first, end := r.InTier(tiers.Best())
-		if o.live.Seek(first) >= end {
-			continue
-		}
-		position := o.live.Seek(r.SeekKey(segment.Key{Tier: tiers.Best(), ID: id}))
-		if position < end && r.At(position).Blob() == id {
+// HasBlob reports whether a blob has a visible position that passes a test.
+func (o *Own) HasBlob(r *Run, id blob.ID, passes func(Ref) bool) bool {
+	span, found := r.seekBlob(&id)
+	if !found {
+		return false
+	}
+	span.tiers &= Private
+	positions := segment.And(spanPositions(span), &o.live)
+	for position := positions.Seek(0); position != segment.End; position = positions.Seek(position + 1) {
+		if passes(r.At(position)) {
 			return true
 		}
 	}
 	return false
 }
+
+// Len counts the visible positions.
+func (o *Own) Len() int { return o.live.Estimate() }
 
 // Bytes returns about the memory that it takes.
 func (o *Own) Bytes() int { return o.all.Bytes() + o.live.Bytes() + o.lines.Bytes() }

@@ -28,8 +28,11 @@ func (s *shardView) ownFrom(index int) uint8 {
 
 // ownDocs are a content's docs that have a private location in the caller's mask, in the partitions that are walked by their public bounds.
 type ownDocs struct {
-	docs locations.List
-	// cursors keep to those.
+	within segment.DocRange
+	// They are those in listed, and those within the range that are in one of kept.
+	listed locations.List
+	kept   []*segment.Mask
+	// cursors keep to those. They are nil if there are none.
 	cursors *cursors
 }
 
@@ -40,37 +43,76 @@ func (s *shardView) ownDocsOf(index int) *ownDocs {
 		return all.own
 	}
 	content := &s.parts.Contents[index]
-	within := segment.DocRange{First: content.FirstIn(tiering.SharedPartitions), End: content.FirstIn(s.ownFrom(index))}
-	extents := s.visible.AppendOwnDocs(s.request.buffers.extents[:0], index, within)
-	s.request.buffers.extents, all.own = extents, new(ownDocs)
-	if len(extents) > 0 {
-		var set segment.DocSet
-		all.own.docs, set = segment.SetOfExtents(extents)
-		all.own.cursors = s.newCursors(index, append(slices.Clip(all.within), []segment.DocSet{set}))
+	own := &ownDocs{within: segment.DocRange{First: content.FirstIn(tiering.SharedPartitions), End: content.FirstIn(s.ownFrom(index))}}
+	extents, kept := s.visible.AppendOwnDocs(s.request.buffers.extents[:0], index, own.within)
+	s.request.buffers.extents, all.own = extents, own
+	if len(extents)+len(kept) == 0 {
+		return own
 	}
-	return all.own
+	sets := make([]segment.DocSet, 1, 1+len(kept))
+	own.listed, sets[0] = segment.SetOfExtents(extents)
+	for _, mask := range kept {
+		sets = append(sets, mask.AsSet())
+	}
+	own.kept, own.cursors = kept, s.newCursors(index, append(slices.Clip(all.within), sets))
+	return own
+}
+
+// next returns the first from a doc on, or segment.End.
+func (o *ownDocs) next(doc uint32) uint32 {
+	listed := o.listed
+	next := listed.Seek(doc)
+	for _, mask := range o.kept {
+		next = min(next, mask.NextDoc(max(doc, o.within.First)))
+	}
+	if next >= o.within.End {
+		return segment.End
+	}
+	return next
+}
+
+// ownIterator is a segment.Iterator over ownDocs, which looks no further than its pass goes.
+type ownIterator struct {
+	*ownDocs
+	owner *cursors
+}
+
+func (o ownIterator) Seek(doc uint32) uint32 {
+	if next := o.next(doc); next < o.owner.end {
+		return next
+	}
+	return segment.End
+}
+
+func (o ownIterator) Estimate() int {
+	count := len(o.listed)
+	for _, mask := range o.kept {
+		count += mask.Len()
+	}
+	return count
 }
 
 // ownSource is a contentSource's candidates among ownDocs.
 type ownSource struct {
 	*contentSource
-	docs locations.List
+	docs *ownDocs
 }
 
 // newOwnSource is not ok if there is surely none.
 func (s *shardView) newOwnSource(all *contentSource) (src ownSource, ok bool) {
 	own := s.ownDocsOf(all.index)
-	if len(own.docs) == 0 {
+	if own.cursors == nil {
 		return src, false
 	}
-	src = ownSource{s.newSourceOn(own.cursors, all.index, among(own.docs, all.docs)), own.docs}
+	docs := func(c *cursors) segment.Iterator { return segment.And(ownIterator{own, c}, c.orSeen(all.docs(c))) }
+	src = ownSource{s.newSourceOn(own.cursors, all.index, docs), own}
 	return src, src.estimate() > 0
 }
 
 func (s ownSource) appendPartitions(dst []partition, _ bool) []partition {
 	for _, t := range s.Tiers() {
-		if own := s.docs.Within(t.First, t.End); len(own) > 0 {
-			dst = append(dst, partition{own[0], own[len(own)-1] + 1, s.Bound(t.Number, true)})
+		if first := s.docs.next(t.First); first < t.End {
+			dst = append(dst, partition{first, t.End, s.Bound(t.Number, true)})
 		}
 	}
 	return dst

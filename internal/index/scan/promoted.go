@@ -31,13 +31,15 @@ func (s promotedSource) appendPartitions(dst []partition, _ bool) []partition {
 
 // among narrows a contentSource's docs to a list.
 func among(list locations.List, docs func(*cursors) segment.Iterator) func(*cursors) segment.Iterator {
-	return func(c *cursors) segment.Iterator {
-		candidates := docs(c)
-		if candidates == nil {
-			candidates = seenDocs{c.segment}
-		}
-		return segment.And(&listedDocs{list, c}, candidates)
+	return func(c *cursors) segment.Iterator { return segment.And(&listedDocs{list, c}, c.orSeen(docs(c))) }
+}
+
+// orSeen takes nil for all docs.
+func (c *cursors) orSeen(docs segment.Iterator) segment.Iterator {
+	if docs == nil {
+		return seenDocs{c.segment}
 	}
+	return docs
 }
 
 // listedDocs is a segment.Iterator over a list, which looks no further than its pass goes.

@@ -56,18 +56,25 @@ func (s *Subset) ownPage(index uint32) *subsetPage {
 	return s.copyPage(index)
 }
 
-func (s *Subset) copyPage(index uint32) (page *subsetPage) {
-	sharesTable := &s.pages[0] == &s.origin[0]
+func (s *Subset) newPage() *subsetPage {
 	if s.scratch == nil {
-		page = new(subsetPage)
-	} else {
-		page = s.scratch.pages.New()
+		return new(subsetPage)
 	}
-	if sharesTable && s.scratch == nil {
-		s.pages = slices.Clone(s.pages)
-	} else if sharesTable {
-		s.pages = s.scratch.pageTables.Clone(s.pages)
+	return s.scratch.pages.New()
+}
+
+func (s *Subset) copyOfTable() []*subsetPage {
+	if s.scratch == nil {
+		return slices.Clone(s.pages)
 	}
+	return s.scratch.pageTables.Clone(s.pages)
+}
+
+func (s *Subset) copyPage(index uint32) *subsetPage {
+	if sharesTable := &s.pages[0] == &s.origin[0]; sharesTable {
+		s.pages = s.copyOfTable()
+	}
+	page := s.newPage()
 	// A small part uses only the first words, and the rest would come from memory.
 	shared := s.origin[index]
 	page.used = shared.used

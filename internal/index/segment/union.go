@@ -12,43 +12,60 @@ func (v *Mask) AddMask(other *Mask) {
 	v.blocks.AddSubset(&other.blocks)
 }
 
-// AddSubset takes one with the same limit. It copies only the pages that gain something.
+// AsSet returns the docs of a mask that nothing changes any more.
+func (v *Mask) AsSet() DocSet { return DocSet{bitmap: &v.blocks, blocks: v.blocks.size} }
+
+// AddSubset takes one with the same limit, which nothing changes any more. It shares that one's pages where its own are empty.
 func (s *Subset) AddSubset(other *Subset) {
+	if other.size == 0 {
+		return
+	}
+	pages, inBoth := s.copyOfTable(), 0
 	for number, added := range other.pages {
-		if added.used == 0 {
+		old := pages[number]
+		switch {
+		case added == emptyPage:
+			continue
+		case old == emptyPage:
+			pages[number] = added
 			continue
 		}
-		gained, old := 0, s.pages[number]
-		words := added.words[:bits.Len64(added.used)]
-		for i, word := range words {
-			gained += bits.OnesCount64(word &^ old.words[i])
+		var gained uint64
+		for i, word := range added.words[:bits.Len64(added.used)] {
+			gained |= word &^ old.words[i]
+			inBoth += bits.OnesCount64(word & old.words[i])
 		}
 		if gained == 0 {
 			continue
 		}
-		page := s.ownPage(uint32(number))
-		for i, word := range words {
-			page.words[i] |= word
+		page := s.newPage()
+		page.used = old.used | added.used
+		for i := range bits.Len64(page.used) {
+			page.words[i] = old.words[i] | added.words[i]
 		}
-		page.used |= added.used
-		s.size += gained
+		pages[number] = page
 	}
+	s.pages, s.origin, s.size = pages, pages, s.size+other.size-inBoth
 }
 
-// Differences yields the numbers that the subset has and should lack, or lacks and should have, if it is to have
-// just those of all that aren't in except. That may be nil. The three have the same limit.
-func (s *Subset) Differences(all, except *Subset) iter.Seq[uint32] {
+// IsSame reports whether one subset is an unchanged fork of the other.
+func (s *Subset) IsSame(other *Subset) bool { return &s.pages[0] == &other.pages[0] }
+
+// Differences yields the numbers that are in only one of two subsets, and in a third unless that is nil.
+// The three have the same limit. It reads no page that the two share.
+func (s *Subset) Differences(other, among *Subset) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for number, has := range s.pages {
-			wanted, unwanted := all.pages[number], emptyPage
-			if except != nil {
-				unwanted = except.pages[number]
-			}
-			if has == wanted && unwanted == emptyPage {
+		for number, own := range s.pages {
+			theirs := other.pages[number]
+			if own == theirs {
 				continue
 			}
-			for i := range bits.Len64(has.used | wanted.used) {
-				for word := has.words[i] ^ wanted.words[i]&^unwanted.words[i]; word != 0; word &= word - 1 {
+			for i := range bits.Len64(own.used | theirs.used) {
+				word := own.words[i] ^ theirs.words[i]
+				if among != nil {
+					word &= among.pages[number].words[i]
+				}
+				for ; word != 0; word &= word - 1 {
 					if !yield(uint32(number*numbersPerPage + i*64 + bits.TrailingZeros64(word))) {
 						return
 					}

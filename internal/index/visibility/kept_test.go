@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"weak"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
@@ -60,7 +59,11 @@ func TestKeptMasksAreRightWhicheverEpochAndCallerCameBefore(t *testing.T) {
 	for i, f := range files {
 		docs[i], _ = seg.Find(f.id())
 	}
-	callers := []Caller{readerOf(3), readerOf(3, firstSmall), readerOf(smallLists(0, 2)...), readerOf(append(smallLists(1, 2), 4)...)}
+	callers := []Caller{
+		readerOf(3, firstSmall), readerOf(3), readerOf(smallLists(0, 2)...), readerOf(append(smallLists(1, 2), 4)...),
+		// These each take a few lists out of a group, or join several.
+		readerOf(smallLists(20, 2)...), readerOf(append(smallLists(41, 2), 4, firstSmall)...), readerOf(append(smallLists(0, 1), 3, 4)...),
+	}
 	for _, epoch := range []uint64{3, 3, lastEpoch, 1, 2} {
 		for _, caller := range callers {
 			v := look(t, parts, at(epoch), caller)
@@ -100,8 +103,14 @@ func TestKeptMasksAreRightWhicheverEpochAndCallerCameBefore(t *testing.T) {
 					gotGo.Add(doc)
 				}
 			}
-			for _, extent := range v.AppendOwnDocs(nil, 0, segment.DocRange{End: seg.Len()}) {
+			extents, kept := v.AppendOwnDocs(nil, 0, segment.DocRange{End: seg.Len()})
+			for _, extent := range extents {
 				gotOwn.Add(extent.Doc())
+			}
+			for _, mask := range kept {
+				for doc := mask.NextDoc(0); doc != segment.End; doc = mask.NextDoc(doc + 1) {
+					gotOwn.Add(doc)
+				}
 			}
 			require.True(t, wantDocs.Equals(gotDocs), "docs at %d", epoch)
 			require.True(t, wantOwn.Equals(gotOwn), "own docs at %d", epoch)
@@ -138,18 +147,38 @@ func TestNothingKeptShowsARepositoryThatIsWithheld(t *testing.T) {
 	}
 }
 
-func TestListsWithTheSameHashShareNothing(t *testing.T) {
+func TestColleaguesShareWhatTheyHaveInCommon(t *testing.T) {
 	parts := newParts(t, manyPrivateFiles())
-	other := look(t, parts, at(lastEpoch), readerOf(4)).kept[0]
-	forged := other.key
-	forged.hash = hashOf(locations.List{3})
-	keptOwn.Add(forged, other.entry, 0)
-	forged.segment = weak.Make(parts.Contents[0].Segment)
-	keptOwn.Add(forged, &ownEntry{lists: other.entry.lists, own: other.entry.own, docs: *other.docs[0]}, 0)
-
-	v := look(t, parts, at(lastEpoch), readerOf(3))
-	for path, location := range visibleLocations(v) {
-		require.NotEqualValues(t, 4, location.Repo(), path)
+	work := func(ownList uint32) uint64 {
+		return look(t, parts, at(lastEpoch), readerOf(append(smallLists(10, 1), ownList)...)).request.meter.Work().IndexNs
 	}
-	require.NotEqual(t, other.docs[0].Len(), v.kept[0].docs[0].Len())
+	first := work(firstSmall)
+	for colleague := range uint32(10) {
+		require.Less(t, work(firstSmall+colleague), first/20)
+	}
+	kept, _ := keptGroups.Get(parts.Stack[0].Key())
+	require.Len(t, kept, 1)
+	require.EqualValues(t, smallLists(10, 1), kept[0].lists)
+}
+
+func TestAGroupServesNoCallerWhoLacksOneOfItsLists(t *testing.T) {
+	parts := newParts(t, manyPrivateFiles())
+	both := look(t, parts, at(lastEpoch), readerOf(3, 4, firstSmall))
+	for _, lists := range [][]uint32{{3, 4}, {3}, {4, firstSmall}} {
+		v := look(t, parts, at(lastEpoch), readerOf(lists...))
+		for path, location := range visibleLocations(v) {
+			require.True(t, location.Repo() <= lastPublicRepo || slices.Contains(lists, location.Repo()), path)
+		}
+		require.LessOrEqual(t, v.ContentMask(0).Len(), both.ContentMask(0).Len())
+	}
+}
+
+func TestARunKeepsOnlyItsLastGroups(t *testing.T) {
+	const size, step = 300, 20
+	parts := newParts(t, manyPrivateFiles())
+	for first := range uint32(3 * mostGroupsOfRun) {
+		require.Len(t, look(t, parts, at(lastEpoch), readerOf(smallLists(first*step, 1+first%7)[:size]...)).kept, 1)
+	}
+	kept, _ := keptGroups.Get(parts.Stack[0].Key())
+	require.Len(t, kept, mostGroupsOfRun)
 }

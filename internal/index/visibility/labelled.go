@@ -122,9 +122,9 @@ func (v *View) LabelledDocs(index int, labels [][]locations.Label) segment.Withi
 		}
 		for n := range v.kept {
 			if part := &v.kept[n]; part.docs[index] == nil {
-				others = v.appendOwnLabelled(others, in, part.run, *part.entry.lists, choices)
+				others = v.appendOwnLabelled(others, in, part.run, part.lists, choices)
 			} else {
-				within[i] = append(within[i], v.keptLabelled(part, in, choices))
+				within[i] = append(within[i], v.labelledOf(part, in, choices))
 			}
 		}
 		for _, label := range choices {

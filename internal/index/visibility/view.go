@@ -73,11 +73,12 @@ func (v *View) makeMasks() {
 			v.runMasks[i] = lives.Public()
 			continue
 		}
-		groups, rest := v.splitKept(i, lists)
+		groups, rest := v.findKept(i, lists)
 		v.runMasks[i], v.ownLists[i] = v.request.runMaskArena.New(), rest
 		*v.runMasks[i] = lives.MaskAt(run, epoch, rest, v.request.scratch, v.request.scratch.Spend)
 		for _, group := range groups {
-			v.addKept(i, group)
+			v.runMasks[i].AddOwn(group.own)
+			v.kept = append(v.kept, keptPart{i, group, make([]*keptDocs, len(v.parts.Contents))})
 		}
 	}
 	v.withhold()
@@ -123,12 +124,12 @@ func (v *View) contentMaskOf(index int, excluded []excludedRun) *segment.Mask {
 	for i := range v.kept {
 		part := &v.kept[i]
 		if in.segment.Len() < manyDocs {
-			v.addOwnDocs(ownMask, in, part.run, *part.entry.lists)
+			v.addOwnDocs(ownMask, in, part.run, part.lists)
 			continue
 		}
-		part.docs[index] = v.keptDocs(part, in)
-		if part.docs[index].Len() > 0 {
-			ownMask().AddMask(part.docs[index])
+		part.docs[index] = v.docsOf(part, in)
+		if docs := &part.docs[index].mask; docs.Len() > 0 {
+			ownMask().AddMask(docs)
 		}
 	}
 	return mask
@@ -239,7 +240,8 @@ func (v *View) IsMostlyPublic(index int) bool {
 }
 
 // AppendOwnDocs appends the docs in a range of one of the Contents that have a visible private location. They may repeat.
-func (v *View) AppendOwnDocs(extents []segment.Extent, index int, within segment.DocRange) []segment.Extent {
+// It leaves out those in the masks that it returns, which may have such docs outside the range too.
+func (v *View) AppendOwnDocs(extents []segment.Extent, index int, within segment.DocRange) (_ []segment.Extent, kept []*segment.Mask) {
 	const costOfDoc = 2
 	in := &v.parts.Masks.contents[index]
 	appendOfLists := func(run int, lists locations.List) {
@@ -257,15 +259,11 @@ func (v *View) AppendOwnDocs(extents []segment.Extent, index int, within segment
 		appendOfLists(run, lists)
 	}
 	for _, part := range v.kept {
-		docs, before := part.docs[index], len(extents)
-		if docs == nil {
-			appendOfLists(part.run, *part.entry.lists)
-			continue
+		if docs := part.docs[index]; docs == nil {
+			appendOfLists(part.run, part.lists)
+		} else if docs.mask.NextDoc(within.First) < within.End {
+			kept = append(kept, &docs.mask)
 		}
-		for doc := docs.NextDoc(within.First); doc < within.End; doc = docs.NextDoc(doc + 1) {
-			extents = append(extents, in.segment.Extent(doc))
-		}
-		v.request.meter.Spend((len(extents) - before) * meter.CostOfTest)
 	}
-	return extents
+	return extents, kept
 }
