@@ -25,7 +25,7 @@ import (
 func shardCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "shard", Short: "Measure one full-size replica, as one shard of 2,000"}
 	cmd.AddCommand(shardLoadCommand(), shardRunCommand(), shardEngineCommand(), shardDeepCommand(), shardEachCommand(), shardFeaturesCommand(),
-		shardTwinsCommand(), shardRecordCommand(), shardProjectCommand(), shardCheckpointsCommand())
+		shardTwinsCommand(), shardRecordCommand(), shardReplayCommand(), shardProjectCommand(), shardCheckpointsCommand())
 	return cmd
 }
 
@@ -153,10 +153,10 @@ func shardRunCommand() *cobra.Command {
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx := cmd.Context()
-		if !(run.Rate*run.Duration.Seconds() >= 2 && run.Rate > 0 && run.WarmUp >= 0 && run.WarmUpRate >= 0) {
-			return errors.New("--rate and --duration must allow some queries, and the warm-up's flags can't be negative")
+		_, err := run.Count()
+		if err != nil {
+			return err
 		}
-		var err error
 		if run.Mix, err = mixNamed(*mix); err != nil {
 			return err
 		}

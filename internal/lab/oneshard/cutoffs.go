@@ -54,6 +54,17 @@ func (rule CutOffRule) ForAnswers(earlier []Answer) map[string][]byte {
 	return cutOffs
 }
 
+// ForReferences returns the cut-offs for the first queries of a list, which an Engine has answered.
+func (rule CutOffRule) ForReferences(list []Query, references []Reference) map[string][]byte {
+	cutOffs := map[string][]byte{}
+	for i, q := range list[:min(len(list), len(references))] {
+		if references[i].IsFor(q) {
+			cutOffs[q.key()] = rule(q, references[i].CutOff)
+		}
+	}
+	return cutOffs
+}
+
 // cutOff takes the hits of a process with so many shards. It supposes that each process of the sample has as many hits at the first one's rank, and none better. Ids are
 // hashes, so the hits that the sample wants lie in a known share of the ids. A real sample would often find better ranks.
 func cutOff(hits []*wire.Hit, shards int) []byte {

@@ -3,6 +3,7 @@ package oneshard
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -44,9 +45,21 @@ type Result struct {
 	before, after map[string]float64
 }
 
-// Queries draws as many queries as the run has time for.
+// Count returns how many queries the run has time for.
+func (r Run) Count() (int, error) {
+	if !(r.Rate*r.Duration.Seconds() >= 2 && r.Rate > 0 && r.WarmUp >= 0 && r.WarmUpRate >= 0) {
+		return 0, errors.New("--rate and --duration must allow some queries, and the warm-up's flags can't be negative")
+	}
+	return r.warmUpQueries() + int(r.Rate*r.Duration.Seconds()), nil
+}
+
+// Queries draws that many.
 func (r Run) Queries() ([]Query, error) {
-	return Draw(r.Seed, r.Mix, r.Texts, r.warmUpQueries()+int(r.Rate*r.Duration.Seconds()))
+	count, err := r.Count()
+	if err != nil {
+		return nil, err
+	}
+	return Draw(r.Seed, r.Mix, r.Texts, count)
 }
 
 func (r Run) warmUpQueries() int { return int(r.WarmUpRate * r.WarmUp.Seconds()) }
