@@ -95,7 +95,9 @@ func (s *Shard) advance(step Step) {
 		s.state.pending[push.Seq] = push
 		s.state.progress.LastPush = max(s.state.progress.LastPush, push.Seq)
 	}
-	s.Retention.auditIf(hadGap && !s.state.progress.hasGap())
+	if hadGap && !s.state.progress.hasGap() {
+		s.Retention.suspects.addAll()
+	}
 	for _, seq := range step.Published {
 		delete(s.state.pending, seq)
 	}
@@ -226,7 +228,7 @@ func (c *change) publish(seq uint64) error {
 	}
 	to := c.filingOfPush(p)
 	c.pushedTo = append(c.pushedTo, p.repo)
-	c.shard.Retention.auditIf(p.word.IsPublic() && !to.Word.IsPublic()) // Its content was staged in public partitions.
+	p.leavesWaste = p.word.IsPublic() && !to.Word.IsPublic()
 	runs := p.runs
 	if r := c.readyPreparationOf(p); r != nil {
 		runs = runs[r.pushRuns:]
@@ -290,9 +292,10 @@ func (c *change) mergeNewest(stack []run) ([]run, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.shard.Retention.auditIf(expired(stack[from:], c.state.progress.Horizon) > 0)
 	c.made = append(c.made, merged)
-	return replaced(stack, stack[from:], merged), nil
+	ended, err := suspectsOfMerge(c.ctx, stack[from:], merged)
+	c.shard.Retention.suspects.join(ended)
+	return replaced(stack, stack[from:], merged), err
 }
 
 func (c *change) commit() {

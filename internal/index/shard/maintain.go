@@ -46,7 +46,7 @@ func (m *merger) nextJob() job {
 		return m.demote
 	}
 	quiet := m.policy.clock.now().Sub(m.policy.changed)
-	m.policy.unsettled.Store(m.retention.auditDue || m.policy.wouldMerge())
+	m.policy.unsettled.Store(m.isAuditing || !m.retention.suspects.isEmpty() || m.policy.wouldMerge())
 	if !m.policy.unsettled.Load() {
 		return nil
 	}
@@ -100,14 +100,6 @@ func (m *merger) nextIndexing(quiet time.Duration) job {
 		return m.reindex(old)
 	}
 	return nil
-}
-
-func (m *merger) nextAudit(time.Duration) job {
-	if !m.retention.auditDue || !m.policy.mayAudit(m.state.current.stats.ContentBytes) {
-		return nil
-	}
-	m.retention.auditDue, m.policy.audited = false, m.policy.clock.now()
-	return m.audit
 }
 
 func (m *merger) nextContentMerge(quiet time.Duration) job {

@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -28,6 +27,9 @@ type merger struct {
 	// Under state.write. demotionsDue says that many docs may rank worse than their segments know. refiled counts towards that.
 	demotionsDue bool
 	refiled      int
+	// Under state.write. auditLookups counts the docs that audits have looked up.
+	isAuditing   bool
+	auditLookups uint64
 	// keepsOnly is set while Cut has the shard. Merges then drop all other blobs.
 	keepsOnly func(blob.ID) bool
 
@@ -78,6 +80,10 @@ func (m *merger) runMerge(inputs []run, quiet bool) job {
 			return err
 		}
 		defer merged.letGo()
+		ended, err := suspectsOfMerge(ctx, inputs, merged)
+		if err != nil {
+			return err
+		}
 		masks, err := m.state.masksFor(ctx, func(v *version) ([]content, []run) { return v.contents, replaced(v.runs, inputs, merged) })
 		if err != nil {
 			return err
@@ -86,7 +92,7 @@ func (m *merger) runMerge(inputs []run, quiet bool) job {
 		m.state.write.Lock()
 		defer m.state.write.Unlock()
 		m.state.install(m.state.current.contents, replaced(m.state.current.runs, inputs, merged), nil, masks)
-		m.retention.auditIf(expired(inputs, snap.Horizon) > 0)
+		m.retention.suspects.join(ended)
 		return nil
 	})
 }
@@ -107,54 +113,6 @@ func partsOf(runs []run) []*part {
 		parts[i] = r.part
 	}
 	return parts
-}
-
-// audit counts each segment's dead bytes, for the policy.
-func (m *merger) audit(ctx context.Context) error {
-	snap, err := m.state.snapshot()
-	if err != nil {
-		return err
-	}
-	defer snap.Release()
-
-	var spans locations.Spans
-	for i, c := range snap.contents {
-		var unplaced []segment.Info
-		withdrawn := false
-		for doc := range c.Len() {
-			if err := sched.Pause(ctx); err != nil {
-				return err
-			}
-			info := c.Info(doc)
-			spans = snap.stack.Find(info.ID, spans)
-			if spans.Tiers() == 0 {
-				unplaced = append(unplaced, info)
-			} else if spans.DefaultTiers()&^locations.Private == 0 {
-				withdrawn = withdrawn || snap.searchable[i].IsFiledAsPublic(doc)
-			}
-		}
-		m.countDead(c, unplaced, withdrawn)
-	}
-	return nil
-}
-
-// countDead also calls for a sweep if some doc has left the public default branches, whose searches must step over it until then.
-func (m *merger) countDead(c content, unplaced []segment.Info, withdrawn bool) {
-	m.state.write.Lock()
-	defer m.state.write.Unlock()
-	var raw float64 // An empty doc counts as a byte.
-	if withdrawn {
-		raw++
-	}
-	for _, info := range unplaced {
-		if !m.retention.needs(info.ID) {
-			raw += float64(info.RawSize) + 1
-		}
-	}
-	m.policy.noteDead(c.part, int64(math.Ceil(float64(c.Size())*raw/float64(c.RawBytes()+int64(c.Len())))))
-	// A merge that has ended meanwhile may have copied what is dead, and didn't see this count.
-	isMerged := !slices.ContainsFunc(m.state.current.contents, func(now content) bool { return now.part == c.part })
-	m.retention.auditIf(isMerged && raw > 0)
 }
 
 // keptDoc is a doc of a merge's output.
@@ -232,13 +190,15 @@ func (m *merger) mergeContents(inputs []content, output mergeOutput) job {
 				merged[0] = merged[0].promote(r.Run)
 			}
 		}
-		hadDemotions := func(c content) bool { return c.demoted != nil && slices.Contains(parts, c.part) }
-		m.demotionsDue = m.demotionsDue || slices.ContainsFunc(m.state.current.contents, hadDemotions)
+		for _, c := range m.state.current.contents {
+			if slices.Contains(parts, c.part) {
+				m.demotionsDue = m.demotionsDue || c.demoted != nil
+				m.suspectCopied(c)
+			}
+		}
 		contents := slices.DeleteFunc(slices.Concat(merged, m.state.current.contents), func(c content) bool { return slices.Contains(parts, c.part) })
 		slices.SortStableFunc(contents, func(a, b content) int { return int(b.Len()) - int(a.Len()) })
 		m.state.install(contents, m.state.current.runs, nil, masks)
-		// An audit that ran meanwhile counted for the inputs.
-		m.retention.auditIf(slices.ContainsFunc(parts, func(p *part) bool { return p.dead > 0 }))
 		return nil
 	})
 }

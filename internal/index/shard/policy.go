@@ -61,9 +61,6 @@ const (
 	idleSweepRate   = 64 << 10
 	maxRunSweep     = 7 * 24 * time.Hour
 	maxSegmentSweep = 21 * 24 * time.Hour
-	// An audit looks up every blob, and under steady pushes each merge of runs calls for another. So a shard waits
-	// auditPause between audits for each whole auditedBytes that it has. A sweep of that much waits for days anyway.
-	auditPause, auditedBytes = 30 * time.Second, 1 << 30
 
 	// minWait is longer than the gaps in a bulk load.
 	minWait = 2 * time.Second
@@ -96,20 +93,12 @@ type policy struct {
 	changed    time.Time // when content or locations last came
 	copied     time.Time // when a merge of segments last began
 	lastSearch time.Time // as of the last look at searched
-	audited    time.Time // when the last audit began
 	hugePushes int       // counts those that are staged
 
 	searched  atomic.Bool
 	crowded   atomic.Bool
 	loadPiece atomic.Int64 // as of the last change; zero in a shard that is searched
 	unsettled atomic.Bool  // Stats.Merging, as of the last change or call of Maintain
-}
-
-// mayAudit reports whether a shard with so much content has paused for long enough. On a full disk, pushes may be waiting for what an audit finds.
-// The caller holds write.
-func (pol *policy) mayAudit(contentBytes uint64) bool {
-	pause := time.Duration(contentBytes/auditedBytes) * auditPause
-	return pol.crowded.Load() || pause == 0 || pol.clock.now().Sub(pol.audited) >= pause
 }
 
 // touch notes that content or locations have come. The caller holds write.

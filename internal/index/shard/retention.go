@@ -13,8 +13,8 @@ type Retention struct {
 	pins      map[blob.ID]int
 	holds     int // see HoldContent
 	blobHolds []*blobHold
-	// auditDue says that blobs may have lost their last location, pin or hold.
-	auditDue bool
+	// suspects may have lost their last location, pin or hold.
+	suspects suspects
 }
 
 // needs reports whether a blob is pinned or may have a location at some kept epoch. The caller holds write.
@@ -22,8 +22,20 @@ func (r *Retention) needs(id blob.ID) bool {
 	return r.isHeld(id) || r.state.progress.hasGap() || r.pins[id] > 0 || r.state.current.stack.Find(id, nil).Tiers() != 0
 }
 
-// pin keeps a blob until it is unpinned as often. The caller holds write.
-func (r *Retention) pin(id blob.ID) { r.pins[id]++ }
+// pin keeps a blob until it is unpinned as often. If an audit had found it needless, the next one takes that back. The caller holds write.
+func (r *Retention) pin(id blob.ID) {
+	r.pins[id]++
+	for _, c := range r.state.current.contents {
+		if c.findings.needless.IsEmpty() {
+			continue
+		}
+		for doc := range c.Copies(id) {
+			if c.findings.needless.Contains(doc) {
+				r.suspects.add(id)
+			}
+		}
+	}
+}
 
 // unpin takes one pin off each of some blobs. The caller holds write.
 func (r *Retention) unpin(ids map[blob.ID]struct{}) {
@@ -38,9 +50,6 @@ func (r *Retention) unpin(ids map[blob.ID]struct{}) {
 	}
 }
 
-// auditIf calls for an audit if a blob may have become needless. The caller holds write.
-func (r *Retention) auditIf(mayBeNeedless bool) { r.auditDue = r.auditDue || mayBeNeedless }
-
 // HoldContent keeps content that has no location, until release is called. Some of that may be
 // the last copy of a damaged repository's file. A hold isn't saved, so take one before the first call of Maintain.
 func (r *Retention) HoldContent() (release func()) {
@@ -51,7 +60,7 @@ func (r *Retention) HoldContent() (release func()) {
 		r.state.write.Lock()
 		defer r.state.write.Unlock()
 		r.holds--
-		r.auditDue = true
+		r.suspects.addAll()
 	}
 }
 
@@ -68,7 +77,9 @@ func (r *Retention) HoldBlobs(ids map[blob.ID]bool) (release func()) {
 		r.state.write.Lock()
 		defer r.state.write.Unlock()
 		r.blobHolds = slices.DeleteFunc(r.blobHolds, func(other *blobHold) bool { return other == hold })
-		r.auditDue = true
+		for id := range ids {
+			r.suspects.add(id)
+		}
 	}
 }
 

@@ -68,6 +68,8 @@ type stagedPush struct {
 	slicesToCome atomic.Int32
 	// pins are the blobs that it adds, which no merge may drop. Under state.write.
 	pins map[blob.ID]struct{}
+	// leavesWaste says that it was discarded, or staged in public partitions and published as private. It is under state.write.
+	leavesWaste bool
 	// awaited holds each blob that has been in unclassified. Under state.write.
 	awaited map[blob.ID]bool
 
@@ -374,7 +376,11 @@ func (s *Stager) addSegment(ctx context.Context, docs []segment.Doc, ofHugePush,
 	s.state.install(append(slices.Clip(s.state.current.contents), c), s.state.current.runs, nil)
 	s.policy.touch()
 	s.state.pushed.Add(int64(size))
-	s.retention.auditIf(s.retention.pins[docs[0].ID] == 0) // The push ended meanwhile.
+	for _, doc := range docs {
+		if s.retention.pins[doc.ID] == 0 { // The push ended meanwhile.
+			s.retention.suspects.add(doc.ID)
+		}
+	}
 	return nil
 }
 
@@ -429,7 +435,9 @@ func (s *Stager) Discard(seq uint64) {
 }
 
 func (s *Stager) discard(seq uint64) {
-	s.retention.auditIf(s.staged[seq] != nil)
+	if p := s.staged[seq]; p != nil {
+		p.leavesWaste = true
+	}
 	s.unstage(seq)
 }
 
@@ -446,6 +454,9 @@ func (s *Stager) unstage(seq uint64) {
 		s.policy.hugePushes--
 	}
 	s.retention.unpin(p.pins)
+	if p.leavesWaste {
+		s.retention.suspects.addSet(p.pins)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	letGo(p.runs)

@@ -46,9 +46,10 @@ type part struct {
 
 	// Under state.write.
 	claimed bool  // by a merge
-	dead    int64 // bytes of a segment's docs that the last audit found unneeded, or of the runs' expired events
+	dead    int64 // bytes of a segment's docs that audits found unneeded, or of the runs' expired events
 	// deadSince is when it was first found to have any. The manifest keeps it, so restarts don't put off a sweep.
 	deadSince time.Time
+	findings  findings
 }
 
 // letGo ends the hold and the reference that a new part comes with.
