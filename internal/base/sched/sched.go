@@ -46,6 +46,7 @@ const (
 	Staging
 	Bulk
 	Merging
+	Uploading
 	Scrubbing
 	laneCount
 )
@@ -54,16 +55,16 @@ func (l Lane) isUpkeep() bool { return l >= Staging }
 
 // laneWeights divides the time among the lanes that want it, however many jobs each has.
 // The slowest searches are those past their allowance, so they get three quarters beside a large push and its merges.
-var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk: 12, lowPriority: 12, Merging: 6, Scrubbing: 1}
+var laneWeights = [laneCount]time.Duration{pastAllowance: 64, Staging: 32, Bulk: 12, lowPriority: 12, Merging: 6, Uploading: 6, Scrubbing: 1}
 
 // urgentWeights are those of lanes whose upkeep is fully urgent. Such a lane also gives away no more time than it works.
 // On a full core, long searches then have a third of two fifths, which is no less than they had.
-var urgentWeights = [laneCount]time.Duration{Staging: 64, Bulk: 24, Merging: 48, Scrubbing: 1}
+var urgentWeights = [laneCount]time.Duration{Staging: 64, Bulk: 24, Merging: 48, Uploading: 6, Scrubbing: 1}
 
 // giveRatios is how much time a lane may lose by stepping aside, for the time that it works. A program that shares
 // the cores keeps one for milliseconds each time, and would otherwise leave a turn a twentieth of it.
 // A light caller's search has a deadline, by which it must fill its page or be judged, so it keeps half.
-var giveRatios = [laneCount]time.Duration{pastAllowance: 1, Staging: 1, Bulk: 2, lowPriority: 32, Merging: 4, Scrubbing: 8}
+var giveRatios = [laneCount]time.Duration{pastAllowance: 1, Staging: 1, Bulk: 2, lowPriority: 32, Merging: 4, Uploading: 4, Scrubbing: 8}
 
 // Process is this process's scheduler. There is one, as there is one set of cores.
 var Process = New(runtime.GOMAXPROCS(0))

@@ -1,25 +1,17 @@
-// Package trickle lets background work go through many bytes in small steps, with rests between
-// them. Hashing or sending 16 MiB at once takes a core for tens of milliseconds, and every
-// search in the process would wait for that.
+// Package trickle lets an upload go through many bytes in small steps, each of which waits for a core that searches leave free.
+// Hashing or sending 16 MiB at once takes a core for tens of milliseconds, and every search in the process would wait for that.
 package trickle
 
 import (
 	"context"
 	"io"
 	"slices"
-	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/spur-search/spur/internal/base/sched"
 )
 
-const (
-	// step takes under a millisecond to read, hash or send.
-	step = 128 << 10
-	// bytesPerSecond is shared by all of a process's passes over bytes. It takes a few hundredths of a core.
-	bytesPerSecond = 24 << 20
-)
-
-var process = rate.NewLimiter(bytesPerSecond, step)
+// step takes under a millisecond to read, hash or send.
+const step = 128 << 10
 
 type key struct{}
 
@@ -29,34 +21,24 @@ func With(ctx context.Context) context.Context { return context.WithValue(ctx, k
 // IsOn reports whether With has marked the context.
 func IsOn(ctx context.Context) bool { return ctx.Value(key{}) != nil }
 
-// Time returns the least time that one pass over so many bytes takes under ctx.
-func Time(ctx context.Context, bytes int64) time.Duration {
-	if !IsOn(ctx) {
-		return 0
-	}
-	return time.Duration(bytes) * time.Second / bytesPerSecond
-}
-
-func rest(ctx context.Context, bytes int) error {
-	if !IsOn(ctx) {
-		return nil
-	}
-	return process.WaitN(ctx, bytes)
-}
-
-// Each calls do with each step of data, in order. It rests only if ctx is marked.
+// Each calls do with each step of data, in order. It gives way only if ctx is marked.
 func Each(ctx context.Context, data []byte, do func(offset int, piece []byte) error) error {
-	offset := 0
-	for piece := range slices.Chunk(data, step) {
-		if err := rest(ctx, len(piece)); err != nil {
-			return err
-		}
-		if err := do(offset, piece); err != nil {
-			return err
-		}
-		offset += len(piece)
+	if !IsOn(ctx) {
+		return do(0, data)
 	}
-	return nil
+	return sched.Process.Sliced(ctx, sched.Uploading, func(ctx context.Context) error {
+		offset := 0
+		for piece := range slices.Chunk(data, step) {
+			if err := sched.Pause(ctx); err != nil {
+				return err
+			}
+			if err := do(offset, piece); err != nil {
+				return err
+			}
+			offset += len(piece)
+		}
+		return nil
+	})
 }
 
 // Reader returns a reader that takes steps, if ctx is marked.
@@ -77,7 +59,8 @@ type reader struct {
 func (r *reader) Read(p []byte) (int, error) {
 	if r.sinceRest == step {
 		r.sinceRest = 0
-		if err := rest(r.ctx, step); err != nil {
+		// The caller sends a step after Read has returned, so all that a turn can do is to let searches go first.
+		if err := sched.Process.Whole(r.ctx, sched.Uploading, func() error { return nil }); err != nil {
 			return 0, err
 		}
 	}

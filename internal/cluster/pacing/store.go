@@ -45,7 +45,7 @@ func NewTimed(store objstore.Store, ask Ask) *Timed { return &Timed{Store: store
 func (t *Timed) Put(ctx context.Context, cluster, kind string, begun uint64, data []byte) (string, error) {
 	began := time.Now()
 	name, err := t.Store.Put(ctx, cluster, kind, begun, data)
-	t.note(time.Since(began)-objstore.PutTime(ctx, int64(len(data))), err)
+	t.note(time.Since(began)-objstore.TransferTime(int64(len(data))), err)
 	return name, err
 }
 

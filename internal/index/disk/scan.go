@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -141,8 +142,13 @@ func (r *Reader) Stream(send func(piece []byte) error) error {
 	return nil
 }
 
+// readerBuffers spare an upload or a scrub a shard's size in garbage.
+var readerBuffers = sync.Pool{New: func() any { return new([maxScan + 2*PageSize + Slack]byte) }}
+
 func (r *Reader) readBody(dst []byte, at int64) error {
-	scanner := r.file.Scan()
+	buffer := readerBuffers.Get().(*[maxScan + 2*PageSize + Slack]byte)
+	defer readerBuffers.Put(buffer)
+	scanner := &Scanner{file: &r.file, buffer: buffer[:0]}
 	for piece := range slices.Chunk(dst, maxScan) {
 		checked, err := scanner.Bytes(at, int64(len(piece)))
 		if err != nil {

@@ -14,12 +14,13 @@ const (
 	slowRead = 40 * time.Microsecond
 	// maxReading reads fill a disk's queue. Each holds a thread, so the rest wait as goroutines.
 	maxReading = 64
-	// After a search has waited for the disk, scans of large files are throttled for busyFor. They
-	// then read scanRate bytes a second for each of Go's threads. With one core, that is a fifth of a
-	// replica's share of an SSD, and a fifth of its core.
-	busyFor   = time.Second
-	scanRate  = 6 << 20
-	largeFile = 64 << 20
+	// After a search has waited for the disk, scans of large files are throttled for busyFor. While a search's wait is within calmWait, they
+	// read fastScan bytes a second for each of Go's threads, which takes a full shard under three minutes. The rate falls with the square
+	// of a longer wait, down to slowScan. With one core, that is a fifth of a replica's share of the slowest SSD that can serve it.
+	busyFor            = time.Second
+	fastScan, slowScan = 80 << 20, 6 << 20
+	calmWait           = 6 * time.Millisecond
+	largeFile          = 64 << 20
 	// Exports then keep to backgroundRate waits for the disk a second for each thread, which is about an eighth of that share.
 	backgroundRate = 100
 	// A search makes about usualReads in a process with a few full shards, one after another. Their time is averaged over as many.
@@ -29,8 +30,11 @@ const (
 // turns is shared by all files of the process.
 var turns = diskTurns{
 	reading:  make(chan struct{}, maxReading),
-	scanning: rate.NewLimiter(scanRate, 2*maxScan), background: rate.NewLimiter(backgroundRate*perRead, maxReading*perRead),
+	scanning: newScanLimiter(), background: rate.NewLimiter(backgroundRate*perRead, maxReading*perRead),
 }
+
+// newScanLimiter counts a byte at fastScan as one token, and a byte at a lower rate as more.
+func newScanLimiter() *rate.Limiter { return rate.NewLimiter(fastScan, 2*maxScan*fastScan/slowScan+1) }
 
 // perRead is the tokens that a background read is worth, to be divided by the number of threads.
 const perRead = 1024
@@ -92,6 +96,8 @@ func (t *diskTurns) scanDelay(now time.Time, fileSize, bytes int64) time.Duratio
 	if fileSize < largeFile || !t.busy(now) {
 		return 0
 	}
-	share := int(min(bytes, 2*maxScan)) / runtime.GOMAXPROCS(0)
+	queueing := float64(t.usualWait(now)) / float64(calmWait)
+	tokensPerByte := min(max(1, queueing*queueing), float64(fastScan)/slowScan)
+	share := int(float64(min(bytes, 2*maxScan))*tokensPerByte) / runtime.GOMAXPROCS(0)
 	return t.scanning.ReserveN(now, share).DelayFrom(now)
 }

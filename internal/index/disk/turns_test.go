@@ -12,21 +12,22 @@ import (
 )
 
 func TestOnlyScansOfLargeFilesMakeWayAndOnlyWhileSearchesWait(t *testing.T) {
-	turns := diskTurns{scanning: rate.NewLimiter(scanRate, 2*maxScan)}
 	now := time.Unix(1000, 0) // No real clock is read.
-	delayAfter := func(fileSize, bytes int64) (delay time.Duration) {
-		for range bytes / maxScan {
-			delay = turns.scanDelay(now, fileSize, maxScan)
+	// secondsFor returns the time of a scan that would take ten seconds at a rate.
+	secondsFor := func(rate, fileSize int64, sinceSearch, wait time.Duration) (seconds float64) {
+		turns := diskTurns{scanning: newScanLimiter()}
+		turns.lastSlow.Store(now.Add(-sinceSearch).UnixNano())
+		turns.wait.Store(int64(wait))
+		for range 10 * rate * int64(runtime.GOMAXPROCS(0)) / maxScan {
+			seconds = turns.scanDelay(now, fileSize, maxScan).Seconds()
 		}
-		return delay
+		return seconds
 	}
-	tenSeconds := 10 * scanRate * int64(runtime.GOMAXPROCS(0))
-	require.Zero(t, delayAfter(largeFile, tenSeconds))
-	turns.lastSlow.Store(now.UnixNano())
-	require.Zero(t, delayAfter(largeFile-1, tenSeconds))
-	require.InDelta(t, 10, delayAfter(largeFile, tenSeconds).Seconds(), 0.2)
-	now = now.Add(2 * busyFor)
-	require.Zero(t, delayAfter(largeFile, tenSeconds))
+	require.Zero(t, secondsFor(fastScan, largeFile, 2*busyFor, time.Second))
+	require.Zero(t, secondsFor(fastScan, largeFile-1, 0, time.Second))
+	require.InDelta(t, 10, secondsFor(fastScan, largeFile, 0, calmWait), 0.2)
+	require.InDelta(t, 10, secondsFor(fastScan/4, largeFile, 0, 2*calmWait), 0.2)
+	require.InDelta(t, 10, secondsFor(slowScan, largeFile, 0, time.Second), 0.2)
 }
 
 func TestBackgroundReadsMakeWayOnlyWhileSearchesWait(t *testing.T) {

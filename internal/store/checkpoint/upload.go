@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -55,6 +56,8 @@ type upload struct {
 	put    func(part []byte) (name string, err error)
 	puts   *errgroup.Group
 	parent map[string]*wire.CheckpointFile
+	// spare has the memory of parts that were sent. Otherwise a full shard would make its own size in garbage.
+	spare chan []byte
 }
 
 // Upload stores files, which are named relative to dir and must not change
@@ -101,11 +104,8 @@ func uploadAll(ctx context.Context, store objstore.Store, cluster string, begun,
 ) (*wire.Checkpoint, error) {
 	puts, ctx := errgroup.WithContext(ctx)
 	puts.SetLimit(parallelParts - 1) // One more part is being read.
-	if trickle.IsOn(ctx) {
-		puts.SetLimit(1) // More would only share its pace.
-	}
 	call := &upload{
-		puts: puts, parent: map[string]*wire.CheckpointFile{},
+		puts: puts, parent: map[string]*wire.CheckpointFile{}, spare: make(chan []byte, parallelParts),
 		put: func(part []byte) (string, error) { return store.Put(ctx, cluster, Kind, begun, part) },
 	}
 	for _, file := range parent.GetFiles() {
@@ -178,7 +178,7 @@ func (u *upload) send(ctx context.Context, name string, source io.ReaderAt, size
 			return nil, err
 		}
 		offset := int64(i) * partSize
-		part := make([]byte, min(partSize, size-offset))
+		part := u.memoryFor(int(min(partSize, size-offset)))
 		if err := trickle.Each(ctx, part, func(at int, piece []byte) error {
 			_, err := source.ReadAt(piece, offset+int64(at))
 			hash.Write(piece)
@@ -188,11 +188,22 @@ func (u *upload) send(ctx context.Context, name string, source io.ReaderAt, size
 		}
 		u.puts.Go(func() (err error) {
 			file.Parts[i], err = u.put(part)
+			u.spare <- part
 			return err
 		})
 	}
 	file.Checksum = hash.Sum(nil)
 	return file, nil
+}
+
+// memoryFor makes new memory only when none is spare, or in place of some that is too small. So spare always has room for all.
+func (u *upload) memoryFor(size int) []byte {
+	select {
+	case part := <-u.spare:
+		return slices.Grow(part[:0], size)[:size]
+	default:
+		return make([]byte, size)
+	}
 }
 
 func checksum(file io.ReaderAt, size int64) ([]byte, error) {

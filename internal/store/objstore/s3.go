@@ -222,7 +222,7 @@ func (s *s3Store) get(a *attempt, name string, offset, length int64) ([]byte, er
 	}
 	defer body.Close()
 	if info.Size < 0 {
-		a.extend(transferTime(MaxObject))
+		a.extend(TransferTime(MaxObject))
 		return readUnsized(name, body, header, info.UserMetadata[checksumKey], offset, length)
 	}
 	size, err := objectSize(header, offset, info.Size)
@@ -235,7 +235,7 @@ func (s *s3Store) get(a *attempt, name string, offset, length int64) ([]byte, er
 	if info.Size != length || length > MaxObject {
 		return nil, fmt.Errorf("asked for %d bytes and was offered %d", length, info.Size)
 	}
-	a.extend(transferTime(length))
+	a.extend(TransferTime(length))
 	data := make([]byte, length)
 	if _, err := io.ReadFull(body, data); err != nil {
 		return nil, fmt.Errorf("the body was cut short: %w", err)

@@ -56,16 +56,11 @@ const (
 
 func patience(usual time.Duration) time.Duration { return giveUpAfter + giveUpFactor*usual }
 
-func transferTime(size int64) time.Duration { return time.Duration(size) * time.Second / slowRate }
-
-// PutTime returns how much of a Put's time its size can explain, in a store that is well.
-func PutTime(ctx context.Context, size int64) time.Duration {
-	const passes = 2 // One hashes, and one sends.
-	return transferTime(size) + passes*trickle.Time(ctx, size)
-}
+// TransferTime returns how much of a request's time its size can explain, in a store that is well.
+func TransferTime(size int64) time.Duration { return time.Duration(size) * time.Second / slowRate }
 
 func putHedgeDelay(ctx context.Context, size int64) time.Duration {
-	delay := usualHedgeDelay + PutTime(ctx, size)
+	delay := usualHedgeDelay + TransferTime(size)
 	if trickle.IsOn(ctx) {
 		return upkeepPatience * delay
 	}
