@@ -5126,7 +5126,9 @@ type PaceRequest struct {
 	// This is a new job, which would rather come back than queue.
 	Begins bool `protobuf:"varint,3,opt,name=begins,proto3" json:"begins,omitempty"`
 	// How long ago that job was first refused.
-	WaitedMs      uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	WaitedMs uint64 `protobuf:"varint,4,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// What a restore wants to read, in place of bytes.
+	ReadBytes     uint64 `protobuf:"varint,5,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5189,10 +5191,17 @@ func (x *PaceRequest) GetWaitedMs() uint64 {
 	return 0
 }
 
+func (x *PaceRequest) GetReadBytes() uint64 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
 type PaceResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refused bool                   `protobuf:"varint,1,opt,name=refused,proto3" json:"refused,omitempty"`
-	// The bytes may be written after this long.
+	// The bytes may be written, or read, after this long.
 	WaitMs        uint64 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6040,12 +6049,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\r.spur.ReleaseR\x05value:\x028\x01\x1a?\n" +
 	"\x11ServedOnlyInEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b(\x10)\"u\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b(\x10)\"\x94\x01\n" +
 	"\vPaceRequest\x12\x1b\n" +
 	"\twrites_ms\x18\x01 \x03(\rR\bwritesMs\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06begins\x18\x03 \x01(\bR\x06begins\x12\x1b\n" +
-	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\"A\n" +
+	"\twaited_ms\x18\x04 \x01(\x04R\bwaitedMs\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x05 \x01(\x04R\treadBytes\"A\n" +
 	"\fPaceResponse\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"\xc6\x01\n" +

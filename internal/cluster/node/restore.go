@@ -13,6 +13,7 @@ import (
 
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/cluster/pacing"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/store/checkpoint"
@@ -172,7 +173,11 @@ func (r *restorer) download(list []*wire.Checkpoint, lane *semaphore.Weighted, p
 	}
 	defer lane.Release(1)
 	slog.Info("restoring a replica", "shard", r.number, "epoch", list[0].Epoch)
-	bad, err := checkpoint.ReplaceAfter(r.ctx, r.checkpointStore, list, r.spares(), r.dir, prepare)
+	store, err := r.storeToRestore(list[0])
+	if err != nil {
+		return err
+	}
+	bad, err := checkpoint.ReplaceAfter(r.ctx, store, list, r.spares(), r.dir, prepare)
 	r.isNew = err == nil
 	if len(bad) == 0 {
 		return err
@@ -185,6 +190,19 @@ func (r *restorer) download(list []*wire.Checkpoint, lane *semaphore.Weighted, p
 		return unreported // Nothing is known of the checkpoints while the store doesn't work.
 	}
 	return err
+}
+
+// storeToRestore waits for a checkpoint's turn to be downloaded. A tiny one needs none.
+func (r *restorer) storeToRestore(c *wire.Checkpoint) (objstore.Store, error) {
+	var parts, bytes uint64
+	for _, file := range c.Files {
+		parts += uint64(len(file.Parts))
+		bytes += file.Size
+	}
+	if bytes <= freeBytes {
+		return r.checkpointStore, nil
+	}
+	return pacing.BeginRestore(r.ctx, r.checkpointStore, r.feed.Catalog.Pace, bytes/max(1, parts))
 }
 
 func (r *restorer) awaitTable(epoch uint64) error {

@@ -1,5 +1,5 @@
 // Package pacing keeps upkeep from slowing the object store for pushes. The catalog's leader
-// grants checkpoints and deletes their turns at one rate for the whole cluster. It lowers that
+// grants checkpoints, restores and deletes their turns at one rate for the whole cluster. It lowers that
 // rate when writes are slow, and raises it while they are quick and upkeep is waiting.
 //
 // Nothing here affects what is stored. A new leader starts afresh.
@@ -17,6 +17,9 @@ const (
 	usualRate = 24 << 20
 	// leastRate keeps upkeep going in a store that is slow for other reasons.
 	leastRate = 2 << 20
+	// Restores may read readsPerWrite times that rate, since a store syncs each write on three hosts. They queue apart from
+	// writes, so a missing shard never waits for another's checkpoint.
+	readsPerWrite = 8
 	// The rate is reviewed once a period.
 	period = time.Second
 	// slowWrite is half of the second within which a push should be acknowledged.
@@ -35,18 +38,28 @@ const (
 
 // Governor is the leader's side. Its zero value is ready, and it is safe for concurrent use.
 type Governor struct {
-	mu   sync.Mutex
-	rate float64
-	slow time.Duration
-	// busyUntil is when all that was granted has had its time.
-	busyUntil time.Time
-	seniority seniority
+	mu               sync.Mutex
+	rate             float64
+	slow             time.Duration
+	writing, reading queue
+	seniority        seniority
 
 	// These describe the period that began at reviewed.
 	reviewed           time.Time
 	writes, slowWrites int
 	slowest            time.Duration
 	heldBack           bool
+}
+
+// queue gives each grant its time after the earlier ones.
+type queue struct{ busyUntil time.Time }
+
+func (q *queue) wait(now time.Time) time.Duration { return max(0, q.busyUntil.Sub(now)) }
+
+func (q *queue) grant(now time.Time, bytes uint64, rate float64) *wire.PaceResponse {
+	wait := q.wait(now)
+	q.busyUntil = now.Add(wait + time.Duration(float64(bytes)/rate*float64(time.Second)))
+	return &wire.PaceResponse{WaitMs: uint64(wait.Milliseconds())}
 }
 
 // Rate returns the bytes a second that upkeep may now take.
@@ -75,16 +88,31 @@ func (g *Governor) Pace(now time.Time, req *wire.PaceRequest) *wire.PaceResponse
 	if now.Sub(g.reviewed) >= period {
 		g.review(now)
 	}
-	if req.Bytes == 0 {
-		return &wire.PaceResponse{}
+	switch {
+	case req.ReadBytes > 0:
+		return g.paceRead(now, req)
+	case req.Bytes > 0:
+		return g.paceWrite(now, req)
 	}
-	wait := max(0, g.busyUntil.Sub(now))
-	g.heldBack = g.heldBack || wait > 0
-	if req.Begins && !g.seniority.admits(now, time.Duration(req.WaitedMs)*time.Millisecond, wait == 0) {
+	return &wire.PaceResponse{}
+}
+
+func (g *Governor) paceWrite(now time.Time, req *wire.PaceRequest) *wire.PaceResponse {
+	isFree := g.writing.wait(now) == 0
+	g.heldBack = g.heldBack || !isFree
+	if req.Begins && !g.seniority.admits(now, time.Duration(req.WaitedMs)*time.Millisecond, isFree) {
 		return &wire.PaceResponse{Refused: true}
 	}
-	g.busyUntil = now.Add(wait + time.Duration(float64(req.Bytes)/g.rate*float64(time.Second)))
-	return &wire.PaceResponse{WaitMs: uint64(wait.Milliseconds())}
+	return g.writing.grant(now, req.Bytes, g.rate)
+}
+
+func (g *Governor) paceRead(now time.Time, req *wire.PaceRequest) *wire.PaceResponse {
+	isFree := g.reading.wait(now) == 0
+	g.heldBack = g.heldBack || !isFree
+	if req.Begins && !isFree {
+		return &wire.PaceResponse{Refused: true}
+	}
+	return g.reading.grant(now, req.ReadBytes, readsPerWrite*g.rate)
 }
 
 func (g *Governor) review(now time.Time) {

@@ -3,13 +3,16 @@ package pacing
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/objstore"
@@ -35,16 +38,108 @@ func (s *queueStore) Put(_ context.Context, _, _ string, _ uint64, data []byte) 
 	return "name", nil
 }
 
+func (s *queueStore) Get(ctx context.Context, _ string, _, _ int64) ([]byte, error) {
+	_, err := s.Put(ctx, "", "", 0, wholePart)
+	return wholePart, err
+}
+
+var wholePart = make([]byte, 16<<20)
+
+// restoreAll has 100 shards download 64 parts each, four at a time, beside 50 small writes a second, on a virtual clock.
+func restoreAll(t *testing.T, store *queueStore, isPaced bool) (ends []time.Duration, lateShare float64) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		ask, began := askOf(new(Governor)), time.Now()
+		var pushes smallWrites
+		pushes.start(ctx, store, ask)
+		ends = make([]time.Duration, 100)
+		var restores sync.WaitGroup
+		for shard := range ends {
+			restores.Go(func() {
+				var source objstore.Store = store
+				if isPaced {
+					source, _ = BeginRestore(ctx, store, ask, uint64(len(wholePart)))
+				}
+				var parts errgroup.Group
+				parts.SetLimit(4)
+				for range 64 {
+					parts.Go(func() error {
+						_, err := source.Get(ctx, "part", 0, -1)
+						return err
+					})
+				}
+				assert.NoError(t, parts.Wait())
+				ends[shard] = time.Since(began).Round(time.Second)
+			})
+		}
+		restores.Wait()
+		cancel()
+		pushes.running.Wait()
+		lateShare = pushes.lateShare()
+	})
+	slices.Sort(ends)
+	return ends, lateShare
+}
+
+func TestManyRestoresLeaveTheStoreToPushes(t *testing.T) {
+	for _, capacity := range []float64{100 << 20, 400 << 20, 2000 << 20} {
+		free, lateIfFree := restoreAll(t, &queueStore{bytesPerSecond: capacity, delay: 70 * time.Millisecond}, false)
+		paced, late := restoreAll(t, &queueStore{bytesPerSecond: capacity, delay: 70 * time.Millisecond}, true)
+		t.Logf("a store of %.0f MiB/s: unpaced, the median ends at %v and the last at %v, with %.1f%% of writes over 1 s; paced, %v, %v and %.1f%%",
+			capacity/(1<<20), free[50], free[99], 100*lateIfFree, paced[50], paced[99], 100*late)
+		require.Greater(t, lateIfFree, 0.5)
+		require.Less(t, late, 0.1)
+		require.Less(t, paced[99], free[99]*3/2+4*time.Minute, "the rate has to rise first")
+	}
+}
+
+func TestARestoreWaitsForNoCheckpoint(t *testing.T) {
+	governor, now := new(Governor), time.Unix(1000, 0)
+	governor.Pace(now, &wire.PaceRequest{Bytes: 1 << 30})
+	require.False(t, governor.Pace(now, &wire.PaceRequest{ReadBytes: usualRate * readsPerWrite, Begins: true}).Refused)
+	require.True(t, governor.Pace(now, &wire.PaceRequest{ReadBytes: 1, Begins: true}).Refused)
+	require.EqualValues(t, 1000, governor.Pace(now, &wire.PaceRequest{ReadBytes: 1}).WaitMs)
+}
+
+func askOf(governor *Governor) Ask {
+	return func(ctx context.Context, req *wire.PaceRequest) (*wire.PaceResponse, error) {
+		return governor.Pace(time.Now(), req), ctx.Err()
+	}
+}
+
+// smallWrites stands for the gateways.
+type smallWrites struct {
+	running      sync.WaitGroup
+	writes, late atomic.Int64
+}
+
+// start makes 50 a second until ctx ends.
+func (w *smallWrites) start(ctx context.Context, store objstore.Store, ask Ask) {
+	timed := NewTimed(store, ask)
+	w.running.Go(func() { timed.Report(ctx) })
+	w.running.Go(func() {
+		for wait.Sleep(ctx, 20*time.Millisecond) {
+			w.running.Go(func() {
+				began := time.Now()
+				_, _ = timed.Put(ctx, "c", "bundle", 1, wholePart[:1000])
+				w.writes.Add(1)
+				if time.Since(began) > time.Second {
+					w.late.Add(1)
+				}
+			})
+		}
+	})
+}
+
+func (w *smallWrites) lateShare() float64 { return float64(w.late.Load()) / float64(w.writes.Load()) }
+
 // simulate has 200 shards upload as much as they may, beside 50 small writes a second, on a virtual clock.
 // It describes the second half of the time.
 func simulate(t *testing.T, store *queueStore, during time.Duration) (uploadRate, lateShare float64) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		governor := new(Governor)
-		ask := func(_ context.Context, req *wire.PaceRequest) (*wire.PaceResponse, error) {
-			return governor.Pace(time.Now(), req), ctx.Err()
-		}
-		var uploaded, writes, late atomic.Int64
+		ask := askOf(new(Governor))
+		var uploaded atomic.Int64
 		var all sync.WaitGroup
 		part := make([]byte, 2<<20)
 		for shard := range 200 {
@@ -58,27 +153,16 @@ func simulate(t *testing.T, store *queueStore, during time.Duration) (uploadRate
 				}
 			})
 		}
-		pushes := NewTimed(store, ask)
-		all.Go(func() { pushes.Report(ctx) })
-		all.Go(func() {
-			for wait.Sleep(ctx, 20*time.Millisecond) {
-				all.Go(func() {
-					began := time.Now()
-					_, _ = pushes.Put(ctx, "c", "bundle", 1, part[:1000])
-					writes.Add(1)
-					if time.Since(began) > time.Second {
-						late.Add(1)
-					}
-				})
-			}
-		})
+		var pushes smallWrites
+		pushes.start(ctx, store, ask)
 		time.Sleep(during / 2)
 		uploaded.Store(0)
-		writes.Store(0)
-		late.Store(0)
+		pushes.writes.Store(0)
+		pushes.late.Store(0)
 		time.Sleep(during / 2)
-		uploadRate, lateShare = float64(uploaded.Load())/(during/2).Seconds(), float64(late.Load())/float64(writes.Load())
+		uploadRate, lateShare = float64(uploaded.Load())/(during/2).Seconds(), pushes.lateShare()
 		cancel()
+		pushes.running.Wait()
 		all.Wait()
 	})
 	return uploadRate, lateShare
