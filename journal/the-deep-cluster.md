@@ -239,3 +239,10 @@ Three replicas were profiled for ten seconds of the peak. Searches took 86% of t
 
 I expected the import to be the risk, and spent the preparation on it. The rehearsal's shards had 200 MB, so it showed neither the cost of a call nor the script's race, which took a process that was slow to free its memory.
 The rates for the later steps were fixed beforehand, so all but one were far past what a replica could do. Its capacity lies between 150 and 300 calls a second, and wasn't found.
+
+## The third run
+
+**With callers of the full size's proportions, does a full replica on one core and 4 GB carry its share of the peak, and how much more? Do its first checkpoints end meanwhile, and is a lost disk refilled within five minutes?**
+One machine can't say. Its page cache hides the disk, and it has no room for a full replica, its copy and its checkpoint, or for twelve uploads that share a store.
+
+It keeps the second run's 12 shards and corpus, so that the two can be compared, with smaller gateways and clients. The aging follows the import at once, and merges get four minutes.
