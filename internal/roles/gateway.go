@@ -178,6 +178,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 		Address: p.Addr, Zone: f.zone, Catalog: catalogs, Pool: p.Pool, Store: p.Store, Adopt: adopt, List: listGateways, Stopping: ctx.Done(),
 	})
 	cfg.GatewayStays = feed.Stays
+	shards.WatchCuts(feed.WasCutOff)
 	feed.Register(p.Server)
 	server := gateway.New(cfg)
 	p.Readiness.Set(func(context.Context) error { return server.Ready() })

@@ -28,7 +28,7 @@ type ForwardRequest struct {
 	// The process, as the map has it.
 	Name    string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// A method of Shards, and its encoded request.
+	// A method of Shards, and its encoded request. With no method, the gateway only says whether it reaches the process.
 	Method        string `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
 	Request       []byte `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -109,7 +109,7 @@ func (s *scatterer[Resp]) start(c *call, view *wire.View) {
 		c.encoded, c.err = encoded, err
 		c.took = max(0, clock()-c.began) // It may have left early, with a call that didn't wait.
 		// An answer by a detour must not end the silence of this gateway's own way.
-		if _, isDetour := c.way.(*detour); err == nil && !isDetour {
+		if err == nil && !c.isDetour() {
 			c.peer.serve()
 			s.lastAnswer.Store(int64(clock()))
 		}

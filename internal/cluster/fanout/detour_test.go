@@ -52,6 +52,9 @@ func (l gatewayLink) Forward(ctx context.Context, req *wire.ForwardRequest, _ ..
 	if err := l.pass(ctx); err != nil {
 		return nil, err
 	}
+	if req.Method == "" {
+		l.to.inquiries.Add(1)
+	}
 	return l.to.server.Forward(ctx, req)
 }
 
@@ -75,6 +78,7 @@ func (c *wideCluster) returnZone(kind cut, within time.Duration) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for g := range c.gateways[:2] {
 		returning := &c.gateways[g]
+		returning.wasCutOff.Store(true)
 		for i := range c.processes {
 			if i%3 == 0 {
 				c.processes[i].isBehind.Store(true)
@@ -89,7 +93,7 @@ func (c *wideCluster) returnZone(kind cut, within time.Duration) {
 
 func TestNoShardIsMissingWhileAZonesLinksReturnOneByOne(t *testing.T) {
 	const healing = 6 * time.Second
-	for name, kind := range map[string]cut{"calls fail": {isKnown: true, fails: true}, "calls wait for a dial": {isKnown: true}, "links were idle": {}} {
+	for name, kind := range kindsOfCut {
 		t.Run(name, func(t *testing.T) {
 			bubble(t, func(t *testing.T) {
 				defer time.Sleep(2 * pingTimeout)

@@ -39,7 +39,7 @@ type Spread struct {
 	mapped, mapOverdue chan struct{}
 	batcher            batcher
 	line               longestLine
-	detours            detours
+	ways               ways
 	// peers has those of the map. It is replaced, never changed.
 	peers atomic.Pointer[map[peerKey]*Peer]
 	// lastAnswer is the reading of clock at which a process last answered a call.

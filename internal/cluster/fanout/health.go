@@ -20,7 +20,7 @@ const (
 	suspect
 	// silent has been pinged because a call was late, and has said nothing since.
 	silent
-	// cutOff is up, but this gateway has no link to it. That is its caller's state, and never a health's. See detours.
+	// cutOff is up, but this gateway has no link to it. That is its caller's state, and never a health's. See ways.
 	cutOff
 	// behind is one replica's state, and never a peer's own. See lag.
 	behind
@@ -52,7 +52,8 @@ type health struct {
 	// These are readings of clock: when it last said anything, and until when its last failure counts.
 	heard, suspectUntil time.Duration
 	pinging             bool
-	silence             time.Duration
+	// unheard is silence with the ticks in which this gateway heard nobody else. It is a reason to look for another way, and no evidence.
+	silence, unheard time.Duration
 	// served counts its answers, other than to pings.
 	served int64
 	// latency is how long its brief calls have lately taken, or zero before the first.
@@ -68,7 +69,7 @@ func (h *health) stateAt(now time.Duration) state {
 
 // hear takes any sign of life.
 func (h *health) hear(now time.Duration) {
-	h.heard, h.silence = now, 0
+	h.heard, h.silence, h.unheard = now, 0, 0
 	if h.state == silent {
 		h.state = suspect
 		h.state = h.stateAt(now)
@@ -100,6 +101,9 @@ func (h *health) beginPing() bool {
 func (h *health) tick(hearsOthers bool) {
 	if h.state == down || h.state == silent && hearsOthers {
 		h.silence += silenceTick
+	}
+	if h.state == silent {
+		h.unheard += silenceTick
 	}
 }
 

@@ -51,13 +51,13 @@ func (s *scatterer[Resp]) hedgeLate() {
 		if !c.needed() {
 			continue
 		}
-		if c.hedged {
-			late = append(late, s.reroute(c)...)
+		late = append(late, s.reroute(c, h)...)
+		if c.hedged || c.rerouted {
 			continue
 		}
 		overdue := s.lateAfter > 0 && took >= s.lateAfterFor(c)
 		stuck := took >= s.stuckFrom && c.peerServesNobody()
-		hedges := s.patience.seemsGone(h) || s.needsDetour(c) || overdue && (stuck || c.spendHedge())
+		hedges := s.patience.seemsGone(h) || c.peer.caller.IsCutOff() || overdue && (stuck || c.spendHedge())
 		if hedges {
 			c.hedged = true
 			late = append(late, c.groups...)

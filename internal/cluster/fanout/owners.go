@@ -82,7 +82,7 @@ func (o *Owners) List(addresses []string) {
 		}
 	}
 	o.gateways = gateways
-	o.detours.list(slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == o.self }))
+	o.ways.list(slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == o.self }))
 	o.publish()
 }
 

@@ -77,7 +77,10 @@ type wideGateway struct {
 	// lookedUp counts the blobs that it asked processes for.
 	lookedUp atomic.Int64
 	// cuts has a cut for each process or gateway that this one can't reach.
-	cuts sync.Map
+	cuts      sync.Map
+	wasCutOff atomic.Bool
+	// inquiries counts the times that it was asked whether it reaches a process.
+	inquiries atomic.Int64
 }
 
 func newWideCluster() *wideCluster {
@@ -100,6 +103,7 @@ func newWideCluster() *wideCluster {
 			}
 			return fanouttest.Caller(forwarderLink{link: gatewayLink{g, &c.gateways[number(address)]}})
 		})
+		g.router.WatchCuts(g.wasCutOff.Load)
 		g.router.Adopt(c.layout)
 		g.Owners = NewOwners(&g.router.Spread, fmt.Sprint(i), &sched.Probe{}, func(address string) wire.RangesClient { return gatewayLink{g, &c.gateways[number(address)]} })
 		g.server = NewRangeServer(g.Owners)

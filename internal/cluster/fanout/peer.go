@@ -35,6 +35,7 @@ type Peer struct {
 	// hedges bounds the calls that it gets because its twin is late.
 	hedges     hedge.Budget
 	lag        lag
+	inquiries  inquiries
 	failureLog rate.Sometimes
 	machine    *machine
 	// isTwinless is as of its last call.

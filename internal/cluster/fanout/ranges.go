@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -31,6 +32,8 @@ type RangeServer struct {
 	spread *Spread
 	sets   setCache
 	held   *semaphore.Weighted
+	// pings holds those that answer other gateways' inquiries.
+	pings singleflight.Group
 }
 
 // NewRangeServer returns the wire.RangesServer of the gateway that has these Owners.

@@ -43,10 +43,14 @@ func newRouter(dial func(address string) mux.Caller) *Router {
 	r := &Router{dial: dial}
 	r.mapped, r.mapOverdue = make(chan struct{}), make(chan struct{})
 	time.AfterFunc(firstMapWait, func() { close(r.mapOverdue) })
-	r.Hedge, r.detours.dial = nodeHedge, dial
+	r.Hedge = nodeHedge
+	r.ways.dial, r.ways.line, r.ways.wasCutOff = dial, &r.line, func() bool { return false }
 	r.Route = func(shard uint32) *Route { return r.routes.Load().At(shard) }
 	return r
 }
+
+// WatchCuts takes a function that reports whether this gateway is cut off from the catalogs, or has just been. It must come before Owners.List.
+func (r *Router) WatchCuts(wasCutOff func() bool) { r.ways.wasCutOff = wasCutOff }
 
 // IsWide reports whether a search of all of a map's shards is wide.
 func IsWide(m *wire.Map) bool { return len(m.Nodes) >= wideRoutes*int(max(1, m.Cluster.GetReplicas())) }

@@ -90,8 +90,6 @@ type group struct {
 	unlinked []*Peer
 	// declined lists the peers that have failed for good, or have answered without the shards.
 	declined []*Peer
-	// detoured lists those that have been asked through another gateway, and unreached those of them that none could reach.
-	detoured, unreached []*Peer
 	// isTwinless says that at most one of its replicas was in use when the request began.
 	isTwinless bool
 }
@@ -102,9 +100,9 @@ type scatterer[Resp answer] struct {
 	question[Resp]
 	ctx   context.Context
 	inbox inbox
-	// lastAnswer and detours are the Spread's.
+	// lastAnswer and ways are the Spread's.
 	lastAnswer *atomic.Int64
-	detours    *detours
+	ways       *ways
 	// batcher is nil unless the request is wide.
 	batcher *batcher
 	// review wakes the inbox at reviewAt, when it is time to look for late calls.
@@ -167,7 +165,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 		ctx:         ctx,
 		inbox:       inbox{woken: make(chan struct{}, 1), calls: make([]*call, 0, len(groups))},
 		lastAnswer:  &spread.lastAnswer,
-		detours:     &spread.detours,
+		ways:        &spread.ways,
 		batcher:     batches,
 		inFlight:    make(map[*call]struct{}, len(groups)),
 		fresh:       make([]uint32, 0, len(shards)),
@@ -386,9 +384,6 @@ func (g *group) noteLack(c *call) {
 	peer, code := c.peer, status.Code(c.err)
 	if c.err == nil {
 		peer.lag.add(g.shards)
-	}
-	if _, isDetour := c.way.(*detour); isDetour && code == codes.Unavailable {
-		g.unreached = append(g.unreached, peer)
 	}
 	switch {
 	case code == codes.DeadlineExceeded:

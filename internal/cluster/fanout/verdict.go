@@ -25,7 +25,7 @@ const (
 )
 
 // Verdict tells apart the shards that a request got no answer for. One is missing only on this gateway's own
-// evidence: each of its replicas has declined it, or has ignored a ping for long enough. Any other is late.
+// evidence: each of its replicas has declined it, or is gone. Any other is late.
 type Verdict struct {
 	Late []uint32
 }
@@ -37,19 +37,19 @@ func (s *scatterer[Resp]) givesUp(c *call, now time.Duration) bool {
 		return false
 	}
 	h := c.peer.read()
-	_, isDetour := c.way.(*detour)
 	switch {
 	case s.waits == briefly:
 		return s.patience.seemsGone(h)
-	case isDetour && c.peer.isBeyondACut():
-		return false
-	case now-c.began < s.work+linkGrace && (isDetour || s.detours.isCutOff(c.peer, h)):
-		return false
 	case h.state == down:
-		return s.patience.isIgnored(h, minGiveUpAfter)
+		return s.isGone(c.peer, h, minGiveUpAfter)
 	default:
-		return s.patience.isIgnored(h, s.giveUpAfter)
+		return s.isGone(c.peer, h, s.giveUpAfter)
 	}
+}
+
+// isGone reports whether a peer has ignored this gateway's ping for some time, and nobody else reaches it either.
+func (s *scatterer[Resp]) isGone(peer *Peer, h health, silentFor time.Duration) bool {
+	return s.patience.isIgnored(h, silentFor) && s.ways.othersAgree(peer, h)
 }
 
 // worthAsking leaves out the groups of a wide cluster that would be given up at once. Their calls would only wait
@@ -67,6 +67,7 @@ func (s *scatterer[Resp]) worthAsking(groups []*group) []*group {
 		g.declined = g.route.Peers
 		for _, peer := range g.route.Peers {
 			peer.ping()
+			s.ways.inquire(peer, peer.read())
 		}
 	}
 	return asked
@@ -75,7 +76,7 @@ func (s *scatterer[Resp]) worthAsking(groups []*group) []*group {
 func (s *scatterer[Resp]) isGivenUp(g *group) bool {
 	mayAnswer := func(peer *Peer) bool {
 		h := peer.read()
-		return !h.pinging || !s.patience.isIgnored(h, s.giveUpAfter) || s.detours.isCutOff(peer, h)
+		return !h.pinging || !s.isGone(peer, h, s.giveUpAfter)
 	}
 	return g.route.of >= wideRoutes && !slices.ContainsFunc(g.route.Peers, mayAnswer)
 }
@@ -84,8 +85,7 @@ func (s *scatterer[Resp]) isGivenUp(g *group) bool {
 func (s *scatterer[Resp]) verdict(groups []*group) (v Verdict) {
 	for _, g := range groups {
 		mayServe := func(peer *Peer) bool {
-			mayBeUp := !s.patience.isIgnored(peer.read(), leastSilence) || g.awaitsDetour(peer)
-			return mayBeUp && !slices.Contains(g.declined, peer)
+			return !s.isGone(peer, peer.read(), leastSilence) && !slices.Contains(g.declined, peer)
 		}
 		if len(g.shards) > 0 && slices.ContainsFunc(g.route.Peers, mayServe) {
 			v.Late = append(v.Late, g.shards...)

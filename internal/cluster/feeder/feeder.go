@@ -35,6 +35,8 @@ const (
 	// inTouch is how lately a feeder must have reached the catalogs to take on a process. It is well within outOfTouch,
 	// so that by the time one feeder behind a cut link drops its processes, the others there turn them away.
 	inTouch = time.Second
+	// returnLasts is how long after a cut a gateway may still lack links. On 498 machines the last returned within 12 s.
+	returnLasts = 15 * time.Second
 )
 
 // Config connects a feeder.
@@ -95,6 +97,9 @@ func (f *Feeder) Run(ctx context.Context) error {
 	loops.Go(func() { f.forwardReports(ctx) })
 	return f.followLog(ctx)
 }
+
+// WasCutOff reports whether the feeder has lost the log, or has only just got it back.
+func (f *Feeder) WasCutOff() bool { return f.feed.isSilent() || f.feed.resumed.within(returnLasts) }
 
 // tick returns the cluster's topology.Tick.
 func (f *Feeder) tick() time.Duration { return topology.Tick(f.topology.Load().Processes()) }

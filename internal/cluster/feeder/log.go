@@ -23,6 +23,8 @@ type feed struct {
 	// grew fires with each update, and heard is when the last one came.
 	grew  wait.Signal
 	heard lastTime
+	// resumed is when one last came after a silence of outOfTouch.
+	resumed lastTime
 	// mapEpoch is the epoch of the newest map that the log has told of.
 	mapEpoch atomic.Uint64
 	// restarts counts the times that it began anew, perhaps in another history.
@@ -117,10 +119,16 @@ func (f *feed) add(list []*wire.Update) error {
 	f.updates = f.updates[max(0, len(f.updates)-keptUpdates):]
 	f.mu.Unlock()
 	f.mapEpoch.Store(list[len(list)-1].MapEpoch)
+	if f.isSilent() {
+		f.resumed.mark()
+	}
 	f.heard.mark()
 	f.grew.Fire()
 	return nil
 }
+
+// isSilent is false before the first update.
+func (f *feed) isSilent() bool { return f.heard.at.Load() != nil && !f.heard.within(outOfTouch) }
 
 // after returns the kept updates after an epoch, and false if they don't reach back that far.
 func (f *feed) after(epoch uint64) ([]*update, bool) {

@@ -1,0 +1,239 @@
+package fanout
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/spur-search/spur/internal/base/hedge"
+	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/rpc/mux"
+	"github.com/spur-search/spur/internal/wire"
+)
+
+const (
+	// inquiryGap is how long a gateway has to answer before the next is asked too. Fifteen are asked well within leastSilence.
+	inquiryGap = 10 * time.Millisecond
+	// longestInquiry outlasts the dials after a cut, and the catalog's wait for a dead process.
+	longestInquiry = pingTimeout
+	// A finding that is in use is renewed after renewAfter. One that isn't is forgotten after findingLasts.
+	renewAfter, findingLasts = suspicion, pingTimeout
+)
+
+var errNotReached = errors.New("that gateway doesn't reach the process either")
+
+// ways finds a way to a process that the catalog hears, and that this gateway has lost: it has no link to it, or its pings are ignored.
+//
+// A cut doesn't end everywhere at once, and a gateway can't tell its own lost link from a lost process. So there is one rule:
+// no gateway gives up a process that the catalog hears on its own evidence alone. When a request needs such a process, this gateway
+// makes an inquiry, in which it asks the others whether they reach it. The inquiry ends in one of these ways:
+//
+//   - One of them does. Calls then take a detour through it.
+//   - This gateway's own way works again, or the catalog says that the process is down. There is no finding.
+//   - None has said yes in time. Only now does this gateway's own evidence count against the process.
+//
+// That time is little more than their pings take. But a gateway that has just been cut off itself must expect to lack links to
+// the others too, so it goes on asking those that it can't reach, for longestInquiry.
+//
+// Until then, the process's shards are late and not missing. A process has one inquiry at a time, however many requests wait for it.
+// Nothing is remembered about the other gateways, so what one said of one process never decides about another.
+type ways struct {
+	dial func(address string) mux.Caller
+	line *longestLine
+	// wasCutOff is as in Router.WatchCuts.
+	wasCutOff func() bool
+	// gateways has the others. It is replaced, never changed.
+	gateways atomic.Pointer[[]mux.Caller]
+}
+
+// finding is the outcome of an inquiry.
+type finding struct {
+	// via is a gateway that reaches the process, or nil if none does.
+	via mux.Caller
+	// asOf is a reading of clock. served is the peer's count of answers then, since one more makes the finding void.
+	asOf   time.Duration
+	served int64
+}
+
+// inquiries is what a Peer keeps of them.
+type inquiries struct {
+	last atomic.Pointer[finding]
+
+	mu sync.Mutex
+	// ended is closed when the inquiry that is under way ends. It is nil if there is none.
+	ended chan struct{}
+}
+
+func (w *ways) others() []mux.Caller {
+	if list := w.gateways.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
+
+// list takes the addresses of the other gateways.
+func (w *ways) list(addresses []string) {
+	list := make([]mux.Caller, len(addresses))
+	for i, address := range addresses {
+		list[i] = w.dial(address)
+	}
+	w.gateways.Store(&list)
+}
+
+// isLost reports whether the catalog hears the peer, and this gateway doesn't.
+func (p *Peer) isLost(h health) bool {
+	return h.state != down && (h.unheard >= silentHedge || p.caller.IsCutOff())
+}
+
+// finding returns nil if none holds.
+func (p *Peer) finding(h health) *finding {
+	found := p.inquiries.last.Load()
+	if found == nil || found.served != h.served || clock()-found.asOf > findingLasts {
+		return nil
+	}
+	return found
+}
+
+// via returns the gateway through which to call a peer, or nil.
+func (p *Peer) via(h health) mux.Caller {
+	if found := p.finding(h); found != nil && p.isLost(h) {
+		return found.via
+	}
+	return nil
+}
+
+// othersAgree reports whether this gateway's own evidence against a peer may count.
+func (w *ways) othersAgree(peer *Peer, h health) bool {
+	found := peer.finding(h)
+	return h.state == down || len(w.others()) == 0 || found != nil && found.via == nil
+}
+
+// inquire begins an inquiry about a peer, if one is due. It returns a channel that is closed at its end, or nil if none is under way.
+func (w *ways) inquire(peer *Peer, h health) <-chan struct{} {
+	if !peer.isLost(h) || len(w.others()) == 0 {
+		return nil
+	}
+	in := &peer.inquiries
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	found := peer.finding(h)
+	if in.ended == nil && (found == nil || clock()-found.asOf >= renewAfter) {
+		in.ended = make(chan struct{})
+		go func() {
+			in.last.Store(w.find(peer))
+			in.mu.Lock()
+			defer in.mu.Unlock()
+			close(in.ended)
+			in.ended = nil
+		}()
+	}
+	return in.ended
+}
+
+// find makes an inquiry. Each process has its own order of the gateways, so that they share the detours.
+func (w *ways) find(peer *Peer) *finding {
+	gateways, served := w.others(), peer.read().served
+	if len(gateways) == 0 {
+		return nil
+	}
+	whileLost, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		defer cancel()
+		for peer.isLost(peer.read()) && wait.Sleep(whileLost, silenceTick) {
+			peer.ping() // That also keeps the dials for its link coming.
+		}
+	}()
+	var first atomic.Int32
+	first.Store(int32(xxhash.Sum64String(peer.address) % uint64(len(gateways))))
+	policy := hedge.Policy{Peers: len(gateways), Favourite: &first, Once: true, Delay: inquiryGap, Limit: w.pingTime() + pingAfter}
+	if w.wasCutOff() {
+		policy.Limit = longestInquiry
+	}
+	via, err := hedge.Call(whileLost, policy, func(ctx context.Context, i int) (mux.Caller, error) {
+		return gateways[i], peer.askAbout(ctx, gateways[i])
+	})
+	switch {
+	case err == nil:
+		return &finding{via: via, asOf: clock(), served: served}
+	case whileLost.Err() == nil:
+		return &finding{asOf: clock(), served: served}
+	}
+	return nil
+}
+
+// pingTime returns how long a process has to answer the ping of a gateway that was asked about it.
+func (w *ways) pingTime() time.Duration { return max(silentHedge, time.Duration(w.line.patience())) }
+
+// askAbout returns nil if another gateway reaches the peer. While that gateway can't be reached, it asks again.
+//
+// A peer that only ignores pings may be busy, and a detour would then give it each call twice. So a ping by the detour must first overtake this gateway's own.
+func (p *Peer) askAbout(ctx context.Context, gateway mux.Caller) error {
+	for {
+		_, err := p.callVia(ctx, gateway, "", nil)
+		if err == nil && !p.caller.IsCutOff() {
+			_, err = p.callVia(ctx, gateway, wire.Shards_Lookup_FullMethodName, nil)
+		}
+		if status.Code(err) != codes.Unavailable || !wait.Sleep(ctx, silenceTick) {
+			return err
+		}
+	}
+}
+
+// callVia makes a call through another gateway. With no method, that gateway only says whether it reaches the peer.
+func (p *Peer) callVia(ctx context.Context, gateway mux.Caller, method string, request []byte) ([]byte, error) {
+	req, resp := &wire.ForwardRequest{Name: p.name, Address: p.address, Method: method, Request: request}, &wire.ForwardResponse{}
+	err := mux.Invoke(ctx, gateway, wire.Ranges_Forward_FullMethodName, req, resp)
+	if resp.Unreachable {
+		return nil, errNotReached
+	}
+	return resp.Answer, err
+}
+
+// Forward implements wire.RangesServer. It says nothing of the process's health, since it doesn't know what the call asks.
+func (s *RangeServer) Forward(ctx context.Context, req *wire.ForwardRequest) (*wire.ForwardResponse, error) {
+	peer := s.spread.peerAt(peerKey{req.Name, req.Address})
+	if peer == nil || peer.caller.IsCutOff() {
+		return &wire.ForwardResponse{Unreachable: true}, nil
+	}
+	if req.Method == "" {
+		return &wire.ForwardResponse{Unreachable: !s.reaches(peer)}, nil
+	}
+	var answer encoded
+	err := mux.Invoke(ctx, peer.caller, req.Method, new(encoded(req.Request)), &answer)
+	if status.Code(err) == codes.Unavailable {
+		return &wire.ForwardResponse{Unreachable: true}, nil
+	}
+	return &wire.ForwardResponse{Answer: answer}, err
+}
+
+// reaches pings a peer that hasn't just been heard. All who ask share the ping, so none of them can cut it short.
+func (s *RangeServer) reaches(peer *Peer) bool {
+	if clock()-peer.read().heard < pingAfter {
+		return true
+	}
+	_, err, _ := s.pings.Do(peer.address, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), s.spread.ways.pingTime())
+		defer cancel()
+		return nil, peer.askNothing(ctx)
+	})
+	return err == nil
+}
+
+// encoded is a mux.Message that is passed on as it is.
+type encoded []byte
+
+func (e *encoded) SizeVT() int { return len(*e) }
+
+func (e *encoded) MarshalToSizedBufferVT(into []byte) (int, error) { return copy(into, *e), nil }
+
+func (e *encoded) UnmarshalVT(from []byte) error {
+	*e = from
+	return nil
+}
