@@ -376,7 +376,7 @@ type SliceRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bundle *BundleRef             `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	Shard  uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The replica is replaying what it missed before it was opened, so its reads yield to the store's other work.
+	// The replica is catching up, and no push waits for it. So its reads yield to the store's other work.
 	Replays       bool `protobuf:"varint,3,opt,name=replays,proto3" json:"replays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

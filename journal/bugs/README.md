@@ -55,6 +55,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A gateway that returned from a cut lacked shards](a-returning-gateway-lacked-shards.md)
 - [A detour was given up for the silence of the way that it avoided](a-detour-was-given-up-for-its-own-silence.md)
 - [A zone that returned waited half a minute for the store](a-returning-zone-waited-for-the-store.md)
+- [A returning zone's reads held pushes up](a-returning-zone-held-up-pushes.md)
 - [An excluded repository kept newcomers out](an-excluded-repository-kept-newcomers-out.md)
 
 ## From fed33ff0 to 5d20ddae

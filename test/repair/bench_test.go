@@ -37,15 +37,17 @@ func BenchmarkFilling(b *testing.B) {
 			out := harness.Run(b, f.AdminToken, "resize", "--replicas", "3", "--server", f.Members(harness.Gateway)[0].Admin.URL)
 			require.Zero(b, out.ExitCode, "%+v", out)
 		},
-		"one-disk":  wipe(1),
-		"all-disks": wipe(6),
+		"one-disk":     wipe(1),
+		"all-disks":    wipe(6),
+		"zone-returns": returnZone,
 	} {
 		b.Run(name, func(b *testing.B) {
 			f := importedFleet(b)
 			admin := f.Members(harness.Gateway)[0].Admin
 			f.Store.Rate.Store(8e6)
-			began, sent := time.Now(), f.Store.Sent.Load()
+			sent := f.Store.Sent.Load()
 			begin(b, f)
+			began := time.Now()
 			stop := timePushes(b, admin)
 			time.Sleep(time.Second) // The status is from before.
 			for status, err := admin.Status(b.Context()); err != nil || status.Shards.Replicated < status.Shards.Total; status, err = admin.Status(b.Context()) {
@@ -59,6 +61,38 @@ func BenchmarkFilling(b *testing.B) {
 	}
 }
 
+// returnZone has a zone's processes miss 60 MB of small pushes, whose bundles the gateways then no longer hold.
+func returnZone(b *testing.B, f *harness.Fleet) {
+	away := slices.DeleteFunc(f.Members(harness.Shard), func(m *harness.Member) bool { return m.Zone != "zone1" })
+	rate := f.Store.Rate.Swap(0)
+	for _, m := range away {
+		m.Pause()
+	}
+	pushAll(b, f, "missed", 300, 50)
+	for _, m := range f.Members(harness.Gateway) {
+		m.Kill()
+		m.Start()
+	}
+	time.Sleep(5 * time.Second)
+	f.Store.Rate.Store(rate)
+	for _, m := range away {
+		m.Resume()
+	}
+}
+
+func pushAll(b *testing.B, f *harness.Fleet, owner string, repos, files int) {
+	admin := f.Members(harness.Gateway)[0].Admin
+	var pushes errgroup.Group
+	pushes.SetLimit(4)
+	for i := range repos {
+		pushes.Go(func() error {
+			_, err := admin.Push(b.Context(), randomPush(fmt.Sprint(owner, "/r", i), files))
+			return err
+		})
+	}
+	require.NoError(b, pushes.Wait())
+}
+
 // importedFleet has 48 shards of 3 MB in three zones, with no checkpoint. Its gateways hold none of the bundles.
 func importedFleet(b *testing.B) *harness.Fleet {
 	rarely := []string{"--checkpoint-every=1h"}
@@ -66,17 +100,8 @@ func importedFleet(b *testing.B) *harness.Fleet {
 		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 1, harness.Gateway: 3, harness.Shard: 6},
 		Shards:  48, Replicas: 2, Zones: 3, Flags: map[string][]string{harness.Shard: rarely, harness.Catalog: rarely},
 	})
-	admin := f.Members(harness.Gateway)[0].Admin
-	var pushes errgroup.Group
-	pushes.SetLimit(4)
-	for i := range 150 {
-		pushes.Go(func() error {
-			_, err := admin.Push(b.Context(), randomPush(fmt.Sprint("import/r", i), 250))
-			return err
-		})
-	}
-	require.NoError(b, pushes.Wait())
-	harness.AwaitSettled(b, admin)
+	pushAll(b, f, "import", 150, 250)
+	harness.AwaitSettled(b, f.Members(harness.Gateway)[0].Admin)
 	for _, m := range f.Members(harness.Gateway) {
 		m.Kill()
 		m.Start()

@@ -6,6 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/spur-search/spur/internal/base/hedge"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/store/bundle"
@@ -22,6 +25,13 @@ const (
 	cutOffHedgeDelay = 200 * time.Millisecond
 	// A bundle of over largeBundle holds a huge file. Each process may want another of those, so their reads share largeReads bytes.
 	largeBundle, largeReads = 32 << 20, 128 << 20
+)
+
+var (
+	sliceReads = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "spur_feeder_reads_total", Help: "Reads of a bundle's slices, from the gateway that wrote it or from the object store.",
+	}, []string{"from"})
+	readsFromGateway, readsFromStore = sliceReads.WithLabelValues("gateway"), sliceReads.WithLabelValues("store")
 )
 
 type slicesByShard = map[uint32][]byte
@@ -78,12 +88,14 @@ func (f *Feeder) load(ctx context.Context, req *wire.SlicesRequest, isReplay boo
 	var sources []source
 	if holder := req.Bundle.Holder; holder != "" {
 		sources = append(sources, func(ctx context.Context) (slicesByShard, error) {
+			readsFromGateway.Inc()
 			resp, err := wire.NewBundlesClient(f.config.Pool.Mux(holder)).ReadSlices(ctx, req)
 			return resp.GetSlices(), err
 		})
 	}
 	sources = append(sources, func(ctx context.Context) (slicesByShard, error) {
 		return f.slices.line.read(ctx, isReplay, func(ctx context.Context) (slicesByShard, error) {
+			readsFromStore.Inc()
 			return bundle.ReadSlices(ctx, f.config.Store, req.Bundle, req.First, req.Last)
 		})
 	})

@@ -2,6 +2,7 @@ package feeder
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sharding"
@@ -100,6 +102,49 @@ func TestTicksBringEachProcessItsEntriesAndSlicesFromOneRead(t *testing.T) {
 			require.Empty(t, tick.Slices, "the pushes that share a bundle get its slice once")
 		}
 		require.Equal(t, entries, updates)
+	})
+}
+
+func TestATickOfOldEntriesHasOnlyTheSlicesOfPushesThatStillWait(t *testing.T) {
+	const pushes = 500
+	data, ref, shard := randomBundle(8, 20, 100)
+	synctest.Test(t, func(t *testing.T) {
+		store := &pacedStore{sameStore: sameStore{data: data}}
+		f := New(Config{Store: store})
+		var missed []*wire.Update
+		for seq := uint64(1); seq <= pushes; seq++ {
+			own := proto.CloneOf(ref)
+			own.Object = fmt.Sprint("bundle-", seq)
+			push := &wire.Push{Seq: seq, Bundles: []*wire.BundleRef{own}, Shards: wire.EncodeBitmap(roaring.BitmapOf(shard))}
+			missed = append(missed, &wire.Update{Epoch: seq, Accepted: []*wire.Push{push}, Published: []uint64{seq - 1}})
+		}
+		require.NoError(t, f.feed.add(missed))
+		stream := ticks{ctx: t.Context(), sent: make(chan *wire.Tick, 1)}
+		go func() { _ = f.Follow(&wire.FollowRequest{Shards: []uint32{shard}}, stream) }()
+		tick := <-stream.sent
+		require.Len(t, tick.Updates, pushes)
+		require.EqualValues(t, 1, store.gets.Load())
+		require.Equal(t, fmt.Sprint("bundle-", pushes), tick.Slices[0].Object)
+	})
+}
+
+func TestAFeederSaysThatItWasCutOffUntilItsLinksHaveHadTimeToReturn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, epoch := New(Config{}), uint64(0)
+		hearFor := func(d time.Duration) {
+			for began := time.Now(); time.Since(began) < d; time.Sleep(signOfLife) {
+				epoch++
+				require.NoError(t, f.feed.add([]*wire.Update{{Epoch: epoch}}))
+			}
+		}
+		hearFor(time.Second)
+		require.False(t, f.WasCutOff(), "a start is no cut")
+		time.Sleep(outOfTouch)
+		require.True(t, f.WasCutOff())
+		hearFor(returnLasts / 2)
+		require.True(t, f.WasCutOff())
+		hearFor(returnLasts)
+		require.False(t, f.WasCutOff())
 	})
 }
 

@@ -147,11 +147,14 @@ type wantedSlice struct {
 }
 
 // smallSlicesOf lists the small slices that some updates' pushes have for some shards, each once.
+//
+// It leaves out the pushes that those updates also publish, since the cluster has gone on without this follower. After a cut they
+// have a thousand bundles, which would all be read at once. The process asks for them a few at a time, by reads that yield.
 func smallSlicesOf(updates []*update, shards *roaring.Bitmap) (wanted []wantedSlice) {
-	listed := map[wire.SliceKey]bool{}
+	listed, published := map[wire.SliceKey]bool{}, publishedBy(updates)
 	for _, u := range updates {
 		for i, push := range u.Accepted {
-			if len(push.Bundles) != 1 || push.Bundles[0].LargestSlice > smallSlice || !u.shards[i].Intersects(shards) {
+			if published[push.Seq] || len(push.Bundles) != 1 || push.Bundles[0].LargestSlice > smallSlice || !u.shards[i].Intersects(shards) {
 				continue
 			}
 			ref := push.Bundles[0]
@@ -165,4 +168,15 @@ func smallSlicesOf(updates []*update, shards *roaring.Bitmap) (wanted []wantedSl
 		}
 	}
 	return wanted
+}
+
+// publishedBy returns the pushes that may be both accepted and published within some updates. The first can only publish earlier ones.
+func publishedBy(updates []*update) map[uint64]bool {
+	published := map[uint64]bool{}
+	for _, u := range updates[1:] {
+		for _, seq := range u.Published {
+			published[seq] = true
+		}
+	}
+	return published
 }

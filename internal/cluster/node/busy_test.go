@@ -7,10 +7,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -109,6 +112,47 @@ func TestASliceThatEachFeederFailsToReadCausesOneDetour(t *testing.T) {
 			_, _, err := f.readSlice(t.Context(), &wire.SliceRequest{}, attempt+1, firstFetch)
 			require.Error(t, err)
 			require.Equal(t, "second", f.pick(0))
+		}
+	})
+}
+
+// askedFeeder hands over each request for a slice, and answers none.
+type askedFeeder struct {
+	wire.FeederClient
+	asked chan *wire.SliceRequest
+}
+
+func (f askedFeeder) ReadSlice(ctx context.Context, req *wire.SliceRequest, _ ...grpc.CallOption) (*wire.SliceResponse, error) {
+	f.asked <- req
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestOnlyTheReadsOfPushesThatWerePublishedWithoutAReplicaYield(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		feeder := askedFeeder{asked: make(chan *wire.SliceRequest, 2)}
+		n := New(Config{Dir: t.TempDir()})
+		defer n.workers.Close()
+		n.feeders = newFeeders(func(string) wire.FeederClient { return feeder })
+		n.feeders.settle([]string{"own"})
+		f := newFeed(n, access.NewCache("", access.NewTable()), 0)
+		ctx, cancel := context.WithCancel(t.Context())
+		h := newHost(ctx, f, "cluster", 0)
+		engine, err := shard.Open(h.dir, f.table)
+		require.NoError(t, err)
+		defer engine.Close()
+		r := replicaOf(t, h, engine, 0)
+		defer r.life.tasks.Wait()
+		defer cancel()
+
+		require.True(t, n.smallLane.TryAcquire(smallStages), "the reads begin once both entries have come")
+		pushes := []*wire.Push{{Seq: 1, Bundles: []*wire.BundleRef{{Object: "published"}}}, {Seq: 2, Bundles: []*wire.BundleRef{{Object: "pending"}}}}
+		r.receive(update{&wire.Update{Epoch: 1, Accepted: pushes}, []*roaring.Bitmap{roaring.BitmapOf(0), roaring.BitmapOf(0)}})
+		r.receive(update{Update: &wire.Update{Epoch: 2, Published: []uint64{1}}})
+		n.smallLane.Release(smallStages)
+		for range pushes {
+			req := <-feeder.asked
+			require.Equal(t, req.Bundle.Object == "published", req.Replays, req.Bundle.Object)
 		}
 	})
 }

@@ -267,6 +267,14 @@ func (r *replica) logSlice(part share, data []byte) {
 	})
 }
 
+// isCatchingUpOn reports whether the cluster has gone on without this replica's copy of a push, so that nobody waits for it.
+func (r *replica) isCatchingUpOn(s *staging) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	isPublished := r.pending[s.push.Seq] == nil
+	return isPublished || r.position.isReplaying()
+}
+
 // fetchStored returns that slice as it is stored. Unless the process has it, each attempt asks the next feeder.
 func (r *replica) fetchStored(ctx context.Context, part share, attempt int, timeout time.Duration) ([]byte, error) {
 	if data, ok := r.sliceLog.read(part.key(), frame.Salt(part.ref.Salt)); ok {
@@ -276,7 +284,7 @@ func (r *replica) fetchStored(ctx context.Context, part share, attempt int, time
 		return data, nil
 	}
 	slicesFetched.Inc()
-	req := &wire.SliceRequest{Bundle: part.ref, Shard: part.slice, Replays: r.position.isReplaying()}
+	req := &wire.SliceRequest{Bundle: part.ref, Shard: part.slice, Replays: r.isCatchingUpOn(part.staging)}
 	resp, left, err := r.feed.feeders.readSlice(ctx, req, attempt, timeout)
 	ctx, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
