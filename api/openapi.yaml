@@ -1160,6 +1160,7 @@ components:
       properties:
         drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
         keep_refs: {type: boolean, description: Keeps the repository's branches and tags although take_over changes its source.}
+        unconfirmed: {type: boolean, description: "Readers may not be meant to get this commit. If the repository has none, any that it gains wait until it is confirmed."}
         repo: {type: string}
         branch: {type: string, description: "The default branch's name. Without it the name stays."}
         commit: {type: string}
@@ -1252,6 +1253,8 @@ components:
         drop_refs: {type: boolean, description: Deletes the repository's branches and tags in the same write.}
         keep_refs: {type: boolean, description: Keeps the repository's branches and tags although its source changes.}
         name: {type: string}
+        unconfirmed: {type: boolean, description: "As in a push's header, for what is indexed already."}
+        confirm: {type: string, description: "The acknowledged commit. Readers may then have all that the repository holds. Another commit gets 412."}
     Repo:
       type: object
       description: Only the admin sees readers, source and version. A commit is empty where there is none.
@@ -1270,6 +1273,8 @@ components:
         sync_error: {type: string, description: "Its last failure, for the admin."}
         damaged: {type: boolean, description: "It has lost data, and is left out of all answers until a full push, which may be of the same commit."}
         needs_dates: {type: boolean, description: "No push has vouched for all its dates. It is shown to those who may push."}
+        unconfirmed: {type: boolean, description: "Only the admin can read it, whatever its settings, until a change confirms it or trusts its source. It is shown to those who may push."}
+        readers_wait: {type: boolean, description: "It is unconfirmed, and is public or has readers."}
         history_commit: {type: string, description: "The history's last mainline commit, or empty. It is absent if the history is off or hidden from the caller."}
         history_withheld: {type: boolean, description: The history needs a push.}
         version: {$ref: "#/components/schemas/Version"}
@@ -1295,7 +1300,7 @@ components:
       required: [version]
       properties:
         version: {$ref: "#/components/schemas/Version"}
-        pending: {type: boolean, description: The readers who were added still wait for an earlier push to be searchable.}
+        pending: {type: boolean, description: "The readers who were added still wait for an earlier push to be searchable, or for the repository to be confirmed."}
     Deletion:
       type: object
       required: [deleted]

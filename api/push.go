@@ -48,6 +48,9 @@ type PushHeader struct {
 	// Guess says that the sender isn't sure that these files belong in this repository. The
 	// push is then refused with CodeHasReaders if the repository is public or has readers as it lands.
 	Guess bool `json:"guess,omitzero"`
+	// Unconfirmed says that the commit may be one that readers must not get, such as a clone's unpushed work.
+	// It sets Repo.Unconfirmed, unless the repository is public or has readers.
+	Unconfirmed bool `json:"unconfirmed,omitzero"`
 	// Settings are those of the repository, which the push must then create. If there is one already, the
 	// push is refused with CodeChanged, unless it repeats the last. Only the admin may send them.
 	Settings *FirstSettings `json:"settings,omitzero"`

@@ -52,6 +52,10 @@ type RepoPatch struct {
 	Origin   *Origin   `json:"origin,omitzero"`
 	WebURL   *WebURL   `json:"web_url,omitzero"`
 	History  *History  `json:"history,omitzero"`
+	// Unconfirmed is as in PushHeader, for what is indexed already.
+	Unconfirmed bool `json:"unconfirmed,omitzero"`
+	// Confirm ends Repo.Unconfirmed. It must be the acknowledged commit, or the change is refused with CodeChanged.
+	Confirm string `json:"confirm,omitzero"`
 	RefFate
 }
 
@@ -60,7 +64,7 @@ type Change struct {
 	// Version is the new version, which is also the answer's ETag.
 	Version string `json:"version"`
 	// Pending says that the readers who were added still wait for an earlier push to be
-	// searchable. Until it is, they see the repository as not yet indexed.
+	// searchable, and see the repository as not yet indexed. Or else it is Repo.Unconfirmed.
 	Pending bool `json:"pending,omitzero"`
 }
 
@@ -88,6 +92,10 @@ type Repo struct {
 	Damaged bool `json:"damaged,omitzero"`
 	// NeedsDates says that the cluster would store dates, and that no push has vouched for all of them. It is shown to those who may push.
 	NeedsDates bool `json:"needs_dates,omitzero"`
+	// Unconfirmed says that it may hold commits that aren't meant for others. Whatever its settings, no one else can read it until
+	// a RepoPatch confirms it or trusts its source. ReadersWait says that it has readers meanwhile. They are shown to those who may push.
+	Unconfirmed bool `json:"unconfirmed,omitzero"`
+	ReadersWait bool `json:"readers_wait,omitzero"`
 	// History is empty if it is off, or the caller can neither read nor push it.
 	History History `json:"history,omitempty"`
 	// HistoryCommit comes with History. It is the last mainline commit that the history has, or "" if it has none yet.

@@ -104,6 +104,9 @@ func repoShowCommand() *cobra.Command {
 		if repo.Origin.Trusted {
 			table.row("source", repo.Source+", which is trusted")
 		}
+		if repo.ReadersWait {
+			table.row("readers", whyReadersWait(repo))
+		}
 		table.row("stars", repo.Stars)
 		table.row("fork", repo.Fork)
 		table.row("archived", repo.Archived)
@@ -214,13 +217,13 @@ func changeRepos(cmd *cobra.Command, c *client.Client, names []string, change fu
 }
 
 // setRepo writes trust apart from the other settings, so that its refusal holds up no revocation. trust may be nil.
-func setRepo(cmd *cobra.Command, c *client.Client, name string, patch api.RepoPatch, trust *bool) error {
+func setRepo(cmd *cobra.Command, c *client.Client, name string, patch api.RepoPatch, trust *bool) (err error) {
+	var change *api.Change
 	if patch != (api.RepoPatch{}) {
-		change, err := c.ChangeRepo(cmd.Context(), name, patch)
+		change, err = c.ChangeRepo(cmd.Context(), name, patch)
 		if err != nil {
 			return err
 		}
-		tellIfPending(cmd, name, change)
 	}
 	if patch.History != nil && patch.History.On() {
 		if repo, err := c.Repo(cmd.Context(), name); err == nil && gitpush.LacksHistory(repo) {
@@ -228,10 +231,12 @@ func setRepo(cmd *cobra.Command, c *client.Client, name string, patch api.RepoPa
 		}
 	}
 	if trust != nil {
-		return setTrust(cmd.Context(), c, name, *trust)
+		if err := setTrust(cmd.Context(), c, name, *trust); err != nil {
+			return err
+		}
 	}
-	if patch.Public != nil || patch.Readers != nil {
-		tellIfUntrusted(cmd, c, name)
+	if patch.Public != nil || patch.Readers != nil || patch.History != nil {
+		tellWhatReadersAwait(cmd, c, name, change)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/dustin/go-humanize/english"
@@ -44,9 +45,20 @@ func setTrust(ctx context.Context, c *client.Client, name string, trust bool) er
 	return nil
 }
 
-// tellIfUntrusted follows a grant. If the repository can't be read now, its sync says the same at its next pass.
-func tellIfUntrusted(cmd *cobra.Command, c *client.Client, name string) {
-	if repo, err := c.Repo(cmd.Context(), name); err == nil && mirror.NeedsTrust(repo) {
+func whyReadersWait(repo *api.Repo) string {
+	return fmt.Sprintf("wait for the next push from %s, since it may hold commits that its origin doesn't list", repo.Source)
+}
+
+// tellWhatReadersAwait follows a grant. If the repository can't be read now, its next push or pass says the same.
+func tellWhatReadersAwait(cmd *cobra.Command, c *client.Client, name string, change *api.Change) {
+	repo, err := c.Repo(cmd.Context(), name)
+	if err == nil && repo.ReadersWait {
+		notef(cmd.ErrOrStderr(), "%s is changed, but its readers %s.\nRun 'spur push' there, unless 'spur up' or a sync follows it. To share its HEAD for good, run: %s",
+			name, whyReadersWait(repo), mirror.TrustCommand(name))
+		return
+	}
+	tellIfPending(cmd, name, change)
+	if err == nil && mirror.NeedsTrust(repo) {
 		notef(cmd.ErrOrStderr(), "%s gets no new commits while others can read it, since no id from its host tells %s from a fork.\n"+
 			"If whatever is there is this repository, run: %s", name, repo.Source, mirror.TrustCommand(name))
 	}

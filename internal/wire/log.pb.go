@@ -1871,7 +1871,9 @@ type Result struct {
 	// Push number 0 stands for a Refiling.
 	Awaited []*AwaitedPush `protobuf:"bytes,110,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// For RevokeTokens: how many worked until then.
-	TokensEnded   uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
+	TokensEnded uint32 `protobuf:"varint,20,opt,name=tokens_ended,json=tokensEnded,proto3" json:"tokens_ended,omitempty"`
+	// For SetRepo: it names readers who wait, since the repository is unconfirmed.
+	ReadersWait   bool `protobuf:"varint,730,opt,name=readers_wait,json=readersWait,proto3" json:"readers_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1960,6 +1962,13 @@ func (x *Result) GetTokensEnded() uint32 {
 		return x.TokensEnded
 	}
 	return 0
+}
+
+func (x *Result) GetReadersWait() bool {
+	if x != nil {
+		return x.ReadersWait
+	}
+	return false
 }
 
 type AwaitedPush struct {
@@ -2116,8 +2125,11 @@ type SetRepo struct {
 	// A leader of format 6 sets it if shards lack the room to refile the repository again now: how long that should wait.
 	PostponeRefilingUs uint64 `protobuf:"varint,565,opt,name=postpone_refiling_us,json=postponeRefilingUs,proto3" json:"postpone_refiling_us,omitempty"`
 	// From format 7.
-	Topics        *Topics         `protobuf:"bytes,680,opt,name=topics,proto3" json:"topics,omitempty"`
-	History       *HistorySetting `protobuf:"varint,700,opt,name=history,proto3,enum=spur.HistorySetting,oneof" json:"history,omitempty"`
+	Topics  *Topics         `protobuf:"bytes,680,opt,name=topics,proto3" json:"topics,omitempty"`
+	History *HistorySetting `protobuf:"varint,700,opt,name=history,proto3,enum=spur.HistorySetting,oneof" json:"history,omitempty"`
+	// From format 7, as in api.RepoPatch.
+	Unconfirmed   bool   `protobuf:"varint,730,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Confirm       string `protobuf:"bytes,731,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2269,6 +2281,20 @@ func (x *SetRepo) GetHistory() HistorySetting {
 		return *x.History
 	}
 	return HistorySetting_HISTORY_OFF
+}
+
+func (x *SetRepo) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *SetRepo) GetConfirm() string {
+	if x != nil {
+		return x.Confirm
+	}
+	return ""
 }
 
 // Topics are sorted, and each is there once.
@@ -3253,6 +3279,7 @@ type Accept struct {
 	// From format 7, as in api.PushHeader.
 	FastForward   bool `protobuf:"varint,700,opt,name=fast_forward,json=fastForward,proto3" json:"fast_forward,omitempty"`
 	Unfinished    bool `protobuf:"varint,701,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Unconfirmed   bool `protobuf:"varint,730,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3451,6 +3478,13 @@ func (x *Accept) GetFastForward() bool {
 func (x *Accept) GetUnfinished() bool {
 	if x != nil {
 		return x.Unfinished
+	}
+	return false
+}
+
+func (x *Accept) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -5452,7 +5486,9 @@ type Repo struct {
 	// In a history's own row: how often it has been withheld.
 	Rewrites uint64 `protobuf:"varint,701,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
 	// In an answer only, if the caller can read the repository's history.
-	HistoryState  *HistoryState `protobuf:"bytes,702,opt,name=history_state,json=historyState,proto3" json:"history_state,omitempty"`
+	HistoryState *HistoryState `protobuf:"bytes,702,opt,name=history_state,json=historyState,proto3" json:"history_state,omitempty"`
+	// From format 7, as in api.Repo. Its Word then has no readers, and nor have those of its refs and its history.
+	Unconfirmed   bool `protobuf:"varint,730,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5653,6 +5689,13 @@ func (x *Repo) GetHistoryState() *HistoryState {
 		return x.HistoryState
 	}
 	return nil
+}
+
+func (x *Repo) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // Embargo is the catalog's row for a change of settings or of a team that may have added
@@ -7712,7 +7755,7 @@ const file_log_proto_rawDesc = "" +
 	"\fPrecondition\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\bR\x06exists\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
-	"\x06absent\x18\x03 \x01(\bR\x06absent\"\x8c\x02\n" +
+	"\x06absent\x18\x03 \x01(\bR\x06absent\"\xb0\x02\n" +
 	"\x06Result\x12'\n" +
 	"\arefusal\x18\x01 \x01(\v2\r.spur.RefusalR\arefusal\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -7722,7 +7765,8 @@ const file_log_proto_rawDesc = "" +
 	"\tovertaken\x18\x05 \x01(\bR\tovertaken\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12+\n" +
 	"\aawaited\x18n \x03(\v2\x11.spur.AwaitedPushR\aawaited\x12!\n" +
-	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEndedJ\x06\b\xe7\x01\x10\xe8\x01\"a\n" +
+	"\ftokens_ended\x18\x14 \x01(\rR\vtokensEnded\x12\"\n" +
+	"\freaders_wait\x18\xda\x05 \x01(\bR\vreadersWaitJ\x06\b\xe7\x01\x10\xe8\x01\"a\n" +
 	"\vAwaitedPush\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -7732,7 +7776,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04hint\x18\x03 \x01(\tR\x04hint\x12\x18\n" +
-	"\ano_room\x18\x9c\x04 \x01(\bR\x06noRoom\"\xa5\x05\n" +
+	"\ano_room\x18\x9c\x04 \x01(\bR\x06noRoom\"\xe3\x05\n" +
 	"\aSetRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12\x1b\n" +
@@ -7750,7 +7794,9 @@ const file_log_proto_rawDesc = "" +
 	"\tdrop_refs\x18\xf1\x01 \x01(\bR\bdropRefs\x121\n" +
 	"\x14postpone_refiling_us\x18\xb5\x04 \x01(\x04R\x12postponeRefilingUs\x12%\n" +
 	"\x06topics\x18\xa8\x05 \x01(\v2\f.spur.TopicsR\x06topics\x124\n" +
-	"\ahistory\x18\xbc\x05 \x01(\x0e2\x14.spur.HistorySettingH\aR\ahistory\x88\x01\x01B\t\n" +
+	"\ahistory\x18\xbc\x05 \x01(\x0e2\x14.spur.HistorySettingH\aR\ahistory\x88\x01\x01\x12!\n" +
+	"\vunconfirmed\x18\xda\x05 \x01(\bR\vunconfirmed\x12\x19\n" +
+	"\aconfirm\x18\xdb\x05 \x01(\tR\aconfirmB\t\n" +
 	"\a_publicB\b\n" +
 	"\x06_starsB\a\n" +
 	"\x05_forkB\v\n" +
@@ -7839,7 +7885,7 @@ const file_log_proto_rawDesc = "" +
 	"\town_limit\x18@ \x01(\rR\bownLimit\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\xee\x05\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\x91\x06\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -7870,7 +7916,8 @@ const file_log_proto_rawDesc = "" +
 	"\ffast_forward\x18\xbc\x05 \x01(\bR\vfastForward\x12\x1f\n" +
 	"\n" +
 	"unfinished\x18\xbd\x05 \x01(\bR\n" +
-	"unfinished\"\xb6\x02\n" +
+	"unfinished\x12!\n" +
+	"\vunconfirmed\x18\xda\x05 \x01(\bR\vunconfirmed\"\xb6\x02\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -8037,7 +8084,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x16\n" +
 	"\x06pushed\x18\x03 \x01(\x04R\x06pushed\x12 \n" +
 	"\vhas_history\x18\xbc\x05 \x01(\bR\n" +
-	"hasHistory\"\xe5\x05\n" +
+	"hasHistory\"\x88\x06\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06parent\x18\x0f \x01(\rR\x06parent\x12\x12\n" +
@@ -8063,7 +8110,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06topics\x18\xa8\x05 \x03(\tR\x06topics\x12/\n" +
 	"\ahistory\x18\xbc\x05 \x01(\x0e2\x14.spur.HistorySettingR\ahistory\x12\x1b\n" +
 	"\brewrites\x18\xbd\x05 \x01(\x04R\brewrites\x128\n" +
-	"\rhistory_state\x18\xbe\x05 \x01(\v2\x12.spur.HistoryStateR\fhistoryState\"\x82\x01\n" +
+	"\rhistory_state\x18\xbe\x05 \x01(\v2\x12.spur.HistoryStateR\fhistoryState\x12!\n" +
+	"\vunconfirmed\x18\xda\x05 \x01(\bR\vunconfirmed\"\x82\x01\n" +
 	"\aEmbargo\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +

@@ -283,11 +283,12 @@ func (h *folderHistory) pushUnnamed(dir pushtest.Dir) {
 	for _, old := range before {
 		now, err := h.admin.Repo(h.t.Context(), old.Name)
 		require.NoError(h.t, err)
-		if !gitpush.IsShared(&old) || now.AcknowledgedCommit == old.AcknowledgedCommit {
+		isOpened := old.ReadersWait && !now.ReadersWait
+		if !gitpush.IsShared(&old) || (now.AcknowledgedCommit == old.AcknowledgedCommit && !isOpened) {
 			continue
 		}
 		switch origin := h.origins[old.Name]; {
-		case origin != "":
+		case origin != "", isOpened:
 			require.Contains(h.t, h.home.Git("ls-remote", origin), now.AcknowledgedCommit, "%s has a commit that its origin doesn't list", old.Name)
 		case gitpush.IsBlank(&old) && !git.IsID(lastCommits[old.Name]):
 			// It has had no commit of git's, though it may have been a plain folder's before it was emptied.

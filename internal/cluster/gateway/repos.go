@@ -105,6 +105,7 @@ func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 	if caller.Admin {
 		repo.Readers, repo.Version = replaceReader(row.Readers, identity.SignedIn, api.SignedIn), formatVersion(row.Version)
 		repo.Source, repo.Origin, repo.SourceConfirmed = row.Source, origins.Of(row), row.SourceConfirmed
+		repo.Unconfirmed, repo.ReadersWait = row.Unconfirmed, repos.ReadersWait(row)
 	}
 	return repo
 }
@@ -182,8 +183,9 @@ func (s *Server) patchRepo(c *call) error {
 	if err := c.decode(&patch); err != nil {
 		return err
 	}
-	// The source is part of a push, and nothing else here is. Links aren't: they send every reader to another site.
-	if c.who.Role == auth.Pusher && patch != (api.RepoPatch{Source: patch.Source, Origin: patch.Origin, RefFate: patch.RefFate}) {
+	// What is known of the source is part of a push. Links aren't: they send every reader to another site.
+	partOfPush := api.RepoPatch{Source: patch.Source, Origin: patch.Origin, Unconfirmed: patch.Unconfirmed, Confirm: patch.Confirm, RefFate: patch.RefFate}
+	if c.who.Role == auth.Pusher && patch != partOfPush {
 		return identity.ErrPushOnly()
 	}
 	return s.setRepo(c, false, patch)
@@ -213,6 +215,12 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 		return nil, api.Errorf(api.CodeInvalidRequest, "Give one of them.", `"keep_refs" and "drop_refs" contradict each other`)
 	}
 	set.KeepRefs, set.DropRefs = patch.KeepRefs, patch.DropRefs
+	if patch.Confirm != "" {
+		if err := limits.CheckName(`"confirm"`, patch.Confirm); err != nil {
+			return nil, err
+		}
+	}
+	set.Unconfirmed, set.Confirm = patch.Unconfirmed, patch.Confirm
 	if patch.Origin != nil {
 		set.Source, set.Origin = &patch.Origin.Place, origins.Encode(*patch.Origin)
 	}

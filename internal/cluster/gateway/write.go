@@ -94,7 +94,7 @@ func (w *writer) changeAfter(c *call, command *wire.Command, prepare func(contex
 	if err != nil {
 		return err
 	}
-	answer := api.Change{Version: formatVersion(result.Version), Pending: w.newReadersStillWait(c, result)}
+	answer := api.Change{Version: formatVersion(result.Version), Pending: result.ReadersWait || w.newReadersStillWait(c, result)}
 	c.setETag(answer.Version)
 	return c.answer(answer)
 }

@@ -127,7 +127,8 @@ func (p *push) newAccept() *wire.Accept {
 	accept := &wire.Accept{
 		Name: p.header.Repo, Repo: p.before.Repo.GetId(), PushNumber: p.last.GetNumber(), Commit: &wire.Commit{Id: p.header.Commit},
 		Source: p.header.Source, TakeOver: p.header.TakeOver, DropRefs: p.header.DropRefs, KeepRefs: p.header.KeepRefs,
-		Guess: p.header.Guess, Settings: p.settings, FastForward: p.header.FastForward, Unfinished: p.header.Unfinished,
+		Guess: p.header.Guess, Unconfirmed: p.header.Unconfirmed, Settings: p.settings,
+		FastForward: p.header.FastForward, Unfinished: p.header.Unfinished,
 	}
 	if parent := p.before.Parent; parent != nil {
 		accept.Parent, accept.RefVersion = parent.Id, p.before.Repo.GetVersion()

@@ -26,6 +26,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	if err := p.askOriginIfShared(ctx, repo); err != nil {
 		return Result{}, err
 	}
+	p.isUnconfirmed = p.source.isUnconfirmed(ctx, repo)
 	commit, branch, err := p.source.head(ctx)
 	if err != nil {
 		return Result{}, err
@@ -145,6 +146,9 @@ func (p *pusher) leave(ctx context.Context, repo *api.Repo) (Result, error) {
 	result := p.unchanged(repo)
 	result.Origin = p.originAfter(repo, false)
 	err := p.recordOrigin(ctx, repo, result.Origin)
+	if err == nil {
+		err = p.markIndexed(ctx, repo)
+	}
 	if err == nil && repo.NeedsDates && !p.unproved {
 		result.Dated, result.DatesErr = p.addDates(ctx, result.Repo, result.Commit, result.Origin)
 	}
@@ -217,6 +221,7 @@ func (p *pusher) header(repo *api.Repo, pushing bool) api.PushHeader {
 		Repo: p.source.Name, Base: &repo.AcknowledgedCommit, Branch: p.branchName,
 		Origin: new(p.originAfter(repo, pushing)), TakeOver: p.source.TakeOver, Guess: p.doubt != "", Settings: p.settings,
 	}
+	header.Unconfirmed = p.isUnconfirmed
 	header.KeepRefs = p.keepsRefs && header.TakeOver && header.Origin.Place != repo.Origin.Place
 	if len(p.dropped) > 0 {
 		// The files, the origin and the refs change in one write. A take-over from another place drops them by itself.

@@ -3,10 +3,8 @@ package gitpush
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/spur-search/spur/api"
@@ -79,12 +77,6 @@ func (d dating) linesBesides(sent map[string]bool) (lines []api.PushLine) {
 		}
 	}
 	return lines
-}
-
-// refusesDates reports the answer of a gateway whose release knows no dates. It has no code of its own.
-func refusesDates(err error) bool {
-	refusal, isRefusal := errors.AsType[*api.Error](err)
-	return isRefusal && refusal.Code == api.CodeInvalidRequest && strings.Contains(refusal.Message, `unknown object member name "date`)
 }
 
 // addDates gives all its dates to a commit that the server has, and returns how many files have one. It changes nothing else.

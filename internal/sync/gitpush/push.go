@@ -10,7 +10,7 @@
 // The server keeps each repository's Origin. A source changes neither the files
 // nor the settings of another's repository, unless the user named that. And a
 // push that only guesses at its repository never reaches readers: see whyGuess.
-// The readers of a clone get what its origin lists: see Offer.
+// The readers of a clone get what its origin lists, and nothing from before it was shared: see Offer and Source.Confirm.
 //
 // Branches and tags follow the default branch: see RefFacts and RefPush. So does the history: see PushHistory.
 //
@@ -176,6 +176,9 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 	if err == nil && !p.unproved {
 		err = p.recordWebURL(ctx)
 	}
+	if err == nil && options.Base == nil {
+		err = p.confirm(ctx, &result)
+	}
 	if err == nil && options.publishes() {
 		result.Pending, err = p.publish(ctx, result)
 	}
@@ -249,6 +252,8 @@ type pusher struct {
 	refs RefOutcome
 	// doubt is what whyGuess says of the attempt.
 	doubt string
+	// isUnconfirmed is the attempt's PushHeader.Unconfirmed.
+	isUnconfirmed bool
 	// settings are those that the attempt creates the repository with, or nil.
 	settings *api.FirstSettings
 	// needsDates says that the server may lack the dates of files that the push leaves alone.

@@ -13,7 +13,9 @@ import (
 // The checks in this file keep a repository's readers from being shown other code than they were given.
 
 // IsShared reports a repository that others than the admin can read, as far as the caller's token is shown.
-func IsShared(repo *api.Repo) bool { return repo != nil && (repo.Public || len(repo.Readers) > 0) }
+func IsShared(repo *api.Repo) bool {
+	return repo != nil && (repo.Public || len(repo.Readers) > 0 || repo.ReadersWait)
+}
 
 const whyUnlistedCommit = "has a commit that its origin isn't known to list"
 
@@ -100,6 +102,9 @@ func (p *pusher) askOriginIfShared(ctx context.Context, repo *api.Repo) error {
 // Without this, `spur up` would undo `spur push --repo` at once.
 func (p *pusher) keepsNamedCommit(ctx context.Context, indexed string) bool {
 	offer := p.source.offer
+	if p.before != nil && p.before.Unconfirmed {
+		return false // A push by name would have confirmed it.
+	}
 	if offer == nil || len(p.source.notNamed) == 0 || slices.Contains(p.source.notNamed, indexed) || indexed == offer.Commit {
 		return false
 	}

@@ -19,9 +19,21 @@ func (p *pusher) refuseUnknownRefs(ctx context.Context, pushed Result) error {
 	if p.before == nil || p.before.Public {
 		return nil
 	}
+	why, err := p.whyUnknownRefs(ctx, pushed)
+	if why != "" {
+		return api.Errorf(api.CodeOtherSource, hintForUnknownRefs, "%s stays private, since %s", p.source.Name, why)
+	}
+	return err
+}
+
+const hintForUnknownRefs = "Give globs that cover such refs, or remove each with 'spur repo delete'. " +
+	"To publish those that this path has, give the repository's name with --repo."
+
+// whyUnknownRefs names a ref on the server that the source doesn't vouch for. It returns "" if there is none.
+func (p *pusher) whyUnknownRefs(ctx context.Context, pushed Result) (string, error) {
 	onServer, err := ListRefs(ctx, p.client, p.source.Name)
 	if err != nil || len(onServer) == 0 {
-		return err
+		return "", err
 	}
 	var atSource []git.Ref
 	all := func(string) bool { return true }
@@ -31,7 +43,7 @@ func (p *pusher) refuseUnknownRefs(ctx context.Context, pushed Result) error {
 		atSource, err = local.repo.Refs(ctx, all)
 	}
 	if err != nil {
-		return err
+		return "", err
 	}
 	holder := p.source.Path
 	if p.source.offer != nil {
@@ -40,15 +52,13 @@ func (p *pusher) refuseUnknownRefs(ctx context.Context, pushed Result) error {
 	judge := RefPush{Client: p.client, Source: p.source, Default: pushed, Options: p.options}
 	for _, ref := range onServer {
 		if !slices.Contains(atSource, git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}) {
-			return api.Errorf(api.CodeOtherSource, "Give globs that cover such refs, or remove each with 'spur repo delete'. 'spur repo set --public' publishes them as they are.",
-				"%s stays private, since it has %s at a commit where %s doesn't", p.source.Name, ref.Ref, holder)
+			return fmt.Sprintf("it has %s at a commit where %s doesn't", ref.Ref, holder), nil
 		}
 		if judge.isGuess(ctx, RefUpdate{Ref: git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}}) {
-			return api.Errorf(api.CodeOtherSource, "Remove each such ref with 'spur repo delete'. To publish them too, give the repository's name with --repo.",
-				"%s stays private, since its %s may be a fork's or another project's", p.source.Name, ref.Ref)
+			return fmt.Sprintf("its %s may be a fork's or another project's", ref.Ref), nil
 		}
 	}
-	return nil
+	return "", nil
 }
 
 func (p *pusher) pushesRefs() bool {

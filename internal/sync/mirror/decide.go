@@ -60,6 +60,8 @@ type facts struct {
 	proofs         map[proof]bool
 	identified     *identified
 	hasAskedOrigin bool
+	// hasTriedConfirming is set by confirmIndexed.
+	hasTriedConfirming bool
 	// changedFrom is the repository before the last change, which gave it the version changedTo.
 	changedFrom      *api.Repo
 	changedTo        string
@@ -152,6 +154,8 @@ type (
 	identify struct{ isAwaited bool }
 	// listOrigin asks the origin of a clone in a folder, unless that is trusted or has none.
 	listOrigin struct{}
+	// confirmIndexed ends Repo.Unconfirmed, if the source can vouch for all that is indexed.
+	confirmIndexed struct{}
 	// proof asks whether a claim about the target is true.
 	proof struct {
 		claim claim
@@ -239,7 +243,7 @@ var (
 	mirroring = []rule{
 		rememberPush, followRename, followGates, storeCachedIdentity, readServersRefs, fetchSource, obeyDeletion, tryAsStranger, endOutage,
 		requireFetch, confirmListing, awaitRemovals, requireOwnOrigin, askHost, storeTrust, requireIdentity, askOrigin,
-		confirmFetch, requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs, followHistory, rememberInStep,
+		confirmFetch, requireSameRepository, updateIdentity, requireCheck, pushCommit, copyListing, followRefs, admitReaders, followHistory, rememberInStep,
 	}
 	// renaming goes ahead of a pass's pushes, since it frees names. closing is what a webhook can't leave until after a fetch.
 	renaming = []rule{followRename}

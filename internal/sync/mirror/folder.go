@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -47,6 +48,21 @@ func (s *step) listOrigin(ctx context.Context) error {
 		listed.branch = git.Branch{Ref: s.offer.Name}
 	}
 	s.fetched = new(s.withFoldersRefs(ctx, listed))
+	return s.lookAgain(ctx)
+}
+
+// confirmIndexed lets in the readers that a clone's repository was given while it held the clone's own commits.
+func (s *step) confirmIndexed(ctx context.Context) error {
+	s.hasTriedConfirming = true
+	local, err := s.openLatest()
+	if err != nil {
+		return err
+	}
+	whyNot, err := local.Confirm(ctx, s.config.Client, s.repo)
+	if err != nil {
+		return err
+	}
+	s.sent.Stale = cmp.Or(whyNot, s.sent.Stale)
 	return s.lookAgain(ctx)
 }
 

@@ -124,6 +124,14 @@ func askOrigin(f *facts) action {
 	return nil
 }
 
+// admitReaders follows the pushes to a repository that was a private clone's.
+func admitReaders(f *facts) action {
+	if f.repo != nil && f.repo.Unconfirmed && (f.repo.ReadersWait || f.takeOver) && !f.hasTriedConfirming {
+		return confirmIndexed{}
+	}
+	return nil
+}
+
 // requireIdentity has a shared mirror wait unless a rule covers it.
 func requireIdentity(f *facts) action {
 	isCovered := f.pushed != nil && f.pushed.isProved

@@ -239,6 +239,8 @@ func (s *step) perform(ctx context.Context, next action) (err error) {
 		return s.push(ctx, a)
 	case pushRefs:
 		return s.pushRefs(ctx, a.plan)
+	case confirmIndexed:
+		return s.confirmIndexed(ctx)
 	case pushHistory:
 		return s.pushHistory(ctx)
 	case empty:

@@ -16,6 +16,8 @@ func (c *Client) checkIsUnderstood(ctx context.Context, cmd *wire.Command) error
 	switch {
 	case cmd.GetAccept().GetOrigin().GetTrusted(), cmd.GetSetRepo().GetOrigin().GetTrusted():
 		what = "a source is trusted"
+	case cmd.GetSetRepo().GetUnconfirmed():
+		what = "a repository is unconfirmed"
 	case cmd.GetSetWait() != nil:
 		what = "a push waits"
 	case len(cmd.GetSetRepo().GetTopics().GetNames()) > 0:

@@ -260,6 +260,12 @@ func (t *txn) acceptAndConfirm(cmd *wire.Command, result *wire.Result) *api.Erro
 	if push.Parent == 0 {
 		t.syncs.EndWait(push.Name)
 	}
+	if push.Unconfirmed {
+		name, _ := api.SplitLongName(push.Name)
+		if repo := t.repos.Named(name); t.repos.MarkUnconfirmed(repo) {
+			t.repos.Put(repo)
+		}
+	}
 	if namesSource && len(cmd.ByToken) == 0 && t.meta.HasFormat(6) {
 		repo := t.repos.Named(push.Name)
 		repo.SourceConfirmed = true

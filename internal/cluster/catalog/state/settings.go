@@ -91,6 +91,10 @@ func (t *txn) setRepo(c *wire.SetRepo, required *wire.Precondition, result *wire
 		repo.WebUrl = ""
 	}
 	t.changeSettings(repo, c)
+	if c.Unconfirmed {
+		t.repos.MarkUnconfirmed(repo)
+	}
+	result.ReadersWait = isGrant && repos.ReadersWait(repo)
 	t.refilings.ChangeWordsPostponing(c.PostponeRefilingUs, slices.Concat(refs, history, []*wire.Repo{repo}), func() {
 		t.audiences.SetWord(repo, t.audiences.WordOf(repo))
 		t.repos.Put(repo)
@@ -121,6 +125,9 @@ func (t *txn) repoToSet(c *wire.SetRepo, required *wire.Precondition) (*wire.Rep
 	}
 	if err := fold.CheckPrecondition(required, c.Name, repo != nil, repo.GetVersion()); err != nil {
 		return nil, err
+	}
+	if repo.GetUnconfirmed() && c.Confirm != "" && c.Confirm != repo.Acknowledged.GetId() {
+		return nil, api.Errorf(api.CodeChanged, "Push again, and confirm that commit.", "%s is no longer at the commit that was to be confirmed", c.Name)
 	}
 	if err := t.origins.CheckSaysFate(repo, c); err != nil && t.meta.HasFormat(origins.RefFateFormat) {
 		return nil, err

@@ -55,6 +55,9 @@ func (t *Txn) needsIDs(repo *wire.Repo, c *wire.SetRepo) (newOwner, newList bool
 	if c.Readers != nil {
 		readers = fold.SortedSet(c.Readers.Principals)
 	}
+	if repo.GetUnconfirmed() && !repos.Confirms(repo, c) {
+		public, readers = false, nil
+	}
 	owner := t.repos.OwnerID(repos.OwnerOf(name))
 	return owner == 0, !public && !t.lists.Has(owner, readers)
 }
@@ -68,7 +71,7 @@ func (t *Txn) WordOfRef(parent *wire.Repo, ref uint32) access.Word {
 		settings.Id = ref
 		return t.WordOf(settings)
 	}
-	if !parent.Public {
+	if !parent.Public || parent.Unconfirmed {
 		return access.Word(parent.Word)
 	}
 	return t.PublicWord(parent, ref)
@@ -89,10 +92,14 @@ func (t *Txn) PassOn(parent *wire.Repo, refs []*wire.Repo) {
 
 // WordOf works out a repository's Word, taking a use of its reader list.
 func (t *Txn) WordOf(repo *wire.Repo) access.Word {
-	if repo.Public {
+	readers := repo.Readers
+	switch {
+	case repo.Unconfirmed:
+		readers = nil
+	case repo.Public:
 		return t.PublicWord(repo, repo.Id)
 	}
-	return access.Private(t.lists.Use(t.repos.UseOwner(repo), repo.Readers)).With(repo.Fork, repo.Archived)
+	return access.Private(t.lists.Use(t.repos.UseOwner(repo), readers)).With(repo.Fork, repo.Archived)
 }
 
 // PublicWord is WordOf for a public repository. id is the repository's own, or the id of the ref that needs the Word.

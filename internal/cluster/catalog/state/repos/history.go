@@ -40,7 +40,7 @@ func (v *View) HistoryOf(repo *wire.Repo) *wire.Repo {
 // It has no stars, since patches go by date, and a new rank would have shards refile them all.
 func SettingsOfHistory(parent *wire.Repo) *wire.Repo {
 	return &wire.Repo{
-		Name: parent.Name, Readers: parent.Readers, Fork: parent.Fork, Archived: parent.Archived,
+		Name: parent.Name, Readers: parent.Readers, Fork: parent.Fork, Archived: parent.Archived, Unconfirmed: parent.Unconfirmed,
 		Public: parent.Public && parent.History == wire.HistorySetting_HISTORY_PUBLIC,
 	}
 }
@@ -50,7 +50,7 @@ func ChangeToHistory(parent *wire.Repo, c *wire.SetRepo) *wire.SetRepo {
 	after := &wire.Repo{Public: parent.GetPublic(), History: parent.GetHistory()}
 	Assign(&after.Public, c.Public)
 	Assign(&after.History, c.History)
-	return &wire.SetRepo{Name: c.Name, NewName: c.NewName, Readers: c.Readers, Public: &SettingsOfHistory(after).Public}
+	return &wire.SetRepo{Name: c.Name, NewName: c.NewName, Readers: c.Readers, Public: &SettingsOfHistory(after).Public, Confirm: c.Confirm, Origin: c.Origin}
 }
 
 // KeepsHistory reports whether a repository, which may be nil, has a history after a change.

@@ -10,6 +10,9 @@ import (
 
 // AddsReaders reports whether a change lets anyone read a repository who can't now.
 func AddsReaders(repo *wire.Repo, c *wire.SetRepo) bool {
+	if Confirms(repo, c) {
+		return true
+	}
 	if repo.Public {
 		return false
 	}
@@ -31,7 +34,7 @@ func RemovesReaders(repo *wire.Repo, c *wire.SetRepo) bool {
 // readers again may be the retry of a grant. A removal never waits.
 func IsGrant(repo *wire.Repo, c *wire.SetRepo) bool {
 	if repo.Public {
-		return c.GetPublic()
+		return c.GetPublic() || Confirms(repo, c)
 	}
 	sameReaders := c.Readers != nil && slices.Equal(repo.Readers, fold.SortedSet(c.Readers.Principals))
 	return AddsReaders(repo, c) || sameReaders && len(repo.Readers) > 0
@@ -42,6 +45,7 @@ func AssignSettings(repo *wire.Repo, c *wire.SetRepo) {
 	if c.Readers != nil {
 		repo.Readers = slices.Compact(slices.Sorted(slices.Values(c.Readers.Principals)))
 	}
+	repo.Unconfirmed = repo.Unconfirmed && !Confirms(repo, c)
 	Assign(&repo.Public, c.Public)
 	Assign(&repo.Stars, c.Stars)
 	Assign(&repo.Fork, c.Fork)
