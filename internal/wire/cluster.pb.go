@@ -821,7 +821,9 @@ type BeginResponse struct {
 	// The ids of all of those histories, and of the damaged ones.
 	UnsearchedHistories []uint32 `protobuf:"varint,720,rep,packed,name=unsearched_histories,json=unsearchedHistories,proto3" json:"unsearched_histories,omitempty"`
 	// A sharding.Spread, as of head.
-	Spread        []byte `protobuf:"bytes,664,opt,name=spread,proto3" json:"spread,omitempty"`
+	Spread []byte `protobuf:"bytes,664,opt,name=spread,proto3" json:"spread,omitempty"`
+	// The log's time at head, which is the same for every gateway.
+	LogTimeMs     int64 `protobuf:"varint,730,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1052,13 @@ func (x *BeginResponse) GetSpread() []byte {
 		return x.Spread
 	}
 	return nil
+}
+
+func (x *BeginResponse) GetLogTimeMs() int64 {
+	if x != nil {
+		return x.LogTimeMs
+	}
+	return 0
 }
 
 type Lag struct {
@@ -5627,7 +5636,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
-	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xa1\a\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xc2\a\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -5660,7 +5669,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bconfirms\x18\xad\x02 \x01(\bR\bconfirms\x12.\n" +
 	"\x12withheld_histories\x18\xbc\x05 \x03(\tR\x11withheldHistories\x122\n" +
 	"\x14unsearched_histories\x18\xd0\x05 \x03(\rR\x13unsearchedHistories\x12\x17\n" +
-	"\x06spread\x18\x98\x05 \x01(\fR\x06spread\"W\n" +
+	"\x06spread\x18\x98\x05 \x01(\fR\x06spread\x12\x1f\n" +
+	"\vlog_time_ms\x18\xda\x05 \x01(\x03R\tlogTimeMs\"W\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +
 	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\x12\x14\n" +

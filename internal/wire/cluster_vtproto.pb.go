@@ -595,6 +595,13 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogTimeMs))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.UnsearchedHistories) > 0 {
 		var pksize2 int
 		for _, num := range m.UnsearchedHistories {
@@ -5678,6 +5685,9 @@ func (m *BeginResponse) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.LogTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogTimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9612,6 +9622,25 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnsearchedHistories", wireType)
+			}
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMs", wireType)
+			}
+			m.LogTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -3077,7 +3077,9 @@ type AddToken struct {
 	// What its user says that it is for, if they made it.
 	Label string `protobuf:"bytes,63,opt,name=label,proto3" json:"label,omitempty"`
 	// If set, its user made it. It is refused if they have so many such tokens.
-	OwnLimit      uint32 `protobuf:"varint,64,opt,name=own_limit,json=ownLimit,proto3" json:"own_limit,omitempty"`
+	OwnLimit uint32 `protobuf:"varint,64,opt,name=own_limit,json=ownLimit,proto3" json:"own_limit,omitempty"`
+	// If set, the leader may put expires_ms off until then, in case the gateway's clock is behind. It takes this field out.
+	LatestEndMs   int64 `protobuf:"varint,730,opt,name=latest_end_ms,json=latestEndMs,proto3" json:"latest_end_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3178,6 +3180,13 @@ func (x *AddToken) GetLabel() string {
 func (x *AddToken) GetOwnLimit() uint32 {
 	if x != nil {
 		return x.OwnLimit
+	}
+	return 0
+}
+
+func (x *AddToken) GetLatestEndMs() int64 {
+	if x != nil {
+		return x.LatestEndMs
 	}
 	return 0
 }
@@ -7869,7 +7878,7 @@ const file_log_proto_rawDesc = "" +
 	"ChangeTeam\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03add\x18\x02 \x03(\tR\x03add\x12\x16\n" +
-	"\x06remove\x18\x03 \x03(\tR\x06remove\"\x87\x02\n" +
+	"\x06remove\x18\x03 \x03(\tR\x06remove\"\xac\x02\n" +
 	"\bAddToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x1d\n" +
@@ -7882,7 +7891,8 @@ const file_log_proto_rawDesc = "" +
 	"\alife_ms\x18= \x01(\x03R\x06lifeMs\x12\x19\n" +
 	"\bspent_ms\x18> \x01(\x03R\aspentMs\x12\x14\n" +
 	"\x05label\x18? \x01(\tR\x05label\x12\x1b\n" +
-	"\town_limit\x18@ \x01(\rR\bownLimit\"6\n" +
+	"\town_limit\x18@ \x01(\rR\bownLimit\x12#\n" +
+	"\rlatest_end_ms\x18\xda\x05 \x01(\x03R\vlatestEndMs\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\"\x91\x06\n" +

@@ -3014,6 +3014,13 @@ func (m *AddToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestEndMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestEndMs))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.OwnLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnLimit))
 		i--
@@ -8391,6 +8398,9 @@ func (m *AddToken) SizeVT() (n int) {
 	}
 	if m.OwnLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnLimit))
+	}
+	if m.LatestEndMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestEndMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17452,6 +17462,25 @@ func (m *AddToken) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OwnLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestEndMs", wireType)
+			}
+			m.LatestEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestEndMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3251,7 +3251,7 @@ type ExportCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its after and out_of_budget are unused.
 	Search *Cursor `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"`
-	// When the first request began, in seconds since 1970.
+	// When the first request began, in seconds since 1970: by the log's time if search.format is 7 or more, and otherwise by the gateway's clock.
 	Began int64 `protobuf:"varint,2,opt,name=began,proto3" json:"began,omitempty"`
 	// One for each run of shards.
 	Places    []*ExportPlace `protobuf:"bytes,3,rep,name=places,proto3" json:"places,omitempty"`

@@ -38,6 +38,8 @@ type Watch struct {
 	Token []byte `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	// When the feed ends at the latest, or zero if only its token decides. In a list, that includes the token's own end.
 	FeedEndsMs int64 `protobuf:"varint,6,opt,name=feed_ends_ms,json=feedEndsMs,proto3" json:"feed_ends_ms,omitempty"`
+	// In the command only, if feed_ends_ms is this long after the gateway's time. The feed lasts as long after the entry's, too.
+	FeedLifeMs int64 `protobuf:"varint,730,opt,name=feed_life_ms,json=feedLifeMs,proto3" json:"feed_life_ms,omitempty"`
 	// The rest is only in the row: the entry that added it, its time, and the epoch that was visible then.
 	Epoch     uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	CreatedMs int64  `protobuf:"varint,8,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
@@ -116,6 +118,13 @@ func (x *Watch) GetToken() []byte {
 func (x *Watch) GetFeedEndsMs() int64 {
 	if x != nil {
 		return x.FeedEndsMs
+	}
+	return 0
+}
+
+func (x *Watch) GetFeedLifeMs() int64 {
+	if x != nil {
+		return x.FeedLifeMs
 	}
 	return 0
 }
@@ -205,7 +214,7 @@ var File_watch_proto protoreflect.FileDescriptor
 
 const file_watch_proto_rawDesc = "" +
 	"\n" +
-	"\vwatch.proto\x12\x04spur\"\xff\x01\n" +
+	"\vwatch.proto\x12\x04spur\"\xa2\x02\n" +
 	"\x05Watch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -213,7 +222,9 @@ const file_watch_proto_rawDesc = "" +
 	"\x05query\x18\x04 \x01(\tR\x05query\x12\x14\n" +
 	"\x05token\x18\x05 \x01(\fR\x05token\x12 \n" +
 	"\ffeed_ends_ms\x18\x06 \x01(\x03R\n" +
-	"feedEndsMs\x12\x14\n" +
+	"feedEndsMs\x12!\n" +
+	"\ffeed_life_ms\x18\xda\x05 \x01(\x03R\n" +
+	"feedLifeMs\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\b \x01(\x03R\tcreatedMs\x12\x18\n" +

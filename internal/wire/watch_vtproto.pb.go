@@ -48,6 +48,13 @@ func (m *Watch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FeedLifeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeedLifeMs))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.FeedEnded {
 		i--
 		if m.FeedEnded {
@@ -203,6 +210,9 @@ func (m *Watch) SizeVT() (n int) {
 	}
 	if m.FeedEnded {
 		n += 2
+	}
+	if m.FeedLifeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FeedLifeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -513,6 +523,25 @@ func (m *Watch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FeedEnded = bool(v != 0)
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeedLifeMs", wireType)
+			}
+			m.FeedLifeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeedLifeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since 5d20ddae
 
+- [A gateway's clock ended exports and new tokens](a-gateways-clock-ended-exports-and-tokens.md)
 - [A grant shared a private clone's unpushed commits](a-grant-shared-unpushed-commits.md)
 - [A recovery took a spare copy of a claim for a rival's](a-recovery-took-a-spare-copy-for-a-rival.md)
 - [A lower quota for etcd met a large file](a-lower-quota-met-a-large-file.md)

@@ -119,6 +119,8 @@ type Session struct {
 	parent  TokenHash
 	life    time.Duration
 	expires time.Time
+	// latestEndMs is the end of the JWT that gave it, or zero.
+	latestEndMs int64
 }
 
 func newSession(who Principal, parent TokenHash, life time.Duration) *Session {
@@ -138,7 +140,9 @@ func (s *Session) bind(kind, proof string) { s.Cookie += Cookie("." + kind + "."
 // Row returns what the catalog keeps of the session.
 func (s *Session) Row() *wire.AddToken {
 	hash := s.Cookie.Hash()
-	return &wire.AddToken{Hash: hash[:], User: s.Who.User, Parent: s.parent[:], ExpiresMs: s.expires.UnixMilli(), LifeMs: s.life.Milliseconds()}
+	return &wire.AddToken{
+		Hash: hash[:], User: s.Who.User, Parent: s.parent[:], ExpiresMs: s.expires.UnixMilli(), LifeMs: s.life.Milliseconds(), LatestEndMs: s.latestEndMs,
+	}
 }
 
 // SessionOfToken checks a token, a JWT or the code of a link, for a gateway that has run since started.
@@ -165,6 +169,7 @@ func (r *Resolver) SessionOfToken(ctx context.Context, token string, started tim
 		return session, nil
 	}
 	session.bind(byKey, r.cfg.JWT.keys.signerOf(verified.token))
+	session.latestEndMs = verified.expires.UnixMilli()
 	if verified.expires.Before(session.expires) {
 		session.expires = verified.expires
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -285,6 +286,7 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 	if refused := r.checkQuota(cmd); refused != nil {
 		return refused, nil
 	}
+	identity.DateToken(cmd.GetAddToken(), time.Now())
 	cmd.Growth = nil // Gateways add it for a leader of format 6.
 	return r.rightOfWay.submit(ctx, cmd, r.queue.submit)
 }

@@ -1,13 +1,17 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"math"
 
 	"github.com/spur-search/spur/internal/cluster/auth"
 	"github.com/spur-search/spur/internal/wire"
 )
 
+// addTokenCommand lets the leader date the row anew, in case this gateway's clock is behind.
 func addTokenCommand(row *wire.AddToken) *wire.Command {
+	row.LatestEndMs = cmp.Or(row.LatestEndMs, math.MaxInt64)
 	return &wire.Command{Kind: &wire.Command_AddToken{AddToken: row}}
 }
 

@@ -152,7 +152,7 @@ func (j *job) position(after []byte) *wire.Cursor {
 func parseExportCursor(req *api.ExportRequest) (*wire.ExportCursor, error) {
 	cursor := &wire.ExportCursor{}
 	if req.Cursor == "" {
-		cursor.Search, cursor.Began = &wire.Cursor{}, time.Now().Unix()
+		cursor.Search = &wire.Cursor{}
 		for range exportRuns {
 			cursor.Places = append(cursor.Places, &wire.ExportPlace{})
 		}
@@ -163,10 +163,26 @@ func parseExportCursor(req *api.ExportRequest) (*wire.ExportCursor, error) {
 		return nil, errCursor("is malformed")
 	case cursor.Search.QueryHash != xxhash.Sum64String(req.Query):
 		return nil, errCursor("belongs to another query")
-	case time.Since(time.Unix(cursor.Began, 0)) > limits.ExportAge:
-		return nil, api.Errorf(api.CodeSnapshotExpired, "Export again in parts, with org: or repo:.", "the export began over %.0f minutes ago", limits.ExportAge.Minutes())
 	}
 	return cursor, nil
+}
+
+// logTimeFormat is the first in which every gateway goes by the log's time.
+const logTimeFormat = 7
+
+// checkExportAge dates a new export, and refuses to resume an old one. It goes by the log's time, since gateways' clocks may differ.
+func (j *job) checkExportAge(cursor *wire.ExportCursor) error {
+	now := time.UnixMilli(j.begin.LogTimeMs)
+	if j.begin.View.Format < logTimeFormat {
+		now = time.Now()
+	}
+	if cursor.Search.Epoch == 0 {
+		cursor.Began = now.Unix()
+	}
+	if now.Sub(time.Unix(cursor.Began, 0)) > limits.ExportAge {
+		return api.Errorf(api.CodeSnapshotExpired, "Export again in parts, with org: or repo:.", "the export began over %.0f minutes ago", limits.ExportAge.Minutes())
+	}
+	return nil
 }
 
 // admission is the part of an export's cursor that is signed. A request that resumes skips the check of the query's cost,

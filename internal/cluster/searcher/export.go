@@ -106,6 +106,9 @@ func (s *Searcher) export(ctx context.Context, who *wire.Credentials, req *api.E
 	if req.Cursor != "" && !s.Signer.Signed(admission(req.Query, state), state.Signature) {
 		return errCursor("was not made by this cluster")
 	}
+	if err := j.checkExportAge(state); err != nil {
+		return err
+	}
 	if state.Switched > j.begin.Cluster.GetSplits().GetSwitched() {
 		return errCursor("is malformed")
 	}

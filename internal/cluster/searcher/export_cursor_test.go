@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/rpc"
@@ -54,5 +55,36 @@ func TestOnlyAnExportThatWasAdmittedCanBeResumed(t *testing.T) {
 			_, err = export(old, query, changed)
 			require.True(t, api.HasCode(err, api.CodeInvalidRequest), "not refused: %v", err)
 		}
+	})
+}
+
+// aging is a catalog whose log has a time of its own.
+type aging struct {
+	endless
+	logTime *time.Time
+}
+
+func (a aging) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
+	resp, err := a.endless.Begin(ctx, req)
+	resp.View.Format, resp.LogTimeMs = logTimeFormat, a.logTime.UnixMilli()
+	return resp, err
+}
+
+func TestAnExportAgesByTheLogAndNotByAGatewaysClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := aging{endless{newWorld(1, 0)}, new(time.Unix(1, 0))}
+		export := func(cursor string) (*api.ExportDone, error) {
+			gateway := New(Config{Catalog: w, Shards: w, Queue: admit.New(), Signer: rpc.NewSigner("secret")})
+			return gateway.Export(t.Context(), nil, &api.ExportRequest{Query: w.query, Cursor: cursor, TimeoutMS: 1}, unusedOutput{})
+		}
+		first, err := export("")
+		require.NoError(t, err)
+		time.Sleep(2 * limits.ExportAge) // The next gateway's clock is ahead.
+		second, err := export(first.Cursor)
+		require.NoError(t, err)
+
+		*w.logTime = w.logTime.Add(limits.ExportAge + time.Second)
+		_, err = export(second.Cursor)
+		require.True(t, api.HasCode(err, api.CodeSnapshotExpired), "%v", err)
 	})
 }

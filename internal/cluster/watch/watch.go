@@ -136,7 +136,7 @@ func (s *Service) New(ctx context.Context, who auth.Principal, query string) (*w
 	watch := &wire.Watch{Id: strings.ToLower(rand.Text()[:api.WatchIDLength]), User: who.User, Issuer: who.Issuer, Query: query, Token: who.Token[:]}
 	switch who.Proof {
 	case auth.ByCookie:
-		watch.FeedEndsMs = time.Now().Add(sessionFeedLife).UnixMilli()
+		watch.FeedEndsMs, watch.FeedLifeMs = time.Now().Add(sessionFeedLife).UnixMilli(), sessionFeedLife.Milliseconds()
 	case auth.ByJWT:
 		watch.FeedEndsMs = who.Expires.UnixMilli()
 	}

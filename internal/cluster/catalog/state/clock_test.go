@@ -29,13 +29,18 @@ func TestAWrongClockDeletesNoLiveToken(t *testing.T) {
 	for name, wrong := range map[string]time.Time{"ahead": dawn.AddDate(1, 0, 0), "behind": dawn.AddDate(-20, 0, 0)} {
 		t.Run(name, func(t *testing.T) {
 			h := newHistory(t)
-			h.write(&wire.Batch{}, addToken("hash", "ann"))
+			live := addToken("hash", "ann")
+			live.GetAddToken().LifeMs = (150 * time.Minute).Milliseconds()
+			h.write(&wire.Batch{}, live, addToken("spent", "ann"))
 			for range 120 {
 				h.writeAt(wrong, time.Minute)
 			}
 			h.writeAt(dawn, time.Second)
 			_, err := h.search(&wire.Credentials{TokenHash: []byte("hash")}, "needle", dawn)
 			require.NoError(t, err)
+			_, err = h.search(&wire.Credentials{TokenHash: []byte("spent")}, "needle", dawn)
+			require.True(t, api.HasCode(err, api.CodeUnauthenticated), "a clock that is set back revives no token")
+			require.Equal(t, 2, h.rowsIn(rows.TableToken))
 
 			// It is still deleted in the end.
 			for hour := range 28 {

@@ -137,7 +137,7 @@ func (v *View) ListTokens(req *wire.ListTokensRequest, at time.Time) *wire.ListT
 	read := 0
 	for k := range v.rows.Between(first, table.End()) {
 		hash := k[len(table):]
-		if token := v.TokenAt(hash, at); token != nil && !isSession(token) {
+		if token := v.workingToken(hash, at); token != nil && !isSession(token) {
 			resp.Tokens = append(resp.Tokens, token)
 		}
 		read++
@@ -158,6 +158,26 @@ func (v *View) TokenAt(hash []byte, at time.Time) *wire.AddToken {
 	return token
 }
 
+// workingToken is TokenAt for a request. A token also ends once the log has aged by its life, whatever any clock has said.
+func (v *View) workingToken(hash []byte, at time.Time) *wire.AddToken {
+	token := v.TokenAt(hash, at)
+	if token.GetSpentMs() != 0 && v.meta.LogTimeMs() >= token.SpentMs {
+		return nil
+	}
+	return token
+}
+
+// DateToken is the leader's part in a new token, which may be nil.
+//
+// A token's life runs by the log's age. That stands still in an outage, so the token also has a date at which it ends.
+// The date is the later of the gateway's and the leader's, so that no one wrong clock makes a token that is dead at once.
+func DateToken(token *wire.AddToken, now time.Time) {
+	if token.GetLatestEndMs() != 0 {
+		token.ExpiresMs = min(max(token.ExpiresMs, now.UnixMilli()+token.LifeMs), token.LatestEndMs)
+		token.LatestEndMs = 0
+	}
+}
+
 // KeepsTokensOf reports whether no recovery and no reset of permissions has ended the tokens that a user got at an epoch.
 func (v *View) KeepsTokensOf(user string, epoch uint64) bool {
 	return epoch >= v.meta.TokensFrom && v.IsSameUser(user, epoch)
@@ -172,9 +192,9 @@ func (v *View) IsSameUser(user string, epoch uint64) bool {
 func (v *View) Identify(req *wire.IdentifyRequest, at time.Time) *wire.IdentifyResponse {
 	resp := &wire.IdentifyResponse{}
 	for _, hash := range req.TokenHashes {
-		token := v.TokenAt(hash, at)
+		token := v.workingToken(hash, at)
 		owner := &wire.TokenOwner{Live: token != nil, User: token.GetUser(), Pushes: len(token.GetPushOwners()) > 0}
-		owner.Unsure = token == nil && v.TokenAt(hash, time.UnixMilli(0)) != nil // Only this clock has ended it.
+		owner.Unsure = token == nil && v.workingToken(hash, time.UnixMilli(0)) != nil // Only this clock has ended it.
 		resp.Owners = append(resp.Owners, owner)
 	}
 	return resp
@@ -185,9 +205,9 @@ func (v *View) CallerOf(c *wire.Credentials, at time.Time) (Caller, error) {
 	if len(c.GetTokenHash()) == 0 {
 		return Caller{Admin: c.GetAdmin(), User: c.GetUser()}, v.checkAccount(c.GetUser(), c.GetIssuer(), at)
 	}
-	token := v.TokenAt(c.TokenHash, at)
+	token := v.workingToken(c.TokenHash, at)
 	// If only this clock says that it has expired, another catalog may know better.
-	if token == nil && c.NowMs != 0 && v.TokenAt(c.TokenHash, time.UnixMilli(c.NowMs).Add(clocksDisagree)) != nil {
+	if token == nil && c.NowMs != 0 && v.workingToken(c.TokenHash, time.UnixMilli(c.NowMs).Add(clocksDisagree)) != nil {
 		return Caller{}, api.Errorf(api.CodeUnavailable, "Set the machines' clocks.", "the token has expired by a catalog's clock, and not by the gateway's")
 	}
 	if token == nil {

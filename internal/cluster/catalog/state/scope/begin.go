@@ -60,7 +60,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	view.History, view.AccessHash = v.catalog.Meta.Cluster.History(), v.catalog.Lineage.Hash(v.catalog.Meta.Visible)
 	resp := &wire.BeginResponse{Cluster: v.catalog.Meta.Cluster, View: view, User: who.User, PushOwners: who.PushOwners, Head: v.catalog.Meta.Epoch, Leader: v.catalog.Meta.Leader, Format: v.catalog.Meta.Format}
 	resp.HeadHash, resp.ContentHash = fold.ShortHash(v.catalog.Meta), v.catalog.Lineage.Hash(content)
-	resp.Spread = v.catalog.Spread
+	resp.Spread, resp.LogTimeMs = v.catalog.Spread, v.catalog.Meta.LogTimeMs()
 	if v.catalog.Table.Has(req.Known, req.KnownHash) {
 		resp.Changed, resp.ListsChanges = v.catalog.Repos.ChangedAfter(req.Known)
 	}

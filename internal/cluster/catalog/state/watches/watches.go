@@ -171,9 +171,12 @@ func (t *Txn) Add(c *wire.Watch) *api.Error {
 			t.drop(other)
 		}
 	}
-	bound := t.boundOfFeed(c)
+	bound, endsMs := t.boundOfFeed(c), c.FeedEndsMs
+	if c.FeedLifeMs != 0 {
+		endsMs = max(endsMs, t.entry.Batch.TimeMs+c.FeedLifeMs) // The gateway's clock may be behind.
+	}
 	watch := &wire.Watch{
-		Id: c.Id, User: c.User, Issuer: c.Issuer, Query: c.Query, Token: bound.Token, FeedEndsMs: earlier(c.FeedEndsMs, bound.EndsMs),
+		Id: c.Id, User: c.User, Issuer: c.Issuer, Query: c.Query, Token: bound.Token, FeedEndsMs: earlier(endsMs, bound.EndsMs),
 		Epoch: t.entry.Meta.Epoch, CreatedMs: t.entry.Batch.TimeMs, Visible: t.entry.Meta.Visible,
 	}
 	t.entry.Rows.Put(watchKey(c.Id), watch)
