@@ -34,6 +34,22 @@ Each row is one run of the scene above: 40 pushes of 8 MB of random letters, bes
 - Sixty forks of one file, on a disk with room for one, were refused for bytes that would never be stored. A push that only the estimate keeps out now waits for the reports.
 - A simulation then showed the large owner taking the small owners' allowance before any report named it. So that is now limited for each owner too.
 
+## The room tells a pusher what was stored
+
+A token that can only push [pays for all that it sends](bugs/a-quota-confirmed-a-guess.md), but the room is measured on real disks. So it can find the size at which pushes are refused, push a large file, and find that size again.
+
+That follows from three properties together: a content is stored once, pushes are refused as the disks really fill, and they are taken again once there is room. The point of refusal then moves with what was stored, and a pusher can approach it as often as it likes. None of these was built:
+
+| Option | Why it doesn't do |
+|---|---|
+| Round the room, or blur it | The pusher fills up to a step, and [a blur can be averaged away](bugs/the-room-for-files-confirmed-a-guess.md) |
+| Count pushes at their price, from one measurement | Prices overstate, so the count runs out on disks that don't fill. Each new measurement tells the difference |
+| Have shards count what copies have saved as used | A file's part of a segment's index is only an estimate, and a large file shows its error |
+| Price every private location in full, and measure nothing | It ends the leak. But the price must cover random letters, so a full shard's 8 GB would count as about 75, and tokens would be refused on disks that are a tenth full |
+| After one refusal, stop the token until the admin acts | Two tokens make the two measurements, and deleting would no longer help |
+| Never refuse such a token | One of them could fill the disks again, and the lag of its pushes would then tell the same |
+| Store such a token's private content again, under an id of its repository's | It ends the leak, and is the one to try. Every fork that CI pushes would be stored whole, and results and `blobs/missing` go by blob id |
+
 ## What remains
 
 - An admin can't set a fixed quota.
