@@ -70,7 +70,7 @@ func TestARunThatSpillsAndIsReadFromDiskEqualsOneInMemory(t *testing.T) {
 	found := func(r *Run, literal string) (positions []uint32) {
 		lives := r.NewLives(0, sched.NewPacer(t.Context()))
 		mask := lives.MaskAt(r, 1, lives.Lists(), nil, func(int) bool { return true })
-		own := mask.own.withPath(r, segment.CompileForPaths(&planner.Plan{Op: planner.Literal, Literal: literal}, nil), new(segment.Scratch))
+		own := mask.own.withPath(r, segment.Compile(&planner.Plan{Op: planner.Literal, Literal: literal}, false).ForPaths(), new(segment.Scratch))
 		for position := own.Seek(0); position != segment.End; position = own.Seek(position + 1) {
 			positions = append(positions, position)
 		}
@@ -163,7 +163,7 @@ func TestEveryReadOfARequestsStackIsCountedOnItsMeter(t *testing.T) {
 		stack[0].Lists.With(ByRepo, e.Repo).AppendTo(nil)
 	}
 	mask := lives.MaskAt(stack[0], 1, lives.Lists(), nil, func(int) bool { return true })
-	mask.own.withPath(stack[0], segment.CompileForPaths(&planner.Plan{Op: planner.Literal, Literal: "file12."}, nil), new(segment.Scratch))
+	mask.own.withPath(stack[0], segment.Compile(&planner.Plan{Op: planner.Literal, Literal: "file12."}, false).ForPaths(), new(segment.Scratch))
 	require.Greater(t, reads, uint64(100))
 	require.Equal(t, reads, meter.Reads)
 }

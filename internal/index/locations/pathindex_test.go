@@ -32,7 +32,7 @@ func TestPathsAreFoundAtJustTheVisiblePositions(t *testing.T) {
 		}
 		r, newer, pacer := mustBuild(t, born...), mustBuild(t, died...), sched.NewPacer(t.Context())
 		lives := r.NewLives(0, pacer).Under(r, newer, 0, pacer)
-		query := segment.CompileForPaths(&planner.Plan{Op: planner.Literal, Literal: "dir3/"}, nil)
+		query := segment.Compile(&planner.Plan{Op: planner.Literal, Literal: "dir3/"}, false).ForPaths()
 		for _, epoch := range []uint64{1, 2} {
 			var scratch segment.Scratch
 			mask := lives.MaskAt(r, epoch, List{1}, &scratch, func(int) bool { return true })
@@ -53,7 +53,7 @@ func TestARunWithoutAnIndexOfPathsStillRulesThemOut(t *testing.T) {
 	r := mustBuild(t, event("docs/manual.md", 1, access.Public(1, 0), 1), event("src/parser.go", 1, access.Public(1, 0), 1))
 	require.Nil(t, r.Paths.Index())
 	for literal, want := range map[string]int{"parser": 1, "absent": 0} {
-		query := segment.CompileForPaths(&planner.Plan{Op: planner.Literal, Literal: literal}, nil)
+		query := segment.Compile(&planner.Plan{Op: planner.Literal, Literal: literal}, false).ForPaths()
 		require.Equal(t, want, r.Paths.Find(nil, query, new(segment.Scratch)).Estimate(), literal)
 	}
 }

@@ -29,7 +29,7 @@ func (a *account) open(q *compiled, m *meter.Meter, charges bool) {
 
 // matcher returns a term's.
 func (a *account) matcher(term int) *match.Matcher {
-	shared := a.query.patterns[term].matcher()
+	shared := a.query.Matcher(term)
 	if !a.charges {
 		return shared
 	}

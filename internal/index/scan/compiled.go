@@ -52,7 +52,9 @@ type compiled struct {
 	termsOf [rank.Other][]int
 	// qualifiedTerms are the positive symbol: terms with a qualified name.
 	qualifiedTerms []int
-	phraseMatcher  func() *match.Matcher
+	// matchers share the memory of their DFAs. That of the phrase has its own.
+	matchers *match.Group
+	phrase   lazy[*match.Matcher]
 	// wantsDefinitions means that reading a block must also read its definitions.
 	wantsDefinitions bool
 	forLines         lines.Query
@@ -73,8 +75,11 @@ type pattern struct {
 	findsVariants bool
 	// usedNames are the spellings of a uses: term's name.
 	usedNames []string
-	// A shard that its bound rules out needs neither of these. A path is always indexed as one line.
-	inContent, inPaths func() *segment.Query
+	term      *query.Term
+	plan      *planner.Plan
+	// A shard that its bound rules out needs none of these, and most shards have no candidate to match.
+	text, content, paths lazy[*segment.Query]
+	matcher              lazy[*match.Matcher]
 	// extensions is extensionsOf a path: term.
 	extensions []locations.Label
 	// isOnlyExtension means that those labels say about all that the term does.
@@ -84,8 +89,52 @@ type pattern struct {
 	// weakPath is the plan of a path: term that may be costly to test on many paths. That is left to an
 	// audit, so that it is charged. Until then only the plan rules a path out.
 	weakPath *planner.Plan
-	// Most shards have no candidate for most queries, and need no matcher.
-	matcher func() *match.Matcher
+}
+
+// lazy is a value that is made when it is first needed. Unlike sync.OnceValue, it allocates nothing.
+type lazy[T any] struct {
+	once  sync.Once
+	value T
+}
+
+func (l *lazy[T]) get(create func() T) T {
+	l.once.Do(func() { l.value = create() })
+	return l.value
+}
+
+// inText finds the blocks where the pattern may match.
+func (p *pattern) inText() *segment.Query {
+	return p.text.get(func() *segment.Query {
+		return segment.Compile(p.plan, p.term.Pattern.Multiline).Refined(func() *planner.Plan { return planner.Refine(p.term.Pattern) })
+	})
+}
+
+// inContent finds those where its term may hold.
+func (p *pattern) inContent() *segment.Query {
+	if p.term.Kind != query.Symbol {
+		return p.inText()
+	}
+	return p.content.get(func() *segment.Query { return planSymbol(*p.term, p.inText()) })
+}
+
+// inPaths is inText for an index of paths, each of which is one line.
+func (p *pattern) inPaths() *segment.Query {
+	return p.paths.get(func() *segment.Query {
+		if p.weakPath != nil {
+			return segment.Compile(p.weakPath, false).ForPaths()
+		}
+		return p.inText().ForPaths()
+	})
+}
+
+// Matcher implements lines.Patterns.
+func (c *compiled) Matcher(term int) *match.Matcher {
+	return c.patterns[term].matcher.get(func() *match.Matcher { return c.matchers.Compile(c.Terms[term].Pattern) })
+}
+
+// PhraseMatcher implements lines.Patterns.
+func (c *compiled) PhraseMatcher() *match.Matcher {
+	return c.phrase.get(func() *match.Matcher { return match.Compile(c.ranking.Phrase) })
 }
 
 type queryKey struct {
@@ -108,18 +157,11 @@ func compile(view *wire.View) (*compiled, error) {
 	}
 	c := &compiled{isWatch: key.isWatch, Query: q, patterns: make([]pattern, len(q.Terms)), dialects: make([][]string, len(q.Terms)), obstacles: q.Obstacles()}
 	c.edition, c.ranking = key.edition, rank.For(q)
-	c.phraseMatcher = sync.OnceValue(func() *match.Matcher { return match.Compile(c.ranking.Phrase) })
-	for term := range c.wholePassage() + 1 {
-		for class := range rank.Other {
-			if len(c.namesOf(term).For(class)) > 0 {
-				c.termsOf[class] = append(c.termsOf[class], term)
-			}
-		}
-	}
-	matchers := match.NewGroup(regexTerms(q), func() { compiledQueries.Remove(key) })
+	c.listTermsOfClasses()
+	c.matchers = match.NewGroup(regexTerms(q), func() { compiledQueries.Remove(key) })
 	for i, term := range q.Terms {
 		if term.Pattern != nil {
-			c.patterns[i] = compilePattern(term.Pattern, matchers)
+			c.patterns[i].prepare(&q.Terms[i])
 			c.patternCount++
 		}
 		if term.Kind == query.Path {
@@ -127,8 +169,6 @@ func compile(view *wire.View) (*compiled, error) {
 			c.hasWeakPath = c.hasWeakPath || c.patterns[i].weakPath != nil
 		}
 		if term.Kind == query.Symbol {
-			inText := c.patterns[i].inContent
-			c.patterns[i].inContent = sync.OnceValue(func() *segment.Query { return planSymbol(term, inText()) })
 			c.patterns[i].byName = symbolNames(term) != nil
 			c.patterns[i].unplanned, c.hasSymbol = false, true
 		}
@@ -155,9 +195,23 @@ func compile(view *wire.View) (*compiled, error) {
 	c.forLines = lines.Query{Terms: q.Terms, LineTerms: c.lineTerms, Ranking: c.ranking, Patterns: c, History: q.History, Signs: q.Signs}
 	c.forLines.Prepare()
 	c.labels, c.lateTiers = c.labelsFor(q.Root, true), c.lateTiersOf(q.Root)
-	c.isLoneTerm = len(c.contentTerms) == 1 && c.lateTiers == nil && len(q.Terms) == 1+len(c.labels) && !slices.ContainsFunc(c.patterns, pattern.outrunsLabels)
+	c.isLoneTerm = len(c.contentTerms) == 1 && c.lateTiers == nil && len(q.Terms) == 1+len(c.labels) && !c.outrunsLabels()
 	compiledQueries.Add(key, c)
 	return c, nil
+}
+
+// listTermsOfClasses fills termsOf.
+func (c *compiled) listTermsOfClasses() {
+	terms := make([]int, 0, rank.Other)
+	for class := range rank.Other {
+		first := len(terms)
+		for term := range c.wholePassage() + 1 {
+			if len(c.namesOf(term).For(class)) > 0 {
+				terms = append(terms, term)
+			}
+		}
+		c.termsOf[class] = terms[first:]
+	}
 }
 
 // readsCode reports whether a location's language decides where some term matches.
@@ -172,13 +226,19 @@ func (p *pattern) preparePath(source *query.Pattern) {
 	}
 	p.stems = stemsOf(source)
 	if _, isLiteral := source.Literal(); p.stems == nil && (!isLiteral || p.unplanned) {
-		p.weakPath = planner.For(source)
-		p.inPaths = sync.OnceValue(func() *segment.Query { return segment.CompileForPaths(p.weakPath, nil) })
+		p.weakPath = p.plan
 	}
 }
 
-// outrunsLabels reports whether a path: term has labels, and may rule out far more than they do.
-func (p pattern) outrunsLabels() bool { return p.extensions != nil && !p.isOnlyExtension }
+// outrunsLabels reports whether some path: term has labels, and may rule out far more than they do.
+func (c *compiled) outrunsLabels() bool {
+	for i := range c.patterns {
+		if c.patterns[i].extensions != nil && !c.patterns[i].isOnlyExtension {
+			return true
+		}
+	}
+	return false
+}
 
 // regexTerms counts the terms that may need a large DFA.
 func regexTerms(q *query.Query) (count int) {
@@ -190,15 +250,10 @@ func regexTerms(q *query.Query) (count int) {
 	return count
 }
 
-func compilePattern(source *query.Pattern, matchers *match.Group) pattern {
-	plan := planner.For(source)
-	refinement := sync.OnceValue(func() *planner.Plan { return planner.Refine(source) })
-	return pattern{
-		unplanned: plan.Op == planner.All && refinement().Op == planner.All,
-		inContent: sync.OnceValue(func() *segment.Query { return segment.Compile(plan, source.Multiline).Refined(refinement) }),
-		inPaths:   sync.OnceValue(func() *segment.Query { return segment.CompileForPaths(plan, refinement) }),
-		matcher:   sync.OnceValue(func() *match.Matcher { return matchers.Compile(source) }),
-	}
+// prepare plans a term that has a pattern.
+func (p *pattern) prepare(term *query.Term) {
+	p.term, p.plan = term, planner.For(term.Pattern)
+	p.unplanned = p.plan.Op == planner.All && p.inText().IsUnplanned()
 }
 
 func readsContent(kind query.Kind) bool { return kind.ReadsContent() }

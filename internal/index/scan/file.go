@@ -189,6 +189,6 @@ func (f *file) matches(term int, block uint32, on *account) bool {
 // eachMatch visits a term's matches in the text buffer, until visit returns false.
 func (f *file) eachMatch(term int, visit func(start, end int) bool) {
 	// The meter has any error too.
-	steps, _ := f.query.patterns[term].matcher().Each(f.text, f.uncharged.inText, visit)
+	steps, _ := f.query.Matcher(term).Each(f.text, f.uncharged.inText, visit)
 	f.uncharged.countSteps(steps)
 }

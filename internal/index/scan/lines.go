@@ -69,11 +69,5 @@ func (l fileForLines) Uses(names []string, grammar symbols.Grammar) symbols.Uses
 	return l.file.usesOf(names, grammar, l.file.uncharged)
 }
 
-// Matcher implements lines.Patterns.
-func (c *compiled) Matcher(term int) *match.Matcher { return c.patterns[term].matcher() }
-
-// PhraseMatcher implements lines.Patterns.
-func (c *compiled) PhraseMatcher() *match.Matcher { return c.phraseMatcher() }
-
 // TermsWithNames implements lines.Patterns.
 func (c *compiled) TermsWithNames(class rank.Class) []int { return c.termsOf[class] }

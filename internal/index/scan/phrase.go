@@ -33,7 +33,7 @@ func (k *ranker) hasPhrase(exact bool) bool {
 		return len(blocks) > 0
 	}
 	found := slices.ContainsFunc(blocks, func(block uint32) bool {
-		return k.file.readToVerify(block, k.file.uncharged) && k.file.uncharged.matches(k.query.phraseMatcher(), k.file.text)
+		return k.file.readToVerify(block, k.file.uncharged) && k.file.uncharged.matches(k.query.PhraseMatcher(), k.file.text)
 	})
 	if k.meter.Err() != nil {
 		return false

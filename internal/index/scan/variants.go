@@ -24,5 +24,5 @@ func (c *compiled) languageAt(at locations.Ref) string {
 
 // variantPaths finds a superset of the paths of variants.
 var variantPaths = sync.OnceValue(func() *segment.Query {
-	return segment.CompileForPaths(&planner.Plan{Op: planner.Literal, Literal: linguist.InEveryVariant}, nil)
+	return segment.Compile(&planner.Plan{Op: planner.Literal, Literal: linguist.InEveryVariant}, false).ForPaths()
 })

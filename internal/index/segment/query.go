@@ -15,13 +15,42 @@ type Query struct {
 	multiline bool
 	// rough means that it needn't find the same blocks in every kind of segment.
 	rough bool
-	// refinement, if set, gives a further condition. Only a query with some candidate is worth its planning.
-	refinement func() *clause
+	// ofPaths is set by ForPaths.
+	ofPaths bool
+	// refinement, if set, is a further condition.
+	refinement *refinement
+}
+
+// refinement is planned when it is first needed, since only a query with some candidate is worth that.
+type refinement struct {
+	plan                     func() *planner.Plan
+	planned, plannedForPaths sync.Once
+	inText, inPaths          *clause
+}
+
+func (r *refinement) forText() *clause {
+	r.planned.Do(func() { r.inText = compile(r.plan()) })
+	return r.inText
+}
+
+func (r *refinement) forPaths() *clause {
+	r.plannedForPaths.Do(func() { r.inPaths = r.forText().forPaths() })
+	return r.inPaths
 }
 
 // Refined returns a query that also uses a plan from planner.Refine.
 func (q *Query) Refined(plan func() *planner.Plan) *Query {
-	return &Query{root: q.root, multiline: q.multiline, refinement: sync.OnceValue(func() *clause { return compile(plan(), grams.OfText) })}
+	return &Query{root: q.root, multiline: q.multiline, refinement: &refinement{plan: plan}}
+}
+
+// IsUnplanned reports whether the index can rule nothing out for the query.
+func (q *Query) IsUnplanned() bool {
+	return q.root.op == planner.All && (q.refinement == nil || q.refinement.forText().op == planner.All)
+}
+
+// ForPaths returns the query for what a LineWriter wrote. It is Rough.
+func (q *Query) ForPaths() *Query {
+	return &Query{root: q.root.forPaths(), rough: true, ofPaths: true, refinement: q.refinement}
 }
 
 // Rough returns a query that may find a few more blocks in a small segment than in another, and is quicker there.
@@ -36,10 +65,14 @@ func (fd *finder) refinementOf(q *Query) *clause {
 	if q.refinement == nil {
 		return nil
 	}
-	if c := q.refinement(); c.op != planner.All {
-		return c
+	c := q.refinement.forText()
+	if c.op == planner.All {
+		return nil
 	}
-	return nil
+	if q.ofPaths {
+		return q.refinement.forPaths()
+	}
+	return c
 }
 
 // clause is a Plan with grams for literals.
@@ -56,33 +89,33 @@ type clause struct {
 
 // Compile prepares a plan. Multiline says that its literals may be on different lines.
 func Compile(plan *planner.Plan, multiline bool) *Query {
-	return &Query{root: compile(plan, grams.OfText), multiline: multiline}
+	return &Query{root: compile(plan), multiline: multiline}
 }
 
-// CompileForPaths prepares a plan for what a LineWriter wrote. The query is Rough. refinement may be nil.
-func CompileForPaths(plan *planner.Plan, refinement func() *planner.Plan) *Query {
-	q := &Query{root: compile(plan, grams.OfPaths), rough: true}
-	if refinement != nil {
-		q.refinement = sync.OnceValue(func() *clause { return compile(refinement(), grams.OfPaths) })
-	}
-	return q
-}
-
-func compile(plan *planner.Plan, sample grams.Sample) *clause {
+func compile(plan *planner.Plan) *clause {
 	if plan.Op == planner.Literal {
-		return compileLiteral(plan, sample)
+		return compileLiteral(plan)
 	}
-	c := &clause{op: plan.Op}
-	for _, kid := range plan.Kids {
-		c.kids = append(c.kids, compile(kid, sample))
+	c := &clause{op: plan.Op, kids: make([]*clause, len(plan.Kids))}
+	for i, kid := range plan.Kids {
+		c.kids[i] = compile(kid)
 	}
 	return c
 }
 
-func compileLiteral(plan *planner.Plan, sample grams.Sample) *clause {
+// forPaths returns the clause with only the grams that an index of paths has.
+func (c *clause) forPaths() *clause {
+	own := &clause{op: c.op, literal: c.literal.ForPaths(), kids: make([]*clause, len(c.kids)), unusual: c.unusual}
+	for i, kid := range c.kids {
+		own.kids[i] = kid.forPaths()
+	}
+	return own
+}
+
+func compileLiteral(plan *planner.Plan) *clause {
 	switch plan.Kind {
 	case planner.Folded, planner.Spaced: // A space and a tab have the same code.
-		return &clause{op: planner.Literal, literal: grams.ForLiteral(plan.Literal, sharesInText, sample)}
+		return &clause{op: planner.Literal, literal: grams.ForLiteral(plan.Literal, sharesInText)}
 	case planner.Word, planner.AnyCaseWord:
 		return HoldingWord(plan.Literal, plan.Kind == planner.Word).root
 	}

@@ -36,7 +36,8 @@ func (fd *finder) intersectRows(literal *grams.Literal, w *postings.Bitmap) {
 		fd.stored.fail("the rows are too short")
 	}
 	last := fd.stored.listBytes/width - 1
-	for _, row := range literal.Rows {
+	var space [mostLeads]uint16
+	for _, row := range literal.AppendRows(space[:0]) {
 		start := (uint64(row) & last) * width
 		fd.scratch.work += costOfLookup
 		w.IntersectBytes(fd.stored.rows[start : start+width+postings.Slack])

@@ -17,17 +17,28 @@ type sequence struct {
 
 // step is a slot's list, or else the union of some sequences. With none of those it has no block.
 type step struct {
-	slot    uint32
-	share   float32
-	isUnion bool
-	either  []sequence
+	slot  uint32
+	share float32
+	// either is nil for a list.
+	either *[]sequence
+}
+
+func (s step) isUnion() bool { return s.either != nil }
+
+// parts returns a union's, and none for a list.
+func (s step) parts() []sequence {
+	if s.either == nil {
+		return nil
+	}
+	return *s.either
 }
 
 // ordered is what a query's root has for one kind of index.
 type ordered struct {
 	sequence
-	// leads are the lists that a search reads first.
-	leads []lead
+	// leads are the lists that a search reads first. Those of a literal fit leadSpace.
+	leads     []lead
+	leadSpace [leadsOfConjunction]lead
 	// isPlain means that it has few lists, and names none of them often.
 	isPlain bool
 }
@@ -42,56 +53,64 @@ func (c *clause) orderedFor(ofLines bool) *ordered {
 		return own
 	}
 	own := &ordered{sequence: c.sequence(sharesOf(ofLines))}
-	own.leads, own.isPlain = own.appendLeads(make([]lead, 0, leadsOfConjunction)), own.fitsIn(new(slotCounts))
+	own.leads = own.appendLeads(own.leadSpace[:0])
+	own.isPlain = c.op == planner.Literal || own.fitsIn(new(slotCounts))
 	known.Store(own)
 	return own
 }
 
+// sequence sorts the lists as numbers, with the code of each one's share above its slot.
 func (c *clause) sequence(shares string) sequence {
-	steps := c.appendSteps(make([]step, 0, c.countSteps()), shares)
-	slices.SortFunc(steps, func(a, b step) int {
-		if a.share != b.share {
-			return cmp.Compare(a.share, b.share)
-		}
-		return cmp.Compare(a.slot, b.slot)
-	})
-	steps = slices.CompactFunc(steps, func(a, b step) bool { return a.slot == b.slot && !a.isUnion && !b.isUnion })
+	const slotBits = 24
+	var space [32]uint32
+	lists, unions := c.appendSlots(space[:0]), c.appendUnions(nil, shares)
+	for i, slot := range lists {
+		lists[i] |= uint32(shares[slot]) << slotBits
+	}
+	slices.Sort(lists)
+	lists = slices.Compact(lists)
+	steps := make([]step, len(lists), len(lists)+len(unions))
+	for i, list := range lists {
+		steps[i] = step{slot: list % (1 << slotBits), share: decodedShares[list>>slotBits]}
+	}
+	if len(unions) > 0 {
+		steps = append(steps, unions...)
+		slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.share, b.share) })
+	}
 	if len(steps) == 0 {
 		return sequence{share: 1}
 	}
 	return sequence{steps, steps[0].share}
 }
 
-func (c *clause) countSteps() int {
-	count := max(1, len(c.literal.Slots))
+// appendSlots appends those of an intersection that are in none of its unions.
+func (c *clause) appendSlots(slots []uint32) []uint32 {
 	if c.op == planner.And {
 		for _, kid := range c.kids {
-			count += kid.countSteps()
+			slots = kid.appendSlots(slots)
 		}
 	}
-	return count
+	return append(slots, c.literal.Slots...)
 }
 
-func (c *clause) appendSteps(steps []step, shares string) []step {
+// appendUnions appends those of an intersection.
+func (c *clause) appendUnions(unions []step, shares string) []step {
 	switch c.op {
-	case planner.All:
-	case planner.Literal:
-		for _, slot := range c.literal.Slots {
-			steps = append(steps, step{slot: slot, share: decodedShares[shares[slot]]})
-		}
+	case planner.All, planner.Literal:
 	case planner.And:
 		for _, kid := range c.kids {
-			steps = kid.appendSteps(steps, shares)
+			unions = kid.appendUnions(unions, shares)
 		}
 	default:
-		union := step{isUnion: true, either: make([]sequence, len(c.kids))}
+		either := make([]sequence, len(c.kids))
+		union := step{either: &either}
 		for i, kid := range c.kids {
-			union.either[i] = kid.sequence(shares)
-			union.share += union.either[i].share
+			either[i] = kid.sequence(shares)
+			union.share += either[i].share
 		}
-		steps = append(steps, union)
+		unions = append(unions, union)
 	}
-	return steps
+	return unions
 }
 
 // appendLeads appends the first lists of the intersection. If it has only unions, they are those of the first one's parts.
@@ -101,12 +120,12 @@ func (s *sequence) appendLeads(leads []lead) []lead {
 		return leads
 	}
 	for i := 0; i < len(s.steps) && len(leads) < before+leadsOfConjunction; i++ {
-		if !s.steps[i].isUnion {
+		if !s.steps[i].isUnion() {
 			leads = append(leads, lead{s.steps[i].slot, len(leads) == before})
 		}
 	}
-	for i := range s.steps[0].either {
-		leads = s.steps[0].either[i].appendLeads(leads)
+	for _, part := range s.steps[0].parts() {
+		leads = part.appendLeads(leads)
 	}
 	return leads
 }
@@ -120,12 +139,12 @@ type slotCounts struct {
 // fitsIn counts its lists, and reports whether they stay within those of a plain query.
 func (s *sequence) fitsIn(counts *slotCounts) bool {
 	for _, own := range s.steps {
-		for i := range own.either {
-			if !own.either[i].fitsIn(counts) {
+		for _, part := range own.parts() {
+			if !part.fitsIn(counts) {
 				return false
 			}
 		}
-		if own.isUnion {
+		if own.isUnion() {
 			continue
 		}
 		uses := &counts.byLowBits[own.slot%uint32(len(counts.byLowBits))]

@@ -21,7 +21,7 @@ type Sieve struct {
 	// width is the words in a row of a page.
 	width uint32
 	// stored takes the place of all that, unless it is nil.
-	stored *Signatures
+	stored StoredWords
 }
 
 // sievePageWords make a row of a page one line of the processor's cache.
@@ -47,9 +47,7 @@ type StoredWords interface {
 }
 
 // NewStoredSieve returns a sieve that signs nothing.
-func NewStoredSieve(words StoredWords) *Sieve {
-	return &Sieve{stored: &Signatures{words: words, kind: ofSieve}}
-}
+func NewStoredSieve(words StoredWords) *Sieve { return &Sieve{stored: words} }
 
 // SieveBlock has the signatures of 64 lines: in each row, a bit for each line.
 type SieveBlock [grams.SieveRows]uint64
@@ -159,7 +157,7 @@ func (f *sifting) preload(line uint32) {
 	const wordsAtOnce, mostRows = 8, 4
 	for words := 0; words < wordsAtOnce && line != End; words++ {
 		for _, row := range f.mesh.leading[:min(len(f.mesh.leading), mostRows)] {
-			f.sieve.stored.words.Preload(line/64*grams.SieveRows + uint32(row))
+			f.sieve.stored.Preload(line/64*grams.SieveRows + uint32(row))
 		}
 		line = f.among.Seek(line&^63 + 64)
 	}
@@ -172,7 +170,8 @@ func (f *sifting) sift(word uint32) uint64 {
 	if f.scratch.work >= spendEvery {
 		f.scratch.spend()
 	}
-	if stored := f.sieve.stored; stored != nil {
+	if f.sieve.stored != nil {
+		stored := Signatures{words: f.sieve.stored, kind: ofSieve}
 		return stored.keep(f.mesh, word, f.among.word(word), f.scratch)
 	}
 	page, column, lines := &f.sieve.pages[word/sievePageWords], word%sievePageWords, f.among.word(word)

@@ -141,22 +141,21 @@ func (c *clause) keptMesh(kind signatureKind) *mesh {
 		return kept
 	}
 	m := c.mesh(kind)
-	m.leading = m.appendLeading(make([]uint16, 0, mostLeads))
+	m.leading = m.rows[:min(len(m.rows), leadingRows)]
+	if len(m.kids) > 0 {
+		m.leading = m.appendLeading(make([]uint16, 0, mostLeads))
+	}
 	c.meshes[kind].Store(&m)
 	return &m
 }
 
 func (c *clause) mesh(kind signatureKind) mesh {
+	var space [64]uint16
 	m := mesh{op: c.op, kids: make([]mesh, len(c.kids))}
 	if kind == ofSieve {
-		m.rows = make([]uint16, 0, 2*(len(c.literal.Slots)+len(c.literal.SpareTrigrams)))
-		m.rows = grams.AppendSieveRows(m.rows, c.literal.Slots)
-		m.rows = grams.AppendSieveRows(m.rows, c.literal.SpareTrigrams)
+		m.rows = append(m.rows, c.literal.AppendSieveRows(space[:0])...)
 	} else {
-		m.rows = make([]uint16, len(c.literal.Rows))
-		for i, row := range c.literal.Rows {
-			m.rows[i] = uint16(row)
-		}
+		m.rows = append(m.rows, c.literal.AppendRows(space[:0])...)
 	}
 	for i, kid := range c.kids {
 		m.kids[i] = kid.mesh(kind)

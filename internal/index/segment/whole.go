@@ -12,6 +12,8 @@ const (
 	mostShortBlocks = 1 << 15
 	// A page needs little of a list with over mostWhole visible blocks, so that is left to a blockSet.
 	mostWhole = 1024
+	// A list of up to mostAtOnce blocks is decoded whole, hidden ones too. That is quicker than to read even two regions of a mask apart.
+	mostAtOnce = 128
 	// A plain request has at most MostPlainTerms patterns. Each names at most mostPlainLists, and one of them at most mostPlainUses times.
 	MostPlainTerms, mostPlainUses, mostPlainLists = 3, mostSets / MostPlainTerms, 128
 )
@@ -160,15 +162,15 @@ func (fd *finder) appendSequence(dst []uint32, s *sequence) (_ []uint32, ok bool
 		return dst, false
 	}
 	start, first := len(dst), s.steps[0]
-	if !first.isUnion {
+	if !first.isUnion() {
 		dst, ok = fd.appendFirst(dst, fd.openStep(first))
 		if !ok {
 			return dst, false
 		}
 	}
-	for i := range first.either {
+	for _, part := range first.parts() {
 		middle := len(dst)
-		dst, ok = fd.appendSequence(dst, &first.either[i])
+		dst, ok = fd.appendSequence(dst, &part)
 		if !ok {
 			return dst, false
 		}
@@ -183,6 +185,12 @@ func (fd *finder) appendSequence(dst []uint32, s *sequence) (_ []uint32, ok bool
 // appendFirst appends a list's visible blocks. It is not ok if they are more than mostWhole.
 func (fd *finder) appendFirst(dst []uint32, list openList) (_ []uint32, ok bool) {
 	start := len(dst)
+	if fd.mask != nil && list.stored <= mostAtOnce {
+		dst = list.AppendRange(&fd.scratch.buffers, dst, 0, fd.stored.blocks)
+		visible := len(list.unlessStandIn(fd.mask.blocks.keep(dst[start:])))
+		fd.scratch.work += costOfDecode * visible
+		return dst[:start+visible], true
+	}
 	if fd.mask != nil {
 		for p := range fd.mask.regionsOf(0, fd.stored.blocks) {
 			dst = fd.appendSome(dst, &list, p, mostWhole-(len(dst)-start))
@@ -209,9 +217,9 @@ func (fd *finder) keepSteps(blocks []uint32, steps []step) []uint32 {
 		if i == leadsOfConjunction-1 { // Blocks that have come so far usually pass all the rest.
 			fd.preloadSteps(steps[i:])
 		}
-		if steps[i].isUnion {
-			blocks = sc.keepAny(blocks, len(steps[i].either), func(part int, own []uint32) []uint32 {
-				return fd.keepSteps(own, steps[i].either[part].steps)
+		if steps[i].isUnion() {
+			blocks = sc.keepAny(blocks, len(steps[i].parts()), func(part int, own []uint32) []uint32 {
+				return fd.keepSteps(own, steps[i].parts()[part].steps)
 			})
 			continue
 		}
@@ -227,7 +235,7 @@ func (fd *finder) preloadSteps(steps []step) {
 		return
 	}
 	for _, own := range steps[:min(len(steps), mostLeads)] {
-		if !own.isUnion {
+		if !own.isUnion() {
 			fd.scratch.expectList(fd.stored, lead{slot: own.slot})
 		}
 	}

@@ -54,7 +54,7 @@ func TestKeptMasksAreRightWhicheverEpochAndCallerCameBefore(t *testing.T) {
 	goFiles, _ := locations.ExtensionLabel([]byte("a.go"))
 	inDir, err := query.Parse("dir7/")
 	require.NoError(t, err)
-	pathPlan := segment.CompileForPaths(planner.For(inDir.Terms[0].Pattern), nil)
+	pathPlan := segment.Compile(planner.For(inDir.Terms[0].Pattern), false).ForPaths()
 	docs := make([]uint32, len(files))
 	for i, f := range files {
 		docs[i], _ = seg.Find(f.id())

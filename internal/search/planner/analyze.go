@@ -32,6 +32,9 @@ const (
 
 // For plans a pattern. The plan may share nodes with others, so callers must not change it.
 func For(p *query.Pattern) *Plan {
+	if isPlainLiteral(p.Regexp) {
+		return foldedView.require(foldedView.spell(p.Regexp.Rune))
+	}
 	a := analyzer{view: &foldedView, multiline: p.Multiline, maxSet: narrowSet}
 	plan := a.plan(a.analyze(p.Regexp))
 	if plan.Op == All {
@@ -39,6 +42,11 @@ func For(p *query.Pattern) *Plan {
 		plan = a.plan(a.analyze(p.Regexp))
 	}
 	return bound(plan)
+}
+
+// isPlainLiteral reports one that has a single folded spelling and no newline. Most patterns are such, and need no analysis.
+func isPlainLiteral(re *syntax.Regexp) bool {
+	return re.Op == syntax.OpLiteral && !slices.ContainsFunc(re.Rune, func(r rune) bool { return r == '\n' || r >= utf8.RuneSelf })
 }
 
 // facts are true of every match of a regex, as a view spells it.

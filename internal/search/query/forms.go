@@ -19,7 +19,7 @@ func literalRegexp(literal string, flags syntax.Flags) *syntax.Regexp {
 	exactly := func(text string) *syntax.Regexp {
 		return &syntax.Regexp{Op: syntax.OpLiteral, Flags: flags, Rune: []rune(text)}
 	}
-	if norm.NFC.IsNormalString(literal) && norm.NFD.IsNormalString(literal) {
+	if isASCII(literal) || norm.NFC.IsNormalString(literal) && norm.NFD.IsNormalString(literal) {
 		return exactly(literal)
 	}
 	sequence := &syntax.Regexp{Op: syntax.OpConcat, Flags: flags}
@@ -47,6 +47,15 @@ func literalRegexp(literal string, flags syntax.Flags) *syntax.Regexp {
 	return sequence
 }
 
+func isASCII(text string) bool {
+	for i := range len(text) {
+		if text[i] >= utf8.RuneSelf {
+			return false
+		}
+	}
+	return true
+}
+
 // characters yields where each character of a text begins and ends, with its marks.
 func characters(text string) iter.Seq2[int, int] {
 	return func(yield func(start, end int) bool) {
@@ -69,6 +78,9 @@ func hasOneForm(character string) bool {
 // Spellings returns one of the query's literals as it was typed, composed and decomposed. The literal matches each in exact case.
 func (q *Query) Spellings(literal string) []string {
 	spellings := []string{literal}
+	if isASCII(literal) {
+		return spellings
+	}
 	for _, form := range []norm.Form{norm.NFC, norm.NFD} {
 		spelling := inForm(literal, form)
 		if q.edition == edition.Previous {

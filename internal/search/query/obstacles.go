@@ -3,7 +3,6 @@ package query
 import (
 	"regexp/syntax"
 	"slices"
-	"strings"
 	"unicode/utf8"
 )
 
@@ -50,7 +49,7 @@ func obstaclesOf(re *syntax.Regexp) (all Obstacles) {
 		if slices.ContainsFunc(re.Rune, func(r rune) bool { return r >= utf8.RuneSelf }) {
 			all |= LossyFiles | Notebooks // Some programs write notebooks with \u escapes.
 		}
-		if strings.ContainsAny(string(re.Rune), "\"\\\t") {
+		if slices.ContainsFunc(re.Rune, func(r rune) bool { return r == '"' || r == '\\' || r == '\t' }) {
 			all |= Notebooks
 		}
 		if slices.Contains(re.Rune, '\n') {

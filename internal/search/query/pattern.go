@@ -75,6 +75,7 @@ var slashResolver = strings.NewReplacer(`\\`, `\\`, `\/`, `/`)
 // that \/ is a slash between \Q and \E, where Go would keep the backslash: a bare slash there ends the regex.
 func parseRegex(source string, flags syntax.Flags) (*syntax.Regexp, error) {
 	var b strings.Builder
+	b.Grow(len(source))
 	for part := range regexParts(source) {
 		switch {
 		case strings.HasPrefix(part, `\Q`):

@@ -19,6 +19,9 @@ func (p *Pattern) WithAlternativesApart() *syntax.Regexp {
 }
 
 func (p *Pattern) parseInCase(source string) *syntax.Regexp {
+	if source == p.source && p.form == Slashed && !p.IgnoresCase() && !strings.Contains(source, "(?") {
+		return p.Regexp
+	}
 	re, err := parseRegex(strings.TrimPrefix(source, "(?i)"), parseFlags(true))
 	if err != nil {
 		return p.Regexp

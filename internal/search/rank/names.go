@@ -35,12 +35,13 @@ var keywords = func() map[string]bool {
 func namesOf(q *query.Query) []Names {
 	spellings := make([][]string, len(q.Terms))
 	var skipped map[string]bool
+	var space [maxNames]string
 	for i, term := range q.Terms {
 		if term.Positive && term.Kind.ReadsContent() && term.Kind != query.Uses {
 			spellings[i] = spellingsOf(q, term.Pattern)
 		}
 		for _, spelling := range spellings[i] {
-			if len(identifiers(spelling, keywords)) > 0 {
+			if skipped == nil && len(identifiers(space[:0], spelling, keywords)) > 0 {
 				skipped = keywords
 			}
 		}
@@ -68,7 +69,8 @@ func (n *Names) add(term query.Term, spelling string, skipped map[string]bool) {
 		}
 		return
 	}
-	found := identifiers(spelling, skipped)
+	var space [maxNames]string
+	found := identifiers(space[:0], spelling, skipped)
 	if len(found) == 0 {
 		return
 	}
@@ -104,10 +106,14 @@ func appendNew(names []string, name string) []string {
 	return append(names, name)
 }
 
-// identifiers returns the names that a spelling spells out in full.
-func identifiers(spelling string, skipped map[string]bool) []string {
-	found := strings.FieldsFunc(spelling, func(r rune) bool { return !query.InWord(r) && r != rune(unknown[0]) })
-	return slices.DeleteFunc(found, func(name string) bool { return skipped[name] || strings.Contains(name, unknown) })
+// identifiers appends the names that a spelling spells out in full.
+func identifiers(found []string, spelling string, skipped map[string]bool) []string {
+	for name := range strings.FieldsFuncSeq(spelling, func(r rune) bool { return !query.InWord(r) && r != rune(unknown[0]) }) {
+		if !skipped[name] && !strings.Contains(name, unknown) {
+			found = append(found, name)
+		}
+	}
+	return found
 }
 
 func isWord(text string) bool {

@@ -69,12 +69,17 @@ func For(q *query.Query) *Ranking {
 	r := &Ranking{Terms: namesOf(q)}
 	r.Words = r.withWords(q.Root)
 	r.addPhrase(q)
+	r.Classes = make([]Class, 0, Classes)
 	for class := range Other {
 		// Names in exact case alone make no class for another case.
-		hasNames := func(n Names) bool {
+		hasNames := func(n *Names) bool {
 			return len(n.For(class)) > 0 && (!n.onlyExact || class.ExactCase() || class < Phrase)
 		}
-		if slices.ContainsFunc(r.Terms, hasNames) || hasNames(r.Joined) || class == Phrase && r.Phrase != nil {
+		isPossible := hasNames(&r.Joined) || class == Phrase && r.Phrase != nil
+		for i := range r.Terms {
+			isPossible = isPossible || hasNames(&r.Terms[i])
+		}
+		if isPossible {
 			r.Classes = append(r.Classes, class)
 		}
 	}

@@ -48,8 +48,10 @@ func addToFilter(filter, text []byte, codes *[256]uint8) {
 // InFilter says whether a filter's text may contain lit. The filter must not be empty. It may
 // be large and on disk, so it is given as its size and a way to read one byte.
 func (lit *Literal) InFilter(size uint64, byteAt func(uint64) byte) bool {
-	for _, hash := range lit.fivegrams {
-		if bit := filterBit(hash, size); byteAt(bit>>3)>>(bit&7)&1 == 0 {
+	var history uint64
+	for i := range len(lit.text) {
+		history = history<<6 | uint64(codes[lit.text[i]])
+		if bit := filterBit(fivegram(history), size); i >= 4 && byteAt(bit>>3)>>(bit&7)&1 == 0 {
 			return false
 		}
 	}

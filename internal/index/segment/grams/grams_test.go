@@ -65,8 +65,11 @@ func TestABlockHasTheGramsOfItsSubstrings(t *testing.T) {
 		for range 20 {
 			piece := text[r.IntN(len(text)+1):]
 			piece, _, _ = bytes.Cut(piece[:min(len(piece), r.IntN(2*maxLiteral))], []byte("\n"))
-			lit := ForLiteral(string(piece), evenShares, e.Sample)
-			require.False(t, slices.ContainsFunc(lit.Rows, func(row uint32) bool { return signatures[row] != 1<<5 }), "seed %d", seed)
+			lit := ForLiteral(string(piece), evenShares)
+			if e.Sample == OfPaths {
+				lit = lit.ForPaths()
+			}
+			require.False(t, slices.ContainsFunc(lit.AppendRows(nil), func(row uint16) bool { return signatures[row] != 1<<5 }), "seed %d", seed)
 			require.True(t, lit.InFilter(uint64(len(filter)), func(i uint64) byte { return filter[i] }), "seed %d", seed)
 			own := naiveSlots(piece[:min(len(piece), maxLiteral)], e.Sample)
 			require.Subset(t, own, lit.Slots, "seed %d", seed)
@@ -82,7 +85,7 @@ var evenShares = strings.Repeat("\xe0", Trigrams) + strings.Repeat("\xa0", Slots
 // Boilerplate may have all of a phrase but its end, or its start.
 func TestALongLiteralHasSlotsAllAlongIt(t *testing.T) {
 	const phrase = "currently supported within the execution context of the application"
-	slots := ForLiteral(phrase, evenShares, OfText).Slots
+	slots := ForLiteral(phrase, evenShares).Slots
 	for _, part := range []string{phrase[:len(phrase)-10], phrase[10:], phrase[:28] + "\n" + phrase[38:]} {
 		require.NotSubset(t, naiveSlots([]byte(part), OfText), slots, part)
 	}
@@ -92,7 +95,7 @@ func TestALiteralHasItsRarestGramWhereverThatIs(t *testing.T) {
 	const name = "default implementation for insert"
 	for _, slot := range naiveSlots([]byte(name), OfText) {
 		shares := evenShares[:slot] + "\x40" + evenShares[slot+1:]
-		require.Equal(t, slot, ForLiteral(name, shares, OfText).Slots[0])
+		require.Equal(t, slot, ForLiteral(name, shares).Slots[0])
 	}
 }
 

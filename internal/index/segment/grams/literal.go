@@ -1,5 +1,7 @@
 package grams
 
+import "slices"
+
 const (
 	// maxLiteral is how much of a literal is used. More would only cost time.
 	maxLiteral = 128
@@ -14,30 +16,22 @@ const (
 type Literal struct {
 	// Slots are distinct, and those likely to say most come first.
 	Slots []uint32
-	// Rows are the bits of a signature that those slots set. Those of 6-grams say most, and come first.
-	Rows []uint32
-	// SpareTrigrams are some that Slots leaves out. They serve a sieve, which has no rows for 6-grams.
-	SpareTrigrams []uint32
-
-	fivegrams []uint32
+	// text is the string, if ForLiteral chose the slots. onlyInText has a bit for each of those that paths aren't indexed under.
+	text       string
+	onlyInText uint16
+	// isAnyCaseWord means that the one slot stands for its whole family in a signature.
+	isAnyCaseWord bool
 }
 
 // ForLiteral returns the grams of s. shares has a byte for each slot, which grows with the logarithm of how common that is.
-func ForLiteral(s, shares string, sample Sample) Literal {
-	text := s[:min(len(s), maxLiteral)]
-	space := make([]uint32, sieveTrigrams+maxSlots+len(text))
-	spare, space := space[:0:sieveTrigrams], space[sieveTrigrams:]
-	slots, fivegrams := space[:0:maxSlots], space[maxSlots:maxSlots]
-
+func ForLiteral(s, shares string) Literal {
+	lit := Literal{text: s[:min(len(s), maxLiteral)]}
 	var gramSpace [2 * maxLiteral]gram
 	all := gramSpace[:0]
 	var history uint64
 	run := 0
-	for i, b := range []byte(text) {
-		history = history<<6 | uint64(codes[b])
-		if i >= 4 {
-			fivegrams = append(fivegrams, fivegram(history))
-		}
+	for i := range len(lit.text) {
+		history = history<<6 | uint64(codes[lit.text[i]])
 		trigram := uint32(history % Trigrams)
 		run++
 		if spansLines(trigram) || !frequent(trigram) {
@@ -46,14 +40,43 @@ func ForLiteral(s, shares string, sample Sample) Literal {
 		if !spansLines(trigram) { // The first two do, as history starts with newlines.
 			all = append(all, newGram(trigram, i, 3, shares))
 		}
-		if hash := sixgram(history); run >= 4 && hash&uint32(sample) == 0 {
-			all = append(all, newGram(sixgramSlot(hash), i, 6, shares))
+		if run >= 4 {
+			hash := sixgram(history)
+			six := newGram(sixgramSlot(hash), i, 6, shares)
+			six.isOnlyInText = hash&uint32(OfPaths) != 0
+			all = append(all, six)
 		}
 	}
-	slots, rest := choose(slots, all, min(max(minSlots, len(text)/bytesPerSlot), maxSlots))
-	lit := newLiteral(slots...)
-	lit.fivegrams, lit.SpareTrigrams = fivegrams, appendSpare(spare, slots, rest)
+	lit.choose(all, min(max(minSlots, len(lit.text)/bytesPerSlot), maxSlots))
 	return lit
+}
+
+// ForPaths returns the literal for an index of paths, which lacks half of the 6-grams. Trigrams take their places.
+func (lit *Literal) ForPaths() Literal {
+	if lit.onlyInText == 0 {
+		return *lit
+	}
+	slots := make([]uint32, 0, len(lit.Slots))
+	for i, slot := range lit.Slots {
+		if lit.onlyInText>>i&1 == 0 {
+			slots = append(slots, slot)
+		}
+	}
+	return Literal{Slots: lit.appendTrigrams(slots, len(lit.Slots)-len(slots)), text: lit.text}
+}
+
+// appendTrigrams appends up to so many of the text's that slots lacks. It takes every third first, so that they span the most of it.
+func (lit *Literal) appendTrigrams(slots []uint32, count int) []uint32 {
+	for first := range 3 {
+		for at := first; at+3 <= len(lit.text) && count > 0; at += 3 {
+			trigram := uint32(codes[lit.text[at]])<<12 | uint32(codes[lit.text[at+1]])<<6 | uint32(codes[lit.text[at+2]])
+			if !spansLines(trigram) && !slices.Contains(slots, trigram) {
+				slots = append(slots, trigram)
+				count--
+			}
+		}
+	}
+	return slots
 }
 
 // gram is one of a literal's. Joint i lies between the literal's bytes i-1 and i, and the gram spans those in [first, end).
@@ -61,71 +84,58 @@ type gram struct {
 	slot       uint32
 	first, end uint8
 	// worth is what it tells for each of those.
-	worth uint16
+	worth        uint16
+	isOnlyInText bool
 }
 
 // newGram takes the index of the gram's last byte, and its length.
 func newGram(slot uint32, last, length int, shares string) gram {
 	const commonest, scale = 256, 10
 	joints := length - 1
-	return gram{slot, uint8(last + 1 - joints), uint8(last + 1), uint16((commonest - int(shares[slot])) * scale / joints)}
+	return gram{slot: slot, first: uint8(last + 1 - joints), end: uint8(last + 1), worth: uint16((commonest - int(shares[slot])) * scale / joints)}
 }
 
-// choose appends the slots of up to so many grams, and returns the grams that have other slots.
+// choose gives the literal the slots of up to so many grams. It overwrites those.
 //
 // A false candidate has the literal's parts, but apart. Boilerplate may have all of its first words, in a million
 // blocks. So the best grams are the rare ones, which usually lie where two words meet, and they should be spread over
 // the whole literal, since grams that overlap are found in much the same blocks. Each choice is the rarest that
 // is left, with a joint counting for a quarter as much each time that it has been spanned.
-func choose(slots []uint32, from []gram, count int) (_ []uint32, rest []gram) {
-	const unspanned = 1 << 10
+func (lit *Literal) choose(from []gram, count int) {
+	const unspanned, noSlot = 1 << 10, Slots
 	var spanned [maxLiteral]uint8
-	// before[i] sums the weights of the joints before i.
+	// before[i] sums the weights of the joints before i. Those from changed on have to be summed again.
 	var before [maxLiteral + 1]int32
-	joints := 0
-	if len(from) > 0 {
-		joints = int(from[len(from)-1].end)
-	}
-	for len(slots) < count && len(from) > 0 {
-		var sum int32
-		for joint, times := range spanned[:joints] {
-			sum += unspanned >> (2 * times)
-			before[joint+1] = sum
+	changed, chosen := 0, uint32(noSlot)
+	lit.Slots = make([]uint32, 0, min(count, len(from)))
+	for len(lit.Slots) < count {
+		for joint := changed; joint < len(lit.text); joint++ {
+			before[joint+1] = before[joint] + unspanned>>(2*spanned[joint])
 		}
 		// The low bits prefer the first of equals, and spare a branch that can't be predicted.
 		var highest int64
-		for i, g := range from {
-			highest = max(highest, int64(before[g.end]-before[g.first])*int64(g.worth)<<16|int64(^uint16(i)))
+		for i := range from {
+			g := &from[i]
+			if g.slot == chosen {
+				g.slot = noSlot
+			}
+			score := int64(before[g.end]-before[g.first])*int64(g.worth)<<16 | int64(^uint16(i))
+			if g.slot == noSlot {
+				score = 0
+			}
+			highest = max(highest, score)
 		}
-		best := from[^uint16(highest)]
+		if highest == 0 {
+			return
+		}
+		best := &from[^uint16(highest)]
 		for joint := best.first; joint < best.end; joint++ {
 			spanned[joint]++
 		}
-		slots = append(slots, best.slot)
-		kept := 0
-		for _, g := range from {
-			from[kept] = g
-			if g.slot != best.slot {
-				kept++
-			}
+		if best.isOnlyInText {
+			lit.onlyInText |= 1 << len(lit.Slots)
 		}
-		from = from[:kept]
+		changed, chosen = int(best.first), best.slot
+		lit.Slots = append(lit.Slots, chosen)
 	}
-	return slots, from
-}
-
-// appendSpare appends as many trigrams of the rest as the chosen slots lack.
-func appendSpare(spare, chosen []uint32, rest []gram) []uint32 {
-	lacking := sieveTrigrams
-	for _, slot := range chosen {
-		if slot < Trigrams {
-			lacking--
-		}
-	}
-	for _, g := range rest {
-		if g.slot < Trigrams && len(spare) < lacking {
-			spare = append(spare, g.slot)
-		}
-	}
-	return spare
 }

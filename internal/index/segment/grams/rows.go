@@ -27,21 +27,20 @@ func slotRow(slot uint32) uint32 { return uint32(uint64(slot) * golden >> (64 - 
 // familyRow stands for a word in any case.
 func familyRow(slot uint32) uint32 { return slotRow(slot / Spellings) }
 
-// newLiteral returns the literal that has some slots, with their rows.
-func newLiteral(slots ...uint32) Literal {
-	lit := Literal{Slots: slots, Rows: make([]uint32, 0, len(slots)+1)}
-	for _, slot := range slots {
+// AppendRows appends the rows that the literal's slots set in a signature. Those of 6-grams say most, and come first.
+func (lit *Literal) AppendRows(dst []uint16) []uint16 {
+	for _, slot := range lit.Slots {
 		if slot >= Trigrams && slot < TextSlots {
-			lit.Rows = append(lit.Rows, slotRow(slot))
+			dst = append(dst, uint16(slotRow(slot)))
 		}
 	}
-	for _, slot := range slots {
+	for _, slot := range lit.Slots {
 		if isWord(slot) {
-			lit.Rows = append(lit.Rows, familyRow(slot))
+			dst = append(dst, uint16(familyRow(slot)))
 		}
-		if slot < Trigrams || slot >= TextSlots && slot < firstMark {
-			lit.Rows = append(lit.Rows, slotRow(slot))
+		if slot < Trigrams || slot >= TextSlots && slot < firstMark && !lit.isAnyCaseWord {
+			dst = append(dst, uint16(slotRow(slot)))
 		}
 	}
-	return lit
+	return dst
 }

@@ -16,6 +16,18 @@ func AppendTrigrams(dst []uint32, text []byte) []uint32 {
 	return dst
 }
 
+// AppendSieveRows appends the rows that the literal sets in a sieve. That has none for 6-grams, so more trigrams take their places.
+func (lit *Literal) AppendSieveRows(dst []uint16) []uint16 {
+	var space [maxSlots + sieveTrigrams]uint32
+	lacking := sieveTrigrams
+	for _, slot := range lit.Slots {
+		if slot < Trigrams {
+			lacking--
+		}
+	}
+	return AppendSieveRows(dst, lit.appendTrigrams(append(space[:0], lit.Slots...), lacking))
+}
+
 // AppendSieveRows appends the rows that some slots set. Only trigrams and the names of definitions set any.
 // A name is a query's only slot, so it sets more.
 func AppendSieveRows(dst []uint16, slots []uint32) []uint16 {

@@ -119,15 +119,16 @@ func wordSlot(hash, cases uint32) uint32 {
 
 // ForWord returns what a block must have to hold a word in exact case.
 func ForWord(word string) Literal {
-	return newLiteral(slotOfWord([]byte(word)))
+	return Literal{Slots: []uint32{slotOfWord([]byte(word))}}
 }
 
 // ForSpellings returns literals of which a block must have one to hold a word in any case.
 func ForSpellings(word string) (all [Spellings]Literal) {
 	first := slotOfWord([]byte(word)) &^ (Spellings - 1)
-	rows := []uint32{familyRow(first)}
+	slots := make([]uint32, Spellings)
 	for i := range all {
-		all[i] = Literal{Slots: []uint32{first + uint32(i)}, Rows: rows}
+		slots[i] = first + uint32(i)
+		all[i] = Literal{Slots: slots[i : i+1], isAnyCaseWord: true}
 	}
 	return all
 }
@@ -180,7 +181,7 @@ func AppendDefinitionSlots(dst []uint32, name []byte, major bool) []uint32 {
 
 // ForDefinition returns what a block must have to define a name, in exact case or in any.
 func ForDefinition(name string, exactCase bool) Literal {
-	return newLiteral(slotsToDefine(name, exactCase)...)
+	return Literal{Slots: slotsToDefine(name, exactCase)}
 }
 
 // ForMajorDefinition is ForDefinition for the major kinds. Beyond ASCII, spellings have no hash in common, so it is no narrower.
@@ -189,11 +190,12 @@ func ForMajorDefinition(name string, exactCase bool) Literal {
 	if slots[0] != wideDefinition {
 		slots = append(slots, majorSlot([]byte(name)))
 	}
-	return newLiteral(slots...)
+	return Literal{Slots: slots}
 }
 
 func slotsToDefine(name string, exactCase bool) []uint32 {
-	slots := appendAnyCase(nil, []byte(name))
+	const mostSlots = 4
+	slots := appendAnyCase(make([]uint32, 0, mostSlots), []byte(name))
 	if exactCase {
 		slots = append(slots, nameSlot(3<<8, []byte(name)))
 	}
@@ -201,4 +203,4 @@ func slotsToDefine(name string, exactCase bool) []uint32 {
 }
 
 // ForAnyDefinition returns what a block must have to define anything.
-func ForAnyDefinition() Literal { return newLiteral(anyDefinition) }
+func ForAnyDefinition() Literal { return Literal{Slots: []uint32{anyDefinition}} }

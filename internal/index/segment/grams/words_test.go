@@ -29,6 +29,6 @@ func TestCommonWordsThatStandApartAreNoCandidateForTheirName(t *testing.T) {
 	extractor := NewExtractor()
 	defer extractor.Release()
 	block := NewSet(extractor.AppendTextSlots(nil, []byte("disclaimed redis rediscover awsclient isclient")))
-	lacksOne := slices.ContainsFunc(ForLiteral("redisclient", evenShares, OfText).Slots, func(slot uint32) bool { return !block.Has(slot) })
+	lacksOne := slices.ContainsFunc(ForLiteral("redisclient", evenShares).Slots, func(slot uint32) bool { return !block.Has(slot) })
 	require.True(t, lacksOne)
 }
