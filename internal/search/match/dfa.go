@@ -228,32 +228,6 @@ func (d *dfa) matchEnd(text []byte, from int, anyMatch bool, work *meter) int {
 	}
 }
 
-// skip is the fast loop. It follows known transitions without flags, and counts the bytes read.
-func (d *dfa) skip(row uint32, text []byte) (uint32, int) {
-	table, columns := d.table, &d.alphabet.byByte
-	for i, c := range text {
-		entry := table[row+uint32(columns[c])]
-		if int32(entry) <= 0 {
-			return row, i
-		}
-		row = entry
-	}
-	return row, len(text)
-}
-
-// skipBack is skip, from the text's end.
-func (d *dfa) skipBack(row uint32, text []byte) (uint32, int) {
-	table, columns := d.table, &d.alphabet.byByte
-	for i := len(text) - 1; i >= 0; i-- {
-		entry := table[row+uint32(columns[text[i]])]
-		if int32(entry) <= 0 {
-			return row, len(text) - 1 - i
-		}
-		row = entry
-	}
-	return row, len(text)
-}
-
 // matchStart returns the start of the longest match in text[from:] that ends at end.
 // There must be one.
 func (d *dfa) matchStart(text []byte, from, end int, work *meter) int {

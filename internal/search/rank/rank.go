@@ -189,20 +189,44 @@ func (n *Names) OfMatch(text []byte, start, end int) Class {
 		return class
 	}
 	before, _ := utf8.DecodeLastRune(text[:start])
-	// first is where the present word begins. One that began before the match isn't whole.
-	first, isWhole := start, !query.InWord(before)
-	for at := start; at <= end && class != WordExactly; {
-		letter, size := utf8.DecodeRune(text[at:])
-		next := at + max(size, 1)
-		if !query.InWord(letter) {
-			if first < at && isWhole {
-				class = min(class, n.classOf(text[first:at], n.Words, WordExactly))
-			}
-			first, isWhole = next, true
+	// A word that began before the match isn't whole, and nor is one that goes on after it.
+	isWhole := !query.InWord(before)
+	text = text[:min(len(text), end+utf8.UTFMax)]
+	for at := start; at < end && class != WordExactly; isWhole = true {
+		wordEnd, next := endOfWord(text, at)
+		if isWhole && at < wordEnd && wordEnd <= end {
+			class = min(class, n.classOf(text[at:wordEnd], n.Words, WordExactly))
 		}
 		at = next
 	}
 	return class
+}
+
+// inASCIIWord is query.InWord for the bytes of ASCII. A match of .* may have a megabyte of them.
+var inASCIIWord = func() (table [256]bool) {
+	for c := range rune(utf8.RuneSelf) {
+		table[c] = query.InWord(c)
+	}
+	return table
+}()
+
+// endOfWord returns where the word at an offset ends, which is there if none begins, and where the character after that does.
+func endOfWord(text []byte, at int) (end, next int) {
+	for at < len(text) {
+		if inASCIIWord[text[at]] {
+			at++
+			continue
+		}
+		if text[at] < utf8.RuneSelf {
+			return at, at + 1
+		}
+		letter, size := utf8.DecodeRune(text[at:])
+		if !query.InWord(letter) {
+			return at, at + size
+		}
+		at += size
+	}
+	return at, at
 }
 
 // Has reports whether a match can be in a class.
