@@ -124,8 +124,8 @@ func (s *sequence) appendLeads(leads []lead) []lead {
 			leads = append(leads, lead{s.steps[i].slot, len(leads) == before})
 		}
 	}
-	for _, part := range s.steps[0].parts() {
-		leads = part.appendLeads(leads)
+	for i := range s.steps[0].parts() {
+		leads = s.steps[0].parts()[i].appendLeads(leads)
 	}
 	return leads
 }
@@ -139,8 +139,8 @@ type slotCounts struct {
 // fitsIn counts its lists, and reports whether they stay within those of a plain query.
 func (s *sequence) fitsIn(counts *slotCounts) bool {
 	for _, own := range s.steps {
-		for _, part := range own.parts() {
-			if !part.fitsIn(counts) {
+		for i := range own.parts() {
+			if !own.parts()[i].fitsIn(counts) {
 				return false
 			}
 		}

@@ -168,9 +168,9 @@ func (fd *finder) appendSequence(dst []uint32, s *sequence) (_ []uint32, ok bool
 			return dst, false
 		}
 	}
-	for _, part := range first.parts() {
+	for i := range first.parts() {
 		middle := len(dst)
-		dst, ok = fd.appendSequence(dst, &part)
+		dst, ok = fd.appendSequence(dst, &first.parts()[i])
 		if !ok {
 			return dst, false
 		}
