@@ -77,7 +77,7 @@ func timeCalls(b *testing.B, calls []call) {
 		for _, hit := range resp.Hits {
 			encoded, err := hit.MarshalVT()
 			require.NoError(b, err)
-			fmt.Fprint(digest, encoded)
+			fmt.Fprintf(digest, "%v", encoded)
 		}
 		fmt.Fprint(digest, resp.Oversized, resp.Obstacles, cost.Charged(resp.Work))
 	}
