@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/prefetch"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
@@ -137,4 +138,42 @@ func (s *shardView) expect(term int) {
 			s.parts.Masks.PreloadPaths(i)
 		}
 	}
+}
+
+// preloadGathered asks for the locations of the scan's gathered candidates.
+func (p *shardScan) preloadGathered() {
+	if len(p.scan.gathered) < 2 || !p.shard.hasLargeRun() {
+		return
+	}
+	ids := p.scan.request.buffers.ids.Make(len(p.scan.gathered))
+	for i := range ids {
+		ids[i] = p.scan.gathered[i].key.id
+	}
+	p.shard.parts.Stack.Preload(ids, true)
+}
+
+// preloadLocations is called once for each candidate, with its stream if it has one. It asks for the locations of
+// those that come next, but never for more than the stream has had already.
+func (s *scan) preloadLocations(shard *shardView, st *stream) {
+	if st == nil || st.seen < locations.PreloadedAtOnce || st.pass.cursors() == nil || !shard.hasLargeRun() {
+		return
+	}
+	if st.preloaded > 0 {
+		st.preloaded--
+		return
+	}
+	if st.runner == nil {
+		st.runner = st.fromNext()
+	}
+	ids := make([]blob.ID, 0, locations.PreloadedAtOnce)
+	for len(ids) < cap(ids) && st.runner.advance() {
+		ids = append(ids, st.source.id(st.runner.at))
+	}
+	shard.parts.Stack.Preload(ids, true)
+	st.preloaded = cap(ids) - 1
+}
+
+// hasLargeRun goes by the oldest.
+func (s *shardView) hasLargeRun() bool {
+	return len(s.parts.Stack) > 0 && !s.parts.Stack[0].Files.InMemory()
 }

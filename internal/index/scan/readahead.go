@@ -76,7 +76,7 @@ func (s *scan) readStreamAhead(st *stream, lead int) {
 		return
 	}
 	if st.lead == 0 && (st.scout == nil || !st.scout.ended()) {
-		st.scout = &stream{source: st.source, pieces: st.pieces, current: st.current, at: st.at + 1}
+		st.scout = st.fromNext()
 	}
 	for ; st.lead < lead && st.scout.advance(); st.lead++ {
 		s.prefetchText(s.file.shard, st.scout.found())

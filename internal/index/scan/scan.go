@@ -101,6 +101,7 @@ func (s *scan) takeFirst(visit func(entry) (stop bool)) (stop bool) {
 			return true
 		}
 		s.readAhead(e.stream, s.file.blocksRead > blocksRead)
+		s.preloadLocations(e.shard, e.stream)
 	}
 	s.advanceFirst()
 	return false

@@ -26,6 +26,9 @@ type stream struct {
 	// Of the candidates seen, how many were read; and how many more the scout has prefetched.
 	seen, read, lead int
 	scout            *stream
+	// The locations of preloaded more have been asked for, which runner has found.
+	preloaded int
+	runner    *stream
 }
 
 func (s *stream) ended() bool { return s.current == len(s.pieces) }
@@ -33,6 +36,11 @@ func (s *stream) ended() bool { return s.current == len(s.pieces) }
 func (s *stream) key() key { return key{s.pieces[s.current].rank, s.source.id(s.at)} }
 
 func (s *stream) found() found { return found{s.pass.cursors(), s.at} }
+
+// fromNext returns a second pass over the rest of a stream by content.
+func (s *stream) fromNext() *stream {
+	return &stream{source: s.source, pieces: s.pieces, current: s.current, at: s.at + 1}
+}
 
 // advance moves to the next candidate or resting place, and reports whether there is one.
 func (s *stream) advance() bool {

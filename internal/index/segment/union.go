@@ -3,6 +3,7 @@ package segment
 import (
 	"iter"
 	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -22,30 +23,74 @@ func (s *Subset) AddSubset(other *Subset) {
 	}
 	pages, inBoth := s.copyOfTable(), 0
 	for number, added := range other.pages {
-		old := pages[number]
-		switch {
-		case added == emptyPage:
-			continue
-		case old == emptyPage:
-			pages[number] = added
-			continue
-		}
-		var gained uint64
-		for i, word := range added.words[:bits.Len64(added.used)] {
-			gained |= word &^ old.words[i]
-			inBoth += bits.OnesCount64(word & old.words[i])
-		}
-		if gained == 0 {
-			continue
-		}
-		page := s.newPage()
-		page.used = old.used | added.used
-		for i := range bits.Len64(page.used) {
-			page.words[i] = old.words[i] | added.words[i]
-		}
-		pages[number] = page
+		var shared int
+		pages[number], shared = s.unionOf(pages[number], added)
+		inBoth += shared
 	}
 	s.pages, s.origin, s.size = pages, pages, s.size+other.size-inBoth
+}
+
+// unionOf returns one of two pages if that has all of the other, and counts the numbers that are in both.
+func (s *Subset) unionOf(old, added *subsetPage) (_ *subsetPage, inBoth int) {
+	switch {
+	case added == emptyPage:
+		return old, 0
+	case old == emptyPage:
+		return added, 0
+	}
+	var gained uint64
+	for i, word := range added.words[:bits.Len64(added.used)] {
+		gained |= word &^ old.words[i]
+		inBoth += bits.OnesCount64(word & old.words[i])
+	}
+	if gained == 0 {
+		return old, inBoth
+	}
+	page := s.newPage()
+	page.used = old.used | added.used
+	for i := range bits.Len64(page.used) {
+		page.words[i] = old.words[i] | added.words[i]
+	}
+	return page, inBoth
+}
+
+// Union is a mask with another added, as by AddMask. It remembers both, so that the union of their later forms takes work only for the pages that changed.
+type Union struct {
+	Mask
+	first, second Mask
+}
+
+// Of returns the union of two masks that nothing changes any more. u is of earlier forms of them, or nil.
+func (u *Union) Of(first, second *Mask) *Union {
+	next := &Union{first.Fork(nil), *first, *second}
+	if u == nil {
+		next.AddMask(second)
+		return next
+	}
+	next.docs = u.docs.reunited(&u.first.docs, &u.second.docs, &first.docs, &second.docs)
+	next.blocks = u.blocks.reunited(&u.first.blocks, &u.second.blocks, &first.blocks, &second.blocks)
+	return next
+}
+
+// IsOf reports whether a union, which may be nil, is that of two masks.
+func (u *Union) IsOf(first, second *Mask) bool {
+	return u != nil && u.first.docs.IsSame(&first.docs) && u.second.docs.IsSame(&second.docs)
+}
+
+// reunited takes the subsets that s is the union of, and returns that of their later forms.
+func (s *Subset) reunited(oldFirst, oldSecond, first, second *Subset) Subset {
+	pages := slices.Clone(s.pages)
+	union := Subset{pages: pages, origin: pages, size: s.size}
+	for number, old := range s.pages {
+		if first.pages[number] == oldFirst.pages[number] && second.pages[number] == oldSecond.pages[number] {
+			continue
+		}
+		pages[number], _ = union.unionOf(first.pages[number], second.pages[number])
+		for i, word := range pages[number].words {
+			union.size += bits.OnesCount64(word) - bits.OnesCount64(old.words[i])
+		}
+	}
+	return union
 }
 
 // IsSame reports whether one subset is an unchanged fork of the other.

@@ -36,41 +36,51 @@ type docsKey struct {
 // keptDocs is immutable. It has a mask, or with labels a set.
 type keptDocs struct {
 	// own has the positions that it is right for.
-	own      *locations.Own
-	mask     segment.Mask
-	labelled segment.DocSet
-	bytes    int
+	own  *locations.Own
+	mask segment.Mask
+	// withPublic is the mask's union with the segment's public one, unless only searches of refs have used it.
+	withPublic *segment.Union
+	labelled   segment.DocSet
+	bytes      int
 }
 
 // docsOf returns a segment's docs that have a visible position in a part. They aren't whole if the request must stop.
 func (v *View) docsOf(part *keptPart, in *contentMasks) *keptDocs {
 	key := docsKey{lineage: part.lineage, segment: weak.Make(in.segment)}
 	known, isKept := docsOfGroups.Get(key)
-	if isKept && known.own == part.own {
+	if isKept && known.own == part.own && (v.withRefs || known.withPublic.IsOf(&in.public, &known.mask)) {
 		return known
 	}
 	docs := &keptDocs{own: part.own}
 	if isKept {
-		docs.mask, docs.bytes = known.mask.Fork(nil), known.bytes
-		for doc, isVisible := range v.changedDocs(part, in.segment, known.own, func(locations.Ref) bool { return true }) {
-			if isVisible {
-				docs.mask.Add(in.segment.Extent(doc))
-			} else {
-				docs.mask.Remove(in.segment.Extent(doc))
-			}
-			if v.request.meter.Err() != nil {
-				break
-			}
-		}
+		docs.mask, docs.withPublic, docs.bytes = known.mask.Fork(nil), known.withPublic, known.bytes
+		v.updateDocs(&docs.mask, part, in.segment, known.own)
 	} else {
 		docs.mask = in.segment.NewMask()
 		v.addOwnDocs(func() *segment.Mask { return &docs.mask }, in, part.run, part.lists)
-		docs.bytes = docs.mask.Bytes() + part.bytes/sharersOfOwn
+		docs.bytes = docs.mask.Bytes()*3/2 + part.bytes/sharersOfOwn // The union shares about half of its pages.
+	}
+	if !v.withRefs { // Their public mask lasts only as long as the request.
+		docs.withPublic = docs.withPublic.Of(&in.public, &docs.mask)
 	}
 	if v.request.meter.Err() == nil {
 		docsOfGroups.Add(key, docs, docs.bytes)
 	}
 	return docs
+}
+
+// updateDocs turns the docs of an earlier Own into those of a part.
+func (v *View) updateDocs(docs *segment.Mask, part *keptPart, seg *segment.Segment, earlier *locations.Own) {
+	for doc, isVisible := range v.changedDocs(part, seg, earlier, func(locations.Ref) bool { return true }) {
+		switch {
+		case v.request.meter.Err() != nil:
+			return
+		case isVisible:
+			docs.Add(seg.Extent(doc))
+		default:
+			docs.Remove(seg.Extent(doc))
+		}
+	}
 }
 
 // labelledOf returns those of docsOf that have one of some labels at such a position.

@@ -99,11 +99,12 @@ func (v *View) makeMasks() {
 // contentMaskOf returns the docs that have a location in the masks of the runs. It also has those that gained a public one later, and have it still.
 func (v *View) contentMaskOf(index int, excluded []excludedRun) *segment.Mask {
 	in := &v.parts.Masks.contents[index]
-	mask := &in.public
+	shared, unjoined := v.findKeptDocs(index)
+	mask := shared
 	ownMask := func() *segment.Mask {
-		if mask == &in.public {
+		if mask == shared {
 			mask = v.request.contentMaskArena.New()
-			*mask = in.public.Fork(v.request.scratch)
+			*mask = shared.Fork(v.request.scratch)
 		}
 		return mask
 	}
@@ -121,18 +122,30 @@ func (v *View) contentMaskOf(index int, excluded []excludedRun) *segment.Mask {
 			v.addOwnDocs(ownMask, in, run, lists)
 		}
 	}
-	for i := range v.kept {
-		part := &v.kept[i]
-		if in.segment.Len() < manyDocs {
+	for _, part := range unjoined {
+		if docs := part.docs[index]; docs == nil {
 			v.addOwnDocs(ownMask, in, part.run, part.lists)
-			continue
-		}
-		part.docs[index] = v.docsOf(part, in)
-		if docs := &part.docs[index].mask; docs.Len() > 0 {
-			ownMask().AddMask(docs)
+		} else if docs.mask.Len() > 0 {
+			ownMask().AddMask(&docs.mask)
 		}
 	}
 	return mask
+}
+
+// findKeptDocs finds those of each kept part in one of the Contents. It returns the public mask, joined
+// with the first part's if that is kept too, and the parts that it lacks.
+func (v *View) findKeptDocs(index int) (shared *segment.Mask, unjoined []keptPart) {
+	in := &v.parts.Masks.contents[index]
+	if len(v.kept) == 0 || in.segment.Len() < manyDocs {
+		return &in.public, v.kept
+	}
+	for i := range v.kept {
+		v.kept[i].docs[index] = v.docsOf(&v.kept[i], in)
+	}
+	if v.withRefs {
+		return &in.public, v.kept
+	}
+	return &v.kept[0].docs[index].withPublic.Mask, v.kept[1:]
 }
 
 // addOwnDocs adds a segment's docs that have a visible position of some lists in a run. It asks for their mask only if there may be any.
