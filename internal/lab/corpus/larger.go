@@ -14,7 +14,7 @@ func (c *Corpus) UserAmong(user, repos int) int {
 		}
 		break
 	}
-	return user
+	return user % c.Users()
 }
 
 // OwnersAmong returns the owners in [first, end), who each have about the share of the repositories that an owner of the same percentile

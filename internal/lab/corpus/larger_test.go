@@ -27,6 +27,11 @@ func TestAStandInHasTheShareOfALargerCorpus(t *testing.T) {
 	require.Equal(t, widest, c.UserAmong(widest, repos))
 	require.InEpsilon(t, count(larger, readBy(widest)), count(c, readBy(c.UserAmong(widest, 8*repos))), 0.4)
 
+	small := corpustest.New(t, corpus.Spec{Seed: 1, Repos: 4400, MeanFiles: 1})
+	for user := range small.Users() {
+		require.Less(t, small.UserAmong(user, 100*repos), small.Users())
+	}
+
 	first, end := c.OwnersAmong(1, 8*repos)
 	ofStandIns := count(c, func(r *corpus.Repo) bool { return first <= r.Owner.Index && r.Owner.Index < end })
 	ofPeers := count(larger, func(r *corpus.Repo) bool { return r.Owner.Index/8 == 1 })
