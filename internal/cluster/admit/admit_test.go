@@ -173,6 +173,24 @@ func TestAFloodThatArrivesAllAtOnceKeepsToTheWindow(t *testing.T) {
 	})
 }
 
+func TestAFloodsFirstStepsLoseTheirPriorityOnceTheRestHasArrived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := withEightCores()
+		first, other := enter(t, q, user("heavy"), brief), enter(t, q, user("light"), brief)
+		var rest []*Ticket
+		for range manyOpen {
+			require.False(t, first.IsLowPriority())
+			rest = append(rest, enter(t, q, user("heavy"), brief))
+		}
+		require.True(t, first.IsLowPriority())
+		require.False(t, other.IsLowPriority())
+		for _, ticket := range rest {
+			ticket.Leave()
+		}
+		require.True(t, first.IsLowPriority(), "the shards were told so, which explains a late answer")
+	})
+}
+
 // askInTurns has a caller search without pause until the test ends. Each step takes so long.
 func askInTurns(t *testing.T, q *Queue, caller Caller, need Need, takes time.Duration, counts *outcomes) {
 	var running sync.WaitGroup

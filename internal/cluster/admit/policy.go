@@ -49,6 +49,12 @@ func (s standing) pressure() float64 {
 
 func (s standing) isOccasionalUser() bool { return !s.stranger && s.pressure() < steadyPressure }
 
+// floods reports whether it has very many steps open. Being served at high priority would
+// keep a flood's open steps down, so one who usually has many floods with a few.
+func (s standing) floods() bool {
+	return s.open > manyOpen || s.open > fewOpen && s.usuallyOpen > manyOpen
+}
+
 // rank orders those who wait, the least first. Use alone would favour a crowd that hasn't been served yet.
 func (s standing) rank() float64 { return s.used + pressureCores*min(1, s.pressure()) }
 
@@ -73,12 +79,8 @@ func (p policy) shortQueue() time.Duration {
 	return time.Duration(p.share() * float64(within))
 }
 
-// isHeavy reports whether a caller gets low priority on its own account. Being served at high priority
-// would keep a flood's open steps down, so one who usually has many is heavy with a few.
-func (p policy) isHeavy(caller standing) bool {
-	floods := caller.open > manyOpen || caller.open > fewOpen && caller.usuallyOpen > manyOpen
-	return floods || caller.used > p.share()
-}
+// isHeavy reports whether a caller gets low priority on its own account.
+func (p policy) isHeavy(caller standing) bool { return caller.floods() || caller.used > p.share() }
 
 // hasFloodedEnough reports whether a caller's costly steps must pause while light callers search. Much of their work is in the
 // gateway, the catalog and the kernel, which know no priority. So even one at a time slows others, if it never pauses.

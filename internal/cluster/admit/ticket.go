@@ -30,6 +30,8 @@ type step struct {
 	Need
 	kind    kind
 	arrived time.Time
+	// isDemoted is set by IsLowPriority.
+	isDemoted bool
 }
 
 // holdings is what is in flight, for one caller or for all.
@@ -92,13 +94,23 @@ func (t *Ticket) Reserve(ctx context.Context, need Need) error {
 }
 
 // IsLowPriority reports whether the last step is a heavy caller's, which shards do only on spare cores.
-func (t *Ticket) IsLowPriority() bool { return t.step.kind.isHeavy() }
+//
+// A flood's first steps looked light as they began. But the rest of it has arrived by the time
+// that they ask the shards, so a step loses its priority for good once its caller floods.
+func (t *Ticket) IsLowPriority() bool {
+	t.q.mu.Lock()
+	defer t.q.mu.Unlock()
+	if t.step.kind == highPriority && t.account.standing(time.Now()).floods() {
+		t.step.isDemoted = true
+	}
+	return t.step.kind.isHeavy() || t.step.isDemoted
+}
 
 // MayWait reports whether the shards are likely to have made the last step wait for other work.
 func (t *Ticket) MayWait() bool {
 	t.q.mu.Lock()
 	defer t.q.mu.Unlock()
-	return (t.step.Background || t.step.kind == lowPriority) && t.q.lowWaits.isUsual(time.Now())
+	return (t.step.Background || t.step.kind == lowPriority || t.step.isDemoted) && t.q.lowWaits.isUsual(time.Now())
 }
 
 // take begins a step. The caller holds the lock.

@@ -138,11 +138,13 @@ func (n *Node) Search(ctx context.Context, req *wire.SearchRequest) (*wire.Scans
 
 // allowanceOf returns the work that a search's scan may do at high priority. A first round and a probe get their small budgets besides
 // the usual work in the index. Otherwise one that used its budget would wait behind all long searches for its last few files.
+// Planning has no pause and no meter, so its price is taken off first. A very long query then waits for a spare core before it is even parsed.
 func allowanceOf(req *wire.SearchRequest) time.Duration {
 	if req.FurtherUs > 0 {
 		return 0
 	}
-	return cost.Allowance + time.Duration(req.BudgetUs)*time.Microsecond
+	planning := cost.Lookups(len(req.View.GetQuery()), 0)
+	return max(0, cost.Allowance+time.Duration(req.BudgetUs)*time.Microsecond-planning)
 }
 
 // scanAll runs a request's scans side by side.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -157,6 +158,15 @@ func TestARoundWithABudgetUsesItAllWithoutWaitingForASpareCore(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, found.List[0].OutOfBudget)
 	require.GreaterOrEqual(t, cost.Charged(found.List[0].Work), budget)
+}
+
+func TestAQueryThatIsCostlyToPlanHasNoAllowance(t *testing.T) {
+	allowanceFor := func(names int) time.Duration {
+		source := "/" + strings.Repeat("0123abcd|", names) + "name/"
+		return allowanceOf(&wire.SearchRequest{View: &wire.View{Query: source}, BudgetUs: uint64(cost.Allowance.Microseconds())})
+	}
+	require.Greater(t, allowanceFor(20), cost.Allowance)
+	require.Zero(t, allowanceFor(250))
 }
 
 func TestAPanicInAScanFailsOnlyItsRequest(t *testing.T) {
