@@ -138,7 +138,7 @@ func (q *Queue) judge(t *Ticket, need Need, now time.Time) step {
 		return step{Need: need, kind: memoryOnly, arrived: now}
 	}
 	a := t.account
-	heavy := q.isHeavy(a, t.isSearch && !need.Background, now) || need.Begins && a.standing(now).floodsWith(need.Work)
+	heavy := q.isHeavy(a, t.isSearch && !need.Background, now)
 	s := step{Need: need, kind: highPriority, arrived: now}
 	switch {
 	case need.Background && heavy:

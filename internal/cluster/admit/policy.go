@@ -55,11 +55,6 @@ func (s standing) floods() bool {
 	return s.open > manyOpen || s.open > fewOpen && s.usuallyOpen > manyOpen
 }
 
-// floodsWith reports whether its other open steps, if they are like a new one, are as much work as many ordinary searches.
-func (s standing) floodsWith(work time.Duration) bool {
-	return time.Duration(s.open-1)*work > manyOpen*cost.Allowance/2
-}
-
 // rank orders those who wait, the least first. Use alone would favour a crowd that hasn't been served yet.
 func (s standing) rank() float64 { return s.used + pressureCores*min(1, s.pressure()) }
 
