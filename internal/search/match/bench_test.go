@@ -2,6 +2,7 @@ package match
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -95,4 +96,19 @@ func BenchmarkSetup(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkEndlessStates runs a regex that has more states than a DFA can keep. A step is priced at a nanosecond.
+func BenchmarkEndlessStates(b *testing.B) {
+	random, text := rand.New(rand.NewPCG(1, 2)), make([]byte, 256<<10)
+	for i := range text {
+		text[i] = "abcdefghijklmnopqrstuvwxyz     \n"[random.IntN(32)]
+	}
+	m, steps := compile(b, `/[a-m][a-z ]{18}[n-z] [0-9a-f]{3}\d[a-z]/`)[0], 0
+	for b.Loop() {
+		_, last, _ := m.Anew().MatchYield(text, func() error { steps += StepsPerYield; return nil })
+		steps += last
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(steps), "ns/step")
+	b.ReportMetric(float64(steps)/float64(b.N), "steps/op")
 }

@@ -1,8 +1,9 @@
 package match
 
 import (
-	"encoding/binary"
 	"regexp/syntax"
+	"slices"
+	"unicode/utf8"
 )
 
 // A table entry is the offset of the next state's row, with flags. 0 means not yet computed.
@@ -22,26 +23,25 @@ const (
 	// such as a.{20}b, forgets them all when it is full, and runs at the speed of an NFA.
 	baseMemory    = 512 << 10
 	memoryPerInst = 256
-	// stateOverhead is a state's map entry and string header.
-	stateOverhead = 64
+	// stateOverhead is what a state is taken to need, besides its row and its instructions.
+	stateOverhead = 65
 	// visitWork is the cost of following one instruction, in the meter's units.
 	visitWork = 8
-	// transitionWork is what computing a transition takes besides: finding its state in the map, or adding it.
+	// transitionWork is what computing a transition takes besides: finding its state in the set, or adding it.
 	transitionWork = 64
 )
 
 // dfa is built lazily, as text needs it. It serves one goroutine at a time.
 //
-// A state is a header byte, then the instructions that the NFA's threads wait at, best
+// A state is a header, then the instructions that the NFA's threads wait at, best
 // first. Their assertions are followed only once the next character is known. When a
 // thread matches, the worse ones are dropped, which gives Go's leftmost-first match.
 type dfa struct {
 	prog     *program
 	alphabet *alphabet
 	table    []uint32
-	// states[i] has its row at i*len(alphabet.examples). State 0 is unused.
-	states []string
-	rows   map[string]uint32
+	// State n has its row at n*len(alphabet.examples). The first row is unused.
+	states stateSet
 	starts [contextCount]uint32
 	// memory is what it holds, of mostMemory. counted is what its Group knows of.
 	memory, mostMemory, counted int
@@ -53,7 +53,7 @@ type dfa struct {
 	visited    []uint64
 	generation uint64
 	stack      []uint32
-	next       []byte
+	next       []uint32
 }
 
 // A state's header is its context, with searching if a match may still start later.
@@ -64,8 +64,7 @@ func newDFA(prog *program, alphabet *alphabet, base int) *dfa {
 	d := &dfa{
 		prog: prog, alphabet: alphabet, mostMemory: base + memoryPerInst*len(prog.Inst), visited: make([]uint64, len(prog.Inst)),
 		table:  make([]uint32, 0, likelyStates*len(alphabet.examples)),
-		states: make([]string, 0, likelyStates), rows: make(map[string]uint32, likelyStates),
-		stack: make([]uint32, 0, 16), next: make([]byte, 0, 64),
+		states: newStateSet(likelyStates), stack: make([]uint32, 0, 16), next: make([]uint32, 0, 16),
 	}
 	d.forget()
 	return d
@@ -73,13 +72,11 @@ func newDFA(prog *program, alphabet *alphabet, base int) *dfa {
 
 func (d *dfa) forget() {
 	d.table = append(d.table[:0], make([]uint32, len(d.alphabet.examples))...)
-	clear(d.states)
-	d.states = append(d.states[:0], "")
-	clear(d.rows)
+	d.states.reset()
 	d.starts, d.memory = [contextCount]uint32{}, 0
 }
 
-// peakMemory is what it keeps, since forgetting frees none of its table or its map.
+// peakMemory is what it keeps, since forgetting frees none of its tables.
 func (d *dfa) peakMemory() int {
 	if d.wasFull {
 		return d.mostMemory
@@ -90,29 +87,27 @@ func (d *dfa) peakMemory() int {
 // seemsFinite reports whether it holds all its states, and has about as many as a long alternation would.
 func (d *dfa) seemsFinite() bool {
 	const statesPerInst = 4
-	return !d.wasFull && len(d.states) <= statesPerInst*len(d.prog.Inst)
+	return !d.wasFull && d.states.count() < statesPerInst*len(d.prog.Inst)
 }
 
 // intern returns a state's row.
-func (d *dfa) intern(state []byte) uint32 {
-	if row, ok := d.rows[string(state)]; ok {
-		return row
+func (d *dfa) intern(state []uint32) uint32 {
+	number, isNew := d.states.add(state)
+	width := len(d.alphabet.examples)
+	if isNew {
+		d.table = append(d.table, make([]uint32, width)...)
+		d.memory += 4*(width+len(state)-1) + stateOverhead
 	}
-	row, key, width := uint32(len(d.table)), string(state), len(d.alphabet.examples)
-	d.table = append(d.table, make([]uint32, width)...)
-	d.states = append(d.states, key)
-	d.rows[key] = row
-	d.memory += 4*width + len(key) + stateOverhead
-	return row
+	return number * uint32(width)
 }
 
 // start returns the first state, given the column of the character that is behind it.
 func (d *dfa) start(behind uint32) uint32 {
 	ctx := d.prog.contextAfter(d.alphabet.examples[behind])
 	if d.starts[ctx] == 0 {
-		state := []byte{byte(ctx) | searching}
+		state := []uint32{uint32(ctx) | searching}
 		if d.prog.backward {
-			state = binary.LittleEndian.AppendUint32([]byte{byte(ctx)}, uint32(d.prog.Start))
+			state = []uint32{uint32(ctx), uint32(d.prog.Start)}
 		}
 		d.starts[ctx] = d.intern(state)
 	}
@@ -128,14 +123,15 @@ func (d *dfa) step(row, column uint32, work *meter) uint32 {
 }
 
 func (d *dfa) compute(row, column uint32, work *meter) uint32 {
-	state := d.states[int(row)/len(d.alphabet.examples)]
+	state := d.states.at(row / uint32(len(d.alphabet.examples)))
 	if d.memory > d.mostMemory {
+		state = slices.Clone(state)
 		d.forget()
 		d.wasFull = true
-		row = d.intern([]byte(state))
+		row = d.intern(state)
 	}
 	r := d.alphabet.examples[column]
-	d.next = append(d.next[:0], byte(d.prog.contextAfter(r)))
+	d.next = append(d.next[:0], uint32(d.prog.contextAfter(r)))
 	var entry uint32
 	before := work.spent
 	work.spent += transitionWork
@@ -160,29 +156,41 @@ func (d *dfa) compute(row, column uint32, work *meter) uint32 {
 
 // advance appends to d.next the threads that survive r, which is -1 at an end. It reports
 // whether a thread matched before r.
-func (d *dfa) advance(state string, r rune, work *meter) (matched bool) {
+func (d *dfa) advance(state []uint32, r rune, work *meter) (matched bool) {
 	d.generation++
-	behind := contextExamples[state[0]&^searching]
-	holds := syntax.EmptyOpContext(behind, r)
-	if d.prog.hasEdges {
-		holds |= edgesAt(behind, r)
+	var holds syntax.EmptyOp
+	if d.prog.asserts {
+		behind := contextExamples[state[0]&^searching]
+		holds = syntax.EmptyOpContext(behind, r)
+		if d.prog.hasEdges {
+			holds |= edgesAt(behind, r)
+		}
 	}
+	// The best thread is on top.
 	stack := d.stack[:0]
 	if state[0]&searching != 0 {
 		stack = append(stack, uint32(d.prog.Start))
 	}
-	for i := len(state) - 4; i > 0; i -= 4 {
-		stack = append(stack, binary.LittleEndian.Uint32([]byte(state[i:i+4])))
+	for i := len(state) - 1; i > 0; i-- {
+		stack = append(stack, state[i])
 	}
+	next, visited, generation, visits := d.next, d.visited, d.generation, 0
 	for len(stack) > 0 {
 		pc := stack[len(stack)-1]
 		stack = stack[:len(stack)-1]
-		if d.visited[pc] == d.generation {
+		if visited[pc] == generation {
 			continue
 		}
-		d.visited[pc] = d.generation
-		work.spent += visitWork
-		switch inst := &d.prog.Inst[pc]; inst.Op {
+		visited[pc] = generation
+		visits++
+		inst := &d.prog.Inst[pc]
+		if inst.Op >= syntax.InstRune && uint32(r) < utf8.RuneSelf {
+			// Whether the thread survives can't be predicted, so this counts instead of branching.
+			next = append(next, inst.Out)
+			next = next[:len(next)-1+d.prog.takesASCII[pc].count(r)]
+			continue
+		}
+		switch inst.Op {
 		case syntax.InstFail:
 		case syntax.InstMatch:
 			matched = true
@@ -199,11 +207,12 @@ func (d *dfa) advance(state string, r rune, work *meter) (matched bool) {
 			}
 		default:
 			if r >= 0 && accepts(inst, r) {
-				d.next = binary.LittleEndian.AppendUint32(d.next, inst.Out)
+				next = append(next, inst.Out)
 			}
 		}
 	}
-	d.stack = stack
+	work.spent += visits * visitWork
+	d.next, d.stack = next, stack
 	return matched
 }
 

@@ -83,7 +83,7 @@ func TestFullDFAForgetsAndStaysRight(t *testing.T) {
 	require.Equal(t, c.Matches(text), findAll(m, text))
 	d := m.takeForward()
 	require.Less(t, d.memory, baseMemory+2*memoryPerInst*len(d.prog.Inst))
-	require.Less(t, len(d.states), 10_000, "the text visits over 30,000 states")
+	require.Less(t, d.states.count(), 10_000, "the text visits over 30,000 states")
 }
 
 func TestManyNeedlesShareBuckets(t *testing.T) {

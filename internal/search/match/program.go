@@ -3,6 +3,8 @@ package match
 import (
 	"regexp/syntax"
 	"slices"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spur-search/spur/internal/search/query"
 )
@@ -18,6 +20,39 @@ type program struct {
 	asserts bool
 	// hasEdges means that some of those are edges of words, which know more than ASCII.
 	hasEdges bool
+	// takesASCII has what each instruction accepts, if it reads a character.
+	takesASCII []asciiSet
+}
+
+// asciiSet has a bit for each character.
+type asciiSet [2]uint64
+
+// count returns 1 if the set has a character of ASCII, and otherwise 0.
+func (s *asciiSet) count(r rune) int { return int(s[r>>6&1] >> (r & 63) & 1) }
+
+// add adds what is ASCII in [first, last].
+func (s *asciiSet) add(first, last rune) {
+	for r := first; r <= min(last, utf8.RuneSelf-1); r = (r | 63) + 1 {
+		s[r>>6] |= (uint64(2)<<(min(last, r|63)-r) - 1) << (r & 63)
+	}
+}
+
+// asciiOf returns what an instruction accepts.
+func asciiOf(inst *syntax.Inst) (set asciiSet) {
+	if len(inst.Rune) != 1 {
+		for i := 0; i < len(inst.Rune) && inst.Rune[i] < utf8.RuneSelf; i += 2 {
+			set.add(inst.Rune[i], inst.Rune[i+1])
+		}
+		return set
+	}
+	r := inst.Rune[0]
+	set.add(r, r)
+	if inst.Op == syntax.InstRune && syntax.Flags(inst.Arg)&syntax.FoldCase != 0 {
+		for other := unicode.SimpleFold(r); other != r; other = unicode.SimpleFold(other) {
+			set.add(other, other)
+		}
+	}
+	return set
 }
 
 func compileProgram(re *syntax.Regexp, backward bool) *program {
@@ -32,7 +67,11 @@ func compileProgram(re *syntax.Regexp, backward bool) *program {
 		prog, _ = syntax.Compile(re.Simplify()) // its error is always nil
 	}
 	asserts := slices.ContainsFunc(prog.Inst, func(inst syntax.Inst) bool { return inst.Op == syntax.InstEmptyWidth })
-	return &program{Prog: prog, backward: backward, asserts: asserts, hasEdges: hasEdges}
+	p := &program{Prog: prog, backward: backward, asserts: asserts, hasEdges: hasEdges, takesASCII: make([]asciiSet, len(prog.Inst))}
+	for i := range prog.Inst {
+		p.takesASCII[i] = asciiOf(&prog.Inst[i])
+	}
+	return p
 }
 
 var oppositeEdges = map[string]string{query.WordStart: query.WordEnd, query.WordEnd: query.WordStart}
