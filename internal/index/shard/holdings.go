@@ -11,20 +11,49 @@ const (
 	fileBytes = 128
 )
 
+// holdingsSample is what Holdings last found.
+type holdingsSample struct {
+	of      sampledState
+	byOwner map[uint32]uint64
+}
+
+// sampledState changes with every push and change of access that a shard applies, and not with the log's other entries.
+type sampledState struct {
+	events                  int
+	contentBytes, lastEpoch uint64
+}
+
+func (v *version) sampledStateAt(epoch uint64) sampledState {
+	state := sampledState{events: v.stack.Len(), contentBytes: v.stats.ContentBytes}
+	for _, r := range v.stack {
+		state.lastEpoch = max(state.lastEpoch, min(epoch, r.LastEpoch()))
+	}
+	return state
+}
+
 // Holdings estimates how much of the shard each owner has at an epoch that it has applied: their files, and the bytes of their distinct contents.
 // An owner pays in full for a content that others have too, so a quota tells nothing of what others have stored.
+//
+// Sampling goes through every doc, so an unchanged shard returns the same map again. The caller must not change it.
 func (s *Shard) Holdings(epoch uint64) (byOwner map[uint32]uint64, err error) {
 	snap, err := s.state.snapshot()
 	if err != nil {
 		return nil, err
 	}
 	defer snap.Release()
+	state := snap.sampledStateAt(epoch)
+	if last := s.holdings.Load(); last != nil && last.of == state {
+		return last.byOwner, nil
+	}
 	byOwner = map[uint32]uint64{}
 	err = locations.Guard(func() error {
 		snap.sampleFiles(epoch, byOwner)
 		snap.sampleContents(epoch, byOwner)
 		return nil
 	})
+	if err == nil {
+		s.holdings.Store(&holdingsSample{state, byOwner})
+	}
 	return byOwner, snap.stack.Diagnose(err)
 }
 

@@ -32,3 +32,23 @@ func TestHoldingsCountEachOwnersLiveFilesAndDistinctBytes(t *testing.T) {
 	require.InEpsilon(t, len(tiny)*(fileBytes+5), held[many], 0.01)
 	require.Zero(t, held[gone])
 }
+
+func TestOnlyAShardThatHasChangedIsSampledAgain(t *testing.T) {
+	const owner = 1
+	w := newWorld(t, 1)
+	w.setWord(owner, access.Public(owner, 0))
+	w.push(owner, map[string]string{"a": "text\n"})
+	sampleAt := func(epoch uint64) *holdingsSample {
+		_, err := w.shards[0].Holdings(epoch)
+		require.NoError(t, err)
+		return w.shards[0].holdings.Load()
+	}
+	first := sampleAt(w.epoch())
+	require.Positive(t, first.byOwner[owner])
+	require.Same(t, first, sampleAt(w.epoch()+1))
+
+	before := w.epoch()
+	w.push(owner, map[string]string{"a": deleted})
+	require.Positive(t, sampleAt(before).byOwner[owner])
+	require.Zero(t, sampleAt(w.epoch()).byOwner[owner])
+}

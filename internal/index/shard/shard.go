@@ -12,6 +12,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/spur-search/spur/internal/base/blob"
@@ -75,6 +76,8 @@ type Shard struct {
 	Staging Stager
 	// Repair takes content from other copies, and gives it to them.
 	Repair Repairer
+
+	holdings atomic.Pointer[holdingsSample]
 }
 
 func newShard(dir disk.Path, table *access.Table) *Shard {
