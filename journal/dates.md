@@ -52,6 +52,20 @@ A request keeps its newest 16,384 candidates. If all of those prove false, the n
 Naming the undated files to git lost: 4,096 commits took 0.34 s of CPU without names, 0.51 with 100 and 6.4 with 599. Listing the commits and reading only their root trees takes 1.0 s of the walk's 3.0, so no such pruning could reach the goal.
 Sending the files first and the dates in a second push would hide that from whoever waits for the files. But every location would be written twice, and a search could see a commit without its dates. We didn't build it.
 
+**The floor,** measured later, just after 22edceeb, on three busy cores that the cluster shared. Django has 34,267 mainline commits. Its first push took 4.2 to 4.9 s with dates, and 2.3 to 2.6 s from the same pack marked as shallow, in four alternating runs.
+That adds 85%, where the goal leaves a quarter of a second.
+
+| The walk | CPU |
+|---|---|
+| As built: git 3.3 s, and reading its output 0.8 | 4.1 s |
+| One `git diff-tree`, without the listing of commits | 2.1 to 2.8 s |
+| The same, given trees in place of commits | 2.1 s against 2.1 |
+| The same, in 15 processes with cold caches | 2.8 s against 2.8 |
+| A prototype that reads the pack itself, checks no hash, and enters only folders with undated files | 1.7 s |
+
+Even the prototype inflates 204,000 objects, since Django's large folders keep an undated file to the end. Spread perfectly over three cores, it would add 23%. So we kept git, and have no second reader of packs.
+Only sending the dates afterwards could meet the goal, and then only for the wait until the files are searchable.
+
 ## What failed
 
 - `git diff-tree --stdin` reads the work tree's index, which it doesn't need. A test whose index never answers found that.

@@ -56,6 +56,17 @@ A reader sent the same words to each cluster in a random order, on a busy machin
 
 So a cluster without histories pays nothing. Beside them, the aim of 5% holds once a restarted process is warm, and is missed, at 10 to 12%, in the process that made the import. We didn't find the cause of that. Gateways and catalogs took at most 2% more.
 
+We measured again just after 22edceeb, with Django and a private Hadoop, whose histories have 369,269 patches. Each run is 2,500 searches.
+
+| | Without histories | With them | Taken while idle, in ms a second |
+|---|---|---|---|
+| Django alone, in the process that made the import | 0.89, 0.88, 0.85, 0.75 | 0.90, 0.89, 0.85, 0.75 | 4 and 4 |
+| Both, in that process, on a disk that was now crowded | 1.32, 1.25, 1.22, 1.18 | 1.45, 1.36, 1.35, 1.30 | 4, and 20 to 37 |
+| Both, restarted with the change below | 1.44, 1.38, 1.26, 1.29, 1.27 | 1.43, 1.38, 1.24, 1.27, 1.26 | 5 and 5 |
+
+A profile gave nine tenths of that idle work to the sampling of quotas, which accounts for the whole gap. It comes in bursts, so taking off a short measurement of idleness errs by a tenth either way, and that may be what we saw before.
+A replica is now sampled again only once it has changed. Under constant pushes, a crowded disk's sampling still takes up to a fiftieth of a core, whatever it holds. A first run, while the import's merges went on, is left out.
+
 The first row made us give patches their own segments: merges had spread the files over six of them, where the other cluster had one. The second row showed that the guess had been too quick.
 About half of the gap was the sampling of quotas, which runs on a crowded disk and goes through every doc. The first design wasn't measured without that, so the separation's own gain is unknown.
 We kept it because the files' segment is now of the very size that it has without histories, and no merge of files copies a patch.
