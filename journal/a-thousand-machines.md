@@ -165,4 +165,4 @@ This network can delay packets for seconds between machines that have been silen
 No answer lacked a shard. **Without a zone, three replicas gave up a twentieth as many searches as two,** with a p50 a third lower. The cut was shorter, though, so the returns don't compare. With all zones the gain is within the noise.
 
 **The filling is too eager.** Three quarters of the shards filled within five seconds, and searches were refused for 13. The mean shard machine was 39% idle, but the fullest had nothing left.
-The resize began 13 s after the overload had ended, and the three seconds of traffic before it gave up nothing. A filling that yields to searches hasn't been built.
+The resize began 13 s after the overload had ended, and the three seconds of traffic before it gave up nothing. The filling [has since been made to yield](filling-replicas.md#yielding-to-searches).

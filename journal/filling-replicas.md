@@ -55,6 +55,23 @@ It had 2.4 GB of files, from `corpus load --repos 10000 --mean-files 120`, and n
 
 At that rate a full replica of 8 GB is copied in 100 s. The twin bears both replicas' searches meanwhile, and on a slow core some of the costliest run out of budget. The split was stopped before its parent retired.
 
+## Yielding to searches
+
+[On 498 machines](a-thousand-machines.md#a-third-replica), a resize at the peak got 26% of searches refused for 19 s. A copy had only a fixed rate, which is more than a core that other tenants share has to spare.
+
+Each piece now takes a turn in the lane of uploads, at both ends. That alone did half of the job, since encryption and the kernel's work are in other threads. So while searches arrive, a piece also rests 32 times as long as they wait for the process's cores beyond half a millisecond, and 40 ms at most.
+
+Two real processes each had a third of a core, beside two busy loops, and 250 searches a second. `spur resize --replicas 2` had each send and receive 175 MB. The host was busy, and the runs were in turn. Before the resize, the p50 was 7 to 13 ms.
+
+| | The worst second's p50, ms | The worst p99 | Time to copy, s |
+|---|---|---|---|
+| A fixed rate | 55, 71, 73 | 284, 325, 259 | 5.0, 4.5, 4.4 |
+| Turns alone | 33 | 250 | 4.4 |
+| Turns, and rests of 8 times the wait | 35 | 167 | 5.7 |
+| **Turns, and rests of 32 times** | 26, 18, 12 | 113, 98, 68 | 6.0, 4.7, 4.6 |
+
+With whole cores and 100 searches a second, the copy took 2.4 s, where it had taken 2.3. No search was refused during a copy in any run, so this shows the delay and not the refusals. A process that stays overloaded would take 22 minutes to send a full replica.
+
 ## What is left
 
 - Checkpoints that many shards download at once, with no twin, are bounded only for each process.

@@ -7,9 +7,20 @@ A feeder also sent its followers up to 512 old entries in one tick, and began to
 
 **Fix.** A read yields if its push has been published, since nobody waits for it. A tick leaves such pushes' slices out. Each process asks for 32 at a time, so the later ones find the writer's link back. `spur_feeder_reads_total` counts reads by their source.
 
+A tick of 500 old entries began 500 reads, and now begins one. In miniature, two real processes missed 60 MB that no gateway held, with a store of 8 MB/s. These are three runs of each, side by side on a busy host:
+
+    go test -tags stress ./test/repair -run - -bench Filling/zone-returns -benchtime 1x
+
 | | Before | After |
 |---|---|---|
-| Reads that one tick of 500 old entries begins | 500 | 1 |
+| A push's acknowledgement: p50, ms | 537, 506, 571 | 384, 406, 345 |
+| p99 | 930, 1,461, 1,751 | 701, **1,801,** 868 |
+| Time to catch up, s | 11, 23, 26 | 19, 24, 22 |
+| From the store, MB | 81, 121, 142 | 145, 126, 63 |
+
+So the reads yield, and are no fewer once the writers have forgotten the bundles. A second gateway read them too in some runs, which doubles the bytes. The window still allows a queue of 200 ms.
+
+**Not built.** A writer keeps 96 MiB of bundles, which by calculation is about 38 s of the peak. More would spare the store a longer cut, at the cost of that memory on every gateway. The other zones' feeders also have the slices, but for other ranges of shards.
 
 **Tests.** `TestATickOfOldEntriesHasOnlyTheSlicesOfPushesThatStillWait` and `TestOnlyTheReadsOfPushesThatWerePublishedWithoutAReplicaYield`.
 

@@ -145,6 +145,13 @@ func (s *Scheduler) LowPriorityWait() time.Duration {
 	return 0
 }
 
+// ExpectsRequests reports whether a request has lately begun at high priority.
+func (s *Scheduler) ExpectsRequests() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.lastHigh[0].began) < highPriorityMemory
+}
+
 // The caller of each method below holds the lock.
 
 // join gives a turn its owner. Neither that nor the lane has saved anything up by being idle.

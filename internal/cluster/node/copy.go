@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/spur-search/spur/internal/base/release"
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/shard"
@@ -37,6 +38,8 @@ const (
 	copyRate = 80 << 20
 	// copyBurst is two pieces. Each takes under a millisecond to read and send, so no search waits for longer.
 	copyBurst = 512 << 10
+	// A copy rests restPerWait times as long as requests wait beyond harmlessWait. With the longest rests, it still moves 6 MiB a second.
+	restPerWait, harmlessWait, longestRest = 32, 500 * time.Microsecond, 40 * time.Millisecond
 	// A twin that fails is tried in up to copyRounds, as long as it is up. Otherwise one bad moment would send a whole resize to the store.
 	copyRounds = 8
 	// copyGreeting is how long a twin has to begin. After two rounds, one that has stopped is known to be down.
@@ -62,10 +65,26 @@ func (n *Node) SendCopy(req *wire.CopyRequest, stream grpc.ServerStreamingServer
 		if err := n.copying.WaitN(stream.Context(), len(piece.Data)); err != nil {
 			return err
 		}
+		if err := n.letSearchesPass(stream.Context()); err != nil {
+			return err
+		}
 		return stream.Send(piece)
 	})
 	r.life.retire(err)
 	return err
+}
+
+// letSearchesPass comes before each piece, at both ends. It takes a turn as other upkeep does. But most of a piece's cost is
+// in other threads and in the kernel, where no turn counts it. So it also rests, while searches wait for the process's cores.
+func (n *Node) letSearchesPass(ctx context.Context) error {
+	if sched.Process.ExpectsRequests() {
+		wait.Sleep(ctx, restAfter(n.probe.Wait()))
+	}
+	return sched.Process.Whole(ctx, sched.Uploading, func() error { return nil })
+}
+
+func restAfter(coreWait time.Duration) time.Duration {
+	return min(max(0, restPerWait*(coreWait-harmlessWait)), longestRest)
 }
 
 // isWorthCopying is false if the asker lacks little, and so for any tiny shard. Its checkpoints never wait, so they are recent, and a restore also checks them.
@@ -205,7 +224,12 @@ func (h *host) openCopy(ctx context.Context, twin *wire.Node, req *wire.CopyRequ
 	if greeting.Declined {
 		return errDeclined
 	}
-	return take(next)
+	return take(func() (*wire.CopyPiece, error) {
+		if err := h.feed.letSearchesPass(ctx); err != nil {
+			return nil, err
+		}
+		return next()
+	})
 }
 
 func (r *restorer) copyFrom(twin *wire.Node, req *wire.CopyRequest) error {

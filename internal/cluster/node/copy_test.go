@@ -7,9 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -78,4 +81,28 @@ func TestAMalformedCopyIsRefused(t *testing.T) {
 	} {
 		require.Error(t, receiveCopy(filepath.Join(t.TempDir(), "copy"), replayed(list)), name)
 	}
+}
+
+func TestACopyRestsOnlyWhileRequestsWaitAndNeverStops(t *testing.T) {
+	require.Zero(t, restAfter(harmlessWait/2))
+	require.Less(t, restAfter(2*harmlessWait), restAfter(3*harmlessWait))
+	require.Equal(t, longestRest, restAfter(time.Minute))
+}
+
+func TestAPieceOfACopyWaitsWhileSearchesHaveTheCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		usual := sched.Process
+		defer func() { sched.Process = usual }()
+		sched.Process = sched.New(1)
+		search := sched.Process.Begin(t.Context(), sched.Job{Allowance: time.Second})
+		require.True(t, sched.Process.ExpectsRequests())
+		passed := make(chan error, 1)
+		go func() { passed <- new(Node).letSearchesPass(t.Context()) }()
+		synctest.Wait()
+		require.Empty(t, passed)
+		search.End()
+		require.NoError(t, <-passed)
+		time.Sleep(time.Minute)
+		require.False(t, sched.Process.ExpectsRequests())
+	})
 }
