@@ -31,46 +31,27 @@ const (
 type wantedPath struct {
 	// scope has the parts of the query that choose repositories and refs.
 	scope string
-	// term is the path: term, and isOnlyPath says that the query has no other.
-	term       string
-	pattern    *query.Pattern
-	isOnlyPath bool
+	// term is the path: term.
+	term string
 	// parts are its whole names, and folders those of them that more follows.
 	parts, folders []string
-}
-
-// signs writes a query for the files that show why the path isn't in the index.
-func (w wantedPath) signs() string {
-	submodules := fmt.Sprintf(`(path:/^\.gitmodules$/ content:/^\s*path\s*=\s*"?%s"?\s*$/)`, anyStartOf(w.parts))
-	if len(w.folders) == 0 {
-		return submodules
-	}
-	return fmt.Sprintf(`(%s OR path:/^%s$/)`, submodules, anyStartOf(w.folders))
-}
-
-func (w wantedPath) isHidden() bool {
-	return slices.ContainsFunc(w.folders, func(name string) bool { return strings.HasPrefix(name, ".") })
 }
 
 // wantedPathOf prefers a path that has a folder. Of several that an OR joins, it takes one.
 func wantedPathOf(q *query.Query) (wanted wantedPath) {
 	isPath := func(i int) bool { return q.Terms[i].Kind == query.Path }
-	paths := 0
 	for _, term := range q.Terms {
-		if term.Kind == query.Path {
-			paths++
-		}
 		if term.Kind != query.Path || !term.Positive || len(wanted.folders) > 0 {
 			continue
 		}
 		if parts, folders := term.Pattern.Parts(); len(parts) > 0 {
-			wanted = wantedPath{term: term.String(), pattern: term.Pattern, parts: parts, folders: folders}
+			wanted = wantedPath{term: term.String(), parts: parts, folders: folders}
 		}
 	}
 	if len(wanted.parts) == 0 || !q.Requires(isPath) {
 		return wantedPath{}
 	}
-	wanted.scope, wanted.isOnlyPath = scopeOf(q, q.Root, false), paths == 1
+	wanted.scope = scopeOf(q, q.Root, false)
 	return wanted
 }
 
@@ -120,7 +101,7 @@ func anyStartOf(parts []string) string {
 // filesFor returns advice.Facts.FirstFiles.
 func (j *job) filesFor(ctx context.Context) func(source string, limit int) []advice.File {
 	return func(source string, limit int) (files []advice.File) {
-		for _, hit := range j.firstHits(ctx, source, limit, largerAnswer{}) {
+		for _, hit := range j.firstHits(ctx, source, limit) {
 			file := advice.File{Repo: hit.Repo, Path: hit.Path, Language: hit.Language}
 			if len(hit.Lines) > 0 {
 				file.Line = hit.Lines[0].Text
@@ -132,38 +113,28 @@ func (j *job) filesFor(ctx context.Context) func(source string, limit int) []adv
 }
 
 func (j *job) firstFile(ctx context.Context, source string) follow.File {
-	if hits := j.firstHits(ctx, source, 1, largerAnswer{}); len(hits) > 0 {
+	if hits := j.firstHits(ctx, source, 1); len(hits) > 0 {
 		return hits[0].File
 	}
 	return follow.File{}
 }
 
-// rulesOutPath reports whether one or two quick searches show that the query's path is no likely cause of an empty answer.
-// To try each cause takes up to three searches of all shards, one after another, and that would be the slowest 1% of all searches.
-func (j *job) rulesOutPath(ctx context.Context) bool {
+// pathIsCommon reports whether a few of a wide search's shards have files at its path, in its scope. The path is then no likely
+// cause of an empty answer. To rule such causes out would take up to three more searches of all shards, one after another.
+func (j *job) pathIsCommon(ctx context.Context) bool {
 	wanted := wantedPathOf(j.query)
-	if len(wanted.parts) == 0 {
+	if len(j.shards) <= fewShards || len(wanted.parts) == 0 {
 		return false
 	}
-	if len(j.shards) > fewShards {
-		onFewShards := j.firstHits(ctx, wanted.scope+" "+wanted.term, 1, largerAnswer{sampleSize: commonPathShards})
-		if isCommon := len(onFewShards) > 0; isCommon {
-			return true
-		}
-	}
-	// Over a whole cluster, the signs cost many times what the path does, so they must come last.
-	if !isConfined(j.query) || !wanted.isOnlyPath || wanted.isHidden() {
-		return false
-	}
-	causes := wanted.signs()
-	if j.query.ExactCase {
-		causes += " OR " + advice.InOtherCase(wanted.pattern)
-	}
-	return len(j.firstHits(ctx, wanted.scope+" ("+causes+")", 1, largerAnswer{isCheap: true})) == 0
+	return len(j.firstHitsAmong(ctx, wanted.scope+" "+wanted.term, 1, commonPathShards)) > 0
 }
 
-// firstHits searches at the job's snapshot, on the shards that whole chooses. It returns nothing if that fails, since the answer is right without a hint.
-func (j *job) firstHits(ctx context.Context, source string, limit int, whole largerAnswer) []follow.Hit {
+func (j *job) firstHits(ctx context.Context, source string, limit int) []follow.Hit {
+	return j.firstHitsAmong(ctx, source, limit, 0)
+}
+
+// firstHitsAmong searches a sample of the shards, or with zero all, at the job's snapshot. It returns nothing if that fails, since the answer is right without a hint.
+func (j *job) firstHitsAmong(ctx context.Context, source string, limit, sampleSize int) []follow.Hit {
 	left := lookAsideFor
 	if j.due != nil {
 		left = min(left, time.Until(*j.due))
@@ -175,8 +146,7 @@ func (j *job) firstHits(ctx context.Context, source string, limit int, whole lar
 	req := &api.SearchRequest{Query: source, Snapshot: FormatSnapshot(j.begin.Snapshot()), Limit: limit, MaxLines: 1, MaxLocations: 1, TimeoutMS: int(budgetMS(left))}
 	var found gatheredHits
 	// As a part of another answer it gets no hint, which could take this same search again.
-	whole.missing = roaring.New()
-	_, err := j.searchFor(ctx, j.caller, req, &found, &whole)
+	_, err := j.searchFor(ctx, j.caller, req, &found, &largerAnswer{sampleSize: sampleSize, missing: roaring.New()})
 	if err != nil {
 		return nil
 	}
@@ -184,10 +154,10 @@ func (j *job) firstHits(ctx context.Context, source string, limit int, whole lar
 }
 
 // whyUnsearched returns a hint for an empty answer whose path isn't in the index, or "".
-func (j *job) whyUnsearched(ctx context.Context, pathIsRuledOut func() bool) string {
+func (j *job) whyUnsearched(ctx context.Context, pathIsCommon func() bool) string {
 	wanted := wantedPathOf(j.query)
 	namesRepo := j.query.Requires(func(i int) bool { return j.query.Terms[i].Kind == query.Repo })
-	if len(wanted.parts) == 0 || len(wanted.folders) == 0 && !namesRepo || pathIsRuledOut() {
+	if len(wanted.parts) == 0 || len(wanted.folders) == 0 && !namesRepo || pathIsCommon() {
 		return ""
 	}
 	// Among many repositories, some will have a submodule or a link by any common name. That is no likely cause if others have files there.
@@ -195,7 +165,12 @@ func (j *job) whyUnsearched(ctx context.Context, pathIsRuledOut func() bool) str
 	if !namesRepo && hasFiles() {
 		return ""
 	}
-	found := j.firstFile(ctx, wanted.scope+" "+wanted.signs())
+	signs := fmt.Sprintf(`(path:/^\.gitmodules$/ content:/^\s*path\s*=\s*"?%s"?\s*$/)`, anyStartOf(wanted.parts))
+	if len(wanted.folders) > 0 {
+		signs = fmt.Sprintf(`(%s OR path:/^%s$/)`, signs, anyStartOf(wanted.folders))
+	}
+	isHidden := slices.ContainsFunc(wanted.folders, func(name string) bool { return strings.HasPrefix(name, ".") })
+	found := j.firstFile(ctx, wanted.scope+" "+signs)
 	switch {
 	case found.Path == modulesFile:
 		return fmt.Sprintf("In %s, that path is in a submodule, whose files aren't in its parent. Search the submodule's own repository.", found.Repo)
@@ -203,7 +178,7 @@ func (j *job) whyUnsearched(ctx context.Context, pathIsRuledOut func() bool) str
 		return ""
 	case found.Path != "":
 		return fmt.Sprintf("In %s, %q is a symbolic link or a file, and links aren't followed. Give the path that it leads to.", found.Repo, found.Path)
-	case wanted.isHidden():
+	case isHidden:
 		found = j.firstFile(ctx, wanted.scope+" path:/./")
 	}
 	if strings.HasPrefix(found.Commit, api.FolderCommit) {

@@ -33,18 +33,3 @@ func TestTheSearchesForAHintGetNoHintsOfTheirOwn(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 3, w.begun)
 }
-
-// Such searches were the slowest 1% at the full width, with a round or two for each cause that was tried.
-func TestAPathThatExplainsNothingIsRuledOutInTwoRounds(t *testing.T) {
-	for _, query := range []string{"needle org:o path:src/", "needle repo:o/a path:src/ case:yes", "needle org:o path:src/*.go case:yes"} {
-		w := &sizedWorld{world: newWorld(400, 0)}
-		request := &api.SearchRequest{Query: query, Limit: 50, TimeoutMS: 10_000}
-		_, err := New(Config{Catalog: w, Shards: w, Queue: admit.New()}).Search(t.Context(), nil, request, new(blobList))
-		require.NoError(t, err)
-		var asked []int
-		for _, round := range w.rounds {
-			asked = append(asked, len(round.Shards))
-		}
-		require.Equal(t, []int{400, commonPathShards, 400}, asked, query)
-	}
-}

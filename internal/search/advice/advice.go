@@ -48,8 +48,8 @@ type Facts struct {
 	Called func(name string) []string
 	// WhyUnsearched, if set, returns a hint for an empty answer whose path isn't in the index, or "".
 	WhyUnsearched func() string
-	// PathIsRuledOut, if set, reports whether the query's path is known to be no likely cause of an empty answer.
-	PathIsRuledOut func() bool
+	// PathIsCommon, if set, reports whether the scope is known to have many files at the query's path, as it is typed.
+	PathIsCommon func() bool
 	// FirstFiles, if set, returns the best files for another query, by the same caller at the same snapshot.
 	FirstFiles func(query string, limit int) []File
 }

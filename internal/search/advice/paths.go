@@ -65,19 +65,13 @@ func exactPathCase(r *review, i int) *finding {
 		return nil
 	}
 	pattern, source := r.Terms[r.termOf(t)].Pattern, t.Value
-	if pattern.IgnoresCase() || r.PathIsRuledOut != nil && r.PathIsRuledOut() {
+	if pattern.IgnoresCase() || r.PathIsCommon != nil && r.PathIsCommon() {
 		return nil
 	}
 	if t.Form != query.Slashed {
 		source = slashEscaper.Replace(pattern.Regexp.String())
 	}
 	return found(guess, "case:yes makes paths exact too. A regex with (?i) matches a path in any case.", edit{t.ValueAt, t.End, "/(?i)" + source + "/"})
-}
-
-// InOtherCase writes a query for the paths that a pattern of exact case misses only by their case.
-func InOtherCase(path *query.Pattern) string {
-	source := slashEscaper.Replace(path.Regexp.String())
-	return "(path:/(?i)" + source + "/ NOT path:/(?-i)" + source + "/)"
 }
 
 // anchored writes a path with a leading slash so that it isn't read as a regex or split at a space.
