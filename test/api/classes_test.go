@@ -72,6 +72,15 @@ func TestAnEmptyAnswerTellsOfFoldersThatAreNotSearched(t *testing.T) {
 				require.Empty(w, w.hintOfEmpty("invoice_total repo:@/r path:"+path))
 			}
 		},
+		"a path in another case": func(w *world) {
+			w.push("r", files{"Src/a.txt": "invoice_total\n", "src/b.txt": "b\n", "lib/c.txt": "c\n"})
+			for _, scope := range []string{"repo:@/r", "org:@"} {
+				for _, path := range []string{"src/", "src/*.txt", `"src/a.txt"`} {
+					require.Contains(w, w.hintOfEmpty("invoice_total case:yes path:"+path+" "+scope), "makes paths exact too", path)
+				}
+				require.Empty(w, w.hintOfEmpty("invoice_total case:yes path:lib/ "+scope))
+			}
+		},
 		"a symbolic link": func(w *world) {
 			w.change("r", contract.File{Path: "current", Symlink: true})
 			require.Contains(w, w.hintOfEmpty("invoice_total repo:@/r path:current/schema.sql"), "symbolic link")

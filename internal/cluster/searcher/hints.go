@@ -62,7 +62,7 @@ func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice 
 	facts.Called = func(name string) []string { return j.called(ctx, name) }
 	facts.PathIsCommon = sync.OnceValue(func() bool { return j.pathIsCommon(ctx) })
 	if !j.gaps.outOfBudget && j.gaps.missing.IsEmpty() {
-		facts.WhyUnsearched = func() string { return j.whyUnsearched(ctx, facts.PathIsCommon) }
+		facts.AskWhyUnsearched = func() func() string { return j.askWhyUnsearched(ctx, facts.PathIsCommon) }
 	}
 	given := advice.Advice{Hint: "This query has syntax that the cluster doesn't know until 'spur upgrade finish'. Its names were taken as exact, and its new qualifiers as text."}
 	if !j.isReadAsBefore {

@@ -38,6 +38,8 @@ type page struct {
 	judgement
 	// passedReadable says that an earlier page may have passed matches which the caller couldn't read then, and can now.
 	passedReadable bool
+	// isCheap is as in largerAnswer.
+	isCheap bool
 	// slowest is the call for hits that took longest.
 	slowest fanout.Wait
 }
@@ -56,6 +58,8 @@ type largerAnswer struct {
 	among []blob.ID
 	// sampleSize, unless it is zero, is how many of the shards are asked at most. They are a fair sample.
 	sampleSize int
+	// isCheap says that the query is the gateway's own, and needs no sample to tell its cost.
+	isCheap bool
 	// missing gets the shards that the page lacks.
 	missing *roaring.Bitmap
 	names   *fixedNames
@@ -143,7 +147,7 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 }
 
 func (p *page) join(whole *largerAnswer) {
-	p.names = whole.names
+	p.names, p.isCheap = whole.names, whole.isCheap
 	if whole.among != nil {
 		p.keepHoldersOf(whole.among)
 	}

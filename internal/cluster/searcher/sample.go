@@ -26,7 +26,7 @@ const (
 // A selective one needs only a cut-off, so it takes one round, and its cost is judged on all shards.
 func (p *page) beginOnSample() (err error) {
 	switch {
-	case len(p.shards) <= fewShards:
+	case len(p.shards) <= fewShards || p.isCheap:
 	case p.query.NewestFirst: // A shard gathers all its candidates, whatever the cut-off is.
 	case !LooksSelective(p.query):
 		err = p.trySample()

@@ -6,11 +6,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/search/advice"
 	"github.com/spur-search/spur/internal/search/follow"
 	"github.com/spur-search/spur/internal/search/query"
@@ -101,7 +103,7 @@ func anyStartOf(parts []string) string {
 // filesFor returns advice.Facts.FirstFiles.
 func (j *job) filesFor(ctx context.Context) func(source string, limit int) []advice.File {
 	return func(source string, limit int) (files []advice.File) {
-		for _, hit := range j.firstHits(ctx, source, limit) {
+		for _, hit := range j.firstHits(ctx, source, limit, largerAnswer{}) {
 			file := advice.File{Repo: hit.Repo, Path: hit.Path, Language: hit.Language}
 			if len(hit.Lines) > 0 {
 				file.Line = hit.Lines[0].Text
@@ -112,29 +114,31 @@ func (j *job) filesFor(ctx context.Context) func(source string, limit int) []adv
 	}
 }
 
+// firstFile is for a query of paths that the gateway has written itself.
 func (j *job) firstFile(ctx context.Context, source string) follow.File {
-	if hits := j.firstHits(ctx, source, 1); len(hits) > 0 {
+	if hits := j.firstHits(ctx, source, 1, largerAnswer{isCheap: isConfined(j.query)}); len(hits) > 0 {
 		return hits[0].File
 	}
 	return follow.File{}
 }
 
 // pathIsCommon reports whether a few of a wide search's shards have files at its path, in its scope. The path is then no likely
-// cause of an empty answer. To rule such causes out would take up to three more searches of all shards, one after another.
+// cause of an empty answer. To rule such causes out would take more searches of all shards.
 func (j *job) pathIsCommon(ctx context.Context) bool {
 	wanted := wantedPathOf(j.query)
 	if len(j.shards) <= fewShards || len(wanted.parts) == 0 {
 		return false
 	}
-	return len(j.firstHitsAmong(ctx, wanted.scope+" "+wanted.term, 1, commonPathShards)) > 0
+	source := wanted.scope + " " + wanted.term
+	if j.query.ExactCase {
+		source += " case:yes"
+	}
+	return len(j.firstHits(ctx, source, 1, largerAnswer{sampleSize: commonPathShards})) > 0
 }
 
-func (j *job) firstHits(ctx context.Context, source string, limit int) []follow.Hit {
-	return j.firstHitsAmong(ctx, source, limit, 0)
-}
-
-// firstHitsAmong searches a sample of the shards, or with zero all, at the job's snapshot. It returns nothing if that fails, since the answer is right without a hint.
-func (j *job) firstHitsAmong(ctx context.Context, source string, limit, sampleSize int) []follow.Hit {
+// firstHits searches at the job's snapshot, on the shards that whole chooses. It returns nothing if that fails, since the answer is right without a hint.
+// Once the job's driver has left, several may run at once.
+func (j *job) firstHits(ctx context.Context, source string, limit int, whole largerAnswer) []follow.Hit {
 	left := lookAsideFor
 	if j.due != nil {
 		left = min(left, time.Until(*j.due))
@@ -146,23 +150,39 @@ func (j *job) firstHitsAmong(ctx context.Context, source string, limit, sampleSi
 	req := &api.SearchRequest{Query: source, Snapshot: FormatSnapshot(j.begin.Snapshot()), Limit: limit, MaxLines: 1, MaxLocations: 1, TimeoutMS: int(budgetMS(left))}
 	var found gatheredHits
 	// As a part of another answer it gets no hint, which could take this same search again.
-	_, err := j.searchFor(ctx, j.caller, req, &found, &largerAnswer{sampleSize: sampleSize, missing: roaring.New()})
+	whole.missing = roaring.New()
+	_, err := j.searchFor(ctx, j.caller, req, &found, &whole)
 	if err != nil {
 		return nil
 	}
 	return found.hits
 }
 
-// whyUnsearched returns a hint for an empty answer whose path isn't in the index, or "".
-func (j *job) whyUnsearched(ctx context.Context, pathIsCommon func() bool) string {
+// askWhyUnsearched is advice.Facts.AskWhyUnsearched.
+func (j *job) askWhyUnsearched(ctx context.Context, pathIsCommon func() bool) (await func() string) {
 	wanted := wantedPathOf(j.query)
 	namesRepo := j.query.Requires(func(i int) bool { return j.query.Terms[i].Kind == query.Repo })
 	if len(wanted.parts) == 0 || len(wanted.folders) == 0 && !namesRepo || pathIsCommon() {
-		return ""
+		return func() string { return "" }
 	}
-	// Among many repositories, some will have a submodule or a link by any common name. That is no likely cause if others have files there.
-	hasFiles := func() bool { return j.firstFile(ctx, wanted.scope+" "+wanted.term).Path != "" }
-	if !namesRepo && hasFiles() {
+	j.drivenBy.leave()
+	hint := make(chan string, 1)
+	go func() {
+		defer close(hint)
+		// A panic is logged, and costs only the hint.
+		_ = panics.Catch(func() error {
+			hint <- j.whyUnsearched(ctx, wanted, namesRepo)
+			return nil
+		})
+	}()
+	return func() string { return <-hint }
+}
+
+// whyUnsearched returns a hint for an empty answer whose path isn't in the index, or "". It usually takes one search, since
+// it begins with the likelier end: a few repositories seldom have a sign, and a whole cluster seldom lacks files at a path.
+func (j *job) whyUnsearched(ctx context.Context, wanted wantedPath, namesRepo bool) string {
+	hasFiles := sync.OnceValue(func() bool { return j.firstFile(ctx, wanted.scope+" "+wanted.term).Path != "" })
+	if !isConfined(j.query) && hasFiles() {
 		return ""
 	}
 	signs := fmt.Sprintf(`(path:/^\.gitmodules$/ content:/^\s*path\s*=\s*"?%s"?\s*$/)`, anyStartOf(wanted.parts))
@@ -172,15 +192,19 @@ func (j *job) whyUnsearched(ctx context.Context, pathIsCommon func() bool) strin
 	isHidden := slices.ContainsFunc(wanted.folders, func(name string) bool { return strings.HasPrefix(name, ".") })
 	found := j.firstFile(ctx, wanted.scope+" "+signs)
 	switch {
+	case found.Path == "" && !isHidden:
+		return ""
+	case !namesRepo && hasFiles():
+		// Among many repositories, some will have a submodule or a link by any common name. That is no likely cause if others have files there.
+		return ""
 	case found.Path == modulesFile:
 		return fmt.Sprintf("In %s, that path is in a submodule, whose files aren't in its parent. Search the submodule's own repository.", found.Repo)
-	case found.Path != "" && namesRepo && hasFiles(): // The path is that of a folder further down.
+	case found.Path != "" && hasFiles(): // The path is that of a folder further down.
 		return ""
 	case found.Path != "":
 		return fmt.Sprintf("In %s, %q is a symbolic link or a file, and links aren't followed. Give the path that it leads to.", found.Repo, found.Path)
-	case isHidden:
-		found = j.firstFile(ctx, wanted.scope+" path:/./")
 	}
+	found = j.firstFile(ctx, wanted.scope+" path:/./")
 	if strings.HasPrefix(found.Commit, api.FolderCommit) {
 		return found.Repo + " came from a plain folder, whose hidden folders are left out. To index one, push its own path."
 	}

@@ -46,8 +46,9 @@ type Facts struct {
 	Readable func([]query.Term) []bool
 	// Called, if set, returns repositories that the caller can read, and whose names end with these parts.
 	Called func(name string) []string
-	// WhyUnsearched, if set, returns a hint for an empty answer whose path isn't in the index, or "".
-	WhyUnsearched func() string
+	// AskWhyUnsearched, if set, begins to look for a hint for an empty answer whose path isn't in the index. await returns that, or "".
+	// It seldom finds one, so the searches for other hints go on meanwhile.
+	AskWhyUnsearched func() (await func() string)
 	// PathIsCommon, if set, reports whether the scope is known to have many files at the query's path, as it is typed.
 	PathIsCommon func() bool
 	// FirstFiles, if set, returns the best files for another query, by the same caller at the same snapshot.
@@ -150,12 +151,15 @@ func For(q *query.Query, facts Facts) Advice {
 	if undated := undatedHint(q, facts); undated.Hint != "" {
 		return undated.with(obstacles)
 	}
-	if obstacles.Hint == "" && facts.WhyUnsearched != nil {
-		if hint := facts.WhyUnsearched(); hint != "" {
-			return Advice{Hint: hint}
-		}
+	whyUnsearched := func() string { return "" }
+	if obstacles.Hint == "" && facts.AskWhyUnsearched != nil {
+		whyUnsearched = facts.AskWhyUnsearched()
 	}
-	return lastAdvice(q, facts).with(obstacles)
+	last := lastAdvice(q, facts)
+	if hint := whyUnsearched(); hint != "" {
+		return Advice{Hint: hint}
+	}
+	return last.with(obstacles)
 }
 
 // with adds another's hint, and its suggestion if there is none.
