@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strconv"
 	"testing"
@@ -152,4 +153,36 @@ func TestGatewaysThatDisagreeAboutOneOwnerAgreeOnTheHeirsOfAnother(t *testing.T)
 func TestAGatewayWithoutARangeInheritsAWholeOne(t *testing.T) {
 	require.Equal(t, []string{"6"}, slices.Compact(heirsOfTheFirst(6)))
 	require.Subset(t, []string{"1", "2", "3", "4", "5"}, heirsOfTheFirst(6, 6))
+}
+
+// heirsWithout returns who gets each of 480 routes among 15 gateways, of which some are bypassed.
+func heirsWithout(bypassed ...int) (heirs []*owner) {
+	const gateways, routes = 15, 480
+	var r roster
+	for i := range gateways {
+		r.gateways, r.inUse = append(r.gateways, &owner{}), append(r.inUse, !slices.Contains(bypassed, i))
+	}
+	for index := range routes {
+		heir, _ := r.ownerOf(&Route{Peers: []*Peer{{}}, index: index, of: routes}, 0)
+		heirs = append(heirs, heir)
+	}
+	return heirs
+}
+
+// In the ring, each process is on two routes that are neighbours. It gets two calls if those have different owners.
+func TestMostNeighboursHaveTheSameHeir(t *testing.T) {
+	const usualChanges, dealt = 15, 5 * 32
+	require.LessOrEqual(t, len(slices.Compact(heirsWithout(1, 4, 5, 9, 13))), usualChanges+dealt/4)
+}
+
+func TestTheRangesOfAZoneAreDealtOutEvenly(t *testing.T) {
+	for _, zone := range [][]int{{0, 1, 2, 3, 4}, {5, 6, 7, 8, 9}, {10, 11, 12, 13, 14}, {0, 3, 6, 9, 12}} {
+		routes := map[*owner]int{}
+		for _, heir := range heirsWithout(zone...) {
+			routes[heir]++
+		}
+		require.Len(t, routes, 10)
+		const even = 48
+		require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(routes))), even*4/3, zone)
+	}
 }
