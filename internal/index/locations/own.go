@@ -38,11 +38,15 @@ func (l *Lives) HasManyOwn(r *Run, lists List) bool {
 	case len(lists) >= int(many):
 		return true
 	}
-	var positions uint32
+	return l.PositionsOf(lists) >= many
+}
+
+// PositionsOf counts those of some of the Lists, dead or not.
+func (l *Lives) PositionsOf(lists List) (positions uint32) {
 	for i := range lists.IndexesIn(l.lists) {
 		positions += l.starts[i+1] - l.starts[i]
 	}
-	return positions >= many
+	return positions
 }
 
 // NewOwn returns that of some of the Lists at an epoch. It is nil if sc.Spend says to stop.

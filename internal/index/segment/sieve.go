@@ -44,6 +44,8 @@ type StoredWords interface {
 	At(n uint32) uint64
 	// Preload asks the processor for a word.
 	Preload(n uint32)
+	// PreloadAll is Preload for several.
+	PreloadAll(words []uint32)
 }
 
 // NewStoredSieve returns a sieve that signs nothing.
@@ -129,57 +131,39 @@ func (s *Sieve) Signatures(sc *Scratch) (_ Signatures, ok bool) {
 
 // Sift passes on those of some lines that may satisfy a query, a few at a time. found may overwrite them.
 func (s *Sieve) Sift(q *Query, among *Subset, sc *Scratch, found func(lines []uint32)) {
-	f := sifting{sieve: s, scratch: sc, among: among, mesh: q.root.keptMesh(ofSieve)}
-	lines := sc.takeBlocks()
-	for line := among.Seek(0); line != End; line = among.Seek(line&^63 + 64) {
-		if s.stored != nil && line >= f.preloadedTo {
-			f.preload(line)
-		}
-		lines = appendBits(lines[:0], line&^63, f.sift(line/64))
+	m, lines := q.root.keptMesh(ofSieve), sc.takeBlocks()
+	pass := func(word uint32, bits uint64) {
+		lines = appendBits(lines[:0], word*64, bits)
 		sc.work += costOfDecode * len(lines)
 		found(lines)
+	}
+	if s.stored != nil {
+		storedSifting{s.stored, sc}.sift(m, among, pass)
+	} else {
+		for line := among.Seek(0); line != End; line = among.Seek(line&^63 + 64) {
+			pass(line/64, s.sift(m, line/64, among.word(line/64), sc))
+		}
 	}
 	sc.giveBlocks(lines)
 }
 
-// sifting is the state of one Sift.
-type sifting struct {
-	sieve   *Sieve
-	scratch *Scratch
-	among   *Subset
-	mesh    *mesh
-	// preloadedTo is the first line that preload hasn't asked for.
-	preloadedTo uint32
-}
-
-// preload asks for the leading rows of the next few words of a stored sieve. A caller's words are scattered, so each misses the processor's cache.
-func (f *sifting) preload(line uint32) {
-	const wordsAtOnce, mostRows = 8, 4
-	for words := 0; words < wordsAtOnce && line != End; words++ {
-		for _, row := range f.mesh.leading[:min(len(f.mesh.leading), mostRows)] {
-			f.sieve.stored.Preload(line/64*grams.SieveRows + uint32(row))
-		}
-		line = f.among.Seek(line&^63 + 64)
-	}
-	f.preloadedTo = line
-}
-
-// sift returns which of a word's lines pass. It yields now and then. Once the request is to stop, all of an unsigned word do.
-func (f *sifting) sift(word uint32) uint64 {
+// spendNowAndThen lets a long sift yield.
+func (sc *Scratch) spendNowAndThen() {
 	const spendEvery = 10_000
-	if f.scratch.work >= spendEvery {
-		f.scratch.spend()
+	if sc.work >= spendEvery {
+		sc.spend()
 	}
-	if f.sieve.stored != nil {
-		stored := Signatures{words: f.sieve.stored, kind: ofSieve}
-		return stored.keep(f.mesh, word, f.among.word(word), f.scratch)
-	}
-	page, column, lines := &f.sieve.pages[word/sievePageWords], word%sievePageWords, f.among.word(word)
+}
+
+// sift returns which of a word's lines pass. Once the request is to stop, all of an unsigned word do.
+func (s *Sieve) sift(m *mesh, word uint32, lines uint64, sc *Scratch) uint64 {
+	sc.spendNowAndThen()
+	page, column := &s.pages[word/sievePageWords], word%sievePageWords
 	if page.signed.Load()>>column&1 == 0 {
-		if f.scratch.stopped {
+		if sc.stopped {
 			return lines
 		}
-		f.sieve.sign(word, f.scratch)
+		s.sign(word, sc)
 	}
-	return page.keep(f.mesh, column, lines, f.scratch)
+	return page.keep(m, column, lines, sc)
 }

@@ -15,8 +15,6 @@ type Signatures struct {
 	// width is the bytes of a row. A row's number is masked by lastRow.
 	width, lastRow uint32
 	kind           signatureKind
-	// words takes the place of rows in a stored sieve.
-	words StoredWords
 }
 
 // signatureKind says how slots are hashed to rows.
@@ -88,17 +86,15 @@ func (s *Signatures) Admit(q *Query, among []uint64, sc *Scratch) bool {
 	return false
 }
 
+// costOfRow is that of reading one word of a row.
+const costOfRow = 3
+
 // keep returns which of some bits of a word pass a mesh.
 func (s *Signatures) keep(m *mesh, word uint32, bits uint64, sc *Scratch) uint64 {
-	const costOfRow = 3
 	switch m.op {
 	case planner.Literal:
 		for i := 0; i < len(m.rows) && bits != 0; i++ {
-			if s.words != nil {
-				bits &= s.words.At(word*grams.SieveRows + uint32(m.rows[i]))
-			} else {
-				bits &= le.Uint64(s.rows[s.start(m.rows[i])+8*word:])
-			}
+			bits &= le.Uint64(s.rows[s.start(m.rows[i])+8*word:])
 			sc.work += costOfRow
 		}
 		return bits

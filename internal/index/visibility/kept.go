@@ -27,7 +27,7 @@ const (
 	keptGroupBytes  = 64 << 20
 	mostBytesOfRun  = keptGroupBytes/2 - 1<<20
 	mostGroupsOfRun = 64
-	// A caller with over mostParts groups in a run gets a new one, since each takes some work in every request.
+	// A caller with over mostParts groups in a run gets a new one.
 	mostParts = 4
 	// A group loses at most mostLostLists at once.
 	mostLostLists = 256
@@ -88,7 +88,8 @@ func (v *View) findKept(index int, lists locations.List) (groups []*group, rest 
 			return groups, rest
 		}
 	}
-	if len(groups) >= mostParts {
+	// Joining groups takes work in every request, so a caller gets one for all lists if that at most doubles the work now.
+	if len(groups) >= mostParts || 2*lives.PositionsOf(rest) > lives.PositionsOf(lists) {
 		groups, rest = nil, lists
 	}
 	own := lives.NewOwn(run, r.view.ContentEpoch, rest, r.scratch)

@@ -182,3 +182,10 @@ func TestARunKeepsOnlyItsLastGroups(t *testing.T) {
 	kept, _ := keptGroups.Get(parts.Stack[0].Key())
 	require.Len(t, kept, mostGroupsOfRun)
 }
+
+func TestATeamGetsOneGroupThoughASmallerTeamsFitsItToo(t *testing.T) {
+	parts := newParts(t, manyPrivateFiles())
+	require.Len(t, look(t, parts, at(lastEpoch), readerOf(smallLists(0, 10)...)).kept, 1)
+	require.Len(t, look(t, parts, at(lastEpoch), readerOf(smallLists(0, 1)...)).kept, 1)
+	require.Len(t, look(t, parts, at(lastEpoch), readerOf(append(smallLists(0, 1), 3)...)).kept, 2)
+}
