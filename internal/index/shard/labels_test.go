@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/test/tier"
@@ -84,6 +85,22 @@ func TestAScopeRulesOutDocsWithoutReadingLocations(t *testing.T) {
 		w.check(all(w.now(source)), scan.Run{})
 		w.check(all(view(source, before, w.epoch())), scan.Run{})
 	}
+}
+
+func TestASmallScopeCostsNoMoreForItsFilesCopiesElsewhere(t *testing.T) {
+	t.Parallel()
+	workWith := func(copies uint32) time.Duration {
+		w := newWorld(t, 1)
+		w.push(1, numbered(900, "alpha"))
+		for repo := range copies {
+			w.push(3+repo, numbered(40, "beta"))
+		}
+		w.push(99, numbered(40, "beta"))
+		w.settle(w.shards[0])
+		w.check(all(w.now("beta repo:o/99")), scan.Run{})
+		return cost.Total(w.search(all(w.now("alpha repo:o/99")), scan.Run{}).Work)
+	}
+	require.Less(t, workWith(60), workWith(0)*5/4)
 }
 
 func TestALargeScopesDocsAreFoundOnce(t *testing.T) {

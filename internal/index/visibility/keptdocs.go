@@ -134,19 +134,20 @@ func (v *View) relabelled(part *keptPart, seg *segment.Segment, known *keptDocs,
 	return seg.Changed(known.labelled, gained, lost)
 }
 
-// changedDocs yields a segment's docs at the positions in which a part differs from an earlier Own.
-// With each, it says whether the part has a visible position of it that passes a test.
+// changedDocs yields a segment's docs at the positions that pass a test, and in which a part differs from an earlier Own.
+// With each, it says whether the part has a visible position of it that passes.
 func (v *View) changedDocs(part *keptPart, seg *segment.Segment, earlier *locations.Own, passes func(locations.Ref) bool) iter.Seq2[uint32, bool] {
 	return func(yield func(uint32, bool) bool) {
 		run := v.parts.Stack[part.run]
 		var last blob.ID
 		for position := range part.own.ChangesSince(earlier) {
-			id := run.At(position).Blob()
-			if id == last {
+			v.request.meter.Spend(costOfChangedDoc)
+			at := run.At(position)
+			id := at.Blob()
+			if id == last || !passes(at) {
 				continue
 			}
 			last = id
-			v.request.meter.Spend(costOfChangedDoc)
 			for doc := range seg.Copies(id) {
 				if !yield(doc, part.own.HasBlob(run, id, passes)) {
 					return
