@@ -69,6 +69,24 @@ These are single runs. The capacity is what 64 clients for each gateway get with
 **A narrow cluster's gateway misses the 90%.** A search costs it 0.55 ms and a refusal about 0.11, over half of that in `net/http` and the kernel. Two refusals for each answer then take half of its core. To reach 90%, a refusal must cost a twentieth of a search.
 In a third such run, and in two of `stand-ins` at 1,200 a second, waits reached 12 s and outlasted the overload. The load generator had three cores and fell behind, and in the one run that we watched, the gateway was idle meanwhile. We didn't rule out a pile of connections at the gateway as well.
 
+## A machine that stands still by fits
+
+[On 498 machines](a-thousand-machines.md#the-second-run), about eight twinless machines that lost half of their core filled up, and 4.5% of searches were given up. So a tenth less work for them would matter.
+
+The model above gave such a machine a steady latency, which races allow for. A real one stands still by fits, so its parts are often twice as late as usual. Each was then raced, which asked the full machine again, in a packet of its own and just when its line was longest.
+**An owner with twinless machines is now raced only if its own hop or ping is late.** It is pinged after 25 ms of silence, and not 100, so a stalled one is still raced after about 75.
+
+On a virtual clock, one process served its calls in order, and stood still for half of the time. Each cell is before, and then after, for 800 searches. A ping cost as much as a call.
+
+| Mean fit, ms | Load on what it has | Calls for each search | With pings | p50, ms | p99 |
+|---|---|---|---|---|---|
+| 20 | 60% | 1.08; 1.00 | 1.17; 1.06 | 19; 15 | 197; 135 |
+| 20 | 90% | 1.06; 1.00 | 1.15; 1.06 | 47; 27 | 248; 183 |
+| 50 | 60% | 1.10; 1.00 | 1.23; 1.09 | 45; 32 | 319; 302 |
+| 50 | 90% | 1.06; 1.00 | 1.16; 1.08 | 151; 87 | 604; 415 |
+
+Deferring its upkeep wasn't built. Upkeep is about a tenth of such a process's CPU, and most of that is staging, which can't wait. Merges are a sixth of it, and each segment that stays makes every call dearer.
+
 ## Not chosen, and what remains
 
 - **A full machine with no twin still sets everyone's rate.** The other choice is to answer without its shards, and a busy shard isn't missing. Refusing the excess gives the most whole answers. Narrow searches are refused with the rest, since a search's width isn't known before its turn.

@@ -59,8 +59,8 @@ type owner struct {
 	waited, waitedAt atomic.Int64
 	// lastAnswer is the reading of clock at which a shard process last answered it, as of its last ping.
 	lastAnswer atomic.Int64
-	// twinless is what it last said of its slowest machine.
-	twinless recent
+	// twinless is what it last said of its slowest machine, and hop the time that its last part spent on the way there and back.
+	twinless, hop recent
 	// bypassesThis is what it last said of this gateway.
 	bypassesThis atomic.Bool
 }
@@ -351,6 +351,7 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 			to.waitedAt.Store(int64(clock()))
 			o.noteHop(hop)
 			o.hearNoise(to, scans.Noise)
+			to.hop.set(hop)
 			to.twinless.set(microseconds(scans.TwinlessUs))
 			o.line.note(scans.Loads, microseconds(scans.TwinlessUs))
 			o.hearOpinion(to, scans.Bypassed)

@@ -38,6 +38,8 @@ const (
 type way struct {
 	delay   atomic.Int64
 	refuses atomic.Bool
+	// core, if set, is one that all which pass must wait for.
+	core *sharedCore
 }
 
 func (w *way) slowBy(delay time.Duration) { w.delay.Store(int64(delay)) }
@@ -46,7 +48,7 @@ func (w *way) pass(ctx context.Context) error {
 	if w.refuses.Load() {
 		return status.Error(codes.Unavailable, "connection refused")
 	}
-	wait.Sleep(ctx, time.Duration(w.delay.Load()))
+	wait.Sleep(ctx, time.Duration(w.delay.Load())+w.core.book())
 	return status.FromContextError(ctx.Err()).Err()
 }
 

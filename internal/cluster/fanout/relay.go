@@ -95,6 +95,21 @@ func (r *relay[A]) isLate(o *owner) bool {
 	return lateAfter > 0 && now-r.began >= max(lateAfter, r.plan.lateFactor()*o.twinless.at(now))
 }
 
+// mayBeTheDelay is false for an owner that has twinless machines, if the way to it is quick and it answers pings. A part is then late
+// because one of those stands still. A race would ask that machine again, in a packet of its own, just when its line is longest.
+func (o *owner) mayBeTheDelay() bool {
+	now := clock()
+	return o.twinless.at(now) == 0 || o.hop.at(now) >= leastLatePart || o.read().unheard > 0
+}
+
+// pingDue returns how long a part waits in silence before its owner is pinged.
+func (o *owner) pingDue(now time.Duration) time.Duration {
+	if o.twinless.at(now) > 0 {
+		return leastLatePart
+	}
+	return pingAfter
+}
+
 // spendRace reports whether the budget allows a late part a race. On busy gateways many parts are a little late, and
 // would use it all up. An owner that then stalled would lose no race, and so not be bypassed. So half is kept for parts that are well overdue.
 func (r *relay[A]) spendRace() bool {
@@ -158,7 +173,7 @@ func (r *relay[A]) deliverByOwner(ctx context.Context, p portion) delivery[A] {
 		if r.seemsLost(p.owner, hadServed) {
 			r.judge(p.owner, (*reputation).fail)
 		}
-		if r.isBypassed(p.owner) || r.isLate(p.owner) && r.spendRace() {
+		if r.isBypassed(p.owner) || r.isLate(p.owner) && p.owner.mayBeTheDelay() && r.spendRace() {
 			return r.race(ctx, p, replies)
 		}
 		review.Reset(untilReview(clock()-r.began, time.Duration(r.lateAfter.Load())))
@@ -180,7 +195,7 @@ func untilReview(age, lateAfter time.Duration) time.Duration {
 // One that only waits for a slow pair isn't. Whoever took its range would wait for that pair too, and ask all the others again.
 func (r *relay[A]) seemsLost(o *owner, hadServed int64) bool {
 	h, now := o.read(), clock()
-	if now-max(r.began, h.heard) >= pingAfter {
+	if now-max(r.began, h.heard) >= o.pingDue(now) {
 		o.ping()
 	}
 	isAtWork := h.served != hadServed || time.Duration(o.lastAnswer.Load()) > r.began

@@ -23,7 +23,7 @@ const (
 //
 //   - All of its processes leave their turns to twins on quicker machines, and get no hedges. See yields and lateAfterFor.
 //   - Its calls share fewer packets, each of which costs it about as much as a call. See gap.
-//   - No part is raced for being as late as the machine is, and it may ignore a ping for longer. See relay.isLate and longestLine.
+//   - No part is raced for being late on its account, and it may ignore a ping for longer. See relay.isLate, mayBeTheDelay and longestLine.
 type machine struct{ twinless recent }
 
 // gap returns the steps in which the machine's twinless calls leave, or zero. They would have waited longer in its line.
