@@ -198,6 +198,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [sync-compares](sync-compares.md) | Why each pass compares the server with the sources, and where the admin's choice is kept. **Partly superseded by [mirroring-as-a-function](mirroring-as-a-function.md)** |
 | [mirroring-as-a-function](mirroring-as-a-function.md) | How `spur sync` decides without I/O, and what a model of it found |
 | [a-million-mirrors](a-million-mirrors.md) | How `spur sync` paces itself, follows events, rests idle repositories, and shares a host with other syncs |
+| [gitea-and-gitlab](gitea-and-gitlab.md) | Removals within a minute at a host that has no events, and a lease within a limit by the hour |
 | [stale-mirrors](stale-mirrors.md) | How answers know that a mirror is stale, without visiting every repository |
 | [former-names](former-names.md) | Why the server keeps the names that repositories have lost |
 | [pushing-refs](pushing-refs.md) | Which branches and tags a pusher sends and deletes, what proves them, and what they cost each client |

@@ -25,8 +25,7 @@ Before any change, a survey took **2 h 22 min** against a lease of an hour, and 
 
 Git's answers carry no limit, and only some GitLabs count git. So polls are counted as four requests until the API's answers show that a hundred of them cost nothing.
 
-With 5,000 projects at 5,000 requests an hour, a survey now ends after one wait, with no refusal. It can't be quick: GitLab needs a request for each project, so that host needs a longer lease, or shares with tokens of their own.
-Its GraphQL API could batch them, but as far as we know lacks `membership_state` and `locked`. Skipping projects without direct readers would be safe for the lease. Neither was built.
+With 5,000 projects at 5,000 requests an hour, a survey then ended after one wait, with no refusal, but the default lease lapsed. [A later change](gitea-and-gitlab.md) cured that.
 
 ## Events
 
@@ -80,10 +79,10 @@ The sync imported 4,040. The rest, and all but one organisation's readers, were 
 | Polling all 10,000 once, beside the first pass of permissions | Under 5 min. All were then idle, and none stale |
 | A commit is searchable, with a webhook | 2.1, 1.1 and 1.1 s |
 | One without, in an idle repository | 40 s, at the next listing |
-| A team's member is removed | **375 s,** at the next pass, since Gitea has no such event |
+| A team's member is removed | **375 s,** at the next pass, since Gitea has no such event. [Sweeps](gitea-and-gitlab.md) came later |
 
 ## What remains
 
-- Each pass still lists the whole host and the whole server, also in a share. A new repository, a rename, a grant and a disabled account wait for one.
+- Each pass still lists the whole host and the whole server, also in a share. A new repository, a rename, a grant and, except at Gitea, a disabled account wait for one.
 - A newcomer to a team waits for a fetch of all that it reads, which for a site-wide team of a million takes hours.
-- A whole Gitea is listed by numbered pages, which needs two readings with no deletion between them. It has no events for rights.
+- A whole Gitea is listed by numbered pages, which needs two readings with no deletion between them.

@@ -216,7 +216,7 @@ func PagesOf(repos int) int { return repos/pageSize + 1 }
 
 // passShares are the parts of a limit by the hour that listings and surveys may use, on average. At GitHub each has a
 // limit of its own, and at GitLab they share one with git.
-var passShares = map[Kind]struct{ listings, surveys float64 }{GitHub: {0.72, 0.72}, GitLab: {0.2, 0.5}, Gitea: {0.2, 0.5}}
+var passShares = map[Kind]struct{ listings, surveys float64 }{GitHub: {0.72, 0.72}, GitLab: {listingsPart, 0.5}, Gitea: {listingsPart, 0.5}}
 
 // ListingInterval is how far apart listings must begin, if each spends so much. See Pacer.Spent.
 func (o *Org) ListingInterval(spent time.Duration) time.Duration {

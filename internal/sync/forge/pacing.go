@@ -16,12 +16,16 @@ import (
 //
 //   - What an event has asked for may use all of it, and never waits for long.
 //   - A pass, which has a Pacer, leaves a reserve for events. It waits for the next window, and goes on where it was.
+//     The passes that renew a lease can't wait long, so the others also leave what those still need in this window.
 //   - Spare work takes only what the passes haven't needed so far, so it is spread over the window.
 const (
 	// reserve is the part of a limit that is left to events.
 	reserve = 0.1
 	// passesPart is kept from spare work at the start of a window, and shrinks to nothing by its end.
 	passesPart = 0.7
+	// listingsPart is theirs, however much the passes with a deadline claim.
+	listingsPart = 0.2
+	mostClaimed  = 1 - reserve - listingsPart
 	// shortWindow tells a limit by the minute from one by the hour.
 	shortWindow = 2 * time.Minute
 	// maxPauses is how many long refusals one request waits out. A host that goes on refusing has another reason.
@@ -37,6 +41,9 @@ type budget struct {
 	limit, left int
 	resets      time.Time
 	window      time.Duration
+	// claimed is the part of each window that the passes with a deadline need, and drawn the requests that they have had of this one.
+	claimed float64
+	drawn   int
 	// polls have begun since the host said that leftBefore was left. ignoresPolls says that the last such polls cost nothing.
 	polls, leftBefore int
 	ignoresPolls      bool
@@ -65,6 +72,7 @@ func (l *Limits) noteBudget(name string, header http.Header) {
 		l.budgets = map[string]*budget{}
 	}
 	b := cmp.Or(l.budgets[name], &budget{window: time.Minute})
+	b.renewIfDue()
 	b.limit, b.left, b.resets = int(limit), int(left), time.Now().Add(rest)
 	if rest > shortWindow {
 		b.window = time.Hour
@@ -78,18 +86,37 @@ func (l *Limits) noteBudget(name string, header http.Header) {
 	l.budgets[name] = b
 }
 
-// take counts some requests as sent, or else returns how long they must wait. kept is the part of the limit, beyond
-// the reserve, that they must leave at the start of a window.
-func (b *budget) take(requests int, kept float64) (pause time.Duration) {
+func (b *budget) renewIfDue() {
 	if !time.Now().Before(b.resets) {
-		b.left, b.resets, b.polls, b.leftBefore = b.limit, time.Now().Add(b.window), 0, b.limit
+		b.left, b.resets, b.polls, b.leftBefore, b.drawn = b.limit, time.Now().Add(b.window), 0, b.limit, 0
 	}
+}
+
+// free is the part of the limit that is left, beyond the reserve.
+func (b *budget) free() float64 { return float64(b.left)/float64(b.limit) - reserve }
+
+// draw is take for one request of a pass with a deadline.
+func (b *budget) draw() (pause time.Duration) {
+	b.renewIfDue()
+	if b.free() <= 0 {
+		return time.Until(b.resets)
+	}
+	b.left--
+	b.drawn++
+	return 0
+}
+
+// take counts some requests as sent, or else returns how long they must wait. kept is the part of the limit that
+// they must leave to all passes at the start of a window.
+func (b *budget) take(requests int, kept float64) (pause time.Duration) {
+	b.renewIfDue()
 	rest := time.Until(b.resets)
-	free := float64(b.left)/float64(b.limit) - reserve
+	free := b.free() - max(b.claimed-float64(b.drawn)/float64(b.limit), 0)
 	if free <= 0 {
 		return rest
 	}
 	if kept > 0 {
+		kept = max(kept-b.claimed, listingsPart)
 		pause = rest - time.Duration(free/kept*float64(b.window))
 	}
 	if pause > 0 {
@@ -139,6 +166,8 @@ func (o *Org) AwaitPoll(ctx context.Context) {
 type Pacer struct {
 	// Waits has a request wait for the next window, where it would use the reserve. Otherwise requests are only counted.
 	Waits bool
+	// Within, if set, is a deadline: a pass must be possible once in each such time. Other work then leaves it what the last one took.
+	Within time.Duration
 	// IsSpare is for an event whose GraphQL queries may be many. Those leave the passes their part, and its other requests never wait.
 	IsSpare bool
 	// OutlastsRefusals has it wait out a long pause that the host demands, as when another program has used up the token's limit.
@@ -147,9 +176,9 @@ type Pacer struct {
 	OnWait func(limit string, until time.Time)
 
 	mu sync.Mutex
-	// spent has the time in which each hourly limit gives back what has been used of it.
-	spent     map[string]time.Duration
-	toldUntil time.Time
+	// spent has the time in which each hourly limit gives back what has been used of it. spentBefore has that of the last pass.
+	spent, spentBefore map[string]time.Duration
+	toldUntil          time.Time
 }
 
 type pacerKey struct{}
@@ -172,7 +201,7 @@ func (p *Pacer) Spent() (longest time.Duration) {
 	for _, spent := range p.spent {
 		longest = max(longest, spent)
 	}
-	clear(p.spent)
+	p.spent, p.spentBefore = nil, p.spent
 	return longest
 }
 
@@ -186,23 +215,30 @@ func (p *Pacer) admit(ctx context.Context, l *Limits, name string, isGraph bool)
 		kept = passesPart
 	}
 	return l.pace(ctx, name, func(b *budget) (pause time.Duration) {
-		if p.Waits {
+		switch {
+		case p.Within > 0:
+			pause = b.draw()
+		case p.Waits:
 			pause = b.take(1, kept)
 		}
 		if pause == 0 && b.window > shortWindow {
-			p.count(name, b.window/time.Duration(b.limit))
+			p.count(name, b)
 		}
 		return pause
 	})
 }
 
-func (p *Pacer) count(name string, cost time.Duration) {
+// count notes a request against a limit by the hour, and renews the pacer's claim on that.
+func (p *Pacer) count(name string, b *budget) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.spent == nil {
 		p.spent = map[string]time.Duration{}
 	}
-	p.spent[name] += cost
+	p.spent[name] += b.window / time.Duration(b.limit)
+	if p.Within > 0 {
+		b.claimed = min(float64(max(p.spent[name], p.spentBefore[name]))/float64(p.Within), mostClaimed)
+	}
 }
 
 // outlast waits out a refusal, and reports whether it has. The pacer may be nil.

@@ -35,6 +35,7 @@ func TestASurveyThatNeedsMoreThanAnHoursLimitWaitsAndGoesOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		size := forgetest.Size{Users: 20, Groups: 7, Repos: tier.Size(5000, 200)}
 		lab := hourlyGitLab(size, size.Repos)
+		lab.LacksGraphQL = true
 		host, waits, began := hostOf(t, lab, nil, ""), 0, time.Now()
 		pacer := &Pacer{Waits: true, OnWait: func(string, time.Time) { waits++ }}
 		event := make(chan error)
@@ -113,4 +114,24 @@ func TestPollsKeepToAnHourlyLimitIfTheHostCountsThem(t *testing.T) {
 			require.InDelta(t, limit*(1-reserve-passesPart/2), lab.Spent["all"], 10, "half an hour leaves the passes half of their part")
 		})
 	}
+}
+
+func TestOtherWorkLeavesWhatThePassesOfALeaseNeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lab := hourlyGitLab(forgetest.Size{Users: 20, Groups: 7, Repos: 90}, 400)
+		host := hostOf(t, lab, nil, "")
+		pacer := &Pacer{Waits: true, Within: 27 * time.Minute, OnWait: func(string, time.Time) { t.Error("a pass waits") }}
+		pacedSurvey(t, host, pacer)
+		pacer.Spent()
+
+		greedy, stop := context.WithTimeout((&Pacer{Waits: true}).Context(t.Context()), pacer.Within)
+		defer stop()
+		before := lab.Spent["all"]
+		for greedy.Err() == nil {
+			_, _, _ = get[identified](greedy, host.rest(""), "user") // It fails once its time is up.
+		}
+		require.Greater(t, lab.Spent["all"]-before, lab.HourlyLimit/5)
+		pacedSurvey(t, host, pacer)
+		require.Zero(t, lab.Limited)
+	})
 }

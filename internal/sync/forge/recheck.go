@@ -12,21 +12,23 @@ import (
 
 // Change names the part of a host's permissions that an event says has changed. It is comparable.
 type Change struct {
-	// Owner is an organisation at GitHub. If nothing else is set, any of its permissions may have changed.
+	// OnlyAccounts says that a Gitea's accounts have.
+	OnlyAccounts bool
+	// Owner is an organisation. If nothing else is set, any of its permissions may have changed at GitHub, and its members at Gitea.
 	Owner string
 	// OnlyTeams says that only the members of its teams have.
 	OnlyTeams bool
 	// Repo is a repository whose direct members have, and Node its id in GitHub's GraphQL API.
 	Repo int64
 	Node string
-	// Group is one of GitLab's, whose members have.
+	// Group is one of GitLab's, or a team of the Owner's at Gitea, whose members have.
 	Group int64
 }
 
 // Recheck is a new reading of some permissions. Unlike a Survey, it may have someone who can't read, and leaves out no one who can.
 // So it is good for removals, and for nothing else. It says nothing of what it has no key for.
 type Recheck struct {
-	// Members has those of groups, by their names in a Survey.
+	// Members has those of groups, by their names in a Survey. Those of Everyone are the accounts.
 	Members map[string][]int64
 	// Users has the direct readers of repositories, and Groups the groups that read them.
 	Users  map[int64][]int64
@@ -43,6 +45,8 @@ func (h *Host) Recheck(ctx context.Context, change Change) (*Recheck, error) {
 		err = gitHubSurveyor{h}.recheck(ctx, change, read)
 	case kind == GitLab && change.Owner == "":
 		err = gitLabSurveyor{h}.recheck(ctx, change, read)
+	case kind == Gitea:
+		err = giteaSurveyor{h}.recheck(ctx, change, read)
 	}
 	if err != nil {
 		return nil, h.Explain(err)
@@ -52,7 +56,7 @@ func (h *Host) Recheck(ctx context.Context, change Change) (*Recheck, error) {
 
 func (g gitLabSurveyor) recheck(ctx context.Context, change Change, into *Recheck) (err error) {
 	// A list of members is whole for anyone who is shown it. Only an admin's reading leaves the accounts alone.
-	r := &gitLabReading{gitLabSurveyor: g, isAdmin: true, api: g.rest("")}
+	r := &gitLabReading{gitLabSurveyor: g, isAdmin: true, api: g.rest(""), found: newFindings(), isLocked: map[int64]bool{}}
 	switch {
 	case change.Repo != 0:
 		into.Users[change.Repo], err = r.readMembers(ctx, fmt.Sprintf("projects/%d/members", change.Repo))

@@ -42,6 +42,8 @@ type Survey struct {
 	Repos map[int64]*Grant
 	// Failed has the groups and the repositories that couldn't be read, by their names and by RepoPart. They admit no one here.
 	Failed map[string]error
+	// Sweeps find what is taken away afterwards.
+	Sweeps [SweepKinds]Sweep
 }
 
 // Grant is who may read one repository.

@@ -32,6 +32,10 @@ type giteaUser struct {
 	LoginName     string `json:"login_name"`
 }
 
+func (u giteaUser) isAccount() bool { return u.Active && !u.ProhibitLogin }
+
+func (u giteaUser) sign() string { return fmt.Sprint(u.ID, u.isAccount(), u.IsAdmin, u.Restricted) }
+
 type giteaOwner struct {
 	ID         int64  `json:"id" need:"true"`
 	Name       string `json:"username" need:"true"`
@@ -47,12 +51,39 @@ type giteaRepo struct {
 	HasCode bool       `json:"has_code" need:"true"`
 }
 
+func (r giteaRepo) reach() Reach { return giteaReach(r.Private, r.Owner.Visibility) }
+
+func (r giteaRepo) sign() string { return fmt.Sprint(r.ID, r.Owner.ID, r.reach()) }
+
 type giteaTeam struct {
 	ID         int64  `json:"id" need:"true"`
 	Permission string `json:"permission" need:"true"`
 	// Gitea's other field, units, also lists those that are denied.
-	Units map[string]string `json:"units_map"`
+	Units       map[string]string `json:"units_map"`
+	HasAllRepos bool              `json:"includes_all_repositories"`
+	// org is its organisation's name.
+	org string
 }
+
+func (t giteaTeam) sign() string { return fmt.Sprint(t.ID, t.readsCode(), t.HasAllRepos) }
+
+func (o identified) sign() string { return strconv.FormatInt(o.ID, 10) }
+
+// always returns a function that gives one change for any row.
+func always[Row any](change Change) func(Row) Change { return func(Row) Change { return change } }
+
+func giteaMembersPath(team int64) string { return fmt.Sprintf("teams/%d/members", team) }
+
+func giteaCollaboratorsPath(repo string) string { return "repos/" + repo + "/collaborators" }
+
+// teamsAPI is for the listings of a team.
+func (g giteaSurveyor) teamsAPI() rest {
+	api := g.rest("")
+	api.totalsDrift = true
+	return api
+}
+
+func (t giteaTeam) change() Change { return Change{Owner: t.org, Group: t.ID} }
 
 func (t giteaTeam) readsCode() bool {
 	return t.Permission == "admin" || t.Permission == "owner" || isGiteaAccess(t.Units["repo.code"])
@@ -84,21 +115,19 @@ func (g giteaSurveyor) rank(ctx context.Context) (Rank, error) {
 }
 
 func (g giteaSurveyor) survey(ctx context.Context, rank Rank, found *findings) error {
-	users, err := list[giteaUser](ctx, g.rest(""), "admin/users")
+	users, err := g.readAccounts(ctx, rank, found)
 	if err != nil {
 		return err
-	}
-	g.noteAccounts(users, found)
-	if _, isListed := found.Accounts[rank.user]; !isListed {
-		return ErrLowRank
 	}
 	repos, err := g.listRepos(ctx, found)
 	if err != nil {
 		return err
 	}
 	for _, repo := range repos {
-		found.Repos[repo.ID] = &Grant{Created: unixTime(&repo.Created), Path: repo.Path, Reach: giteaReach(repo.Private, repo.Owner.Visibility)}
+		found.Repos[repo.ID] = &Grant{Created: unixTime(&repo.Created), Path: repo.Path, Reach: repo.reach()}
 	}
+	open := slices.DeleteFunc(slices.Clone(repos), func(repo giteaRepo) bool { return repo.Private })
+	found.addProbe(OfGroups, newProbe(giteaReposPath("")+"&is_private=false", open, giteaRepo.sign, func(repo giteaRepo) Change { return Change{Repo: repo.ID} }))
 	teamsOf, err := g.readOrgs(ctx, found)
 	if err != nil {
 		return err
@@ -126,11 +155,26 @@ func inactiveAmong(users []giteaUser) map[int64]bool {
 	return inactive
 }
 
-func (g giteaSurveyor) noteAccounts(users []giteaUser, found *findings) {
-	for _, user := range users {
-		if !user.Active || user.ProhibitLogin {
-			continue
-		}
+// readAccounts finds the accounts and the site's groups, and returns all users.
+func (g giteaSurveyor) readAccounts(ctx context.Context, rank Rank, found *findings) ([]giteaUser, error) {
+	const path = "admin/users"
+	api := g.rest("")
+	api.lastReadings = &g.orgs[0].lastReadings // Unless a user has been deleted, a recheck then reads the pages only once.
+	users, err := list[giteaUser](ctx, api, path)
+	if err != nil {
+		return nil, err
+	}
+	accounts := slices.DeleteFunc(slices.Clone(users), func(user giteaUser) bool { return !user.isAccount() })
+	g.noteAccounts(accounts, found)
+	if _, isListed := found.Accounts[rank.user]; !isListed {
+		return nil, ErrLowRank
+	}
+	found.addProbe(OfGroups, newProbe(path, accounts, giteaUser.sign, always[giteaUser](Change{OnlyAccounts: true})))
+	return users, nil
+}
+
+func (g giteaSurveyor) noteAccounts(accounts []giteaUser, found *findings) {
+	for _, user := range accounts {
 		found.Accounts[user.ID] = ""
 		if strconv.FormatInt(user.SourceID, 10) == g.link {
 			found.Accounts[user.ID] = user.LoginName
@@ -206,11 +250,17 @@ func (g giteaSurveyor) readOrgs(ctx context.Context, found *findings) (map[int64
 		if err != nil {
 			return err
 		}
+		own = slices.DeleteFunc(own, func(team giteaTeam) bool { return !team.readsCode() })
+		for i := range own {
+			own[i].org = org.Name
+		}
 		found.update(func() { teams = append(teams, own...) })
+		found.addProbe(OfGroups, newProbe(path+"/teams", own, giteaTeam.sign, giteaTeam.change))
 		if org.Visibility != "private" {
 			return nil
 		}
 		members, err := list[identified](ctx, g.rest(""), path+"/members")
+		found.addProbe(OfGroups, newProbe(path+"/members", members, identified.sign, always[identified](Change{Owner: org.Name})))
 		found.update(func() {
 			found.Groups[partName("org", org.ID)] = slices.DeleteFunc(idsOf(members), func(id int64) bool { return !isUnrestricted[id] })
 		})
@@ -226,18 +276,19 @@ func (g giteaSurveyor) readOrgs(ctx context.Context, found *findings) (map[int64
 }
 
 func (g giteaSurveyor) readTeam(ctx context.Context, team giteaTeam, teamsOf map[int64][]string, found *findings) error {
-	if !team.readsCode() {
-		return nil
-	}
-	api := g.rest("")
-	api.totalsDrift = true
-	repos, err := list[identified](ctx, api, fmt.Sprintf("teams/%d/repos", team.ID))
+	repos, err := list[identified](ctx, g.teamsAPI(), fmt.Sprintf("teams/%d/repos", team.ID))
 	if err != nil || len(repos) == 0 {
 		return err
 	}
-	members, err := list[identified](ctx, api, fmt.Sprintf("teams/%d/members", team.ID))
+	members, err := list[identified](ctx, g.teamsAPI(), giteaMembersPath(team.ID))
 	if err != nil {
 		return err
+	}
+	found.addProbe(OfGroups, newProbe(giteaMembersPath(team.ID), members, identified.sign, always[identified](team.change())))
+	if !team.HasAllRepos {
+		// A search costs Gitea a third less than the team's own listing.
+		path := fmt.Sprint(giteaReposPath(""), "&team_id=", team.ID)
+		found.addProbe(OfGroups, newProbe(path, repos, identified.sign, func(repo identified) Change { return Change{Repo: repo.ID} }))
 	}
 	name := partName("team", team.ID)
 	found.update(func() {
@@ -250,10 +301,11 @@ func (g giteaSurveyor) readTeam(ctx context.Context, team giteaTeam, teamsOf map
 }
 
 func (g giteaSurveyor) readRepo(ctx context.Context, repo giteaRepo, teams []string, found *findings) error {
-	users, err := g.readCollaborators(ctx, repo, found.Accounts)
+	collaborators, err := g.readCollaborators(ctx, repo, found.Accounts)
 	if err != nil {
 		return err
 	}
+	found.addProbe(OfDirectReaders, newProbe(giteaCollaboratorsPath(repo.Path), collaborators, identified.sign, always[identified](Change{Repo: repo.ID})))
 	groups := append([]string{siteAdmins}, teams...)
 	switch {
 	case repo.Private:
@@ -274,15 +326,15 @@ func (g giteaSurveyor) readRepo(ctx context.Context, repo giteaRepo, teams []str
 			groups = append(groups, partName("org", repo.Owner.ID))
 		}
 	}
-	users = append(users, repo.Owner.ID)
+	users := append(idsOf(collaborators), repo.Owner.ID)
 	grant := found.Repos[repo.ID]
 	found.update(func() { grant.Groups, grant.Users = groups, users })
 	return nil
 }
 
 // readCollaborators asks about each one. Gitea lists some whom it refuses, such as those from before a person's repository turned private.
-func (g giteaSurveyor) readCollaborators(ctx context.Context, repo giteaRepo, accounts map[int64]string) (allowed []int64, _ error) {
-	path := "repos/" + repo.Path + "/collaborators"
+func (g giteaSurveyor) readCollaborators(ctx context.Context, repo giteaRepo, accounts map[int64]string) (allowed []identified, _ error) {
+	path := giteaCollaboratorsPath(repo.Path)
 	listed, err := list[struct {
 		ID    int64  `json:"id" need:"true"`
 		Login string `json:"login" need:"true"`
@@ -302,7 +354,7 @@ func (g giteaSurveyor) readCollaborators(ctx context.Context, repo giteaRepo, ac
 			return nil, err
 		}
 		if isGiteaAccess(has.Permission) && has.User.ID == user.ID {
-			allowed = append(allowed, user.ID)
+			allowed = append(allowed, has.User)
 		}
 	}
 	return allowed, nil

@@ -138,10 +138,15 @@ type gitLabReading struct {
 	groups map[int64]*gitLabGroup
 	// subjects has those of all members so far, if the token is no admin's.
 	subjects map[int64]string
+	// isLocked has each user of whom some listing has said it.
+	isLocked map[int64]bool
+	// Only the Enterprise Edition's rows have a state, and can await approval.
+	hasSeenRow, hasSeenState bool
 }
 
 func (g gitLabSurveyor) survey(ctx context.Context, rank Rank, found *findings) error {
 	r := &gitLabReading{gitLabSurveyor: g, found: found, isAdmin: rank.isAdmin, api: g.rest(""), details: g.rest(""), groups: map[int64]*gitLabGroup{}}
+	r.isLocked = map[int64]bool{}
 	// An admin's own GitLab has no such limits by default, and is obeyed if it names any.
 	if !rank.isAdmin {
 		found.AccountsAreGrantees = true
@@ -169,18 +174,16 @@ func (g gitLabSurveyor) survey(ctx context.Context, rank Rank, found *findings) 
 	if err != nil {
 		return err
 	}
-	err = forEach(ctx, slices.DeleteFunc(projects, gitLabProject.hasNoCode), func(ctx context.Context, p gitLabProject) error {
-		members, err := r.readMembers(ctx, fmt.Sprintf("projects/%d/members", p.ID))
-		found.update(func() { found.Repos[p.ID].Users = members })
-		return found.notePart(RepoPart(p.ID), err)
-	})
+	seats, err := r.readSeats(ctx, rank.owners)
 	if err != nil {
 		return err
 	}
-	for _, top := range rank.owners {
-		if err := r.dropBanned(ctx, top); err != nil {
-			return err
-		}
+	if err := r.readProjectMembers(ctx, slices.DeleteFunc(projects, gitLabProject.hasNoCode)); err != nil {
+		return err
+	}
+	// A ban leaves every membership as it was. But it frees the member's seat, and everyone else who reads code has one.
+	for top, hasSeat := range seats {
+		found.shutOut(top, func(user int64) bool { return !hasSeat[user] })
 	}
 	return r.confirmProjectsGone(ctx)
 }
@@ -205,16 +208,26 @@ func (r *gitLabReading) confirmProjectsGone(ctx context.Context) error {
 	return err
 }
 
-// dropBanned takes from a top-level group's projects those whom it has banned. A ban leaves every membership as it
-// was. But it frees the member's seat, and everyone else who reads code has one.
-func (r *gitLabReading) dropBanned(ctx context.Context, top string) error {
-	billable, err := list[identified](ctx, r.api, "groups/"+url.PathEscape(top)+"/billable_members")
-	if err != nil {
-		return err
+// readSeats returns the users who have a seat in each of some top-level groups.
+func (r *gitLabReading) readSeats(ctx context.Context, tops []string) (map[string]map[int64]bool, error) {
+	seats := map[string]map[int64]bool{}
+	for _, top := range tops {
+		billable, err := list[struct {
+			ID     int64 `json:"id" need:"true"`
+			Locked *bool `json:"locked"`
+		}](ctx, r.api, "groups/"+url.PathEscape(top)+"/billable_members")
+		if err != nil {
+			return nil, err
+		}
+		seats[top] = map[int64]bool{}
+		for _, user := range billable {
+			seats[top][user.ID] = true
+			if user.Locked != nil {
+				r.isLocked[user.ID] = *user.Locked
+			}
+		}
 	}
-	hasSeat := setOf(idsOf(billable))
-	r.found.shutOut(top, func(user int64) bool { return !hasSeat[user] })
-	return nil
+	return seats, nil
 }
 
 func (p gitLabProject) hasNoCode() bool {
@@ -242,6 +255,7 @@ func (r *gitLabReading) readAccounts(ctx context.Context, self int64) error {
 		return err
 	}
 	for _, user := range users {
+		r.isLocked[user.ID] = user.Locked
 		isOverdue := needsConfirmation && user.Confirmed == nil && time.Since(user.Created) > grace
 		if user.State != "active" || isOverdue {
 			continue
@@ -267,9 +281,26 @@ func (r *gitLabReading) subjectOf(identities ...gitLabIdentity) string {
 	return ""
 }
 
-// readMembers returns the direct members who read code. Without an admin's list of accounts, those are the accounts.
-func (r *gitLabReading) readMembers(ctx context.Context, path string) (ids []int64, _ error) {
+// readMembers returns the direct members who read code.
+func (r *gitLabReading) readMembers(ctx context.Context, path string) ([]int64, error) {
+	members, err := r.listMembers(ctx, path)
+	return r.readersAmong(members), err
+}
+
+// listMembers also notes what its rows say of their users, and of the host.
+func (r *gitLabReading) listMembers(ctx context.Context, path string) ([]gitLabMember, error) {
 	members, err := list[gitLabMember](ctx, r.api, path)
+	r.found.update(func() {
+		for _, member := range members {
+			r.isLocked[member.ID] = member.Locked
+			r.hasSeenRow, r.hasSeenState = true, r.hasSeenState || member.MembershipState != ""
+		}
+	})
+	return members, err
+}
+
+// readersAmong returns the members who read code. Without an admin's list of accounts, those are the accounts.
+func (r *gitLabReading) readersAmong(members []gitLabMember) (ids []int64) {
 	for _, member := range members {
 		readsCode := member.hasRole(gitLabReporter)
 		if readsCode && !member.Locked {
@@ -279,7 +310,7 @@ func (r *gitLabReading) readMembers(ctx context.Context, path string) (ids []int
 			r.found.update(func() { r.noteAccount(member, readsCode) })
 		}
 	}
-	return ids, err
+	return ids
 }
 
 // noteAccount takes any of a user's rows. Only that of the top-level group has their identity, and there they may be a mere Guest.

@@ -264,5 +264,7 @@ func (c *copying) endAbsentUsers(ctx context.Context) error {
 		return fmt.Errorf("can't revoke the tokens of an account that has gone: %w", fenced(err))
 	}
 	unnoted := without(without(absent, before), c.teams[api.RosterTeam])
-	return c.changeTeam(ctx, c.rights.absentTeam(), api.TeamPatch{Add: unnoted, Remove: without(before, absent)})
+	// A recheck may have noted someone whom this older survey still has.
+	dropped := slices.Concat(gone, c.vetoes.notBarred(without(without(before, absent), gone)))
+	return c.changeTeam(ctx, c.rights.absentTeam(), api.TeamPatch{Add: unnoted, Remove: dropped})
 }

@@ -250,6 +250,9 @@ func (m *Mirror) Run(every time.Duration) {
 	beside.Go(func() { m.keepReporting(m.jobs.ctx, every) })
 	if m.config.Permissions.Host != nil {
 		beside.Go(func() { m.copier.keepCopying(m.jobs.ctx) })
+		for kind := range forge.SweepKinds {
+			beside.Go(func() { m.copier.keepSweeping(m.jobs.ctx, kind) })
+		}
 	}
 	for {
 		began := time.Now()

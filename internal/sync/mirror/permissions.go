@@ -31,6 +31,8 @@ const (
 	retryAfter = time.Minute
 	// runningFetchWait is how long a running sync lets fetches delay the removals of its next pass.
 	runningFetchWait = 30 * time.Second
+	// sweepEvery leaves a third of a minute for a removal to be read again and made.
+	sweepEvery = 40 * time.Second
 	// passesPerLease is the least that leaves time for one to fail.
 	passesPerLease = 3
 	// permissionsSync begins Permissions.reportName.
@@ -57,7 +59,7 @@ func (p Permissions) reportName() string {
 // errSuperseded says that the server has refused a write of a pass, since a later one has begun.
 var errSuperseded = errors.New("a later pass has begun, or the cluster was recovered; if another 'spur sync --permissions' runs, stop one of them")
 
-// copier makes the passes of permissions, one at a time. Only askForCopy, noteEvent and watchLease may be called beside them.
+// copier makes the passes of permissions, one at a time. Only askForCopy, noteEvent, keepSweeping and watchLease may be called beside them.
 type copier struct {
 	config Config
 	// mirror fetches what a grant opens, and checks is what its jobs and the passes tell each other.
@@ -66,6 +68,8 @@ type copier struct {
 	pacer  *forge.Pacer
 	// rechecks runs beside the passes.
 	rechecks *rechecker
+	// sweeps are those of the last survey.
+	sweeps atomic.Pointer[[forge.SweepKinds]forge.Sweep]
 	// soon holds a request for a pass before the next is due.
 	soon chan struct{}
 	// hasRenewed says that the last pass renewed the lease, and owesGrants that it left some for lack of time.
@@ -78,12 +82,14 @@ type copier struct {
 }
 
 func newCopier(m *Mirror) *copier {
+	pacer := m.config.pacer("a pass of permissions", true)
 	if p := m.config.Permissions; p.Host != nil {
-		p.Host.OwnerTimeout = p.TTL * 9 / 20 // Two passes must fit into a lease.
+		pacer.Within = p.TTL * 9 / 20 // Two passes must fit into a lease.
+		p.Host.OwnerTimeout = pacer.Within
 	}
 	return &copier{
 		config: m.config, mirror: m, checks: m.checks, soon: make(chan struct{}, 1),
-		pacer: m.config.pacer("a pass of permissions", true), rechecks: newRechecker(m.config, m.plan.Load),
+		pacer: pacer, rechecks: newRechecker(m.config, m.plan.Load),
 	}
 }
 
@@ -147,6 +153,21 @@ func (k *copier) noteEvent(change forge.Change) {
 	}
 }
 
+// keepSweeping follows what one kind of sweep finds as it does an event, until the context ends.
+func (k *copier) keepSweeping(ctx context.Context, kind forge.SweepKind) {
+	for began := time.Now(); wait.Sleep(ctx, time.Until(began.Add(sweepEvery))); {
+		began = time.Now()
+		sweeps := k.sweeps.Load()
+		if sweeps == nil {
+			continue
+		}
+		err := k.config.Permissions.Host.Sweep(ctx, sweeps[kind], k.noteEvent)
+		if err != nil && ctx.Err() == nil {
+			withError(k.config.Log, err).Warn("some removals may wait for the next pass of permissions")
+		}
+	}
+}
+
 // watchLease asks for a pass if a recovery or a reset has ended the lease early.
 func (k *copier) watchLease(ctx context.Context) {
 	if k.config.Permissions.Host == nil {
@@ -207,6 +228,7 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 		return false, err
 	}
 	surveyed := time.Now()
+	k.sweeps.Store(new(survey.Sweeps))
 	if p.Host.IsLinked() {
 		k.rechecks.linked.Store(new(userNames(survey.Accounts, true)))
 	}

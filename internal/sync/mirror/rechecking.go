@@ -138,6 +138,12 @@ func (r *rechecker) trimTeam(ctx context.Context, name string, b bounds) error {
 		return fmt.Errorf("can't read the team %s: %w", name, err)
 	}
 	for leaving := range slices.Chunk(without(team.Members, b.members[name]), membersAtOnce) {
+		// As in copying.revoke, this note tells the next pass whose sessions to delete.
+		if name == api.RosterTeam {
+			if err := r.config.Client.PatchTeam(ctx, naming{r.config.Permissions.Share}.absentTeam(), api.TeamPatch{Add: leaving}); err != nil {
+				return fmt.Errorf("can't note the accounts that have gone: %w", err)
+			}
+		}
 		if err := r.config.Client.PatchTeam(ctx, name, api.TeamPatch{Remove: leaving}); err != nil {
 			return fmt.Errorf("can't change the team %s: %w", name, err)
 		}

@@ -104,7 +104,7 @@ func (w *largeWorld) refused() int {
 func newLargeWorld(t *testing.T, owners, reposEach int) *largeWorld {
 	w := &largeWorld{t: t, host: forgetest.NewEnterprise(owners, reposEach), server: newLargeServer()}
 	commit := w.makeGitRepos()
-	w.serveHost()
+	serveHost(t, w.host)
 	key, err := rsa.GenerateKey(rand.Reader, 1024)
 	require.NoError(t, err)
 	keyFile := filepath.Join(t.TempDir(), "key")
@@ -170,7 +170,8 @@ func (p pipes) Close() error {
 	return nil
 }
 
-func (w *largeWorld) serveHost() {
+// serveHost has every request that uses http.DefaultTransport reach a mock.
+func serveHost(t *testing.T, host http.Handler) {
 	listener := pipes{conns: make(chan net.Conn), closed: make(chan struct{})}
 	server := &http.Server{Handler: http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
 		if !strings.HasPrefix(r.URL.Path, "/api/") {
@@ -178,7 +179,7 @@ func (w *largeWorld) serveHost() {
 			return
 		}
 		time.Sleep(hostLatency)
-		w.host.ServeHTTP(rw, r)
+		host.ServeHTTP(rw, r)
 	})}
 	go func() { _ = server.Serve(listener) }() // It ends when it is closed.
 	usual := http.DefaultTransport
@@ -187,10 +188,10 @@ func (w *largeWorld) serveHost() {
 		listener.conns <- theirs
 		return ours, nil
 	}}
-	w.t.Cleanup(func() {
+	t.Cleanup(func() {
 		http.DefaultTransport = usual
 		time.Sleep(hostLatency)
-		require.NoError(w.t, server.Close())
+		require.NoError(t, server.Close())
 	})
 }
 

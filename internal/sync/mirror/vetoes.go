@@ -27,6 +27,11 @@ func boundsOf(read *forge.Recheck, n naming, nameOf func(id int64) string) bound
 	for group, members := range read.Members {
 		b.members[n.teamOf(group)] = sortedNames(members, nameOf)
 	}
+	if accounts, isRead := b.members[n.teamOf(forge.Everyone)]; isRead {
+		for _, roster := range n.rosters() {
+			b.members[roster] = accounts
+		}
+	}
 	for id, users := range read.Users {
 		b.users[strconv.FormatInt(id, 10)] = sortedNames(users, func(account int64) string {
 			reader, _ := n.directReader(account, nameOf(account))
@@ -111,6 +116,13 @@ func (v *vetoes) within(write func(bounds) error) error {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return write(v.since)
+}
+
+// notBarred returns those of some users whom no recheck has taken off the roster.
+func (v *vetoes) notBarred(users []string) []string {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.since.admitted("team:"+api.RosterTeam, users)
 }
 
 // admitted returns those of a team's members who may still read a repository through it. The team is written as a reader.

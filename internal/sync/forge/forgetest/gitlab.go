@@ -1,6 +1,7 @@
 package forgetest
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ type GitLab struct {
 	IsAdmin bool
 	// HourlyLimit, if set, takes the place of the limits by the minute, as GitLab.com has announced.
 	HourlyLimit int
+	// LacksGraphQL has it refuse that API.
+	LacksGraphQL bool
 	// LacksAdminMode says that Admin Mode is on, and that the token lacks its scope.
 	LacksAdminMode bool
 	// Confirmation is its setting for new addresses: "hard", "soft" or "off".
@@ -165,6 +168,8 @@ func (g *GitLab) serveHourly(w http.ResponseWriter, r *http.Request, parts []str
 
 func (g *GitLab) serveAPI(w http.ResponseWriter, r *http.Request, parts []string) {
 	switch {
+	case r.URL.Path == "/api/graphql":
+		g.serveGraph(w, r)
 	case len(parts) == 1:
 		g.serveTop(w, r, parts[0])
 	case parts[0] == "application" && (!g.IsAdmin || g.LacksAdminMode):
@@ -248,10 +253,80 @@ func (g *GitLab) serveGroup(w http.ResponseWriter, r *http.Request, id int64, re
 				seats[int64(i+1)] = Role{}
 			}
 		}
-		g.serveMembers(w, r, seats, func(id int64, _ Role) Object { return Object{"id": id} })
+		g.serveMembers(w, r, seats, func(id int64, _ Role) Object { return Object{"id": id, "locked": g.Users[id-1].IsLocked} })
+	case "pending_members":
+		// Its ids are those of memberships.
+		g.serveMembers(w, r, g.awaiting(), func(id int64, _ Role) Object {
+			return Object{"id": 1<<32 + id, "username": userName(id), "approved": false}
+		})
 	case "members/all/1":
 		reply(w, g.describeMember(1, group.Members[1]))
 	}
+}
+
+// awaiting returns a role of each user who has one that awaits approval.
+func (g *GitLab) awaiting() map[int64]Role {
+	found := map[int64]Role{}
+	for members := range g.allMembers {
+		for id, role := range members {
+			if role.Awaiting {
+				found[id] = role
+			}
+		}
+	}
+	return found
+}
+
+// ApproveAllBut leaves memberships that await approval only to the first few users. A random host has them for nearly everyone.
+func (g *GitLab) ApproveAllBut(users int64) {
+	for members := range g.allMembers {
+		for id, role := range members {
+			role.Awaiting = role.Awaiting && id <= users
+			members[id] = role
+		}
+	}
+}
+
+// allMembers yields the members of each group and project.
+func (g *GitLab) allMembers(yield func(map[int64]Role) bool) {
+	for _, group := range g.Groups {
+		if !yield(group.Members) {
+			return
+		}
+	}
+	for _, project := range g.Projects {
+		if !yield(project.Members) {
+			return
+		}
+	}
+}
+
+func userName(id int64) string { return fmt.Sprint("user", id) }
+
+// serveGraph answers a query for some projects' direct members.
+func (g *GitLab) serveGraph(w http.ResponseWriter, r *http.Request) {
+	var request struct{ Variables struct{ IDs []string } }
+	if g.LacksGraphQL || json.NewDecoder(r.Body).Decode(&request) != nil {
+		refuse(w, http.StatusBadRequest)
+		return
+	}
+	nodes := []Object{}
+	for _, global := range request.Variables.IDs[:min(len(request.Variables.IDs), 100)] {
+		members := g.Projects[number(strings.TrimPrefix(global, "gid://gitlab/Project/"))-1].Members
+		ids, rows := slices.Sorted(maps.Keys(members)), []Object{}
+		for _, id := range ids[:min(len(ids), g.pageSize(100, 100))] {
+			row := Object{
+				"accessLevel": Object{"integerValue": members[id].Level}, "expiresAt": nil,
+				"user": Object{"id": fmt.Sprint("gid://gitlab/User/", id), "username": userName(id), "state": g.Users[id-1].State},
+			}
+			if day := members[id].Expires; day != "" {
+				row["expiresAt"] = day + "T00:00:00Z"
+			}
+			rows = append(rows, row)
+		}
+		nodes = append(nodes, Object{"id": global, "projectMembers": Object{"pageInfo": Object{"hasNextPage": len(rows) < len(ids)}, "nodes": rows}})
+	}
+	reply(w, Object{"data": Object{"projects": Object{"nodes": nodes}}})
 }
 
 func (g *GitLab) serveMembers(w http.ResponseWriter, r *http.Request, members map[int64]Role, describe func(int64, Role) Object) {
