@@ -3,6 +3,7 @@ package forge
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -136,6 +137,9 @@ func (t *transport) send(request *http.Request, token string) (_ *http.Response,
 		t.sent.Add(1)
 	}
 	response, err := t.account.network.RoundTrip(request)
+	if _, isUntrusted := errors.AsType[x509.UnknownAuthorityError](err); isUntrusted {
+		err = fmt.Errorf("%w; name a private authority's file in SSL_CERT_FILE, and for git in GIT_SSL_CAINFO too", err)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -46,7 +47,16 @@ type Error struct {
 	Answer Answer
 }
 
-func (e *Error) Error() string { return fmt.Sprintf("git %s: %.1000s", e.verb, e.said) }
+func (e *Error) Error() string {
+	text := fmt.Sprintf("git %s: %.1000s", e.verb, e.said)
+	if untrustedHost.MatchString(e.said) {
+		text += "; git takes a private certificate authority from GIT_SSL_CAINFO or http.sslCAInfo, and not from SSL_CERT_FILE"
+	}
+	return text
+}
+
+// untrustedHost is what git says of a certificate's unknown authority, with GnuTLS and with OpenSSL. Its exit code doesn't tell.
+var untrustedHost = regexp.MustCompile(`server certificate verification failed|SSL certificate problem`)
 
 // Command is a git process.
 type Command struct {

@@ -89,3 +89,13 @@ func TestAnEmptyVariableTurnsTheProxyOff(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, proxy)
 }
+
+func TestAnUntrustedHostsErrorNamesGitsSetting(t *testing.T) {
+	unsetenv(t, "GIT_SSL_CAINFO", "GIT_SSL_CAPATH", "GIT_SSL_NO_VERIFY")
+	server := httptest.NewTLSServer(http.NotFoundHandler())
+	defer server.Close()
+	repo := withHome(t, nil)
+	repo.Protocols = "https"
+	_, err := repo.RunRemote(t.Context(), "ls-remote", server.URL)
+	require.ErrorContains(t, err, "GIT_SSL_CAINFO")
+}
