@@ -114,3 +114,10 @@ u-boot/u-boot, web-platform-tests/wpt, WordPress/WordPress, ziglang/zig.
 Ranking was to add at most 15% to a page's CPU and 20% to indexing, and ranking several words nothing more. This times pages of several words:
 
     go test ./internal/index/shard -run - -bench SeveralWords -benchtime 5x -source REPOS -dir DIR
+
+## Checked again
+
+Beside 23 other repositories, SymPy's public `integrate`, `solve` and `simplify` each come first, and a top-level function goes before its copies in `vendor/` and `third_party/`. Two faults remain, and each needs a format, since twins must answer alike:
+
+- Linguist doesn't take pip's `_vendor/` for vendored, so those copies rank as source.
+- A file that defines both `session` and `Session` shows the first line for `symbol:Session`, if only one line is asked for.

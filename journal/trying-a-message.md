@@ -19,3 +19,31 @@ The guesses at a first clause and at the outer layers are deleted.
 **The cost** is one more search for a pasted message, and at most five. Names and stack frames are far more common, so their suggestions are still not tried.
 
 **What still misses.** Two of the thirteen lead to another layer of the same error, and two to a script or a test that quotes it. One is right, but our judge took `unittest` for a folder of tests. A string that is mostly placeholders, such as `cannot use %s as %s value in %s`, has no run that is long enough. A word that begins with a hyphen is read as an exclusion.
+
+## Programs that it hadn't seen
+
+The 89% didn't carry over. We made 21 other programs print errors, and indexed their sources, in the end 24 repositories in one shard. Each set was labelled by a model before it was searched, and measured once before we looked at its misses.
+A line whose text has left the source doesn't count.
+
+| Set | Lines | When it was new | Before all the changes | After all |
+|---|---|---|---|---|
+| tmux, nginx, jq, fzf, curl, Helm, promtool, pip | 106 | 92 (87%) | 86 | 98 |
+| coreutils, Vim, SQLite, Compose | 60 | 51 (85%) | 52 | 56 |
+| Perl, npm, Kustomize, Ctags, golangci-lint | 62 | 39 (63%) | 35 | 49 |
+| bash, make, xz, ssh-keygen | 49 | **41 (84%)** | 39 | 43 |
+
+Each new set met the changes so far, and a larger index. The last two columns are on the whole index: 77% and 89%. **Only the third column is held out, so the goal of 90% is missed.**
+
+| Change | Why |
+|---|---|
+| A line with a runtime's prefix is never taken for code | `Package(s)` and a quoted `%d` were |
+| A place at the end is dropped, as are the prefixes of bash, make and jq | Every line of Perl's ends in `at FILE line N.` |
+| The middle search also guesses at one plain word | `repo shop not found` has no long run |
+| A long message keeps its first words too, and one long run is enough | A source's line has a fifth of a paragraph |
+| A line whose string goes on with other words is a copy, and the search goes on | Tests quote a message with their own values |
+| `t/`, `testdir/` and `regress/` are left out once they are met | `is:test` doesn't know them, and its rule can change only with a format |
+| A program's name chooses the repository or file of that name, if the results have it | `invalid number: %s` is in many programs |
+
+Subtracting a line's other words from its likeness lost three lines, and was dropped. Putting every layer's own text into the middle search crowded the source out of the 30 files that are compared.
+
+Most of what still misses is short and in several programs, is put together from two strings, or stands word for word in a test. The first kind grows with the index, so expect less on a whole code host, unless the search has a scope.

@@ -111,19 +111,36 @@ func pastesLeadToTheirSource(w *world) {
 
 func messagesAreTried(w *world) {
 	w.push("r", files{
-		"doc.go":   "// If there is no symbol it is an error.\nfail(\"no symbol %s in package %s\", name, dir)\n",
-		"move.c":   "die_errno(_(\"renaming '%s' failed\"), src);\n",
-		"split.py": "raise ValueError('Names of baskets cannot be a '\n  f'keyword: {name}')\n",
-		"async.py": "raise ValueError(\"a coroutine was expected, got {!r}\".format(main))\n",
-		"de.json":  "{\"The till has closed for today\": \"Zu\"}\n",
+		"doc.go":    "// If there is no symbol it is an error.\nfail(\"no symbol %s in package %s\", name, dir)\n",
+		"move.c":    "die_errno(_(\"renaming '%s' failed\"), src);\n",
+		"split.py":  "raise ValueError('Names of baskets cannot be a '\n  f'keyword: {name}')\n",
+		"async.py":  "raise ValueError(\"a coroutine was expected, got {!r}\".format(main))\n",
+		"find.go":   "fail(\"till %s not found\", name)\nlog(\"not found\")\n",
+		"open.py":   "raise OSError(f'Could not open {kind} ledger: {error}')\n",
+		"date.c":    "fail(\"date \\\"%s\\\" does not match format \\\"%s\\\"\", a, b);\n",
+		"long.py":   "warn('Running the till as an administrator can result in '\n 'anything at all')\n",
+		"errors.h":  "char e_command[] = N_(\"E92: Not a cashier command\");\n",
+		"check.c":   "expect(\"E92: Not a cashier command: refund\");\n",
+		"loop.c":    "die(\"Label not found for %s\", name);\n",
+		"t/loop.pl": "like($@, 'Label not found for \"last A\" at - line 3.');\n",
+		"stock.c":   "error(\"invalid amount: %s\", arg);\n",
+		"price.c":   "error(\"invalid amount: %s\", text);\n",
+		"de.json":   "{\"The till has closed for today\": \"Zu\"}\n",
 	})
 	for pasted, want := range map[string]string{
-		`doc: no symbol quince in package shop`:                               "r/doc.go:2",
-		`fatal: renaming 'a' failed: No such file or directory`:               "r/move.c:1",
-		`ValueError: Names of baskets cannot be a keyword: class`:             "r/split.py:1",
-		`ValueError: a coroutine was expected, got <built-in function print>`: "r/async.py:1",
-		`Error: The till has closed for today`:                                "r/de.json:1",
-		`Error: no basket has 12 such articles or pages`:                      "",
+		`doc: no symbol quince in package shop`:                                                                     "r/doc.go:2",
+		`fatal: renaming 'a' failed: No such file or directory`:                                                     "r/move.c:1",
+		`ValueError: Names of baskets cannot be a keyword: class`:                                                   "r/split.py:1",
+		`ValueError: a coroutine was expected, got <built-in function print>`:                                       "r/async.py:1",
+		`Error: The till has closed for today`:                                                                      "r/de.json:1",
+		`Error: till seven not found`:                                                                               "r/find.go:1",
+		`ERROR: Could not open yearly ledger: [Errno 2] No such file or directory: 'a'`:                             "r/open.py:1",
+		`till: error (at <stdin>): date "2020" does not match format "%d/%m"`:                                       "r/date.c:1",
+		`WARNING: Running the till as an administrator can result in ` + strings.Repeat("further troubles of ", 20): "r/long.py:1",
+		`E92: Not a cashier command: dance`:                                                                         "r/errors.h:1",
+		`Label not found for "next B" at till.pl line 12.`:                                                          "r/loop.c:1",
+		`stock: invalid amount: 'many'`:                                                                             "r/stock.c:1",
+		`Error: no basket has 12 such articles or pages`:                                                            "",
 	} {
 		var answer advice
 		require.NoError(w, json.Unmarshal(w.lastLine("search", pasted+" repo:@/r"), &answer))

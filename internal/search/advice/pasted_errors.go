@@ -22,10 +22,14 @@ const (
 	logPrefix = `(?:\d+:[A-Z] )?\[?` + logStamp + `\]?:? +(?:(?:\[[^\]]*\]:?|` + logStamp + `:?|[-*#.]) +)*`
 	// errorClass is known by its ending, or by the package before it.
 	errorClass = `(?:(?:\w+(?:\.|::|\\))+(?:[A-Z]\w+|error)|\w*(?:Error|Exception|Warning))`
-	// runtimePrefix is what runtimes, compilers and test runners print: a class, a severity, or a place in a file.
+	// runtimePrefix is what runtimes, compilers and test runners print: a class, a severity with or without a program's name, or a place in a file.
 	runtimePrefix = errorClass + `(?: \[\w+\])?: +|(?i:(?:php )?(?:fatal error|error|fatal|panic|warning|caused by))(?:\[\w+\])?: +|` +
 		`Uncaught (?:\(in promise\) )?|Unhandled exception\. |Exception in thread "[^"]*" |thread '[^']*' panicked at |E {2,}|` +
-		`[IWEF]\d{4} [\d:.]+ +\d+ \S+:\d+\] |\S+\.\w+:\d+(?::\d+|:in ['\x60][^']*')?: +`
+		`[\w.-]+: (?i:fatal error|error|fatal|warning)(?: \([^)]*\))?: +|` +
+		`[IWEF]\d{4} [\d:.]+ +\d+ \S+:\d+\] |\S+\.\w+:\d+(?::\d+|:in ['\x60][^']*')?: +|` +
+		`(?:\S+: )+line \d+: |\S+: \*\*\* `
+	// runtimeSuffix is the place in a file that Perl, PHP and readers of settings add, or make's last word.
+	runtimeSuffix = `(?: (?:at|in) \S+(?:,? (?:on )?line \d+|:\d+)[.:]?|\. +Stop\.)`
 
 	// A layer with fewer words or letters is a value, a name or a place.
 	leastLayerWords, leastLayerLetters = 2, 12
@@ -34,12 +38,12 @@ const (
 )
 
 var (
-	// decoration is the prefixes of a message, and the class that Ruby prints after one.
-	decoration = regexp.MustCompile(`^(?:` + logPrefix + `|` + runtimePrefix + `)+| \(` + errorClass + `\)$`)
+	// decoration is the prefixes of a message, and the class that Ruby prints after one, or a place.
+	decoration = regexp.MustCompile(`^(?:` + logPrefix + `|` + runtimePrefix + `)+| \(` + errorClass + `\)$|` + runtimeSuffix + `$`)
 	// errorCode is a number in brackets before a layer's own words.
 	errorCode = regexp.MustCompile(`^[(\[](?:\w+ )?\d+[)\]] `)
 	// systemError is the innermost layer of many errors, and comes from no source that is worth finding.
-	systemError = regexp.MustCompile(`(?i)^(?:no such (?:file or directory|host|process|device)|permission denied|access is denied|` +
+	systemError = regexp.MustCompile(`(?i)^(?:\[Errno \d+\] )?(?:no such (?:file or directory|host|process|device)|permission denied|access is denied|` +
 		`operation (?:not permitted|not supported|timed out)|connection (?:refused|reset by peer|timed out)|(?:not|is) a directory|directory not empty|` +
 		`address already in use|no space left on device|too many open files|invalid argument|bad file descriptor|read-only file system|` +
 		`network is unreachable|no route to host|input/output error|resource temporarily unavailable|cannot allocate memory|` +
@@ -67,13 +71,17 @@ func anyLayer(layers []string) string {
 	var choices []string
 	for _, layer := range slices.Backward(layers) {
 		layer = errorCode.ReplaceAllString(layer, "")
-		fixed := plainValue.Split(layer, -1)
-		choices = append(choices, withGaps(fixed, ".+"))
-		if len(fixed) == 1 && len(strings.Fields(layer)) > leastClauseWords {
-			choices = append(choices, guessesAtValue(layer, leastLayerLetters)...)
-		}
+		choices = append(append(choices, withGaps(plainValue.Split(layer, -1), ".+")), guessesInLayer(layer)...)
 	}
 	return regexOfChoices(choices)
+}
+
+// guessesInLayer returns a choice of a regex for each word that may be a layer's value, if it has no plain one.
+func guessesInLayer(layer string) []string {
+	if plainValue.MatchString(layer) || len(strings.Fields(layer)) <= leastClauseWords {
+		return nil
+	}
+	return guessesAtValue(layer, leastLayerLetters)
 }
 
 // pastedError finds one that was refused for a word such as the last of "Error: no such user: ann".

@@ -120,8 +120,11 @@ func readsAsMessage(text string, isDecorated bool) bool {
 	hasValue := plainValue.MatchString(text)
 	isCapitalized := text != "" && unicode.IsUpper([]rune(text)[0])
 	isSentence = isSentence || hasValue && plain > 2 || isCapitalized && (hasValue || plain >= query.SentenceLength)
+	if isDecorated {
+		return len(words) >= 2 && 2*plain >= len(words) // Its values may be anything, code included.
+	}
 	isCode := codeMarks.MatchString(text) || plain < query.SentenceLength && weakCodeMarks.MatchString(text)
-	return (isSentence && plain >= 2 || isDecorated && len(words) >= 2) && 2*plain >= len(words) && !isCode
+	return isSentence && plain >= 2 && 2*plain >= len(words) && !isCode
 }
 
 // isPlainWord reports whether a word has only letters, hyphens and apostrophes, besides the punctuation around it.

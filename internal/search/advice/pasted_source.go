@@ -5,20 +5,21 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
 )
 
 // A message's text doesn't tell which of its words were filled in, or where its source breaks the string. The index does:
 // the source has some run of the words between two signs, such as a quote and a placeholder. So a suggestion is tried before it
-// is given. If it finds no code, ever shorter runs are searched for, and the line that is most like the message is suggested.
+// is given. If it finds no code, or only a copy with other values, ever shorter runs are searched for, and the line that is most like the message is suggested.
 
 const (
-	// mostRunWords bounds the searches. The last words of a message are kept, since the innermost error comes last.
+	// mostRunWords bounds the searches. Of a longer message, the first words are kept, and the last, since the innermost error comes last.
 	mostRunWords = 40
+	// mostRunBytes keeps a run from spanning the words that are left out.
+	mostRunBytes = 120
 	// comparedFiles is how many results of a search are compared with the message.
 	comparedFiles = 30
-	// A line must have so many hundredths of the letters of the layers that it has words of. The rest may be values.
+	// A line must have so many hundredths of the letters of the layers that it has words of, or as many as the longest runs. The rest may be values, or on other lines.
 	leastLikeness = 40
 	// mostPlaceholder is how far from the message's words a suggestion goes on, to the end of their string.
 	mostPlaceholder = 12
@@ -31,27 +32,33 @@ var (
 	// runLetters has the least length of a run in each search. One of the first length is rare enough without signs around it.
 	runLetters = []int{28, 16, 8}
 	runWord    = regexp.MustCompile(`[\pL\d_]+(?:'\pL+)?`)
+	// stringEnd follows the last of a message's words in its source: only signs come before a placeholder, or the end of the string or of the line.
+	stringEnd = regexp.MustCompile(`^[^\pL\d]*(?:[%{$]|\\[nt]|["'\x60]\s*[,)+;.\]]|$)`)
 )
 
 // tryMessage returns a query that finds the source of a pasted message, or "". guess is the first to be tried.
 // With no message, only the guess is.
 func (r *review) tryMessage(passage query.Passage, guess, message string) string {
+	within := sourceScope{program: programOf(r.Source[passage.At:passage.End])}
 	codeWith := func(text string) []File {
-		source := replacePassage(r.Query, passage, text+" -is:test")
+		source := replacePassage(r.Query, passage, text+within.String()+" -is:test")
 		if text == "" || source == "" {
 			return nil
 		}
-		return slices.DeleteFunc(r.FirstFiles(source, comparedFiles), func(f File) bool { return !linguist.IsCode(f.Language) })
+		return within.narrow(r.FirstFiles(source, comparedFiles))
 	}
 	if message != "" {
-		if len(codeWith(guess)) > 0 {
-			return replacePassage(r.Query, passage, guess)
+		words, guessed := wordsOfMessage(message), codeWith(guess)
+		isCopy := func(f File) bool { return likenessOf(words, f.Line).goesOn }
+		if len(guessed) > 0 && !isCopy(guessed[0]) {
+			return replacePassage(r.Query, passage, guess+within.String())
 		}
-		words := wordsOfMessage(message)
-		for level := range runLetters {
-			if text := likestText(words, codeWith(anyRun(message, words, level))); text != "" {
-				return replacePassage(r.Query, passage, query.Quote(text))
-			}
+		best := likest(likeness{}, words, guessed)
+		for level := 0; level < len(runLetters) && (best.text == "" || best.goesOn); level++ {
+			best = likest(best, words, codeWith(anyRun(message, words, level)))
+		}
+		if best.text != "" {
+			return replacePassage(r.Query, passage, query.Quote(best.text)+within.String())
 		}
 	}
 	// A message may be in a file of translations, or only in a manual.
@@ -72,20 +79,22 @@ type placedWord struct {
 
 // wordsOfMessage leaves out plain values, and what the operating system has added.
 func wordsOfMessage(message string) (words []placedWord) {
-	if last := strings.LastIndex(message, ": "); last >= 0 && systemError.MatchString(message[last+2:]) {
-		message = message[:last]
-	}
+	layers := strings.Split(message, ": ")
 	values := plainValue.FindAllStringIndex(message, -1)
 	for _, word := range wordsIn(message) {
 		for len(values) > 0 && values[0][1] <= word.start {
 			values = values[1:]
 		}
-		if len(values) == 0 || word.end <= values[0][0] {
-			word.layer = strings.Count(message[:word.start], ": ")
+		word.layer = strings.Count(message[:word.start], ": ")
+		isValue := len(values) > 0 && word.end > values[0][0]
+		if !isValue && (word.layer == 0 || !systemError.MatchString(layers[word.layer])) {
 			words = append(words, word)
 		}
 	}
-	return words[max(0, len(words)-mostRunWords):]
+	if len(words) > mostRunWords {
+		words = slices.Delete(words, mostRunWords/2, len(words)-mostRunWords/2)
+	}
+	return words
 }
 
 func wordsIn(text string) (words []placedWord) {
@@ -102,7 +111,7 @@ func anyRun(message string, words []placedWord, level int) string {
 		letters := len(first.text)
 		for _, last := range words[i+1:] {
 			letters += len(last.text)
-			if level > 0 && letters >= runLetters[level-1] {
+			if level > 0 && letters >= runLetters[level-1] || last.end-first.start > mostRunBytes {
 				break
 			}
 			if letters < runLetters[level] {
@@ -114,26 +123,60 @@ func anyRun(message string, words []placedWord, level int) string {
 			}
 		}
 	}
-	if level == 0 || len(runs) == 0 {
-		return regexOfChoices(runs)
+	if level > 0 && len(runs) > 0 {
+		runs = []string{beforeRun + "(?:" + strings.Join(runs, "|") + ")" + afterRun}
 	}
-	return "/" + beforeRun + "(?:" + strings.Join(runs, "|") + ")" + afterRun + "/"
-}
-
-// likestText returns the message as the line that is most like it has it, or "" if none is enough like it.
-func likestText(message []placedWord, files []File) (text string) {
-	most := 0
-	for _, file := range files {
-		inMessage, inLine := commonWords(message, wordsIn(file.Line))
-		shared := lettersOf(inMessage)
-		ofLayers := slices.DeleteFunc(slices.Clone(message), func(word placedWord) bool {
-			return !slices.ContainsFunc(inMessage, func(common placedWord) bool { return common.layer == word.layer })
-		})
-		if shared > most && 100*shared >= leastLikeness*lettersOf(ofLayers) {
-			most, text = shared, withPlaceholders(file.Line, inLine[0].start, inLine[len(inLine)-1].end)
+	// A plain word that was filled in leaves only short runs on its two sides, but together they are as rare as one of this level.
+	if level == 1 {
+		for _, layer := range layersOf(message) {
+			runs = append(runs, guessesInLayer(layer)...)
 		}
 	}
-	return text
+	return regexOfChoices(runs)
+}
+
+// likeness is how like a message a line is. The zero value is that of a line which isn't enough like it.
+type likeness struct {
+	// text is the message as the line has it.
+	text string
+	// letters counts those that they share, and layer is the innermost with any.
+	letters, layer int
+	// goesOn says that the line's string goes on with other words, as a copy with a value does.
+	goesOn bool
+}
+
+func likenessOf(message []placedWord, line string) likeness {
+	inMessage, inLine := commonWords(message, wordsIn(line))
+	shared := lettersOf(inMessage)
+	ofLayers := slices.DeleteFunc(slices.Clone(message), func(word placedWord) bool {
+		return !slices.ContainsFunc(inMessage, func(common placedWord) bool { return common.layer == word.layer })
+	})
+	if shared == 0 || shared < runLetters[0] && 100*shared < leastLikeness*lettersOf(ofLayers) {
+		return likeness{}
+	}
+	end := inLine[len(inLine)-1].end
+	text := withPlaceholders(line, inLine[0].start, end)
+	return likeness{text: text, letters: shared, layer: inMessage[len(inMessage)-1].layer, goesOn: !stringEnd.MatchString(line[end:])}
+}
+
+func (l likeness) beats(other likeness) bool {
+	switch {
+	case l.letters != other.letters:
+		return l.letters > other.letters
+	case l.goesOn != other.goesOn:
+		return other.goesOn
+	}
+	return l.layer > other.layer
+}
+
+// likest returns the best of a likeness and those of some files' lines.
+func likest(best likeness, message []placedWord, files []File) likeness {
+	for _, file := range files {
+		if next := likenessOf(message, file.Line); next.beats(best) {
+			best = next
+		}
+	}
+	return best
 }
 
 // commonWords returns the common subsequence of a and b that has the most letters, as each has it.
@@ -177,7 +220,7 @@ func withPlaceholders(line string, start, end int) string {
 		start = quote + 1
 	}
 	if rest := strings.IndexAny(line[end:], quotes); rest >= 0 && rest < mostPlaceholder {
-		end += rest
+		end += max(rest, 1) // With no placeholder, only the quote tells it from a copy that has a value.
 	}
 	return line[start:end]
 }
