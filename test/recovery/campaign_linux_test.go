@@ -65,11 +65,15 @@ type campaign struct {
 	secrets int
 }
 
-func beginCampaign(t *testing.T, seed uint64) *campaign {
-	c := &campaign{
+func newCampaign(t *testing.T, seed uint64) *campaign {
+	return &campaign{
 		T: t, random: oracle.NewGenerator(seed, 0), mayLoseData: seed%2 == 0, copies: map[*harness.Member][]string{},
 		store: filepath.Join(t.TempDir(), "store"), backup: filepath.Join(t.TempDir(), "backup"),
 	}
+}
+
+func beginCampaign(t *testing.T, seed uint64) *campaign {
+	c := newCampaign(t, seed)
 	c.flags = map[string][]string{
 		harness.Catalog: {"--snapshot-age", snapshotAge.String(), "--object-age", objectAge.String(), "--rebuild-after", "1h"},
 		harness.Gateway: {"--log-level", "warn"}, // not a line for each request
@@ -80,6 +84,12 @@ func beginCampaign(t *testing.T, seed uint64) *campaign {
 		Env:   []string{"SPUR_CHECKPOINT_EVERY=2s", "SPUR_SCRUB_EVERY=4s"},
 		Flags: c.flags,
 	})
+	c.startLoad(seed)
+	return c
+}
+
+func (c *campaign) startLoad(seed uint64) {
+	t := c.T
 	c.admin = c.Members(harness.Gateway)[0].Admin
 	c.record = filepath.Join(c.Dir(), "record.jsonl.zst")
 	var err error
@@ -95,7 +105,6 @@ func beginCampaign(t *testing.T, seed uint64) *campaign {
 			t.Log("the campaign stopped early, so the closing pass can't succeed:\n", c.finishLoad(0))
 		}
 	})
-	return c
 }
 
 func (c *campaign) run() {

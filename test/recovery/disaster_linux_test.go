@@ -72,11 +72,7 @@ func TestTheLossOfTheStoreAndEveryMachine(t *testing.T) {
 		before := glob(t, c.backup, "*", "*")
 		said = fail(t, "recover", "--data", t.TempDir(), "--store", c.backup)
 		require.Equal(t, before, glob(t, c.backup, "*", "*"))
-		c.store = c.backup
-		for _, role := range []string{harness.Catalog, harness.Gateway, harness.Shard} {
-			c.flags[role] = slices.Concat(c.flags[role], []string{"--store", c.store})
-		}
-		c.recover("--accept-loss")
+		c.recoverInTheBackup()
 		for _, added := range without(glob(t, c.backup, "??", "*"), before) {
 			require.Contains(t, added, ".part1.", "nothing but the catalog is stored before the start")
 		}
@@ -86,15 +82,12 @@ func TestTheLossOfTheStoreAndEveryMachine(t *testing.T) {
 	require.Contains(t, said, "THE BACKUP BECOMES THE CLUSTER'S STORE")
 	require.Contains(t, said, "A reader who was removed")
 	require.NotContains(t, said, "ISN'T WHOLE")
-	named := regexp.MustCompile(`answered after (.*) is lost`).FindStringSubmatch(said)
-	require.Len(t, named, 2, said)
-	keptUntil, err := time.Parse(time.DateTime+" MST", named[1])
-	require.NoError(t, err)
+	keptUntil := timeNamedIn(t, said)
 	require.False(t, keptUntil.After(lostAt), "the lost revocations are among what it announces")
 	t.Logf("the backup was %v behind", lostAt.Sub(keptUntil).Round(time.Second))
 	pushes.requireKept(t, keptUntil)
 
-	_, err = ada.Search(t.Context(), contract.Search{Query: "needle"})
+	_, err := ada.Search(t.Context(), contract.Search{Query: "needle"})
 	require.Equal(t, http.StatusUnauthorized, contract.StatusOf(err), err)
 	requireFinds(t, as(t, c.admin, "bob"), "/^needle closed/")
 	c.awaitPushes()
@@ -103,6 +96,24 @@ func TestTheLossOfTheStoreAndEveryMachine(t *testing.T) {
 	require.Empty(t, report.Broken)
 	require.Positive(t, report.Checked["location"])
 	verify(t, c.admin)
+}
+
+// recoverInTheBackup makes that the cluster's store.
+func (c *campaign) recoverInTheBackup() {
+	c.store = c.backup
+	for _, role := range []string{harness.Catalog, harness.Gateway, harness.Shard} {
+		c.flags[role] = slices.Concat(c.flags[role], []string{"--store", c.store})
+	}
+	c.recover("--accept-loss")
+}
+
+// timeNamedIn returns the time up to which a recovery says that it keeps every write.
+func timeNamedIn(t *testing.T, said string) time.Time {
+	named := regexp.MustCompile(`answered after (.*) is lost`).FindStringSubmatch(said)
+	require.Len(t, named, 2, said)
+	keptUntil, err := time.Parse(time.DateTime+" MST", named[1])
+	require.NoError(t, err)
+	return keptUntil
 }
 
 func backupStatus(ctx context.Context, admin *contract.Client) (status api.Status, _ error) {

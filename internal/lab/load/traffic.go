@@ -95,6 +95,14 @@ type Run struct {
 	Samples []Sample
 	// Wrong describes the first wrong answers, and Failures the first requests that nobody answered.
 	Wrong, Failures []string
+	// Acknowledged has the pushes of new revisions that were.
+	Acknowledged []Acknowledgement
+}
+
+// Acknowledgement says when a repository's revision was acknowledged.
+type Acknowledgement struct {
+	Repo, Revision int
+	At             time.Time
 }
 
 // Err fails a run with a wrong answer.

@@ -83,6 +83,7 @@ func (p *Player) push(ctx context.Context, random *rand.Rand, due time.Time) {
 	}
 	p.mu.Lock()
 	p.revisions[repo.Index] = base + 1
+	p.run.Acknowledged = append(p.run.Acknowledged, Acknowledgement{repo.Index, base + 1, time.Now()})
 	p.mu.Unlock()
 	switch {
 	case !push.Wait:
