@@ -35,7 +35,8 @@ const (
 type batcher struct {
 	// coreWait says how long work waits for this gateway's cores. With none, no gap is stretched.
 	coreWait func() time.Duration
-	// underWay counts the brief requests of at least crowdingRoutes.
+	// underWay counts the brief requests of at least crowdingRoutes, but not parts. An owner always has a crowd of those. A narrow
+	// request goes to other processes than they do, so it would share no packet with them, and only double the gap after their batch.
 	underWay atomic.Int32
 
 	mu sync.Mutex

@@ -99,3 +99,21 @@ func TestSearchesThatAreNotWideWaitForABatchOnlyInACrowd(t *testing.T) {
 		require.Zero(t, batchesFor(crowd))
 	})
 }
+
+func TestAnOwnersPartsAreNoCrowdForANarrowSearch(t *testing.T) {
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		owner := &c.gateways[0]
+		owner.out.slowBy(10 * time.Millisecond)
+		var searches sync.WaitGroup
+		defer searches.Wait()
+		for range 2 * crowd {
+			searches.Go(func() { c.search(t, c.gateways[1].Owners, &wire.View{}) })
+		}
+		time.Sleep(time.Millisecond)
+		inOtherRange := c.shards[len(c.shards)-2*crowdingRoutes:]
+		found, _ := owner.Search(t.Context(), &wire.SearchRequest{View: &wire.View{}, Shards: inOtherRange}, 0)
+		require.Len(t, found.Answered, len(inOtherRange))
+		require.Equal(t, leastRange, owner.batcher.routes)
+	})
+}

@@ -143,7 +143,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	var batches *batcher
 	isWide := p.isPart || p.mayBatch && len(groups) >= wideRoutes
 	isInCrowd := false
-	if p.brief && p.mayBatch && len(groups) >= crowdingRoutes {
+	if p.brief && p.mayBatch && !p.isPart && len(groups) >= crowdingRoutes {
 		isInCrowd = spread.batcher.underWay.Add(1) > crowd
 		defer spread.batcher.underWay.Add(-1)
 	}
