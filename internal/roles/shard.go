@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/spur-search/spur/internal/base/exp"
 	"math"
 	"os"
 	"runtime"
@@ -60,13 +59,6 @@ func shardCommand() *cobra.Command {
 			p.Readiness.Set(n.Ready)
 			if math.Round(config.Cores) <= 1 {
 				p.Server.AnswerInTurn()
-				go exp.Follow(15, func(on bool) {
-					if on {
-						runtime.GOMAXPROCS(2)
-					} else {
-						runtime.GOMAXPROCS(3)
-					}
-				})
 			}
 			go disk.KeepCacheFitted(ctx)
 			return p.serve(ctx, n.Run)

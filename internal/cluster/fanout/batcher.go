@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"github.com/spur-search/spur/internal/base/exp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,15 +72,6 @@ func (d *batcher) next(groups []*group) (wait time.Duration, rotation uint64) {
 // nextGap returns the time from the latest batch to the next. The caller holds mu.
 func (d *batcher) nextGap() time.Duration {
 	unbounded := time.Duration(d.routes) * gapPerRoute
-	if exp.On(14) {
-		unbounded = unbounded * 3 / 2
-	}
-	if exp.On(16) {
-		unbounded = unbounded * 6 / 10
-	}
-	if exp.On(1) {
-		unbounded /= 3
-	}
 	if unbounded > longestGap && d.coreWait != nil && d.coreWait() > busyFrom {
 		d.stretch = min(mostStretch, d.stretch+stretchStep)
 	} else {

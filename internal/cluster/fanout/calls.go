@@ -40,9 +40,7 @@ type call struct {
 	view   *wire.View
 	began  time.Duration
 	// hedged says that its twin has been asked, and rerouted that its peer has been asked again by a detour.
-	hedged, rerouted       bool
-	isDone, second, denied bool
-	ended                  time.Duration
+	hedged, rerouted bool
 	// hadServed is the peer's count of answers when the call began.
 	hadServed int64
 
@@ -105,22 +103,9 @@ func (in *inbox) await(enough int) []*call {
 
 // start sends a call with one of the request's views.
 func (s *scatterer[Resp]) start(c *call, view *wire.View) {
-	c.isDone = false
 	c.view, c.Method, c.Request = view, s.method, s.request(s.viewFor(c, view), c.shards)
 	c.Deadline, _ = s.ctx.Deadline()
-	if s.brief {
-		c.peer.update(func(h *health) {
-			if h.owed == 0 {
-				h.owedSince = c.began
-			}
-			h.owed++
-		})
-	}
 	c.Done = func(encoded []byte, err error) {
-		c.isDone = true
-		if s.brief {
-			c.peer.update(func(h *health) { h.owed--; h.owedSince = max(h.owedSince, c.began); h.stallUntil = 0 })
-		}
 		c.encoded, c.err = encoded, err
 		c.took = max(0, clock()-c.began) // It may have left early, with a call that didn't wait.
 		// An answer by a detour must not end the silence of this gateway's own way.

@@ -57,10 +57,7 @@ type health struct {
 	// served counts its answers, other than to pings.
 	served int64
 	// latency is how long its brief calls have lately taken, or zero before the first.
-	latency                      time.Duration
-	steady                       time.Duration
-	owed                         int
-	owedSince, stall, stallUntil time.Duration
+	latency time.Duration
 }
 
 func (h *health) stateAt(now time.Duration) state {
@@ -132,18 +129,6 @@ func (h *health) list(isDown bool, now time.Duration) {
 func (h *health) time(took time.Duration) {
 	if h.latency == 0 {
 		h.latency = took
-		h.steady = took
 	}
-	h.steady += (took - h.steady) / 256
 	h.latency += (took - h.latency) / latencyWindow
-}
-
-func (h *health) backlog(now time.Duration) (age time.Duration) {
-	if h.owed > 0 {
-		age = now - h.owedSince
-	}
-	if now < h.stallUntil {
-		age = max(age, h.stall)
-	}
-	return age
 }

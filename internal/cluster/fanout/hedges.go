@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"github.com/spur-search/spur/internal/base/exp"
 	"slices"
 	"time"
 
@@ -31,12 +30,6 @@ func (s *scatterer[Resp]) learnLateness(took time.Duration) {
 	default:
 		return
 	}
-	if exp.On(12) && s.brief {
-		s.lateAfter = max(s.lateAfter, s.median+15*time.Millisecond)
-	}
-	if exp.On(6) && s.brief {
-		s.lateAfter = min(s.lateAfter, max(least, s.median*3/2))
-	}
 	s.reviewIn(min(max(time.Microsecond, s.lateAfter-took), s.hedge))
 }
 
@@ -64,8 +57,7 @@ func (s *scatterer[Resp]) hedgeLate() {
 		}
 		overdue := s.lateAfter > 0 && took >= s.lateAfterFor(c)
 		stuck := took >= s.stuckFrom && c.peerServesNobody()
-		hedges := s.patience.seemsGone(h) || c.peer.caller.IsCutOff() || overdue && (stuck || c.spendHedge() || exp.On(2))
-		c.denied = c.denied || overdue && !hedges
+		hedges := s.patience.seemsGone(h) || c.peer.caller.IsCutOff() || overdue && (stuck || c.spendHedge())
 		if hedges {
 			c.hedged = true
 			late = append(late, c.groups...)
@@ -99,11 +91,8 @@ func (s *scatterer[Resp]) lateAfterFor(c *call) time.Duration {
 		return s.lateAfter
 	}
 	lateAfter := s.lateAfter
-	if usual := min(c.peer.read().latency, twin.read().latency); usual > max(s.lateAfter, s.hedge) && !exp.On(19) {
+	if usual := min(c.peer.read().latency, twin.read().latency); usual > max(s.lateAfter, s.hedge) {
 		lateAfter = longFactor * usual
-	}
-	if exp.On(23) {
-		lateAfter = max(lateAfter, 2*twin.read().latency)
 	}
 	return max(lateAfter, twin.machine.twinless.at(clock()))
 }
@@ -115,9 +104,5 @@ func (c *call) spendHedge() bool {
 	if twin == nil {
 		return true
 	}
-	saved := savedHedges
-	if exp.On(12) || exp.On(17) {
-		saved = 40
-	}
-	return twin.stateFor(c.shards, twin.read(), clock()) < cutOff && twin.hedges.Spend(saved)
+	return twin.stateFor(c.shards, twin.read(), clock()) < cutOff && twin.hedges.Spend(savedHedges)
 }

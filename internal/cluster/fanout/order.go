@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"cmp"
-	"github.com/spur-search/spur/internal/base/exp"
 	"math"
 	"slices"
 	"time"
@@ -62,15 +61,6 @@ func (g *group) appendCandidates(candidates []candidate, view *wire.View, now ti
 	for _, peer := range g.route.Peers {
 		h := peer.read()
 		c := candidate{peer: peer, state: peer.stateFor(g.shards, h, now), latency: h.latency, leastKept: leastKept}
-		if exp.On(22) {
-			c.leastKept = 1.0 / 32
-		}
-		if exp.On(9) {
-			c.latency = h.steady
-		}
-		if age := h.backlog(now); age > c.latency && exp.On(11) {
-			c.latency, c.leastKept = age, 0
-		}
 		c.isInUse = c.state < cutOff && h.silence < silentHedge
 		if twinless := peer.machine.twinless.at(now); twinless > c.latency {
 			c.latency, c.leastKept = twinless, 0
@@ -103,19 +93,12 @@ func appendInOrder(peers []*Peer, byIndex []candidate, rotation uint64) []*Peer 
 // speed, and a search waits for the slowest that it asks. The twin slows as it takes more, until they are level.
 func (c candidate) yields(twins time.Duration, rotation uint64) bool {
 	own := c.latency
-	slowerBy := slowerBy
-	if exp.On(10) {
-		slowerBy = 1.75
-	}
 	if twins == 0 || float64(own) <= slowerBy*float64(twins) {
 		return false
 	}
 	ratio := slowerBy * float64(twins) / float64(own)
 	kept := max(c.leastKept, ratio*ratio*ratio) // The share of its requests that the peer keeps.
 
-	if exp.On(24) {
-		kept = max(c.leastKept, ratio*ratio*ratio*ratio*ratio*ratio)
-	}
 	const goldenRatio = 0x9e3779b97f4a7c15 // Multiplying by it spreads neighbouring numbers evenly.
 	draw := float64(rotation*goldenRatio) / math.MaxUint64
 	return draw >= kept

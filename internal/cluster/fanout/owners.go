@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"context"
-	"github.com/spur-search/spur/internal/base/exp"
 	"log/slog"
 	"slices"
 	"sync"
@@ -239,9 +238,6 @@ func (o *Owners) isBypassedByMost() bool {
 func (o *Owners) publish() {
 	r := &roster{gateways: o.gateways, inUse: make([]bool, len(o.gateways))}
 	for i, other := range o.gateways {
-		if other == nil && !o.noise.isNoisy || other != nil && !other.noise.GetStandsAside() {
-			r.willing = append(r.willing, i)
-		}
 		switch {
 		case other == nil:
 			r.inUse[i] = !o.noise.isNoisy && !o.isBypassedByMost()
@@ -347,7 +343,6 @@ func (o *Owners) Search(ctx context.Context, req *wire.SearchRequest, patience P
 			part.View = view
 			return to.client.Search(ctx, &wire.SearchPart{Request: part, AllShards: uint32(len(req.Shards))})
 		})
-		exp.Log("O %d %s %d %d %d %t", TraceID(req.View), to.address, exp.At(time.Now().Add(began-clock())), exp.D(clock()-began), scans.GetHandlerUs()/100, err == nil)
 		if err == nil {
 			hop := clock() - began - microseconds(scans.HandlerUs)
 			hopSeconds.Observe(hop.Seconds())

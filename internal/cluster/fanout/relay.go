@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"context"
-	"github.com/spur-search/spur/internal/base/exp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -84,12 +83,6 @@ func (r *relay[A]) run(ctx context.Context, parts division) (answers []A, verdic
 		answers, verdict.Late = append(answers, d.answers...), append(verdict.Late, d.verdict.Late...)
 		if isMedian := ended == (len(portions)-1)/2; isMedian {
 			r.lateAfter.Store(int64(max(leastLatePart, r.plan.lateFactor()*(clock()-r.began))))
-			if exp.On(13) {
-				r.lateAfter.Store(int64(max(150*time.Millisecond, 4*(clock()-r.began))))
-			}
-			if exp.On(4) && r.plan.brief {
-				r.lateAfter.Store(int64(clock() - r.began + 8*time.Millisecond))
-			}
 		}
 	}
 	roundSeconds.Observe((clock() - r.began).Seconds())

@@ -1,6 +1,12 @@
 package fanout
 
-import "github.com/spur-search/spur/internal/base/exp"
+const (
+	// A bypassed range is dealt out in runs of heirsRun routes. Neighbours share a process, which one call then serves:
+	// dealt one by one, they would take twice the calls and packets. Longer runs would save little more, and be uneven.
+	heirsRun = 4
+	// usualGateways is as many as a list of heirs has room for on the stack.
+	usualGateways = 32
+)
 
 // roster is what one gateway makes of all, at one time. It never changes.
 type roster struct {
@@ -10,7 +16,6 @@ type roster struct {
 	inUse []bool
 	// bypassed has the addresses of the other gateways that are bypassed.
 	bypassed []string
-	willing  []int
 }
 
 // ownerOf returns who asks a route, which is nil for this gateway, and any owner that is bypassed for it.
@@ -18,20 +23,6 @@ type roster struct {
 func (r *roster) ownerOf(route *Route, patience Patience) (to, bypassed *owner) {
 	if route == nil || route.seemsGone(patience) {
 		return nil, nil
-	}
-	if exp.On(8) && len(r.willing) > 0 {
-		n := len(r.willing)
-		place := route.index * n / route.of
-		home := r.willing[place]
-		if r.inUse[home] {
-			return r.gateways[home], nil
-		}
-		for turn := range n - 1 {
-			if heir := r.willing[(place+1+(route.index/8+turn)%(n-1))%n]; r.inUse[heir] {
-				return r.gateways[heir], r.gateways[home]
-			}
-		}
-		return nil, r.gateways[home]
 	}
 	ranges := max(1, min(len(r.gateways), route.of/leastRange))
 	home := route.index * ranges / route.of
@@ -45,25 +36,29 @@ func (r *roster) ownerOf(route *Route, patience Patience) (to, bypassed *owner) 
 // A gateway without a range takes the whole of it. Otherwise its routes are dealt out to the other owners.
 //
 // The gateways mostly agree on whom they bypass, so such a route still gets one packet for all of their searches. If each asked it directly,
-// it would get one from each. A route has its own order of heirs, so those who disagree about one owner still agree about the routes of another.
+// it would get one from each. A route's first heir is fixed, so those who disagree about one owner still agree about most routes of another.
 func (r *roster) heirOf(route *Route, home, ranges int) *owner {
 	if spares := len(r.gateways) - ranges; spares > 0 {
 		if spare := ranges + home%spares; r.inUse[spare] {
 			return r.gateways[spare]
 		}
 	}
-	others := ranges - 1
-	run := 1
-	if exp.On(20) {
-		run = 4
+	if ranges == 1 {
+		return nil
 	}
-	if exp.On(21) {
-		run = 8
+	run := route.index / heirsRun
+	if first := (home + 1 + run%(ranges-1)) % ranges; r.inUse[first] {
+		return r.gateways[first]
 	}
-	for turn := range others {
-		if heir := (home + 1 + (route.index/run+turn)%others) % ranges; r.inUse[heir] {
-			return r.gateways[heir]
+	// The next in order would get the runs of all that are bypassed before it, which may be a zone's.
+	heirs := make([]int, 0, usualGateways)
+	for i, inUse := range r.inUse[:ranges] {
+		if inUse {
+			heirs = append(heirs, i)
 		}
 	}
-	return nil
+	if len(heirs) == 0 {
+		return nil
+	}
+	return r.gateways[heirs[(home+run)%len(heirs)]]
 }

@@ -3,7 +3,6 @@ package fanout
 import (
 	"context"
 	"errors"
-	"github.com/spur-search/spur/internal/base/exp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -114,7 +113,6 @@ type scatterer[Resp answer] struct {
 	twinlessViews map[*wire.View]*wire.View
 
 	inFlight map[*call]struct{}
-	all      []*call
 	answered bitset.BitSet
 	// fresh lists the same shards, in the order of the parts.
 	fresh []uint32
@@ -145,8 +143,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	var batches *batcher
 	isWide := p.isPart || p.mayBatch && len(groups) >= wideRoutes
 	isInCrowd := false
-	if p.brief && p.mayBatch && len(groups) >= crowdingRoutes && !p.isPart && exp.On(0) {
-	} else if p.brief && p.mayBatch && len(groups) >= crowdingRoutes {
+	if p.brief && p.mayBatch && !p.isPart && len(groups) >= crowdingRoutes {
 		isInCrowd = spread.batcher.underWay.Add(1) > crowd
 		defer spread.batcher.underWay.Add(-1)
 	}
@@ -198,17 +195,7 @@ func scatter[Resp answer](ctx context.Context, spread *Spread, p plan, shards []
 	if s.firstCalls <= fewCalls {
 		s.lateAfter = s.hedge
 	}
-	t0 := exp.At(time.Now().Add(now - clock()))
-	if s.brief && s.batcher != nil && exp.On(3) {
-		for c := range s.inFlight {
-			c.hedged = true
-		}
-		s.launch(groups, max(0, now+wait-clock()))
-	}
 	s.gather(waiting)
-	if exp.Tracing() && q.views.whole != nil {
-		s.trace(q.views.whole, t0, now, wait)
-	}
 	s.abandon()
 	if batches != nil {
 		batchSeconds.Observe(wait.Seconds())
@@ -227,10 +214,6 @@ func (s *scatterer[Resp]) gather(ctx context.Context) {
 		}
 		if clock() >= s.reviewAt && ctx.Err() == nil {
 			s.hedgeLate()
-			if exp.On(2) && s.brief {
-				s.reviewIn(3 * time.Millisecond)
-				continue
-			}
 			s.reviewIn(s.hedge / 2)
 		}
 	}
@@ -311,8 +294,6 @@ func (s *scatterer[Resp]) launch(groups []*group, wait time.Duration) {
 		}
 		c.way = s.chooseWay(c)
 		s.inFlight[c] = struct{}{}
-		c.second = s.askedAgain
-		s.all = append(s.all, c)
 		s.start(c, s.views.short)
 	}
 }
@@ -333,16 +314,6 @@ var errSilent = errors.New("no answer in time")
 func (s *scatterer[Resp]) abandon() {
 	for c := range s.inFlight {
 		c.way.Abandon(&c.Call)
-		if s.brief && !c.isDone {
-			now := clock()
-			c.peer.update(func(h *health) {
-				h.owed--
-				if c.hedged {
-					h.stall = now - h.owedSince
-					h.stallUntil = now + min(100*time.Millisecond, now-c.began)
-				}
-			})
-		}
 	}
 	if errors.Is(s.ctx.Err(), context.Canceled) {
 		return
@@ -379,7 +350,6 @@ func (s *scatterer[Resp]) finish(c *call, resp Resp) {
 		return // It is abandoned, with the others in flight.
 	}
 	delete(s.inFlight, c)
-	c.ended = c.began + c.took
 	if c.err == nil {
 		s.take(c, resp)
 	} else {

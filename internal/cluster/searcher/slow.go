@@ -3,8 +3,6 @@ package searcher
 import (
 	"cmp"
 	"fmt"
-	"github.com/spur-search/spur/internal/base/exp"
-	"github.com/spur-search/spur/internal/cluster/fanout"
 	"log/slog"
 	"slices"
 	"sync"
@@ -32,10 +30,6 @@ func (s *Searcher) SlowQueries() []api.SlowQuery { return s.slow.list(time.Now()
 func (s *Searcher) observe(p *page, who *wire.Credentials) {
 	took, caller, work := time.Since(p.began), admit.CallerOf(who).String(), p.workDone()
 	p.stages.observe(took)
-	if p.job != nil && exp.Tracing() {
-		st := p.stages
-		exp.Log("S %d %d %d %d %d %d %d %d %d %d %t %.60q", fanout.TraceID(p.begin.View), exp.At(p.began), exp.D(took), exp.D(st[0]), exp.D(st[1]), exp.D(st[2]), exp.D(st[3]), exp.D(st[4]), exp.D(st[5]), len(p.shards), p.pastAllowance, p.source)
-	}
 	s.slow.note(api.SlowQuery{Query: p.source, TookMS: milliseconds(took), Caller: caller, Work: work}, p.began)
 	if took >= slowSearch && s.slowLog.Allow() {
 		// A query may hold a secret, so it stays out of the log.

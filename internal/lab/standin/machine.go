@@ -8,7 +8,7 @@ import (
 )
 
 // meanHostStall is the mean time for which a virtual machine stands still while other tenants have its cores.
-const meanHostStall = 6 * time.Millisecond
+const meanHostStall = 20 * time.Millisecond
 
 // timeSlice is the mean wait of a thread that wakes while all cores are busy.
 const timeSlice = time.Millisecond
@@ -96,7 +96,7 @@ func (m *Machine) runsAt(t, now time.Time) time.Time {
 	for i := 0; ; i++ {
 		if i == len(m.stalls)-1 {
 			begins := m.stalls[i].ends.Add(m.draw((1 - m.hardware.Stolen) / m.hardware.Stolen))
-			m.stalls = append(m.stalls, stall{begins, begins.Add(logNormal(meanHostStall*6/10, 1))})
+			m.stalls = append(m.stalls, stall{begins, begins.Add(m.draw(1))})
 		}
 		if next := m.stalls[i]; t.Before(next.ends) {
 			m.stalls = slices.DeleteFunc(m.stalls, func(s stall) bool { return s.ends.Before(now) })

@@ -10,9 +10,9 @@ import (
 
 const (
 	// PacketCost is what a packet from or to another machine takes of a core: in the process, the kernel and the tunnel, with its acknowledgement.
-	PacketCost = 170 * time.Microsecond
+	PacketCost = 100 * time.Microsecond
 	// Latency is the time of a packet between two machines.
-	Latency = 1000 * time.Microsecond
+	Latency = 500 * time.Microsecond
 )
 
 // machineListener gives the connections of a process on a simulated machine.

@@ -2,17 +2,13 @@ package mux
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/status"
 )
 
 // Call is one request, and the way back for its answer. Once it is done, it may be started again.
-func (c *Call) ID() uint32 { return c.id }
-
 type Call struct {
-	Sent    atomic.Int64
 	Method  string
 	Request Message
 	// Deadline, unless it is zero, is passed on to the handler. It is for the caller to abandon the call then.

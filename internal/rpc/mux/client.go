@@ -3,9 +3,7 @@ package mux
 import (
 	"context"
 	"encoding/binary"
-	"github.com/spur-search/spur/internal/base/exp"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -62,7 +60,7 @@ type Client struct {
 
 // NewClient returns a client that works until ctx ends.
 func NewClient(ctx context.Context, dial Dial) *Client {
-	return &Client{lastID: rand.Uint32N(100) * 1000000, ctx: ctx, dial: dial, waiting: map[uint32]*Call{}, redial: make(chan struct{}, 1)}
+	return &Client{ctx: ctx, dial: dial, waiting: map[uint32]*Call{}, redial: make(chan struct{}, 1)}
 }
 
 // Start implements Caller.
@@ -129,14 +127,10 @@ func (c *Client) queue(call *Call) {
 	c.lastID = max(1, c.lastID+1)
 	call.id = c.lastID
 	c.waiting[call.id] = call
-	var on func()
-	if exp.Tracing() {
-		on = func() { call.Sent.Store(exp.Now()) }
-	}
 	if call.SendAt.IsZero() {
-		c.link.post(outgoing{onSend: on, kind: kindRequest, id: call.id, buffer: call.encoded})
+		c.link.post(outgoing{kind: kindRequest, id: call.id, buffer: call.encoded})
 	} else {
-		c.link.hold(outgoing{onSend: on, kind: kindHeldRequest, id: call.id, buffer: call.encoded}, call.SendAt)
+		c.link.hold(outgoing{kind: kindHeldRequest, id: call.id, buffer: call.encoded}, call.SendAt)
 	}
 	call.encoded = nil
 }

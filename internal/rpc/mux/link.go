@@ -51,7 +51,6 @@ type outgoing struct {
 	// buffer is nil for an empty message. Its first sent bytes are gone.
 	buffer *buffer
 	sent   int
-	onSend func()
 }
 
 // link is one end of a connection.
@@ -165,9 +164,6 @@ func (l *link) fill(batch *buffer) bool {
 	b, taken := batch.bytes[:0], 0
 	for ; taken < len(l.queue) && len(b) < frameBytes; taken++ {
 		m := l.queue[taken]
-		if m.onSend != nil {
-			m.onSend()
-		}
 		var rest []byte
 		if m.buffer != nil {
 			rest = m.buffer.bytes[m.sent:]

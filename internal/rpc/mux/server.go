@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"github.com/spur-search/spur/internal/base/exp"
 	"io"
 	"sync"
 	"time"
@@ -123,18 +122,7 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 				c.finish(ctx, failure(id, context.DeadlineExceeded), together)
 				return
 			}
-			began := time.Now()
-			a := c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:])
-			if exp.Tracing() && c.inTurn && string(body[nameEnd-6:nameEnd]) == "Search" {
-				ended := time.Now()
-				a.onSend = func() {
-					exp.Log("H %d %d %d %d %d", id, exp.At(arrived), exp.D(began.Sub(arrived)), exp.D(ended.Sub(began)), exp.D(time.Since(ended)))
-				}
-				if ctx.Err() != nil {
-					a.onSend()
-				}
-			}
-			c.finish(ctx, a, together)
+			c.finish(ctx, c.answer(ctx, id, body[requestPrefix:nameEnd], body[nameEnd:]), together)
 		}
 		if k == kindHeldRequest && c.inTurn {
 			c.line.add(job)
@@ -207,8 +195,6 @@ func (c *caller) finish(ctx context.Context, answer outgoing, together *group) {
 	flush := false
 	switch {
 	case errors.Is(ctx.Err(), context.Canceled):
-	case together.running > 0 && exp.On(5):
-		c.link.hold(answer, time.Now().Add(time.Millisecond))
 	case together.running > 0:
 		c.link.hold(answer, time.Now().Add(groupWait))
 	default:
