@@ -90,7 +90,7 @@ func TestASaveAfterJoiningWritesOneSegmentForTheLastPushes(t *testing.T) {
 func TestALoadOfALargeShardKeepsOnlyItsComingPieceInMemory(t *testing.T) {
 	tier.Integration(t)
 	t.Parallel()
-	const size = segment.BufferedText / 16
+	const size = 3 * segment.BufferedText / (2 * fanIn) // fanIn of them are worth a merge, and would get an index.
 	w := newWorld(t, 1)
 	s := w.shards[0]
 	for i := range 2 * largestPiece / size {
