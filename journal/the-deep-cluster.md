@@ -233,7 +233,7 @@ Three replicas were profiled for ten seconds of the peak. Searches took 86% of t
 1. **Callers and scopes of the full size's proportions must be measured first,** since up to half of the time may come from the small corpus. The other half alone is nine times the goal of 0.3 ms a call.
 2. **The audit should follow what died, and not the size of the shard.** A replica that got no calls used 0.11 to 0.21 cores, and 0.22 to 0.32 while it uploaded.
    Since the run, a shard pauses 30 s between audits for each whole GiB of its content, unless its disk is nearly full. That bounds them to 13 an hour at this size. The gain wasn't measured, and an audit still looks up every blob.
-3. **In the import, replicas still stayed full of unwritten text for over 10 s, with idle cores.** Only 9 of 112 readings of the status had both replicas of every shard, though all had one. Why indexing stood still wasn't found. A guess is that large merges took all three mergers, or their shared memory.
+3. **In the import, replicas still stayed full of unwritten text for over 10 s, with idle cores.** Only 9 of 112 readings of the status had both replicas of every shard, though all had one. Our guess that large merges took all three mergers was wrong: [the cause](bugs/a-load-filled-a-replica-with-indexed-text.md) was found later.
 
 ### Wrong guesses
 

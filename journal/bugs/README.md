@@ -16,6 +16,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A filtered fetch from a shallow remote never ended](filtered-fetch-without-end.md)
 - [A vote that was cut short let a walled-in process have replicas](a-vote-that-was-cut-short-passed.md)
 - [A cursor skipped files once its caller had lost a damaged repository](a-cursor-skipped-files-after-damage.md)
+- [An import left large replicas full for ten seconds, with idle cores](a-load-filled-a-replica-with-indexed-text.md)
 - [A lost zone of the store held pushes for 11 seconds, or failed them](a-lost-zone-held-pushes-for-eleven-seconds.md)
 - [A flag dropped a host from a recovery](a-flag-dropped-a-host-from-a-recovery.md)
 - [A third replica flooded the store](a-third-replica-flooded-the-store.md)
