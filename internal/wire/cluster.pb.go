@@ -4116,8 +4116,10 @@ type Reports struct {
 	// The address of the gateway that passes them on. A shard process that only asks for the feeders gives none.
 	Feeder string `protobuf:"bytes,2,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// That gateway's.
-	Release       *Release `protobuf:"bytes,200,opt,name=release,proto3" json:"release,omitempty"`
-	Zone          string   `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	Release *Release `protobuf:"bytes,200,opt,name=release,proto3" json:"release,omitempty"`
+	Zone    string   `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The address of a gateway that only shows that it can call this catalog. It then sets nothing else.
+	Caller        string `protobuf:"bytes,760,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4176,6 +4178,13 @@ func (x *Reports) GetRelease() *Release {
 func (x *Reports) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *Reports) GetCaller() string {
+	if x != nil {
+		return x.Caller
 	}
 	return ""
 }
@@ -5935,12 +5944,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"+\n" +
 	"\aUpdates\x12 \n" +
-	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"\x85\x01\n" +
+	"\x04list\x18\x01 \x03(\v2\f.spur.UpdateR\x04list\"\x9e\x01\n" +
 	"\aReports\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.NodeReportR\x04list\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12(\n" +
 	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"{\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x17\n" +
+	"\x06caller\x18\xf8\x05 \x01(\tR\x06caller\"{\n" +
 	"\aFeeders\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05zones\x18\x03 \x03(\tR\x05zones\x12\x1f\n" +

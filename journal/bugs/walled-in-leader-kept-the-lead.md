@@ -15,3 +15,9 @@ The count at first came after 3 seconds, just as such a leader took the processe
 
 **Tried for that minority.** Any catalog that a gateway sought, and that couldn't call the leader, took over once a minute. With three of five gateways walled in, the lead then moved after 7.9 s, and no write failed.
 But where two zones were only cut apart, the lead changed twice in 30 s, though relays had kept it still. Each ran once. It was undone, since any gateway beyond a broken link could then bring elections without end (`TestALeaderThatIsWalledInWithMostGatewaysGivesWay`).
+
+**The later fix for that minority.** The gateways behind the firewall can still call out, so the catalog outside can serve them all. Each gateway now tells every catalog twice a second that it can call it.
+A catalog takes over if it hasn't reached the leader for 2 s, and both its own seekers and as many gateways as the leader hears have called since. It then hears more than any other could, so the lead stays.
+
+That replaced the rule for a tie, and its two elections a minute. Across a cut in both directions, with half of the gateways on each side and etcd reached by both, the leader's half now keeps the lead, and the other can't write until the cut ends.
+The cost is six empty calls a second for each gateway with three catalogs. `TestAFollowerTakesOverOnlyIfItWouldHearMoreGateways` has the cases.

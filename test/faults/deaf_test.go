@@ -12,7 +12,6 @@ import (
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
-	"github.com/spur-search/spur/test/knownbug"
 )
 
 func TestALeaderThatNoGatewayReachesGivesWay(t *testing.T) {
@@ -59,7 +58,6 @@ func TestALeaderThatOnlyItsOwnHostsGatewayReachesGivesWay(t *testing.T) {
 
 func TestALeaderThatIsWalledInWithMostGatewaysGivesWay(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "a leader behind a firewall keeps the lead if most gateways are beside it", "the gateway outside found no leader")
 	fleet := harness.NewFleet(t, harness.Shape{
 		Members: map[string]int{harness.Etcd: 1, harness.Catalog: 2, harness.Gateway: 3, harness.Shard: 1}, Shards: 1, Replicas: 1,
 	})

@@ -171,7 +171,7 @@ type replica struct {
 	scrubClaim   scrubClaim
 	rebuilds     rebuilds
 	leaderHealth leaderHealth
-	sought       sought
+	sought       *sought
 	gateways     knownGateways
 	backups      backups
 
@@ -201,7 +201,7 @@ func newReplica(running context.Context, config Config, st *state.State, foundin
 		Config: config, name: config.Address + nameSeparator + rand.Text()[:10], state: st, founding: founding,
 		follower: follower.New(running, st, config.Log, config.Store),
 		leader:   leader.New(config.Config), last: st.Meta(), lastEntry: time.Now(), queue: newQueue(),
-		sought: sought{runs: map[string]callRun{}}, scrubClaim: scrubClaim{claimants: map[string]time.Time{}},
+		sought: newSought(time.Now()), scrubClaim: scrubClaim{claimants: map[string]time.Time{}},
 	}
 	r.ctx, r.archiver = r.follower.Context(), archiver.New(r.Log, r.Store, r.name)
 	r.guard = storeguard.New(storeguard.Config{

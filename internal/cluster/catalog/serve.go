@@ -318,6 +318,10 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 	if err != nil {
 		return nil, err
 	}
+	if req.Caller != "" {
+		r.sought.noteCaller(time.Now(), req.Caller)
+		return &wire.Feeders{}, nil
+	}
 	meta := r.state.Meta()
 	history := meta.Cluster.History()
 	if req.Feeder != "" {

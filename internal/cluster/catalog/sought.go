@@ -13,19 +13,22 @@ const (
 	soughtGap = 2 * time.Second
 	// soughtLong tells such a gateway from one that has just started, and tries a follower first.
 	soughtLong = time.Second
-	// unreachedCalls to the leader fail in a row before a catalog knows that it can relay nothing.
-	unreachedCalls = 3
-	// tieEvery keeps two sides of a cut, each with half of the gateways, from passing the lead back and forth.
-	tieEvery = time.Minute
+	// A catalog that hasn't reached the leader for leaderLostAfter can relay nothing. It takes over before a shard process beyond the fault is called down.
+	leaderLostAfter = 2 * claimEvery
 )
 
 // sought holds, for each gateway, the latest run of calls in which it offered this catalog its reports.
 type sought struct {
 	mu   sync.Mutex
 	runs map[string]callRun
-	// failedCalls counts this catalog's own calls to the leader that have failed in a row.
-	failedCalls int
-	lastTie     time.Time
+	// callers says when each gateway last showed that it can call this catalog, whether or not it has a leader.
+	callers map[string]time.Time
+	// leaderReached is when this catalog's own call to the leader last succeeded.
+	leaderReached time.Time
+}
+
+func newSought(now time.Time) *sought {
+	return &sought{runs: map[string]callRun{}, callers: map[string]time.Time{}, leaderReached: now}
 }
 
 type callRun struct{ first, last time.Time }
@@ -44,17 +47,24 @@ func (s *sought) note(now time.Time, gateway string) {
 	s.runs[gateway] = run
 }
 
-func (s *sought) noteOwnCall(err error) {
+// noteCaller takes a gateway's word that it can call this catalog.
+func (s *sought) noteCaller(now time.Time, gateway string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.failedCalls++
-	if err == nil {
-		s.failedCalls = 0
-	}
+	maps.DeleteFunc(s.callers, func(_ string, last time.Time) bool { return now.Sub(last) > soughtGap })
+	s.callers[gateway] = now
+}
+
+func (s *sought) noteLeaderReached(now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leaderReached = now
 }
 
 // outdoes reports whether this catalog should take over, as from a leader behind a firewall with only the gateways beside it.
-// It should if more keep calling here than reach the leader, or as many while it can't relay for them.
+//
+// It should if more gateways seek a leader here than reach that one. It also should if it can't relay for its seekers, and the
+// leader's gateways can call it too. It then hears them all, so the lead doesn't pass back and forth across a cut.
 func (s *sought) outdoes(now time.Time, leader *wire.Meta) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -64,16 +74,18 @@ func (s *sought) outdoes(now time.Time, leader *wire.Meta) bool {
 			seekers++
 		}
 	}
-	switch {
-	case seekers == 0 || leader.GatewaysHeard == 0 && !leader.Deaf:
-		return false
-	case leader.Deaf || seekers > leader.GatewaysHeard:
-		return true
-	case seekers < leader.GatewaysHeard || s.failedCalls < unreachedCalls:
+	if seekers == 0 || leader.GatewaysHeard == 0 && !leader.Deaf {
 		return false
 	}
-	if now.Sub(s.lastTie) >= tieEvery {
-		s.lastTie = now
+	return leader.Deaf || seekers > leader.GatewaysHeard || s.callersSinceLeaderWasLost(now) >= seekers+leader.GatewaysHeard
+}
+
+// callersSinceLeaderWasLost needs mu. An earlier call may be from before the fault.
+func (s *sought) callersSinceLeaderWasLost(now time.Time) (callers uint32) {
+	for _, last := range s.callers {
+		if last.Sub(s.leaderReached) >= leaderLostAfter && now.Sub(last) <= soughtGap {
+			callers++
+		}
 	}
-	return now.Sub(s.lastTie) < soughtGap // Its first attempts may lose to the leader's entries.
+	return callers
 }

@@ -91,7 +91,9 @@ func (r *replica) tendStore() {
 func (r *replica) awaitClaim(held bool) bool {
 	for wait.Sleep(r.ctx, claimEvery) {
 		holder, err := r.claim()
-		r.sought.noteOwnCall(err)
+		if err == nil {
+			r.sought.noteLeaderReached(time.Now())
+		}
 		if err == nil && (holder.Name == r.name) == held {
 			return true
 		}

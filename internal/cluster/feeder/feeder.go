@@ -95,6 +95,7 @@ func (f *Feeder) Run(ctx context.Context) error {
 	defer cancel()
 	loops.Go(func() { f.followMap(ctx) })
 	loops.Go(func() { f.forwardReports(ctx) })
+	loops.Go(func() { f.showReach(ctx) })
 	return f.followLog(ctx)
 }
 

@@ -28,6 +28,8 @@ const (
 	forwardBurst = 16
 	// reportSilence is four missed reports, and leaves a process time to move before the leader takes it for down.
 	reportSilence = 1200 * time.Millisecond
+	// showReachEvery is what it adds to the time in which a leader behind a firewall is replaced.
+	showReachEvery = 500 * time.Millisecond
 	// forwardTimeout drops reports that fresher ones have overtaken.
 	forwardTimeout = 1500 * time.Millisecond
 )
@@ -78,6 +80,13 @@ func (f *Feeder) forwardReports(ctx context.Context) {
 		case <-time.After(signOfLife):
 		case <-ctx.Done():
 		}
+	}
+}
+
+// showReach calls every catalog from time to time, until ctx ends.
+func (f *Feeder) showReach(ctx context.Context) {
+	for wait.Sleep(ctx, showReachEvery) {
+		f.config.Catalog.ShowReach(ctx, f.config.Address)
 	}
 }
 

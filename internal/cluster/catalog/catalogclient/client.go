@@ -246,6 +246,13 @@ func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Feeders, 
 	return feeders, err
 }
 
+// ShowReach tells each of several catalogs that a gateway can call it. One that all can call takes over from a leader that some can't.
+func (c *Client) ShowReach(ctx context.Context, gateway string) {
+	if len(c.replicas()) > 1 {
+		c.reportToAll(ctx, &wire.Reports{Caller: gateway})
+	}
+}
+
 // reportToAll waits for no answer, since a catalog that is paused must not hold up the next report.
 func (c *Client) reportToAll(ctx context.Context, req *wire.Reports) {
 	for _, replica := range c.replicas() {
