@@ -19,6 +19,8 @@ The first two were reasoned about, and not built.
 
 ## The design
 
+[Groups of lists](calls-on-a-full-shard.md#groups-of-lists) have since replaced the entries and their hashes, and an update reads only the pages that changed.
+
 - A process keeps, for a run and a set of reader lists, a bitmap of all their positions and one of those that were live at some epoch. For each segment it keeps their docs.
 - A request compares the live bitmap with what is dead at its own epoch, a word at a time. It changes the positions that differ, in either direction, and the docs of their blobs. Then it joins the result to the public masks, a page at a time.
   So a push costs the next search a microsecond for each of the caller's files that it ended, and searches at different epochs can take turns.

@@ -87,20 +87,17 @@ func TestAScopeRulesOutDocsWithoutReadingLocations(t *testing.T) {
 	}
 }
 
-func TestASmallScopeCostsNoMoreForItsFilesCopiesElsewhere(t *testing.T) {
+func TestASmallScopeTriesNoCandidateOutsideIt(t *testing.T) {
 	t.Parallel()
-	workWith := func(copies uint32) time.Duration {
-		w := newWorld(t, 1)
-		w.push(1, numbered(900, "alpha"))
-		for repo := range copies {
-			w.push(3+repo, numbered(40, "beta"))
-		}
-		w.push(99, numbered(40, "beta"))
-		w.settle(w.shards[0])
-		w.check(all(w.now("beta repo:o/99")), scan.Run{})
-		return cost.Total(w.search(all(w.now("alpha repo:o/99")), scan.Run{}).Work)
+	const outside, copies = 900, 60
+	w := newWorld(t, 1)
+	w.push(1, numbered(outside, "alpha"))
+	for repo := range uint32(copies) {
+		w.push(2+repo, numbered(40, "beta"))
 	}
-	require.Less(t, workWith(60), workWith(0)*5/4)
+	w.settle(w.shards[0])
+	w.check(all(w.now("beta repo:o/61")), scan.Run{})
+	require.Less(t, cost.Total(w.search(all(w.now("alpha repo:o/61")), scan.Run{}).Work), outside*cost.Seek/4)
 }
 
 func TestALargeScopesDocsAreFoundOnce(t *testing.T) {
