@@ -38,6 +38,7 @@ Hits and charges were equal throughout, and so were the answers' digests whereve
 | A group's docs stay joined with the public ones, and candidates' locations are asked for ahead (35c421a2) | 0.42 to 0.48, then 0.40 to 0.47 | 2.2, then 2.1 | 1.40 to 1.50, then 1.39 to 1.47 | 11.8, then 11.1 |
 | The stored sieve is read in batches, rarest rows first | No change | | 1.27 to 1.32, then 1.20 to 1.24 | 10.8, then 9.7 |
 | A team gets one group, though smaller teams' groups fit it too | | | 1.25 to 1.31, then 1.14 to 1.22 | 10.0, then 8.8 |
+| A caller's doc that is public too takes no page of their mask | Adding their docs went from 7% of a profile to 5%, at the better end | | | |
 
 [The manual](../docs/performance/shard.md) has the whole process.
 

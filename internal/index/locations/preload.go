@@ -11,20 +11,20 @@ import (
 // PreloadedAtOnce blobs keep the processor's reads of memory busy.
 const PreloadedAtOnce = 16
 
-// Preload asks the processor for some blobs' first locations, and if withPaths is set, for their paths.
+// Preload asks the processor for some blobs' first locations, with their paths.
 // It goes through one table after another, so that its reads of each wait together.
-func (s Stack) Preload(ids []blob.ID, withPaths bool) {
+func (s Stack) Preload(ids []blob.ID) {
 	for _, r := range s {
 		if r.Files.InMemory() {
 			continue
 		}
 		for some := range slices.Chunk(ids, PreloadedAtOnce) {
-			r.preload(some, withPaths)
+			r.preload(some)
 		}
 	}
 }
 
-func (r *Run) preload(ids []blob.ID, withPaths bool) {
+func (r *Run) preload(ids []blob.ID) {
 	rows := make([]uint32, 0, PreloadedAtOnce)
 	for i := range ids {
 		rows = append(rows, uint32(bucket(&ids[i], r.fanout.Len()-1)))
@@ -38,10 +38,6 @@ func (r *Run) preload(ids []blob.ID, withPaths bool) {
 		}
 	}
 	follow(&r.events, rows, func(event eventRow) uint32 { return event.group })
-	if !withPaths {
-		r.groups.PreloadAll(rows)
-		return
-	}
 	follow(&r.groups, rows, func(group groupRow) uint32 { return group.pathLow })
 	r.paths.PreloadAll(rows)
 }

@@ -149,7 +149,7 @@ func (p *shardScan) preloadGathered() {
 	for i := range ids {
 		ids[i] = p.scan.gathered[i].key.id
 	}
-	p.shard.parts.Stack.Preload(ids, true)
+	p.shard.parts.Stack.Preload(ids)
 }
 
 // preloadLocations is called once for each candidate, with its stream if it has one. It asks for the locations of
@@ -169,7 +169,7 @@ func (s *scan) preloadLocations(shard *shardView, st *stream) {
 	for len(ids) < cap(ids) && st.runner.advance() {
 		ids = append(ids, st.source.id(st.runner.at))
 	}
-	shard.parts.Stack.Preload(ids, true)
+	shard.parts.Stack.Preload(ids)
 	st.preloaded = cap(ids) - 1
 }
 

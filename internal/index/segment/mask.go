@@ -1,6 +1,10 @@
 package segment
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/spur-search/spur/internal/base/prefetch"
+)
 
 // Mask is a visibility mask: the docs of a segment that a caller may learn of. A view that has one finds, counts and costs as if the
 // segment held no others, but for a few looks at each slot's list in a request (see copying). Nil stands for all docs.
@@ -99,6 +103,12 @@ func (v *Mask) AddPrivate(extents []Extent) {
 	var space [64]uint32
 	docs := space[:0]
 	for _, e := range extents {
+		prefetch.Value(&v.docs.wordsFrom(e.doc / 64)[0])
+	}
+	for _, e := range extents {
+		if v.docs.Has(e.doc) { // Most of a fork's are public too, and need no page of their own.
+			continue
+		}
 		docs = append(docs, e.doc)
 		v.blocks.AddRange(e.first, e.end)
 	}
