@@ -22,6 +22,7 @@ That replaced the memory of useless and proven gateways, the grace for a link, t
 | Always wait for the gateways that can't be reached | We built this first. With one gateway dead, a paused pair was late for seconds, where it had been missing at once. A search then takes its whole timeout |
 | Give a process up once most gateways agree | It needs no word from the feeder, but has the same cost for a cluster of two gateways. Not built |
 | A returning gateway gives up nothing for 15 s | The log is also silent for as long as etcd can't write, while searches go on. A dead pair would then never be missing. Not built |
+| Test a detour by a ping through each gateway that says yes | That was in the first version. A full process then got up to 14 pings from each inquiry, and calls waited for its end. Now one ping does, and a call uses its own link meanwhile |
 | Count all of a silence | That is right for beginning an inquiry, and is now done. As evidence, it would let a gateway that hears nobody call every shard missing |
 
 ## Results
@@ -37,5 +38,5 @@ These are on a virtual clock.
 
 - While a returning gateway has no way at all to a replica, its searches wait for one until their timeout, and then say `budget` or get a 503. So some searches that lacked shards are now given up instead.
 - A silent pair is missing only after the others' pings, about half a second from the gateway's own. That is no later than before.
-- An inquiry can bring a process one ping from each gateway. All inquiries at a gateway share it. Before, each call could.
+- An inquiry can bring a process one ping by a detour, and one from each gateway, which all inquiries there share. Before, each call could.
 - Detoured calls still aren't batched.

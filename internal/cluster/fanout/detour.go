@@ -17,10 +17,10 @@ var errDetourFailed = status.Error(codes.Unavailable, "the gateway that reached 
 // mayDetour is false for a part, since its sender has ways of its own.
 func (s *scatterer[Resp]) mayDetour() bool { return s.waits != briefly }
 
-// chooseWay returns a detour for a peer that is lost, unless no gateway reaches it. Such a peer comes after those that can be asked directly.
+// chooseWay returns a detour if one has been found, or if there is no link and one may yet be found. Such a peer comes after those that can be asked directly.
 func (s *scatterer[Resp]) chooseWay(c *call) mux.Caller {
 	h := c.peer.read()
-	if s.mayDetour() && c.peer.isLost(h) && !s.ways.othersAgree(c.peer, h) {
+	if s.mayDetour() && (c.peer.via(h) != nil || c.peer.caller.IsCutOff() && !s.ways.othersAgree(c.peer, h)) {
 		return &detour{ways: s.ways, to: c.peer}
 	}
 	return c.peer.caller

@@ -54,6 +54,8 @@ func (l gatewayLink) Forward(ctx context.Context, req *wire.ForwardRequest, _ ..
 	}
 	if req.Method == "" {
 		l.to.inquiries.Add(1)
+	} else {
+		l.from.detours.Add(1)
 	}
 	return l.to.server.Forward(ctx, req)
 }
@@ -78,7 +80,6 @@ func (c *wideCluster) returnZone(kind cut, within time.Duration) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for g := range c.gateways[:2] {
 		returning := &c.gateways[g]
-		returning.wasCutOff.Store(true)
 		for i := range c.processes {
 			if i%3 == 0 {
 				c.processes[i].isBehind.Store(true)

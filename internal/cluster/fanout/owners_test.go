@@ -81,8 +81,8 @@ type wideGateway struct {
 	// cuts has a cut for each process or gateway that this one can't reach.
 	cuts      sync.Map
 	wasCutOff atomic.Bool
-	// inquiries counts the times that it was asked whether it reaches a process.
-	inquiries atomic.Int64
+	// inquiries counts the times that it was asked whether it reaches a process, and detours its own calls and pings through others.
+	inquiries, detours atomic.Int64
 }
 
 func newWideCluster() *wideCluster {

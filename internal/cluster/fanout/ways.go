@@ -160,26 +160,33 @@ func (w *ways) find(peer *Peer) *finding {
 		return gateways[i], peer.askAbout(ctx, gateways[i])
 	})
 	switch {
-	case err == nil:
+	case err == nil && peer.isQuickerVia(whileLost, via):
 		return &finding{via: via, asOf: clock(), served: served}
-	case whileLost.Err() == nil:
+	case err != nil && whileLost.Err() == nil:
 		return &finding{asOf: clock(), served: served}
 	}
 	return nil
+}
+
+// isQuickerVia reports whether a detour is worth taking. A peer that only ignores pings may be busy, and would then
+// get each call twice. So one ping by the detour must first overtake this gateway's own.
+func (p *Peer) isQuickerVia(ctx context.Context, gateway mux.Caller) bool {
+	if p.caller.IsCutOff() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, suspicion)
+	defer cancel()
+	_, err := p.callVia(ctx, gateway, wire.Shards_Lookup_FullMethodName, nil)
+	return err == nil && p.isLost(p.read())
 }
 
 // pingTime returns how long a process has to answer the ping of a gateway that was asked about it.
 func (w *ways) pingTime() time.Duration { return max(silentHedge, time.Duration(w.line.patience())) }
 
 // askAbout returns nil if another gateway reaches the peer. While that gateway can't be reached, it asks again.
-//
-// A peer that only ignores pings may be busy, and a detour would then give it each call twice. So a ping by the detour must first overtake this gateway's own.
 func (p *Peer) askAbout(ctx context.Context, gateway mux.Caller) error {
 	for {
 		_, err := p.callVia(ctx, gateway, "", nil)
-		if err == nil && !p.caller.IsCutOff() {
-			_, err = p.callVia(ctx, gateway, wire.Shards_Lookup_FullMethodName, nil)
-		}
 		if status.Code(err) != codes.Unavailable || !wait.Sleep(ctx, silenceTick) {
 			return err
 		}

@@ -95,3 +95,23 @@ func TestAllRequestsForALostProcessShareOneInquiry(t *testing.T) {
 		require.EqualValues(t, 1, c.gateways[1].inquiries.Load()+c.gateways[2].inquiries.Load()+c.gateways[3].inquiries.Load())
 	})
 }
+
+// The others have just heard it, as the owner of a full process always has.
+func TestABusyProcessGetsItsCallsAtOnceAndOnePingByADetour(t *testing.T) {
+	const line = roundTime * 2 / 3
+	bubble(t, func(t *testing.T) {
+		c := newWideCluster()
+		c.loseTwin(line)
+		key, shards := keyOf(c.layout.Nodes[twinlessProcess]), c.shards[twinlessProcess:twinlessProcess+2]
+		c.gateways[0].peerAt(key).ping()
+		time.Sleep(line / 2)
+		for g := range c.gateways[1:] {
+			c.gateways[1+g].peerAt(key).serve()
+		}
+		began := time.Now()
+		found, _ := c.gateways[0].Search(t.Context(), &wire.SearchRequest{View: &wire.View{}, Shards: shards}, 0)
+		require.Len(t, found.Answered, 2)
+		require.Equal(t, line, time.Since(began))
+		require.EqualValues(t, 1, c.gateways[0].detours.Load())
+	})
+}
