@@ -12,8 +12,6 @@ const (
 	mostShortBlocks = 1 << 15
 	// A page needs little of a list with over mostWhole visible blocks, so that is left to a blockSet.
 	mostWhole = 1024
-	// A list of up to mostAtOnce blocks is decoded whole, hidden ones too. That is quicker than to read even two regions of a mask apart.
-	mostAtOnce = 128
 	// A plain request has at most MostPlainTerms patterns. Each names at most mostPlainLists, and one of them at most mostPlainUses times.
 	MostPlainTerms, mostPlainUses, mostPlainLists = 3, mostSets / MostPlainTerms, 128
 )
@@ -186,10 +184,7 @@ func (fd *finder) appendSequence(dst []uint32, s *sequence) (_ []uint32, ok bool
 func (fd *finder) appendFirst(dst []uint32, list openList) (_ []uint32, ok bool) {
 	start := len(dst)
 	if fd.mask != nil && list.stored <= mostAtOnce {
-		dst = list.AppendRange(&fd.scratch.buffers, dst, 0, fd.stored.blocks)
-		visible := len(list.unlessStandIn(fd.mask.blocks.keep(dst[start:])))
-		fd.scratch.work += costOfDecode * visible
-		return dst[:start+visible], true
+		return fd.appendAtOnce(dst, &list), true
 	}
 	if fd.mask != nil {
 		for p := range fd.mask.regionsOf(0, fd.stored.blocks) {
