@@ -90,6 +90,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [shard-summaries](shard-summaries.md) | Why a shard rules itself out by its lists of names, and not by Bloom filters |
 | [cost-of-a-search](cost-of-a-search.md) | What an unscoped search costs, and what keeps alternations, `a.*b` and floods from their goals |
 | [cheap-refusals](cheap-refusals.md) | Why one hit forbids a refusal, so that an eighth of the shards can decide it |
+| [start-of-a-flood](start-of-a-flood.md) | Why a flood's first requests delayed others, and how they lose their priority |
 | [priority-for-brief-requests](priority-for-brief-requests.md) | How floods, long searches and indexing give way to ordinary searches. **Partly superseded by [pressure](pressure.md)** |
 | [pressure](pressure.md) | How a crowd of flooders is told from light users, and what yielding and very long lines cost |
 | [cost-of-a-shard-process](cost-of-a-shard-process.md) | What a shard process spends on calls, small pushes and being idle, and why tiny shards still fill a machine. **Partly superseded by [tiny-shards](tiny-shards.md)** |
@@ -120,6 +121,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [refined-plans](refined-plans.md) | How a plan keeps words, gaps, capitals, shapes and long runs |
 | [filters-in-lists](filters-in-lists.md) | How `lang:`, extensions and `repo:` narrow the posting lists |
 | [matcher](matcher.md) | How candidates are verified |
+| [planning-and-matching](planning-and-matching.md) | A benchmark of one call, less planning for each, a DFA in lanes, and the floor in reads |
 | [linguist](linguist.md) | How files are classified |
 | [classes](classes.md) | Where attributes live, what `lang:` finds, and how an empty answer knows of files that aren't text |
 

@@ -27,7 +27,7 @@ type call struct {
 
 // BenchmarkCall gives what one call costs a process of BenchmarkSmallShards: as a calm gateway asks, and with
 // the cut-off that a busy one sends. The shards stand still, and each call counts by its quickest round,
-// so runs repeat within a few percent on a busy machine. No query is still compiled when it comes again.
+// which takes out most of a busy machine's noise. No query is still compiled when it comes again.
 //
 // The digest is of all hits, lines and charges. A faster build must not change it.
 func BenchmarkCall(b *testing.B) {
