@@ -272,6 +272,7 @@ Each tells of one run or review.
 | [tests-of-the-stores-fixes](tests-of-the-stores-fixes.md) | Whether each of those tests fails without its fix, and the one that did not |
 | [promise-checks](promise-checks.md) | What independent checks found of each promise, and at which commits |
 | [checking-watches-twins-and-shares](checking-watches-twins-and-shares.md) | What an independent check of those found, and what a slow disk, a limit on memory and a jump of the clock did |
+| [checking-shared-masks-and-unconfirmed-clones](checking-shared-masks-and-unconfirmed-clones.md) | What an independent check of those found, with suspects' audits, recoveries and earlier releases' data |
 | [main-job-since-d26cf91](main-job-since-d26cf91.md) | What the peak on a small cluster gained, and where pushes lost |
 | [main-job-since-5d20ddae](main-job-since-5d20ddae.md) | The main job and the stand-ins beside 5d20ddae |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after 688d9fc cost a search and a push |

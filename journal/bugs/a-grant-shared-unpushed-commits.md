@@ -16,6 +16,10 @@
 **Fix.** A clone's push that didn't ask its origin says `unconfirmed`, which marks the repository in the same entry. Only one without readers can be marked, so that changes no word, and a team's new member needs no rule.
 A push that readers could have had checks the indexed refs against its source, and then confirms its commit. That adds the readers with the usual embargo. So do a push by name, a sync's pass and the admin's trust.
 
-**Tests.** `TestAGrantSharesNoUnpushedCommit`, `TestReadersOfAPrivateCloneAreLetInByWhateverVouchesForIt` and `TestAnUnconfirmedRepositoryGainsItsReadersWhenItIsConfirmed`.
+At first a push by name confirmed every indexed ref that the clone still had. So `spur push --repo`, which is said to give readers `HEAD`, also opened an unpushed branch that an earlier push had selected.
+[An independent check](../checking-shared-masks-and-unconfirmed-clones.md) found that. Such a push now vouches only for the refs that its own globs select, unless it has `--public`.
+It also found that `spur up` makes its first pushes before it has finished its upgrade, so those left no mark. A follower now pushes again when it sees that one is missing, within 30 s.
+
+**Tests.** `TestAGrantSharesNoUnpushedCommit`, `TestAPushByNameSharesNoBranchThatItDoesNotSelect`, `TestAFollowerMarksAPrivateCloneWhoseLastPushLeftNoMark`, `TestReadersOfAPrivateCloneAreLetInByWhateverVouchesForIt` and `TestAnUnconfirmedRepositoryGainsItsReadersWhenItIsConfirmed`.
 
 **Cost.** After a grant, a clone's readers wait for one push, even if `origin` had all its commits. `spur up` and a sync make it by themselves. A commit that an earlier release pushed is marked only by the first push after the upgrade is finished.

@@ -80,6 +80,35 @@ func TestReadersOfAPrivateCloneAreLetInByWhateverVouchesForIt(t *testing.T) {
 	}
 }
 
+func TestAPushByNameSharesNoBranchThatItDoesNotSelect(t *testing.T) {
+	t.Parallel()
+	grant := []string{"repo", "set", "acme/api", "--public"}
+	for name, isGrantedFirst := range map[string]bool{"after the grant": true, "before it": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newUser(t).site(t)
+			clone, _ := newClone(t)
+			clone.Git("switch", "--create", "local")
+			clone.Commit(files{"b": "embargoed\n"})
+			clone.Git("switch", "-")
+			s.must("push", "--wait", "--branch=*", clone.Path)
+
+			if isGrantedFirst {
+				s.run(grant...)
+			}
+			named := s.run("push", "--wait", "--repo=acme/api", clone.Path)
+			require.Zero(t, named.ExitCode, named.Stderr)
+			require.Equal(t, isGrantedFirst, strings.Contains(named.Stderr, "refs/heads/local"), named.Stderr)
+			s.run(grant...)
+			s.finds(stranger, "embargoed ref:local")
+
+			s.must("push", "--wait", "--repo=acme/api", "--branch=local", clone.Path)
+			s.finds(stranger, "needle", "acme/api")
+			require.NotEmpty(t, s.holders(stranger, "embargoed ref:local"))
+		})
+	}
+}
+
 func TestACommitThatAnEarlierReleasePushedIsUnconfirmedFromItsNextPush(t *testing.T) {
 	t.Parallel()
 	s := newUser(t).site(t)

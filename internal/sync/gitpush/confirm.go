@@ -30,8 +30,8 @@ func (p *pusher) markIndexed(ctx context.Context, repo *api.Repo) error {
 
 // Confirm lets readers into an unconfirmed repository, which has just been brought in step with the source and its refs.
 // It does nothing unless the source may give them commits. It returns why they still wait, or "".
-func (s *Source) Confirm(ctx context.Context, c *client.Client, repo *api.Repo) (whyNot string, _ error) {
-	p := pusher{client: c, source: s, before: repo}
+func (s *Source) Confirm(ctx context.Context, c *client.Client, repo *api.Repo, refs Selection) (whyNot string, _ error) {
+	p := pusher{client: c, source: s, before: repo, options: Options{Refs: refs}}
 	result := p.unchanged(repo)
 	err := p.confirm(ctx, &result)
 	return result.Stale, err
@@ -52,7 +52,9 @@ func (p *pusher) confirm(ctx context.Context, pushed *Result) error {
 		return err
 	}
 	if why != "" {
-		pushed.Stale = fmt.Sprintf("%s, and readers get nothing until a glob covers that ref or 'spur repo delete' removes it", why)
+		if p.before.ReadersWait {
+			pushed.Stale = fmt.Sprintf("%s, and readers get nothing until a glob covers that ref or 'spur repo delete' removes it", why)
+		}
 		return nil
 	}
 	change, err := p.client.ChangeRepo(ctx, pushed.Repo, api.RepoPatch{Confirm: pushed.Commit})

@@ -272,7 +272,7 @@ func (f *follower) recordSuccess(state *followed, source *Source, result Result)
 	*state = followed{
 		source: source, pushed: result.Commit, refs: result.listed, needsPush: result.hasYielded, warnings: warnings, audience: result.audience,
 		cue: result.cue, askOriginAt: f.now().Add(askOriginEvery), needsAnswer: result.needsAnswer,
-		stoppedAt: state.stoppedAt, whyStopped: state.whyStopped, historyAt: historyAt,
+		stoppedAt: state.stoppedAt, whyStopped: state.whyStopped, historyAt: historyAt, isUnconfirmed: result.isUnconfirmed,
 	}
 	if result.needsAnswer {
 		state.askOriginAt = f.now().Add(retryEvery)
@@ -370,5 +370,8 @@ func (f *follower) compareWith(state *followed, repo api.Repo) {
 	triesDates := isGit && repo.NeedsDates && !state.triedDates
 	state.triedDates = repo.NeedsDates
 	triesHistory := isGit && LacksHistory(&repo) && !f.now().Before(state.historyAt)
-	state.needsPush = state.needsPush || repo.Damaged || triesDates || triesHistory || comparesRefs || (isGit && audienceOf(&repo) != state.audience)
+	// A cluster takes no such mark until its upgrade is finished, which `spur up` does after its first pushes.
+	lacksMark := state.isUnconfirmed && !repo.Unconfirmed && !IsBlank(&repo)
+	hasOtherAudience := isGit && audienceOf(&repo) != state.audience
+	state.needsPush = state.needsPush || repo.Damaged || triesDates || triesHistory || comparesRefs || lacksMark || hasOtherAudience
 }

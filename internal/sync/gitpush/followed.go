@@ -30,6 +30,8 @@ type followed struct {
 	refs []git.Ref
 	// audience is its repository's, at its last push.
 	audience audience
+	// isUnconfirmed is that push's.
+	isUnconfirmed bool
 	// needsPush says that the server may differ from it, although nothing has changed on disk.
 	needsPush bool
 

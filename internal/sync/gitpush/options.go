@@ -103,6 +103,8 @@ type Result struct {
 	needsAnswer bool
 	// audience is the repository's, as the push found it.
 	audience audience
+	// isUnconfirmed says that the push has asked for Repo.Unconfirmed.
+	isUnconfirmed bool
 }
 
 // IsOf reports whether the server has this HEAD, which is "" if there is no branch.

@@ -116,6 +116,7 @@ func Push(ctx context.Context, c *client.Client, source *Source, options Options
 		return err
 	})
 	result.Withheld, result.cue, result.audience = withheld, p.cue, audienceOf(p.before)
+	result.isUnconfirmed = p.isUnconfirmed && !p.unproved
 	if err == nil {
 		p.reportWait(ctx, result)
 	}

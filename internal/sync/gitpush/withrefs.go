@@ -54,6 +54,10 @@ func (p *pusher) whyUnknownRefs(ctx context.Context, pushed Result) (string, err
 		if !slices.Contains(atSource, git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}) {
 			return fmt.Sprintf("it has %s at a commit where %s doesn't", ref.Ref, holder), nil
 		}
+		// A push by name vouches for what it sends. The clone's other refs may be unpushed work, which only --public opens.
+		if p.source.TakeOver && !p.options.publishes() && !p.options.Refs.Has(ref.Ref) {
+			return fmt.Sprintf("its %s came from an earlier push", ref.Ref), nil
+		}
 		if judge.isGuess(ctx, RefUpdate{Ref: git.Ref{Name: ref.Ref, Commit: ref.AcknowledgedCommit}}) {
 			return fmt.Sprintf("its %s may be a fork's or another project's", ref.Ref), nil
 		}

@@ -58,7 +58,7 @@ func (s *step) confirmIndexed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	whyNot, err := local.Confirm(ctx, s.config.Client, s.repo)
+	whyNot, err := local.Confirm(ctx, s.config.Client, s.repo, s.selection)
 	if err != nil {
 		return err
 	}
