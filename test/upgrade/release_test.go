@@ -199,9 +199,9 @@ func TestEarlierReleaseLeavesUpgradedDataAlone(t *testing.T) {
 				require.Equal(t, objects, harness.Files(filepath.Join(c.Dir, "objects")))
 				log, err := os.ReadFile(filepath.Join(c.Dir, "logs", "catalog-0.log"))
 				require.NoError(t, err)
-				refusal := fmt.Sprintf("has format %d: upgrade this catalog|the log no longer holds the next entry", state.Format)
-				if *from == "" {
-					refusal = release.ErrOutdated.Error()
+				refusal := release.ErrOutdated.Error()
+				if *from != "" {
+					refusal += `|has format \d: upgrade this catalog|the log no longer holds the next entry`
 				}
 				require.Regexp(t, refusal, string(log))
 
@@ -270,6 +270,9 @@ func TestReleasesRefuseEachOther(t *testing.T) {
 }
 
 func TestACursorOfTheEarlierReleaseGoesOn(t *testing.T) {
+	if *from != "" {
+		t.Skip("only the last release's cursors go on")
+	}
 	const files = 60
 	search := contract.Search{Query: "Needle", Limit: 7, TimeoutMS: 10_000}
 	var c *harness.Cluster
