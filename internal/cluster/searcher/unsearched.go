@@ -116,7 +116,7 @@ func (j *job) filesFor(ctx context.Context) func(source string, limit int) []adv
 
 // firstFile is for a query of paths that the gateway has written itself.
 func (j *job) firstFile(ctx context.Context, source string) follow.File {
-	if hits := j.firstHits(ctx, source, 1, largerAnswer{isCheap: isConfined(j.query)}); len(hits) > 0 {
+	if hits := j.firstHits(ctx, source, 1, largerAnswer{isCheap: true}); len(hits) > 0 {
 		return hits[0].File
 	}
 	return follow.File{}

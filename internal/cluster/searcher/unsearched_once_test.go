@@ -71,6 +71,7 @@ func TestTheCausesOfAnEmptyPathAreTriedInOneRound(t *testing.T) {
 			require.Equal(t, 2, (&distantWorld{world: newWorld(48, 0)}).rounds(t, query), query)
 			require.Equal(t, 3, (&distantWorld{world: newWorld(400, 0)}).rounds(t, query), "one more, to see whether the path is common: %s", query)
 		}
+		require.Equal(t, 4, (&distantWorld{world: newWorld(400, 0)}).rounds(t, "needle path:src/ case:yes"), "a whole cluster is asked for signs only if it has no files there")
 	})
 }
 
