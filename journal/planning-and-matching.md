@@ -30,6 +30,9 @@ The later build also has the scan's other changes of that time, which are for la
 | A short list is sampled from one reading | 2% of agents' queries | |
 
 A short list's hidden blocks are now decoded with the others: at most 192 of them, where its bytes were already copied whole. Only visible ones count as work, and the plan is the same as for a long list.
+Over the 720 guesses of `BenchmarkGuesses`, a right one differed from a wrong one by 0.35 µs at the median, 5.6 at p90 and 44 at p99. Before, those were 0.37, 4.2 and 61.
+
+A full generated shard gains only 2 to 5% from the first three changes: 0.51 to 0.54 ms a query, against 0.53 to 0.56, in turns on one core. Its p99 stayed at 2.6 to 2.8 ms.
 
 ## Agents' queries on real code
 
