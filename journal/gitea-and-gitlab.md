@@ -25,7 +25,7 @@ No listing has all collaborators, and nothing that is listed changes when one le
 | **A sweep only raises a doubt, and the recheck of events settles it** | Chosen |
 
 A survey leaves a probe for each listing on which a grant rests. A probe reads pages until it has seen all its rows, so most take one request. Rechecks, and their vetoes over a pass, were there already. They now also take accounts off the roster.
-Collaborators have a sweep of their own, so that they delay nothing else. Each sweep begins every 40 s, and sends at most 100 requests a second.
+Collaborators have a sweep of their own, so that they delay nothing else, and so has the listing of repositories. That one came after the measurement: a second reader saw that nothing noticed a private repository's transfer. Each sweep begins every 40 s, and sends at most 100 requests a second.
 
 The measurement had that Gitea, with 20 members and 40 repositories in a team, and **a collaborator on every repository.** The sync swept all 10,000 and mirrored 1,800 of them. It shared three busy cores with Gitea, two clusters and a compiler.
 A removal was made every 7 s, in two runs, and timed until the user's search lost the repository.
@@ -40,7 +40,7 @@ A removal was made every 7 s, in two runs, and timed until the user's search los
 An account's recheck read 100 pages twice, one after another. It now reads them once, which wasn't timed. Collaborators meet the goal up to about 5,000 repositories that have any.
 
 **The cost** is Gitea's. By the first table, the sweep of groups takes 0.7 of a core at this size, and that of collaborators 0.3 for each 1,000 repositories, up to 1.2.
-A transfer of a private repository still waits for a pass, as do the repositories of a user who is deactivated.
+The listing adds 0.2. The repositories of a user who is deactivated still wait for a pass.
 
 ## GitLab took a request for each project
 

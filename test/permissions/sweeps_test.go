@@ -23,10 +23,10 @@ import (
 func TestRemovalsAtGiteaHoldWithoutAPass(t *testing.T) {
 	t.Parallel()
 	g := startGitea(t)
-	g.addUsers("owner", "stays", "member", "dropped", "denied", "disbanded", "helper", "guest", "disabled", "restricted", "colleague", "chief")
+	g.addUsers("owner", "stays", "member", "dropped", "denied", "disbanded", "helper", "guest", "disabled", "restricted", "colleague", "chief", "giver", "author")
 	g.addOrg("acme", "owner", "limited")
 	g.addOrg("closed", "owner", "private")
-	for _, repo := range []string{"acme/a", "acme/b", "owner/own"} {
+	for _, repo := range []string{"acme/a", "acme/b", "owner/own", "giver/gift", "author/draft"} {
 		g.addRepo(repo, true)
 	}
 	for _, repo := range []string{"acme/open", "acme/closing", "closed/inner"} {
@@ -71,6 +71,8 @@ func TestRemovalsAtGiteaHoldWithoutAPass(t *testing.T) {
 	g.do("DELETE /repos/owner/own/collaborators/guest", nil)
 	g.do("DELETE /orgs/closed/members/colleague", nil)
 	g.do("PATCH /repos/acme/closing", object{"private": true})
+	g.do("POST /repos/giver/gift/transfer", object{"new_owner": "boss"})
+	g.do("PATCH /repos/author/draft", object{"has_code": false})
 	g.editUser("disabled", "prohibit_login", true)
 	g.editUser("restricted", "restricted", true)
 	g.editUser("chief", "admin", false)

@@ -75,13 +75,14 @@ func openQuery(path string) string {
 	return path + "?"
 }
 
-// SweepKind divides a survey's probes, so that the many for direct readers don't delay the others.
+// SweepKind divides a survey's probes, so that the many for direct readers, and the long ones of repositories, don't delay the others.
 type SweepKind int
 
 // The kinds of sweep.
 const (
 	OfGroups SweepKind = iota
 	OfDirectReaders
+	OfRepos
 	// SweepKinds is their number.
 	SweepKinds
 )

@@ -69,6 +69,10 @@ func (g giteaSurveyor) recheckRepo(ctx context.Context, id int64, into *Recheck)
 	if err != nil {
 		return err
 	}
+	if !repo.HasCode {
+		into.Users[id], into.Groups[id] = nil, nil
+		return nil
+	}
 	collaborators, err := list[identified](ctx, g.rest(""), giteaCollaboratorsPath(repo.Path))
 	if err != nil {
 		return err

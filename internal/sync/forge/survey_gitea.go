@@ -53,7 +53,7 @@ type giteaRepo struct {
 
 func (r giteaRepo) reach() Reach { return giteaReach(r.Private, r.Owner.Visibility) }
 
-func (r giteaRepo) sign() string { return fmt.Sprint(r.ID, r.Owner.ID, r.reach()) }
+func (r giteaRepo) sign() string { return fmt.Sprint(r.ID, r.Owner.ID, r.reach(), r.HasCode) }
 
 type giteaTeam struct {
 	ID         int64  `json:"id" need:"true"`
@@ -126,8 +126,12 @@ func (g giteaSurveyor) survey(ctx context.Context, rank Rank, found *findings) e
 	for _, repo := range repos {
 		found.Repos[repo.ID] = &Grant{Created: unixTime(&repo.Created), Path: repo.Path, Reach: repo.reach()}
 	}
-	open := slices.DeleteFunc(slices.Clone(repos), func(repo giteaRepo) bool { return repo.Private })
-	found.addProbe(OfGroups, newProbe(giteaReposPath("")+"&is_private=false", open, giteaRepo.sign, func(repo giteaRepo) Change { return Change{Repo: repo.ID} }))
+	for _, org := range g.orgs {
+		own := slices.DeleteFunc(slices.Clone(repos), func(repo giteaRepo) bool {
+			return !repo.HasCode || !org.isWholeHost() && !strings.EqualFold(repo.Owner.Name, org.name)
+		})
+		found.addProbe(OfRepos, newProbe(giteaReposPath(org.name), own, giteaRepo.sign, func(repo giteaRepo) Change { return Change{Repo: repo.ID} }))
+	}
 	teamsOf, err := g.readOrgs(ctx, found)
 	if err != nil {
 		return err
