@@ -31,7 +31,9 @@ So one run decides everything, and hands batches to assistants through the desti
 | A file's parts side by side | 350 MB/s, where one stream's three requests in turn allow 24 |
 | Assistants | 204, 360, 675 and 1,121 objects a second with 1, 2, 4 and 8 copiers |
 
-Eight give 5.5 times one, and not 8. The 7,500 objects are under four batches for each, so a run of 6 s is mostly its start and its end. That explanation wasn't tested with a larger store.
+Eight give 5.5 times one, and not 8, because a run has a fixed start and end of 3 to 5 s: the notes, the polls for a job and its result, and the last batches. On 9,424 objects, 1, 2, 4 and 8 copiers took 46, 26, 16 and 10.5 s.
+To stand for a store four times as large, a scratch build had batches and requests in flight a quarter of the size. Eight copiers then moved 357, 363 and 380 objects a second, and four moved 201. That is **7.0 to 7.5 times** a quarter of one copier's 203.
+A first backup takes hours, so nothing was changed.
 A run with nothing to copy makes a few more requests: 5.7, 6.2 and 7.0 s before; 6.6, 6.6 and 7.2 s after.
 
 ## Following
@@ -50,6 +52,24 @@ At 501 pushes a second the status showed a lag of 10 s, and 12 s at most. That c
 
 A backup was already a store, and `spur move` already recovered in one. Three things were missing. A cluster reads no stand-ins, so the recovery puts their objects back.
 A follower of a cluster that still lives could prune under the recovery, so it looks for the recovery's marker between its mark and its deletes. And a follower that runs now makes the recovery refuse.
+
+## The drill at the peak
+
+    go test -tags stress ./test/recovery -run AtThePeak -peak 60s -v
+
+Three etcd members, two catalogs, three gateways and four shard processes with one replica of 8 shards ran on a shared machine of 32 cores. Both stores were local folders. The checker's clients ran beside the peak's traffic.
+The checker's writes are held for the last seconds, since its record can't say that a write is lost. The peak's pushes go on until the store and every process are destroyed, and are judged by the time that the recovery names.
+
+| Run | Searches and pushes a second | The backup's lag: median, most | The time named, before the loss | Pushes lost, all after that time |
+|---|---|---|---|---|
+| Two gateways of two threads, on full cores | 427 and 193 | 8 and 11 s | 5 s | 605 of 15,511 |
+| The same, with priority | 454 and 380 | 5 and 11 s | 2 s | 544 of 26,622 |
+| **Three of four threads, with priority** | **466 and 493** | 8 and 11 s | 7 s | 2,975 of 34,678 |
+
+In each, every old token got 401, each repository's revision was found whole, the checker reported nothing, and `spur verify` passed. In the last, the new cluster was healthy 47 s after the recovery began, and ten searches had failed under the load.
+An earlier run failed on the test's own demand that no answer be partial, which was too strict: it now asks for a page of 1,000, and allows only for cut lines.
+
+The drill found no fault in Spur. The first runs fell short of the peak because pushes wait for searches, and because the test harness gives each process two threads.
 
 ## What is left
 

@@ -36,9 +36,9 @@ func TestTheLossOfEverythingAtThePeak(t *testing.T) {
 	c := newCampaign(t, 1)
 	c.flags = map[string][]string{harness.Gateway: {"--log-level", "warn"}}
 	c.Fleet = harness.NewFleet(t, harness.Shape{
-		Members: map[string]int{harness.Etcd: 3, harness.Catalog: 2, harness.Gateway: 2, harness.Shard: 4},
+		Members: map[string]int{harness.Etcd: 3, harness.Catalog: 2, harness.Gateway: 3, harness.Shard: 4},
 		Shards:  8, Replicas: 1, StoreFlags: []string{"--store", c.store}, Flags: c.flags,
-		Env: []string{"SPUR_CHECKPOINT_EVERY=" + (*peakFor / 3).String()},
+		Env: []string{"GOMAXPROCS=4", "SPUR_CHECKPOINT_EVERY=" + (*peakFor / 3).String()},
 	})
 	host := c.loadCorpus()
 	host.TokenFile = filepath.Join(t.TempDir(), "tokens")
