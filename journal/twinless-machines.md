@@ -85,6 +85,22 @@ On a virtual clock, one process served its calls in order, and stood still for h
 | 50 | 60% | 1.10; 1.00 | 1.23; 1.09 | 45; 32 | 319; 302 |
 | 50 | 90% | 1.06; 1.00 | 1.16; 1.08 | 151; 87 | 604; 415 |
 
+**On simulated machines the gain doesn't show.** These are three runs of each in turn, on four cores of a host whose load was far above its cores. The middle build is 13e279b8 with the races put back. The first run of the last was starved, and gave up 11% before the loss.
+
+    spur-lab width machines bin/spur --gateways 3 --processes 192 --shards 384 --repos 150 --mean-files 4 --packet-cost 5us \
+      --slowness 8 --per-machine 1 --searches 110 --pushes 8 --access-changes 2 --duration 16s --scenes zone
+
+| Given up, % | c81d0b10 | With races | 13e279b8 |
+|---|---|---|---|
+| The first seconds without a zone | 6.8, 19, 8.5 | 0, 0, 0 | **48,** 0, 0 |
+| The zone lost | 1.0, 2.4, 0 | 0.08, 0.08, 0 | **7.3,** 0, **1.7** |
+| The zone back | 17, 6.1, 0 | 8.2, 0, 0 | 1.6, 1.3, 1.2 |
+| Lacking shards then | 0.3, 0, 0 | 0.5, 0, 0 | None |
+
+Both later builds have other changes too, such as fewer rounds for hints, so the first column isn't a measure of this one.
+
+At 115 searches a second, up to 5% of answers lacked shards. In the run that we traced, one full twinless stand-in had fallen behind the visible epoch, and declined after its 700 ms. A stand-in takes its ticks one by one through its line, so it falls behind sooner than a real process should. **A real one that did would also be called missing, and not late.**
+
 Deferring its upkeep wasn't built. Upkeep is about a tenth of such a process's CPU, and most of that is staging, which can't wait. Merges are a sixth of it, and each segment that stays makes every call dearer.
 
 ## Not chosen, and what remains
