@@ -1355,7 +1355,7 @@ components:
       type: object
       required: [for]
       properties:
-        for: {type: string, enum: [origin, git_push, remote_name, agreement, ""], description: What the pusher waits for. An empty text ends the wait.}
+        for: {type: string, enum: [origin, git_push, remote_name, agreement, confirmation, ""], description: What the pusher waits for. An empty text ends the wait.}
     SyncName:
       type: object
       required: [name]

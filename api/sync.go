@@ -48,11 +48,13 @@ type Wait struct {
 type Awaited string
 
 // A shared clone may wait for its origin to answer, to get the clone's commits, to be named origin, or to be in step with the clone.
+// A clone that was private may wait for a push that confirms all that its repository holds.
 const (
-	AwaitsOrigin    Awaited = "origin"
-	AwaitsGitPush   Awaited = "git_push"
-	AwaitsName      Awaited = "remote_name"
-	AwaitsAgreement Awaited = "agreement"
+	AwaitsOrigin       Awaited = "origin"
+	AwaitsGitPush      Awaited = "git_push"
+	AwaitsName         Awaited = "remote_name"
+	AwaitsAgreement    Awaited = "agreement"
+	AwaitsConfirmation Awaited = "confirmation"
 )
 
 // SyncName is the answer of PUT and DELETE /api/v1/syncs/{name}, and of PUT /api/v1/waits/{owner/name}.

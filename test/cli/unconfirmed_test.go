@@ -35,6 +35,9 @@ func TestAGrantSharesNoUnpushedCommit(t *testing.T) {
 
 			require.Contains(t, s.run("push", "--wait", "--keep-refs", clone.Path).Stderr, "refs/heads/local")
 			s.finds(ann, "embargoed ref:local")
+			repo, err := s.admin.Repo(t.Context(), "acme/api")
+			require.NoError(t, err)
+			require.Contains(t, repo.SyncError, "its readers get nothing")
 
 			s.must("push", "--wait", "--branch=*", clone.Path)
 			s.finds(ann, "needle", "acme/api")

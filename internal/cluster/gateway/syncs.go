@@ -67,11 +67,12 @@ func (s *Server) retireSync(c *call) error {
 
 // waitReasons are Spur's own words, since the admin is shown commands to run, and a token that can only push may set a wait.
 var waitReasons = map[api.Awaited]string{
-	"":                  "",
-	api.AwaitsOrigin:    "its clone's origin didn't answer; run 'spur push' again, or with --repo to give readers HEAD",
-	api.AwaitsGitPush:   "its clone has commits that its origin lacks; run 'git push', and 'spur push' again",
-	api.AwaitsName:      "its clone has no remote named origin; run 'git remote rename NAME origin', and 'spur push' again",
-	api.AwaitsAgreement: "its clone differs from the first remote that it has gained; run 'git push' or 'git pull', and 'spur push' again",
+	"":                     "",
+	api.AwaitsOrigin:       "its clone's origin didn't answer; run 'spur push' again, or with --repo to give readers HEAD",
+	api.AwaitsGitPush:      "its clone has commits that its origin lacks; run 'git push', and 'spur push' again",
+	api.AwaitsName:         "its clone has no remote named origin; run 'git remote rename NAME origin', and 'spur push' again",
+	api.AwaitsAgreement:    "its clone differs from the first remote that it has gained; run 'git push' or 'git pull', and 'spur push' again",
+	api.AwaitsConfirmation: "its readers get nothing until a push confirms what it holds; run 'spur push' in its clone, which says how",
 }
 
 func (s *Server) putWait(c *call) error {
@@ -85,7 +86,7 @@ func (s *Server) putWait(c *call) error {
 	}
 	reason, isKnown := waitReasons[wait.For]
 	if !isKnown {
-		return api.Errorf(api.CodeInvalidRequest, `Give "origin", "git_push", "remote_name" or "agreement", or "" to end the wait.`, "a push can't wait for %.80q", wait.For)
+		return api.Errorf(api.CodeInvalidRequest, `Give "origin", "git_push", "remote_name", "agreement" or "confirmation", or "" to end the wait.`, "a push can't wait for %.80q", wait.For)
 	}
 	return s.writer.submit(c, &wire.Command{Kind: &wire.Command_SetWait{SetWait: &wire.SetWait{Name: name, Reason: reason}}}, api.SyncName{Name: name})
 }

@@ -42,9 +42,7 @@ func (p *pusher) confirm(ctx context.Context, pushed *Result) error {
 		return nil
 	}
 	if !p.source.vouchesFor(ctx, p.before, *pushed) {
-		if p.before.ReadersWait {
-			pushed.Stale = fmt.Sprintf("the origin that it came from hasn't confirmed it; readers get it after 'spur push --repo %s'", pushed.Repo)
-		}
+		p.keepReadersWaiting(pushed, fmt.Sprintf("the origin that it came from hasn't confirmed it; readers get it after 'spur push --repo %s'", pushed.Repo))
 		return nil
 	}
 	why, err := p.whyUnknownRefs(ctx, *pushed)
@@ -52,9 +50,7 @@ func (p *pusher) confirm(ctx context.Context, pushed *Result) error {
 		return err
 	}
 	if why != "" {
-		if p.before.ReadersWait {
-			pushed.Stale = fmt.Sprintf("%s, and readers get nothing until a glob covers that ref or 'spur repo delete' removes it", why)
-		}
+		p.keepReadersWaiting(pushed, why+", and readers get nothing until a glob covers that ref or 'spur repo delete' removes it")
 		return nil
 	}
 	change, err := p.client.ChangeRepo(ctx, pushed.Repo, api.RepoPatch{Confirm: pushed.Commit})
@@ -63,6 +59,13 @@ func (p *pusher) confirm(ctx context.Context, pushed *Result) error {
 	}
 	pushed.Pending = change.Pending
 	return nil
+}
+
+// keepReadersWaiting has both the user and the server told, if the repository has readers.
+func (p *pusher) keepReadersWaiting(pushed *Result, why string) {
+	if p.before.ReadersWait {
+		pushed.Stale, pushed.awaited = why, api.AwaitsConfirmation
+	}
 }
 
 // vouchesFor reports a commit that is on its origin's word, was pushed by name, or is a trusted source's or a mirror's.
