@@ -5,7 +5,7 @@
 On [the deep cluster](the-deep-cluster.md#what-the-second-run-found) a replica didn't carry its 150 calls a second. A call took 5.5 ms of CPU and 3.9 reads, with a p99 of 433 ms. The goals are 0.3 ms, 0.6 reads and 15 ms.
 That corpus is small, so some of its callers and owners had far more of a shard than any would at full size. One company's cluster has just such callers, so both mixes count.
 
-**One full replica now carries its share with a p99 under 15 ms. The goals for CPU and reads are still missed.**
+**One full replica now carries its share on one machine, with a p99 under 15 ms for the full size's callers. The goals for CPU and reads are still missed.**
 
 ## The shard, and the two mixes
 
@@ -40,7 +40,25 @@ Hits and charges were equal throughout, and so were the answers' digests whereve
 | A team gets one group, though smaller teams' groups fit it too | | | 1.25 to 1.31, then 1.14 to 1.22 | 10.0, then 8.8 |
 | A caller's doc that is public too takes no page of their mask | Adding their docs went from 7% of a profile to 5%, at the better end | | | |
 
-[The manual](../docs/performance/shard.md) has the whole process.
+### The whole process
+
+It had one core and 2,400 MiB of cache, and took its share of pushes. Each run began a new process with no note of what was cached. The kernel had the files in memory, so no read waited for a disk, and the machine's load was 35 to 180 on 32 cores.
+Before is c81d0b10 and after is a20a1478, which also has the cheaper planning and audits. The disk was crowded, so both sampled their owners' holdings, for 2 to 10% of the CPU. These answers weren't checked.
+
+    spur-lab shard record --searches 70000 --seed 1 ...
+    spur-lab shard engine shard/shard-0 --recorded searches.json --queries 45000 --answers answers.json
+    spur-lab shard replay --answers answers.json --warm-up 30s --warm-up-rate 700 ...
+
+| At 150 calls a second | Build | CPU a call, ms | Reads | p50, ms | p99 |
+|---|---|---|---|---|---|
+| The full size's callers, at the worse end of the cut-offs | Before | 1.85, 2.07 | 6.6, 6.5 | 2.2, 2.6 | 23, 47 |
+| | After | 1.24, 1.21, 1.23 | 5.6, 5.9, 5.8 | 1.7, 1.6, 1.7 | 13, 9.6, 8.4 |
+| At the better end | After | 0.86 | 2.7 | 1.4 | 6.7 |
+| Its own callers, with three hits, no cut-off and a fifth of the warm-up | Before | 4.67 | 9.7 | 3.4 | 284, and five timed out |
+| | After | 1.95, 1.85 | 9.6, 9.5 | 2.6, 2.5 | 24, 21 |
+
+At 800 calls a second a call took 0.81 ms, with a p99 of 23. So a search of 2,000 such shards takes 1.6 to 2.5 core-seconds, where the goal is 0.6. The process takes about twice the engine's time for the same work, evenly over its profile, and we didn't find out why.
+In both builds, the lab took 3 to 5 of 4,500 searches for too broad, supposing all shards to be like this one. One was `/loadOrStore|load_or_store|LOAD_OR_STORE/`.
 
 ### Scopes
 
