@@ -5,9 +5,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/locations"
@@ -188,4 +190,28 @@ func TestATeamGetsOneGroupThoughASmallerTeamsFitsItToo(t *testing.T) {
 	require.Len(t, look(t, parts, at(lastEpoch), readerOf(smallLists(0, 10)...)).kept, 1)
 	require.Len(t, look(t, parts, at(lastEpoch), readerOf(smallLists(0, 1)...)).kept, 1)
 	require.Len(t, look(t, parts, at(lastEpoch), readerOf(append(smallLists(0, 1), 3)...)).kept, 2)
+}
+
+func TestColleaguesWhoLookAtOnceEachSeeJustTheirOwn(t *testing.T) {
+	const colleagues = 6
+	files := manyPrivateFiles()[:6000]
+	parts := newParts(t, files)
+	var looking sync.WaitGroup
+	for colleague := range uint32(colleagues) {
+		looking.Go(func() {
+			caller := readerOf(smallLists(colleague*30, 1)...)
+			for step := range uint64(lastEpoch) {
+				epoch := 1 + (step+uint64(colleague))%lastEpoch
+				v, texts, live := look(t, parts, at(epoch), caller), map[string]bool{}, 0
+				for _, f := range files {
+					if f.isLiveAt(epoch) && caller.Ranker.CanRead(wordOf(f.repo)) {
+						texts[f.text] = true
+						live++
+					}
+				}
+				assert.Equal(t, []int{live, len(texts)}, []int{v.RunMask(0).Estimate(), v.ContentMask(0).Len()})
+			}
+		})
+	}
+	looking.Wait()
 }
