@@ -81,7 +81,8 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [checked-reads](checked-reads.md) | How a shard checks every byte that it uses, and what that costs |
 | [upkeep](upkeep.md) | How uploads, collection and checkpoints follow pushes, and what a simulated year found |
 | [steady-state](steady-state.md) | Short entries in the catalog, a log floor that moves, and fewer objects through many gateways |
-| [pacing-upkeep](pacing-upkeep.md) | How checkpoints and deletes yield to pushes, and why the log has no bound |
+| [auditing-what-died](auditing-what-died.md) | How a shard finds its dead content without looking up every blob |
+| [pacing-upkeep](pacing-upkeep.md) | How checkpoints, restores and deletes yield to pushes and searches, and why the log has no bound |
 | [shard-merges](shard-merges.md) | When a shard indexes and merges |
 | [cost-of-indexing](cost-of-indexing.md) | Where indexing's time goes, what made it quicker, and what didn't |
 | [small-shards](small-shards.md) | What a search costs in a small shard |
@@ -140,7 +141,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [relays-or-owners](relays-or-owners.md) | Two kinds of relay against owners, and why owners stay |
 | [serial-steps-of-a-search](serial-steps-of-a-search.md) | Which of a wide search's waits were removed, and which remain |
 | [one-overload-controller](one-overload-controller.md) | How one limit on searches in flight replaced the throttles and the ramp, and what each old controller was worth |
-| [the-deep-cluster](the-deep-cluster.md) | How a few full shards stand for a part of 2,000, why their import was dear, and by how much their searches miss |
+| [the-deep-cluster](the-deep-cluster.md) | How a few full shards stand for a part of 2,000, why their import was dear, and how three runs measured up |
 | [full-shards](full-shards.md) | How a few full shard machines collapsed a wide cluster, and what refuses the excess now |
 | [finding-the-leader](finding-the-leader.md) | Why late writes leave the follower catalogs alone |
 | [layout](layout.md) | Who relayed for whom in 8a4a678, how repairs keep a shape, and why restarts move nothing. **Partly superseded by [owners-of-ranges](owners-of-ranges.md) and [placement-through-outages](placement-through-outages.md)** |

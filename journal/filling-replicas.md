@@ -72,8 +72,20 @@ Two real processes each had a third of a core, beside two busy loops, and 250 se
 
 With whole cores and 100 searches a second, the copy took 2.4 s, where it had taken 2.3. No search was refused during a copy in any run, so this shows the delay and not the refusals. A process that stays overloaded would take 22 minutes to send a full replica.
 
+## A shard of 2.7 GB
+
+This is one run of 8d289521, with 3.2 GB of files, 800 MiB of cache and 157 searches a second. [The deep cluster](the-deep-cluster.md#what-the-third-run-found) lost a full replica's disk.
+
+| | Time | Search p99, ms | Given up, all with `budget` |
+|---|---|---|---|
+| Two replicas | | 82 | None of 2,410 |
+| One loses its disk | 50 s, of which 39 to copy and 8 to warm | 72 | None of 11,340 |
+| One replica splits | 231 s, with both checkpoints and the parent's retirement | 176, and at most 249 over 20 s | 25 of 37,865 |
+
+The split's first cut took 48 s, and warming 51 and 58. By mistake Garage shared the replica's core, so its figures are too high. That may be why the slowest of its 54 pushes took 5.3 s.
+By proportion a full shard would split in a quarter of an hour. **None has been split,** since that takes 36 GB of disk.
+
 ## What is left
 
-- Checkpoints that many shards download at once, with no twin, are bounded only for each process.
 - If the copied replica is its shard's uploader, its files aren't those of the last checkpoint, so its next one uploads everything.
-- Checkpoints still go at 8 MiB/s. A shard that loses all its replicas soon after an import still replays it.
+- A shard that loses all its replicas before its first checkpoint still replays its import. Since this was written, [checkpoints have become quicker, and restores are paced](pacing-upkeep.md#a-full-shards-first-checkpoint).

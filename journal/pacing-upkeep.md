@@ -51,6 +51,47 @@ One machine shows the fault too: `spur up --shards 24 --nodes 4 --replicas 1 --c
 It was too busy for its timings to be kept. **The cost showed there as well:** the log floor, which had followed within a few turns, didn't move in 17. It needs two checkpoints of every shard, and each could wait 12 turns.
 [The steady state](steady-state.md) halved that, put the refused in order, and changed the twin's rule and the groups below.
 
+## A full shard's first checkpoint
+
+No shard of 12 GB had finished one after 29 minutes. I expected one cause, and there were two fixed rates.
+
+| Limit | It was | Now (64e8e08b) |
+|---|---|---|
+| The core | Three passes over each byte shared 24 MiB/s, even on an idle core | Each step of 128 KB takes a turn in a lane of the scheduler, behind searches |
+| The disk | All large scans shared 6 MiB/s for a second after a search had read the disk. On a full replica that is always, and it held back merges and splits too | They get 80 MiB/s while a search waits under 6 ms for the disk. The rate falls with the square of a longer wait, to 6 |
+| Garbage | Two bytes for each byte | Parts and read buffers are used again |
+
+One shard of 1.5 GB had two replicas on a core each, under 158 searches a second. Each row is one run of 40 s on a busy machine, and the three changes weren't timed apart.
+
+| | Upload, MB/s | A page's p99 in the gateway, ms | The uploader allocates, MB/s |
+|---|---|---|---|
+| No checkpoint | | 62 | 12 |
+| Before | 8 | 62 | 30 |
+| After | 45, and it ended | 59 | 13 |
+
+The client's p99 was 91, 132 and 382 ms, and a push's 69, 178 and 458. But the client shared one core with Garage there. [The deep cluster](the-deep-cluster.md#what-the-third-run-found) has the figures at full size.
+An upload costs about 5 ns a byte, of which two thirds is two SHA-256s and an MD5. The slope of the disk's rule is a guess: no disk with a cap was tried.
+
+## Restores
+
+Each process bounded its own downloads, so a thousand could fill the store's queue. [Pacing them as writes](filling-replicas.md#options) had been rejected, since a missing shard mustn't wait at 2 MiB/s.
+
+| Option | Outcome |
+|---|---|
+| A window in each process, as replays have | Not built. Its least is one read, times a thousand |
+| The checkpoints' queue, with seniority and an eighth of the bytes | Drafted. A restore couldn't begin while one long upload kept the queue from emptying |
+| **A queue of their own, at eight times the rate** | Chosen (2b6c9386). A restore begins only when no other is waiting |
+
+On a virtual clock, 100 shards download 1 GiB each, beside 50 small writes a second (`TestManyRestoresLeaveTheStoreToPushes`). It hasn't run on real machines.
+
+| The store gives, MiB/s | Unpaced: the median shard; the last | Writes over 1 s | Paced | Writes over 1 s |
+|---|---|---|---|---|
+| 100 | 995 s; 1,025 | 99.9% | 697; 1,366 | None |
+| 400 | 250; 256 | 99.6% | 207; 403 | None |
+| 2,000 | 50; 51 | 98% | 124; 222 | None |
+
+**The price is the last shard's return,** above all on a quick store, since the rate begins at 192 MiB/s and rises by 2% a second. A salvage's downloads aren't paced.
+
 ## Fewer objects
 
 Deletes couldn't keep up because a busy gateway made up to 50 objects a second. The interval between its groups is now twice the time of a write, from 40 to 150 ms. On Garage that is

@@ -246,3 +246,50 @@ The rates for the later steps were fixed beforehand, so all but one were far pas
 One machine can't say. Its page cache hides the disk, and it has no room for a full replica, its copy and its checkpoint, or for twelve uploads that share a store.
 
 It keeps the second run's 12 shards and corpus, so that the two can be compared, with smaller gateways and clients. The aging follows the import at once, and merges get four minutes.
+
+## What the third run found
+
+**One core now carries its share of the peak, but the tails still miss their goals.** It ran 8d289521 once, on 52 virtual machines with 258 EPYC cores, for 40 minutes and about 172 core-hours. A shard had 9.9 GB of text in 11.9 GB of files.
+Both the code and the callers differ from the second run. The row with the old callers comes nearest to the code's gain alone, but it had only 40 s, no upload and no checker.
+
+| Target | The second run | This one |
+|---|---|---|
+| The peak for ten minutes, through gateways: p99 100 ms, 0.01% given up | p50 454 ms; 23% given up | **Missed narrowly.** p50 21 ms, p99 119; 29 of 187,787 given up, or 0.015%. All but two of those were alternations |
+| The same, with the old callers | | p50 21 ms, p99 175; 0.10% given up |
+| Pushes meanwhile: acknowledged in 1 s and searchable in 5 | 0.51 and 4.6 s | Met: 0.84 and 1.1 s |
+| The checker | No broken promise | None, in 3,199 pushes and 65,000 pages. The load found no wrong answer |
+| One shard's p99 of 15 ms, at 150 calls a second | 433 ms | **Missed.** p50 4.0 ms and p99 24, with a round trip of 2 |
+| The wait over 2,000 such shards: p99 100 ms | 88% given up | **Missed.** p50 51 ms and p99 409, with hedges |
+| A replica's share of 1,600 searches a second | 70% timed out | **Missed.** At 600 calls a second, p50 4.0 ms and p99 72. Over 2,000, p50 298 ms and 1.7% given up |
+| 4,000 searches a second, with a p99 of 250 ms | | **Missed.** See the ramp below |
+| 0.6 core-seconds and 1,200 reads a search | 11 and 7,800 | **Missed.** At 600 a second a call took 1.6 ms with upkeep, and 3.0 reads: 3.2 core-seconds and 6,000 reads. At the peak, with the uploads, it took 2.2 ms and 5.3 |
+| A replica without its disk serves within 5 minutes | Not measured | Met: 211 s, of which 182 to copy and 23 to warm |
+| Meanwhile none given up, and p99 250 ms | | **Missed.** p99 331 ms, and 88 of 64,827 given up, nearly all alternations with `budget`. No answer lacked a shard |
+| First checkpoints | None after 29 minutes | All 12 had ended 9 minutes after the restart. An upload took 189 to 363 s |
+| A replica with pushes and no searches | 0.11 to 0.21 cores | 0.045 at the median, and 0.11 at most |
+| The import of 102 GB | 1,154 s; 227 ns a byte | 611 s; 185 ns a byte (170 to 242) |
+
+The limits bound as before, and no process was killed. [The same things](#what-differs-from-the-intended-shape) differ from the intended shape, but for the callers and scopes. Other tenants took 0.2 to 9% of a shard host's time, and 10% of the gateways'.
+There are still 12 shards, where the goal names 32. With the default `--checkpoint-every`, a full shard's turn comes every 30 minutes, and not every three.
+
+### Where the time went
+
+| A request at the peak, ms | p50 | p99 |
+|---|---|---|
+| A search, as its client saw it | 21 | 119 |
+| Beginning | 3.5 | 20 |
+| Its round of calls | 9.0 | 71 |
+| One call: inside its handler; outside; of that, waiting for the replica's core | 0.9; 2.8; 0.1 | 24; 20; 1.7 |
+
+- **Replicas had room.** One took about 207 calls and 1,200 reads a second, with the checker's and the hedges. It used 0.43 cores, and 0.7 while it uploaded. Disks were at most 19% busy.
+- **Uploads don't explain the tail.** The store took up to 530 MB/s, from 11 replicas at once. Spans of 30 s had a p99 of 75 to 164 ms while they ran, and 80 to 161 otherwise. Pushes paid: their p99 was 0.39 s once the checkpoints were done.
+- **Alternations do.** Their p99 was 306 ms, and every other class had 82 to 107.
+- **The twin of the lost disk was 90% busy,** with 454 calls a second. Sending the copy was 11% of its profile, and went at 65 MB/s. In the three spans of 19 s with a p99 over 400 ms, other tenants took up to 0.8 of a core on its host. The other spans had 89 to 185.
+- **The ramp went from 400 to 2,200 searches a second in 90 s.** Until 900, it gave up under 0.15%, and spans of 5 s had a p99 of 210 to 487 ms. At 1,050 it gave up 7%. Good answers then stayed near 1,050 a second, and the rest were refused. At 950 only the busiest four replicas were full, and the median used 0.74 cores.
+- **Half of an idle replica's time sampled its owners for quotas.** It has since been changed to skip a replica that is as it was, which this run didn't test.
+- **A restart is cold.** In the first 20 s after all replicas restarted with the kernel's cache dropped, a call made 18 reads, and 1.5% of searches were given up. The ten minutes began after those.
+
+### Wrong guesses
+
+I planned for the second run's import, and this one took half as long. So the replicas restarted a minute before a newer build was ready, and **the gains that followed 8d289521 weren't measured.**
+I also took the checkpoint's rate for the limit of its uploads, until reading showed [a lower one](pacing-upkeep.md#a-full-shards-first-checkpoint) in the disk's code.
