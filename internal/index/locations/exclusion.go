@@ -17,7 +17,7 @@ type Exclusion struct {
 }
 
 // NewExclusion takes a few nanoseconds for each of their positions.
-func (r *Run) NewExclusion(repos []uint32) *Exclusion {
+func NewExclusion(r *Run, repos []uint32) *Exclusion {
 	v := &Exclusion{positions: segment.NewSubset(r.Positions())}
 	for _, repo := range repos {
 		own := r.Lists.With(ByRepo, repo)

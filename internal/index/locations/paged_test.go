@@ -68,7 +68,7 @@ func TestARunThatSpillsAndIsReadFromDiskEqualsOneInMemory(t *testing.T) {
 	// The stored sieve admits just what the one that is signed on demand does.
 	require.NotZero(t, paged.sieve.Len())
 	found := func(r *Run, literal string) (positions []uint32) {
-		lives := r.NewLives(0, sched.NewPacer(t.Context()))
+		lives := NewLives(r, 0, sched.NewPacer(t.Context()))
 		mask := lives.MaskAt(r, 1, lives.Lists(), nil, func(int) bool { return true })
 		own := mask.own.withPath(r, segment.Compile(&planner.Plan{Op: planner.Literal, Literal: literal}, false).ForPaths(), new(segment.Scratch))
 		for position := own.Seek(0); position != segment.End; position = own.Seek(position + 1) {
@@ -149,7 +149,7 @@ func TestInterpolationFindsWhatABinarySearchDoes(t *testing.T) {
 func TestEveryReadOfARequestsStackIsCountedOnItsMeter(t *testing.T) {
 	fs, events := disktest.New(), variedEvents(8000)
 	r := buildOn(t, fs.Paging(tinyCache).Path("/run"), events)
-	lives := r.NewLives(0, sched.NewPacer(t.Context()))
+	lives := NewLives(r, 0, sched.NewPacer(t.Context()))
 	var reads uint64
 	fs.AfterRead = func([]byte) error {
 		reads++

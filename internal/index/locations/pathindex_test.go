@@ -31,7 +31,7 @@ func TestPathsAreFoundAtJustTheVisiblePositions(t *testing.T) {
 			}
 		}
 		r, newer, pacer := mustBuild(t, born...), mustBuild(t, died...), sched.NewPacer(t.Context())
-		lives := r.NewLives(0, pacer).Under(r, newer, 0, pacer)
+		lives := NewLives(r, 0, pacer).Under(r, newer, 0, pacer)
 		query := segment.Compile(&planner.Plan{Op: planner.Literal, Literal: "dir3/"}, false).ForPaths()
 		for _, epoch := range []uint64{1, 2} {
 			var scratch segment.Scratch
@@ -70,7 +70,7 @@ func TestALongListsSizeCountsOnlyWhatIsVisible(t *testing.T) {
 			died = append(died, event(path, 1, 0, 2))
 		}
 		r, pacer := mustBuild(t, born...), sched.NewPacer(t.Context())
-		mask := r.NewLives(0, pacer).Under(r, mustBuild(t, died...), 0, pacer).MaskAt(r, 2, nil, nil, func(int) bool { return true })
+		mask := NewLives(r, 0, pacer).Under(r, mustBuild(t, died...), 0, pacer).MaskAt(r, 2, nil, nil, func(int) bool { return true })
 		label, _ := ExtensionLabel([]byte(".go"))
 		return new(r.Narrow(&mask, r.Lists.Named(ListOfExtension(label)))).Estimate()
 	}

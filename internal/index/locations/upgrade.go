@@ -21,7 +21,7 @@ func (r *Run) Outdated() bool { return r.earlierVersion != 0 }
 
 // Reclassify makes a run with the same events, and the classes that classify gives them. It calls
 // that in the run's order, for each event but the tombstones. The result is stored as for Build.
-func (r *Run) Reclassify(ctx context.Context, base disk.Path, classify func(*Event)) (*Run, error) {
+func Reclassify(ctx context.Context, r *Run, base disk.Path, classify func(*Event)) (*Run, error) {
 	return build(ctx, base, func(b *builder) error {
 		for e := range r.Events() {
 			isTombstone := e.Word == 0

@@ -39,7 +39,7 @@ func (s *Shard) reclassify(ctx context.Context, old run) error {
 	file := new(classifier)
 	defer func() { file.free() }()
 	at := s.maker.savedPlace(savedPart{Name: randomName(), Made: old.made, DeadSince: old.deadSince})
-	rebuilt, err := old.Reclassify(ctx, at.target(""), func(e *locations.Event) {
+	rebuilt, err := locations.Reclassify(ctx, old.Run, at.target(""), func(e *locations.Event) {
 		index, doc, isStored := s.state.current.Find(e.Blob)
 		if !isStored {
 			return // A blob with no content keeps its class, and is damage to the search that meets it.

@@ -68,7 +68,7 @@ func (v *View) excludeFromRuns() (excluded []excludedRun) {
 		key := exclusionKey{repos: fmt.Sprint(repos), run: run.Key()}
 		exclusion, ok := runExclusions.Get(key)
 		if !ok {
-			exclusion = run.NewExclusion(repos)
+			exclusion = locations.NewExclusion(run, repos)
 			runExclusions.Add(key, exclusion, 4*cap(exclusion.List)+int(run.Positions())/4+len(key.repos)+bytesPerExclusion)
 		}
 		v.request.meter.Spend(positions * costOfExcluded)

@@ -121,7 +121,7 @@ func (d *derivation) livesOf(run *locations.Run, newer locations.Stack) *locatio
 		}
 	}
 	if lives == nil {
-		lives = run.NewLives(d.horizon, d.pacer)
+		lives = locations.NewLives(run, d.horizon, d.pacer)
 	}
 	for _, above := range newer {
 		if !slices.Contains(met, above) {

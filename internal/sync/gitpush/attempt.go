@@ -19,7 +19,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		return Result{}, ErrMoved
 	}
 	if repo != nil {
-		if err := cmp.Or(p.source.Check(ctx, p.client, repo), p.checkKind(repo)); err != nil {
+		if err := cmp.Or(p.source.Check(ctx, p.client, repo), p.source.checkKind(repo)); err != nil {
 			return Result{}, err
 		}
 	}
@@ -58,7 +58,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 		case err != nil:
 			return Result{}, err
 		case !may && (commit != base || repo.Public):
-			return Result{}, p.errNotAdopted(repo)
+			return Result{}, p.source.errNotAdopted(repo)
 		default:
 			p.unproved = !may
 		}
@@ -75,7 +75,7 @@ func (p *pusher) attempt(ctx context.Context) (Result, error) {
 	case p.doubt != "" && IsShared(repo):
 		return Result{}, p.errGuess() // The server would say the same.
 	case p.doubt != "" && p.options.publishes():
-		return Result{}, p.errStaysPrivate(p.doubt)
+		return Result{}, p.source.errStaysPrivate(p.doubt)
 	}
 	p.branchName = p.nameOfBranch(ctx, repo, commit)
 	if err := p.decideRefs(ctx, repo, commit); err != nil {

@@ -69,7 +69,7 @@ func (p *pusher) widenHistory(ctx context.Context) error {
 		return nil
 	}
 	if p.unproved {
-		return p.errNotAdopted(p.before)
+		return p.source.errNotAdopted(p.before)
 	}
 	return p.setHistory(ctx, func(now api.History) bool { return now != wanted })
 }

@@ -84,7 +84,7 @@ func (p *pusher) askOriginIfShared(ctx context.Context, repo *api.Repo) error {
 	default:
 		why := source.WhyOtherClone(ctx, repo)
 		if why != "" && !IsShared(repo) && p.options.publishes() {
-			return p.errStaysPrivate(why)
+			return p.source.errStaysPrivate(why)
 		}
 		if why != "" {
 			return nil
@@ -111,9 +111,9 @@ func (p *pusher) keepsNamedCommit(ctx context.Context, indexed string) bool {
 	return offer.upstream.IsAncestor(ctx, offer.Commit, indexed) && offer.upstream.IsAncestor(ctx, indexed, offer.head)
 }
 
-func (p *pusher) errStaysPrivate(why string) error {
-	name := p.source.Name
-	return api.Errorf(api.CodeOtherSource, "To publish what is there now, add --repo "+name+".", "%s stays private, since %s %s", name, p.source.Path, why)
+func (s *Source) errStaysPrivate(why string) error {
+	name := s.Name
+	return api.Errorf(api.CodeOtherSource, "To publish what is there now, add --repo "+name+".", "%s stays private, since %s %s", name, s.Path, why)
 }
 
 func (p *pusher) mayBeShared(ctx context.Context, name string) (bool, error) {
@@ -135,12 +135,12 @@ func (p *pusher) errGuess() error {
 
 // checkKind refuses a plain folder in place of a git repository. That is one that has lost its .git,
 // or most of its parts, and its files would include what git never tracked.
-func (p *pusher) checkKind(repo *api.Repo) error {
-	if p.source.IsGit() || p.source.TakeOver || LastCommit(repo) == "" {
+func (s *Source) checkKind(repo *api.Repo) error {
+	if s.IsGit() || s.TakeOver || LastCommit(repo) == "" {
 		return nil
 	}
 	return api.Errorf(api.CodeOtherSource, "Mend the repository. To index all the folder's files in its place, give its name with --repo.",
-		"%s came from git, and %s is no longer a git repository", repo.Name, p.source.Path)
+		"%s came from git, and %s is no longer a git repository", repo.Name, s.Path)
 }
 
 // mayAdopt reports whether a repository that has files but no source may become this source's. A fork holds its
@@ -158,14 +158,14 @@ func (p *pusher) mayAdopt(ctx context.Context, repo *api.Repo) (bool, error) {
 	return !hasReaders, err
 }
 
-func (p *pusher) errNotAdopted(repo *api.Repo) error {
+func (s *Source) errNotAdopted(repo *api.Repo) error {
 	const ifFork = " If this is a fork, give it another name with --repo."
 	if repo.Public {
 		return api.Errorf(api.CodeOtherSource, "If this is its source, add --public once, or give its name with --repo."+ifFork,
-			"%s is public, and Spur has no record that it came from %s", repo.Name, p.source.Origin.Place)
+			"%s is public, and Spur has no record that it came from %s", repo.Name, s.Origin.Place)
 	}
 	return api.Errorf(api.CodeOtherSource, "If this is its source, give its name with --repo once."+ifFork,
-		"%s may have readers, and Spur has no record that it came from %s", repo.Name, p.source.Origin.Place)
+		"%s may have readers, and Spur has no record that it came from %s", repo.Name, s.Origin.Place)
 }
 
 // mayHaveReaders allows for a token that can only push, which isn't shown them.

@@ -233,7 +233,7 @@ func (r RefPush) whyOtherClone(ctx context.Context) string {
 func (r RefPush) refuseFork(ctx context.Context) error {
 	p := pusher{client: r.Client, source: r.Source}
 	if r.Default.Origin.Place == "" {
-		return p.errNotAdopted(&api.Repo{Name: r.Default.Repo})
+		return p.source.errNotAdopted(&api.Repo{Name: r.Default.Repo})
 	}
 	if r.Source.TakeOver {
 		return nil
