@@ -40,7 +40,7 @@ Under a load of 490, two of 3d6f28c's twelve cases still failed: it had discarde
 - The leader's marks of staged pushes, skipped pins, inquiries about a lost process, and the hint's searches ran in the clusters above, but had no aimed fault.
 - Tokens and exports that age by the log. No process ran with a wrong clock.
 - GitLab's members by GraphQL, and Gitea's rechecks.
-- A recovery now passes over a claim that it hasn't seen, if its own disks are past that epoch. That takes two runs at once, of which one has a disk of a generation that the store lacks. It wasn't tried.
+- A recovery passed over a claim that it hadn't seen, if its own disks were past that epoch. That takes two runs at once, of which one has a disk of a generation that the store lacks. It wasn't tried, and the rule now goes by markers alone.
 - How a caller's lists are divided into groups depends on other callers, and so does some of the work. That work is spent and never charged. Charges weren't compared.
 
 ## Tests that changed

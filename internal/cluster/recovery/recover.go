@@ -233,7 +233,7 @@ func (r *Recovery) handIn(ctx context.Context) (name string, _ error) {
 	return recoveryName(note.Name), err
 }
 
-// claim stores the new generation's marker, and fails if another run has claimed an epoch that the survey hadn't reached.
+// claim stores the new generation's marker, and fails if another run has claimed a later epoch than any marker that the survey showed.
 // This run takes over from earlier claims, whether or not the survey showed each of their copies.
 func (r *Recovery) claim(ctx context.Context) (*wire.StoreMarker, error) {
 	store := r.survey.config.Store
@@ -249,7 +249,7 @@ func (r *Recovery) claim(ctx context.Context) (*wire.StoreMarker, error) {
 		return slices.ContainsFunc(marker.Copies, func(own string) bool { return objstore.AreOfOnePut(own, name) })
 	}
 	found.Others = slices.DeleteFunc(found.Others, isOwn)
-	if found.LastBegun() > r.survey.reached {
+	if found.LastBegun() > r.survey.claimed {
 		return nil, r.withdraw(ctx, marker)
 	}
 	return marker, nil

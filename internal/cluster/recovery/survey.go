@@ -33,6 +33,8 @@ type survey struct {
 	own, gathered []disk
 	// reached is the last epoch that any disk, object or marker shows to have been used.
 	reached uint64
+	// claimed is the last that a marker shows.
+	claimed uint64
 }
 
 func takeSurvey(ctx context.Context, config Config) (*survey, error) {
@@ -58,7 +60,8 @@ func takeSurvey(ctx context.Context, config Config) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.reached = max(s.reached, markers.LastBegun())
+	s.claimed = markers.LastBegun()
+	s.reached = max(s.reached, s.claimed)
 	for _, d := range slices.Concat(s.own, s.gathered) {
 		s.reached = max(s.reached, d.meta.Epoch)
 	}
