@@ -166,3 +166,53 @@ No answer lacked a shard. **Without a zone, three replicas gave up a twentieth a
 
 **The filling is too eager.** Three quarters of the shards filled within five seconds, and searches were refused for 13. The mean shard machine was 39% idle, but the fullest had nothing left.
 The resize began 13 s after the overload had ended, and the three seconds of traffic before it gave up nothing. The filling [has since been made to yield](filling-replicas.md#yielding-to-searches).
+
+## The third run
+
+Since the second, calls are cheaper, [hints and ranges have changed](the-slowest-part.md), a returning gateway asks the others before it gives a process up, the leader is cheaper, and new replicas fill at a pace. None of that has run at this width.
+
+1. Does any promise break?
+2. What are the import, the peak, a zone's loss and return, 2,000 searches a second and a resize to three replicas now?
+3. What do the gateways' changes gain, beside c81d0b10's gateways on the same machines?
+
+**The checker found no broken promise through the peak, the zone and 2,000 a second. Every goal of a search's speed was missed again, most by less.** This is one run of 9e64ed21, of about 230 core-hours, on new machines of the same shape.
+Other tenants took 3% of the shards' machines, where they had taken 8%, so the gains aren't all the code's.
+
+Our script had two faults. One of the six clients was still signing in when the first traffic began, so **the peak and the zone had five sixths of the load.** And that client's files were too large to fetch, so the figures are the other five's, and **the verdict of the checker that ran through the resize is lost.**
+
+| | b3bbb138 | 9e64ed21 |
+|---|---|---|
+| The floor's round, hedged: p50; p99, ms | 20; 63 | 29; 114, just after the start |
+| The first 80 s, at five sixths of the peak, with the checker and right after the import | | 52; 329, and 0.04% given up |
+| The whole peak for 45 s, with no checker | 91; 357, with one | **45; 196** |
+| The same just before, through c81d0b10's gateways | | 48; 180 |
+| A push's acknowledgement in those 45 s | 408; 958 | 428; 1,047 |
+| Given up of 2,000 searches a second; their p50 | 36% | **15%;** 535 |
+| A call's CPU then, ms | 0.52 | 0.43 |
+| The import, s | 244 | **198,** with a limit of 89 |
+
+**The gateways' changes took 7% off the median, and show no gain at p99,** in one run each. Both followed a restart of all gateways. The floor was measured while 459 processes were new, and is no limit for the later figures.
+
+In the first 80 s a search began after 10 ms at the median and 80 at p99, and its round took 30 and 135. **So the catalog is now a large part of the tail.** Catalogs and etcd were the busiest role in every phase: 65% at the peak, where the shards' machines were 25% busy.
+At 2,000 a second the gateways were 74% busy, the catalogs 77%, and the median shard machine 60%, with the fullest at 92%.
+With three times as many pushes in flight, the import's mean push waited 2.8 s to be accepted and 0.8 for the store, and the catalogs' machines were 81% busy. So the leader sets its rate.
+
+| Seconds from the cut | Search p50, ms | Given up | Lacking shards | A push's p99, s |
+|---|---|---|---|---|
+| 0 to 45, without a zone that didn't hold the leader | 108 | **3.1%** | **7,** all in the first 6 s | **17** |
+| 45 to 65, as it returns | 121 | **2.9%** | None | **11** |
+| 65 to 120 | 52, and 164 at p99 | None | None | 0.65 |
+
+The cut and the return took 6 and 9 s to reach every machine.
+**This time no search was refused for load while the zone was lost.** The gateways' pages took 72 ms at the median and 258 at p99. But the clients still reached the five gateways that were cut off, and went on asking them.
+Those answered about 9,000 searches and 5,600 pushes with 503, and the searches that we looked at waited a second for that. Nearly all that were given up in those 45 s ended so. We take that for the cause of the pushes' tail too.
+A gateway that has heard no catalog for seconds could refuse at once. We don't know whether the earlier runs' clients reached that zone, so these rows may not compare with theirs.
+
+| Seconds from `spur resize --replicas 3`, at the peak | Search p50; p99, ms | Given up |
+|---|---|---|
+| The 10 before | 45; 113 | None |
+| 0 to 30 | 284 to 419; endless | **13%** |
+| 30 to 40 | 60; 674 | 0.4% |
+| 50 to 110 | 51; 191 | None |
+
+**The filling is still too eager.** 1,693 shards had three replicas after 7 s, and all after 49. It cost about as many searches as before, over a longer time, and most ended with `budget`. No answer lacked a shard.

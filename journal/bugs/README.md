@@ -48,6 +48,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A click was sure of a namesake](a-click-was-sure-of-a-namesake.md)
 - [`Dockerfile.prod` had no language](a-suffix-lost-a-files-language.md)
 - [Hints were false, or missing where a miss was silent](hints-that-were-false.md)
+- [Searches for hints were the slowest 1%, and one hint was lost](hints-were-the-slowest-searches.md)
 - [A malformed URL kept its password](a-malformed-url-kept-its-password.md)
 - [A listing skipped a row when another left between its pages](a-listing-skipped-a-row.md)
 - [A fork reached the readers while an API failed, or after `--data` was lost](a-fork-passed-while-an-api-failed.md)
