@@ -28,3 +28,16 @@ These ran in the same way, but each commit's own `spur-lab` drove it, and the re
 
 On 48 shards the runs follow the host's noise, and the calm ones are no slower. **On the stand-ins with writes, each run of 746598de and e2079a04 that lost under 10 s was slower:** 276 to 365 ms at p99, against 202 to 210 for the others. Searches alone had 132 to 197 there, against 124 to 144.
 We didn't find the cause. The stand-ins use two thirds of the machine, and [a third of their tail is their own garbage collection](cheaper-calls.md).
+
+## With hints in one round, and cheaper calls
+
+These ran as the last table's did. [Searches for hints](bugs/hints-were-the-slowest-searches.md) had been about a third of both tails, and may be what that table's stand-ins showed.
+
+| p50; p99 with writes, ms | c81d0b10 | 9e64ed21 | 5d20ddae | 9e64ed21 |
+|---|---|---|---|---|
+| Stand-ins | 101; 331, 84; 287, 435; endless | 60; 159, endless, 199; 544 | 74; 256, 90; 319, 106; 331 | 72; 221, 68; 184, 60; 167 |
+| 48 real shards | 7.6; 39, 540; endless, 19; 94 | 7.5; 25, 12; 47, 8.0; 26 | 11; 55, 8.3; 46, 7.9; 42 | 7.5; 28, 6.9; 23, 7.7; 27 |
+| Seconds for which the host took its cores | 10, 425, 225 | 5, 932, 126 | 14, 37, 41 | 24, 9, 12 |
+
+The host starved two of the first three pairs: in its worst run, 9e64ed21 gave up 97% of the stand-ins' searches. Beside 5d20ddae, the median p99 is 58% on the stand-ins, **where the goal is half,** and 59% on 48 shards. 5d20ddae's runs lost more to the host in two of the three pairs.
+Three more runs of 9e64ed21 on 48 shards had 9.6; 43, 8.7; 36 and 7.3; 25. 3d6f28c's `spur-lab` has no such command, so [its comparison](the-slowest-part.md#the-two-regressions-on-one-machine) is a smaller one.
