@@ -29,7 +29,7 @@ A parent and its halves hold the same data, and the room seems to count both. Co
 | Nine old reproducers that no longer ran | 91c8409d | Fitted to quotas, trust, five members of etcd, nftables and git 2.56 | Eight pass. The split's is above |
 
 **The campaign that stopped.** Seed 70442 spoilt a bundle, and later put an old copy of the store back. The catalog rightly refused that copy, but for the bundle that it lacks, and the test accepts only the refusal that names a shard process. It wasn't run again.
-Seed 70772 stopped in the same way at 799ffa11, where seed 70771's random faults, rolling upgrades and recoveries broke no promise. The test now also accepts the refusal for an object that it has itself destroyed.
+Seed 70772 stopped in the same way at 799ffa11, where seed 70771's random faults, rolling upgrades and recoveries broke no promise. The test now also accepts the refusal for an object that it has itself destroyed, if the catalog has found the rollback first, as a second reader advised.
 
 **Earlier releases' tests had aged.** They expected another wording of a refusal, and cursors that outlast two upgrades, which get a clean 410. Both were fitted.
 Under a load of 490, two of 3d6f28c's twelve cases still failed: it had discarded the catalog's database, and was killed before it had restored one. Today's release rebuilt that and answered rightly, but the test forbids a rebuild.

@@ -57,6 +57,8 @@ type campaign struct {
 	flags map[string][]string
 	// mayLoseData lets damage hit what has no other copy. Even seeds do.
 	mayLoseData bool
+	// lostObjects names what such damage has hit.
+	lostObjects []string
 	load        *checker.Load
 	record      string
 	// copies holds each member's disk as it was at earlier times, in any history.

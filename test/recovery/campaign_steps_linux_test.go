@@ -244,7 +244,7 @@ func (c *campaign) putBackAllButTheShards() {
 		})
 		c.StartAll()
 		for _, m := range c.Members(harness.Catalog) {
-			awaitRollbackRefusal(c.T, m)
+			awaitRollbackRefusal(c.T, m, c.lostObjects...)
 		}
 		c.stopLog()
 		c.recover(append(c.catalogDisks(), "--accept-loss")...)
@@ -298,6 +298,9 @@ func (c *campaign) damage(store string) {
 		return
 	}
 	c.note("  damaging %s", filepath.Base(path))
+	if kind == 1 && !isOfTheCatalog(path) {
+		c.lostObjects = append(c.lostObjects, filepath.Base(path))
+	}
 	flip(c.T, path)
 }
 

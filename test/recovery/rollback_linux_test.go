@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -91,7 +93,8 @@ func TestProcessesThatOutliveARollbackNeverAnswerFromWhatWasLost(t *testing.T) {
 }
 
 // awaitRollbackRefusal waits for a catalog to end because of a rollback, and leaves it ready to start.
-func awaitRollbackRefusal(t *testing.T, catalog *harness.Member) {
+// Once it has found the rollback, it may end for one of the objects that the test has damaged instead.
+func awaitRollbackRefusal(t *testing.T, catalog *harness.Member, damaged ...string) {
 	t.Helper()
 	harness.Eventually(t, "the catalog to refuse", func(context.Context) error {
 		if catalog.Running() {
@@ -99,7 +102,14 @@ func awaitRollbackRefusal(t *testing.T, catalog *harness.Member) {
 		}
 		return nil
 	})
-	require.Regexp(t, "a shard process has seen writes .*spur recover.*\n$", catalog.Log())
+	refusal := "a shard process has seen writes .*spur recover.*\n$"
+	for _, object := range damaged {
+		refusal += "|refusing to start: .*spur recover.*an earlier state of the cluster's store.*It lacks a good copy of " + regexp.QuoteMeta(object) + "\n$"
+	}
+	log := catalog.Log()
+	require.Regexp(t, refusal, log)
+	sinceItsStart := log[max(0, strings.LastIndex(log, "msg=serving")):]
+	require.Contains(t, sinceItsStart, "a shard process has seen writes")
 	catalog.Kill()
 }
 
