@@ -344,3 +344,8 @@ The next full run failed in two more.
 
 - `TestForksThatWouldFitDoNotFillAShardsDisk` filled its disk to the last byte before it freed 24 MiB, and the shard process saved its access table just then. The test now writes only as much as leaves those 24 MiB.
 - In `TestABucketsBackupIsRestoredOntoNewMachines`, the third of three recoveries in turn refused, saying that another had begun to decide. It [is fixed](bugs/a-recovery-took-a-spare-copy-for-a-rival.md). The likely cause, which wasn't confirmed, is that a slow write of its claim left a second copy under another name, which it took for a rival's.
+
+## A checkpoint that the log never named
+
+`TestAReplicaThatCannotGoBackGivesNothingUp` once waited in vain for a repair. It restarted its shard process as soon as a manifest was in the store, which is before the log names that checkpoint.
+A newer release takes no checkpoint in turn until the upgrade is finished, so a stop in between leaves nothing to scrub or repair. That cause was read from the code and the logs' times, and not reproduced. The test now waits for the log.

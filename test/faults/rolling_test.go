@@ -26,11 +26,14 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/cluster/catalog"
+	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/lab/checker"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/objstore"
+	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -449,12 +452,8 @@ func TestAReplicaThatCannotGoBackGivesNothingUp(t *testing.T) {
 	}
 	tr.push(spread("o/before", "word_before", 20))
 	tr.finds("word_before", 20)
-	tr.Await("a checkpoint of the shard", func(context.Context) error {
-		if len(manifestsIn(store)) == 0 {
-			return errors.New("the store has none")
-		}
-		return nil
-	})
+	tr.awaitLoggedCheckpoint()
+	require.NotEmpty(t, manifestsIn(store))
 	restart(harness.NextBinary(t))
 	tr.push(spread("o/during", "word_during", 20))
 	tr.finds("word_during", 20)
@@ -483,6 +482,24 @@ func TestAReplicaThatCannotGoBackGivesNothingUp(t *testing.T) {
 	require.Zero(t, tr.fullStatus().DamagedRepos)
 	restart(harness.NextBinary(t))
 	tr.finds("word_before OR word_during", 40)
+}
+
+// awaitLoggedCheckpoint waits until the log names a checkpoint of shard 0. Its objects reach the store before that, and count for nothing until then.
+func (tr *trial) awaitLoggedCheckpoint() {
+	tr.Helper()
+	trust, err := rpc.LoadTrust(filepath.Join(tr.Dir(), "secret"))
+	require.NoError(tr, err)
+	pool := trust.NewPool()
+	defer pool.Close()
+	address, _ := tr.Members(harness.Catalog)[0].Addresses()
+	client := catalogclient.New(pool, []string{address})
+	tr.Await("a checkpoint of the shard", func(ctx context.Context) error {
+		kept, err := client.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{})
+		if err == nil && len(kept.List) == 0 {
+			return errors.New("the log names none")
+		}
+		return err
+	})
 }
 
 // manifestsIn returns the objects of a folder store that hold a shard's manifest.
