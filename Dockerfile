@@ -12,7 +12,7 @@ COPY . .
 RUN CGO_ENABLED=0 go build -trimpath -ldflags "-s -w" -o /usr/local/bin/spur ./cmd/spur
 
 FROM $BASE
-LABEL org.opencontainers.image.title=spur org.opencontainers.image.version=0.7.0 org.opencontainers.image.licenses=Apache-2.0
+LABEL org.opencontainers.image.title=spur org.opencontainers.image.version=0.8.0 org.opencontainers.image.licenses=Apache-2.0
 # git reads repositories and ssh reaches them; tini reaps the helpers that outlive them.
 RUN apt-get update \
  && apt-get install -y --no-install-recommends ca-certificates git openssh-client tini \

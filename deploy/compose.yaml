@@ -3,7 +3,7 @@ name: spur
 
 services:
   spur:
-    image: spur:0.7.0
+    image: spur:0.8.0
     build: ..
     command: [up, --listen, "0.0.0.0:7070", /src]
     ports: ["127.0.0.1:7070:7070"]

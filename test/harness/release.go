@@ -14,9 +14,9 @@ import (
 
 const (
 	// LastRelease is the commit of the newest release. It must be in the clone's history.
-	LastRelease = "5d20ddae"
+	LastRelease = "b65a846a"
 	// LastFormat is its cluster's format.
-	LastFormat = 6
+	LastFormat = 7
 )
 
 // LastBinary returns the path of LastRelease's spur.

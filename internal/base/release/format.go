@@ -11,9 +11,9 @@ import (
 // the other, until `spur upgrade finish` raises the cluster's format. CONTRIBUTING.md says what a new format must do.
 const (
 	// Format is the newest that this release knows, and that of the clusters which it begins.
-	Format = 7
+	Format = 8
 	// OldestFormat is the oldest that it can serve. It converts an older cluster as it starts, which takes a full stop.
-	OldestFormat = 6
+	OldestFormat = 7
 	// ShardFormat is the format with which a shard's files last changed. A replica writes only those files, whatever
 	// the cluster's format. But they stay on its own disk until the cluster has reached this one.
 	ShardFormat = 7

@@ -4,7 +4,7 @@ package release
 import "cmp"
 
 // Number is the version that this tree is released as. The chart, the Compose file, the Dockerfile and the changelog repeat it.
-const Number = "0.7.0"
+const Number = "0.8.0"
 
 // linked is set by the linker, to tell a snapshot or a test's build from the release.
 var linked string
