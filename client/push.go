@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/go-json-experiment/json"
@@ -54,20 +53,6 @@ func (c *Client) Push(ctx context.Context, push Push) (*api.PushResponse, error)
 	if push.Header.Key == "" {
 		push.Header.Key = rand.Text()
 	}
-	answer, err := c.sendPush(ctx, push)
-	if isKeyUnknown(err) {
-		push.Header.Key = ""
-		return c.sendPush(ctx, push)
-	}
-	return answer, err
-}
-
-// isKeyUnknown reports how a gateway of the last release refuses a header with a key. It serves beside this one during an upgrade.
-func isKeyUnknown(err error) bool {
-	return api.HasCode(err, api.CodeInvalidRequest) && strings.Contains(err.Error(), `unknown object member name "key"`)
-}
-
-func (c *Client) sendPush(ctx context.Context, push Push) (*api.PushResponse, error) {
 	req := request{
 		method:   http.MethodPost,
 		path:     "push",

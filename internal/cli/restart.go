@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"os/exec"
 	"strings"
 	"sync"
@@ -85,7 +84,6 @@ func restarting(cmd *cobra.Command, run func(*cobra.Command, *rolling.Restart, [
 	flags.StringVar(&config.Version, "to", "", "upgrade: restart only the hosts that don't run this `version`, as 'spur version' prints it")
 	flags.IntVar(&config.AtOnce, "at-once", 0, "the most `hosts` in a batch (default a tenth of all)")
 	flags.StringSliceVar(&config.Skip, "skip", nil, "`hosts` to leave alone")
-	flags.StringVar(&config.First, "first", "", "in an upgrade from 5d20ddae, the `host` of the gateway that --server names")
 	flags.StringVar(&config.StateFile, "state", "spur-restart.json", "the `file` that lets a restart go on; it is removed at the end")
 	flags.DurationVar(&config.Timeout, "timeout", 15*time.Minute, "how long a hook may take, and the cluster to become whole")
 	flags.DurationVar(&config.Settle, "settle", 10*time.Second, "a pause after each batch, in which a load balancer takes its gateways back")
@@ -100,9 +98,6 @@ func restarting(cmd *cobra.Command, run func(*cobra.Command, *rolling.Restart, [
 			defer cancel()
 			defer c.CloseIdleConnections() // So a load balancer gives each gateway its turn.
 			return c.Status(ctx)
-		}
-		if server, err := url.Parse(c.Server()); err == nil {
-			config.Asked = server.Hostname()
 		}
 		restart, err := rolling.Open(config)
 		if err != nil {

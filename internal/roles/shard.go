@@ -72,7 +72,6 @@ func shardCommand() *cobra.Command {
 	flags.DurationVar(&config.CheckpointEvery, "checkpoint-every", defaultCheckpointEvery, "least time between the checkpoints of a shard; one that is large, or was merged since its last, waits up to 6 times as long")
 	flags.DurationVar(&config.ScrubEvery, "scrub-every", defaultScrubEvery, scrubEveryHelp)
 	addCacheFlag(flags, &cacheMiB)
-	addTableFlag(flags)
 	place.add(flags)
 	markRequired(cmd, "name", "machine")
 	return cmd
@@ -80,12 +79,6 @@ func shardCommand() *cobra.Command {
 
 func addCacheFlag(flags *pflag.FlagSet, mib *uint32) {
 	flags.Uint32Var(mib, "cache-mib", 0, "the most memory, in `MiB`, that each shard process's cache takes (default: what is spare)")
-}
-
-// addTableFlag keeps earlier releases' command lines working.
-func addTableFlag(flags *pflag.FlagSet) {
-	flags.Uint32("table-mib", 0, "")
-	_ = flags.MarkDeprecated("table-mib", "and is ignored, since memory no longer limits pushes") // The flag exists.
 }
 
 // mostWeight leaves room for any unit, such as MiB of memory, within what a float32 counts exactly.

@@ -33,7 +33,6 @@ func (f *superviseFlags) add(cmd *cobra.Command, defaultData string) {
 	flags.DurationVar(&f.restartAfter, "restart-after", 2*time.Second, "pause before a process that died is restarted")
 	addEtcdFlags(flags, new(etcd.Config))
 	addCacheFlag(flags, new(uint32))
-	addTableFlag(flags)
 	f.gateway.addPublic(cmd)
 	f.timing.add(flags)
 	f.store.add(flags)

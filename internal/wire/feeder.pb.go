@@ -508,8 +508,6 @@ type Briefing struct {
 	TableSource string `protobuf:"bytes,4,opt,name=table_source,json=tableSource,proto3" json:"table_source,omitempty"`
 	// How many shard processes there are, which sets the tick.
 	Processes uint32 `protobuf:"varint,5,opt,name=processes,proto3" json:"processes,omitempty"`
-	// How many of them are up on this one's machine. Only shard processes of format 6 read it.
-	OnMachine uint32 `protobuf:"varint,560,opt,name=on_machine,json=onMachine,proto3" json:"on_machine,omitempty"`
 	// The catalogs that run, sorted.
 	Catalogs      []string `protobuf:"bytes,640,rep,name=catalogs,proto3" json:"catalogs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -581,13 +579,6 @@ func (x *Briefing) GetProcesses() uint32 {
 	return 0
 }
 
-func (x *Briefing) GetOnMachine() uint32 {
-	if x != nil {
-		return x.OnMachine
-	}
-	return 0
-}
-
 func (x *Briefing) GetCatalogs() []string {
 	if x != nil {
 		return x.Catalogs
@@ -627,7 +618,7 @@ const file_feeder_proto_rawDesc = "" +
 	"\rSliceResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
 	"\adamaged\x18\x02 \x01(\bR\adamaged\x12\x12\n" +
-	"\x04busy\x18\x03 \x01(\bR\x04busy\"\xf1\x01\n" +
+	"\x04busy\x18\x03 \x01(\bR\x04busy\"\xd9\x01\n" +
 	"\bBriefing\x120\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x10.spur.AssignmentR\n" +
@@ -635,10 +626,8 @@ const file_feeder_proto_rawDesc = "" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x18\n" +
 	"\afeeders\x18\x03 \x03(\tR\afeeders\x12!\n" +
 	"\ftable_source\x18\x04 \x01(\tR\vtableSource\x12\x1c\n" +
-	"\tprocesses\x18\x05 \x01(\rR\tprocesses\x12\x1e\n" +
-	"\n" +
-	"on_machine\x18\xb0\x04 \x01(\rR\tonMachine\x12\x1b\n" +
-	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs2\x95\x02\n" +
+	"\tprocesses\x18\x05 \x01(\rR\tprocesses\x12\x1b\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogsJ\x06\b\xb0\x04\x10\xb1\x042\x95\x02\n" +
 	"\x06Feeder\x12+\n" +
 	"\x06Follow\x12\x13.spur.FollowRequest\x1a\n" +
 	".spur.Tick0\x01\x124\n" +

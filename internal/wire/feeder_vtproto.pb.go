@@ -508,13 +508,6 @@ func (m *Briefing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
-	if m.OnMachine != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnMachine))
-		i--
-		dAtA[i] = 0x23
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.Processes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Processes))
 		i--
@@ -731,9 +724,6 @@ func (m *Briefing) SizeVT() (n int) {
 	}
 	if m.Processes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Processes))
-	}
-	if m.OnMachine != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OnMachine))
 	}
 	if len(m.Catalogs) > 0 {
 		for _, s := range m.Catalogs {
@@ -1801,25 +1791,6 @@ func (m *Briefing) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Processes |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 560:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OnMachine", wireType)
-			}
-			m.OnMachine = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OnMachine |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1029,8 +1029,6 @@ type Command struct {
 	Store *uint64 `protobuf:"fixed64,120,opt,name=store,proto3,oneof" json:"store,omitempty"`
 	// If set: the number of the Pass that it belongs to. It is refused unless that is the newest.
 	Pass uint64 `protobuf:"varint,155,opt,name=pass,proto3" json:"pass,omitempty"`
-	// For an Accept that a leader of format 6 may refuse for want of memory. The leader takes it out, so it is never in the log.
-	Growth *TableGrowth `protobuf:"bytes,230,opt,name=growth,proto3" json:"growth,omitempty"`
 	// What an Accept counts for against its owner's quota, or zero if that may not refuse it. The leader takes it out, so it is never in the log.
 	NeededBytes   uint64 `protobuf:"varint,665,opt,name=needed_bytes,json=neededBytes,proto3" json:"needed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1387,13 +1385,6 @@ func (x *Command) GetPass() uint64 {
 		return x.Pass
 	}
 	return 0
-}
-
-func (x *Command) GetGrowth() *TableGrowth {
-	if x != nil {
-		return x.Growth
-	}
-	return nil
 }
 
 func (x *Command) GetNeededBytes() uint64 {
@@ -7690,7 +7681,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Growth\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x19\n" +
 	"\basked_ms\x18\x02 \x01(\x03R\aaskedMs\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"\xf1\x0e\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"\xcd\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -7739,11 +7730,10 @@ const file_log_proto_rawDesc = "" +
 	"\fmade_at_hash\x18[ \x01(\x06R\n" +
 	"madeAtHash\x12\x19\n" +
 	"\x05store\x18x \x01(\x06H\x01R\x05store\x88\x01\x01\x12\x13\n" +
-	"\x04pass\x18\x9b\x01 \x01(\x04R\x04pass\x12*\n" +
-	"\x06growth\x18\xe6\x01 \x01(\v2\x11.spur.TableGrowthR\x06growth\x12\"\n" +
+	"\x04pass\x18\x9b\x01 \x01(\x04R\x04pass\x12\"\n" +
 	"\fneeded_bytes\x18\x99\x05 \x01(\x04R\vneededBytesB\x06\n" +
 	"\x04kindB\b\n" +
-	"\x06_storeJ\x06\b\xe7\x01\x10\xe8\x01\"\xf0\x01\n" +
+	"\x06_storeJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"\xf0\x01\n" +
 	"\vProcessRoom\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x14\n" +
@@ -8460,56 +8450,55 @@ var file_log_proto_depIdxs = []int32{
 	84, // 40: spur.Command.add_watch:type_name -> spur.Watch
 	85, // 41: spur.Command.delete_watch:type_name -> spur.DeleteWatch
 	14, // 42: spur.Command.precondition:type_name -> spur.Precondition
-	13, // 43: spur.Command.growth:type_name -> spur.TableGrowth
-	12, // 44: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
-	12, // 45: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
-	17, // 46: spur.Result.refusal:type_name -> spur.Refusal
-	16, // 47: spur.Result.awaited:type_name -> spur.AwaitedPush
-	21, // 48: spur.SetRepo.readers:type_name -> spur.Readers
-	20, // 49: spur.SetRepo.origin:type_name -> spur.Origin
-	19, // 50: spur.SetRepo.topics:type_name -> spur.Topics
-	0,  // 51: spur.SetRepo.history:type_name -> spur.HistorySetting
-	20, // 52: spur.FormerName.origin:type_name -> spur.Origin
-	27, // 53: spur.Roster.draft:type_name -> spur.RosterDraft
-	32, // 54: spur.Accept.commit:type_name -> spur.Commit
-	37, // 55: spur.Accept.bundles:type_name -> spur.BundleRef
-	20, // 56: spur.Accept.origin:type_name -> spur.Origin
-	18, // 57: spur.Accept.settings:type_name -> spur.SetRepo
-	13, // 58: spur.Accept.growth:type_name -> spur.TableGrowth
-	36, // 59: spur.Commit.tree:type_name -> spur.Run
-	33, // 60: spur.Commit.history:type_name -> spur.HistoryEnd
-	36, // 61: spur.MoveTree.tree:type_name -> spur.Run
-	40, // 62: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	39, // 63: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	40, // 64: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	39, // 65: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	37, // 66: spur.ReplaceKept.rest:type_name -> spur.BundleRef
-	77, // 67: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	56, // 68: spur.Placement.stand_ins:type_name -> spur.StandIn
-	32, // 69: spur.Repo.acknowledged:type_name -> spur.Commit
-	32, // 70: spur.Repo.indexed:type_name -> spur.Commit
-	20, // 71: spur.Repo.origin:type_name -> spur.Origin
-	0,  // 72: spur.Repo.history:type_name -> spur.HistorySetting
-	34, // 73: spur.Repo.history_state:type_name -> spur.HistoryState
-	37, // 74: spur.Push.bundles:type_name -> spur.BundleRef
-	63, // 75: spur.PushRow.push:type_name -> spur.Push
-	32, // 76: spur.PushRow.commit:type_name -> spur.Commit
-	13, // 77: spur.PushRow.growth:type_name -> spur.TableGrowth
-	7,  // 78: spur.Meta.cluster:type_name -> spur.Cluster
-	86, // 79: spur.Meta.permissions:type_name -> spur.Permissions
-	4,  // 80: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	2,  // 81: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	69, // 82: spur.Update.lists:type_name -> spur.ListOwner
-	68, // 83: spur.Update.access:type_name -> spur.AccessChange
-	63, // 84: spur.Update.accepted:type_name -> spur.Push
-	71, // 85: spur.Slice.ops:type_name -> spur.Op
-	72, // 86: spur.Slice.blobs:type_name -> spur.Blob
-	73, // 87: spur.Blob.decoded:type_name -> spur.Decoded
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	12, // 43: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
+	12, // 44: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
+	17, // 45: spur.Result.refusal:type_name -> spur.Refusal
+	16, // 46: spur.Result.awaited:type_name -> spur.AwaitedPush
+	21, // 47: spur.SetRepo.readers:type_name -> spur.Readers
+	20, // 48: spur.SetRepo.origin:type_name -> spur.Origin
+	19, // 49: spur.SetRepo.topics:type_name -> spur.Topics
+	0,  // 50: spur.SetRepo.history:type_name -> spur.HistorySetting
+	20, // 51: spur.FormerName.origin:type_name -> spur.Origin
+	27, // 52: spur.Roster.draft:type_name -> spur.RosterDraft
+	32, // 53: spur.Accept.commit:type_name -> spur.Commit
+	37, // 54: spur.Accept.bundles:type_name -> spur.BundleRef
+	20, // 55: spur.Accept.origin:type_name -> spur.Origin
+	18, // 56: spur.Accept.settings:type_name -> spur.SetRepo
+	13, // 57: spur.Accept.growth:type_name -> spur.TableGrowth
+	36, // 58: spur.Commit.tree:type_name -> spur.Run
+	33, // 59: spur.Commit.history:type_name -> spur.HistoryEnd
+	36, // 60: spur.MoveTree.tree:type_name -> spur.Run
+	40, // 61: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	39, // 62: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	40, // 63: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	39, // 64: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	37, // 65: spur.ReplaceKept.rest:type_name -> spur.BundleRef
+	77, // 66: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	56, // 67: spur.Placement.stand_ins:type_name -> spur.StandIn
+	32, // 68: spur.Repo.acknowledged:type_name -> spur.Commit
+	32, // 69: spur.Repo.indexed:type_name -> spur.Commit
+	20, // 70: spur.Repo.origin:type_name -> spur.Origin
+	0,  // 71: spur.Repo.history:type_name -> spur.HistorySetting
+	34, // 72: spur.Repo.history_state:type_name -> spur.HistoryState
+	37, // 73: spur.Push.bundles:type_name -> spur.BundleRef
+	63, // 74: spur.PushRow.push:type_name -> spur.Push
+	32, // 75: spur.PushRow.commit:type_name -> spur.Commit
+	13, // 76: spur.PushRow.growth:type_name -> spur.TableGrowth
+	7,  // 77: spur.Meta.cluster:type_name -> spur.Cluster
+	86, // 78: spur.Meta.permissions:type_name -> spur.Permissions
+	4,  // 79: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	2,  // 80: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	69, // 81: spur.Update.lists:type_name -> spur.ListOwner
+	68, // 82: spur.Update.access:type_name -> spur.AccessChange
+	63, // 83: spur.Update.accepted:type_name -> spur.Push
+	71, // 84: spur.Slice.ops:type_name -> spur.Op
+	72, // 85: spur.Slice.blobs:type_name -> spur.Blob
+	73, // 86: spur.Blob.decoded:type_name -> spur.Decoded
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

@@ -940,18 +940,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.Growth != nil {
-		size, err := m.Growth.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xe
-		i--
-		dAtA[i] = 0xb2
-	}
 	if m.Pass != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pass))
 		i--
@@ -7460,10 +7448,6 @@ func (m *Command) SizeVT() (n int) {
 	if m.Pass != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Pass))
 	}
-	if m.Growth != nil {
-		l = m.Growth.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.NeededBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeededBytes))
 	}
@@ -13395,42 +13379,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Command_SetSpeeds{SetSpeeds: v}
-			}
-			iNdEx = postIndex
-		case 230:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Growth", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Growth == nil {
-				m.Growth = &TableGrowth{}
-			}
-			if err := m.Growth.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
 			}
 			iNdEx = postIndex
 		case 640:

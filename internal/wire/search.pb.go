@@ -99,10 +99,7 @@ type View struct {
 	FirstPageReader *Caller `protobuf:"bytes,551,opt,name=first_page_reader,json=firstPageReader,proto3" json:"first_page_reader,omitempty"`
 	// Asks for Work.lost_repos. Only a caller who is known to have asked this query before the loss may learn that much.
 	NotesLost bool `protobuf:"varint,559,opt,name=notes_lost,json=notesLost,proto3" json:"notes_lost,omitempty"`
-	// Both are always set, and no longer read. Without them, a process of format 6 would answer as format 5 did.
-	LinesByLocation bool `protobuf:"varint,552,opt,name=lines_by_location,json=linesByLocation,proto3" json:"lines_by_location,omitempty"`
-	RanksByAllNames bool `protobuf:"varint,553,opt,name=ranks_by_all_names,json=ranksByAllNames,proto3" json:"ranks_by_all_names,omitempty"`
-	// The cluster's format at the search's first page, which chooses its rules: see package edition.
+	// The cluster's format at the search's first page, which chooses its rules.
 	Format uint32 `protobuf:"varint,562,opt,name=format,proto3" json:"format,omitempty"`
 	// For each of the query's terms: the id that a repo: or org: term names, else 0.
 	Names []uint32 `protobuf:"varint,6,rep,packed,name=names,proto3" json:"names,omitempty"`
@@ -223,20 +220,6 @@ func (x *View) GetFirstPageReader() *Caller {
 func (x *View) GetNotesLost() bool {
 	if x != nil {
 		return x.NotesLost
-	}
-	return false
-}
-
-func (x *View) GetLinesByLocation() bool {
-	if x != nil {
-		return x.LinesByLocation
-	}
-	return false
-}
-
-func (x *View) GetRanksByAllNames() bool {
-	if x != nil {
-		return x.RanksByAllNames
 	}
 	return false
 }
@@ -3508,7 +3491,7 @@ var File_search_proto protoreflect.FileDescriptor
 
 const file_search_proto_rawDesc = "" +
 	"\n" +
-	"\fsearch.proto\x12\x04spur\"\xc1\a\n" +
+	"\fsearch.proto\x12\x04spur\"\xf6\x06\n" +
 	"\x04View\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\x12#\n" +
 	"\rcontent_epoch\x18\x02 \x01(\x04R\fcontentEpoch\x12!\n" +
@@ -3518,9 +3501,7 @@ const file_search_proto_rawDesc = "" +
 	"\x10first_page_epoch\x18\xa6\x04 \x01(\x04R\x0efirstPageEpoch\x129\n" +
 	"\x11first_page_reader\x18\xa7\x04 \x01(\v2\f.spur.CallerR\x0ffirstPageReader\x12\x1e\n" +
 	"\n" +
-	"notes_lost\x18\xaf\x04 \x01(\bR\tnotesLost\x12+\n" +
-	"\x11lines_by_location\x18\xa8\x04 \x01(\bR\x0flinesByLocation\x12,\n" +
-	"\x12ranks_by_all_names\x18\xa9\x04 \x01(\bR\x0franksByAllNames\x12\x17\n" +
+	"notes_lost\x18\xaf\x04 \x01(\bR\tnotesLost\x12\x17\n" +
 	"\x06format\x18\xb2\x04 \x01(\rR\x06format\x12\x14\n" +
 	"\x05names\x18\x06 \x03(\rR\x05names\x12\x12\n" +
 	"\x04user\x18\a \x01(\x06R\x04user\x12\x1e\n" +
@@ -3541,7 +3522,7 @@ const file_search_proto_rawDesc = "" +
 	"\x04refs\x18\r \x01(\v2\x0e.spur.RefScopeR\x04refs\x12\x17\n" +
 	"\x06groups\x18\xa8\x05 \x03(\fR\x06groups\x12\"\n" +
 	"\fof_histories\x18\xbc\x05 \x01(\bR\vofHistories\x12+\n" +
-	"\barrivals\x18\xd0\x05 \x01(\v2\x0e.spur.ArrivalsR\barrivalsJ\x04\b(\x10)\"E\n" +
+	"\barrivals\x18\xd0\x05 \x01(\v2\x0e.spur.ArrivalsR\barrivalsJ\x06\b\xa8\x04\x10\xa9\x04J\x06\b\xa9\x04\x10\xaa\x04J\x04\b(\x10)\"E\n" +
 	"\aArrival\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x10\n" +

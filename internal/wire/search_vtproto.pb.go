@@ -104,30 +104,6 @@ func (m *View) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.RanksByAllNames {
-		i--
-		if m.RanksByAllNames {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x22
-		i--
-		dAtA[i] = 0xc8
-	}
-	if m.LinesByLocation {
-		i--
-		if m.LinesByLocation {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x22
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.FirstPageReader != nil {
 		size, err := m.FirstPageReader.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3441,12 +3417,6 @@ func (m *View) SizeVT() (n int) {
 		l = m.FirstPageReader.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.LinesByLocation {
-		n += 3
-	}
-	if m.RanksByAllNames {
-		n += 3
-	}
 	if m.NotesLost {
 		n += 3
 	}
@@ -5271,46 +5241,6 @@ func (m *View) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 552:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LinesByLocation", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LinesByLocation = bool(v != 0)
-		case 553:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RanksByAllNames", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RanksByAllNames = bool(v != 0)
 		case 559:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NotesLost", wireType)

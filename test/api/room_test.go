@@ -13,7 +13,7 @@ import (
 
 func TestMemoryNeverDecidesWhetherAPushIsTaken(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, harness.Up(t, "--table-mib", "1", "--cache-mib", "1", "--shards", "1", "--nodes", "1", "--replicas", "1"))
+	w := newWorld(t, harness.Up(t, "--cache-mib", "1", "--shards", "1", "--nodes", "1", "--replicas", "1"))
 	w.create("r")
 	w.push("r", numbered(30_000, "text"))
 	w.pushWord()

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -141,32 +140,4 @@ func TestAnIndexedRepositoryGetsDatesFromItsNextPushOrPass(t *testing.T) {
 			u.awaitLines("needle after:2025-03-02", "acme/api/new:1:needle 2")
 		})
 	}
-}
-
-func TestAPushToTheLastReleaseGoesWithoutDatesAndGetsThemAfterTheUpgrade(t *testing.T) {
-	t.Parallel()
-	u := user{harness.NewCluster(t), t}
-	u.setenv("HOME", t.TempDir())
-	u.Binary = harness.LastBinary(t)
-	u.Start("--shards=2", "--nodes=1")
-	repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))
-	repo.At(day(1)).Commit(files{"a": "needle\n"})
-	push := func() string {
-		out := harness.Run(t, u.AdminToken, "push", "--wait", "--server", u.URL, repo.Path)
-		require.Zero(t, out.ExitCode, out.Stderr)
-		return out.Stdout
-	}
-	require.Contains(t, push(), "1 uploaded")
-
-	require.NoError(t, u.Stop(syscall.SIGTERM))
-	u.Binary = harness.Binary(t)
-	u.Start()
-	harness.Eventually(t, "the upgrade to be finished", func(context.Context) error {
-		if said := push(); !strings.Contains(said, "now has the dates of 1 file") {
-			return errors.New(said)
-		}
-		return nil
-	})
-	u.awaitDates("needle", map[string]time.Time{"a": day(1)})
-	require.NotContains(t, push(), "dates")
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -142,7 +143,9 @@ func TestAnUpgradeAndARestartInBatchesFailNoRequest(t *testing.T) {
 	turnPage()
 	r.awaitWaiting(0)
 	require.Contains(t, r.spur("upgrade", "finish").Stdout, fmt.Sprint("has format ", harness.LastFormat+1))
-	require.Positive(t, r.sumInShardLogs("bytes_from_twin"))
+	if release.ShardFormat > harness.LastFormat {
+		require.Positive(t, r.sumInShardLogs("bytes_from_twin"))
+	}
 	r.beginRestart().finish(thisRelease)
 	stop()
 	endPages()

@@ -332,17 +332,8 @@ func TestFinishingARollingUpgradeFailsNoRequest(t *testing.T) {
 func upgradeAndFinish(t *testing.T, r *rolling) {
 	turnPage, endPages := r.keepsPaging()
 	stop := r.staysComplete()
-	groupsMustWait, groupsMustWork := r.triesGroups()
-	datesMustWait, datesMustWork := r.triesDates()
-	watchesMustWait, watchesMustWork := r.triesWatches()
 	r.restart(0, r.next, nil)
-	groupsMustWait()
-	datesMustWait()
-	watchesMustWait()
 	r.restart(1, r.next, nil)
-	groupsMustWait()
-	datesMustWait()
-	watchesMustWait()
 	r.awaitWaiting(4)
 	refused := r.spur("upgrade", "finish")
 	require.NotZero(t, refused.ExitCode)
@@ -352,14 +343,8 @@ func upgradeAndFinish(t *testing.T, r *rolling) {
 	r.awaitWaiting(0)
 	require.Contains(t, r.spur("status").Stdout, "run `spur upgrade finish`")
 	turnPage()
-	groupsMustWait()
-	datesMustWait()
-	watchesMustWait()
 	require.Contains(t, r.spur("upgrade", "finish").Stdout, fmt.Sprint("has format ", r.oldFormat+1))
 	turnPage()
-	groupsMustWork()
-	datesMustWork()
-	watchesMustWork()
 	require.Nil(t, r.fullStatus().Upgrade)
 	r.servesFor(2 * brief)
 
@@ -534,19 +519,4 @@ func TestSpurUpFinishesItsOwnUpgrade(t *testing.T) {
 	page, err := c.Admin.Search(t.Context(), contract.Search{Query: "word_before", TimeoutMS: longestTimeout})
 	require.NoError(t, err)
 	require.Len(t, page.Results, 20)
-}
-
-func TestTodaysGatewayTellsOfTheLastReleasesLackOfRoom(t *testing.T) {
-	t.Parallel()
-	shape := minimal(1, 1)
-	shape.Binary = harness.LastBinary(t)
-	shape.Flags[harness.Shard] = []string{"--table-mib", "1"}
-	fleet := harness.NewFleet(t, shape)
-	gateway := fleet.Members(harness.Gateway)[0]
-	gateway.Stop()
-	gateway.Binary = harness.Binary(t)
-	gateway.Start()
-	fleet.AwaitHealthy()
-	_, err := gateway.Admin.Push(t.Context(), spread("o/r", "word", 30_000))
-	require.Equal(t, http.StatusRequestEntityTooLarge, contract.StatusOf(err), err)
 }

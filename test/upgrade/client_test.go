@@ -14,7 +14,7 @@ import (
 	"github.com/spur-search/spur/test/harness"
 )
 
-// A hook or a sync may be upgraded before the gateway that it pushes to, which knows no "key".
+// A hook or a sync may be upgraded before the gateway that it pushes to.
 func TestTodaysClientPushesToTheLastRelease(t *testing.T) {
 	t.Parallel()
 	c := harness.NewCluster(t)

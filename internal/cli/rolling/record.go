@@ -66,34 +66,6 @@ func (r *record) learn(running []api.Process) {
 	}
 }
 
-// listsProcesses reports whether a status is from a gateway that gives processes and batches. That of 5d20ddae doesn't.
-func listsProcesses(s *api.Status) bool { return len(s.Processes) > 0 }
-
-// processesOf returns the running processes that a status tells of. An earlier gateway names the shard processes and the
-// catalogs. It names other processes only once an upgrade has begun, and only those that have yet to be upgraded.
-func processesOf(s *api.Status) (running []api.Process) {
-	if listsProcesses(s) {
-		return s.Processes
-	}
-	if s.Upgrade == nil {
-		for _, address := range s.Catalogs {
-			running = append(running, api.Process{Role: api.RoleCatalog, Name: address, Host: hostOf(address), Version: s.Log.LeaderVersion})
-		}
-	} else {
-		for _, p := range s.Upgrade.Waiting {
-			if p.Role != api.RoleShard {
-				running = append(running, api.Process{Role: p.Role, Name: p.Name, Host: hostOf(p.Name), Version: p.Version})
-			}
-		}
-	}
-	for _, m := range s.Machines {
-		if m.Up {
-			running = append(running, api.Process{Role: api.RoleShard, Name: m.Name, Host: hostOf(m.Address), Version: m.Version})
-		}
-	}
-	return running
-}
-
 // post is a role on a host.
 type post struct{ role, host string }
 

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -45,8 +44,6 @@ type Config struct {
 	AtOnce int
 	// Skip lists hosts that are left alone.
 	Skip []string
-	// First has a gateway, and is upgraded first if the one that answers gives no batches. Asked is the name by which that one is called.
-	First, Asked string
 	// Timeout bounds each hook, and each wait for the cluster to be whole. Settle is a pause once it is, before it is checked again.
 	Timeout, Settle time.Duration
 }
@@ -127,7 +124,7 @@ func (r *Restart) Await(ctx context.Context, hosts []string) ([][]string, error)
 }
 
 func (r *Restart) knows(host string) bool {
-	return host == r.First && host != "" || slices.ContainsFunc(r.record.Processes, func(p api.Process) bool { return p.Host == host })
+	return slices.ContainsFunc(r.record.Processes, func(p api.Process) bool { return p.Host == host })
 }
 
 // awaitWhole returns the first status in which the cluster is whole, and some hosts are back.
@@ -141,7 +138,7 @@ func (r *Restart) awaitWhole(ctx context.Context, hosts []string) (*api.Status, 
 			return nil, why
 		}
 		if why == nil {
-			why = cmp.Or(r.whyNotBack(status, hosts), r.whyNotWhole(status), r.whyNotFirst(status, hosts))
+			why = cmp.Or(r.whyNotBack(status, hosts), r.whyNotWhole(status))
 		}
 		switch {
 		case why == nil:
@@ -158,14 +155,6 @@ func (r *Restart) awaitWhole(ctx context.Context, hosts []string) (*api.Status, 
 	}
 }
 
-// whyNotFirst returns nil unless First has been restarted, and its gateway has yet to answer. No earlier gateway may know of that host.
-func (r *Restart) whyNotFirst(s *api.Status, restarted []string) error {
-	if listsProcesses(s) || !slices.Contains(restarted, r.First) {
-		return nil
-	}
-	return fmt.Errorf("a gateway of the old release still answers, though %s was restarted", r.First)
-}
-
 func (r *Restart) halted(err error) error {
 	if errors.Is(err, context.Canceled) {
 		return err
@@ -176,11 +165,11 @@ func (r *Restart) halted(err error) error {
 // due returns the hosts that have yet to be restarted, each with a process that shows it.
 func (r *Restart) due(s *api.Status) map[string]api.Process {
 	due, before := map[string]api.Process{}, r.record.byID()
-	for _, p := range processesOf(s) {
+	for _, p := range s.Processes {
 		isDue := p.Version != r.Version
 		if r.Version == "" {
 			recorded, isRecorded := before[processID{p.Role, p.Name}]
-			isDue = isRecorded && (p.Started.IsZero() || p.Started.Equal(recorded.Started))
+			isDue = isRecorded && p.Started.Equal(recorded.Started)
 		}
 		if isDue && !slices.Contains(r.Skip, p.Host) {
 			due[p.Host] = p
@@ -191,14 +180,7 @@ func (r *Restart) due(s *api.Status) map[string]api.Process {
 
 // plan brings the state file up to date, or removes it if nothing is left to do.
 func (r *Restart) plan(s *api.Status) ([][]string, error) {
-	running := processesOf(s)
-	if i := slices.IndexFunc(running, func(p api.Process) bool { return p.Started.IsZero() }); i >= 0 && r.Version == "" {
-		return nil, &api.Error{
-			Message: fmt.Sprintf("the %s process %s doesn't tell when it started, so its restart couldn't be confirmed", running[i].Role, running[i].Name),
-			Hint:    "To upgrade the cluster, give --to VERSION.",
-		}
-	}
-	r.record.learn(running)
+	r.record.learn(s.Processes)
 	for _, host := range r.Skip {
 		if !r.knows(host) {
 			r.Notef("--skip names %s, where no process is known to run", host)
@@ -208,13 +190,7 @@ func (r *Restart) plan(s *api.Status) ([][]string, error) {
 	if len(due) == 0 {
 		return nil, removeRecord(r.StateFile)
 	}
-	batches := r.singly(running, due)
-	if listsProcesses(s) {
-		batches = r.cut(s.Batches, due)
-	} else {
-		r.Notef("the gateway that answered gives no batches, so hosts go one at a time until an upgraded one answers")
-	}
-	return batches, r.record.write(r.StateFile)
+	return r.cut(s.Batches, due), r.record.write(r.StateFile)
 }
 
 // cut returns the hosts of the batches that are due, in even parts of at most AtOnce.
@@ -228,18 +204,4 @@ func (r *Restart) cut(batches [][]string, due map[string]api.Process) (parts [][
 		}
 	}
 	return parts
-}
-
-// singly returns each host that is due as a batch of its own, in the order that soonest has an upgraded gateway answer.
-func (r *Restart) singly(running []api.Process, due map[string]api.Process) (batches [][]string) {
-	hosts := slices.Collect(maps.Keys(due))
-	if r.First != "" && !slices.Contains(hosts, r.First) {
-		hosts = append(hosts, r.First)
-	}
-	posts := postsOf(running)
-	rank := func(host string) int {
-		return slices.Index([]bool{host == r.First, host == r.Asked, posts[post{api.RoleGateway, host}], posts[post{api.RoleShard, host}], true}, true)
-	}
-	slices.SortFunc(hosts, func(a, b string) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a, b)) })
-	return slices.Collect(slices.Chunk(hosts, 1))
 }

@@ -87,7 +87,6 @@ func TestAnUnwellClusterHaltsARestartUntilItIsMended(t *testing.T) {
 		"the shard processes on c are down":    without(api.RoleShard, "c"),
 		"only 5 of 6 shards are fully":         func(s *api.Status) { s.Shards.Replicated-- },
 		"f can't be stopped: 1 shard would be": func(s *api.Status) { s.NeededHosts = []api.NeededHost{{Host: "f", Reason: "1 shard would be missing"}} },
-		"too old to tell whether the one on":   func(s *api.Status) { s.Processes = nil },
 	} {
 		inModel(t, func(t *testing.T, m *model) {
 			m.config.Version = "2"
@@ -150,22 +149,6 @@ func TestAHostThatIsGoneCanBeSkipped(t *testing.T) {
 		m.change, m.config.Skip = without(api.RoleShard, "f"), []string{"f"}
 		require.NoError(t, m.run(t, m.restart))
 		require.ElementsMatch(t, []string{"a", "b", "c", "d", "e"}, m.hooked)
-	})
-}
-
-func TestAnEarlierGatewayIsUpgradedFirstAndAlone(t *testing.T) {
-	inModel(t, func(t *testing.T, m *model) {
-		m.change = func(s *api.Status) {
-			if !slices.Contains(m.hooked, "e") {
-				s.Processes, s.Batches = nil, nil
-			}
-		}
-		require.ErrorContains(t, m.run(t, m.restart), "doesn't tell when it started")
-		m.config.Version, m.config.First = "2", "e"
-		require.NoError(t, m.run(t, m.restart))
-		require.Equal(t, "e", m.hooked[0])
-		require.ElementsMatch(t, []string{"a", "b", "c"}, m.hooked[1:4])
-		require.ElementsMatch(t, []string{"d", "f"}, m.hooked[4:])
 	})
 }
 

@@ -56,7 +56,7 @@ func (r *Restart) whyNotWhole(s *api.Status) error {
 // whoIsAbsent returns nil if every host that has had a catalog, a gateway or a shard process still has one.
 // So a release that doesn't start halts the restart, even once the first batch's replicas have been rebuilt elsewhere.
 func (r *Restart) whoIsAbsent(s *api.Status) error {
-	running := postsOf(processesOf(s))
+	running := postsOf(s.Processes)
 	for _, p := range r.record.Processes {
 		isAbsent := !running[postOf(p)]
 		switch {
@@ -65,11 +65,8 @@ func (r *Restart) whoIsAbsent(s *api.Status) error {
 			return fmt.Errorf("the catalog on %s is down, or has yet to catch up", p.Host)
 		case p.Role == api.RoleShard && isAbsent:
 			return fmt.Errorf("the shard processes on %s are down", p.Host)
-		case p.Role == api.RoleGateway && isAbsent && listsProcesses(s):
-			return fmt.Errorf("the gateway on %s is down", p.Host)
 		case p.Role == api.RoleGateway && isAbsent:
-			return fmt.Errorf("the gateway that answered is too old to tell whether the one on %s is back; "+
-				"give --server an upgraded gateway, or upgrade the one that it names with --first", p.Host)
+			return fmt.Errorf("the gateway on %s is down", p.Host)
 		}
 	}
 	return nil

@@ -287,7 +287,6 @@ func (r *replica) submit(ctx context.Context, cmd *wire.Command) (*wire.Result, 
 		return refused, nil
 	}
 	identity.DateToken(cmd.GetAddToken(), time.Now())
-	cmd.Growth = nil // Gateways add it for a leader of format 6.
 	return r.rightOfWay.submit(ctx, cmd, r.queue.submit)
 }
 

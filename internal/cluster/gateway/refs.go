@@ -31,7 +31,7 @@ func (b *browser) listRefs(c *call) error {
 		list.Refs = append(list.Refs, api.Ref{
 			Name: row.Name, Ref: ref, AcknowledgedCommit: row.Acknowledged.GetId(), IndexedCommit: row.Indexed.GetId(),
 			LagSeconds: found.Refs.LagSeconds[row.Id], Damaged: slices.Contains(found.Refs.Damaged, row.Id),
-			NeedsDates: reader.Admin && ingest.NeedsDates(found.Format, row.Acknowledged),
+			NeedsDates: reader.Admin && ingest.NeedsDates(row.Acknowledged),
 		})
 	}
 	return c.answer(list)

@@ -80,7 +80,7 @@ func (b *browser) getRepo(c *call) error {
 	}
 	repo := describe(found.Repo, reader)
 	repo.LagSeconds, repo.Damaged = found.LagSeconds, found.Damaged
-	repo.NeedsDates = reader.Admin && ingest.NeedsDates(found.Format, found.Repo.Acknowledged)
+	repo.NeedsDates = reader.Admin && ingest.NeedsDates(found.Repo.Acknowledged)
 	describeMirror(&repo, found.Mirrored, who.Role == auth.Admin)
 	if who.Role == auth.Pusher {
 		repo.Readers = nil
@@ -147,7 +147,7 @@ func (s *Server) listRepos(c *call) error {
 	}
 	list := api.RepoList{Repos: describeAll(page, c.who.Credentials())}
 	for i, row := range page.Repos {
-		list.Repos[i].NeedsDates = ingest.NeedsDates(page.Format, row.Acknowledged)
+		list.Repos[i].NeedsDates = ingest.NeedsDates(row.Acknowledged)
 	}
 	if page.More {
 		list.Cursor = strconv.FormatUint(uint64(page.Repos[len(page.Repos)-1].Id), 10)

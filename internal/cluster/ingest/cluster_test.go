@@ -63,8 +63,6 @@ type cluster struct {
 	floodRate    float32
 	pendingBytes uint64
 	marker       *wire.StoreMarker
-	// format, unless it is zero, is the cluster's.
-	format uint32
 }
 
 type repoModel struct {
@@ -107,7 +105,7 @@ func (c *cluster) GetRepo(_ context.Context, req *wire.GetRepoRequest) (*wire.Ge
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := &wire.GetRepoResponse{Cluster: &wire.Cluster{Id: "c", Shards: testShards}, Epoch: c.epoch, Head: c.epoch, PendingBytes: c.pendingBytes}
-	now.OthersPendingBytes, now.Format = c.othersPendingBytes, cmp.Or(c.format, release.Format)
+	now.OthersPendingBytes, now.Format = c.othersPendingBytes, release.Format
 	now.PushRate, now.FloodRate, now.Damaged, now.StoreMarker = c.pushRate, cmp.Or(c.floodRate, c.pushRate), c.damaged, c.marker
 	now.Spread = c.spread
 	if repo := c.repos[req.GetName()]; repo != nil {

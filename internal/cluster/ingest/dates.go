@@ -14,17 +14,11 @@ import (
 // A file's date is no part of its location. So a push that changes only a date adds the location again, with
 // no content and no remove. That holds for a push of the last commit too, which is how an indexed repository gets dates.
 
-const (
-	// datesFormat is the first format of a cluster that stores dates. In an earlier one, a push's are read and dropped.
-	datesFormat = 7
-	// mostAhead allows for a clock in the wrong time zone. A later date would stay at the top of every search by date.
-	mostAhead = 24 * time.Hour
-)
+// mostAhead allows for a clock in the wrong time zone. A later date would stay at the top of every search by date.
+const mostAhead = 24 * time.Hour
 
-// NeedsDates reports whether a cluster of a format would store the dates that a commit, which may be nil, lacks.
-func NeedsDates(format uint32, last *wire.Commit) bool {
-	return format >= datesFormat && last != nil && !last.Dated
-}
+// NeedsDates reports whether a commit, which may be nil, lacks dates.
+func NeedsDates(last *wire.Commit) bool { return last != nil && !last.Dated }
 
 func checkDates(header *api.PushHeader) error {
 	if header.Dates != "" && header.Dates != api.AllDates && header.Dates != api.ChangedDates {
@@ -42,7 +36,6 @@ func (p *push) settleDates(ctx context.Context, files []file) error {
 		if !f.hasDate && !p.header.Date.IsZero() {
 			f.Date, f.hasDate = date.Of(p.header.Date), true
 		}
-		f.hasDate = f.hasDate && p.before.Format >= datesFormat
 		if !f.hasDate || f.Deleted || f.Date > latest {
 			f.Date = date.Unknown
 		}
@@ -90,7 +83,7 @@ func (f *file) compareDates(stored date.Date) {
 // keepDatesInRepair follows replaceAll. The repository has lost content, but its tree may still have the dates that the push doesn't give.
 func (p *push) keepDatesInRepair() {
 	givesAll := p.header.Dates == api.AllDates || !p.header.Date.IsZero() || p.sender.refills
-	if p.before.Format >= datesFormat && !givesAll {
+	if !givesAll {
 		p.old.replaced = newOldTree(p.in.cfg.Trees.Open(p.last.GetTree()), p.before.Spread, true, p.header.Files)
 	}
 }
@@ -129,8 +122,6 @@ func (p *push) redate(f file) error {
 // leavesDated returns Commit.dated.
 func (p *push) leavesDated() bool {
 	switch {
-	case p.before.Format < datesFormat:
-		return false
 	case p.header.Dates == api.AllDates:
 		return true
 	case p.repeat, p.sender.refills:

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/base/date"
 )
 
 func day(n int) time.Time { return time.Date(2025, time.March, n, 0, 0, 0, 0, time.UTC) }
@@ -105,15 +104,4 @@ func TestALineOfADateAloneTellsAPushTokenNothing(t *testing.T) {
 		require.Equal(t, api.CodeMissingBlobs, asToken(change("c1", "c2"), onlyDate("a", 2), reference("copy", guess)))
 		require.Equal(t, api.CodeInvalidRequest, asToken(covering(api.AllDates, change("c1", "c1")), on(2, inline("a", guess))))
 	}
-}
-
-func TestAClusterOfFormat6StoresNoDate(t *testing.T) {
-	c := newCluster(t)
-	c.format = 6
-	c.must(covering(api.AllDates, full("c1")), on(1, inline("a", "1")))
-	c.must(covering(api.AllDates, change("c1", "c1")), onlyDate("a", 2))
-	require.Len(t, c.accepts, 1)
-	require.Equal(t, date.Unknown, c.theRepo().dates["a"])
-	require.False(t, NeedsDates(6, c.theRepo().last))
-	require.True(t, NeedsDates(7, c.theRepo().last))
 }

@@ -70,13 +70,12 @@ var admin = &wire.Credentials{Admin: true}
 
 // Ingester takes pushes. It is safe for concurrent use.
 type Ingester struct {
-	cfg      Config
-	groups   grouper
-	packers  *packers
-	lookups  *sharedLookups
-	prover   *storeproof.Prover
-	budget   *budget
-	unmarked *unmarkedPushes
+	cfg     Config
+	groups  grouper
+	packers *packers
+	lookups *sharedLookups
+	prover  *storeproof.Prover
+	budget  *budget
 }
 
 // New returns an Ingester.
@@ -88,7 +87,6 @@ func New(cfg Config) *Ingester {
 		cfg.AwaitSearches = context.Context.Err
 	}
 	in := &Ingester{cfg: cfg, budget: newBudget(cfg.AwaitIdle, cfg.AwaitSearches)}
-	in.unmarked = newUnmarkedPushes()
 	in.lookups = &sharedLookups{blobs: cfg.Blobs}
 	in.packers = &packers{self: cfg.Holder, dial: cfg.PackerAt, store: cfg.Store, isSlow: cfg.IsSlow, avoided: map[string]time.Time{}}
 	in.groups.leastInterval = in.packers.leastInterval

@@ -29,8 +29,6 @@ const (
 	shareBytes = 2 << 20
 	// shareAge keeps a slow push out of groups, whose objects would take its old epoch.
 	shareAge = 10 * time.Second
-	// provesEndpointsFormat is the first format in which every leader refuses an object that went through a wrong endpoint.
-	provesEndpointsFormat = 7
 )
 
 // part is a bundle, a run or both, on their way from one push to the store.
@@ -236,10 +234,7 @@ func (in *Ingester) store(ctx context.Context, parts []*part, isLarge bool) erro
 			runs = append(runs, part)
 		}
 	}
-	if parts[0].before.Format >= provesEndpointsFormat {
-		ctx = objstore.ProvedLater(ctx)
-	}
-	writes, writing := errgroup.WithContext(ctx)
+	writes, writing := errgroup.WithContext(objstore.ProvedLater(ctx))
 	for _, alike := range bundles {
 		writes.Go(panics.Catching(func() error { return in.storeBundle(writing, cluster, begun, alike, isLarge) }))
 	}

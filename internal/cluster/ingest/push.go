@@ -116,7 +116,7 @@ func (in *Ingester) newPush(sender Sender, header *api.PushHeader, before *wire.
 		p.replaceAll()
 		p.keepDatesInRepair()
 	}
-	if p.repeat && !p.changesNothing() && !p.sender.mayRepeat(last.Digest, header.Key) && !p.mayBeUnmarkedTokens() {
+	if p.repeat && !p.changesNothing() && !p.sender.mayRepeat(last.Digest, header.Key) {
 		return nil, p.errNotItsPush()
 	}
 	return p, nil
@@ -199,10 +199,6 @@ func (p *push) submit(ctx context.Context, accept *wire.Accept) (*wire.AwaitPush
 	ctx, cancel := context.WithTimeout(ctx, limits.PushLandTime)
 	defer cancel()
 	cmd := &wire.Command{Kind: &wire.Command_Accept{Accept: accept}}
-	// A leader of format 6 refuses what its shards lack the memory for, unless that only deletes or heals.
-	if p.before.Format <= 6 && p.adds > 0 && !accept.Repeat && !accept.Replaces && !p.sender.refills {
-		cmd.Growth = &p.weight.sums
-	}
 	cmd.NeededBytes = p.neededBytes(accept)
 	cmd.UnchangedSince, cmd.ByToken, cmd.Pass = p.before.Head, p.sender.TokenHash, p.sender.Pass
 	cmd.History, cmd.MadeAt, cmd.MadeAtHash = p.before.Cluster.History(), p.before.Head, p.before.HeadHash

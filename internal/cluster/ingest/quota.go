@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// quotasFormat is the first format in which every leader knows Command.needed_bytes.
-	quotasFormat = 7
 	// tidyingBytes of content may come with deletions, such as the change to .gitignore that keeps the files away.
 	tidyingBytes = 64 << 10
 	// roomPoll is how often the leader works out the room anew.
@@ -26,7 +24,7 @@ const (
 func (p *push) neededBytes(accept *wire.Accept) uint64 {
 	isTidying := p.removes > p.adds && p.addedBytes <= tidyingBytes
 	switch {
-	case p.before.Format < quotasFormat, p.repeat, p.replaces, p.sender.refills:
+	case p.repeat, p.replaces, p.sender.refills:
 		return 0
 	case p.sender.Owners != nil:
 		return p.sentBytes

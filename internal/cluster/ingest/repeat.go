@@ -5,12 +5,7 @@ import "github.com/spur-search/spur/api"
 // checkRepeat lets a push name the last acknowledged commit only if it would leave every file as it is.
 func (p *push) checkRepeat(digest []byte) error {
 	if p.sender.Owners != nil {
-		refusal := p.checkOwnRepeat(digest)
-		last := acknowledgedPush{p.before.Repo.GetId(), p.last.GetNumber()}
-		if p.mayBeUnmarkedTokens() && !p.changesNothing() && !p.in.unmarked.mayCompare(last, refusal != nil) {
-			return p.errNotItsPush()
-		}
-		return refusal
+		return p.checkOwnRepeat(digest)
 	}
 	leavesFiles := p.adds+p.removes == 0
 	showsTree := p.header.Full || p.base() == p.header.Commit

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,21 +85,4 @@ func TestOneTokensPushNeverPassesForAnothersThatOvertookIt(t *testing.T) {
 		digests[string(c.accepts[0].Commit.Digest)] = true
 	}
 	require.Len(t, digests, 4)
-}
-
-// The admin's push has no mark, and so stands here for a token's that a gateway of the last release took.
-func TestUntilAnUpgradeIsFinishedAPushTokenGetsAFewGuessesAtAnUnmarkedPush(t *testing.T) {
-	c, ci := newCluster(t), pushToken("ci")
-	c.format = marksFormat - 1
-	require.Equal(t, "ok", c.push(full("c1"), inline("pin", "4711")))
-	for i := range maxWrongRepeats {
-		require.Equal(t, "ok", c.pushAs(ci, full("c1"), inline("pin", "4711")))
-		require.Equal(t, api.CodeInvalidRequest, c.pushAs(ci, full("c1"), inline("pin", fmt.Sprint(i))))
-	}
-	for _, guess := range []string{"4711", "4712"} {
-		require.Equal(t, api.CodeBaseMismatch, c.pushAs(ci, full("c1"), inline("pin", guess)))
-	}
-
-	require.Equal(t, "ok", c.pushAs(pushToken("other"), full("c2"), inline("pin", "4711")))
-	require.Equal(t, api.CodeBaseMismatch, c.pushAs(ci, full("c2"), inline("pin", "4711")), "a marked push is its maker's at once")
 }

@@ -302,7 +302,7 @@ func (r *replica) report() *wire.ReplicaReport {
 		Shard: r.number, Received: r.position.received.Load(), Pushes: pushes, UnderWayFrom: underWayFrom, Applied: applied,
 		FailsSplitCheckpoint: r.keeper.failsSplitCheckpoint.Load(),
 		Blobs:                stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.obstacles.unreadable(),
-		OutdatedBytes: stats.OutdatedBytes, AnswersOutdated: stats.OutdatedBytes > 0 && !stats.Unsearchable,
+		OutdatedBytes:  stats.OutdatedBytes,
 		Unprepared:     unprepared.Refiling,
 		UnwrittenBytes: stats.UnwrittenContent, MergeBytes: stats.MergeBytes(), PassingBytes: r.space.passing.Load(), Holdings: r.space.holdings.Load(),
 	}

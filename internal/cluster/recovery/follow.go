@@ -30,8 +30,6 @@ const (
 	mostStuckRounds = 12
 	// complainEvery spaces the warnings of a failure that lasts, and the cluster's notes of it.
 	complainEvery = time.Minute
-	// pinFormat is the first in which a cluster heeds pins, and removes a follower's receipts.
-	pinFormat = 7
 )
 
 // errLostTrack means that a follower can't go on from what it knows of the two stores.
@@ -88,9 +86,6 @@ func followFromBackup(ctx context.Context, config BackupConfig, whole func(*Back
 	}
 	defer h.close()
 	whole(c.result())
-	if !h.Meta().HasFormat(pinFormat) {
-		return errors.New("a backup can follow a cluster only after `spur upgrade finish`")
-	}
 	f := &follower{copier: c, h: h}
 	c.changes, c.Verify, c.progress.isOff, h.applied = newChanges(), false, true, f.noteEntry
 	ctx, stop := context.WithCancel(ctx)

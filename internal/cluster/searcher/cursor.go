@@ -16,8 +16,8 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/sharding"
-	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -64,7 +64,7 @@ func parseCursor(req *api.SearchRequest) (*wire.Cursor, error) {
 	if !unseal(req.Cursor, cursor) || cursor.Epoch == 0 {
 		return nil, errCursor("is malformed")
 	}
-	if cursor.Classes != uint32(rank.Classes) || !cursor.RanksByAllNames {
+	if cursor.Classes != uint32(rank.Classes) || cursor.Format < release.OldestFormat {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "the cursor is from an earlier release, which ranked results differently")
 	}
 	isKey := len(cursor.After) == wire.KeyLen || len(cursor.After) == wire.DatedKeyLen
@@ -103,11 +103,6 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	return nil
 }
 
-// isOfPreviousEdition is false for the empty cursor of a first page.
-func isOfPreviousEdition(cursor *wire.Cursor) bool {
-	return cursor.Epoch != 0 && edition.Of(cursor.Format) == edition.Previous
-}
-
 func (p *page) cursor(after []byte) (string, error) {
 	cursor := p.signedPosition(after)
 	cursor.LostRepos, cursor.PassedReadable = p.work.LostRepos, p.passedReadable
@@ -117,10 +112,6 @@ func (p *page) cursor(after []byte) (string, error) {
 
 func (j *job) signedPosition(after []byte) *wire.Cursor {
 	cursor, view := j.position(after), j.begin.View
-	beganAtSnapshot := view.AccessEpoch == view.ContentEpoch || view.NotesLost
-	if view.FirstPageEpoch == 0 && !beganAtSnapshot {
-		return cursor // Until an upgrade from format 5 is finished, a view doesn't say when a search of an older snapshot began.
-	}
 	cursor.FirstPageEpoch = cmp.Or(view.FirstPageEpoch, cursor.Epoch)
 	cursor.FirstPageSignature = j.Signer.Sign(firstPage(view.Query, cursor))
 	return cursor
@@ -167,15 +158,9 @@ func parseExportCursor(req *api.ExportRequest) (*wire.ExportCursor, error) {
 	return cursor, nil
 }
 
-// logTimeFormat is the first in which every gateway goes by the log's time.
-const logTimeFormat = 7
-
 // checkExportAge dates a new export, and refuses to resume an old one. It goes by the log's time, since gateways' clocks may differ.
 func (j *job) checkExportAge(cursor *wire.ExportCursor) error {
 	now := time.UnixMilli(j.begin.LogTimeMs)
-	if j.begin.View.Format < logTimeFormat {
-		now = time.Now()
-	}
 	if cursor.Search.Epoch == 0 {
 		cursor.Began = now.Unix()
 	}

@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 func TestACutOrMistypedCursorIsRefused(t *testing.T) {
 	j := &job{
 		Searcher: New(Config{}),
-		begin:    &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c"}, View: &wire.View{Query: "word", ContentEpoch: 7}},
+		begin:    &wire.BeginResponse{Cluster: &wire.Cluster{Id: "c"}, View: &wire.View{Query: "word", Format: release.Format, ContentEpoch: 7}},
 		gaps:     gaps{missing: roaring.BitmapOf(3), outOfBudget: true},
 	}
 	p := &page{job: j, driver: new(driver)}
@@ -64,7 +65,6 @@ func TestACursorVouchesOnlyForAKnownFirstPageAndItsOwnKey(t *testing.T) {
 	require.EqualValues(t, 7, s.firstPageEpoch("word", cursorAt(&wire.View{AccessEpoch: 7})))
 	require.EqualValues(t, 7, s.firstPageEpoch("word", cursorAt(&wire.View{AccessEpoch: 9, NotesLost: true})))
 	require.EqualValues(t, 8, s.firstPageEpoch("word", cursorAt(&wire.View{AccessEpoch: 9, FirstPageEpoch: 8})))
-	require.Zero(t, s.firstPageEpoch("word", cursorAt(&wire.View{AccessEpoch: 9})), "a new query of an old snapshot, in format 5")
 
 	moved := cursorAt(&wire.View{AccessEpoch: 7})
 	moved.After[0]++

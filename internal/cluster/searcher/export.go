@@ -95,7 +95,6 @@ func (s *Searcher) export(ctx context.Context, who *wire.Credentials, req *api.E
 	defer memory.leave()
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch}
 	begin.FirstPageEpoch = s.firstPageEpoch(req.Query, state.Search)
-	begin.PreviousEdition = isOfPreviousEdition(state.Search)
 	j, err := s.enterAt(memory, req.Snapshot, begin, admit.Need{Memory: exportMemory + kept})
 	if err != nil {
 		return err

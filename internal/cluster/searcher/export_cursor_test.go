@@ -66,7 +66,7 @@ type aging struct {
 
 func (a aging) Begin(ctx context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
 	resp, err := a.endless.Begin(ctx, req)
-	resp.View.Format, resp.LogTimeMs = logTimeFormat, a.logTime.UnixMilli()
+	resp.LogTimeMs = a.logTime.UnixMilli()
 	return resp, err
 }
 

@@ -64,10 +64,7 @@ func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice 
 	if !j.gaps.outOfBudget && j.gaps.missing.IsEmpty() {
 		facts.AskWhyUnsearched = func() func() string { return j.askWhyUnsearched(ctx, facts.PathIsCommon) }
 	}
-	given := advice.Advice{Hint: "This query has syntax that the cluster doesn't know until 'spur upgrade finish'. Its names were taken as exact, and its new qualifiers as text."}
-	if !j.isReadAsBefore {
-		given = advice.For(j.query, facts)
-	}
+	given := advice.For(j.query, facts)
 	if j.gaps.outOfBudget {
 		given.Hint = strings.TrimSpace("The search stopped before it had read every candidate. " + narrowing + " " + given.Hint)
 	}

@@ -89,7 +89,6 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 	defer p.leave()
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch, RankedAt: cursor.RankedAt}
 	begin.FirstPageEpoch = s.firstPageEpoch(req.Query, cursor)
-	begin.PreviousEdition = isOfPreviousEdition(cursor)
 	begin.TakesProvisional = req.Cursor == "" && req.Snapshot == ""
 	if whole != nil && whole.names != nil {
 		begin.RepoIds = maps.Clone(whole.names.ids) // A hedged call may outlast the page.

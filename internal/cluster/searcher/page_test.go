@@ -15,6 +15,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/blob"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
 	"github.com/spur-search/spur/internal/wire"
@@ -58,7 +59,7 @@ func (w *world) HoldPin(ctx context.Context, pin *wire.PinRequest) error {
 }
 
 func (w *world) Begin(_ context.Context, req *wire.BeginRequest) (*wire.BeginResponse, error) {
-	return &wire.BeginResponse{Cluster: w.cluster(), View: &wire.View{Query: req.Query, ContentEpoch: 1, AccessEpoch: 1}}, nil
+	return &wire.BeginResponse{Cluster: w.cluster(), View: &wire.View{Query: req.Query, Format: release.Format, ContentEpoch: 1, AccessEpoch: 1}}, nil
 }
 
 func (w *world) Describe(context.Context, *wire.BeginResponse, []uint32) ([]*wire.RepoName, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
@@ -76,7 +77,7 @@ func (h *hasty) ask(t *testing.T) (got hastyOutcome) {
 }
 
 func beginAtEpoch(w *world, epoch uint64) *wire.BeginResponse {
-	return &wire.BeginResponse{Cluster: w.cluster(), View: &wire.View{Query: w.query, ContentEpoch: epoch, AccessEpoch: epoch}}
+	return &wire.BeginResponse{Cluster: w.cluster(), View: &wire.View{Query: w.query, Format: release.Format, ContentEpoch: epoch, AccessEpoch: epoch}}
 }
 
 func TestShardsAreAskedWhileTheSnapshotIsConfirmed(t *testing.T) {

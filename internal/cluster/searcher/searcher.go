@@ -104,8 +104,6 @@ type job struct {
 	gaps   gaps
 	// names is nil unless the job is a part of a larger answer.
 	names *fixedNames
-	// isReadAsBefore says that the query has syntax which the cluster's format lacks, and so means what it did in the last release.
-	isReadAsBefore bool
 	// rankedAt is the log's head at the first page, if this is a later one.
 	rankedAt uint64
 	// due is when the answer is due, or nil if it has no such time.
@@ -135,12 +133,7 @@ func (s *Searcher) start(d *driver, req *wire.BeginRequest) (*job, error) {
 	}
 	d.catalogTook = begun.took
 	d.catalogDelay = max(0, begun.took-refsWork(begun.BeginResponse, nil))
-	meant, err := q.In(req.Edition(begun.Format))
-	if err != nil {
-		return nil, err
-	}
-	j := s.newJob(d, req.Credentials, meant, begun.BeginResponse)
-	j.isReadAsBefore = meant != q
+	j := s.newJob(d, req.Credentials, q, begun.BeginResponse)
 	if begun.Provisional != nil {
 		j.confirmation = s.beginConfirming(d, req, begun.Provisional)
 	}

@@ -36,8 +36,6 @@ type Topology struct {
 	held map[string][]uint32
 	// tableSources has, for most processes of a large cluster, the address of one that has the access table sooner.
 	tableSources map[string]string
-	// onMachine counts each machine's processes that are up.
-	onMachine map[string]uint32
 	// zoneSizes counts each zone's processes that hold shards, and rankInZone numbers them in the order of those shards.
 	zoneSizes, rankInZone map[string]int
 }
@@ -51,12 +49,6 @@ func New(m *wire.Map) *Topology {
 		}
 	}
 	t.rankByZone()
-	t.onMachine = map[string]uint32{}
-	for _, node := range m.Nodes {
-		if !node.Down {
-			t.onMachine[node.Machine]++
-		}
-	}
 	if len(m.Nodes) <= tableGroup {
 		return t
 	}
@@ -122,7 +114,6 @@ func (t *Topology) Briefing(name string, gateways *Gateways) *wire.Briefing {
 		return nil
 	}
 	b := &wire.Briefing{MapEpoch: t.layout.Epoch, Feeders: gateways.Addresses, TableSource: t.tableSources[name], Processes: uint32(t.Processes())}
-	b.OnMachine = t.onMachine[t.nodes[name].Machine]
 	if t.replicas.Len() == 0 {
 		return b
 	}

@@ -47,12 +47,12 @@ type Service struct {
 	Admin  *auth.AdminTokens
 }
 
-// confirm checks a caller's token, and reports whether the cluster's format has watches.
-func (s *Service) confirm(ctx context.Context, who auth.Principal) (hasWatches bool, err error) {
+// confirm checks a caller's token.
+func (s *Service) confirm(ctx context.Context, who auth.Principal) error {
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	begun, err := s.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: who.Credentials()})
-	return begun.GetFormat() >= watches.Format, err
+	_, err := s.Catalog.Begin(ctx, &wire.BeginRequest{Credentials: who.Credentials()})
+	return err
 }
 
 // find returns the caller's watches, or with an id, that one alone.
@@ -61,8 +61,7 @@ func (s *Service) find(ctx context.Context, who auth.Principal, id string) ([]*w
 }
 
 func (s *Service) list(ctx context.Context, who auth.Principal, req *wire.ListWatchesRequest) ([]*wire.Watch, error) {
-	// Until an upgrade is finished, a catalog may not know the call.
-	if hasWatches, err := s.confirm(ctx, who); err != nil || !hasWatches {
+	if err := s.confirm(ctx, who); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
@@ -126,12 +125,8 @@ func (s *Service) New(ctx context.Context, who auth.Principal, query string) (*w
 	if _, err := advice.ForWatch(query); err != nil {
 		return nil, err
 	}
-	hasWatches, err := s.confirm(ctx, who)
-	if err != nil {
+	if err := s.confirm(ctx, who); err != nil {
 		return nil, err
-	}
-	if !hasWatches {
-		return nil, api.Errorf(api.CodeInvalidRequest, "Run 'spur upgrade finish'.", "this cluster has no watches until its upgrade is finished")
 	}
 	watch := &wire.Watch{Id: strings.ToLower(rand.Text()[:api.WatchIDLength]), User: who.User, Issuer: who.Issuer, Query: query, Token: who.Token[:]}
 	switch who.Proof {

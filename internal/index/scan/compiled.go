@@ -10,7 +10,6 @@ import (
 	"github.com/spur-search/spur/internal/index/lines"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/match"
 	"github.com/spur-search/spur/internal/search/planner"
@@ -59,7 +58,6 @@ type compiled struct {
 	wantsDefinitions bool
 	forLines         lines.Query
 	hasUses          bool
-	edition          edition.Edition
 	hasSymbol        bool
 	hasWeakPath      bool
 	// isWatch means that the query has a term for the View's arrivals.
@@ -139,16 +137,15 @@ func (c *compiled) PhraseMatcher() *match.Matcher {
 
 type queryKey struct {
 	source  string
-	edition edition.Edition
 	isWatch bool
 }
 
 func compile(view *wire.View) (*compiled, error) {
-	key := queryKey{view.GetQuery(), edition.Of(view.GetFormat()), view.GetArrivals() != nil}
+	key := queryKey{view.GetQuery(), view.GetArrivals() != nil}
 	if c, ok := compiledQueries.Get(key); ok {
 		return c, nil
 	}
-	q, err := query.ParseIn(key.source, key.edition)
+	q, err := query.Parse(key.source)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +153,7 @@ func compile(view *wire.View) (*compiled, error) {
 		q.RequireArrival()
 	}
 	c := &compiled{isWatch: key.isWatch, Query: q, patterns: make([]pattern, len(q.Terms)), dialects: make([][]string, len(q.Terms)), obstacles: q.Obstacles()}
-	c.edition, c.ranking = key.edition, rank.For(q)
+	c.ranking = rank.For(q)
 	c.listTermsOfClasses()
 	c.matchers = match.NewGroup(regexTerms(q), func() { compiledQueries.Remove(key) })
 	for i, term := range q.Terms {
@@ -180,7 +177,7 @@ func compile(view *wire.View) (*compiled, error) {
 		}
 		if term.Kind == query.Language {
 			c.dialects[i] = linguist.WithDialects(term.Name)
-			c.patterns[i].findsVariants = c.edition == edition.Current && slices.ContainsFunc(c.dialects[i], linguist.HasVariants)
+			c.patterns[i].findsVariants = slices.ContainsFunc(c.dialects[i], linguist.HasVariants)
 		}
 		if readsContent(term.Kind) {
 			c.contentTerms = append(c.contentTerms, i)

@@ -41,13 +41,13 @@ func (f *file) readBlock(block uint32) {
 		kept.text = seg.AppendDefining(kept.text[:0], block, f.emptyDefinitions(kept))
 		kept.segment, kept.block = seg, block
 	}
-	f.text, f.definitions = kept.text, f.query.counting(kept.definitions)
+	f.text, f.definitions = kept.text, kept.definitions
 }
 
 func (f *file) readWhole() {
 	whole := &f.buffers.decoded.whole
 	whole.text = f.cursors.segment.AppendDefiningText(whole.text[:0], f.doc, f.emptyDefinitions(whole))
-	f.text, f.definitions = whole.text, f.query.counting(whole.definitions)
+	f.text, f.definitions = whole.text, whole.definitions
 }
 
 // emptyDefinitions returns the buffer for the definitions of a text that is to be read, or nil if none are wanted.

@@ -42,15 +42,6 @@ func (t *symbolTruth) settle(grammar symbols.Grammar, holds bool) {
 	}
 }
 
-// counting returns the definitions that the search's edition has.
-func (c *compiled) counting(all []segment.Definition) []segment.Definition {
-	isLeftOut := func(d segment.Definition) bool { return !d.IsIn(c.edition) }
-	if !slices.ContainsFunc(all, isLeftOut) {
-		return all
-	}
-	return slices.DeleteFunc(slices.Clone(all), isLeftOut)
-}
-
 func grammarAt(at locations.Ref) symbols.Grammar { return symbols.GrammarOf(at.Language()) }
 
 // symbolKnown evaluates a symbol: term without reading content.
@@ -179,7 +170,7 @@ func (f *file) classifyByJoinedName(grammar symbols.Grammar) {
 		if d.Grammar != grammar {
 			continue
 		}
-		class := f.query.ranking.Joined.OfDefinition(f.text[d.Start:d.End], d.IsMajor(f.query.edition))
+		class := f.query.ranking.Joined.OfDefinition(f.text[d.Start:d.End], d.IsMajor())
 		if class != rank.Other {
 			f.buffers.definitionClasses[i] = class
 		}
@@ -188,7 +179,7 @@ func (f *file) classifyByJoinedName(grammar symbols.Grammar) {
 
 func (f *file) classOfDefinition(term, i int) rank.Class {
 	d := f.definitions[i]
-	return f.query.namesOf(term).OfDefinition(f.text[d.Start:d.End], d.IsMajor(f.query.edition))
+	return f.query.namesOf(term).OfDefinition(f.text[d.Start:d.End], d.IsMajor())
 }
 
 func (f *file) classifyBySymbol(term int, grammar symbols.Grammar) {

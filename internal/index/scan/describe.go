@@ -162,7 +162,7 @@ func (c *compiled) copyLocations(found []locations.Ref) []*wire.Location {
 			path = bytes.Clone(at.Path())
 		}
 		pointers[i] = &values[i]
-		values[i].Repo, values[i].Path, values[i].Language = at.Repo(), path, c.languageAt(at)
+		values[i].Repo, values[i].Path, values[i].Language = at.Repo(), path, languageAt(at)
 		values[i].Attributes, values[i].Date = uint64(at.Attributes()), uint32(at.Date())
 		if c.isWatch {
 			values[i].Arrived = at.Arrived()

@@ -182,7 +182,7 @@ func (f *file) readLarge(block uint32) bool {
 		f.text = t.text
 		f.definitions = nil
 		if f.query.wantsDefinitions {
-			f.definitions = f.query.counting(t.definitions)
+			f.definitions = t.definitions
 		}
 		return true
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spur-search/spur/internal/index/paths"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/planner"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
@@ -62,8 +61,8 @@ func (c *compiled) planNames(term int, class rank.Class) *segment.Query {
 	if class.Basis() == rank.ByWords {
 		return planAny(names.Words, class.ExactCase(), segment.HoldingWord)
 	}
-	// A qualified name is Meant by any kind. The lists of major definitions lack the methods that the previous edition counts.
-	major := class.Major() && c.edition == edition.Current && (class != rank.Meant || term == c.wholePassage())
+	// A qualified name is Meant by any kind.
+	major := class.Major() && (class != rank.Meant || term == c.wholePassage())
 	return planDefinitions(names.Defined, class.ExactCase(), major)
 }
 

@@ -69,7 +69,7 @@ func (f *file) findOwned(term int, grammar symbols.Grammar, on *account) {
 	}
 	name := f.query.Terms[term].Qualified
 	line, counted := uint32(1), 0
-	for i, owners := range symbols.OwnersOf(grammar, f.query.edition, f.text, all) {
+	for i, owners := range symbols.OwnersOf(grammar, f.text, all) {
 		if len(named) == 0 || !f.meter.Spend(meter.CostOfTest) {
 			break
 		}
@@ -80,7 +80,7 @@ func (f *file) findOwned(term int, grammar symbols.Grammar, on *account) {
 		named = named[1:]
 		line, counted = line+lines.CountIn(f.text[counted:d.Start]), d.Start
 		owned := ownedDefinition{
-			grammar: grammar, line: line, class: f.query.ranking.Terms[term].OfDefinition(f.text[d.Start:d.End], d.IsMajor(f.query.edition)),
+			grammar: grammar, line: line, class: f.query.ranking.Terms[term].OfDefinition(f.text[d.Start:d.End], d.IsMajor()),
 			owner: f.query.fitOf(name.Owner, owners.Include), inModule: owners.InModule(),
 			hasEarlier: name.Earlier != "" && f.query.fitOf(name.Earlier, owners.IncludeAtAnyDepth) != noFit,
 		}

@@ -69,7 +69,7 @@ func (l *locationTester) testAt(term int, at locations.Ref, on *account) (holds 
 		word, owner := l.settingsOf(at)
 		return l.holdsForSettings(term, word, owner), 0
 	case query.Language:
-		return slices.Contains(l.query.dialects[term], l.query.languageAt(at)), 0
+		return slices.Contains(l.query.dialects[term], languageAt(at)), 0
 	case query.After, query.Before:
 		return t.HoldsOn(at.Date()), 0
 	case query.Patch:

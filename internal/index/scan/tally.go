@@ -28,7 +28,7 @@ func (t *tally) add(at locations.Ref, owner uint32, query *compiled, lines chang
 	case wire.CountRequest_OWNER:
 		key.ID = owner
 	case wire.CountRequest_LANGUAGE:
-		key.Language = query.languageAt(at)
+		key.Language = languageAt(at)
 	case wire.CountRequest_MONTH:
 		key.ID = at.Date().Month()
 	}

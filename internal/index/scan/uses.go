@@ -61,7 +61,7 @@ func (f *file) usesOf(names []string, grammar symbols.Grammar, on *account) symb
 		on.countSteps(read * (stepsToLex + len(names) - 1))
 		return f.meter.Err() == nil
 	}
-	return symbols.Uses{Grammar: grammar, Edition: f.query.edition, Text: f.text, Definitions: definitions, Wanted: names, Pace: pace}
+	return symbols.Uses{Grammar: grammar, Text: f.text, Definitions: definitions, Wanted: names, Pace: pace}
 }
 
 // auditUses settles the uses: terms for the best location that may match, and then for the next, until one still may.

@@ -5,18 +5,17 @@ import (
 
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
-	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
 // A variant of a known file, such as Dockerfile.prod, is stored with no language. Searches give it one,
-// since a stored language would change its tier, and the previous edition's order with that.
+// since a stored language would change its tier.
 
-// languageAt returns a location's language, by the search's edition.
-func (c *compiled) languageAt(at locations.Ref) string {
+// languageAt returns a location's language.
+func languageAt(at locations.Ref) string {
 	language := at.Language()
-	if language != "" || c.edition != edition.Current || at.Is(locations.IsBinary) {
+	if language != "" || at.Is(locations.IsBinary) {
 		return language
 	}
 	return linguist.OfVariant(at.FilePath())

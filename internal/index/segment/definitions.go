@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/spur-search/spur/internal/index/disk"
-	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/symbols"
 )
 
@@ -13,25 +12,10 @@ import (
 type Definition struct {
 	symbols.Definition
 	Grammar symbols.Grammar
-	Change  Change
 }
 
-// Change says which editions find a definition. A doc has those of both, so that any replica can answer by either.
-type Change uint8
-
-// The changes.
-const (
-	Unchanged Change = iota
-	// Added marks a definition that only the current edition finds.
-	Added
-	// Dropped marks one that only the previous edition finds.
-	Dropped
-)
-
-// IsIn reports whether an edition finds the definition.
-func (d Definition) IsIn(e edition.Edition) bool {
-	return d.Change == Unchanged || (d.Change == Added) == (e == edition.Current)
-}
+// obsolete is the change of a stored definition that only the release before its segment's writer found. It is never written, and is skipped.
+const obsolete = 2
 
 // From the lowest up, the bits of a stored definition's last number are its kind, its grammar and its change.
 const kindBits, grammarBits = 3, 5
@@ -66,9 +50,12 @@ func (d *Doc) Define(grammars Grammars) {
 		if !grammars.Covers(one) || d.Grammars.Covers(one) {
 			continue
 		}
-		before := len(d.Definitions)
-		d.Definitions = appendBothEditions(d.Definitions, g, d.Text)
-		if len(d.Definitions)-before == symbols.MaxDefinitions {
+		found := symbols.Find(g, d.Text, nil)
+		d.Definitions = slices.Grow(d.Definitions, len(found))
+		for _, definition := range found {
+			d.Definitions = append(d.Definitions, Definition{definition, g})
+		}
+		if len(found) == symbols.MaxDefinitions {
 			d.Flags |= Crowded
 		}
 		if several {
@@ -77,31 +64,6 @@ func (d *Doc) Define(grammars Grammars) {
 		d.Grammars |= one
 		several = true
 	}
-}
-
-// appendBothEditions appends the definitions that either edition finds by a grammar, in order. If they are more than
-// symbols.MaxDefinitions, the last added ones are left out, since the previous edition's must be what its release stored.
-func appendBothEditions(all []Definition, g symbols.Grammar, text []byte) []Definition {
-	current, previous := symbols.FindInBothEditions(g, text)
-	all = slices.Grow(all, len(current))
-	room := symbols.MaxDefinitions - len(previous)
-	for len(current) > 0 || len(previous) > 0 {
-		switch {
-		case len(current) > 0 && len(previous) > 0 && current[0] == previous[0]:
-			all = append(all, Definition{current[0], g, Unchanged})
-			current, previous = current[1:], previous[1:]
-		case len(current) == 0 || len(previous) > 0 && previous[0].Start <= current[0].Start:
-			all = append(all, Definition{previous[0], g, Dropped})
-			previous = previous[1:]
-		default:
-			if room > 0 {
-				all = append(all, Definition{current[0], g, Added})
-				room--
-			}
-			current = current[1:]
-		}
-	}
-	return all
 }
 
 func (d *Doc) sortDefinitions() {
@@ -113,7 +75,7 @@ func appendDefinitions(dst []byte, definitions []Definition, offset int) []byte 
 	for _, d := range definitions {
 		dst = binary.AppendUvarint(dst, uint64(d.Start-offset))
 		dst = binary.AppendUvarint(dst, uint64(d.End-d.Start))
-		dst = binary.AppendUvarint(dst, uint64(d.Change)<<(grammarBits+kindBits)|uint64(d.Grammar)<<kindBits|storedKind(d.Definition))
+		dst = binary.AppendUvarint(dst, uint64(d.Grammar)<<kindBits|storedKind(d.Definition))
 		offset = d.Start
 	}
 	return dst
@@ -141,26 +103,20 @@ func (st *stored) decodeDefinitions(d *definitionDecoder, stored []byte, spare i
 		tag, stored = st.uvarint(stored)
 		d.start += gap
 		grammar, change := symbols.Grammar(tag>>kindBits%(1<<grammarBits)), tag>>(kindBits+grammarBits)
-		if max(gap, length, d.start+length) > uint64(d.size) || grammar > MaxGrammar || change > uint64(Dropped) {
+		if max(gap, length, d.start+length) > uint64(d.size) || grammar > MaxGrammar || change > obsolete {
 			st.fail("a definition lies outside its block, or has no grammar")
 		}
 		if d.counts[grammar] >= symbols.MaxDefinitions {
 			continue
 		}
 		d.counts[grammar]++
-		if st.isOutdated() { // Its changes are from the edition before its own.
-			if Change(change) == Dropped {
-				continue
-			}
-			change = uint64(Unchanged)
-		}
-		if d.into != nil {
+		if d.into != nil && change != obsolete {
 			start := d.offset + int(d.start)
 			name := symbols.Definition{Start: start, End: start + int(length), Kind: symbols.Kind(tag % (1 << kindBits))}
 			if name.Kind == storedMethod {
 				name.Kind, name.IsMethod = symbols.Function, true
 			}
-			*d.into = append(*d.into, Definition{name, grammar, Change(change)})
+			*d.into = append(*d.into, Definition{name, grammar})
 		}
 	}
 	return stored

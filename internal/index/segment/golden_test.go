@@ -55,7 +55,7 @@ func TestStoredSegmentsStillRead(t *testing.T) {
 	}
 }
 
-// Versions before 5 are read only to be indexed again.
+// Earlier versions are read only to be indexed again.
 func TestSegmentsOfVersions2To5StillRead(t *testing.T) {
 	docs := goldenDocs()
 	defineSome(docs)
@@ -64,12 +64,6 @@ func TestSegmentsOfVersions2To5StillRead(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, s.Outdated())
 		requireDocs(t, s, docs)
-		require.Equal(t, strings.HasPrefix(name, "v5"), s.Searchable())
-		if s.Searchable() {
-			requireCover(t, rand.New(rand.NewPCG(1, 0)), s, docs, 200)
-			require.NotZero(t, s.Candidates(HoldingWord("привет", true)).Estimate())
-			require.NotZero(t, s.Candidates(HoldingWord("ПРИВЕТ", false)).Estimate())
-		}
 		s.Release()
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/spur-search/spur/internal/base/pages"
 	"github.com/spur-search/spur/internal/index/segment/grams"
-	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/planner"
 )
 
@@ -71,7 +70,7 @@ func appendNameSlots(dst []uint32, text []byte, definitions []Definition, offset
 
 func appendDefinitionSlots(dst []uint32, text []byte, definitions []Definition, offset int) []uint32 {
 	for _, d := range definitions {
-		dst = grams.AppendDefinitionSlots(dst, text[d.Start-offset:d.End-offset], d.IsMajor(edition.Current))
+		dst = grams.AppendDefinitionSlots(dst, text[d.Start-offset:d.End-offset], d.IsMajor())
 	}
 	return dst
 }

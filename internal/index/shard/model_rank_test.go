@@ -9,7 +9,6 @@ import (
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/index/scan"
-	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/search/symbols"
@@ -53,10 +52,10 @@ func (q *modelQuery) definitions(p *modelPlace, term int) (wanted []modelDefinit
 	}
 	content := q.contents[p.id].Bytes
 	found := symbols.Find(key.grammar, content, nil)
-	for i, owners := range symbols.OwnersOf(key.grammar, edition.Current, content, found) {
+	for i, owners := range symbols.OwnersOf(key.grammar, content, found) {
 		d := found[i]
 		name, exact := string(content[d.Start:d.End]), rank.DefinesMinorExactly
-		if d.IsMajor(edition.Current) {
+		if d.IsMajor() {
 			exact = rank.DefinesExactly
 		}
 		class := q.classAmong(q.ranking.Terms[term].Defined, name, exact, q.Terms[term].Pattern.IgnoresCase())
@@ -110,7 +109,7 @@ func (q *modelQuery) joinedDefinitions(p *modelPlace) (wanted []modelDefinition)
 	}
 	content := q.contents[p.id].Bytes
 	for _, d := range symbols.Find(symbols.GrammarOf(p.class.Language), content, nil) {
-		class := map[bool]rank.Class{true: rank.Meant, false: rank.MeantMinor}[d.IsMajor(edition.Current)]
+		class := map[bool]rank.Class{true: rank.Meant, false: rank.MeantMinor}[d.IsMajor()]
 		if q.classAmong(q.ranking.Joined.Defined, string(content[d.Start:d.End]), class, !q.ExactCase) == class {
 			wanted = append(wanted, modelDefinition{uint32(bytes.Count(content[:d.Start], []byte("\n")) + 1), class})
 		}

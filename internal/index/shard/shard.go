@@ -19,7 +19,6 @@ import (
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/scan"
-	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -134,8 +133,7 @@ func (s *Shard) Snapshot(view *wire.View) (scan.Snapshot, error) {
 	if err != nil {
 		return scan.Snapshot{}, err
 	}
-	// An outdated segment has only the definitions of the previous edition.
-	if snap.stats.Unsearchable || snap.outdated && edition.Of(view.GetFormat()) == edition.Current {
+	if snap.outdated {
 		snap.Release()
 		return scan.Snapshot{}, ErrEpoch
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -36,11 +35,25 @@ func outdatedWorld(t *testing.T) *world {
 	return w
 }
 
+// keys returns the keys of the hits of some queries.
+func (w *world) keys() map[string][]string {
+	found := map[string][]string{}
+	for _, source := range []string{
+		"Batch", "symbol:Batch", "symbol:Store.Batch", "uses:Batch", "Till", "symbol:Till.open", "uses:Drawer", "symbol:/Drawer./",
+		"signUp OR row", "NOT symbol:row path:.py", "symbol:/./",
+	} {
+		resp := w.search(all(w.now(source)), admin)
+		require.NotEmpty(w.t, resp.Answered, source)
+		for _, hit := range resp.Hits {
+			found[source] = append(found[source], string(hit.Key))
+		}
+	}
+	return found
+}
+
 func requireUpgradedLike(w *world, other *world) {
 	require.Zero(w.t, w.shards[0].Stats().OutdatedBytes)
-	for _, format := range []uint32{release.OldestFormat, release.Format} {
-		require.Equal(w.t, other.keysIn(format), w.keysIn(format))
-	}
+	require.Equal(w.t, other.keys(), w.keys())
 	require.NoError(w.t, w.shards[0].Folder.saveNow())
 	files, err := filepath.Glob(filepath.Join(w.shards[0].Folder.dir.Name, "*"+segmentExt))
 	require.NoError(w.t, err)
@@ -52,7 +65,6 @@ func TestAReplicaWaitsForItsOlderTwinAndTakesItsSegments(t *testing.T) {
 	toOlder, toYounger := older.twinOf(younger, false, unspoilt), younger.twinOf(older, true, unspoilt)
 	require.NoError(t, maintainNow(t.Context(), younger.shards[0]))
 	require.NotZero(t, younger.shards[0].Stats().OutdatedBytes)
-	require.NotEmpty(t, younger.keysIn(release.OldestFormat), "it answers meanwhile")
 
 	older.settle(older.shards[0])
 	younger.settle(younger.shards[0])

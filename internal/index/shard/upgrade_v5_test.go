@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/internal/base/release"
 )
 
 // missedByVersion5 are files in which segments of version 5 missed a definition, or found one that is none.
@@ -26,24 +24,6 @@ func version5World(t *testing.T) *world {
 	return w
 }
 
-// keysIn returns the keys of the hits of some queries, for a search that began while the cluster had a format.
-func (w *world) keysIn(format uint32) map[string][]string {
-	found := map[string][]string{}
-	for _, source := range []string{
-		"Batch", "symbol:Batch", "symbol:Store.Batch", "uses:Batch", "Till", "symbol:Till.open", "uses:Drawer", "symbol:/Drawer./",
-		"signUp OR row", "NOT symbol:row path:.py", "symbol:/./",
-	} {
-		req := all(w.now(source))
-		req.View.Format = format
-		resp := w.search(req, admin)
-		require.NotEmpty(w.t, resp.Answered, source)
-		for _, hit := range resp.Hits {
-			found[source] = append(found[source], string(hit.Key))
-		}
-	}
-	return found
-}
-
 func TestVersion5sFilesGainDefinitionsWithNoPush(t *testing.T) {
 	w := version5World(t)
 	w.openStored("testdata/v6-definitions")
@@ -54,29 +34,4 @@ func TestVersion5sFilesGainDefinitionsWithNoPush(t *testing.T) {
 	} {
 		require.Equal(t, want, w.find(source, admin), source)
 	}
-}
-
-// A cursor may pass between a replica that the last release indexed, one that has indexed that text again, and one that was the first to index it.
-func TestAMisreadFileRanksAsItDidUntilTheUpgradeIsFinished(t *testing.T) {
-	const lastFormat = 6
-	upgraded, fresh := version5World(t), version5World(t)
-	upgraded.openStored("testdata/v6-definitions")
-	require.NotZero(t, upgraded.shards[0].Stats().OutdatedBytes)
-	want := upgraded.keysIn(lastFormat)
-	require.Len(t, want["symbol:Batch"], 1)
-	require.Len(t, want["uses:Batch"], 2)
-	require.Len(t, want["symbol:/Drawer./"], 1, "the last release took the space for a part of the name")
-	require.Empty(t, want["uses:Drawer"])
-
-	require.Equal(t, want, fresh.keysIn(lastFormat))
-	for _, w := range []*world{upgraded, fresh} {
-		w.settle(w.shards[0])
-		w.push(2, map[string]string{"later.txt": "Its segment is merged with theirs.\n"})
-		w.settle(w.shards[0])
-		w.shards[0] = w.open(w.checkpoint(w.shards[0]))
-		require.Zero(t, w.shards[0].Stats().OutdatedBytes)
-		require.Equal(t, want, w.keysIn(lastFormat))
-		require.NotEqual(t, want, w.keysIn(release.Format))
-	}
-	require.Equal(t, fresh.keysIn(release.Format), upgraded.keysIn(release.Format))
 }

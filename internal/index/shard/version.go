@@ -133,7 +133,7 @@ func newVersion(contents []content, runs []run) *version {
 		}
 		if c.Outdated() {
 			v.outdated = true
-			v.stats.Unsearchable = v.stats.Unsearchable || !c.Searchable()
+			v.stats.Unsearchable = true
 			v.stats.OutdatedBytes += uint64(c.RawBytes())
 		}
 	}

@@ -37,8 +37,6 @@ type Engine struct {
 	Hits uint32
 	// members counts the users among whom the private files are dealt.
 	members uint32
-	// format is that of the cluster which the replica can answer for. The last release's files answer only by its rules.
-	format uint32
 }
 
 // OpenEngine opens the folders of replicas that Host.Load has filled, through hard links beside the first. Close removes those.
@@ -48,7 +46,7 @@ func OpenEngine(folders ...string) (_ *Engine, err error) {
 			return nil, fmt.Errorf("%s is no replica's folder: %w", folder, err)
 		}
 	}
-	e := &Engine{lists: map[string]*roaring.Bitmap{}, recorded: map[string]recorded{}, format: release.Format}
+	e := &Engine{lists: map[string]*roaring.Bitmap{}, recorded: map[string]recorded{}}
 	e.links, err = os.MkdirTemp(filepath.Dir(filepath.Clean(folders[0])), "engine-")
 	if err != nil {
 		return nil, err
@@ -79,9 +77,6 @@ func (e *Engine) open(folder, links string) error {
 		return err
 	}
 	e.shards = append(e.shards, opened)
-	if opened.Stats().OutdatedBytes > 0 {
-		e.format = release.OldestFormat
-	}
 	if opened.Stats().Unsearchable {
 		return fmt.Errorf("%s must be indexed again before it can be searched", folder)
 	}
@@ -178,7 +173,7 @@ func (e *Engine) request(q Query) (*wire.SearchRequest, scan.Run) {
 	for _, opened := range e.shards {
 		epoch = min(epoch, opened.Position().Epoch)
 	}
-	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch, Format: e.format}
+	view := &wire.View{Query: q.String(), ContentEpoch: epoch, AccessEpoch: epoch, Format: release.Format}
 	req, run := firstRound(view, len(e.shards)), scan.Run{Reader: access.Reader{Lists: e.lists[q.User]}, MemoryPerShard: replicaCache}
 	if known, ok := e.recorded[q.key()]; ok {
 		view.Names, run.Reader = known.names, known.reader

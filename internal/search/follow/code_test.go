@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/linguist"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/symbols"
@@ -81,7 +80,7 @@ func (c *memoryCode) matchingLines(q Query, file File) (lines []Line) {
 	text, grammar := c.texts[file], symbols.GrammarOf(file.Language)
 	isOwner := func(name []byte) bool { return string(name) == q.Owner }
 	definitions, defines := symbols.Find(grammar, text, nil), map[int]bool{}
-	for i, owners := range symbols.OwnersOf(grammar, edition.Current, text, definitions) {
+	for i, owners := range symbols.OwnersOf(grammar, text, definitions) {
 		isOwned := q.Owner == "" || owners.Include(isOwner) || owners.InModule() && symbols.IsModuleOf(grammar, []byte(file.Path), isOwner)
 		if d := definitions[i]; isOwned && string(text[d.Start:d.End]) == q.Name {
 			defines[bytes.Count(text[:d.Start], []byte("\n"))] = true

@@ -5,8 +5,6 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/api"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Draft is a query being edited, as by the web page's filters. An edit changes only the
@@ -36,7 +34,7 @@ func writtenTokensOf(src string) ([]writtenToken, error) {
 		_, err := Parse(src)
 		return nil, err
 	}
-	lexed, err := lex(src, edition.Current)
+	lexed, err := lex(src)
 	if err != nil {
 		return nil, err
 	}

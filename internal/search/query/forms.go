@@ -8,8 +8,6 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // literalRegexp matches a literal in its composed and decomposed Unicode forms. Each
@@ -83,9 +81,6 @@ func (q *Query) Spellings(literal string) []string {
 	}
 	for _, form := range []norm.Form{norm.NFC, norm.NFD} {
 		spelling := inForm(literal, form)
-		if q.edition == edition.Previous {
-			spelling = form.String(literal)
-		}
 		if !slices.Contains(spellings, spelling) {
 			spellings = append(spellings, spelling)
 		}
@@ -108,9 +103,6 @@ func inForm(text string, form norm.Form) string {
 	}
 	return normal.String()
 }
-
-// hasLookAlikes reports whether the editions spell some part of a text differently.
-func hasLookAlikes(text string) bool { return inForm(text, norm.NFD) != norm.NFD.String(text) }
 
 // unicodeForms returns the ways to write one character with its marks.
 func unicodeForms(character string) []string {

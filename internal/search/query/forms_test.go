@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 func TestALiteralMatchesEachOfItsSpellingsInExactCase(t *testing.T) {
@@ -24,13 +22,4 @@ func TestALiteralMatchesEachOfItsSpellingsInExactCase(t *testing.T) {
 			require.Regexp(t, regexp.MustCompile("^"+q.Terms[0].Pattern.Regexp.String()+"$"), spelling)
 		}
 	}
-}
-
-// Spellings decide the order, which a cursor must keep across an upgrade.
-func TestThePreviousEditionSpellsALookAlikeBothWays(t *testing.T) {
-	q, err := Parse("\u212Aey")
-	require.NoError(t, err)
-	q, err = q.In(edition.Previous)
-	require.NoError(t, err)
-	require.Equal(t, []string{"\u212Aey", "Key"}, q.Spellings("\u212Aey"))
 }

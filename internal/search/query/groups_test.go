@@ -6,27 +6,22 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 func TestGroupTermsParse(t *testing.T) {
-	for src, want := range map[string][2]string{
-		"repo:Acme/Pay-*":       {"repo:acme/pay-*", `repo:"acme/pay-*"`},
-		"repo:acme/{api,web}":   {"repo:acme/{api,web}", `repo:"acme/{api,web}"`},
-		`repo:"acme/*"`:         {`repo:"acme/*"`, `repo:"acme/*"`},
-		"user:acme/Platform":    {"org:acme/platform", "org:acme/platform"},
-		"-topic:Go":             {"NOT topic:go", `"-topic:Go"`},
-		"(topic:go)":            {"topic:go", `"topic:go"`},
-		"topic: orders":         {`"topic:" AND "orders"`, `"topic:" AND "orders"`},
-		"kafka topic::Producer": {`"kafka" AND "topic::Producer"`, `"kafka" AND "topic::Producer"`},
+	for src, want := range map[string]string{
+		"repo:Acme/Pay-*":       "repo:acme/pay-*",
+		"repo:acme/{api,web}":   "repo:acme/{api,web}",
+		`repo:"acme/*"`:         `repo:"acme/*"`,
+		"user:acme/Platform":    "org:acme/platform",
+		"-topic:Go":             "NOT topic:go",
+		"(topic:go)":            "topic:go",
+		"topic: orders":         `"topic:" AND "orders"`,
+		"kafka topic::Producer": `"kafka" AND "topic::Producer"`,
 	} {
 		q, err := Parse(src)
 		require.NoError(t, err, src)
-		before, err := q.In(edition.Previous)
-		require.NoError(t, err, src)
-		require.Equal(t, want, [2]string{q.String(), before.String()}, src)
-		require.False(t, before.HasGroups(), src)
+		require.Equal(t, want, q.String(), src)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/base/patch"
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 func TestHistoryQueries(t *testing.T) {
@@ -32,12 +31,8 @@ func TestHistoryQueries(t *testing.T) {
 	}
 }
 
-func TestTheLastReleaseReadsHistoryQueriesAsText(t *testing.T) {
+func TestSelectChoosesTheSignsOfLines(t *testing.T) {
 	q, err := Parse(`a type:diff select:commit.diff.removed`)
 	require.NoError(t, err)
 	require.Equal(t, patch.OnlyRemoved, q.Signs)
-	earlier, err := q.In(edition.Previous)
-	require.NoError(t, err)
-	require.False(t, earlier.History)
-	require.Equal(t, `"a" AND "type:diff" AND "select:commit.diff.removed"`, earlier.String())
 }

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 var operators = map[string]TokenKind{"AND": TokenAnd, "OR": TokenOr, "NOT": TokenNot}
@@ -17,9 +15,8 @@ var operators = map[string]TokenKind{"AND": TokenAnd, "OR": TokenOr, "NOT": Toke
 // quotes and slashes must stay text. They are syntax only where they open a term and
 // close at the end of one.
 type lexer struct {
-	src     string
-	edition edition.Edition
-	pos     int
+	src string
+	pos int
 	// groups counts the open grouping parentheses.
 	groups int
 	// codeParens carries over from one word to the next, so that the second word
@@ -34,10 +31,10 @@ const spaces = " \t\n\r"
 func isSpace(c byte) bool { return strings.IndexByte(spaces, c) >= 0 }
 
 // lex takes a parenthesis that is never closed for text, and an AND at the end too: pasted code may stop anywhere.
-func lex(src string, e edition.Edition) ([]Token, error) {
+func lex(src string) ([]Token, error) {
 	var unclosed []int
 	for {
-		l := lexer{src: src, edition: e, unclosed: unclosed}
+		l := lexer{src: src, unclosed: unclosed}
 		tokens, err := l.all()
 		if err != nil {
 			return nil, err
@@ -193,12 +190,9 @@ func CutQualifier(s string) (name string, length int) {
 	return "", 0
 }
 
-// cutQualifier is CutQualifier in the lexer's edition.
+// cutQualifier is CutQualifier, but leaves pasted code alone.
 func (l *lexer) cutQualifier(s string) (name string, length int) {
 	name, length = CutQualifier(s)
-	if l.edition == edition.Previous && (name == "topic" || needsKnownValue(name)) {
-		return "", 0
-	}
 	if needsKnownValue(name) && l.groups == 0 && strings.HasPrefix(s[length+knownValueLength(name, s[length:]):], ")") {
 		return "", 0 // It is an argument in pasted code.
 	}
@@ -242,7 +236,7 @@ func (l *lexer) term() (Token, error) {
 	} else {
 		t.Form, t.Value = Bare, unescape(l.word())
 	}
-	if l.edition == edition.Current && t.isPastDate() {
+	if t.isPastDate() {
 		t.Kind = TokenSetting
 	}
 	return t, nil

@@ -5,36 +5,21 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Parse parses a query. Its errors are *Fault.
-func Parse(src string) (*Query, error) { return ParseIn(src, edition.Current) }
-
-// In returns what the query means in an edition. That is q itself, unless it has syntax which the edition lacks, or other Spellings there.
-func (q *Query) In(e edition.Edition) (*Query, error) {
-	if e == edition.Current || !q.hasNewSyntax() && !hasLookAlikes(q.Source) {
-		return q, nil
-	}
-	return ParseIn(q.Source, e)
-}
-
-func (q *Query) hasNewSyntax() bool { return q.HasGroups() || q.UsesDates() || q.History }
-
-// ParseIn is Parse by the rules of an edition. To the previous one, a newer qualifier is text, and every name is exact.
-func ParseIn(src string, e edition.Edition) (*Query, error) {
+func Parse(src string) (*Query, error) {
 	if len(src) > MaxLength {
 		return nil, tooLong(src)
 	}
 	if !utf8.ValidString(src) {
 		return nil, Invalid(src, firstInvalid(src), `Send the query as UTF-8. /\x{FFFD}/ finds a file's invalid bytes.`, "the query is not UTF-8")
 	}
-	tokens, err := lex(src, e)
+	tokens, err := lex(src)
 	if err != nil {
 		return nil, err
 	}
-	p := parser{src: src, edition: e, all: tokens, tokens: tokens}
+	p := parser{src: src, all: tokens, tokens: tokens}
 	if err := p.readCase(); err != nil {
 		return nil, err
 	}
@@ -49,7 +34,7 @@ func ParseIn(src string, e edition.Edition) (*Query, error) {
 	if root == nil {
 		return nil, p.nothingToSearch(0)
 	}
-	q := &Query{Terms: p.terms, Root: root, ExactCase: p.exactCase, NewestFirst: newestFirst, Source: src, Tokens: tokens, edition: e}
+	q := &Query{Terms: p.terms, Root: root, ExactCase: p.exactCase, NewestFirst: newestFirst, Source: src, Tokens: tokens}
 	if err := q.readHistory(); err != nil {
 		return nil, err
 	}
@@ -71,8 +56,7 @@ func firstInvalid(s string) int {
 // parser descends through OR, AND and NOT. Its methods return a nil *Expr for
 // a part that holds only settings, such as case: or sort:, which are not terms.
 type parser struct {
-	src     string
-	edition edition.Edition
+	src string
 	// tokens are those of all that have yet to be taken.
 	all, tokens []Token
 	terms       []Term
@@ -328,7 +312,7 @@ func (p *parser) nameTerm(t Token) (Term, error) {
 	if t.Form == Slashed {
 		return Term{}, p.fault(RegexForName, t, regexForNameHint(t), "%s: takes no regex", t.Qualifier)
 	}
-	if p.edition == edition.Current && t.isGroup() {
+	if t.isGroup() {
 		return p.groupTerm(t)
 	}
 	name := strings.ToLower(t.Value)
@@ -339,7 +323,7 @@ func (p *parser) nameTerm(t Token) (Term, error) {
 		return Term{Kind: Org, Name: name}, nil
 	case "is":
 		kind := slices.Index(kindNames[:], name)
-		if kind >= int(Vendored) || kind == int(Mainline) && p.edition == edition.Current {
+		if kind >= int(Vendored) || kind == int(Mainline) {
 			return Term{Kind: Kind(kind)}, nil
 		}
 		return Term{}, p.fault(UnknownClass, t, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:binary-source, is:lossy, is:cr-only or is:lfs.", "is: doesn't know %q", t.Value)

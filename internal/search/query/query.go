@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/spur-search/spur/internal/base/patch"
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Limits on one query. Every shard process parses, plans and compiles each query,
@@ -169,8 +168,6 @@ type Query struct {
 	// Source and Tokens are the query as it was typed.
 	Source string
 	Tokens []Token
-
-	edition edition.Edition
 }
 
 // Tri is a truth value that may be unknown.

@@ -266,7 +266,7 @@ func (s *cScope) readInitializer() {
 	}
 	// Unlike a prototype, a pure virtual function has no body elsewhere.
 	isPureVirtual := s.inClass && s.function.kind == word && !s.functionIsMacroCall() && s.peek() == '0'
-	if isPureVirtual && s.hasNewRules() {
+	if isPureVirtual {
 		s.define(s.function, Function)
 	}
 	s.endDeclarator(true)

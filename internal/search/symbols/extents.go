@@ -3,8 +3,6 @@ package symbols
 import (
 	"regexp"
 	"slices"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // extent says how far a definition reaches, and what it lies in.
@@ -55,7 +53,7 @@ func (a level) isWithin(b level) bool {
 
 // extentsOf returns the extent of each of the definitions that Find gave for a text.
 func extentsOf(g Grammar, text []byte, definitions []Definition) []extent {
-	w := extentWalk{lexer: newLexer(g, edition.Current, text), definitions: definitions, lines: lineCounter{text: text}}
+	w := extentWalk{lexer: newLexer(g, text), definitions: definitions, lines: lineCounter{text: text}}
 	w.extents = make([]extent, 0, len(definitions))
 	w.readCode(w.read)
 	w.passDefinitionsBefore(len(text))

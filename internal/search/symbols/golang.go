@@ -70,7 +70,7 @@ func findGoNames(l *lexer, kind Kind) {
 
 // readGoBlock moves from a { to its }. If those are an interface's, it finds the methods.
 func readGoBlock(l *lexer) {
-	if !l.follows("interface") || l.peek() == '}' || !l.hasNewRules() {
+	if !l.follows("interface") || l.peek() == '}' {
 		l.skipBlock()
 		return
 	}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"unicode"
 	"unicode/utf8"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // input is a text, with the rules by which its bytes are read. Its methods take offsets, and know nothing of tokens that came before.
@@ -14,20 +12,10 @@ type input struct {
 	text    []byte
 	grammar Grammar
 	classes *[256]byteClass
-	edition edition.Edition
-	// editionMattered says that hasNewRules has been called.
-	editionMattered bool
 }
 
-func newInput(g Grammar, e edition.Edition, text []byte) input {
-	return input{text: text, grammar: g, classes: &byteClasses[g], edition: e}
-}
-
-// hasNewRules guards each rule that the previous edition lacks. Call it last in a condition, since a text
-// for which it is called is read once more.
-func (in *input) hasNewRules() bool {
-	in.editionMattered = true
-	return in.edition == edition.Current
+func newInput(g Grammar, text []byte) input {
+	return input{text: text, grammar: g, classes: &byteClasses[g]}
 }
 
 // at returns the byte at an offset, or 0 outside the text.
@@ -107,7 +95,7 @@ func (in *input) rareBlankAt(i int) int {
 		const byteOrderMark, leftToRightMark, rightToLeftMark = '\ufeff', '\u200e', '\u200f'
 		isBlank = unicode.IsSpace(c) || c == byteOrderMark || c == leftToRightMark || c == rightToLeftMark
 	}
-	if isBlank && in.hasNewRules() {
+	if isBlank {
 		return size
 	}
 	return 0
@@ -129,7 +117,7 @@ func (in *input) operatorAt(i int) (kind byte, end int) {
 // isCapitalAt reports whether a capital begins at an offset.
 func (in *input) isCapitalAt(i int) bool {
 	c, _ := utf8.DecodeRune(in.text[i:])
-	return unicode.IsUpper(c) && (c < utf8.RuneSelf || in.hasNewRules())
+	return unicode.IsUpper(c)
 }
 
 // isCapitalized reports whether a name begins with a capital, after any underscores.
@@ -147,5 +135,5 @@ func (in *input) isAllCaps(t token) bool {
 	if slices.ContainsFunc(name, isLower) || !in.isCapitalized(t) {
 		return false
 	}
-	return !bytes.ContainsFunc(name, unicode.IsLower) || !in.hasNewRules()
+	return !bytes.ContainsFunc(name, unicode.IsLower)
 }

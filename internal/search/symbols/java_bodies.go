@@ -49,5 +49,5 @@ func startsJavaType(l *lexer, i int) bool {
 
 // isJavaRecordName tells "record point(int x)" from a variable's "record instanceof Row".
 func isJavaRecordName(l *lexer, i int) bool {
-	return isUpper(l.at(i)) || l.classes[l.at(i)] == letter && isAnyOf(l.at(l.wordEnd(i)), '(', '<') && l.hasNewRules()
+	return isUpper(l.at(i)) || l.classes[l.at(i)] == letter && isAnyOf(l.at(l.wordEnd(i)), '(', '<')
 }

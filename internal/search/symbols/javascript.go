@@ -123,9 +123,7 @@ func (r *jsReader) braceHolds() jsBracket {
 		if r.at(r.previous.start-1) == r.previous.kind {
 			return jsObject
 		}
-		if r.hasNewRules() { // a part of a union or an intersection of types
-			return jsInterface
-		}
+		return jsInterface // a part of a union or an intersection of types
 	case ':':
 		if top.holds == jsObject {
 			return jsObject
@@ -217,7 +215,7 @@ func (r *jsReader) readWord() {
 
 func (r *jsReader) precedesEnum() bool {
 	next := r.pastBlanks(r.end)
-	return r.hasAt(next, "enum ") || r.hasAt(next, "enum") && r.wordEnd(next) == next+len("enum") && r.hasNewRules()
+	return r.hasAt(next, "enum ") || r.hasAt(next, "enum") && r.wordEnd(next) == next+len("enum")
 }
 
 // takeName moves to the next token if that is a name, and reports whether it did.
@@ -310,9 +308,6 @@ func (r *jsReader) isWordsToEnd(name token) bool {
 
 func (r *jsReader) readMember(holds jsBracket) {
 	isAbstract := r.follows("abstract")
-	if isAbstract && !r.hasNewRules() {
-		return
-	}
 	name := r.token
 	if holds != jsObject && r.peek() == '?' {
 		r.next()
@@ -334,7 +329,7 @@ func (r *jsReader) readMember(holds jsBracket) {
 		}
 	case c == ':' && holds == jsObject:
 		r.readObjectMember(name)
-	case c == ':' && (holds == jsInterface || isAbstract) && r.precedesFunctionType() && r.hasNewRules():
+	case c == ':' && (holds == jsInterface || isAbstract) && r.precedesFunctionType():
 		r.readProperty(assignment{name: name, ifFunction: Property, ifArrow: Property})
 	case holds == jsClass && (c == ':' || c == '='):
 		r.readDeclarator(name, 0)

@@ -21,7 +21,7 @@ func (r *jsReader) readObjectMember(name token) {
 	if r.open == 1 {
 		a.ifArrow = Property
 	}
-	if r.top().isExported && r.hasNewRules() {
+	if r.top().isExported {
 		a.otherwise = r.kindOfExport(name)
 	}
 	r.readProperty(a)
@@ -41,7 +41,7 @@ func (r *jsReader) readAssignedMember() {
 	case r.open == 0:
 		a.ifArrow = Property
 	}
-	if r.followsWord(dot, "exports", "prototype") && !r.is("constructor") && r.hasNewRules() {
+	if r.followsWord(dot, "exports", "prototype") && !r.is("constructor") {
 		r.readExport(a)
 	} else {
 		r.readProperty(a)
@@ -198,7 +198,7 @@ func (r *jsReader) readValue(a assignment) {
 // defineArrow records an arrow function, at its => or at the colon of its return type. A callback counts only if it
 // has a block: those of one expression are too many and too slight.
 func (r *jsReader) defineArrow(a assignment) {
-	if a.ifArrow != Variable || r.kind == arrow && r.peek() == '{' || a.isKept && r.hasNewRules() {
+	if a.ifArrow != Variable || r.kind == arrow && r.peek() == '{' || a.isKept {
 		r.define(a.name, a.ifArrow)
 	}
 }

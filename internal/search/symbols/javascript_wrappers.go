@@ -16,9 +16,9 @@ func (r *jsReader) readCall(a assignment) {
 	}
 	name, isCall := r.bytesOf(callee), r.beginsArguments(callee.end)
 	switch {
-	case isCall && alwaysWraps(name) && r.hasNewRules():
+	case isCall && alwaysWraps(name):
 		r.define(a.name, a.ifFunction)
-	case isCall && a.otherwise == 0 && callee == r.token && mayWrap(name) && r.hasNewRules():
+	case isCall && a.otherwise == 0 && callee == r.token && mayWrap(name):
 		r.upcoming = jsFrame{wrapped: a.name}
 	default:
 		r.define(a.name, a.otherwise)

@@ -2,8 +2,6 @@ package symbols
 
 import (
 	"unicode/utf8"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // A token's kind is one of these, or else the punctuation character itself.
@@ -54,8 +52,8 @@ type lexer struct {
 	names *nameReader
 }
 
-func newLexer(g Grammar, e edition.Edition, text []byte) *lexer {
-	return &lexer{input: newInput(g, e, text)}
+func newLexer(g Grammar, text []byte) *lexer {
+	return &lexer{input: newInput(g, text)}
 }
 
 // readCode calls read at the start of the text's code, or of each script of a component.

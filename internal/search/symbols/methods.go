@@ -2,17 +2,15 @@ package symbols
 
 import (
 	"bytes"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // longestHead is the most that is read before a name on its line. A name that has more is minified, and counts as no method.
 const longestHead = 256
 
 // IsMajor reports the definitions that a search for a name most likely means: types, macros, and the functions that are no methods.
-// The others often only rename one of those, as const A = lib.A does, or implement or wrap it. The previous edition counts methods too.
-func (d Definition) IsMajor(e edition.Edition) bool {
-	return d.Kind.hasBody() && (!d.IsMethod || e == edition.Previous)
+// The others often only rename one of those, as const A = lib.A does, or implement or wrap it.
+func (d Definition) IsMajor() bool {
+	return d.Kind.hasBody() && !d.IsMethod
 }
 
 // markMethods sets IsMethod. It goes by the start of each function's line, since the rules keep no track of what encloses it.

@@ -5,11 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
-func TestMethodsAreMajorOnlyInThePreviousEdition(t *testing.T) {
+func TestMethodsAreNotMajor(t *testing.T) {
 	for _, c := range []struct {
 		grammar        Grammar
 		text           string
@@ -26,8 +24,7 @@ func TestMethodsAreMajorOnlyInThePreviousEdition(t *testing.T) {
 	} {
 		var major, methods []string
 		for _, d := range Find(c.grammar, []byte(c.text), nil) {
-			require.True(t, d.IsMajor(edition.Previous), c.text)
-			if name := c.text[d.Start:d.End]; d.IsMajor(edition.Current) {
+			if name := c.text[d.Start:d.End]; d.IsMajor() {
 				major = append(major, name)
 			} else {
 				methods = append(methods, name)

@@ -6,8 +6,6 @@ import (
 	"regexp/syntax"
 	"strings"
 	"unicode/utf8"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Name is a word of code: a name or a keyword, outside comments and strings.
@@ -23,15 +21,15 @@ type Name struct {
 // Names yields the names of a decoded text in order. Those in an interpolation and in a macro's body count as code.
 // It reads the text once, as far as it is asked to.
 func Names(g Grammar, text []byte) iter.Seq[Name] {
-	return func(yield func(Name) bool) { readNames(g, edition.Current, text, nil, yield) }
+	return func(yield func(Name) bool) { readNames(g, text, nil, yield) }
 }
 
 // readNames is Names, less some that the skimmer doesn't want, if there is one.
-func readNames(g Grammar, e edition.Edition, text []byte, s *skimmer, yield func(Name) bool) {
+func readNames(g Grammar, text []byte, s *skimmer, yield func(Name) bool) {
 	if g == None || g > Component {
 		return
 	}
-	r := &nameReader{lexer: newLexer(g, e, text), skimmer: s, yield: yield}
+	r := &nameReader{lexer: newLexer(g, text), skimmer: s, yield: yield}
 	r.names = r
 	if g == Component {
 		r.readComponent()

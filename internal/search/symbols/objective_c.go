@@ -25,7 +25,7 @@ func (s *cScope) readObjectiveCMethod() {
 	s.reset()
 	name := s.token
 	skipToBody(s.lexer)
-	if s.kind == '{' || s.inProtocol && s.hasNewRules() {
+	if s.kind == '{' || s.inProtocol {
 		s.define(name, Function)
 	}
 }

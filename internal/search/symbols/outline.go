@@ -3,8 +3,6 @@ package symbols
 import (
 	"bytes"
 	"slices"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Symbol is a definition with its place in a file's outline.
@@ -27,7 +25,7 @@ func Outline(g Grammar, text []byte) []Symbol {
 	outline := make([]Symbol, len(definitions))
 	types := make([][]byte, len(definitions))
 	lines := lineCounter{text: text}
-	for i, owners := range OwnersOf(g, edition.Current, text, definitions) {
+	for i, owners := range OwnersOf(g, text, definitions) {
 		d, around := definitions[i], extents[i].around
 		line := lines.lineAt(d.Start)
 		outline[i] = Symbol{Definition: d, Name: string(text[d.Start:d.End]), Line: line, EndLine: max(line, extents[i].endLine)}

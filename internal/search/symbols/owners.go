@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"iter"
 	"slices"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Owners are the names that a definition can be qualified by, as in Owner.name.
@@ -66,9 +64,9 @@ func IsModuleOf(g Grammar, path []byte, matches func(name []byte) bool) bool {
 
 // OwnersOf yields the index of each of the definitions that Find gave for a text, with its owners, which last until the
 // next. It reads the text once, as far as it is asked to. A scope that is nested too deeply is left out.
-func OwnersOf(g Grammar, e edition.Edition, text []byte, definitions []Definition) iter.Seq2[int, Owners] {
+func OwnersOf(g Grammar, text []byte, definitions []Definition) iter.Seq2[int, Owners] {
 	return func(yield func(int, Owners) bool) {
-		w := ownerWalk{lexer: newLexer(g, e, text), definitions: definitions, yield: yield}
+		w := ownerWalk{lexer: newLexer(g, text), definitions: definitions, yield: yield}
 		w.readCode(w.read)
 		w.passDefinitionsBefore(len(text))
 	}

@@ -6,15 +6,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // qualified writes each definition as Owner.name, with every owner that it has, the nearest first. A / stands for its file's module.
 func qualified(g Grammar, text string) string {
 	var all []string
 	found := Find(g, []byte(text), nil)
-	for i, owners := range OwnersOf(g, edition.Current, []byte(text), found) {
+	for i, owners := range OwnersOf(g, []byte(text), found) {
 		var names []string
 		owners.Include(func(name []byte) bool {
 			names = append(names, string(name))
@@ -92,7 +90,7 @@ func BenchmarkOwnersOf(b *testing.B) {
 	found := Find(Java, text, nil)
 	b.SetBytes(int64(len(text)))
 	for b.Loop() {
-		for _, owners := range OwnersOf(Java, edition.Current, text, found) {
+		for _, owners := range OwnersOf(Java, text, found) {
 			owners.InModule()
 		}
 	}

@@ -43,13 +43,13 @@ func findPython(l *lexer) {
 				classIndent = indent
 			}
 			l.defineNext(Type)
-		case l.is("type") && (isUpper(l.peek()) || isPythonAlias(l) && l.hasNewRules()):
+		case l.is("type") && (isUpper(l.peek()) || isPythonAlias(l)):
 			l.defineNext(Alias)
 		case l.is("cdef") || l.is("cpdef"):
 			findCythonFunction(l)
 		case l.peekAssignment() && l.hasAt(l.pastBlanks(l.pastBlanks(l.end)+1), "lambda") && functionIndent < 0:
 			l.define(l.token, Function)
-		case functionIndent < 0 && classIndent >= 0 && isWrappedPythonMethod(l) && l.hasNewRules():
+		case functionIndent < 0 && classIndent >= 0 && isWrappedPythonMethod(l):
 			l.define(l.token, Function)
 		case functionIndent < 0:
 			findPythonAssignment(l, classIndent < 0)

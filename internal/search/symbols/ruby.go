@@ -31,9 +31,7 @@ func findRuby(l *lexer) {
 		case "alias_method", "define_method":
 			defineRubySymbol(l, Function)
 		case "define_singleton_method":
-			if l.hasNewRules() {
-				defineRubySymbol(l, Function)
-			}
+			defineRubySymbol(l, Function)
 		case "alias":
 			if !defineRubySymbol(l, Function) && l.kind == word && !l.startsLine {
 				defineRubyMethod(l, Function)

@@ -22,7 +22,7 @@ func findRust(l *lexer) {
 		case "type":
 			defineRustName(l, Alias)
 		case "union":
-			if isUpper(l.peek()) || l.precedesNameAnd('{', '<') && isRustItemStart(l) && l.hasNewRules() {
+			if isUpper(l.peek()) || l.precedesNameAnd('{', '<') && isRustItemStart(l) {
 				defineRustName(l, Type)
 			}
 		case "enum":
@@ -41,10 +41,6 @@ func findRust(l *lexer) {
 			if l.peek() == '{' {
 				l.next()
 				foreignDepth = l.depth
-				if !l.hasNewRules() {
-					l.skipBlock()
-					foreignDepth = -1
-				}
 			}
 		}
 	}

@@ -23,12 +23,12 @@ func findScala(l *lexer) {
 		case "type":
 			l.defineNext(Alias)
 		case "enum":
-			if l.precedesCapital() || l.precedesNameAnd(':', '{', '[', '(') && l.startsLine && l.hasNewRules() {
+			if l.precedesCapital() || l.precedesNameAnd(':', '{', '[', '(') && l.startsLine {
 				enumIndent = indent
 				l.defineNext(Type)
 			}
 		case "case":
-			if enumIndent >= 0 && (l.precedesCapital() || l.precedesNameAnd(',', '\n', '\r', '}', '(') && l.hasNewRules()) {
+			if enumIndent >= 0 && (l.precedesCapital() || l.precedesNameAnd(',', '\n', '\r', '}', '(')) {
 				findCases(l)
 			}
 		case "val":
@@ -37,7 +37,7 @@ func findScala(l *lexer) {
 				l.define(l.token, Constant)
 			}
 		case "given":
-			isNamed := isLower(l.peek()) || l.precedesNameAnd(':') && l.hasNewRules()
+			isNamed := isLower(l.peek()) || l.precedesNameAnd(':')
 			if isNamed && l.next() && strings.IndexByte(":[(", l.peek()) >= 0 {
 				l.define(l.token, Constant)
 			}

@@ -28,7 +28,7 @@ func findSwift(l *lexer) {
 			// A lowercase word would be the rest of "class func" or of "actor in".
 			c := l.peek()
 			isPlainlyNamed := isUpper(c) || c == '_' || c == '`' || c >= 0x80 || isLower(c) && (l.is("struct") || l.is("enum"))
-			if isPlainlyNamed || precedesSwiftTypeName(l) && l.hasNewRules() {
+			if isPlainlyNamed || precedesSwiftTypeName(l) {
 				enumFollows = l.is("enum")
 				l.defineNext(Type)
 			}

@@ -3,15 +3,13 @@
 // It doesn't parse. One lexer skips comments and strings, and a few rules for each family of languages read the
 // remaining tokens. So a file with syntax errors or unknown macros still yields most of its definitions.
 //
-// Replicas index for themselves, so the answer is a function of the grammar, the edition and the text alone. A new rule
-// goes behind input.hasNewRules, and needs a new version of the stored index. Time is linear in the text. Memory is bounded.
+// Replicas index for themselves, so the answer is a function of the grammar and the text alone. A new rule
+// needs a new version of the stored index. Time is linear in the text. Memory is bounded.
 package symbols
 
 import (
 	"cmp"
 	"slices"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Definition is the place where a name is defined.
@@ -123,25 +121,10 @@ const MaxDefinitions = 1 << 18
 
 // Find appends the first MaxDefinitions definitions in a decoded text to into, sorted by Start. No two of them overlap.
 func Find(g Grammar, text []byte, into []Definition) []Definition {
-	found, _ := find(g, edition.Current, text, into)
-	return found
-}
-
-// FindInBothEditions is Find for the current edition and for the previous one. It reads a text twice only if they may differ.
-func FindInBothEditions(g Grammar, text []byte) (current, previous []Definition) {
-	current, mayDiffer := find(g, edition.Current, text, nil)
-	if !mayDiffer {
-		return current, current
-	}
-	previous, _ = find(g, edition.Previous, text, nil)
-	return current, previous
-}
-
-func find(g Grammar, e edition.Edition, text []byte, into []Definition) (found []Definition, editionMattered bool) {
 	if g == None || g > Component {
-		return into, false
+		return into
 	}
-	l := lexer{input: newInput(g, e, text), found: into, foundEarlier: len(into)}
+	l := lexer{input: newInput(g, text), found: into, foundEarlier: len(into)}
 	l.begin()
 	switch g {
 	case C:
@@ -177,5 +160,5 @@ func find(g Grammar, e edition.Edition, text []byte, into []Definition) (found [
 	slices.SortStableFunc(added, func(a, b Definition) int { return cmp.Compare(a.Start, b.Start) })
 	added = slices.CompactFunc(added, func(a, b Definition) bool { return a.Start == b.Start })
 	markMethods(g, text, added)
-	return l.found[:len(into)+min(len(added), MaxDefinitions)], l.editionMattered
+	return l.found[:len(into)+min(len(added), MaxDefinitions)]
 }

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/test/tier"
 )
 
@@ -85,7 +84,7 @@ func TestDialectsShareAGrammar(t *testing.T) {
 func checkInvariants(t *testing.T, g Grammar, text []byte) {
 	done := 0
 	found, owned := Find(g, text, nil), 0
-	for range OwnersOf(g, edition.Current, text, found) {
+	for range OwnersOf(g, text, found) {
 		owned++
 	}
 	if owned != len(found) {

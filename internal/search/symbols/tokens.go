@@ -2,8 +2,6 @@ package symbols
 
 import (
 	"iter"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 // Token is a word, a literal or a sign of code. It is never inside a string, a comment or a directive.
@@ -31,7 +29,7 @@ func Tokens(g Grammar, text []byte) iter.Seq[Token] {
 		if g == None || g > Component {
 			return
 		}
-		l, wanted := newLexer(g, edition.Current, text), true
+		l, wanted := newLexer(g, text), true
 		l.readCode(func() {
 			for wanted && l.next() {
 				wanted = yield(Token{l.start, l.end, l.kind, l.startsLine, l.jsx.isInTag()})

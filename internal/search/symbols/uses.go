@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/spur-search/spur/internal/search/edition"
 	"github.com/spur-search/spur/internal/search/query"
 )
 
@@ -18,7 +17,6 @@ const (
 // Uses are those of a text's Names that are among some wanted ones, and that are none of its definitions.
 type Uses struct {
 	Grammar Grammar
-	Edition edition.Edition
 	Text    []byte
 	// Definitions are what Find gave.
 	Definitions []Definition
@@ -44,7 +42,7 @@ func (u Uses) Each(from int, visit func(start, end int) (from int)) {
 	s := newSkimmer(u.Text, stops, u.Pace)
 	s.from = from
 	later := u.Definitions
-	readNames(u.Grammar, u.Edition, u.Text, s, func(name Name) bool {
+	readNames(u.Grammar, u.Text, s, func(name Name) bool {
 		for len(later) > 0 && later[0].Start < name.Start {
 			later = later[1:]
 		}

@@ -9,12 +9,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/spur-search/spur/internal/search/edition"
 )
 
 func startsOfUses(g Grammar, text []byte, definitions []Definition, names ...string) (starts []int) {
-	return startsOf(Uses{g, edition.Current, text, definitions, names, func(int) bool { return true }})
+	return startsOf(Uses{g, text, definitions, names, func(int) bool { return true }})
 }
 
 func startsOf(uses Uses) (starts []int) {
@@ -92,14 +90,14 @@ func TestUsesReportsItsWorkOftenAndStopsWhenTold(t *testing.T) {
 			calls++
 			return calls < 5
 		}
-		require.Empty(t, startsOf(Uses{c.grammar, edition.Current, text, nil, []string{"last"}, pace}), c)
+		require.Empty(t, startsOf(Uses{c.grammar, text, nil, []string{"last"}, pace}), c)
 		require.Equal(t, 6, calls, c)
 	}
 }
 
 func TestUsesGoOnFromAnyOffset(t *testing.T) {
 	text := []byte("ab /* ab\nab */ cab ab `ab${ab}` ab")
-	uses := Uses{JavaScript, edition.Current, text, nil, []string{"ab"}, func(int) bool { return true }}
+	uses := Uses{JavaScript, text, nil, []string{"ab"}, func(int) bool { return true }}
 	for from := 1; from <= len(text); from++ {
 		var got []int
 		uses.Each(0, func(start, end int) int {
@@ -117,7 +115,7 @@ func TestUsesDoesNotLexPastTheLastOccurrence(t *testing.T) {
 		total += read
 		return true
 	}
-	require.Equal(t, []int{0}, startsOf(Uses{Go, edition.Current, text, nil, []string{"first"}, pace}))
+	require.Equal(t, []int{0}, startsOf(Uses{Go, text, nil, []string{"first"}, pace}))
 	require.Less(t, total, len(text)/10)
 }
 

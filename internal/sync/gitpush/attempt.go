@@ -191,12 +191,7 @@ func (p *pusher) replace(ctx context.Context, repo *api.Repo, change change) (Re
 		}
 	}
 	if repo.Source == "" || header.TakeOver {
-		result, err := p.send(ctx, header, change, attributes)
-		if !header.KeepRefs || !api.HasCode(err, api.CodeInvalidRequest) {
-			return result, err
-		}
-		// A cluster takes keep_refs in a push only once its upgrade is finished.
-		header.TakeOver, header.KeepRefs = false, false
+		return p.send(ctx, header, change, attributes)
 	}
 	// The origin is a write of its own. Unlike take_over, that fails if another source has had the repository since it was checked.
 	if !header.Guess {

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/spur-search/spur/api"
@@ -40,20 +38,7 @@ func (p *pusher) send(ctx context.Context, header api.PushHeader, change change,
 	if _, ref := api.SplitLongName(header.Repo); ref == "" {
 		header.FastForward = p.isFastForward(ctx, *header.Base, change.commit)
 	}
-	result, err := p.stream(ctx, header, change, attributes, found, dates)
-	if refusesNewFields(err) {
-		header.Unconfirmed = false
-		return p.stream(ctx, header, change, attributes, found, dating{})
-	}
-	return result, err
-}
-
-// refusesNewFields reports the answer of a gateway whose release knows neither dates nor unconfirmed pushes. It has no code of its own.
-func refusesNewFields(err error) bool {
-	const unknown = `unknown object member name "`
-	refusal, isRefusal := errors.AsType[*api.Error](err)
-	return isRefusal && refusal.Code == api.CodeInvalidRequest &&
-		(strings.Contains(refusal.Message, unknown+"date") || strings.Contains(refusal.Message, unknown+"unconfirmed"))
+	return p.stream(ctx, header, change, attributes, found, dates)
 }
 
 func (p *pusher) stream(ctx context.Context, header api.PushHeader, change change, attributes map[string]api.Attributes, found surveyed, dates dating) (Result, error) {

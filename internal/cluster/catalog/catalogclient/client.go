@@ -298,9 +298,6 @@ func (c *Client) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 	if len(cmd.Id) == 0 {
 		cmd.Id = wire.NewCommandID()
 	}
-	if err := c.checkIsUnderstood(ctx, cmd); err != nil {
-		return nil, err
-	}
 	submit := orRelayed(c, wire.CatalogClient.Submit, wire.CatalogClient.RelaySubmit)
 	result, err := askLeader(ctx, c, submit, cmd)
 	// callTimeout is for finding a leader. One that waits for its store says so, and each such answer renews it.

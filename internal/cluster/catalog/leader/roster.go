@@ -158,7 +158,7 @@ func (s *survey) replicaReadiness(ofNode readiness, replica *wire.ReplicaReport)
 		return ofNode
 	case replica == nil || replica.Applied < min(s.stalled, s.meta.Visible):
 		return absent
-	case replica.OutdatedBytes > 0 && (!replica.AnswersOutdated || s.meta.Format >= release.ShardFormat):
+	case replica.OutdatedBytes > 0:
 		return absent // It is indexing what an earlier release stored.
 	case replica.Applied < s.meta.Visible:
 		return lagging

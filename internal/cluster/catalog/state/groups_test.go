@@ -250,22 +250,17 @@ func TestTopicsChangeNoWord(t *testing.T) {
 	require.Empty(t, h.refilingRepos())
 }
 
-func TestUntilAnUpgradeIsFinishedThereAreNoGroups(t *testing.T) {
+func TestAnEntryOfFormat6SetsNoTopics(t *testing.T) {
 	h := replayFixture(t, fixtures[audiences.TopicsFormat-2])
 	commands := []*wire.Command{setPublic("six/r"), setTopics("six/r", "go")}
 	for i, cmd := range commands {
 		cmd.Id = fmt.Append(nil, "six", i)
 	}
 	h.apply(h.Position().Next(encoded(&wire.Batch{Format: h.Meta().Format, TimeMs: dawn.UnixMilli(), Commands: commands})))
-	require.Empty(t, h.repo("six/r").Topics, "the last release folds the same entry")
+	require.Empty(t, h.repo("six/r").Topics, "its release folded the same entry")
 	const text = "topic:go OR repo:six/?"
-	require.Empty(t, h.begin("", text, 0).View.Groups)
-
 	h.write(&wire.Batch{})
 	require.Equal(t, " | six/r", h.groupsIn(h.begin("", text, 0).View))
-	later, err := h.beginAs(&wire.BeginRequest{Query: text, PreviousEdition: true}, dawn)
-	require.NoError(t, err)
-	require.Empty(t, later.View.Groups, "a cursor keeps its meaning")
 }
 
 // companyOf returns a catalog of one owner, acme, in which each team has 1,000 repositories, and a topic. Three in ten are private,

@@ -69,9 +69,6 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	}
 	s := v.catalog.newScope(who, content, v.catalog.Meta.Visible)
 	s.repoIDs = req.RepoIds
-	if q, err = q.In(req.Edition(v.catalog.Meta.Format)); err != nil {
-		return nil, api.Errorf(api.CodeInvalidQuery, "Run 'spur upgrade finish'.", "until its upgrade is finished, this cluster can't read the query: %v", err)
-	}
 	if err := s.resolve(q, req.Effort); err != nil {
 		return nil, err
 	}
@@ -82,7 +79,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if s.content != s.access {
 		view.Reader, view.Ranker = encodeCaller(s.reader), view.Reader
 	}
-	view.LinesByLocation, view.RanksByAllNames, view.Format = true, true, v.catalog.Meta.Format
+	view.Format = v.catalog.Meta.Format
 	s.addFirstPage(view, who, s.firstPageEpoch(req))
 	if req.NewQuery && len(req.RepoIds) == 0 && ofRepos.namesHaveMoved() {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again, without the snapshot.", "a repository that the query names has been renamed since that snapshot")

@@ -41,7 +41,7 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 		return nil, err
 	}
 	resp := &wire.GetRepoResponse{Cluster: v.catalog.Meta.Cluster, Epoch: epoch, Head: v.catalog.Meta.Epoch, PendingBytes: v.catalog.Backlog.Bytes - v.catalog.Backlog.Largest}
-	resp.KeepsSizeBounds, resp.Format = true, v.catalog.Meta.Format
+	resp.Format = v.catalog.Meta.Format
 	if resp.PendingBytes > limits.LeastBacklogBytes {
 		resp.OthersPendingBytes = resp.PendingBytes - min(resp.PendingBytes, v.catalog.pendingBytesOf(v.catalog.Repos.IDOfOwnerOf(req.Name)))
 	}
