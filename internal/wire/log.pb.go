@@ -23,6 +23,77 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Evidence is api.Evidence. A row has none recorded until it is first written in format 8.
+type Evidence int32
+
+const (
+	Evidence_EVIDENCE_UNRECORDED Evidence = 0
+	Evidence_EVIDENCE_NONE       Evidence = 1
+	Evidence_EVIDENCE_PATH       Evidence = 2
+	Evidence_EVIDENCE_OWN        Evidence = 3
+	Evidence_EVIDENCE_ORIGIN     Evidence = 4
+	Evidence_EVIDENCE_HOST       Evidence = 5
+	Evidence_EVIDENCE_HOOK       Evidence = 6
+	Evidence_EVIDENCE_TRUST      Evidence = 7
+	Evidence_EVIDENCE_NAMED      Evidence = 8
+	Evidence_EVIDENCE_EARLIER    Evidence = 9
+)
+
+// Enum value maps for Evidence.
+var (
+	Evidence_name = map[int32]string{
+		0: "EVIDENCE_UNRECORDED",
+		1: "EVIDENCE_NONE",
+		2: "EVIDENCE_PATH",
+		3: "EVIDENCE_OWN",
+		4: "EVIDENCE_ORIGIN",
+		5: "EVIDENCE_HOST",
+		6: "EVIDENCE_HOOK",
+		7: "EVIDENCE_TRUST",
+		8: "EVIDENCE_NAMED",
+		9: "EVIDENCE_EARLIER",
+	}
+	Evidence_value = map[string]int32{
+		"EVIDENCE_UNRECORDED": 0,
+		"EVIDENCE_NONE":       1,
+		"EVIDENCE_PATH":       2,
+		"EVIDENCE_OWN":        3,
+		"EVIDENCE_ORIGIN":     4,
+		"EVIDENCE_HOST":       5,
+		"EVIDENCE_HOOK":       6,
+		"EVIDENCE_TRUST":      7,
+		"EVIDENCE_NAMED":      8,
+		"EVIDENCE_EARLIER":    9,
+	}
+)
+
+func (x Evidence) Enum() *Evidence {
+	p := new(Evidence)
+	*p = x
+	return p
+}
+
+func (x Evidence) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Evidence) Descriptor() protoreflect.EnumDescriptor {
+	return file_log_proto_enumTypes[0].Descriptor()
+}
+
+func (Evidence) Type() protoreflect.EnumType {
+	return &file_log_proto_enumTypes[0]
+}
+
+func (x Evidence) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Evidence.Descriptor instead.
+func (Evidence) EnumDescriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{0}
+}
+
 // HistorySetting is api.History.
 type HistorySetting int32
 
@@ -57,11 +128,11 @@ func (x HistorySetting) String() string {
 }
 
 func (HistorySetting) Descriptor() protoreflect.EnumDescriptor {
-	return file_log_proto_enumTypes[0].Descriptor()
+	return file_log_proto_enumTypes[1].Descriptor()
 }
 
 func (HistorySetting) Type() protoreflect.EnumType {
-	return &file_log_proto_enumTypes[0]
+	return &file_log_proto_enumTypes[1]
 }
 
 func (x HistorySetting) Number() protoreflect.EnumNumber {
@@ -70,7 +141,7 @@ func (x HistorySetting) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistorySetting.Descriptor instead.
 func (HistorySetting) EnumDescriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{0}
+	return file_log_proto_rawDescGZIP(), []int{1}
 }
 
 // Batch is the payload of one log entry. Every catalog folds it to the same
@@ -2119,8 +2190,11 @@ type SetRepo struct {
 	Topics  *Topics         `protobuf:"bytes,680,opt,name=topics,proto3" json:"topics,omitempty"`
 	History *HistorySetting `protobuf:"varint,700,opt,name=history,proto3,enum=spur.HistorySetting,oneof" json:"history,omitempty"`
 	// From format 7, as in api.RepoPatch.
-	Unconfirmed   bool   `protobuf:"varint,730,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	Confirm       string `protobuf:"bytes,731,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Unconfirmed bool   `protobuf:"varint,730,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Confirm     string `protobuf:"bytes,731,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// From format 8, as in api.SourceCheck.
+	Findings      []*Finding   `protobuf:"bytes,810,rep,name=findings,proto3" json:"findings,omitempty"`
+	CloneOrigin   *CloneOrigin `protobuf:"bytes,811,opt,name=clone_origin,json=cloneOrigin,proto3" json:"clone_origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2288,6 +2362,150 @@ func (x *SetRepo) GetConfirm() string {
 	return ""
 }
 
+func (x *SetRepo) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *SetRepo) GetCloneOrigin() *CloneOrigin {
+	if x != nil {
+		return x.CloneOrigin
+	}
+	return nil
+}
+
+// Finding is api.Finding.
+type Finding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ref           string                 `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
+	Commit        string                 `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	Evidence      Evidence               `protobuf:"varint,3,opt,name=evidence,proto3,enum=spur.Evidence" json:"evidence,omitempty"`
+	Lost          bool                   `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_log_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Finding) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *Finding) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *Finding) GetEvidence() Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return Evidence_EVIDENCE_UNRECORDED
+}
+
+func (x *Finding) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+// CloneOrigin is api.CloneOrigin.
+type CloneOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Closed        bool                   `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	Unasked       bool                   `protobuf:"varint,3,opt,name=unasked,proto3" json:"unasked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloneOrigin) Reset() {
+	*x = CloneOrigin{}
+	mi := &file_log_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloneOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloneOrigin) ProtoMessage() {}
+
+func (x *CloneOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloneOrigin.ProtoReflect.Descriptor instead.
+func (*CloneOrigin) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CloneOrigin) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CloneOrigin) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *CloneOrigin) GetUnasked() bool {
+	if x != nil {
+		return x.Unasked
+	}
+	return false
+}
+
 // Topics are sorted, and each is there once.
 type Topics struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2298,7 +2516,7 @@ type Topics struct {
 
 func (x *Topics) Reset() {
 	*x = Topics{}
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2528,7 @@ func (x *Topics) String() string {
 func (*Topics) ProtoMessage() {}
 
 func (x *Topics) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[18]
+	mi := &file_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2541,7 @@ func (x *Topics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Topics.ProtoReflect.Descriptor instead.
 func (*Topics) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{18}
+	return file_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Topics) GetNames() []string {
@@ -2357,7 +2575,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2587,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[19]
+	mi := &file_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2600,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{19}
+	return file_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Origin) GetHostId() string {
@@ -2486,7 +2704,7 @@ type Readers struct {
 
 func (x *Readers) Reset() {
 	*x = Readers{}
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2716,7 @@ func (x *Readers) String() string {
 func (*Readers) ProtoMessage() {}
 
 func (x *Readers) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[20]
+	mi := &file_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2729,7 @@ func (x *Readers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readers.ProtoReflect.Descriptor instead.
 func (*Readers) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{20}
+	return file_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Readers) GetPrincipals() []string {
@@ -2532,7 +2750,7 @@ type DeleteRepo struct {
 
 func (x *DeleteRepo) Reset() {
 	*x = DeleteRepo{}
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2762,7 @@ func (x *DeleteRepo) String() string {
 func (*DeleteRepo) ProtoMessage() {}
 
 func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[21]
+	mi := &file_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2775,7 @@ func (x *DeleteRepo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRepo.ProtoReflect.Descriptor instead.
 func (*DeleteRepo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{21}
+	return file_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteRepo) GetName() string {
@@ -2592,7 +2810,7 @@ type FormerName struct {
 
 func (x *FormerName) Reset() {
 	*x = FormerName{}
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2822,7 @@ func (x *FormerName) String() string {
 func (*FormerName) ProtoMessage() {}
 
 func (x *FormerName) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[22]
+	mi := &file_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2835,7 @@ func (x *FormerName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerName.ProtoReflect.Descriptor instead.
 func (*FormerName) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{22}
+	return file_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FormerName) GetName() string {
@@ -2689,7 +2907,7 @@ type SetTeam struct {
 
 func (x *SetTeam) Reset() {
 	*x = SetTeam{}
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2919,7 @@ func (x *SetTeam) String() string {
 func (*SetTeam) ProtoMessage() {}
 
 func (x *SetTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[23]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2932,7 @@ func (x *SetTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTeam.ProtoReflect.Descriptor instead.
 func (*SetTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{23}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetTeam) GetName() string {
@@ -2783,7 +3001,7 @@ type DraftTeam struct {
 
 func (x *DraftTeam) Reset() {
 	*x = DraftTeam{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +3013,7 @@ func (x *DraftTeam) String() string {
 func (*DraftTeam) ProtoMessage() {}
 
 func (x *DraftTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +3026,7 @@ func (x *DraftTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DraftTeam.ProtoReflect.Descriptor instead.
 func (*DraftTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DraftTeam) GetId() []byte {
@@ -2861,7 +3079,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2873,7 +3091,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2886,7 +3104,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Roster) GetTeam() string {
@@ -2932,7 +3150,7 @@ type RosterDraft struct {
 
 func (x *RosterDraft) Reset() {
 	*x = RosterDraft{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3162,7 @@ func (x *RosterDraft) String() string {
 func (*RosterDraft) ProtoMessage() {}
 
 func (x *RosterDraft) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3175,7 @@ func (x *RosterDraft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDraft.ProtoReflect.Descriptor instead.
 func (*RosterDraft) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RosterDraft) GetSize() uint32 {
@@ -3000,7 +3218,7 @@ type ChangeTeam struct {
 
 func (x *ChangeTeam) Reset() {
 	*x = ChangeTeam{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3230,7 @@ func (x *ChangeTeam) String() string {
 func (*ChangeTeam) ProtoMessage() {}
 
 func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3243,7 @@ func (x *ChangeTeam) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTeam.ProtoReflect.Descriptor instead.
 func (*ChangeTeam) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeTeam) GetName() string {
@@ -3077,7 +3295,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3307,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3320,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddToken) GetHash() []byte {
@@ -3193,7 +3411,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3423,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3436,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeTokens) GetHash() []byte {
@@ -3277,16 +3495,18 @@ type Accept struct {
 	// From format 6.
 	Growth *TableGrowth `protobuf:"bytes,560,opt,name=growth,proto3" json:"growth,omitempty"`
 	// From format 7, as in api.PushHeader.
-	FastForward   bool `protobuf:"varint,700,opt,name=fast_forward,json=fastForward,proto3" json:"fast_forward,omitempty"`
-	Unfinished    bool `protobuf:"varint,701,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
-	Unconfirmed   bool `protobuf:"varint,730,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	FastForward bool `protobuf:"varint,700,opt,name=fast_forward,json=fastForward,proto3" json:"fast_forward,omitempty"`
+	Unfinished  bool `protobuf:"varint,701,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Unconfirmed bool `protobuf:"varint,730,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// From format 8.
+	Evidence      Evidence `protobuf:"varint,810,opt,name=evidence,proto3,enum=spur.Evidence" json:"evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3518,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3531,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Accept) GetName() string {
@@ -3489,6 +3709,13 @@ func (x *Accept) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *Accept) GetEvidence() Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return Evidence_EVIDENCE_UNRECORDED
+}
+
 // Commit is a repository's state after one push.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3519,7 +3746,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3758,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3771,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Commit) GetId() string {
@@ -3641,7 +3868,7 @@ type HistoryEnd struct {
 
 func (x *HistoryEnd) Reset() {
 	*x = HistoryEnd{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3880,7 @@ func (x *HistoryEnd) String() string {
 func (*HistoryEnd) ProtoMessage() {}
 
 func (x *HistoryEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3893,7 @@ func (x *HistoryEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEnd.ProtoReflect.Descriptor instead.
 func (*HistoryEnd) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HistoryEnd) GetPlace() uint32 {
@@ -3719,7 +3946,7 @@ type HistoryState struct {
 
 func (x *HistoryState) Reset() {
 	*x = HistoryState{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3958,7 @@ func (x *HistoryState) String() string {
 func (*HistoryState) ProtoMessage() {}
 
 func (x *HistoryState) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3971,7 @@ func (x *HistoryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryState.ProtoReflect.Descriptor instead.
 func (*HistoryState) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HistoryState) GetCommit() string {
@@ -3779,7 +4006,7 @@ type Trailing struct {
 
 func (x *Trailing) Reset() {
 	*x = Trailing{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +4018,7 @@ func (x *Trailing) String() string {
 func (*Trailing) ProtoMessage() {}
 
 func (x *Trailing) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +4031,7 @@ func (x *Trailing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trailing.ProtoReflect.Descriptor instead.
 func (*Trailing) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Trailing) GetSinceMs() int64 {
@@ -3842,7 +4069,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +4081,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +4094,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Run) GetObject() string {
@@ -3947,7 +4174,7 @@ type BundleRef struct {
 
 func (x *BundleRef) Reset() {
 	*x = BundleRef{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4186,7 @@ func (x *BundleRef) String() string {
 func (*BundleRef) ProtoMessage() {}
 
 func (x *BundleRef) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4199,7 @@ func (x *BundleRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRef.ProtoReflect.Descriptor instead.
 func (*BundleRef) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BundleRef) GetObject() string {
@@ -4038,7 +4265,7 @@ type MoveTree struct {
 
 func (x *MoveTree) Reset() {
 	*x = MoveTree{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +4277,7 @@ func (x *MoveTree) String() string {
 func (*MoveTree) ProtoMessage() {}
 
 func (x *MoveTree) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4290,7 @@ func (x *MoveTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTree.ProtoReflect.Descriptor instead.
 func (*MoveTree) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MoveTree) GetRepo() uint32 {
@@ -4112,7 +4339,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4351,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4364,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Checkpoint) GetId() string {
@@ -4197,7 +4424,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4209,7 +4436,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4222,7 +4449,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -4278,7 +4505,7 @@ type Checkpoints struct {
 
 func (x *Checkpoints) Reset() {
 	*x = Checkpoints{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4517,7 @@ func (x *Checkpoints) String() string {
 func (*Checkpoints) ProtoMessage() {}
 
 func (x *Checkpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4530,7 @@ func (x *Checkpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoints.ProtoReflect.Descriptor instead.
 func (*Checkpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Checkpoints) GetList() []*Checkpoint {
@@ -4360,7 +4587,7 @@ type CommitCheckpoint struct {
 
 func (x *CommitCheckpoint) Reset() {
 	*x = CommitCheckpoint{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4599,7 @@ func (x *CommitCheckpoint) String() string {
 func (*CommitCheckpoint) ProtoMessage() {}
 
 func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4612,7 @@ func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpoint.ProtoReflect.Descriptor instead.
 func (*CommitCheckpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CommitCheckpoint) GetShard() uint32 {
@@ -4443,7 +4670,7 @@ type ReportLostEntry struct {
 
 func (x *ReportLostEntry) Reset() {
 	*x = ReportLostEntry{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4455,7 +4682,7 @@ func (x *ReportLostEntry) String() string {
 func (*ReportLostEntry) ProtoMessage() {}
 
 func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4468,7 +4695,7 @@ func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostEntry.ProtoReflect.Descriptor instead.
 func (*ReportLostEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReportLostEntry) GetEpoch() uint64 {
@@ -4506,7 +4733,7 @@ type ReplaceKept struct {
 
 func (x *ReplaceKept) Reset() {
 	*x = ReplaceKept{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4518,7 +4745,7 @@ func (x *ReplaceKept) String() string {
 func (*ReplaceKept) ProtoMessage() {}
 
 func (x *ReplaceKept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4531,7 +4758,7 @@ func (x *ReplaceKept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceKept.ProtoReflect.Descriptor instead.
 func (*ReplaceKept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReplaceKept) GetBundle() string {
@@ -4565,7 +4792,7 @@ type ForgetGarbage struct {
 
 func (x *ForgetGarbage) Reset() {
 	*x = ForgetGarbage{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4577,7 +4804,7 @@ func (x *ForgetGarbage) String() string {
 func (*ForgetGarbage) ProtoMessage() {}
 
 func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4590,7 +4817,7 @@ func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
 func (*ForgetGarbage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ForgetGarbage) GetObjects() []string {
@@ -4617,7 +4844,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4629,7 +4856,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4642,7 +4869,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -4690,7 +4917,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4702,7 +4929,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4715,7 +4942,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -4766,7 +4993,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4778,7 +5005,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4791,7 +5018,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -4832,7 +5059,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4844,7 +5071,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4857,7 +5084,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -4914,7 +5141,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +5153,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5166,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -4988,7 +5215,7 @@ type SetShape struct {
 
 func (x *SetShape) Reset() {
 	*x = SetShape{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5000,7 +5227,7 @@ func (x *SetShape) String() string {
 func (*SetShape) ProtoMessage() {}
 
 func (x *SetShape) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5013,7 +5240,7 @@ func (x *SetShape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetShape.ProtoReflect.Descriptor instead.
 func (*SetShape) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetShape) GetReplicas() uint32 {
@@ -5040,7 +5267,7 @@ type SetSpeeds struct {
 
 func (x *SetSpeeds) Reset() {
 	*x = SetSpeeds{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5052,7 +5279,7 @@ func (x *SetSpeeds) String() string {
 func (*SetSpeeds) ProtoMessage() {}
 
 func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5065,7 +5292,7 @@ func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSpeeds.ProtoReflect.Descriptor instead.
 func (*SetSpeeds) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetSpeeds) GetByMachine() map[string]float32 {
@@ -5085,7 +5312,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5097,7 +5324,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5110,7 +5337,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Drain) GetMachine() string {
@@ -5149,7 +5376,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5161,7 +5388,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5174,7 +5401,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Node) GetName() string {
@@ -5254,7 +5481,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5266,7 +5493,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5279,7 +5506,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -5323,7 +5550,7 @@ type StandIn struct {
 
 func (x *StandIn) Reset() {
 	*x = StandIn{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5335,7 +5562,7 @@ func (x *StandIn) String() string {
 func (*StandIn) ProtoMessage() {}
 
 func (x *StandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5348,7 +5575,7 @@ func (x *StandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandIn.ProtoReflect.Descriptor instead.
 func (*StandIn) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StandIn) GetNode() string {
@@ -5388,7 +5615,7 @@ type RefTotals struct {
 
 func (x *RefTotals) Reset() {
 	*x = RefTotals{}
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5400,7 +5627,7 @@ func (x *RefTotals) String() string {
 func (*RefTotals) ProtoMessage() {}
 
 func (x *RefTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5413,7 +5640,7 @@ func (x *RefTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefTotals.ProtoReflect.Descriptor instead.
 func (*RefTotals) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{56}
+	return file_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RefTotals) GetRefs() uint32 {
@@ -5487,15 +5714,22 @@ type Repo struct {
 	Rewrites uint64 `protobuf:"varint,701,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
 	// In an answer only, if the caller can read the repository's history.
 	HistoryState *HistoryState `protobuf:"bytes,702,opt,name=history_state,json=historyState,proto3" json:"history_state,omitempty"`
-	// From format 7, as in api.Repo. Its Word then has no readers, and nor have those of its refs and its history.
-	Unconfirmed   bool `protobuf:"varint,730,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// From format 7: its Word has none of its readers, and nor have those of its refs and its history. From format 8,
+	// that follows from the fields below. A ref then has it too, if it is withheld while its repository isn't.
+	Unconfirmed bool `protobuf:"varint,730,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// From format 8: what vouches for the acknowledged commit, and whether that source has since lost it.
+	Evidence    Evidence     `protobuf:"varint,810,opt,name=evidence,proto3,enum=spur.Evidence" json:"evidence,omitempty"`
+	Withdrawn   bool         `protobuf:"varint,811,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	CloneOrigin *CloneOrigin `protobuf:"bytes,812,opt,name=clone_origin,json=cloneOrigin,proto3" json:"clone_origin,omitempty"`
+	// The evidence of those of its refs that have none recorded.
+	EarlierRefs   Evidence `protobuf:"varint,813,opt,name=earlier_refs,json=earlierRefs,proto3,enum=spur.Evidence" json:"earlier_refs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5507,7 +5741,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5520,7 +5754,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{57}
+	return file_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -5698,6 +5932,34 @@ func (x *Repo) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *Repo) GetEvidence() Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return Evidence_EVIDENCE_UNRECORDED
+}
+
+func (x *Repo) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
+func (x *Repo) GetCloneOrigin() *CloneOrigin {
+	if x != nil {
+		return x.CloneOrigin
+	}
+	return nil
+}
+
+func (x *Repo) GetEarlierRefs() Evidence {
+	if x != nil {
+		return x.EarlierRefs
+	}
+	return Evidence_EVIDENCE_UNRECORDED
+}
+
 // Embargo is the catalog's row for a change of settings or of a team that may have added
 // readers while a push was pending. They don't see the repository until that push is published.
 type Embargo struct {
@@ -5715,7 +5977,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5727,7 +5989,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5740,7 +6002,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{58}
+	return file_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -5811,7 +6073,7 @@ type Refiling struct {
 
 func (x *Refiling) Reset() {
 	*x = Refiling{}
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5823,7 +6085,7 @@ func (x *Refiling) String() string {
 func (*Refiling) ProtoMessage() {}
 
 func (x *Refiling) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5836,7 +6098,7 @@ func (x *Refiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refiling.ProtoReflect.Descriptor instead.
 func (*Refiling) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{59}
+	return file_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Refiling) GetRepo() uint32 {
@@ -5957,7 +6219,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5969,7 +6231,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5982,7 +6244,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{60}
+	return file_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -6021,7 +6283,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6033,7 +6295,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6046,7 +6308,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{61}
+	return file_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -6100,7 +6362,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6112,7 +6374,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6125,7 +6387,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{62}
+	return file_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -6216,7 +6478,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6228,7 +6490,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6241,7 +6503,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{63}
+	return file_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -6406,7 +6668,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6418,7 +6680,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6431,7 +6693,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{64}
+	return file_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -6822,7 +7084,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6834,7 +7096,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6847,7 +7109,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{65}
+	return file_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -6987,7 +7249,7 @@ type UpdateParent struct {
 
 func (x *UpdateParent) Reset() {
 	*x = UpdateParent{}
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6999,7 +7261,7 @@ func (x *UpdateParent) String() string {
 func (*UpdateParent) ProtoMessage() {}
 
 func (x *UpdateParent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7012,7 +7274,7 @@ func (x *UpdateParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateParent.ProtoReflect.Descriptor instead.
 func (*UpdateParent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{66}
+	return file_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *UpdateParent) GetParent() uint64 {
@@ -7038,7 +7300,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7050,7 +7312,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7063,7 +7325,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{67}
+	return file_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -7111,7 +7373,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[68]
+	mi := &file_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7123,7 +7385,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[68]
+	mi := &file_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7136,7 +7398,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{68}
+	return file_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -7165,7 +7427,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[69]
+	mi := &file_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7177,7 +7439,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[69]
+	mi := &file_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7190,7 +7452,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{69}
+	return file_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -7227,7 +7489,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[70]
+	mi := &file_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7239,7 +7501,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[70]
+	mi := &file_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7252,7 +7514,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{70}
+	return file_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -7316,7 +7578,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[71]
+	mi := &file_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7328,7 +7590,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[71]
+	mi := &file_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7341,7 +7603,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{71}
+	return file_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Blob) GetId() []byte {
@@ -7377,7 +7639,7 @@ type Decoded struct {
 
 func (x *Decoded) Reset() {
 	*x = Decoded{}
-	mi := &file_log_proto_msgTypes[72]
+	mi := &file_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7389,7 +7651,7 @@ func (x *Decoded) String() string {
 func (*Decoded) ProtoMessage() {}
 
 func (x *Decoded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[72]
+	mi := &file_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7402,7 +7664,7 @@ func (x *Decoded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decoded.ProtoReflect.Descriptor instead.
 func (*Decoded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{72}
+	return file_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Decoded) GetRawSize() uint32 {
@@ -7436,7 +7698,7 @@ type SpreadBlob struct {
 
 func (x *SpreadBlob) Reset() {
 	*x = SpreadBlob{}
-	mi := &file_log_proto_msgTypes[73]
+	mi := &file_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7448,7 +7710,7 @@ func (x *SpreadBlob) String() string {
 func (*SpreadBlob) ProtoMessage() {}
 
 func (x *SpreadBlob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[73]
+	mi := &file_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7461,7 +7723,7 @@ func (x *SpreadBlob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpreadBlob.ProtoReflect.Descriptor instead.
 func (*SpreadBlob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{73}
+	return file_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SpreadBlob) GetBlob() []byte {
@@ -7481,7 +7743,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_log_proto_msgTypes[74]
+	mi := &file_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7493,7 +7755,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[74]
+	mi := &file_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7506,7 +7768,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{74}
+	return file_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *FinishUpgrade) GetFormat() uint32 {
@@ -7530,7 +7792,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_log_proto_msgTypes[75]
+	mi := &file_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7542,7 +7804,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[75]
+	mi := &file_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7555,7 +7817,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{75}
+	return file_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Release) GetVersion() string {
@@ -7775,7 +8037,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04hint\x18\x03 \x01(\tR\x04hint\x12\x18\n" +
-	"\ano_room\x18\x9c\x04 \x01(\bR\x06noRoom\"\xe3\x05\n" +
+	"\ano_room\x18\x9c\x04 \x01(\bR\x06noRoom\"\xc6\x06\n" +
 	"\aSetRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12\x1b\n" +
@@ -7795,7 +8057,9 @@ const file_log_proto_rawDesc = "" +
 	"\x06topics\x18\xa8\x05 \x01(\v2\f.spur.TopicsR\x06topics\x124\n" +
 	"\ahistory\x18\xbc\x05 \x01(\x0e2\x14.spur.HistorySettingH\aR\ahistory\x88\x01\x01\x12!\n" +
 	"\vunconfirmed\x18\xda\x05 \x01(\bR\vunconfirmed\x12\x19\n" +
-	"\aconfirm\x18\xdb\x05 \x01(\tR\aconfirmB\t\n" +
+	"\aconfirm\x18\xdb\x05 \x01(\tR\aconfirm\x12*\n" +
+	"\bfindings\x18\xaa\x06 \x03(\v2\r.spur.FindingR\bfindings\x125\n" +
+	"\fclone_origin\x18\xab\x06 \x01(\v2\x11.spur.CloneOriginR\vcloneOriginB\t\n" +
 	"\a_publicB\b\n" +
 	"\x06_starsB\a\n" +
 	"\x05_forkB\v\n" +
@@ -7805,7 +8069,16 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_web_urlB\n" +
 	"\n" +
-	"\b_history\"\x1e\n" +
+	"\b_history\"s\n" +
+	"\aFinding\x12\x10\n" +
+	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x16\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\x12*\n" +
+	"\bevidence\x18\x03 \x01(\x0e2\x0e.spur.EvidenceR\bevidence\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\"O\n" +
+	"\vCloneOrigin\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x18\n" +
+	"\aunasked\x18\x03 \x01(\bR\aunasked\"\x1e\n" +
 	"\x06Topics\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\xf3\x02\n" +
 	"\x06Origin\x12\x17\n" +
@@ -7885,7 +8158,7 @@ const file_log_proto_rawDesc = "" +
 	"\rlatest_end_ms\x18\xda\x05 \x01(\x03R\vlatestEndMs\"6\n" +
 	"\fRevokeTokens\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04user\x18\x02 \x01(\tR\x04user\"\x91\x06\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"\xbe\x06\n" +
 	"\x06Accept\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04repo\x18\x02 \x01(\rR\x04repo\x12\x1f\n" +
@@ -7917,7 +8190,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\xbd\x05 \x01(\bR\n" +
 	"unfinished\x12!\n" +
-	"\vunconfirmed\x18\xda\x05 \x01(\bR\vunconfirmed\"\xb6\x02\n" +
+	"\vunconfirmed\x18\xda\x05 \x01(\bR\vunconfirmed\x12+\n" +
+	"\bevidence\x18\xaa\x06 \x01(\x0e2\x0e.spur.EvidenceR\bevidence\"\xb6\x02\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1d\n" +
@@ -8084,7 +8358,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x16\n" +
 	"\x06pushed\x18\x03 \x01(\x04R\x06pushed\x12 \n" +
 	"\vhas_history\x18\xbc\x05 \x01(\bR\n" +
-	"hasHistory\"\x88\x06\n" +
+	"hasHistory\"\xbf\a\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06parent\x18\x0f \x01(\rR\x06parent\x12\x12\n" +
@@ -8111,7 +8385,11 @@ const file_log_proto_rawDesc = "" +
 	"\ahistory\x18\xbc\x05 \x01(\x0e2\x14.spur.HistorySettingR\ahistory\x12\x1b\n" +
 	"\brewrites\x18\xbd\x05 \x01(\x04R\brewrites\x128\n" +
 	"\rhistory_state\x18\xbe\x05 \x01(\v2\x12.spur.HistoryStateR\fhistoryState\x12!\n" +
-	"\vunconfirmed\x18\xda\x05 \x01(\bR\vunconfirmed\"\x82\x01\n" +
+	"\vunconfirmed\x18\xda\x05 \x01(\bR\vunconfirmed\x12+\n" +
+	"\bevidence\x18\xaa\x06 \x01(\x0e2\x0e.spur.EvidenceR\bevidence\x12\x1d\n" +
+	"\twithdrawn\x18\xab\x06 \x01(\bR\twithdrawn\x125\n" +
+	"\fclone_origin\x18\xac\x06 \x01(\v2\x11.spur.CloneOriginR\vcloneOrigin\x122\n" +
+	"\fearlier_refs\x18\xad\x06 \x01(\x0e2\x0e.spur.EvidenceR\vearlierRefs\"\x82\x01\n" +
 	"\aEmbargo\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -8297,7 +8575,18 @@ const file_log_proto_rawDesc = "" +
 	"\aRelease\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\rR\x06format\x12\x18\n" +
-	"\astarted\x18K \x01(\x03R\astarted*J\n" +
+	"\astarted\x18K \x01(\x03R\astarted*\xd4\x01\n" +
+	"\bEvidence\x12\x17\n" +
+	"\x13EVIDENCE_UNRECORDED\x10\x00\x12\x11\n" +
+	"\rEVIDENCE_NONE\x10\x01\x12\x11\n" +
+	"\rEVIDENCE_PATH\x10\x02\x12\x10\n" +
+	"\fEVIDENCE_OWN\x10\x03\x12\x13\n" +
+	"\x0fEVIDENCE_ORIGIN\x10\x04\x12\x11\n" +
+	"\rEVIDENCE_HOST\x10\x05\x12\x11\n" +
+	"\rEVIDENCE_HOOK\x10\x06\x12\x12\n" +
+	"\x0eEVIDENCE_TRUST\x10\a\x12\x12\n" +
+	"\x0eEVIDENCE_NAMED\x10\b\x12\x14\n" +
+	"\x10EVIDENCE_EARLIER\x10\t*J\n" +
 	"\x0eHistorySetting\x12\x0f\n" +
 	"\vHISTORY_OFF\x10\x00\x12\x13\n" +
 	"\x0fHISTORY_READERS\x10\x01\x12\x12\n" +
@@ -8315,190 +8604,200 @@ func file_log_proto_rawDescGZIP() []byte {
 	return file_log_proto_rawDescData
 }
 
-var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_log_proto_goTypes = []any{
-	(HistorySetting)(0),      // 0: spur.HistorySetting
-	(*Batch)(nil),            // 1: spur.Batch
-	(*StoreMarker)(nil),      // 2: spur.StoreMarker
-	(*Generation)(nil),       // 3: spur.Generation
-	(*EpochRange)(nil),       // 4: spur.EpochRange
-	(*WriterEnd)(nil),        // 5: spur.WriterEnd
-	(*LogTail)(nil),          // 6: spur.LogTail
-	(*Cluster)(nil),          // 7: spur.Cluster
-	(*Splits)(nil),           // 8: spur.Splits
-	(*Growth)(nil),           // 9: spur.Growth
-	(*Command)(nil),          // 10: spur.Command
-	(*ProcessRoom)(nil),      // 11: spur.ProcessRoom
-	(*OwnerRoom)(nil),        // 12: spur.OwnerRoom
-	(*TableGrowth)(nil),      // 13: spur.TableGrowth
-	(*Precondition)(nil),     // 14: spur.Precondition
-	(*Result)(nil),           // 15: spur.Result
-	(*AwaitedPush)(nil),      // 16: spur.AwaitedPush
-	(*Refusal)(nil),          // 17: spur.Refusal
-	(*SetRepo)(nil),          // 18: spur.SetRepo
-	(*Topics)(nil),           // 19: spur.Topics
-	(*Origin)(nil),           // 20: spur.Origin
-	(*Readers)(nil),          // 21: spur.Readers
-	(*DeleteRepo)(nil),       // 22: spur.DeleteRepo
-	(*FormerName)(nil),       // 23: spur.FormerName
-	(*SetTeam)(nil),          // 24: spur.SetTeam
-	(*DraftTeam)(nil),        // 25: spur.DraftTeam
-	(*Roster)(nil),           // 26: spur.Roster
-	(*RosterDraft)(nil),      // 27: spur.RosterDraft
-	(*ChangeTeam)(nil),       // 28: spur.ChangeTeam
-	(*AddToken)(nil),         // 29: spur.AddToken
-	(*RevokeTokens)(nil),     // 30: spur.RevokeTokens
-	(*Accept)(nil),           // 31: spur.Accept
-	(*Commit)(nil),           // 32: spur.Commit
-	(*HistoryEnd)(nil),       // 33: spur.HistoryEnd
-	(*HistoryState)(nil),     // 34: spur.HistoryState
-	(*Trailing)(nil),         // 35: spur.Trailing
-	(*Run)(nil),              // 36: spur.Run
-	(*BundleRef)(nil),        // 37: spur.BundleRef
-	(*MoveTree)(nil),         // 38: spur.MoveTree
-	(*Checkpoint)(nil),       // 39: spur.Checkpoint
-	(*CheckpointFile)(nil),   // 40: spur.CheckpointFile
-	(*Checkpoints)(nil),      // 41: spur.Checkpoints
-	(*CommitCheckpoint)(nil), // 42: spur.CommitCheckpoint
-	(*ReportLostEntry)(nil),  // 43: spur.ReportLostEntry
-	(*ReplaceKept)(nil),      // 44: spur.ReplaceKept
-	(*ForgetGarbage)(nil),    // 45: spur.ForgetGarbage
-	(*RenewCheckpoints)(nil), // 46: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 47: spur.Renewal
-	(*LostPush)(nil),         // 48: spur.LostPush
-	(*MarkShardRepos)(nil),   // 49: spur.MarkShardRepos
-	(*Damage)(nil),           // 50: spur.Damage
-	(*SetShape)(nil),         // 51: spur.SetShape
-	(*SetSpeeds)(nil),        // 52: spur.SetSpeeds
-	(*Drain)(nil),            // 53: spur.Drain
-	(*Node)(nil),             // 54: spur.Node
-	(*Placement)(nil),        // 55: spur.Placement
-	(*StandIn)(nil),          // 56: spur.StandIn
-	(*RefTotals)(nil),        // 57: spur.RefTotals
-	(*Repo)(nil),             // 58: spur.Repo
-	(*Embargo)(nil),          // 59: spur.Embargo
-	(*Refiling)(nil),         // 60: spur.Refiling
-	(*ReaderList)(nil),       // 61: spur.ReaderList
-	(*Hold)(nil),             // 62: spur.Hold
-	(*Push)(nil),             // 63: spur.Push
-	(*PushRow)(nil),          // 64: spur.PushRow
-	(*Meta)(nil),             // 65: spur.Meta
-	(*Update)(nil),           // 66: spur.Update
-	(*UpdateParent)(nil),     // 67: spur.UpdateParent
-	(*AccessChange)(nil),     // 68: spur.AccessChange
-	(*ListOwner)(nil),        // 69: spur.ListOwner
-	(*Slice)(nil),            // 70: spur.Slice
-	(*Op)(nil),               // 71: spur.Op
-	(*Blob)(nil),             // 72: spur.Blob
-	(*Decoded)(nil),          // 73: spur.Decoded
-	(*SpreadBlob)(nil),       // 74: spur.SpreadBlob
-	(*FinishUpgrade)(nil),    // 75: spur.FinishUpgrade
-	(*Release)(nil),          // 76: spur.Release
-	nil,                      // 77: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 78: spur.ReportSync
-	(*RetireSync)(nil),       // 79: spur.RetireSync
-	(*BeginPass)(nil),        // 80: spur.BeginPass
-	(*FinishPass)(nil),       // 81: spur.FinishPass
-	(*ResetPermissions)(nil), // 82: spur.ResetPermissions
-	(*SetWait)(nil),          // 83: spur.SetWait
-	(*Watch)(nil),            // 84: spur.Watch
-	(*DeleteWatch)(nil),      // 85: spur.DeleteWatch
-	(*Permissions)(nil),      // 86: spur.Permissions
+	(Evidence)(0),            // 0: spur.Evidence
+	(HistorySetting)(0),      // 1: spur.HistorySetting
+	(*Batch)(nil),            // 2: spur.Batch
+	(*StoreMarker)(nil),      // 3: spur.StoreMarker
+	(*Generation)(nil),       // 4: spur.Generation
+	(*EpochRange)(nil),       // 5: spur.EpochRange
+	(*WriterEnd)(nil),        // 6: spur.WriterEnd
+	(*LogTail)(nil),          // 7: spur.LogTail
+	(*Cluster)(nil),          // 8: spur.Cluster
+	(*Splits)(nil),           // 9: spur.Splits
+	(*Growth)(nil),           // 10: spur.Growth
+	(*Command)(nil),          // 11: spur.Command
+	(*ProcessRoom)(nil),      // 12: spur.ProcessRoom
+	(*OwnerRoom)(nil),        // 13: spur.OwnerRoom
+	(*TableGrowth)(nil),      // 14: spur.TableGrowth
+	(*Precondition)(nil),     // 15: spur.Precondition
+	(*Result)(nil),           // 16: spur.Result
+	(*AwaitedPush)(nil),      // 17: spur.AwaitedPush
+	(*Refusal)(nil),          // 18: spur.Refusal
+	(*SetRepo)(nil),          // 19: spur.SetRepo
+	(*Finding)(nil),          // 20: spur.Finding
+	(*CloneOrigin)(nil),      // 21: spur.CloneOrigin
+	(*Topics)(nil),           // 22: spur.Topics
+	(*Origin)(nil),           // 23: spur.Origin
+	(*Readers)(nil),          // 24: spur.Readers
+	(*DeleteRepo)(nil),       // 25: spur.DeleteRepo
+	(*FormerName)(nil),       // 26: spur.FormerName
+	(*SetTeam)(nil),          // 27: spur.SetTeam
+	(*DraftTeam)(nil),        // 28: spur.DraftTeam
+	(*Roster)(nil),           // 29: spur.Roster
+	(*RosterDraft)(nil),      // 30: spur.RosterDraft
+	(*ChangeTeam)(nil),       // 31: spur.ChangeTeam
+	(*AddToken)(nil),         // 32: spur.AddToken
+	(*RevokeTokens)(nil),     // 33: spur.RevokeTokens
+	(*Accept)(nil),           // 34: spur.Accept
+	(*Commit)(nil),           // 35: spur.Commit
+	(*HistoryEnd)(nil),       // 36: spur.HistoryEnd
+	(*HistoryState)(nil),     // 37: spur.HistoryState
+	(*Trailing)(nil),         // 38: spur.Trailing
+	(*Run)(nil),              // 39: spur.Run
+	(*BundleRef)(nil),        // 40: spur.BundleRef
+	(*MoveTree)(nil),         // 41: spur.MoveTree
+	(*Checkpoint)(nil),       // 42: spur.Checkpoint
+	(*CheckpointFile)(nil),   // 43: spur.CheckpointFile
+	(*Checkpoints)(nil),      // 44: spur.Checkpoints
+	(*CommitCheckpoint)(nil), // 45: spur.CommitCheckpoint
+	(*ReportLostEntry)(nil),  // 46: spur.ReportLostEntry
+	(*ReplaceKept)(nil),      // 47: spur.ReplaceKept
+	(*ForgetGarbage)(nil),    // 48: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 49: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 50: spur.Renewal
+	(*LostPush)(nil),         // 51: spur.LostPush
+	(*MarkShardRepos)(nil),   // 52: spur.MarkShardRepos
+	(*Damage)(nil),           // 53: spur.Damage
+	(*SetShape)(nil),         // 54: spur.SetShape
+	(*SetSpeeds)(nil),        // 55: spur.SetSpeeds
+	(*Drain)(nil),            // 56: spur.Drain
+	(*Node)(nil),             // 57: spur.Node
+	(*Placement)(nil),        // 58: spur.Placement
+	(*StandIn)(nil),          // 59: spur.StandIn
+	(*RefTotals)(nil),        // 60: spur.RefTotals
+	(*Repo)(nil),             // 61: spur.Repo
+	(*Embargo)(nil),          // 62: spur.Embargo
+	(*Refiling)(nil),         // 63: spur.Refiling
+	(*ReaderList)(nil),       // 64: spur.ReaderList
+	(*Hold)(nil),             // 65: spur.Hold
+	(*Push)(nil),             // 66: spur.Push
+	(*PushRow)(nil),          // 67: spur.PushRow
+	(*Meta)(nil),             // 68: spur.Meta
+	(*Update)(nil),           // 69: spur.Update
+	(*UpdateParent)(nil),     // 70: spur.UpdateParent
+	(*AccessChange)(nil),     // 71: spur.AccessChange
+	(*ListOwner)(nil),        // 72: spur.ListOwner
+	(*Slice)(nil),            // 73: spur.Slice
+	(*Op)(nil),               // 74: spur.Op
+	(*Blob)(nil),             // 75: spur.Blob
+	(*Decoded)(nil),          // 76: spur.Decoded
+	(*SpreadBlob)(nil),       // 77: spur.SpreadBlob
+	(*FinishUpgrade)(nil),    // 78: spur.FinishUpgrade
+	(*Release)(nil),          // 79: spur.Release
+	nil,                      // 80: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 81: spur.ReportSync
+	(*RetireSync)(nil),       // 82: spur.RetireSync
+	(*BeginPass)(nil),        // 83: spur.BeginPass
+	(*FinishPass)(nil),       // 84: spur.FinishPass
+	(*ResetPermissions)(nil), // 85: spur.ResetPermissions
+	(*SetWait)(nil),          // 86: spur.SetWait
+	(*Watch)(nil),            // 87: spur.Watch
+	(*DeleteWatch)(nil),      // 88: spur.DeleteWatch
+	(*Permissions)(nil),      // 89: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
-	7,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
-	10, // 1: spur.Batch.commands:type_name -> spur.Command
-	54, // 2: spur.Batch.nodes:type_name -> spur.Node
-	55, // 3: spur.Batch.placements:type_name -> spur.Placement
-	11, // 4: spur.Batch.rooms:type_name -> spur.ProcessRoom
-	3,  // 5: spur.Batch.generation:type_name -> spur.Generation
-	48, // 6: spur.Batch.lost_pushes:type_name -> spur.LostPush
-	2,  // 7: spur.Batch.store_marker:type_name -> spur.StoreMarker
-	8,  // 8: spur.Batch.splits:type_name -> spur.Splits
-	5,  // 9: spur.Generation.superseded:type_name -> spur.WriterEnd
-	7,  // 10: spur.LogTail.cluster:type_name -> spur.Cluster
-	39, // 11: spur.LogTail.anchor:type_name -> spur.Checkpoint
-	8,  // 12: spur.Cluster.splits:type_name -> spur.Splits
-	9,  // 13: spur.Cluster.growth:type_name -> spur.Growth
-	18, // 14: spur.Command.set_repo:type_name -> spur.SetRepo
-	22, // 15: spur.Command.delete_repo:type_name -> spur.DeleteRepo
-	24, // 16: spur.Command.set_team:type_name -> spur.SetTeam
-	29, // 17: spur.Command.add_token:type_name -> spur.AddToken
-	30, // 18: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
-	31, // 19: spur.Command.accept:type_name -> spur.Accept
-	38, // 20: spur.Command.move_tree:type_name -> spur.MoveTree
-	42, // 21: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	53, // 22: spur.Command.drain:type_name -> spur.Drain
-	28, // 23: spur.Command.change_team:type_name -> spur.ChangeTeam
-	25, // 24: spur.Command.draft_team:type_name -> spur.DraftTeam
-	46, // 25: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	49, // 26: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	45, // 27: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
-	43, // 28: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	78, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
-	79, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
-	75, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	80, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
-	81, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
-	82, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
-	51, // 35: spur.Command.set_shape:type_name -> spur.SetShape
-	52, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
-	44, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
-	83, // 38: spur.Command.set_wait:type_name -> spur.SetWait
-	74, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
-	84, // 40: spur.Command.add_watch:type_name -> spur.Watch
-	85, // 41: spur.Command.delete_watch:type_name -> spur.DeleteWatch
-	14, // 42: spur.Command.precondition:type_name -> spur.Precondition
-	12, // 43: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
-	12, // 44: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
-	17, // 45: spur.Result.refusal:type_name -> spur.Refusal
-	16, // 46: spur.Result.awaited:type_name -> spur.AwaitedPush
-	21, // 47: spur.SetRepo.readers:type_name -> spur.Readers
-	20, // 48: spur.SetRepo.origin:type_name -> spur.Origin
-	19, // 49: spur.SetRepo.topics:type_name -> spur.Topics
-	0,  // 50: spur.SetRepo.history:type_name -> spur.HistorySetting
-	20, // 51: spur.FormerName.origin:type_name -> spur.Origin
-	27, // 52: spur.Roster.draft:type_name -> spur.RosterDraft
-	32, // 53: spur.Accept.commit:type_name -> spur.Commit
-	37, // 54: spur.Accept.bundles:type_name -> spur.BundleRef
-	20, // 55: spur.Accept.origin:type_name -> spur.Origin
-	18, // 56: spur.Accept.settings:type_name -> spur.SetRepo
-	13, // 57: spur.Accept.growth:type_name -> spur.TableGrowth
-	36, // 58: spur.Commit.tree:type_name -> spur.Run
-	33, // 59: spur.Commit.history:type_name -> spur.HistoryEnd
-	36, // 60: spur.MoveTree.tree:type_name -> spur.Run
-	40, // 61: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	39, // 62: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	40, // 63: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	39, // 64: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	37, // 65: spur.ReplaceKept.rest:type_name -> spur.BundleRef
-	77, // 66: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	56, // 67: spur.Placement.stand_ins:type_name -> spur.StandIn
-	32, // 68: spur.Repo.acknowledged:type_name -> spur.Commit
-	32, // 69: spur.Repo.indexed:type_name -> spur.Commit
-	20, // 70: spur.Repo.origin:type_name -> spur.Origin
-	0,  // 71: spur.Repo.history:type_name -> spur.HistorySetting
-	34, // 72: spur.Repo.history_state:type_name -> spur.HistoryState
-	37, // 73: spur.Push.bundles:type_name -> spur.BundleRef
-	63, // 74: spur.PushRow.push:type_name -> spur.Push
-	32, // 75: spur.PushRow.commit:type_name -> spur.Commit
-	13, // 76: spur.PushRow.growth:type_name -> spur.TableGrowth
-	7,  // 77: spur.Meta.cluster:type_name -> spur.Cluster
-	86, // 78: spur.Meta.permissions:type_name -> spur.Permissions
-	4,  // 79: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	2,  // 80: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	69, // 81: spur.Update.lists:type_name -> spur.ListOwner
-	68, // 82: spur.Update.access:type_name -> spur.AccessChange
-	63, // 83: spur.Update.accepted:type_name -> spur.Push
-	71, // 84: spur.Slice.ops:type_name -> spur.Op
-	72, // 85: spur.Slice.blobs:type_name -> spur.Blob
-	73, // 86: spur.Blob.decoded:type_name -> spur.Decoded
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	8,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
+	11, // 1: spur.Batch.commands:type_name -> spur.Command
+	57, // 2: spur.Batch.nodes:type_name -> spur.Node
+	58, // 3: spur.Batch.placements:type_name -> spur.Placement
+	12, // 4: spur.Batch.rooms:type_name -> spur.ProcessRoom
+	4,  // 5: spur.Batch.generation:type_name -> spur.Generation
+	51, // 6: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	3,  // 7: spur.Batch.store_marker:type_name -> spur.StoreMarker
+	9,  // 8: spur.Batch.splits:type_name -> spur.Splits
+	6,  // 9: spur.Generation.superseded:type_name -> spur.WriterEnd
+	8,  // 10: spur.LogTail.cluster:type_name -> spur.Cluster
+	42, // 11: spur.LogTail.anchor:type_name -> spur.Checkpoint
+	9,  // 12: spur.Cluster.splits:type_name -> spur.Splits
+	10, // 13: spur.Cluster.growth:type_name -> spur.Growth
+	19, // 14: spur.Command.set_repo:type_name -> spur.SetRepo
+	25, // 15: spur.Command.delete_repo:type_name -> spur.DeleteRepo
+	27, // 16: spur.Command.set_team:type_name -> spur.SetTeam
+	32, // 17: spur.Command.add_token:type_name -> spur.AddToken
+	33, // 18: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
+	34, // 19: spur.Command.accept:type_name -> spur.Accept
+	41, // 20: spur.Command.move_tree:type_name -> spur.MoveTree
+	45, // 21: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	56, // 22: spur.Command.drain:type_name -> spur.Drain
+	31, // 23: spur.Command.change_team:type_name -> spur.ChangeTeam
+	28, // 24: spur.Command.draft_team:type_name -> spur.DraftTeam
+	49, // 25: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	52, // 26: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	48, // 27: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	46, // 28: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
+	81, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
+	82, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
+	78, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	83, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
+	84, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
+	85, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	54, // 35: spur.Command.set_shape:type_name -> spur.SetShape
+	55, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
+	47, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
+	86, // 38: spur.Command.set_wait:type_name -> spur.SetWait
+	77, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
+	87, // 40: spur.Command.add_watch:type_name -> spur.Watch
+	88, // 41: spur.Command.delete_watch:type_name -> spur.DeleteWatch
+	15, // 42: spur.Command.precondition:type_name -> spur.Precondition
+	13, // 43: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
+	13, // 44: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
+	18, // 45: spur.Result.refusal:type_name -> spur.Refusal
+	17, // 46: spur.Result.awaited:type_name -> spur.AwaitedPush
+	24, // 47: spur.SetRepo.readers:type_name -> spur.Readers
+	23, // 48: spur.SetRepo.origin:type_name -> spur.Origin
+	22, // 49: spur.SetRepo.topics:type_name -> spur.Topics
+	1,  // 50: spur.SetRepo.history:type_name -> spur.HistorySetting
+	20, // 51: spur.SetRepo.findings:type_name -> spur.Finding
+	21, // 52: spur.SetRepo.clone_origin:type_name -> spur.CloneOrigin
+	0,  // 53: spur.Finding.evidence:type_name -> spur.Evidence
+	23, // 54: spur.FormerName.origin:type_name -> spur.Origin
+	30, // 55: spur.Roster.draft:type_name -> spur.RosterDraft
+	35, // 56: spur.Accept.commit:type_name -> spur.Commit
+	40, // 57: spur.Accept.bundles:type_name -> spur.BundleRef
+	23, // 58: spur.Accept.origin:type_name -> spur.Origin
+	19, // 59: spur.Accept.settings:type_name -> spur.SetRepo
+	14, // 60: spur.Accept.growth:type_name -> spur.TableGrowth
+	0,  // 61: spur.Accept.evidence:type_name -> spur.Evidence
+	39, // 62: spur.Commit.tree:type_name -> spur.Run
+	36, // 63: spur.Commit.history:type_name -> spur.HistoryEnd
+	39, // 64: spur.MoveTree.tree:type_name -> spur.Run
+	43, // 65: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	42, // 66: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	43, // 67: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	42, // 68: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	40, // 69: spur.ReplaceKept.rest:type_name -> spur.BundleRef
+	80, // 70: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	59, // 71: spur.Placement.stand_ins:type_name -> spur.StandIn
+	35, // 72: spur.Repo.acknowledged:type_name -> spur.Commit
+	35, // 73: spur.Repo.indexed:type_name -> spur.Commit
+	23, // 74: spur.Repo.origin:type_name -> spur.Origin
+	1,  // 75: spur.Repo.history:type_name -> spur.HistorySetting
+	37, // 76: spur.Repo.history_state:type_name -> spur.HistoryState
+	0,  // 77: spur.Repo.evidence:type_name -> spur.Evidence
+	21, // 78: spur.Repo.clone_origin:type_name -> spur.CloneOrigin
+	0,  // 79: spur.Repo.earlier_refs:type_name -> spur.Evidence
+	40, // 80: spur.Push.bundles:type_name -> spur.BundleRef
+	66, // 81: spur.PushRow.push:type_name -> spur.Push
+	35, // 82: spur.PushRow.commit:type_name -> spur.Commit
+	14, // 83: spur.PushRow.growth:type_name -> spur.TableGrowth
+	8,  // 84: spur.Meta.cluster:type_name -> spur.Cluster
+	89, // 85: spur.Meta.permissions:type_name -> spur.Permissions
+	5,  // 86: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	3,  // 87: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	72, // 88: spur.Update.lists:type_name -> spur.ListOwner
+	71, // 89: spur.Update.access:type_name -> spur.AccessChange
+	66, // 90: spur.Update.accepted:type_name -> spur.Push
+	74, // 91: spur.Slice.ops:type_name -> spur.Op
+	75, // 92: spur.Slice.blobs:type_name -> spur.Blob
+	76, // 93: spur.Blob.decoded:type_name -> spur.Decoded
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -8541,14 +8840,14 @@ func file_log_proto_init() {
 		(*Command_DeleteWatch)(nil),
 	}
 	file_log_proto_msgTypes[17].OneofWrappers = []any{}
-	file_log_proto_msgTypes[41].OneofWrappers = []any{}
+	file_log_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   77,
+			NumEnums:      2,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
