@@ -239,7 +239,10 @@ func (s *Server) handle(c *call, route route) error {
 	if err := s.door.admit(c, route); err != nil {
 		return err
 	}
-	if err := c.checkParams(route); err != nil {
+	if err := c.checkNothingIgnored(route); err != nil {
+		if route.load == inSteps { // Its handler would have charged the caller.
+			return cmp.Or(s.door.takeBriefTurn(c, route), err)
+		}
 		return err
 	}
 	err := route.handle(c)

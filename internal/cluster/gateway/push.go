@@ -19,7 +19,7 @@ func (s *Server) push(c *call) error {
 	p := c.params()
 	wait := p.flag("wait")
 	pass, err := c.pass()
-	if err := cmp.Or(p.err, err, c.refuseConditions()); err != nil {
+	if err := cmp.Or(p.err, err); err != nil {
 		return err
 	}
 	sender := ingest.Sender{
