@@ -292,8 +292,55 @@ func TestADiskFromBeforeARecoveryIsRefilled(t *testing.T) {
 			c.start(restarted...)
 			c.write(5)
 			c.requireNothingLost()
+			require.FileExists(t, filepath.Join(rolledBack.dir, "set-aside", "member.1", "founding"))
 		})
 	}
+}
+
+// The members start once without their disks, and found an etcd that no catalog writes to.
+func TestFoldersThatArePutBackOneAtATimeLoseNothing(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t)
+	c.write(5)
+	c.crashAll()
+	own := map[*member]string{}
+	for _, m := range c.members {
+		own[m] = m.Backup(t)
+		m.setDisk(t.TempDir())
+	}
+	c.start(c.members...)
+
+	for i, m := range c.members {
+		m.Crash()
+		m.setDisk(own[m])
+		if i == len(c.members)-1 {
+			m.spawn()
+			break
+		}
+		m.spawn("--unchecked") // Not even the override lets the two logs meet.
+		m.awaitOutput("different etcd clusters")
+		m.Crash()
+		m.spawn()
+	}
+	c.await(c.members...)
+	c.write(5)
+	c.requireNothingLost()
+}
+
+func TestAFolderWithNoDataTakesOtherMembers(t *testing.T) {
+	t.Parallel()
+	c := newTrio(t)
+	waiting := c.members[0]
+	waiting.spawn()
+	harness.Eventually(t, "the folder to be claimed", func(context.Context) error {
+		_, err := os.Stat(filepath.Join(waiting.dir, "identity"))
+		return err
+	})
+	waiting.Crash()
+	alone := newCluster(t, 1)
+	alone.members[0].setDisk(waiting.dir)
+	alone.start(alone.members...)
+	alone.write(1)
 }
 
 func TestAMemberWhoseHeadHasGoneBadIsRefilled(t *testing.T) {

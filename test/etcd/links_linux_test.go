@@ -5,6 +5,7 @@ package etcd_test
 import (
 	"io"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/test/harness"
 )
 
@@ -101,4 +103,20 @@ func TestMembersGiveUpConnectionsThatCarryNothing(t *testing.T) {
 	between.deafen()
 	c.write(10)
 	c.requireNothingLost()
+}
+
+// A leader would post a snapshot, which has no deadline, on a connection that it had kept to a host that has since gone silent.
+func TestAMemberLetsNoPeerKeepAConnection(t *testing.T) {
+	t.Parallel()
+	c := startTrio(t)
+	m := c.members[0]
+	peers := strings.Split(m.args[slices.Index(m.args, "--members")+1], ",")
+	trust, err := rpc.LoadTrust(m.args[slices.Index(m.args, "--secret-file")+1])
+	require.NoError(t, err)
+	peer := &http.Client{Transport: &http.Transport{TLSClientConfig: trust.TLS()}}
+	probed, err := peer.Get("https://" + strings.TrimPrefix(peers[0], m.name+"=") + "/raft/probing")
+	require.NoError(t, err)
+	defer probed.Body.Close()
+	require.Equal(t, http.StatusOK, probed.StatusCode)
+	require.True(t, probed.Close)
 }

@@ -101,7 +101,7 @@ func (s *Server) Run(ctx context.Context) error {
 			return fmt.Errorf("%w: %w", release.ErrOutdated, err)
 		case errors.Is(err, errOtherHistory):
 			slog.Warn("setting the catalog's disk aside", "reason", err)
-			if err := aside.Move(s.databaseDir()); err != nil {
+			if err := aside.Keep(s.databaseDir()); err != nil {
 				return err
 			}
 		case errors.Is(err, state.ErrDamaged), errors.Is(err, log.ErrTrimmed):

@@ -19,17 +19,25 @@ import (
 // Folder holds what was set aside, beside the place where it was.
 const Folder = "set-aside"
 
-// kept bounds the copies of one folder. The first is never removed, so no run of
+// kept bounds the copies that Move leaves of one folder. The first is never removed, so no run of
 // later ones can push out what was there when the trouble began. The other is the latest.
 const kept = 2
 
-// Move renames PARENT/NAME to PARENT/set-aside/NAME.N. It does nothing if dir is absent.
-func Move(dir string) error {
+// Move renames PARENT/NAME to PARENT/set-aside/NAME.N, and may remove the Displaced copy. It does nothing if dir is absent.
+func Move(dir string) error { return move(dir, makeRoom) }
+
+// Keep is Move for a folder that may be the last copy of the log. It removes no earlier copy.
+func Keep(dir string) error { return move(dir, freePlace) }
+
+func move(dir string, findPlace func(dir string) (string, error)) error {
 	dir = filepath.Clean(dir)
 	if isAbsent(dir) {
 		return nil
 	}
-	target, err := makeRoom(dir)
+	if err := durable.MkdirAll(filepath.Join(filepath.Dir(dir), Folder)); err != nil {
+		return fmt.Errorf("set %s aside: %w", dir, err)
+	}
+	target, err := findPlace(dir)
 	if err == nil {
 		err = os.Rename(dir, target)
 	}
@@ -43,9 +51,25 @@ func Move(dir string) error {
 // Places returns the paths at which copies of dir are, if there are any.
 func Places(dir string) (paths []string) {
 	for n := 1; n <= kept; n++ {
-		paths = append(paths, filepath.Join(filepath.Dir(dir), Folder, filepath.Base(dir)+"."+strconv.Itoa(n)))
+		paths = append(paths, place(dir, n))
 	}
 	return paths
+}
+
+func place(dir string, n int) string {
+	return filepath.Join(filepath.Dir(dir), Folder, filepath.Base(dir)+"."+strconv.Itoa(n))
+}
+
+func freePlace(dir string) (string, error) {
+	for n := 1; ; n++ {
+		_, err := os.Lstat(place(dir, n))
+		if errors.Is(err, fs.ErrNotExist) {
+			return place(dir, n), nil
+		}
+		if err != nil {
+			return "", err
+		}
+	}
 }
 
 // Rescued returns the folder for content that dir had, and what replaced it lacked.
@@ -77,9 +101,6 @@ func isAbsent(path string) bool {
 
 // makeRoom returns a free path for dir.
 func makeRoom(dir string) (string, error) {
-	if err := durable.MkdirAll(filepath.Join(filepath.Dir(dir), Folder)); err != nil {
-		return "", err
-	}
 	places := Places(dir)
 	for _, target := range places {
 		if isAbsent(target) {

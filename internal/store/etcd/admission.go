@@ -60,6 +60,8 @@ type state struct {
 	Tail tail `json:"tail"`
 	// Founding names the Raft cluster that its log is of. It is "" until the member has learnt that.
 	Founding string `json:"founding"`
+	// Vacant says that it runs, and has yet to find an entry of Spur's log in its database.
+	Vacant bool `json:"vacant"`
 }
 
 // compare orders logs as Raft does. Names break ties, so all members agree on who waits.
@@ -131,7 +133,7 @@ func (m *member) join(ctx context.Context) (*etcdserver.EtcdServer, error) {
 			return m.start(how == elect)
 		}
 		// The override is the last resort, as it may have been left set on a disk that is new.
-		if unchecked {
+		if unchecked && !errors.Is(err, errStrangers) {
 			m.Log.Warn("starting unchecked: if this disk is old, acknowledged writes may be lost", "overriding", err)
 			m.admitted.Store(true)
 			return m.start(false)
@@ -163,17 +165,22 @@ func (m *member) admit(ctx context.Context) (admission, error) {
 	if how != rejoin {
 		return how, err
 	}
-	// From here on, no other member may count on this one to go on waiting.
-	m.admitted.Store(true)
-	if err := m.proveMajority(ctx, runningOf(others)); err != nil {
+	running := runningOf(others)
+	if err := m.checkOutvoted(running); err != nil {
 		return 0, err
 	}
-	if m.disk.suspect || self.Tail == (tail{}) {
-		m.founding.Store(new(""))
-		m.Log.Info("fetching all data from the others")
-		return rejoin, m.disk.wipe()
+	// From here on, no other member may count on this one to go on waiting.
+	m.admitted.Store(true)
+	if err := m.proveMajority(ctx, running); err != nil {
+		return 0, err
 	}
-	return rejoin, nil
+	if !m.disk.suspect && self.Tail != (tail{}) {
+		return rejoin, nil
+	}
+	isCache := m.sharesFounding(running)
+	m.founding.Store(new(""))
+	m.Log.Info("fetching all data from the others")
+	return rejoin, m.disk.vacate(isCache)
 }
 
 // proveMajority has the running members change leader, and each apply a new write.
@@ -234,7 +241,7 @@ func (m *member) state() state {
 		s.Starting = !s.Waiting
 		return s
 	}
-	s.Waiting, s.Leads = false, server.Leader() == server.MemberID()
+	s.Waiting, s.Leads, s.Vacant = false, server.Leader() == server.MemberID(), !m.holdsLog.Load()
 	s.Tail.Term = max(s.Tail.Term, server.Term())
 	return s
 }

@@ -71,11 +71,11 @@ func (c *Config) identityFile() string { return filepath.Join(c.Dir, "identity")
 
 // claim records which member of which cluster the folder is for, and refuses
 // another's. etcd would go by the folder and ignore the flags, and so a member
-// started as if alone would vote unchecked.
+// started as if alone would vote unchecked. A folder with no data is nobody's yet.
 func claim(config *Config) error {
 	identity, path := config.identity(), config.identityFile()
 	recorded, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || !HasData(config.Dir) {
 		return durable.WriteFile(path, []byte(identity))
 	}
 	if err == nil && string(recorded) != identity {
@@ -146,7 +146,7 @@ func HasData(dir string) bool {
 // on the disk that was chosen for it, and its data is set aside within it.
 func SetAside(dir string) error {
 	if _, err := os.Readlink(dir); err != nil {
-		if err := aside.Move(dir); !errors.Is(err, syscall.EBUSY) {
+		if err := aside.Keep(dir); !errors.Is(err, syscall.EBUSY) {
 			return err
 		}
 	}
@@ -156,7 +156,7 @@ func SetAside(dir string) error {
 			return err
 		}
 	}
-	return aside.Move(datadir.ToMemberDir(dir))
+	return aside.Keep(datadir.ToMemberDir(dir))
 }
 
 // overrideMarker records that the last start was unchecked.
@@ -193,14 +193,17 @@ func (d disk) setAsideIfUnbegun() error {
 	if !d.unbegun {
 		return nil
 	}
-	return aside.Move(datadir.ToMemberDir(d.dir))
+	return aside.Keep(datadir.ToMemberDir(d.dir))
 }
 
-// wipe is safe only while a majority without this member holds every committed entry. If it
-// is cut short, the marker has it repeated.
-func (d disk) wipe() error {
+// vacate is safe only while a majority without this member holds every committed entry. If it is cut short, the marker has it repeated.
+// isCache says that the data is known to be of that majority's etcd. Any other is set aside.
+func (d disk) vacate(isCache bool) error {
 	if err := d.markStarting(); err != nil {
 		return err
 	}
-	return os.RemoveAll(datadir.ToMemberDir(d.dir))
+	if isCache {
+		return os.RemoveAll(datadir.ToMemberDir(d.dir))
+	}
+	return aside.Keep(datadir.ToMemberDir(d.dir))
 }

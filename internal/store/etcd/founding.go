@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -77,7 +79,14 @@ func (m *member) recordFounding(ctx context.Context, server *etcdserver.EtcdServ
 	return nil
 }
 
+// A folder of another founding than most members' may be from before a recovery. But it may as well be the cluster's own, put back after the members
+// started once without their disks. So it gives way only to an etcd that has held the log, it is never deleted, and it never shares an election with theirs.
+
+// errStrangers is a reason to wait that --unchecked doesn't override. Raft would take the two logs for one, and overwrite either.
+var errStrangers = errors.New("the members' folders are of different etcd clusters")
+
 // discountStrangers takes a disk for an empty one if most of the members are of another founding. It fails if it can't tell which is current.
+// The first of members is this one.
 func discountStrangers(members []state) ([]state, error) {
 	holders := map[string]int{}
 	for _, member := range members {
@@ -91,6 +100,9 @@ func discountStrangers(members []state) ([]state, error) {
 		}
 		var judged []state
 		for _, member := range members {
+			if member.Founding != founding && member.Founding != "" && !member.Waiting {
+				return nil, fmt.Errorf("%w: stop %s, which runs with another than most have", errStrangers, member.Name)
+			}
 			if member.Founding != founding {
 				member.Tail = tail{}
 			}
@@ -99,7 +111,30 @@ func discountStrangers(members []state) ([]state, error) {
 		return judged, nil
 	}
 	if len(holders) > 1 {
-		return nil, errors.New("the members' disks are from before and after a recovery, and no majority agrees; run `spur recover --gather` on each machine, and then `spur recover` on one")
+		return nil, fmt.Errorf("%w, and no majority agrees; stop all, and put the cluster's folders back, or run `spur recover --gather` on each machine, and then `spur recover` on one", errStrangers)
 	}
 	return members, nil
+}
+
+// checkOutvoted returns nil if this member's folder may give way to the running members' etcd.
+func (m *member) checkOutvoted(running []state) error {
+	if m.sharesFounding(running) || slices.ContainsFunc(running, func(s state) bool { return !s.Vacant }) || !m.mayHoldLog() {
+		return nil
+	}
+	return fmt.Errorf("%w: this one has the log, and the others' never had it. Stop all members, and put their folders back, or empty them", errStrangers)
+}
+
+// sharesFounding reports whether this member's folder is known to be of the running members' etcd.
+func (m *member) sharesFounding(running []state) bool {
+	own := *m.founding.Load()
+	return own != "" && slices.ContainsFunc(running, func(s state) bool { return s.Founding == own })
+}
+
+// mayHoldLog reports false only for a folder that is known to have no entry of Spur's log.
+func (d disk) mayHoldLog() bool {
+	if d.empty() || d.unbegun {
+		return false
+	}
+	proposed, err := LastProposals(d.dir)
+	return err != nil || len(proposed) > 0
 }

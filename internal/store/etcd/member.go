@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -99,7 +100,10 @@ type member struct {
 	admitted atomic.Bool
 	running  atomic.Pointer[running]
 	founding atomic.Pointer[string]
-	peers    *http.Client
+	// holdsLog is set once the running member has found an entry of Spur's log. mayHoldLog tells of the folder as it was at the start.
+	holdsLog   atomic.Bool
+	mayHoldLog func() bool
+	peers      *http.Client
 }
 
 type running struct {
@@ -117,6 +121,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	m := &member{Config: config, disk: readDisk(config.Dir, config.Log)}
+	m.mayHoldLog = sync.OnceValue(m.disk.mayHoldLog)
 	founding, err := m.disk.readFounding()
 	if err != nil {
 		return err
@@ -171,6 +176,9 @@ func (m *member) servePeers() (stop func(), err error) {
 		return nil, err
 	}
 	server := &http.Server{Handler: m.peerHandler(), ErrorLog: slog.NewLogLogger(m.Log.Handler(), slog.LevelDebug)}
+	// A leader posts a snapshot with no deadline. On a connection that it had kept to a host that has since gone silent, it would
+	// wait for ever, and send nothing to the host that has taken that one's name. Raft's streams each have a connection of their own anyway.
+	server.SetKeepAlivesEnabled(false)
 	go func() { _ = server.Serve(tls.NewListener(listener, m.Trust.TLS())) }() // It ends at Close.
 	return func() { _ = server.Close() }, nil
 }
@@ -243,7 +251,10 @@ func (m *member) checkHead(ctx context.Context, server *etcdserver.EtcdServer) e
 	if len(m.Members) == 1 {
 		return nil
 	}
-	err := log.CheckHead(ctx, server)
+	head, err := log.CheckHead(ctx, server)
+	if head.Epoch > 0 {
+		m.holdsLog.Store(true)
+	}
 	if !errors.Is(err, log.ErrDamaged) {
 		return nil // Any other failure proves nothing.
 	}

@@ -106,8 +106,11 @@ func (r *running) writeNothing(ctx context.Context) error {
 }
 
 // handOver makes the member at successor the leader. A leader never lowers its record of what the one at waiting holds, and a
-// follower that holds less panics. A new leader has no such record. A member of 5d20ddae is one of three, and names no successor.
+// follower that holds less panics. A new leader has no such record.
 func (r *running) handOver(ctx context.Context, waiting, successor string) error {
+	if waiting == "" {
+		return errors.New("the caller is no member of this etcd; give it the same members as the others")
+	}
 	if r.Leader() != r.MemberID() {
 		return errors.New("no longer the leader")
 	}
@@ -116,7 +119,7 @@ func (r *running) handOver(ctx context.Context, waiting, successor string) error
 	}
 	for _, other := range r.Cluster().Members() {
 		address := strings.TrimPrefix(other.PeerURLs[0], "https://")
-		if other.ID != r.MemberID() && address != waiting && (successor == "" || address == successor) {
+		if other.ID != r.MemberID() && address != waiting && address == successor {
 			return r.MoveLeader(ctx, uint64(r.MemberID()), uint64(other.ID))
 		}
 	}

@@ -79,7 +79,10 @@ func TestAHeadThatIsBehindTheLastEntryIsDamaged(t *testing.T) {
 	t.Parallel()
 	pool, addr := startEtcd(t)
 	l, kv, key := log.NewEtcd(pool, []string{addr}), pb.NewKVClient(pool.Conn(addr)), []byte("/spur/head")
-	check := func() error { return log.CheckHead(t.Context(), directRanger{kv}) }
+	check := func() error {
+		_, err := log.CheckHead(t.Context(), directRanger{kv})
+		return err
+	}
 	require.NoError(t, check())
 	first, err := l.Append(t.Context(), log.Position{}, []byte("one"), nil)
 	require.NoError(t, err)

@@ -171,7 +171,8 @@ func TestNothingIsAppendedToACopyOrAfterTheSeal(t *testing.T) {
 	requireRefuses(to.client(), log.ErrConflict)
 	requireRefuses(from.client(), log.ErrMoved)
 	for _, p := range []place{from, to} {
-		require.NoError(t, log.CheckHead(t.Context(), gate{real: p.pool.Conn(p.addr)}), "a member would take itself for damaged")
+		_, err := log.CheckHead(t.Context(), gate{real: p.pool.Conn(p.addr)})
+		require.NoError(t, err, "a member would take itself for damaged")
 	}
 }
 
