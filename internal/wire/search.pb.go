@@ -462,11 +462,13 @@ func (x *WatchPlace) GetBehind() map[uint32]*Arrival {
 
 // Arrivals has the patches that follow a place, through a last one.
 type Arrivals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Read          *WatchPlace            `protobuf:"bytes,1,opt,name=read,proto3" json:"read,omitempty"`
-	Through       *Arrival               `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Read    *WatchPlace            `protobuf:"bytes,1,opt,name=read,proto3" json:"read,omitempty"`
+	Through *Arrival               `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
+	// If set, it leaves out each merge's patch whose patch.Record has a Repeats from this date on.
+	SkipsRepeatsFrom *uint32 `protobuf:"fixed32,860,opt,name=skips_repeats_from,json=skipsRepeatsFrom,proto3,oneof" json:"skips_repeats_from,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Arrivals) Reset() {
@@ -511,6 +513,13 @@ func (x *Arrivals) GetThrough() *Arrival {
 		return x.Through
 	}
 	return nil
+}
+
+func (x *Arrivals) GetSkipsRepeatsFrom() uint32 {
+	if x != nil && x.SkipsRepeatsFrom != nil {
+		return *x.SkipsRepeatsFrom
+	}
+	return 0
 }
 
 // WatchCursor is where a watch's events go on. Like Cursor, it carries no rights.
@@ -3533,10 +3542,12 @@ const file_search_proto_rawDesc = "" +
 	"\x06behind\x18\x02 \x03(\v2\x1c.spur.WatchPlace.BehindEntryR\x06behind\x1aH\n" +
 	"\vBehindEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12#\n" +
-	"\x05value\x18\x02 \x01(\v2\r.spur.ArrivalR\x05value:\x028\x01\"Y\n" +
+	"\x05value\x18\x02 \x01(\v2\r.spur.ArrivalR\x05value:\x028\x01\"\xa4\x01\n" +
 	"\bArrivals\x12$\n" +
 	"\x04read\x18\x01 \x01(\v2\x10.spur.WatchPlaceR\x04read\x12'\n" +
-	"\athrough\x18\x02 \x01(\v2\r.spur.ArrivalR\athrough\"c\n" +
+	"\athrough\x18\x02 \x01(\v2\r.spur.ArrivalR\athrough\x122\n" +
+	"\x12skips_repeats_from\x18\xdc\x06 \x01(\aH\x00R\x10skipsRepeatsFrom\x88\x01\x01B\x15\n" +
+	"\x13_skips_repeats_from\"c\n" +
 	"\vWatchCursor\x12\x14\n" +
 	"\x05watch\x18\x01 \x01(\tR\x05watch\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12$\n" +
@@ -3969,6 +3980,7 @@ func file_search_proto_init() {
 	if File_search_proto != nil {
 		return
 	}
+	file_search_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -455,6 +455,14 @@ func (m *Arrivals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsRepeatsFrom != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(*m.SkipsRepeatsFrom))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe5
+	}
 	if m.Through != nil {
 		size, err := m.Through.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3501,6 +3509,9 @@ func (m *Arrivals) SizeVT() (n int) {
 		l = m.Through.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SkipsRepeatsFrom != nil {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5816,6 +5827,17 @@ func (m *Arrivals) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 860:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsRepeatsFrom", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.SkipsRepeatsFrom = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

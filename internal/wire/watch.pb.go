@@ -45,7 +45,11 @@ type Watch struct {
 	CreatedMs int64  `protobuf:"varint,8,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
 	Visible   uint64 `protobuf:"varint,9,opt,name=visible,proto3" json:"visible,omitempty"`
 	// All of the user's tokens were revoked. In a list, it is also set if the feed has ended in any other way.
-	FeedEnded     bool `protobuf:"varint,10,opt,name=feed_ended,json=feedEnded,proto3" json:"feed_ended,omitempty"`
+	FeedEnded bool `protobuf:"varint,10,opt,name=feed_ended,json=feedEnded,proto3" json:"feed_ended,omitempty"`
+	// From format 8, also in the command: the epoch after which its events begin, in place of visible,
+	// and the first epoch of each history whose earlier patches weren't searchable yet.
+	Start         uint64            `protobuf:"varint,860,opt,name=start,proto3" json:"start,omitempty"`
+	HiddenFrom    map[uint32]uint64 `protobuf:"bytes,861,rep,name=hidden_from,json=hiddenFrom,proto3" json:"hidden_from,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +161,20 @@ func (x *Watch) GetFeedEnded() bool {
 	return false
 }
 
+func (x *Watch) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Watch) GetHiddenFrom() map[uint32]uint64 {
+	if x != nil {
+		return x.HiddenFrom
+	}
+	return nil
+}
+
 // DeleteWatch is refused unless the watch is the user's.
 type DeleteWatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -214,7 +232,7 @@ var File_watch_proto protoreflect.FileDescriptor
 
 const file_watch_proto_rawDesc = "" +
 	"\n" +
-	"\vwatch.proto\x12\x04spur\"\xa2\x02\n" +
+	"\vwatch.proto\x12\x04spur\"\xb7\x03\n" +
 	"\x05Watch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
@@ -231,7 +249,13 @@ const file_watch_proto_rawDesc = "" +
 	"\avisible\x18\t \x01(\x04R\avisible\x12\x1d\n" +
 	"\n" +
 	"feed_ended\x18\n" +
-	" \x01(\bR\tfeedEnded\"1\n" +
+	" \x01(\bR\tfeedEnded\x12\x15\n" +
+	"\x05start\x18\xdc\x06 \x01(\x04R\x05start\x12=\n" +
+	"\vhidden_from\x18\xdd\x06 \x03(\v2\x1b.spur.Watch.HiddenFromEntryR\n" +
+	"hiddenFrom\x1a=\n" +
+	"\x0fHiddenFromEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"1\n" +
 	"\vDeleteWatch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04userB+Z)github.com/spur-search/spur/internal/wireb\x06proto3"
@@ -248,17 +272,19 @@ func file_watch_proto_rawDescGZIP() []byte {
 	return file_watch_proto_rawDescData
 }
 
-var file_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_watch_proto_goTypes = []any{
 	(*Watch)(nil),       // 0: spur.Watch
 	(*DeleteWatch)(nil), // 1: spur.DeleteWatch
+	nil,                 // 2: spur.Watch.HiddenFromEntry
 }
 var file_watch_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: spur.Watch.hidden_from:type_name -> spur.Watch.HiddenFromEntry
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_watch_proto_init() }
@@ -272,7 +298,7 @@ func file_watch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_watch_proto_rawDesc), len(file_watch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

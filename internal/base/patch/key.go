@@ -20,6 +20,8 @@ const (
 const (
 	placeDigits          = 8
 	mainline, side, mark = 'm', 's', 'z'
+	// separator is a control character, which no commit's id has.
+	separator = "\x1f"
 )
 
 // Commit is one of a history's.
@@ -33,13 +35,15 @@ type Commit struct {
 // IsValidID reports whether keys can hold a commit's id.
 func IsValidID(id string) bool { return len(id) <= MaxCommitBytes && !strings.Contains(id, "/") }
 
-// Key returns that of the commit's patch to a file.
-func (c Commit) Key(path []byte) []byte {
+// Key returns that of the commit's patch to a file, with no Record.
+func (c Commit) Key(path []byte) []byte { return fmt.Appendf(c.appendTo(nil), "/%s", path) }
+
+func (c Commit) appendTo(key []byte) []byte {
 	kind := mainline
 	if c.Side {
 		kind = side
 	}
-	return fmt.Appendf(nil, "%08x%c%s/%s", c.Place, kind, c.ID, path)
+	return fmt.Appendf(key, "%08x%c%s", c.Place, kind, c.ID)
 }
 
 // Mark returns the key of the file that records a mainline commit, which may have no patch.
@@ -51,7 +55,7 @@ func (c Commit) MarkText() []byte { return fmt.Appendf(nil, "@@ %s @@\n", c.ID) 
 // MarkFolder returns the folder that has a commit's mark, and nothing else.
 func MarkFolder(id string) []byte { return append([]byte{mark}, id...) }
 
-// IsMark reports whether a key is a Mark, and not a patch's.
+// IsMark reports whether a key is a Mark or a Stub's, and not a patch's.
 func IsMark(key []byte) bool { return len(key) > 0 && key[0] == mark }
 
 // IsMainline reports whether a key is that of a mainline commit's patch.
@@ -65,10 +69,15 @@ func Path(key []byte) []byte { return key[bytes.IndexByte(key, '/')+1:] }
 // CommitOf returns the commit of a patch's key, or of a mark.
 func CommitOf(key []byte) Commit {
 	head, rest, _ := bytes.Cut(key, []byte("/"))
-	switch {
-	case IsMark(key):
+	if IsMark(key) {
 		return Commit{ID: string(head[1:]), Place: parsePlace(rest)}
-	case len(head) <= placeDigits:
+	}
+	head, _, _ = bytes.Cut(head, []byte(separator))
+	return parseCommit(head)
+}
+
+func parseCommit(head []byte) Commit {
+	if len(head) <= placeDigits {
 		return Commit{}
 	}
 	return Commit{ID: string(head[placeDigits+1:]), Place: parsePlace(head[:placeDigits]), Side: head[placeDigits] == side}
