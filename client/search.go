@@ -22,13 +22,28 @@ func (c *Client) Search(ctx context.Context, search api.SearchRequest) (*api.Sea
 	return callWithin[api.SearchResponse](ctx, c, "search", search.TimeoutMS, search)
 }
 
+// StreamSearch is Search for a page that may be too large to hold. It returns the answer's JSON as that arrives, and the caller closes it.
+func (c *Client) StreamSearch(ctx context.Context, search api.SearchRequest) (io.ReadCloser, error) {
+	return c.link.open(ctx, request{method: http.MethodPost, path: "search"}, search)
+}
+
 // Export calls each for every location that matches, at one snapshot, and stops
 // at its first error. Unless Export returns the closing line, files are missing.
 // Where the server ends a request at its deadline, Export resumes it with another.
 func (c *Client) Export(ctx context.Context, query string, each func(*api.ExportFile) error) (*api.ExportDone, error) {
+	return resuming(query, func(req api.ExportRequest) (*api.ExportDone, error) { return c.ExportPart(ctx, req, each) })
+}
+
+// CountLines is Export, but gives each the number of a file's lines in place of them. So its memory doesn't grow with a file.
+func (c *Client) CountLines(ctx context.Context, query string, each func(file *api.ExportFile, lines int)) (*api.ExportDone, error) {
+	return resuming(query, func(req api.ExportRequest) (*api.ExportDone, error) { return c.CountLinesPart(ctx, req, each) })
+}
+
+// resuming makes one request of an export after another, until one has no cursor.
+func resuming(query string, part func(api.ExportRequest) (*api.ExportDone, error)) (*api.ExportDone, error) {
 	req, files := api.ExportRequest{Query: query}, 0
 	for {
-		done, err := c.ExportPart(ctx, req, each)
+		done, err := part(req)
 		if err != nil {
 			return nil, err
 		}
@@ -43,6 +58,32 @@ func (c *Client) Export(ctx context.Context, query string, each func(*api.Export
 
 // ExportPart is one request of Export. If its closing line has a Cursor, there is more.
 func (c *Client) ExportPart(ctx context.Context, req api.ExportRequest, each func(*api.ExportFile) error) (*api.ExportDone, error) {
+	return c.exportPart(ctx, req, each)
+}
+
+// CountLinesPart is one request of CountLines.
+func (c *Client) CountLinesPart(ctx context.Context, req api.ExportRequest, each func(file *api.ExportFile, lines int)) (*api.ExportDone, error) {
+	lines := 0
+	count := json.UnmarshalFromFunc(func(d *jsontext.Decoder, _ *[]api.Line) error {
+		if open, err := d.ReadToken(); err != nil || open.Kind() != '[' {
+			return err
+		}
+		for ; d.PeekKind() != ']'; lines++ {
+			if err := d.SkipValue(); err != nil {
+				return err
+			}
+		}
+		_, err := d.ReadToken()
+		return err
+	})
+	return c.exportPart(ctx, req, func(file *api.ExportFile) error {
+		each(file, lines)
+		lines = 0
+		return nil
+	}, json.WithUnmarshalers(count))
+}
+
+func (c *Client) exportPart(ctx context.Context, req api.ExportRequest, each func(*api.ExportFile) error, options ...json.Options) (*api.ExportDone, error) {
 	body, err := c.link.open(ctx, request{method: http.MethodPost, path: "export"}, req)
 	if err != nil {
 		return nil, err
@@ -55,7 +96,7 @@ func (c *Client) ExportPart(ctx context.Context, req api.ExportRequest, each fun
 			api.ExportDone
 			api.ErrorResponse
 		}
-		err := json.UnmarshalDecode(lines, &line)
+		err := json.UnmarshalDecode(lines, &line, options...)
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("%w: %w", ErrCutOff, err)

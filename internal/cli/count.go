@@ -141,7 +141,7 @@ func (f *countFlags) countLines(cmd *cobra.Command, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	done, err := c.Export(cmd.Context(), f.request.Query, count.Add)
+	done, err := c.CountLines(cmd.Context(), f.request.Query, count.Add)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ type match struct {
 	Indices [2]int `json:"indices"`
 }
 
-// describe returns a page's items. Their links lead to the code host where Spur knows it, and otherwise to Spur's own site.
+// describe returns a page's items, without their text. Their links lead to the code host where Spur knows it, and otherwise to Spur's own site.
 func (s *Server) describe(ctx context.Context, site string, found *page) (items []item, err error) {
 	repos := map[string]*repository{}
 	for _, h := range found.hits {
@@ -60,7 +60,7 @@ func (s *Server) describe(ctx context.Context, site string, found *page) (items 
 			}
 		}
 		items = append(items, item{
-			Name: path.Base(h.Path), Path: h.Path, SHA: h.blob, Repository: repos[h.Repo], Score: 1, TextMatches: h.textMatches(),
+			Name: path.Base(h.Path), Path: h.Path, SHA: h.blob, Repository: repos[h.Repo], Score: 1,
 			HTMLURL: cmp.Or(h.links.Link(h.Commit, api.DecodePath(h.Path, h.PathBase64), 0), h.linkOn(site)),
 		})
 	}
@@ -113,11 +113,12 @@ func newTextMatch(property, fragment string, ranges [][2]int) textMatch {
 // writeAnswer encodes one item at a time, since identical files repeat their lines.
 func writeAnswer(w io.Writer, found *page, items []item) error {
 	out := bufio.NewWriter(w)
-	fmt.Fprintf(out, `{"total_count":%d,"incomplete_results":%t,"items":[`, found.total, found.isIncomplete)
+	fmt.Fprintf(out, `{"total_count":%d,"incomplete_results":%t,"items":[`, found.total, found.isUncounted)
 	for i, one := range items {
 		if i > 0 {
 			fmt.Fprint(out, ",")
 		}
+		one.TextMatches = found.hits[i].textMatches()
 		if err := api.Encode(out, one); err != nil {
 			return err
 		}

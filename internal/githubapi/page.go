@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/spur-search/spur/api"
 )
 
@@ -12,7 +14,7 @@ const (
 	maxSkipped = 2 * api.MaxLocations
 	// linesPerItem keeps a page of long lines within the memory that the gateway reserves for a request.
 	linesPerItem = 20
-	// usualLocations of each file are asked for, unless a page lies further on. Each page asks for as many, so that all agree on the order.
+	// usualLocations of each file are asked for, unless a page needs more. Each page asks for as many, so that all agree on the order.
 	usualLocations = 1000
 	countTimeoutMS = 3000
 )
@@ -34,89 +36,88 @@ type hit struct {
 
 // page is one of GitHub's pages. Those count locations, where Spur's count distinct files, so it may begin and end inside one of Spur's.
 type page struct {
-	hits     []hit
+	// It has the search's items from first to before end, and seen counts those that have been read.
+	first, end, seen int
+	hits             []hit
+	// described counts the hits that have their lines.
+	described int
+	// file is the first that was cut, or else the last. lacksLines says that a hit's locations left no room for its lines.
+	file       fileRun
+	lacksLines bool
+	// digest is of the items that have been read, up to the page's end, and digestOfEarlier of those before the page.
+	digest          *xxhash.Digest
+	digestOfEarlier uint64
+
 	snapshot string
 	total    int
-	// isIncomplete says that some match is on no page.
-	isIncomplete bool
-	hasMore      bool
+	// isUncounted says that the total is too low.
+	isUncounted bool
 	// next is the last place that isn't after the page's end.
 	next place
 }
 
+func (p *page) hasMore() bool { return p.seen > p.end || p.total > p.end && p.seen == p.end }
+
+// findPage returns an error in place of a page that would leave anything out.
 func (s *Server) findPage(ctx context.Context, req request) (*page, error) {
-	first, end := req.first(), req.first()+req.perPage
-	found := &page{next: req.resume, snapshot: req.snapshot}
+	found := &page{first: req.first(), end: req.first() + req.perPage, seen: req.resume.items, next: req.resume, snapshot: req.snapshot, digest: xxhash.New()}
 	for {
-		// One item past the end shows that there are more.
-		wanted := end + 1 - found.next.items
-		search := api.SearchRequest{
-			Query: req.query, Cursor: found.next.cursor, Limit: min(wanted, api.MaxLimit), MaxLines: linesPerItem, MaxLocations: usualLocations, TimeoutMS: api.MaxTimeoutMS,
-		}
-		// One large answer would reach past the page's end, and so never give a cursor for the next link.
-		if req.isNext && first-req.resume.items < api.MaxLimit {
-			search.Limit = min(search.Limit, max(req.perPage, defaultPerPage)+1)
-		}
-		if wanted > usualLocations {
-			search.MaxLocations = api.MaxLocations
-		}
-		if search.Cursor == "" {
-			search.Snapshot = req.snapshot
-		}
-		answer, err := s.spur.Search(ctx, search)
+		answer, err := s.search(ctx, req.searchFor(found), found)
 		if err != nil {
 			return nil, err
 		}
-		seen := found.take(answer, first, end)
-		found.snapshot, found.hasMore, found.total = answer.Snapshot, seen > end, seen
-		found.isIncomplete = found.isIncomplete || hasGap(answer.PartialReasons)
-		isCut := slices.Contains(answer.PartialReasons, api.ReasonLocations)
-		if isCut && search.MaxLocations == api.MaxLocations {
-			found.isIncomplete = true
+		// The order of such a file's items depends on how many of them are asked for.
+		if file := found.file; file.isCut && file.results > 1 && file.first < found.end && !req.needsAllLocations {
+			req.needsAllLocations = true
+			return s.findPage(ctx, req)
 		}
-		// A search that has run out of its budget isn't asked again, since each try may take as long.
-		switch isFull := slices.Contains(answer.PartialReasons, api.ReasonLimit); {
+		if err := req.checkWhole(answer, found); err != nil {
+			return nil, err
+		}
+		found.snapshot, found.total = answer.Snapshot, found.seen
+		isFull, isCut := slices.Contains(answer.PartialReasons, api.ReasonLimit), slices.Contains(answer.PartialReasons, api.ReasonLocations)
+		switch {
+		case found.seen == 0 && !isFull:
+			return found, s.checkCanMatch(ctx, req, answer)
 		case !isFull && !isCut:
 			return found, nil
-		case !isFull || found.hasMore:
+		case !isFull || found.hasMore():
 			return found, s.count(ctx, req.query, found)
 		}
-		found.next = place{answer.Cursor, seen}
+		found.next = place{answer.Cursor, found.seen}
 	}
 }
 
-// take keeps those of an answer's items that lie in [first, end), and returns how many there are through the answer's end.
-func (p *page) take(answer *api.SearchResponse, first, end int) (seen int) {
-	seen = p.next.items
-	for _, result := range answer.Results {
-		for _, at := range result.Locations {
-			if first <= seen && seen < end {
-				p.hits = append(p.hits, hit{Location: at, blob: result.Blob, lines: result.Lines, links: answer.WebURLs[at.Repo]})
-			}
-			seen++
-		}
+// searchFor returns the search that brings a page's next items.
+func (r request) searchFor(found *page) api.SearchRequest {
+	// One item past the end shows that there are more.
+	wanted := found.end + 1 - found.seen
+	search := api.SearchRequest{
+		Query: r.query, Cursor: found.next.cursor, Limit: min(wanted, api.MaxLimit), MaxLines: linesPerItem, MaxLocations: usualLocations, TimeoutMS: api.MaxTimeoutMS,
 	}
-	return seen
+	// One large answer would reach past the page's end, and so never give a cursor for the next link.
+	if r.isNext && found.first-r.resume.items < api.MaxLimit {
+		search.Limit = min(search.Limit, max(r.perPage, defaultPerPage)+1)
+	}
+	if wanted > usualLocations || r.needsAllLocations {
+		search.MaxLocations = api.MaxLocations
+	}
+	if search.Cursor == "" {
+		search.Snapshot = r.snapshot
+	}
+	return search
 }
 
-// count replaces the total so far with the whole, or with an estimate of it.
+// count replaces the total so far with the whole, or with an estimate of it. The page is good even if that fails.
 func (s *Server) count(ctx context.Context, query string, found *page) error {
 	count, err := s.spur.Count(ctx, api.CountRequest{Query: query, Snapshot: found.snapshot, TimeoutMS: countTimeoutMS})
 	if api.HasCode(err, api.CodeTooBroad) {
-		found.isIncomplete = true // The page is good all the same.
+		found.isUncounted = true
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	found.total = max(found.total, int(count.Files))
-	found.isIncomplete = found.isIncomplete || hasGap(count.PartialReasons)
+	found.total, found.isUncounted = max(found.total, int(count.Files)), firstGap(count.PartialReasons) != ""
 	return nil
-}
-
-// hasGap reports a reason that no later page makes up for.
-func hasGap(reasons []string) bool {
-	return slices.ContainsFunc(reasons, func(reason string) bool {
-		return !slices.Contains([]string{api.ReasonLimit, api.ReasonLines, api.ReasonLocations, api.ReasonGroups}, reason)
-	})
 }

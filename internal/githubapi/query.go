@@ -3,7 +3,6 @@ package githubapi
 import (
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spur-search/spur/api"
@@ -11,15 +10,10 @@ import (
 	"github.com/spur-search/spur/internal/search/query"
 )
 
-// The API's syntax is nearly Spur's. It has a few more qualifiers, and some that are repeated mean either. And gh puts each
-// argument that has a space or a quotation mark in Go's quotes: all of it, or all after its first colon.
+// The API's syntax is nearly Spur's. It has a few more qualifiers, and some that are repeated mean either.
 
-var (
-	// quotedRegexEnd matches a regex that gh has quoted from its first colon on, as in /key:" \\d+/".
-	quotedRegexEnd = regexp.MustCompile(`(?:^|\s)/[^:]*:("(?:[^"\\]|\\.)*/")(?:\s|$)`)
-	// gitHubQualifier matches those that Spur reads as text. With no value, as in YAML, or with two colons, they stay text.
-	gitHubQualifier = regexp.MustCompile(`(?s)^(-?)(extension|filename|in|size|fork):([^:].*)$`)
-)
+// gitHubQualifier matches those that Spur reads as text. With no value, as in YAML, or with two colons, they stay text.
+var gitHubQualifier = regexp.MustCompile(`(?s)^(-?)(extension|filename|in|size|fork):([^:].*)$`)
 
 // term is a token of the query, in Spur's language.
 type term struct {
@@ -34,18 +28,26 @@ type term struct {
 
 // translation is a query while it is rewritten.
 type translation struct {
+	quoting
 	terms []term
 	// inFile and inPath say where in: has text looked for.
 	inFile, inPath bool
 }
 
 // translate returns a query in Spur's language, or an *api.Error.
-func translate(typed string) (string, error) {
-	parsed, err := advice.Parse(unquoteRegexEnds(typed))
+func translate(typed string, isGh bool) (string, error) {
+	tr := translation{quoting: quoting{isGh}}
+	mended, err := tr.mend(typed)
 	if err != nil {
 		return "", err
 	}
-	var tr translation
+	parsed, err := advice.Parse(mended)
+	if err != nil {
+		return "", err
+	}
+	if parsed.History || parsed.IsPast {
+		return "", api.Errorf(api.CodeInvalidQuery, "Use 'spur search', which shows each line's commit and sign.", "GitHub's API can't show lines of the past")
+	}
 	end := 0
 	for _, t := range parsed.Tokens[:len(parsed.Tokens)-1] {
 		next := term{Token: t, text: parsed.Source[t.At:t.End], space: parsed.Source[end:t.At]}
@@ -59,54 +61,21 @@ func translate(typed string) (string, error) {
 	return tr.write(), nil
 }
 
-func unquoteRegexEnds(typed string) string {
-	if len(typed) > query.MaxLength {
-		return typed
-	}
-	return quotedRegexEnd.ReplaceAllStringFunc(typed, func(found string) string {
-		start, quoted, _ := strings.Cut(found, ":")
-		if end, ok := unquoted(strings.TrimSpace(quoted)); ok && endsWithRegex(start+":"+end) {
-			return start + ":" + end + " "
-		}
-		return found
-	})
-}
-
-// unquoted returns what gh has put in quotes. ok is false if it wouldn't have, and so the quotes are the user's.
-func unquoted(text string) (value string, ok bool) {
-	value, err := strconv.Unquote(text)
-	return value, err == nil && text[0] == '"' && strings.ContainsAny(value, " \"\t\r\n")
-}
-
-// endsWithRegex reports whether a text's last term is a valid regex. It is false for /* a comment */.
-func endsWithRegex(text string) bool {
-	parsed, err := query.Parse(text)
-	return err == nil && parsed.Tokens[len(parsed.Tokens)-2].Form == query.Slashed
-}
-
-// asValue writes what gh has quoted as a regex, if it is one, and otherwise as a literal.
-func asValue(value string) string {
-	if parsed, err := query.Parse(value); err == nil && len(parsed.Tokens) == 2 && parsed.Tokens[0].IsText() && endsWithRegex(value) {
-		return value
-	}
-	return query.Quote(value)
-}
-
 // read rewrites a term, but for the place in which text is looked for.
 func (tr *translation) read(t *term) error {
 	if parts := gitHubQualifier.FindStringSubmatch(t.text); parts != nil && t.IsWord() {
 		t.Qualifier, t.Negated = parts[2], parts[1] != ""
-		value, err := strconv.Unquote(parts[3])
-		if err != nil {
-			value = parts[3]
+		value, ok := tr.unquoted(parts[3])
+		if !ok {
+			value = strings.Trim(parts[3], `"`)
 		}
 		return tr.readQualifier(t, value)
 	}
 	before, written := t.text[:t.ValueAt-t.At], t.text[t.ValueAt-t.At:]
-	if value, ok := unquoted(written); ok {
+	if value, ok := tr.unquoted(written); ok {
 		t.text = before + asValue(value)
 	} else if start, quoted, _ := strings.Cut(written, ":"); t.IsWord() {
-		if end, ok := unquoted(quoted); ok {
+		if end, ok := tr.unquoted(quoted); ok {
 			t.text = query.Quote(start + ":" + end)
 		}
 	}
@@ -127,7 +96,11 @@ func (tr *translation) readQualifier(t *term, value string) error {
 	escaped := strings.ReplaceAll(regexp.QuoteMeta(value), "/", `\/`)
 	switch t.kind = t.Qualifier; t.Qualifier {
 	case "extension":
-		t.text = t.Sign() + `path:/\.` + strings.TrimPrefix(escaped, `\.`) + `$/`
+		var extensions []string
+		for extension := range strings.SplitSeq(escaped, ",") {
+			extensions = append(extensions, `\.`+strings.TrimPrefix(extension, `\.`)+`$`)
+		}
+		t.text = t.Sign() + "path:/" + strings.Join(extensions, "|") + "/"
 	case "filename":
 		name := strings.NewReplacer(`\*`, `[^\/]*`, `\?`, `[^\/]`).Replace(escaped)
 		if !strings.Contains(value, ".") {
@@ -154,34 +127,60 @@ func (tr *translation) readQualifier(t *term, value string) error {
 	return nil
 }
 
-// write lifts the qualifiers that apply to the whole query to its end, where those of one kind are joined by OR.
+// write lifts the qualifiers that apply to the whole query to its end.
 func (tr *translation) write() string {
-	var rest strings.Builder
-	var kinds, others []string
-	either := map[string][]string{}
+	var rest, outer []term
 	lifted, hasOr := tr.outerQualifiers()
 	for i, t := range tr.terms {
-		switch isLifted := slices.Contains(lifted, i); {
-		case !isLifted:
-			rest.WriteString(t.space + tr.placed(t))
-		case t.kind == "" || t.Negated:
-			others = append(others, t.text)
-		default:
-			if either[t.kind] == nil {
-				kinds = append(kinds, t.kind)
-			}
-			either[t.kind] = append(either[t.kind], t.text)
+		if slices.Contains(lifted, i) {
+			t.space = " "
+			outer = append(outer, t)
+		} else {
+			rest = append(rest, t)
 		}
 	}
-	parts := []string{rest.String()}
-	if hasOr && len(lifted) > 0 {
-		parts[0] = "( " + parts[0] + " )"
+	if hasOr && len(outer) > 0 {
+		return "( " + tr.join(rest) + " )" + tr.join(outer)
 	}
-	for _, kind := range kinds {
-		parts = append(parts, anyOf(either[kind]))
+	return strings.TrimSpace(tr.join(rest) + tr.join(outer))
+}
+
+// join writes terms out. Within each alternative of each group, the qualifiers of one kind are joined by OR, where the first stands.
+func (tr *translation) join(terms []term) string {
+	either := make([][]string, len(terms))
+	// Each open group has the index of the first qualifier of each kind in its current alternative.
+	firsts := []map[string]int{{}}
+	for i, t := range terms {
+		first, at := firsts[len(firsts)-1], i
+		switch {
+		case t.Kind == query.TokenOpen:
+			firsts = append(firsts, map[string]int{})
+		case t.Kind == query.TokenClose:
+			firsts = firsts[:len(firsts)-1]
+		case t.Kind == query.TokenOr:
+			clear(first)
+		case t.text == "":
+			continue
+		case t.kind != "" && !t.Negated && !isAt(terms, i-1, query.TokenNot, query.TokenAnd) && !isAt(terms, i+1, query.TokenAnd):
+			if earlier, ok := first[t.kind]; ok {
+				at = earlier
+			}
+			first[t.kind] = at
+		}
+		either[at] = append(either[at], tr.placed(t))
 	}
-	parts = slices.DeleteFunc(append(parts, others...), func(part string) bool { return part == "" })
-	return strings.TrimSpace(strings.Join(parts, " "))
+	var text strings.Builder
+	for i, choices := range either {
+		if len(choices) > 0 {
+			text.WriteString(terms[i].space + anyOf(choices))
+		}
+	}
+	return text.String()
+}
+
+// isAt reports whether there is a token of one of some kinds at an index.
+func isAt(terms []term, i int, kinds ...query.TokenKind) bool {
+	return i >= 0 && i < len(terms) && slices.Contains(kinds, terms[i].Kind)
 }
 
 func anyOf(terms []string) string {
@@ -196,9 +195,7 @@ func anyOf(terms []string) string {
 // gh puts its flags last, and means them for all the alternatives of such an OR. But if an earlier one has a qualifier too,
 // each has its own, and none is returned.
 func (tr *translation) outerQualifiers() (outer []int, hasOr bool) {
-	isOperator := func(i int) bool {
-		return i >= 0 && i < len(tr.terms) && (tr.terms[i].Kind == query.TokenOr || tr.terms[i].Kind == query.TokenAnd)
-	}
+	isOperator := func(i int) bool { return isAt(tr.terms, i, query.TokenOr, query.TokenAnd) }
 	depth, hasOwn := 0, false
 	for i, t := range tr.terms {
 		switch {
@@ -212,7 +209,7 @@ func (tr *translation) outerQualifiers() (outer []int, hasOr bool) {
 		case !t.isFilter():
 		case isOperator(i+1) && i > 0 && !isOperator(i-1):
 			hasOwn = true
-		case !isOperator(i-1) && !isOperator(i+1) && (i == 0 || tr.terms[i-1].Kind != query.TokenNot):
+		case !isOperator(i-1) && !isOperator(i+1) && !isAt(tr.terms, i-1, query.TokenNot):
 			outer = append(outer, i)
 		}
 	}

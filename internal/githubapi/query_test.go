@@ -37,29 +37,62 @@ var translations = map[string]string{
 	`filename:go.mod -filename:"my *.txt"`: `path:/(^|\/)go\.mod$/ -path:/(^|\/)my [^\/]*\.txt$/`,
 	`filename:README path:/`:               `path:/(^|\/)README(\.[^\/]*)?$/ path:/^[^\/]+$/`,
 	`x language:"Emacs Lisp" fork:only`:    `content:"x" language:"Emacs Lisp" is:fork`,
+	`uses:" actions/checkout" ref:" main"`: `content:"uses: actions/checkout" content:"ref: main"`,
+	`size:" 10" language:" go" path:" x"`:  `content:"size: 10" content:"language: go" content:"path: x"`,
+	`x extension:go,.h`:                    `content:"x" path:/\.go$|\.h$/`,
+	`repo:a/x repo:a/y a OR b`:             `(repo:a/x OR repo:a/y) content:"a" OR content:"b"`,
+	`b path:src OR a repo:a/x org:c`:       `content:"b" path:src OR content:"a" (repo:a/x OR org:c)`,
+	`(a lang:go b lang:c) OR c`:            `(content:"a" (lang:go OR lang:c) content:"b") OR content:"c"`,
+	`a org:c AND repo:c/x`:                 `content:"a" org:c AND repo:c/x`,
 	`uses:Open case:yes ref:v1 fork:true`:  `uses:Open case:yes ref:v1`,
 }
 
 func TestTranslations(t *testing.T) {
 	for typed, want := range translations {
-		got, err := translate(typed)
+		got, err := translate(typed, true)
 		require.NoError(t, err, typed)
 		require.Equal(t, want, got, typed)
 		_, err = query.Parse(got)
 		require.NoError(t, err, typed)
 	}
-	for _, typed := range []string{"", "x size:>10", "x in:name", "x -in:path", "x fork:maybe", `/f(/`, `"open`, "x language:nonesuch"} {
-		_, err := translate(typed)
+	for _, typed := range []string{"", "x size:>10", "x in:name", "x -in:path", "x fork:maybe", `/f(/`, `"open`, "x language:nonesuch",
+		"x type:diff", `x extension:"go repo:a/b"`, `path:"src lang:go"`} {
+		_, err := translate(typed, true)
 		require.True(t, api.HasCode(err, api.CodeInvalidQuery), "%s: %v", typed, err)
+	}
+}
+
+func TestOnlyGhWritesGosEscapes(t *testing.T) {
+	for typed, want := range map[string]string{
+		`"error: %s\n"`:   `error: %s\n`,
+		`"C:\temp files"`: `C:\temp files`,
+		`"a \"b\" \\"`:    `a "b" \`,
+		`content:" a"`:    ` a`,
+		`uses:" a"`:       `uses: a`,
+	} {
+		got, err := translate(typed, false)
+		require.NoError(t, err, typed)
+		require.Equal(t, "content:"+query.Quote(want), got, typed)
+	}
+}
+
+func TestAnExclusionHoldsForEveryAlternative(t *testing.T) {
+	for typed, want := range map[string]string{
+		"a":              "a -repo:o/r",
+		"a OR b":         "a OR b -repo:o/r",
+		"a lang:go OR b": "(a lang:go OR b) -repo:o/r",
+		"a -repo:o/r":    "",
+	} {
+		require.Equal(t, want, request{typed: typed}.narrowed("-repo:o/r"), typed)
 	}
 }
 
 func FuzzTranslate(f *testing.F) {
 	for typed := range translations {
-		f.Add(typed)
+		f.Add(typed, true)
 	}
-	f.Fuzz(func(t *testing.T, typed string) {
-		if _, err := translate(typed); err != nil {
+	f.Fuzz(func(t *testing.T, typed string, isGh bool) {
+		if _, err := translate(typed, isGh); err != nil {
 			require.True(t, api.HasCode(err, api.CodeInvalidQuery), "%v", err)
 		}
 	})

@@ -1,5 +1,5 @@
 // Package githubapi answers code searches as GitHub Enterprise Server's REST API does, so that gh and GitHub's other
-// clients can use Spur. It is a client of the public API, with its caller's token, and keeps nothing between requests.
+// clients can use Spur. It is a client of the public API, with its caller's token.
 package githubapi
 
 import (
@@ -12,6 +12,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/base/lru"
 	"github.com/spur-search/spur/internal/inprocess"
 )
 
@@ -23,34 +24,48 @@ const (
 
 	// These are GitHub's.
 	defaultPerPage, maxPerPage = 30, 100
+	// usualLinkBytes leaves room for the other headers in the 4 KiB that nginx has for all, by default.
+	usualLinkBytes = 3 << 10
 )
 
 // Server is safe for concurrent use.
-type Server struct{ spur *client.Client }
+type Server struct {
+	spur  *client.Client
+	walks walks
+}
 
 // New takes the handler of /api/v1/.
-func New(spur http.Handler) *Server { return &Server{inprocess.Client(spur)} }
+func New(spur http.Handler) *Server {
+	return &Server{inprocess.Client(spur), walks{lru.New[walk, remembered](walksBytes)}}
+}
 
 // request is one page of a search.
 type request struct {
 	// typed is the query as the client sent it, and query what that means in Spur's language.
 	typed, query  string
 	page, perPage int
+	// check is that of the page's number, or zero.
+	check int
+	// isGh says that `gh search code` has sent it.
+	isGh bool
 	// snapshot and resume come from a Link.
 	snapshot string
 	resume   place
 	// isNext says that the Link was that to the next page.
 	isNext bool
+	// needsAllLocations says that usualLocations have proved too few.
+	needsAllLocations bool
 }
 
 // SearchCode answers a request for Route, or returns why it can't. Refusal puts that in GitHub's form. Links begin with site.
-func (s *Server) SearchCode(w http.ResponseWriter, r *http.Request, site string) error {
-	req, err := readRequest(r.URL.Query())
+// caller is the same for all of one caller's requests.
+func (s *Server) SearchCode(w http.ResponseWriter, r *http.Request, site, caller string) error {
+	req, err := readRequest(r)
 	if err != nil {
 		return err
 	}
 	ctx := inprocess.OnBehalfOf(r)
-	found, err := s.findPage(ctx, req)
+	found, err := s.findNumbered(ctx, req, caller)
 	if err != nil {
 		return err
 	}
@@ -67,7 +82,8 @@ func (s *Server) SearchCode(w http.ResponseWriter, r *http.Request, site string)
 	return writeAnswer(w, found, items)
 }
 
-func readRequest(params url.Values) (req request, err error) {
+func readRequest(r *http.Request) (req request, err error) {
+	params := r.URL.Query()
 	number := func(name string, fallback int) int {
 		n, problem := strconv.ParseUint(cmp.Or(params.Get(name), "0"), 10, 31)
 		if problem != nil {
@@ -79,7 +95,11 @@ func readRequest(params url.Values) (req request, err error) {
 		typed: params.Get("q"), page: number("page", 1), perPage: min(number("per_page", defaultPerPage), maxPerPage),
 		snapshot: params.Get("snapshot"), resume: place{cursor: params.Get("cursor")},
 	}
+	req.isGh = strings.HasPrefix(r.UserAgent(), "GitHub CLI") && strings.Contains(r.Header.Get("Accept"), "text-match") // `gh api` quotes nothing.
 	req.isNext = params.Has("cursor_at")
+	if !req.isLinked() {
+		req.check, req.page = splitNumber(req.page)
+	}
 	if req.resume.cursor != "" {
 		req.resume.items = number("cursor_at", 0)
 	}
@@ -90,12 +110,15 @@ func readRequest(params url.Values) (req request, err error) {
 	if req.resume.items > req.first() {
 		req.resume, req.isNext = place{}, false
 	}
-	if req.first()-req.resume.items > maxSkipped {
+	if req.page == 0 || req.first()-req.resume.items > maxSkipped {
 		return req, api.Errorf(api.CodeInvalidRequest, "Follow the Link headers, which have no such limit, or narrow the query.", "page= alone reaches only the first %d results", maxSkipped)
 	}
-	req.query, err = translate(req.typed)
+	req.query, err = translate(req.typed, req.isGh)
 	return req, err
 }
+
+// isLinked is false for a page that is asked for by its number alone.
+func (r request) isLinked() bool { return r.snapshot != "" || r.resume.cursor != "" }
 
 // first returns how many items come before the page.
 func (r request) first() int { return (r.page - 1) * r.perPage }
@@ -105,7 +128,12 @@ func linksOf(address string, req request, found *page) string {
 	var links []string
 	add := func(relation string, page int, from place) {
 		params := url.Values{"q": {req.typed}, "page": {strconv.Itoa(page)}, "per_page": {strconv.Itoa(req.perPage)}, "snapshot": {found.snapshot}}
-		if relation == "next" {
+		switch {
+		case relation != "next":
+		case req.hasCheckedNext():
+			params.Del("snapshot")
+			params.Set("page", strconv.Itoa(checkOf(found.digest.Sum64())*checkedPages+page))
+		default:
 			params.Set("cursor", from.cursor)
 			params.Set("cursor_at", strconv.Itoa(from.items))
 		}
@@ -113,17 +141,21 @@ func linksOf(address string, req request, found *page) string {
 			links = append(links, fmt.Sprintf(`<%s?%s>; rel="%s"`, address, params.Encode(), relation))
 		}
 	}
-	if req.page > 1 {
-		add("prev", req.page-1, place{})
-	}
-	if found.hasMore {
+	if found.hasMore() {
 		add("next", req.page+1, found.next)
+	}
+	needed := len(links)
+	if found.hasMore() {
 		add("last", (found.total+req.perPage-1)/req.perPage, place{})
 	}
 	if req.page > 1 {
+		add("prev", req.page-1, place{})
 		add("first", 1, place{})
 	}
-	return strings.Join(links, ", ")
+	if all := strings.Join(links, ", "); len(all) <= usualLinkBytes {
+		return all
+	}
+	return strings.Join(links[:needed], ", ")
 }
 
 // Refusal returns the status and the body with which GitHub would refuse a request.

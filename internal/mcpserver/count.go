@@ -84,7 +84,7 @@ func (t tools) countLines(ctx context.Context, request api.CountRequest) (*mcp.C
 	if err != nil {
 		return failure(err)
 	}
-	done, err := t.client.ExportPart(ctx, api.ExportRequest{Query: request.Query, TimeoutMS: request.TimeoutMS}, count.Add)
+	done, err := t.client.CountLinesPart(ctx, api.ExportRequest{Query: request.Query, TimeoutMS: request.TimeoutMS}, count.Add)
 	if err != nil {
 		return failure(err)
 	}

@@ -31,12 +31,12 @@ func NewLineCount(by string) (*LineCount, error) {
 	return &LineCount{by: by, groups: map[string]LineTally{}}, nil
 }
 
-// Add counts one line of an export. It never fails.
-func (c *LineCount) Add(file *api.ExportFile) error {
+// Add counts one file of an export.
+func (c *LineCount) Add(file *api.ExportFile, lines int) {
 	c.Total.Files++
-	c.Total.Lines += len(file.Lines)
+	c.Total.Lines += lines
 	if c.by == "" {
-		return nil
+		return
 	}
 	name := file.Repo
 	switch c.by {
@@ -46,8 +46,7 @@ func (c *LineCount) Add(file *api.ExportFile) error {
 		name, _, _ = strings.Cut(strings.ToLower(name), "/")
 	}
 	before := c.groups[name]
-	c.groups[name] = LineTally{Name: name, Lines: before.Lines + len(file.Lines), Files: before.Files + 1}
-	return nil
+	c.groups[name] = LineTally{Name: name, Lines: before.Lines + lines, Files: before.Files + 1}
 }
 
 // Largest returns up to limit groups, most lines first, and the Coverage of that list.

@@ -13,7 +13,7 @@ func TestOnlyLinesByRefListTheRefsWithoutAMatch(t *testing.T) {
 	for by, want := range map[string][]LineTally{api.ByRef: {{v2, 1, 1}, {Name: v1}}, api.ByRepo: {{"o/r", 1, 1}}} {
 		count, err := NewLineCount(by)
 		require.NoError(t, err)
-		require.NoError(t, count.Add(&api.ExportFile{Repo: v2, Lines: make([]api.Line, 1)}))
+		count.Add(&api.ExportFile{Repo: v2}, 1)
 		done := &api.ExportDone{Refs: []string{v1, v2}}
 		groups, covered := count.Largest(2, done)
 		require.Equal(t, want, groups)

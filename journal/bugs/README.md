@@ -3,6 +3,17 @@
 Each page tells of one bug: how it showed, its cause, the fix, its test and what the fix cost.
 A page describes the code of its time. [The decisions](../README.md) say which designs are current.
 
+## Since b65a846a
+
+- [A count of lines held all of a file's matches](counting-lines-held-a-whole-file.md)
+- [One glob took half a gigabyte](a-glob-took-half-a-gigabyte.md)
+- [GitHub's links overflowed a proxy's buffer, or led to plain HTTP](githubs-links-were-too-long-or-plain.md)
+- [GitHub's API misread lines of YAML, escapes and repeated qualifiers](githubs-api-misread-queries.md)
+- [GitHub's API lost a common file's lines, and most of its copies](githubs-api-lost-copies-and-lines.md)
+- [A page of GitHub's API held a file's ranges a hundred times](githubs-page-held-its-ranges-a-hundred-times.md)
+- [gh's pages mixed two commits](ghs-pages-mixed-commits.md)
+- [gh printed part of the matches, and exited with 0](gh-hid-gaps.md)
+
 ## Since 5d20ddae
 
 - [A gateway's clock ended exports and new tokens](a-gateways-clock-ended-exports-and-tokens.md)

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,7 +41,8 @@ func TestGhSearchesCode(t *testing.T) {
 	t.Parallel()
 	program := tier.Program(t, "gh")
 	u := newUser(t)
-	u.pushFolder("acme/api", files{"main.go": "// é retry\nfunc Retry(n int) {}\n", "domain.go": "retry: 3 times\n", "retry/notes.md": "nothing\n"}, "--public")
+	u.pushFolder("acme/api", files{"main.go": "// é retry\nfunc Retry(n int) {}\n", "domain.go": "retry: 3 times\n", "retry/notes.md": "nothing\n",
+		"ci.yml": "uses: actions/checkout\nrun: printf \"%s\\n\"\n"}, "--public")
 	u.pushFolder("acme/web", files{"app.py": "def retry(): pass\n"})
 	u.pushFolder("acme/secret", files{"key.py": "retry secretly\n"})
 	u.pushFolder("corp/many", manyCopies("plenty"), "--public")
@@ -48,7 +50,12 @@ func TestGhSearchesCode(t *testing.T) {
 
 	server, err := url.Parse(u.URL)
 	require.NoError(t, err)
-	secure := httptest.NewTLSServer(harness.NewReverseProxy(server)) // gh speaks only HTTPS.
+	proxy := harness.NewReverseProxy(server)
+	var lastPage atomic.Value
+	secure := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { // gh speaks only HTTPS.
+		lastPage.Store(r.FormValue("page"))
+		proxy.ServeHTTP(w, r)
+	}))
 	defer secure.Close()
 	authority := pushtest.Folder(t, t.TempDir(), files{"ca": string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: secure.Certificate().Raw}))})
 	u.Env = append(u.Env, "SSL_CERT_FILE="+authority.Join("ca"), "GH_HOST="+secure.Listener.Addr().String(), "GH_NO_UPDATE_NOTIFIER=1", "GH_TELEMETRY=false", "DO_NOT_TRACK=1")
@@ -68,6 +75,9 @@ func TestGhSearchesCode(t *testing.T) {
 		{[]string{`/func \w+\(/`}, []string{function}},
 		{[]string{`/retry: \d+/`}, []string{times}},
 		{[]string{"retry: 3"}, []string{times}},
+		{[]string{"uses: actions/checkout"}, []string{"acme/api:ci.yml: uses: actions/checkout\n"}},
+		{[]string{`"%s\n"`}, []string{"acme/api:ci.yml: run: printf \"%s\\n\"\n"}},
+		{[]string{"retry", "--extension=py,md"}, []string{python}},
 		{[]string{"symbol:retry"}, []string{function, python}},
 		{[]string{"retry", "--language=python"}, []string{python}},
 		{[]string{"retry", "--extension=py"}, []string{python}},
@@ -79,6 +89,7 @@ func TestGhSearchesCode(t *testing.T) {
 		require.Equal(t, c.want, lines(c.args...), c.args)
 	}
 	require.Len(t, slices.Compact(lines("plenty", "--limit=1000")), 250)
+	require.Regexp(t, `^\d{3,}003$`, lastPage.Load(), "gh sends the number with its check")
 	require.Regexp(t, `^acme/web true https://git.example/acme/web/blob/\S+/app.py`,
 		lines("pass", "--json=repository,url", "--jq", `.[] | "\(.repository.nameWithOwner) \(.repository.isPrivate) \(.url)"`)[0])
 
@@ -87,6 +98,10 @@ func TestGhSearchesCode(t *testing.T) {
 		require.Error(t, err)
 		require.Contains(t, said, why)
 	}
+	refused("no file matches", "retry", "--repo=acme/nope")
+	refused("no file matches", "repo:acme/api retry")
+	refused("an argument of its own", "retry extension:go repo:acme/api")
+	refused("lines of the past", "retry", "type:diff")
 	refused("can't filter by size", "retry", "--size=>10")
 	refused(`\(`, "/retry(/")
 	u.setenv("GH_ENTERPRISE_TOKEN", "spur_made-up")
@@ -162,7 +177,7 @@ func TestGitHubsPages(t *testing.T) {
 	}
 	require.Len(t, slices.Compact(slices.Sorted(slices.Values(byNumber))), 250)
 
-	t.Log("Links keep their snapshot, and a page's number alone doesn't.")
+	t.Log("Links keep their snapshot, and a first page is of the newest.")
 	u.pushFolder("o/many", files{"new": "plenty"})
 	require.Equal(t, byNumber, follow(first, 250))
 	fourth := first
@@ -186,5 +201,5 @@ func TestGitHubsPages(t *testing.T) {
 	}
 
 	u.Processes("shard")[0].Kill(t)
-	require.True(t, get("plenty").Incomplete)
+	require.Equal(t, http.StatusServiceUnavailable, get("plenty").status)
 }

@@ -1,6 +1,7 @@
 package cost
 
 import (
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -15,6 +16,9 @@ const (
 	lastCasedRune = 0x1e943
 	// namedClass is for a class such as \pL.
 	namedClass = 200 * time.Microsecond
+	// A glob with braces may be written out for the regex parser, once for each choice, up to query.MaxWrittenOut.
+	writtenOutByte    = 2 * time.Microsecond
+	longestWritingOut = 32 * time.Millisecond
 	// longestParse is that of a query with all the wide classes that it may have. One with more is refused unparsed.
 	longestParse = 16 * lastCasedRune * foldedRune
 )
@@ -22,12 +26,13 @@ const (
 // wideClass matches a named class, or what may be the end of a range beyond ASCII.
 var wideClass = regexp.MustCompile(`\\[pP]|-(?:[^\x00-\x7f]|\\x\{[[:xdigit:]]+)`)
 
-// Parse prices the wide classes of a query, without parsing it. It reads no syntax, so that none can hide a class.
+// Parse prices the wide classes and the globs of a query, without parsing it. It reads no syntax, so that none can hide a class.
 // Each process that the query reaches takes about that long.
 func Parse(query string) (work time.Duration) {
-	if !strings.ContainsAny(query, `-\`) {
+	if !strings.ContainsAny(query, `-\{`) {
 		return 0
 	}
+	work = writingOut(query)
 	for _, class := range wideClass.FindAllString(query, -1) {
 		end, isRange := strings.CutPrefix(class, "-")
 		if isRange {
@@ -37,6 +42,19 @@ func Parse(query string) (work time.Duration) {
 		}
 	}
 	return min(work, longestParse)
+}
+
+// splitGlob matches the braces for which a glob of paths may be written out.
+var splitGlob = regexp.MustCompile(`\*\*[{,}]|[{,}]\*\*|(?i:path):\{`)
+
+// writingOut prices a query as if it were all one such glob, with its commas spread evenly over its braces, which makes the most choices.
+func writingOut(query string) time.Duration {
+	braces := float64(strings.Count(query, "{"))
+	if braces == 0 || !splitGlob.MatchString(query) {
+		return 0
+	}
+	choices := math.Pow(1+float64(strings.Count(query, ","))/braces, braces)
+	return time.Duration(min(choices*float64(len(query))*float64(writtenOutByte), float64(longestWritingOut)))
 }
 
 // runeOf reads a rune that is written as itself, or as \x{ and its number.

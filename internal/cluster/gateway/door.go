@@ -3,9 +3,11 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -180,9 +182,20 @@ func mounted(handler http.Handler) func(*call) error {
 }
 
 // answerAsGitHub leaves refusals to the gateway, which must write those of its door in GitHub's form too.
-// answerAsGitHub links to the name that the client has used, since it sends its token to no other.
-func answerAsGitHub(github *githubapi.Server) func(*call) error {
-	return func(c *call) error { return github.SearchCode(c, c.asOuter(), c.site()) }
+func (d *door) answerAsGitHub(github *githubapi.Server) func(*call) error {
+	return func(c *call) error {
+		return github.SearchCode(c, c.asOuter(), d.siteForLinks(c), fmt.Sprint(c.account))
+	}
+}
+
+// siteForLinks keeps to the name that the client has used, since it sends its token to no other.
+// But a proxy for a later public name may not say that it ends TLS, and no link may lead a token to plain HTTP.
+func (d *door) siteForLinks(c *call) string {
+	name := (&url.URL{Host: c.r.Host}).Hostname()
+	if public := d.cfg.Names.Public; !c.isSecure() && strings.HasPrefix(d.cfg.PublicURL, "https:") && slices.Index(public, name) > 0 {
+		return d.cfg.PublicURL
+	}
+	return c.site()
 }
 
 // asOuter returns the request for a handler that calls other routes.

@@ -172,7 +172,7 @@ func New(cfg Config) *Server {
 			s.add(r)
 		}
 	}
-	s.add(route{githubapi.Route, readers, toolCall, answerAsGitHub(githubapi.New(s))})
+	s.add(route{githubapi.Route, readers, toolCall, s.door.answerAsGitHub(githubapi.New(s))})
 	s.add(route{"/api/", open, probe, func(c *call) error {
 		return api.Errorf(api.CodeNotFound, "Check the method and the path against docs/api.md.", "there is no %.20s %.200q", c.r.Method, c.r.URL.Path)
 	}})

@@ -3,8 +3,10 @@ package gateway
 import (
 	"bytes"
 	"net/http"
+	"strings"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/githubapi"
 )
 
 // streamBuffer makes a large answer's writes large, and holds all of a usual page.
@@ -117,6 +119,14 @@ func (s *pageStream) Capacity() int {
 		return toolPageBytes
 	}
 	return api.MaxPageBytes
+}
+
+// ResultCapacity is whole for GitHub's API, which reads a page as it arrives.
+func (s *pageStream) ResultCapacity() int {
+	if s.c.outer != nil && strings.HasPrefix(s.c.outer.r.URL.Path, githubapi.Prefix) {
+		return api.MaxPageBytes
+	}
+	return s.Capacity()
 }
 
 func (s *pageStream) BeginResult(r *api.Result) {

@@ -52,8 +52,9 @@ type PageOutput interface {
 	EndResult(*api.Result)
 	// Size returns the bytes of answer so far.
 	Size() int
-	// Capacity returns the bytes at which a page is full, and a result is cut. It is at most api.MaxPageBytes.
+	// Capacity returns the bytes at which a page is full, and ResultCapacity those at which one result is cut. Both are at most api.MaxPageBytes.
 	Capacity() int
+	ResultCapacity() int
 }
 
 // delivery is how far a page has been written.
@@ -307,7 +308,7 @@ func (p *page) prepareFetch() (inTime bool, err error) {
 
 // writeFile writes a result for each part of a file. It leaves out what would take the file past the output's capacity.
 func (p *page) writeFile(file *wire.File, names map[uint32]*wire.RepoName) error {
-	full := p.size() + p.out.Capacity()
+	full := p.size() + p.out.ResultCapacity()
 	for _, part := range file.Parts() {
 		if err := p.writeResult(part, names, max(full, p.size()+leastPartBytes)); err != nil {
 			return err

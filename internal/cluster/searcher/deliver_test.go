@@ -17,6 +17,7 @@ type emptyOutput struct{ last api.Result }
 func (*emptyOutput) AddLine(*api.Line)         {}
 func (*emptyOutput) Flush() error              { return nil }
 func (*emptyOutput) Capacity() int             { return api.MaxPageBytes }
+func (*emptyOutput) ResultCapacity() int       { return api.MaxPageBytes }
 func (*emptyOutput) BeginResult(*api.Result)   {}
 func (*emptyOutput) AddLocation(*api.Location) {}
 func (o *emptyOutput) EndResult(r *api.Result) { o.last = *r }

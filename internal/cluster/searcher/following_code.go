@@ -259,3 +259,5 @@ func (g *gatheredHits) Size() int                           { return g.size }
 
 // Capacity is several times a usual page of definitions.
 func (g *gatheredHits) Capacity() int { return 32 << 10 }
+
+func (g *gatheredHits) ResultCapacity() int { return g.Capacity() }

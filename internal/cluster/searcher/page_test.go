@@ -121,6 +121,7 @@ func (w *world) page(t *testing.T, limit int, cursor string) (resp *api.SearchRe
 type blobList struct{ results []api.Result }
 
 func (*blobList) Capacity() int                       { return api.MaxPageBytes }
+func (*blobList) ResultCapacity() int                 { return api.MaxPageBytes }
 func (*blobList) BeginResult(*api.Result)             {}
 func (*blobList) AddLocation(*api.Location)           {}
 func (*blobList) AddLine(*api.Line)                   {}

@@ -100,7 +100,7 @@ var propertyOf = [...]locations.Kind{
 	query.Vendored: locations.IsVendored, query.Generated: locations.IsGenerated, query.Test: locations.IsTest,
 	query.Fork: locations.IsFork, query.Archived: locations.IsArchived,
 	query.Binary: locations.IsBinary, query.BinarySource: locations.IsBinarySource,
-	query.Lossy: locations.IsLossy, query.CROnly: locations.IsCROnly, query.LFSPointer: locations.IsLFSPointer,
+	query.Lossy: locations.IsLossy, query.CROnly: locations.IsCROnly, query.LFSPointer: locations.IsLFSPointer, query.Oversized: locations.IsOversized,
 }
 
 // positions returns a superset of a run's visible positions for which holdsAt is true.

@@ -34,7 +34,7 @@ func writtenTokensOf(src string) ([]writtenToken, error) {
 		_, err := Parse(src)
 		return nil, err
 	}
-	lexed, err := lex(src)
+	lexed, err := Lex(src)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"fmt"
+	"iter"
 	"maps"
 	"regexp/syntax"
 	"slices"
@@ -44,21 +46,41 @@ func braceSyntax(glob string) map[int]bool {
 
 var braceExprs = map[byte]string{'{': "(?:", ',': "|", '}': ")"}
 
-// maxGlobChoices bounds the globs that one is written out as.
-const maxGlobChoices = 256
+const (
+	// maxGlobChoices bounds the globs that one is written out as.
+	maxGlobChoices = 256
+	// MaxWrittenOut bounds the bytes that writing out adds to all of a query's globs of paths. The regex parser reads about half of them, at 2 µs each.
+	MaxWrittenOut = 4 * MaxLength
+	// maxNamesWrittenOut bounds those for one glob of names, which no parser reads.
+	maxNamesWrittenOut = 16 * MaxLength
+)
 
-// globPattern translates a glob. One with no wildcard is a prefix, and need not reach the end.
-func globPattern(glob string, exactCase bool) (*Pattern, error) {
-	var choices []string
+// writeOut returns globs that together match what one does, and of which none mustSplit. It takes the bytes that it writes
+// from room, and fails before it has written much more.
+func writeOut(glob string, mustSplit func(string) bool, room *int) (choices []string, err error) {
 	for waiting := []string{glob}; len(waiting) > 0; waiting = waiting[1:] {
-		if len(choices)+len(waiting) > maxGlobChoices {
-			return nil, &syntax.Error{Code: syntax.ErrLarge, Expr: glob}
+		if !mustSplit(waiting[0]) {
+			choices = append(choices, waiting[0])
+			continue
 		}
-		if next := waiting[0]; bracesSplitSyntax(next) {
-			waiting = append(waiting, writeOutFirstChoice(next)...)
-		} else {
-			choices = append(choices, globExpr(next))
+		for choice := range firstChoices(waiting[0]) {
+			waiting = append(waiting, choice)
+			if *room -= len(choice); *room < 0 || len(choices)+len(waiting)-1 > maxGlobChoices {
+				return nil, fmt.Errorf("the glob has more than %d choices, or is too long with them written out", maxGlobChoices)
+			}
 		}
+	}
+	return choices, nil
+}
+
+// globPattern translates a glob. One with no wildcard is a prefix, and need not reach the end. room is as for writeOut.
+func globPattern(glob string, exactCase bool, room *int) (*Pattern, error) {
+	choices, err := writeOut(glob, bracesSplitSyntax, room)
+	if err != nil {
+		return nil, err
+	}
+	for i, choice := range choices {
+		choices[i] = globExpr(choice)
 	}
 	expr := "(?:" + strings.Join(choices, "|") + ")"
 	if HasWildcard(glob) {
@@ -88,8 +110,8 @@ func bracesSplitSyntax(glob string) bool {
 	return false
 }
 
-// writeOutFirstChoice returns a glob for each choice of the first braces.
-func writeOutFirstChoice(glob string) (globs []string) {
+// firstChoices gives a glob for each choice of the first braces.
+func firstChoices(glob string) iter.Seq[string] {
 	offsets := slices.Sorted(maps.Keys(braceSyntax(glob)))
 	var own []int
 	depth := 0
@@ -108,10 +130,13 @@ func writeOutFirstChoice(glob string) (globs []string) {
 		}
 	}
 	before, after := glob[:own[0]], glob[own[len(own)-1]+1:]
-	for i := 1; i < len(own); i++ {
-		globs = append(globs, before+glob[own[i-1]+1:own[i]]+after)
+	return func(yield func(string) bool) {
+		for i := 1; i < len(own); i++ {
+			if !yield(before + glob[own[i-1]+1:own[i]] + after) {
+				return
+			}
+		}
 	}
-	return globs
 }
 
 func globExpr(glob string) string {

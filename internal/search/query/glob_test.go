@@ -1,8 +1,10 @@
 package query
 
 import (
+	"math"
 	"math/rand/v2"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -76,7 +78,7 @@ func TestGlobsAgreeWithAPlainMatcher(t *testing.T) {
 		if !HasWildcard(glob) || len(plain) > maxGlobChoices {
 			continue
 		}
-		pattern, err := globPattern(glob, true)
+		pattern, err := globPattern(glob, true, new(math.MaxInt))
 		require.NoError(t, err, glob)
 		compiled := regexp.MustCompile(pattern.Regexp.String())
 		for range 20 {
@@ -96,4 +98,22 @@ func TestGlobsAgreeWithAPlainMatcher(t *testing.T) {
 func TestAGlobOfTooManyChoicesIsRefused(t *testing.T) {
 	_, err := Parse("path:" + strings.Repeat("{a/,b}**/", 40))
 	require.Error(t, err)
+}
+
+func TestGlobsAreRefusedBeforeTheyAreWrittenOutAtLength(t *testing.T) {
+	for _, src := range []string{
+		"path:" + strings.Repeat("{a,b}", 8) + "**" + strings.Repeat("?", 8100),
+		"path:" + strings.Repeat("?", 900) + strings.Repeat("{a,b}", 8) + "**",
+		strings.Repeat("path:"+strings.Repeat("?", 200)+strings.Repeat("{a,b}", 5)+"** ", 10),
+		"repo:" + strings.Repeat("{,}", 2000),
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := Parse(src)
+		runtime.ReadMemStats(&after)
+		require.ErrorContains(t, err, "written out", "%.40s", src)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(32<<20), "%.40s", src)
+	}
+	_, err := Parse("path:" + strings.Repeat("{a,b}", 8) + "**/*.go")
+	require.NoError(t, err)
 }

@@ -30,8 +30,9 @@ const spaces = " \t\n\r"
 
 func isSpace(c byte) bool { return strings.IndexByte(spaces, c) >= 0 }
 
-// lex takes a parenthesis that is never closed for text, and an AND at the end too: pasted code may stop anywhere.
-func lex(src string) ([]Token, error) {
+// Lex splits a query into tokens, of which the last is a TokenEnd.
+// It takes a parenthesis that is never closed for text, and an AND at the end too: pasted code may stop anywhere.
+func Lex(src string) ([]Token, error) {
 	var unclosed []int
 	for {
 		l := lexer{src: src, unclosed: unclosed}

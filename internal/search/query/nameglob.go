@@ -39,17 +39,7 @@ func CompileNameGlob(glob string) (*NameGlob, error) {
 
 // writeOutChoices returns globs with no braces that together match what one does.
 func writeOutChoices(glob string) (choices []string, err error) {
-	for waiting := []string{glob}; len(waiting) > 0; waiting = waiting[1:] {
-		if len(choices)+len(waiting) > maxGlobChoices {
-			return nil, fmt.Errorf("the glob has more than %d choices", maxGlobChoices)
-		}
-		if next := waiting[0]; len(braceSyntax(next)) > 0 {
-			waiting = append(waiting, writeOutFirstChoice(next)...)
-		} else {
-			choices = append(choices, next)
-		}
-	}
-	return choices, nil
+	return writeOut(glob, func(part string) bool { return len(braceSyntax(part)) > 0 }, new(maxNamesWrittenOut))
 }
 
 // addChoice takes a glob whose braces have been written out.

@@ -15,11 +15,11 @@ func Parse(src string) (*Query, error) {
 	if !utf8.ValidString(src) {
 		return nil, Invalid(src, firstInvalid(src), `Send the query as UTF-8. /\x{FFFD}/ finds a file's invalid bytes.`, "the query is not UTF-8")
 	}
-	tokens, err := lex(src)
+	tokens, err := Lex(src)
 	if err != nil {
 		return nil, err
 	}
-	p := parser{src: src, all: tokens, tokens: tokens}
+	p := parser{src: src, all: tokens, tokens: tokens, roomForGlobs: MaxWrittenOut}
 	if err := p.readCase(); err != nil {
 		return nil, err
 	}
@@ -63,6 +63,8 @@ type parser struct {
 	exactCase   bool
 	// depth counts the groups and NOTs around the current token, and nots the NOTs alone.
 	depth, nots int
+	// roomForGlobs is what is left of MaxWrittenOut.
+	roomForGlobs int
 	// instructions and wideClasses are the totals so far, for MaxProgram and MaxWideClasses.
 	instructions, wideClasses int
 	// refTerms and refWildcards are those for MaxRefTerms and MaxWildcards.
@@ -282,7 +284,9 @@ func (p *parser) patternTerm(kind Kind, t Token) (Term, error) {
 	case kind == Uses:
 		pattern = usedNamePattern(t.Value)
 	case t.Form == Bare && kind == Path && isGlob(t.Value):
-		pattern, err = globPattern(t.Value, p.exactCase)
+		if pattern, err = globPattern(t.Value, p.exactCase, &p.roomForGlobs); err != nil {
+			return Term{}, Invalid(p.src, t.At, "Use fewer braces beside ** and at the glob's start, or a regex.", "%v", err)
+		}
 	default:
 		pattern = literalPattern(t.Value, p.exactCase)
 		pattern.Multiline = kind == Path && strings.Contains(t.Value, "\n")
@@ -326,7 +330,7 @@ func (p *parser) nameTerm(t Token) (Term, error) {
 		if kind >= int(Vendored) || kind == int(Mainline) {
 			return Term{Kind: Kind(kind)}, nil
 		}
-		return Term{}, p.fault(UnknownClass, t, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:binary-source, is:lossy, is:cr-only or is:lfs.", "is: doesn't know %q", t.Value)
+		return Term{}, p.fault(UnknownClass, t, "Use is:vendored, is:generated, is:test, is:fork, is:archived, is:binary, is:binary-source, is:lossy, is:cr-only, is:lfs or is:oversized.", "is: doesn't know %q", t.Value)
 	default:
 		language, ok := LookUpLanguage(name)
 		if ok {

@@ -57,11 +57,15 @@ const (
 	Lossy
 	CROnly
 	LFSPointer
+	Oversized
 )
+
+// OversizedFormat is the first format of a cluster in which every process knows is:oversized.
+const OversizedFormat = 8
 
 var kindNames = [...]string{
 	"text", "content", "symbol", "uses", "path", "repo", "org", "group", "language", "ref", "after", "before", "patch", "arrived", "mainline",
-	"vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only", "lfs",
+	"vendored", "generated", "fork", "archived", "test", "binary", "binary-source", "lossy", "cr-only", "lfs", "oversized",
 }
 
 // ClassNames returns the values of is:.

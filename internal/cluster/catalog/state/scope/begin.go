@@ -3,6 +3,7 @@ package scope
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -69,6 +70,9 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	}
 	s := v.catalog.newScope(who, content, v.catalog.Meta.Visible)
 	s.repoIDs = req.RepoIds
+	if !v.catalog.Meta.HasFormat(query.OversizedFormat) && slices.ContainsFunc(q.Terms, func(t query.Term) bool { return t.Kind == query.Oversized }) {
+		return nil, api.Errorf(api.CodeInvalidQuery, "Run 'spur upgrade finish'.", "until its upgrade is finished, this cluster doesn't know is:oversized")
+	}
 	if err := s.resolve(q, req.Effort); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,97 @@
+package githubapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/lru"
+)
+
+// Some clients follow no link, and ask for each page by its number. Their pages must not mix two commits either.
+//
+// So a gateway remembers the snapshot of each caller's first page, and answers the later ones there. But the next page
+// may go to another gateway. gh takes its number from the Link header, so that number carries a check: a hash of
+// the items so far, with their commits. Whoever answers finds those items again, and fails if they have changed.
+
+const (
+	// walkAge is how long a snapshot stays usable, at the least.
+	walkAge = 5 * time.Minute
+	// walksBytes holds some tens of thousands.
+	walksBytes = 8 << 20
+
+	// A checked number is check × checkedPages + page. It is above any plain one, and fits the 32 bits that gh may have for it.
+	checkedPages          = 1000
+	leastCheck, mostCheck = 100, 2_000_000
+)
+
+// checkOf returns the check for a digest of items.
+func checkOf(digest uint64) int { return leastCheck + int(digest%(mostCheck-leastCheck)) }
+
+// splitNumber returns a check of zero for a plain number.
+func splitNumber(number int) (check, page int) {
+	if number < leastCheck*checkedPages {
+		return 0, number
+	}
+	return number / checkedPages, number % checkedPages
+}
+
+// hasCheckedNext reports whether the link to the next page has a checked number, in place of a snapshot.
+func (r request) hasCheckedNext() bool {
+	return r.isGh && !r.isLinked() && r.page+1 < checkedPages && r.first()+r.perPage <= maxSkipped
+}
+
+// findNumbered is findPage, and keeps a page that is asked for by its number to the commits of those before it.
+func (s *Server) findNumbered(ctx context.Context, req request, caller string) (*page, error) {
+	if req.isLinked() {
+		return s.findPage(ctx, req)
+	}
+	key, pinned := walk{caller, req.query, req.check}, req
+	if req.page > 1 {
+		pinned.snapshot = s.walks.snapshotOf(key)
+	}
+	found, err := s.findPage(ctx, pinned)
+	if err != nil {
+		return nil, err
+	}
+	if req.check != 0 && req.check != checkOf(found.digestOfEarlier) {
+		return nil, errChanged()
+	}
+	if req.hasCheckedNext() {
+		key.check = checkOf(found.digest.Sum64())
+	}
+	if pinned.snapshot == "" || key.check != req.check {
+		s.walks.remember(key, found.snapshot)
+	}
+	return found, nil
+}
+
+func errChanged() error {
+	return api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "the results have changed since the page before")
+}
+
+// walk names the pages that one caller asks for by number.
+type walk struct {
+	caller, query string
+	check         int
+}
+
+type remembered struct {
+	snapshot string
+	since    time.Time
+}
+
+// walks is safe for concurrent use.
+type walks struct{ snapshots *lru.Cache[walk, remembered] }
+
+// snapshotOf returns "" if no earlier page is remembered.
+func (w walks) snapshotOf(key walk) string {
+	if found, ok := w.snapshots.Get(key); ok && time.Since(found.since) < walkAge {
+		return found.snapshot
+	}
+	return ""
+}
+
+func (w walks) remember(key walk, snapshot string) {
+	w.snapshots.Add(key, remembered{snapshot, time.Now()}, len(key.caller)+len(key.query)+len(snapshot))
+}

@@ -1,0 +1,13 @@
+# One glob took half a gigabyte
+
+**Found by** a model that tested access and the clients.
+
+**How it showed.** `path:` with eight pairs of choices, `**` and 8,100 `?` took 4 s and 380 MiB before its 400. Twelve at once ended a gateway, with no token.
+
+**Cause.** Such a glob is written out once for each choice, and the size was checked only after the regex parser had read all that. Admission priced only wide classes.
+
+**Fix.** One function writes out globs of paths and of names, from a budget of bytes that is the whole query's for paths. Admission prices the choices.
+
+**Test.** `TestGlobsAreRefusedBeforeTheyAreWrittenOutAtLength` and `TestOnlyWideRangesAndManyChoicesMakeAQueryCostlyToParse`.
+
+**Cost.** A glob that is over about 16 KB when written out is refused, though a few such used to be answered, in seconds.
