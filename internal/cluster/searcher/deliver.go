@@ -67,9 +67,11 @@ type delivery struct {
 	cutLines, cutLocations bool
 	// fetchBy is when a page that is still small stops fetching. It is zero until the first round of that.
 	fetchBy time.Time
-	began   time.Time
-	commits map[string]string
-	webURLs map[string]api.WebURL
+	// firstFetches counts the rounds of that before the first result.
+	firstFetches int
+	began        time.Time
+	commits      map[string]string
+	webURLs      map[string]api.WebURL
 	// repoBytes is what commits and webURLs will take, at the least.
 	repoBytes int
 	lines     []api.Line // scratch space
@@ -288,7 +290,8 @@ func (p *page) prepareFetch() (inTime bool, err error) {
 		p.fetchBy = time.Now().Add(max(p.timeToWork(), leastRound))
 	}
 	if p.out.Size() == 0 {
-		return true, nil
+		p.firstFetches++
+		return p.firstFetches <= lateRounds || time.Now().Before(p.fetchBy), nil
 	}
 	p.settle()
 	left := time.Until(p.fetchBy)

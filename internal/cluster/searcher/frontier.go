@@ -20,6 +20,8 @@ type frontier struct {
 	scans []shardScan
 	// cutOff, if set, is a guess at a key by which the page is full.
 	cutOff []byte
+	// spare is how many hits a round asks for beyond those that the page lacks. See noteDropped.
+	spare int
 	spreadHits
 }
 
@@ -115,13 +117,15 @@ func (f *frontier) request(todo []*shardScan) *wire.SearchRequest {
 	for known < min(len(f.hits), f.limit) && bytes.Compare(f.hits[known].Key, req.After) <= 0 {
 		known++
 	}
-	req.Limit = uint32(f.limit + 1 - known)
+	req.Limit = uint32(f.limit + 1 - known + f.spare)
 	return req
 }
 
 // take adds the scans that answer a request.
 func (f *frontier) take(req *wire.SearchRequest, scans []*wire.SearchResponse) {
+	offered := len(f.hits)
 	for _, scan := range scans {
+		offered += len(scan.Hits)
 		f.hits = f.appendHits(f.hits, scan.Hits)
 		reached := scan.Covered
 		if len(reached) == 0 && !scan.OutOfBudget {
@@ -140,6 +144,9 @@ func (f *frontier) take(req *wire.SearchRequest, scans []*wire.SearchResponse) {
 		}
 	}
 	f.hits = f.keepBest(inOrder(f.hits))
+	if len(f.hits) < offered && f.mayDropAliases() {
+		f.noteDropped(req)
+	}
 	held := 0
 	for i, hit := range f.hits {
 		// A file past the page would take the room of the page's own, and those past a piece are fetched when their turn comes.
@@ -148,6 +155,13 @@ func (f *frontier) take(req *wire.SearchRequest, scans []*wire.SearchResponse) {
 		}
 		held += hit.File.SizeVT()
 	}
+}
+
+// noteDropped follows a round whose limit went in part to aliases that the page drops. A page's spread blobs may have
+// 131,072 of them, so each such round asks for several times as many hits as the last.
+func (f *frontier) noteDropped(req *wire.SearchRequest) {
+	const growth, mostSpare = 8, 1 << 15
+	f.spare = min(growth*int(req.Limit), mostSpare)
 }
 
 // inOrder sorts hits, and drops those that twins both found.

@@ -35,6 +35,8 @@ type page struct {
 	// Only then does shardBudget count, which is each shard's budget for the next round.
 	pastAllowance bool
 	shardBudget   time.Duration
+	// overtime counts the rounds for hits that began after the time was up.
+	overtime int
 	judgement
 	// passedReadable says that an earlier page may have passed matches which the caller couldn't read then, and can now.
 	passedReadable bool

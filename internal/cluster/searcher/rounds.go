@@ -16,6 +16,10 @@ import (
 // A process sends the lines of this many of its best hits at once. Few have more on the page, so that saves most fetches.
 const fewHits = 2
 
+// lateRounds may begin after the time is up, so that a cheap search is whole however short its timeout: a sample,
+// all shards, those again past a cut-off, and one to replace what a lost shard had found. Fetching lines gets as many.
+const lateRounds = 4
+
 // findHits asks the shards until the page's hits are known, or the time is up.
 func (p *page) findHits() error {
 	todo := p.unfinished()
@@ -49,8 +53,10 @@ func (p *page) findHits() error {
 	return nil
 }
 
-// late reports whether the search must stop for lack of time. One within its allowance never does.
-func (p *page) late() bool { return p.pastAllowance && p.timeToWork() <= 0 }
+// late reports whether the search must stop for lack of time. One within its allowance may first use its lateRounds.
+func (p *page) late() bool {
+	return p.timeToWork() <= 0 && (p.pastAllowance || p.overtime >= lateRounds)
+}
 
 // nextRequest gives the frontier's request its budget, and asks for the lines that are likely to be shown.
 func (p *page) nextRequest(todo []*shardScan) *wire.SearchRequest {
@@ -67,13 +73,16 @@ func (p *page) nextRequest(todo []*shardScan) *wire.SearchRequest {
 	req.BudgetUs = uint64(cost.Allowance.Microseconds())
 	req.Brief = p.timeout >= defaultTimeout // With less, there may be no time for a second round.
 	if len(p.shards) <= fewShards {
-		req.Inline = req.Limit // Most of their hits will be on the page.
+		req.Inline = req.Limit - uint32(p.spare) // Most of their hits will be on the page.
 	}
 	return req
 }
 
 // round sends a request, and takes in its answer.
 func (p *page) round(in stage, req *wire.SearchRequest) (*fanout.Found, error) {
+	if p.timeToWork() <= 0 {
+		p.overtime++
+	}
 	found, missing, err := p.scan(p.driver, in, req)
 	if found.Slowest.Took >= p.slowest.Took {
 		p.slowest = found.Slowest

@@ -50,6 +50,8 @@ func (s *spreadHits) isSpread(hit *wire.Hit) bool {
 	return isSpread
 }
 
+func (s *spreadHits) mayDropAliases() bool { return s.found || len(s.shown) > 0 }
+
 func (s *spreadHits) wasShown(id blob.ID) bool {
 	for mark := range slices.Chunk(s.shown, markBytes) {
 		if bytes.Equal(mark, id[:markBytes]) {
