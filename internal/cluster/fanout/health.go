@@ -51,7 +51,9 @@ type health struct {
 	state state
 	// These are readings of clock: when it last said anything, and until when its last failure counts.
 	heard, suspectUntil time.Duration
-	pinging             bool
+	// quietSince is when its silence began, from which the next ping is due. Unlike heard, it moves when a ping fails.
+	quietSince time.Duration
+	pinging    bool
 	// unheard is silence with the ticks in which this gateway heard nobody else. It is a reason to look for another way, and no evidence.
 	silence, unheard time.Duration
 	// served counts its answers, other than to pings.
@@ -69,7 +71,12 @@ func (h *health) stateAt(now time.Duration) state {
 
 // hear takes any sign of life.
 func (h *health) hear(now time.Duration) {
-	h.heard, h.silence, h.unheard = now, 0, 0
+	h.heard = now
+	h.endSilence(now)
+}
+
+func (h *health) endSilence(now time.Duration) {
+	h.quietSince, h.silence, h.unheard = now, 0, 0
 	if h.state == silent {
 		h.state = suspect
 		h.state = h.stateAt(now)
@@ -109,8 +116,11 @@ func (h *health) tick(hearsOthers bool) {
 
 func (h *health) endPing(answered bool, now time.Duration) {
 	h.pinging = false
-	if answered || h.state != down {
+	switch {
+	case answered:
 		h.hear(now)
+	case h.state != down:
+		h.endSilence(now)
 	}
 }
 
@@ -121,7 +131,7 @@ func (h *health) list(isDown bool, now time.Duration) {
 		h.state = down
 	case h.state == down:
 		h.state = silent
-		h.hear(now)
+		h.endSilence(now)
 	}
 }
 

@@ -69,3 +69,17 @@ func TestReplicasGoByStateAndThenTakeTurns(t *testing.T) {
 	require.Equal(t, "cab", names(1, healthy, suspect, healthy))
 	require.Equal(t, "cba", names(0, down, silent, suspect))
 }
+
+// Other gateways are told that this one reaches a process which it has just heard.
+func TestOnlyAnAnswerCountsAsHearing(t *testing.T) {
+	var h health
+	h.serve(time.Second)
+	h.beginPing()
+	h.endPing(false, 2*time.Second)
+	h.list(true, 3*time.Second)
+	h.list(false, 4*time.Second)
+	require.Equal(t, time.Second, h.heard)
+	h.beginPing()
+	h.endPing(true, 5*time.Second)
+	require.Equal(t, 5*time.Second, h.heard)
+}

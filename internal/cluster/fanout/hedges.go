@@ -44,7 +44,7 @@ func (s *scatterer[Resp]) hedgeLate() {
 	for c := range s.inFlight {
 		took := now - c.began
 		h := c.peer.read()
-		quiet := now - h.heard
+		quiet := now - h.quietSince
 		if min(took, quiet) >= pingAfter {
 			c.peer.ping()
 		}

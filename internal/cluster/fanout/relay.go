@@ -195,7 +195,7 @@ func untilReview(age, lateAfter time.Duration) time.Duration {
 // One that only waits for a slow pair isn't. Whoever took its range would wait for that pair too, and ask all the others again.
 func (r *relay[A]) seemsLost(o *owner, hadServed int64) bool {
 	h, now := o.read(), clock()
-	if now-max(r.began, h.heard) >= o.pingDue(now) {
+	if now-max(r.began, h.quietSince) >= o.pingDue(now) {
 		o.ping()
 	}
 	isAtWork := h.served != hadServed || time.Duration(o.lastAnswer.Load()) > r.began
