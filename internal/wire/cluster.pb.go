@@ -3186,6 +3186,158 @@ func (x *ShardsHaveResponse) GetEpoch() uint64 {
 	return 0
 }
 
+type AwaitedPushes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          []*AwaitPushRequest    `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedPushes) Reset() {
+	*x = AwaitedPushes{}
+	mi := &file_cluster_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedPushes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedPushes) ProtoMessage() {}
+
+func (x *AwaitedPushes) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedPushes.ProtoReflect.Descriptor instead.
+func (*AwaitedPushes) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *AwaitedPushes) GetList() []*AwaitPushRequest {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+// PushOutcomes leaves out the pushes that aren't visible yet.
+type PushOutcomes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          []*PushOutcome         `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PushOutcomes) Reset() {
+	*x = PushOutcomes{}
+	mi := &file_cluster_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PushOutcomes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PushOutcomes) ProtoMessage() {}
+
+func (x *PushOutcomes) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PushOutcomes.ProtoReflect.Descriptor instead.
+func (*PushOutcomes) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *PushOutcomes) GetList() []*PushOutcome {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+type PushOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The push's place in AwaitedPushes.
+	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// If set, the push will never be searchable.
+	Refusal *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// If not zero, some of its shards have yet to apply this epoch. It is for the next request's PushShards.
+	ShardsLack    uint64 `protobuf:"varint,3,opt,name=shards_lack,json=shardsLack,proto3" json:"shards_lack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PushOutcome) Reset() {
+	*x = PushOutcome{}
+	mi := &file_cluster_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PushOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PushOutcome) ProtoMessage() {}
+
+func (x *PushOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PushOutcome.ProtoReflect.Descriptor instead.
+func (*PushOutcome) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *PushOutcome) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PushOutcome) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *PushOutcome) GetShardsLack() uint64 {
+	if x != nil {
+		return x.ShardsLack
+	}
+	return 0
+}
+
 // PinRequest keeps the horizons from passing these epochs for a few seconds. Zero pins nothing.
 type PinRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3199,7 +3351,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3363,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[39]
+	mi := &file_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3376,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{39}
+	return file_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PinRequest) GetSnapshot() uint64 {
@@ -3258,7 +3410,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3422,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[40]
+	mi := &file_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +3435,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{40}
+	return file_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetMapRequest) GetAfter() uint64 {
@@ -3307,7 +3459,7 @@ type Map struct {
 
 func (x *Map) Reset() {
 	*x = Map{}
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3471,7 @@ func (x *Map) String() string {
 func (*Map) ProtoMessage() {}
 
 func (x *Map) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[41]
+	mi := &file_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3484,7 @@ func (x *Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Map.ProtoReflect.Descriptor instead.
 func (*Map) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{41}
+	return file_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Map) GetCluster() *Cluster {
@@ -3374,7 +3526,7 @@ type RepairTreeRequest struct {
 
 func (x *RepairTreeRequest) Reset() {
 	*x = RepairTreeRequest{}
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3386,7 +3538,7 @@ func (x *RepairTreeRequest) String() string {
 func (*RepairTreeRequest) ProtoMessage() {}
 
 func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[42]
+	mi := &file_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,7 +3551,7 @@ func (x *RepairTreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairTreeRequest.ProtoReflect.Descriptor instead.
 func (*RepairTreeRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{42}
+	return file_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RepairTreeRequest) GetRepo() uint32 {
@@ -3425,7 +3577,7 @@ type Scrubber struct {
 
 func (x *Scrubber) Reset() {
 	*x = Scrubber{}
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3589,7 @@ func (x *Scrubber) String() string {
 func (*Scrubber) ProtoMessage() {}
 
 func (x *Scrubber) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[43]
+	mi := &file_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3602,7 @@ func (x *Scrubber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scrubber.ProtoReflect.Descriptor instead.
 func (*Scrubber) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{43}
+	return file_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Scrubber) GetName() string {
@@ -3476,7 +3628,7 @@ type GetCheckpointsRequest struct {
 
 func (x *GetCheckpointsRequest) Reset() {
 	*x = GetCheckpointsRequest{}
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3640,7 @@ func (x *GetCheckpointsRequest) String() string {
 func (*GetCheckpointsRequest) ProtoMessage() {}
 
 func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[44]
+	mi := &file_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3653,7 @@ func (x *GetCheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{44}
+	return file_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetCheckpointsRequest) GetShard() uint32 {
@@ -3593,7 +3745,7 @@ type GetCheckpointsResponse struct {
 
 func (x *GetCheckpointsResponse) Reset() {
 	*x = GetCheckpointsResponse{}
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3605,7 +3757,7 @@ func (x *GetCheckpointsResponse) String() string {
 func (*GetCheckpointsResponse) ProtoMessage() {}
 
 func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[45]
+	mi := &file_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3618,7 +3770,7 @@ func (x *GetCheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{45}
+	return file_cluster_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetCheckpointsResponse) GetList() []*Checkpoint {
@@ -3784,7 +3936,7 @@ type ObjectName struct {
 
 func (x *ObjectName) Reset() {
 	*x = ObjectName{}
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3948,7 @@ func (x *ObjectName) String() string {
 func (*ObjectName) ProtoMessage() {}
 
 func (x *ObjectName) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[46]
+	mi := &file_cluster_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3961,7 @@ func (x *ObjectName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectName.ProtoReflect.Descriptor instead.
 func (*ObjectName) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{46}
+	return file_cluster_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ObjectName) GetName() string {
@@ -3827,7 +3979,7 @@ type GetAccessRequest struct {
 
 func (x *GetAccessRequest) Reset() {
 	*x = GetAccessRequest{}
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3991,7 @@ func (x *GetAccessRequest) String() string {
 func (*GetAccessRequest) ProtoMessage() {}
 
 func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[47]
+	mi := &file_cluster_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +4004,7 @@ func (x *GetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccessRequest.ProtoReflect.Descriptor instead.
 func (*GetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{47}
+	return file_cluster_proto_rawDescGZIP(), []int{50}
 }
 
 // AccessPage is part of a copy of an access.Table.
@@ -3874,7 +4026,7 @@ type AccessPage struct {
 
 func (x *AccessPage) Reset() {
 	*x = AccessPage{}
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +4038,7 @@ func (x *AccessPage) String() string {
 func (*AccessPage) ProtoMessage() {}
 
 func (x *AccessPage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[48]
+	mi := &file_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +4051,7 @@ func (x *AccessPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessPage.ProtoReflect.Descriptor instead.
 func (*AccessPage) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{48}
+	return file_cluster_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AccessPage) GetEpoch() uint64 {
@@ -3963,7 +4115,7 @@ type PastWord struct {
 
 func (x *PastWord) Reset() {
 	*x = PastWord{}
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +4127,7 @@ func (x *PastWord) String() string {
 func (*PastWord) ProtoMessage() {}
 
 func (x *PastWord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[49]
+	mi := &file_cluster_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +4140,7 @@ func (x *PastWord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastWord.ProtoReflect.Descriptor instead.
 func (*PastWord) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{49}
+	return file_cluster_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PastWord) GetUntil() uint64 {
@@ -4023,7 +4175,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4035,7 +4187,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[50]
+	mi := &file_cluster_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4048,7 +4200,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{50}
+	return file_cluster_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *FollowRequest) GetAfter() uint64 {
@@ -4075,7 +4227,7 @@ type Updates struct {
 
 func (x *Updates) Reset() {
 	*x = Updates{}
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4239,7 @@ func (x *Updates) String() string {
 func (*Updates) ProtoMessage() {}
 
 func (x *Updates) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[51]
+	mi := &file_cluster_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4252,7 @@ func (x *Updates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Updates.ProtoReflect.Descriptor instead.
 func (*Updates) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{51}
+	return file_cluster_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Updates) GetList() []*Update {
@@ -4126,7 +4278,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4290,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[52]
+	mi := &file_cluster_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4303,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{52}
+	return file_cluster_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Reports) GetList() []*NodeReport {
@@ -4205,7 +4357,7 @@ type Feeders struct {
 
 func (x *Feeders) Reset() {
 	*x = Feeders{}
-	mi := &file_cluster_proto_msgTypes[53]
+	mi := &file_cluster_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4369,7 @@ func (x *Feeders) String() string {
 func (*Feeders) ProtoMessage() {}
 
 func (x *Feeders) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[53]
+	mi := &file_cluster_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4382,7 @@ func (x *Feeders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feeders.ProtoReflect.Descriptor instead.
 func (*Feeders) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{53}
+	return file_cluster_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Feeders) GetAddresses() []string {
@@ -4288,7 +4440,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4300,7 +4452,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[54]
+	mi := &file_cluster_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4313,7 +4465,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{54}
+	return file_cluster_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *NodeReport) GetNode() *Node {
@@ -4437,7 +4589,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4449,7 +4601,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[55]
+	mi := &file_cluster_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4462,7 +4614,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{55}
+	return file_cluster_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReplicaReport) GetShard() uint32 {
@@ -4601,7 +4753,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_cluster_proto_msgTypes[56]
+	mi := &file_cluster_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4613,7 +4765,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[56]
+	mi := &file_cluster_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4626,7 +4778,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{56}
+	return file_cluster_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Holdings) GetByOwner() map[uint32]uint64 {
@@ -4652,7 +4804,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[57]
+	mi := &file_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4664,7 +4816,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[57]
+	mi := &file_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4677,7 +4829,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{57}
+	return file_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -4727,7 +4879,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[58]
+	mi := &file_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4739,7 +4891,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[58]
+	mi := &file_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4752,7 +4904,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{58}
+	return file_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -4786,7 +4938,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4950,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4963,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{59}
+	return file_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -4876,7 +5028,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4888,7 +5040,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4901,7 +5053,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{60}
+	return file_cluster_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -5153,7 +5305,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5165,7 +5317,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5178,7 +5330,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{61}
+	return file_cluster_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PaceRequest) GetWritesMs() []uint32 {
@@ -5227,7 +5379,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_cluster_proto_msgTypes[62]
+	mi := &file_cluster_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5239,7 +5391,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[62]
+	mi := &file_cluster_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5252,7 +5404,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{62}
+	return file_cluster_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PaceResponse) GetRefused() bool {
@@ -5283,7 +5435,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[63]
+	mi := &file_cluster_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5295,7 +5447,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[63]
+	mi := &file_cluster_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5308,7 +5460,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{63}
+	return file_cluster_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -5356,7 +5508,7 @@ type MoveLogResponse struct {
 
 func (x *MoveLogResponse) Reset() {
 	*x = MoveLogResponse{}
-	mi := &file_cluster_proto_msgTypes[64]
+	mi := &file_cluster_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5368,7 +5520,7 @@ func (x *MoveLogResponse) String() string {
 func (*MoveLogResponse) ProtoMessage() {}
 
 func (x *MoveLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[64]
+	mi := &file_cluster_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5381,7 +5533,7 @@ func (x *MoveLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLogResponse.ProtoReflect.Descriptor instead.
 func (*MoveLogResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{64}
+	return file_cluster_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *MoveLogResponse) GetFailure() string {
@@ -5406,7 +5558,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[65]
+	mi := &file_cluster_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5418,7 +5570,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[65]
+	mi := &file_cluster_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5431,7 +5583,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{65}
+	return file_cluster_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -5492,7 +5644,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[66]
+	mi := &file_cluster_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5504,7 +5656,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[66]
+	mi := &file_cluster_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5517,7 +5669,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{66}
+	return file_cluster_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -5863,7 +6015,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\b_touched\">\n" +
 	"\x12ShardsHaveResponse\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\bR\x04have\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"Z\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\";\n" +
+	"\rAwaitedPushes\x12*\n" +
+	"\x04list\x18\x01 \x03(\v2\x16.spur.AwaitPushRequestR\x04list\"5\n" +
+	"\fPushOutcomes\x12%\n" +
+	"\x04list\x18\x01 \x03(\v2\x11.spur.PushOutcomeR\x04list\"m\n" +
+	"\vPushOutcome\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12'\n" +
+	"\arefusal\x18\x02 \x01(\v2\r.spur.RefusalR\arefusal\x12\x1f\n" +
+	"\vshards_lack\x18\x03 \x01(\x04R\n" +
+	"shardsLack\"Z\n" +
 	"\n" +
 	"PinRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x18\n" +
@@ -6123,7 +6284,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vAWAITS_ROOM\x10\x03\x12\x13\n" +
 	"\x0fAWAITS_REQUESTS\x10\x04\x12\x15\n" +
 	"\x11AWAITS_CHECKPOINT\x10\x05\x12\x12\n" +
-	"\x0eAWAITS_UPGRADE\x10\x062\x8b\x0e\n" +
+	"\x0eAWAITS_UPGRADE\x10\x062\x80\x0f\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -6146,7 +6307,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06Health\x12\v.spur.Empty\x1a\x13.spur.CatalogHealth\x12%\n" +
 	"\x06Submit\x12\r.spur.Command\x1a\f.spur.Result\x12>\n" +
 	"\n" +
-	"ShardsHave\x12\x16.spur.AwaitPushRequest\x1a\x18.spur.ShardsHaveResponse\x12$\n" +
+	"ShardsHave\x12\x16.spur.AwaitPushRequest\x1a\x18.spur.ShardsHaveResponse\x126\n" +
+	"\vCheckPushes\x12\x13.spur.AwaitedPushes\x1a\x12.spur.PushOutcomes\x12$\n" +
 	"\x03Pin\x12\x10.spur.PinRequest\x1a\v.spur.Empty\x12&\n" +
 	"\x06Report\x12\r.spur.Reports\x1a\r.spur.Feeders\x12*\n" +
 	"\x06Status\x12\v.spur.Empty\x1a\x13.spur.ClusterStatus\x12-\n" +
@@ -6162,7 +6324,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\vRelayStatus\x12\v.spur.Empty\x1a\x13.spur.ClusterStatus\x128\n" +
 	"\x0fRelayRepairTree\x12\x17.spur.RepairTreeRequest\x1a\f.spur.Commit\x12)\n" +
 	"\bRelayPin\x12\x10.spur.PinRequest\x1a\v.spur.Empty\x12C\n" +
-	"\x0fRelayShardsHave\x12\x16.spur.AwaitPushRequest\x1a\x18.spur.ShardsHaveResponse2B\n" +
+	"\x0fRelayShardsHave\x12\x16.spur.AwaitPushRequest\x1a\x18.spur.ShardsHaveResponse\x12;\n" +
+	"\x10RelayCheckPushes\x12\x13.spur.AwaitedPushes\x1a\x12.spur.PushOutcomes2B\n" +
 	"\aBundles\x127\n" +
 	"\n" +
 	"ReadSlices\x12\x13.spur.SlicesRequest\x1a\x14.spur.SlicesResponse2-\n" +
@@ -6182,7 +6345,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -6226,77 +6389,81 @@ var file_cluster_proto_goTypes = []any{
 	(*AwaitPushRequest)(nil),        // 39: spur.AwaitPushRequest
 	(*PushShards)(nil),              // 40: spur.PushShards
 	(*ShardsHaveResponse)(nil),      // 41: spur.ShardsHaveResponse
-	(*PinRequest)(nil),              // 42: spur.PinRequest
-	(*GetMapRequest)(nil),           // 43: spur.GetMapRequest
-	(*Map)(nil),                     // 44: spur.Map
-	(*RepairTreeRequest)(nil),       // 45: spur.RepairTreeRequest
-	(*Scrubber)(nil),                // 46: spur.Scrubber
-	(*GetCheckpointsRequest)(nil),   // 47: spur.GetCheckpointsRequest
-	(*GetCheckpointsResponse)(nil),  // 48: spur.GetCheckpointsResponse
-	(*ObjectName)(nil),              // 49: spur.ObjectName
-	(*GetAccessRequest)(nil),        // 50: spur.GetAccessRequest
-	(*AccessPage)(nil),              // 51: spur.AccessPage
-	(*PastWord)(nil),                // 52: spur.PastWord
-	(*FollowRequest)(nil),           // 53: spur.FollowRequest
-	(*Updates)(nil),                 // 54: spur.Updates
-	(*Reports)(nil),                 // 55: spur.Reports
-	(*Feeders)(nil),                 // 56: spur.Feeders
-	(*NodeReport)(nil),              // 57: spur.NodeReport
-	(*ReplicaReport)(nil),           // 58: spur.ReplicaReport
-	(*Holdings)(nil),                // 59: spur.Holdings
-	(*Assignment)(nil),              // 60: spur.Assignment
-	(*SlicesRequest)(nil),           // 61: spur.SlicesRequest
-	(*SlicesResponse)(nil),          // 62: spur.SlicesResponse
-	(*ClusterStatus)(nil),           // 63: spur.ClusterStatus
-	(*PaceRequest)(nil),             // 64: spur.PaceRequest
-	(*PaceResponse)(nil),            // 65: spur.PaceResponse
-	(*CatalogHealth)(nil),           // 66: spur.CatalogHealth
-	(*MoveLogResponse)(nil),         // 67: spur.MoveLogResponse
-	(*EtcdMember)(nil),              // 68: spur.EtcdMember
-	(*NodeStatus)(nil),              // 69: spur.NodeStatus
-	nil,                             // 70: spur.BeginRequest.RepoIdsEntry
-	nil,                             // 71: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 72: spur.ListReposResponse.MirroredEntry
-	nil,                             // 73: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 74: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 75: spur.ReplicaReport.PushesEntry
-	nil,                             // 76: spur.Holdings.ByOwnerEntry
-	nil,                             // 77: spur.SlicesResponse.SlicesEntry
-	nil,                             // 78: spur.ClusterStatus.GatewaysEntry
-	nil,                             // 79: spur.ClusterStatus.ServedOnlyInEntry
-	(*Cluster)(nil),                 // 80: spur.Cluster
-	(*View)(nil),                    // 81: spur.View
-	(*Repo)(nil),                    // 82: spur.Repo
-	(*BundleRef)(nil),               // 83: spur.BundleRef
-	(*RefTotals)(nil),               // 84: spur.RefTotals
-	(*StoreMarker)(nil),             // 85: spur.StoreMarker
-	(*Sync)(nil),                    // 86: spur.Sync
-	(*Permissions)(nil),             // 87: spur.Permissions
-	(*SetTeam)(nil),                 // 88: spur.SetTeam
-	(*FormerName)(nil),              // 89: spur.FormerName
-	(*AddToken)(nil),                // 90: spur.AddToken
-	(*Watch)(nil),                   // 91: spur.Watch
-	(*Node)(nil),                    // 92: spur.Node
-	(*Placement)(nil),               // 93: spur.Placement
-	(*LostPush)(nil),                // 94: spur.LostPush
-	(*Checkpoint)(nil),              // 95: spur.Checkpoint
-	(*Renewal)(nil),                 // 96: spur.Renewal
-	(*CheckpointFile)(nil),          // 97: spur.CheckpointFile
-	(*Update)(nil),                  // 98: spur.Update
-	(*Release)(nil),                 // 99: spur.Release
-	(*Command)(nil),                 // 100: spur.Command
-	(*Run)(nil),                     // 101: spur.Run
-	(*Result)(nil),                  // 102: spur.Result
-	(*Commit)(nil),                  // 103: spur.Commit
+	(*AwaitedPushes)(nil),           // 42: spur.AwaitedPushes
+	(*PushOutcomes)(nil),            // 43: spur.PushOutcomes
+	(*PushOutcome)(nil),             // 44: spur.PushOutcome
+	(*PinRequest)(nil),              // 45: spur.PinRequest
+	(*GetMapRequest)(nil),           // 46: spur.GetMapRequest
+	(*Map)(nil),                     // 47: spur.Map
+	(*RepairTreeRequest)(nil),       // 48: spur.RepairTreeRequest
+	(*Scrubber)(nil),                // 49: spur.Scrubber
+	(*GetCheckpointsRequest)(nil),   // 50: spur.GetCheckpointsRequest
+	(*GetCheckpointsResponse)(nil),  // 51: spur.GetCheckpointsResponse
+	(*ObjectName)(nil),              // 52: spur.ObjectName
+	(*GetAccessRequest)(nil),        // 53: spur.GetAccessRequest
+	(*AccessPage)(nil),              // 54: spur.AccessPage
+	(*PastWord)(nil),                // 55: spur.PastWord
+	(*FollowRequest)(nil),           // 56: spur.FollowRequest
+	(*Updates)(nil),                 // 57: spur.Updates
+	(*Reports)(nil),                 // 58: spur.Reports
+	(*Feeders)(nil),                 // 59: spur.Feeders
+	(*NodeReport)(nil),              // 60: spur.NodeReport
+	(*ReplicaReport)(nil),           // 61: spur.ReplicaReport
+	(*Holdings)(nil),                // 62: spur.Holdings
+	(*Assignment)(nil),              // 63: spur.Assignment
+	(*SlicesRequest)(nil),           // 64: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 65: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 66: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 67: spur.PaceRequest
+	(*PaceResponse)(nil),            // 68: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 69: spur.CatalogHealth
+	(*MoveLogResponse)(nil),         // 70: spur.MoveLogResponse
+	(*EtcdMember)(nil),              // 71: spur.EtcdMember
+	(*NodeStatus)(nil),              // 72: spur.NodeStatus
+	nil,                             // 73: spur.BeginRequest.RepoIdsEntry
+	nil,                             // 74: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 75: spur.ListReposResponse.MirroredEntry
+	nil,                             // 76: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 77: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 78: spur.ReplicaReport.PushesEntry
+	nil,                             // 79: spur.Holdings.ByOwnerEntry
+	nil,                             // 80: spur.SlicesResponse.SlicesEntry
+	nil,                             // 81: spur.ClusterStatus.GatewaysEntry
+	nil,                             // 82: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 83: spur.Cluster
+	(*View)(nil),                    // 84: spur.View
+	(*Repo)(nil),                    // 85: spur.Repo
+	(*BundleRef)(nil),               // 86: spur.BundleRef
+	(*RefTotals)(nil),               // 87: spur.RefTotals
+	(*StoreMarker)(nil),             // 88: spur.StoreMarker
+	(*Sync)(nil),                    // 89: spur.Sync
+	(*Permissions)(nil),             // 90: spur.Permissions
+	(*SetTeam)(nil),                 // 91: spur.SetTeam
+	(*FormerName)(nil),              // 92: spur.FormerName
+	(*AddToken)(nil),                // 93: spur.AddToken
+	(*Watch)(nil),                   // 94: spur.Watch
+	(*Refusal)(nil),                 // 95: spur.Refusal
+	(*Node)(nil),                    // 96: spur.Node
+	(*Placement)(nil),               // 97: spur.Placement
+	(*LostPush)(nil),                // 98: spur.LostPush
+	(*Checkpoint)(nil),              // 99: spur.Checkpoint
+	(*Renewal)(nil),                 // 100: spur.Renewal
+	(*CheckpointFile)(nil),          // 101: spur.CheckpointFile
+	(*Update)(nil),                  // 102: spur.Update
+	(*Release)(nil),                 // 103: spur.Release
+	(*Command)(nil),                 // 104: spur.Command
+	(*Run)(nil),                     // 105: spur.Run
+	(*Result)(nil),                  // 106: spur.Result
+	(*Commit)(nil),                  // 107: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	8,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	5,   // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	70,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
+	73,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
 	10,  // 3: spur.BeginRequest.confirm:type_name -> spur.Provisional
 	2,   // 4: spur.BeginRequest.effort:type_name -> spur.BeginRequest.Effort
-	80,  // 5: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	81,  // 6: spur.BeginResponse.view:type_name -> spur.View
+	83,  // 5: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	84,  // 6: spur.BeginResponse.view:type_name -> spur.View
 	12,  // 7: spur.BeginResponse.lag:type_name -> spur.Lag
 	12,  // 8: spur.BeginResponse.stale:type_name -> spur.Lag
 	14,  // 9: spur.BeginResponse.named:type_name -> spur.RepoName
@@ -6304,149 +6471,156 @@ var file_cluster_proto_depIdxs = []int32{
 	13,  // 11: spur.Lag.behind:type_name -> spur.Behind
 	14,  // 12: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	5,   // 13: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	80,  // 14: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	82,  // 15: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	83,  // 14: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	85,  // 15: spur.GetRepoResponse.repo:type_name -> spur.Repo
 	23,  // 16: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	83,  // 17: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	82,  // 18: spur.GetRepoResponse.parent:type_name -> spur.Repo
-	84,  // 19: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
+	86,  // 17: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	85,  // 18: spur.GetRepoResponse.parent:type_name -> spur.Repo
+	87,  // 19: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
 	20,  // 20: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
-	85,  // 21: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	82,  // 22: spur.ListReposResponse.repos:type_name -> spur.Repo
-	71,  // 23: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	72,  // 24: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	88,  // 21: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	85,  // 22: spur.ListReposResponse.repos:type_name -> spur.Repo
+	74,  // 23: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	75,  // 24: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
 	5,   // 25: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	82,  // 26: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	73,  // 27: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	74,  // 28: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	86,  // 29: spur.SyncStatus.sync:type_name -> spur.Sync
+	85,  // 26: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	76,  // 27: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	77,  // 28: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	89,  // 29: spur.SyncStatus.sync:type_name -> spur.Sync
 	12,  // 30: spur.MirrorStatus.stale:type_name -> spur.Lag
 	24,  // 31: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
 	26,  // 32: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	87,  // 33: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	90,  // 33: spur.LeaseStatus.permissions:type_name -> spur.Permissions
 	26,  // 34: spur.LeaseStatus.shares:type_name -> spur.LeaseStatus
 	24,  // 35: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	88,  // 36: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	89,  // 37: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	90,  // 38: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	91,  // 36: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	92,  // 37: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	93,  // 38: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
 	5,   // 39: spur.ListWatchesRequest.credentials:type_name -> spur.Credentials
-	91,  // 40: spur.ListWatchesResponse.watches:type_name -> spur.Watch
+	94,  // 40: spur.ListWatchesResponse.watches:type_name -> spur.Watch
 	40,  // 41: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	80,  // 42: spur.Map.cluster:type_name -> spur.Cluster
-	92,  // 43: spur.Map.nodes:type_name -> spur.Node
-	93,  // 44: spur.Map.placements:type_name -> spur.Placement
-	94,  // 45: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	95,  // 46: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	96,  // 47: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	85,  // 48: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	97,  // 49: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	95,  // 50: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	96,  // 51: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	92,  // 52: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
-	52,  // 53: spur.AccessPage.history:type_name -> spur.PastWord
-	98,  // 54: spur.Updates.list:type_name -> spur.Update
-	57,  // 55: spur.Reports.list:type_name -> spur.NodeReport
-	99,  // 56: spur.Reports.release:type_name -> spur.Release
-	92,  // 57: spur.NodeReport.node:type_name -> spur.Node
-	58,  // 58: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	75,  // 59: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	94,  // 60: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	59,  // 61: spur.ReplicaReport.holdings:type_name -> spur.Holdings
-	76,  // 62: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
-	80,  // 63: spur.Assignment.cluster:type_name -> spur.Cluster
-	83,  // 64: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	77,  // 65: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	80,  // 66: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	12,  // 67: spur.ClusterStatus.lag:type_name -> spur.Lag
-	25,  // 68: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	69,  // 69: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 70: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	78,  // 71: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	79,  // 72: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	68,  // 73: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	99,  // 74: spur.CatalogHealth.release:type_name -> spur.Release
-	68,  // 75: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	99,  // 76: spur.EtcdMember.release:type_name -> spur.Release
-	92,  // 77: spur.NodeStatus.node:type_name -> spur.Node
-	23,  // 78: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	23,  // 79: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 80: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	99,  // 81: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	9,   // 82: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	15,  // 83: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	17,  // 84: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	19,  // 85: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	21,  // 86: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	29,  // 87: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	33,  // 88: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	31,  // 89: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	27,  // 90: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	35,  // 91: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	37,  // 92: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
-	6,   // 93: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	39,  // 94: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	43,  // 95: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	47,  // 96: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	50,  // 97: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	53,  // 98: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	4,   // 99: spur.Catalog.Health:input_type -> spur.Empty
-	100, // 100: spur.Catalog.Submit:input_type -> spur.Command
-	39,  // 101: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 102: spur.Catalog.Pin:input_type -> spur.PinRequest
-	55,  // 103: spur.Catalog.Report:input_type -> spur.Reports
-	4,   // 104: spur.Catalog.Status:input_type -> spur.Empty
-	64,  // 105: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	45,  // 106: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	46,  // 107: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	49,  // 108: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	4,   // 109: spur.Catalog.MoveLog:input_type -> spur.Empty
-	100, // 110: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	4,   // 111: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	45,  // 112: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	42,  // 113: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	39,  // 114: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	61,  // 115: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	101, // 116: spur.Trees.ReadRun:input_type -> spur.Run
-	11,  // 117: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	16,  // 118: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	18,  // 119: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	20,  // 120: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	22,  // 121: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	30,  // 122: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	34,  // 123: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	32,  // 124: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	28,  // 125: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	36,  // 126: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	38,  // 127: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
-	7,   // 128: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	4,   // 129: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	44,  // 130: spur.Catalog.GetMap:output_type -> spur.Map
-	48,  // 131: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	51,  // 132: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	54,  // 133: spur.Catalog.Follow:output_type -> spur.Updates
-	66,  // 134: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	102, // 135: spur.Catalog.Submit:output_type -> spur.Result
-	41,  // 136: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	4,   // 137: spur.Catalog.Pin:output_type -> spur.Empty
-	56,  // 138: spur.Catalog.Report:output_type -> spur.Feeders
-	63,  // 139: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	65,  // 140: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	103, // 141: spur.Catalog.RepairTree:output_type -> spur.Commit
-	46,  // 142: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	4,   // 143: spur.Catalog.FindObject:output_type -> spur.Empty
-	67,  // 144: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	102, // 145: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	63,  // 146: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	103, // 147: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	4,   // 148: spur.Catalog.RelayPin:output_type -> spur.Empty
-	41,  // 149: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	62,  // 150: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	3,   // 151: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	117, // [117:152] is the sub-list for method output_type
-	82,  // [82:117] is the sub-list for method input_type
-	82,  // [82:82] is the sub-list for extension type_name
-	82,  // [82:82] is the sub-list for extension extendee
-	0,   // [0:82] is the sub-list for field type_name
+	39,  // 42: spur.AwaitedPushes.list:type_name -> spur.AwaitPushRequest
+	44,  // 43: spur.PushOutcomes.list:type_name -> spur.PushOutcome
+	95,  // 44: spur.PushOutcome.refusal:type_name -> spur.Refusal
+	83,  // 45: spur.Map.cluster:type_name -> spur.Cluster
+	96,  // 46: spur.Map.nodes:type_name -> spur.Node
+	97,  // 47: spur.Map.placements:type_name -> spur.Placement
+	98,  // 48: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	99,  // 49: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	100, // 50: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	88,  // 51: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	101, // 52: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	99,  // 53: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	100, // 54: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	96,  // 55: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
+	55,  // 56: spur.AccessPage.history:type_name -> spur.PastWord
+	102, // 57: spur.Updates.list:type_name -> spur.Update
+	60,  // 58: spur.Reports.list:type_name -> spur.NodeReport
+	103, // 59: spur.Reports.release:type_name -> spur.Release
+	96,  // 60: spur.NodeReport.node:type_name -> spur.Node
+	61,  // 61: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	78,  // 62: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	98,  // 63: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	62,  // 64: spur.ReplicaReport.holdings:type_name -> spur.Holdings
+	79,  // 65: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
+	83,  // 66: spur.Assignment.cluster:type_name -> spur.Cluster
+	86,  // 67: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	80,  // 68: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	83,  // 69: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	12,  // 70: spur.ClusterStatus.lag:type_name -> spur.Lag
+	25,  // 71: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	72,  // 72: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 73: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	81,  // 74: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	82,  // 75: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	71,  // 76: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	103, // 77: spur.CatalogHealth.release:type_name -> spur.Release
+	71,  // 78: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	103, // 79: spur.EtcdMember.release:type_name -> spur.Release
+	96,  // 80: spur.NodeStatus.node:type_name -> spur.Node
+	23,  // 81: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	23,  // 82: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 83: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	103, // 84: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	9,   // 85: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	15,  // 86: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	17,  // 87: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	19,  // 88: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	21,  // 89: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	29,  // 90: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	33,  // 91: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	31,  // 92: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	27,  // 93: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	35,  // 94: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	37,  // 95: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
+	6,   // 96: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	39,  // 97: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	46,  // 98: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	50,  // 99: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	53,  // 100: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	56,  // 101: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	4,   // 102: spur.Catalog.Health:input_type -> spur.Empty
+	104, // 103: spur.Catalog.Submit:input_type -> spur.Command
+	39,  // 104: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 105: spur.Catalog.CheckPushes:input_type -> spur.AwaitedPushes
+	45,  // 106: spur.Catalog.Pin:input_type -> spur.PinRequest
+	58,  // 107: spur.Catalog.Report:input_type -> spur.Reports
+	4,   // 108: spur.Catalog.Status:input_type -> spur.Empty
+	67,  // 109: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	48,  // 110: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	49,  // 111: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	52,  // 112: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	4,   // 113: spur.Catalog.MoveLog:input_type -> spur.Empty
+	104, // 114: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	4,   // 115: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	48,  // 116: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	45,  // 117: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	39,  // 118: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 119: spur.Catalog.RelayCheckPushes:input_type -> spur.AwaitedPushes
+	64,  // 120: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	105, // 121: spur.Trees.ReadRun:input_type -> spur.Run
+	11,  // 122: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	16,  // 123: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	18,  // 124: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	20,  // 125: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	22,  // 126: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	30,  // 127: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	34,  // 128: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	32,  // 129: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	28,  // 130: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	36,  // 131: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	38,  // 132: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
+	7,   // 133: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	4,   // 134: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	47,  // 135: spur.Catalog.GetMap:output_type -> spur.Map
+	51,  // 136: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	54,  // 137: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	57,  // 138: spur.Catalog.Follow:output_type -> spur.Updates
+	69,  // 139: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	106, // 140: spur.Catalog.Submit:output_type -> spur.Result
+	41,  // 141: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 142: spur.Catalog.CheckPushes:output_type -> spur.PushOutcomes
+	4,   // 143: spur.Catalog.Pin:output_type -> spur.Empty
+	59,  // 144: spur.Catalog.Report:output_type -> spur.Feeders
+	66,  // 145: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	68,  // 146: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	107, // 147: spur.Catalog.RepairTree:output_type -> spur.Commit
+	49,  // 148: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	4,   // 149: spur.Catalog.FindObject:output_type -> spur.Empty
+	70,  // 150: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	106, // 151: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	66,  // 152: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	107, // 153: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	4,   // 154: spur.Catalog.RelayPin:output_type -> spur.Empty
+	41,  // 155: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 156: spur.Catalog.RelayCheckPushes:output_type -> spur.PushOutcomes
+	65,  // 157: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	3,   // 158: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	122, // [122:159] is the sub-list for method output_type
+	85,  // [85:122] is the sub-list for method input_type
+	85,  // [85:85] is the sub-list for extension type_name
+	85,  // [85:85] is the sub-list for extension extendee
+	0,   // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -6460,14 +6634,14 @@ func file_cluster_proto_init() {
 	file_sync_proto_init()
 	file_watch_proto_init()
 	file_cluster_proto_msgTypes[37].OneofWrappers = []any{}
-	file_cluster_proto_msgTypes[54].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   77,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -21,39 +21,41 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Catalog_Begin_FullMethodName           = "/spur.Catalog/Begin"
-	Catalog_Describe_FullMethodName        = "/spur.Catalog/Describe"
-	Catalog_GetRepo_FullMethodName         = "/spur.Catalog/GetRepo"
-	Catalog_ListRepos_FullMethodName       = "/spur.Catalog/ListRepos"
-	Catalog_ListReadable_FullMethodName    = "/spur.Catalog/ListReadable"
-	Catalog_GetTeam_FullMethodName         = "/spur.Catalog/GetTeam"
-	Catalog_ListTeams_FullMethodName       = "/spur.Catalog/ListTeams"
-	Catalog_ListFormerNames_FullMethodName = "/spur.Catalog/ListFormerNames"
-	Catalog_ListSyncs_FullMethodName       = "/spur.Catalog/ListSyncs"
-	Catalog_ListTokens_FullMethodName      = "/spur.Catalog/ListTokens"
-	Catalog_ListWatches_FullMethodName     = "/spur.Catalog/ListWatches"
-	Catalog_Identify_FullMethodName        = "/spur.Catalog/Identify"
-	Catalog_AwaitPush_FullMethodName       = "/spur.Catalog/AwaitPush"
-	Catalog_GetMap_FullMethodName          = "/spur.Catalog/GetMap"
-	Catalog_GetCheckpoints_FullMethodName  = "/spur.Catalog/GetCheckpoints"
-	Catalog_GetAccess_FullMethodName       = "/spur.Catalog/GetAccess"
-	Catalog_Follow_FullMethodName          = "/spur.Catalog/Follow"
-	Catalog_Health_FullMethodName          = "/spur.Catalog/Health"
-	Catalog_Submit_FullMethodName          = "/spur.Catalog/Submit"
-	Catalog_ShardsHave_FullMethodName      = "/spur.Catalog/ShardsHave"
-	Catalog_Pin_FullMethodName             = "/spur.Catalog/Pin"
-	Catalog_Report_FullMethodName          = "/spur.Catalog/Report"
-	Catalog_Status_FullMethodName          = "/spur.Catalog/Status"
-	Catalog_Pace_FullMethodName            = "/spur.Catalog/Pace"
-	Catalog_RepairTree_FullMethodName      = "/spur.Catalog/RepairTree"
-	Catalog_ClaimScrub_FullMethodName      = "/spur.Catalog/ClaimScrub"
-	Catalog_FindObject_FullMethodName      = "/spur.Catalog/FindObject"
-	Catalog_MoveLog_FullMethodName         = "/spur.Catalog/MoveLog"
-	Catalog_RelaySubmit_FullMethodName     = "/spur.Catalog/RelaySubmit"
-	Catalog_RelayStatus_FullMethodName     = "/spur.Catalog/RelayStatus"
-	Catalog_RelayRepairTree_FullMethodName = "/spur.Catalog/RelayRepairTree"
-	Catalog_RelayPin_FullMethodName        = "/spur.Catalog/RelayPin"
-	Catalog_RelayShardsHave_FullMethodName = "/spur.Catalog/RelayShardsHave"
+	Catalog_Begin_FullMethodName            = "/spur.Catalog/Begin"
+	Catalog_Describe_FullMethodName         = "/spur.Catalog/Describe"
+	Catalog_GetRepo_FullMethodName          = "/spur.Catalog/GetRepo"
+	Catalog_ListRepos_FullMethodName        = "/spur.Catalog/ListRepos"
+	Catalog_ListReadable_FullMethodName     = "/spur.Catalog/ListReadable"
+	Catalog_GetTeam_FullMethodName          = "/spur.Catalog/GetTeam"
+	Catalog_ListTeams_FullMethodName        = "/spur.Catalog/ListTeams"
+	Catalog_ListFormerNames_FullMethodName  = "/spur.Catalog/ListFormerNames"
+	Catalog_ListSyncs_FullMethodName        = "/spur.Catalog/ListSyncs"
+	Catalog_ListTokens_FullMethodName       = "/spur.Catalog/ListTokens"
+	Catalog_ListWatches_FullMethodName      = "/spur.Catalog/ListWatches"
+	Catalog_Identify_FullMethodName         = "/spur.Catalog/Identify"
+	Catalog_AwaitPush_FullMethodName        = "/spur.Catalog/AwaitPush"
+	Catalog_GetMap_FullMethodName           = "/spur.Catalog/GetMap"
+	Catalog_GetCheckpoints_FullMethodName   = "/spur.Catalog/GetCheckpoints"
+	Catalog_GetAccess_FullMethodName        = "/spur.Catalog/GetAccess"
+	Catalog_Follow_FullMethodName           = "/spur.Catalog/Follow"
+	Catalog_Health_FullMethodName           = "/spur.Catalog/Health"
+	Catalog_Submit_FullMethodName           = "/spur.Catalog/Submit"
+	Catalog_ShardsHave_FullMethodName       = "/spur.Catalog/ShardsHave"
+	Catalog_CheckPushes_FullMethodName      = "/spur.Catalog/CheckPushes"
+	Catalog_Pin_FullMethodName              = "/spur.Catalog/Pin"
+	Catalog_Report_FullMethodName           = "/spur.Catalog/Report"
+	Catalog_Status_FullMethodName           = "/spur.Catalog/Status"
+	Catalog_Pace_FullMethodName             = "/spur.Catalog/Pace"
+	Catalog_RepairTree_FullMethodName       = "/spur.Catalog/RepairTree"
+	Catalog_ClaimScrub_FullMethodName       = "/spur.Catalog/ClaimScrub"
+	Catalog_FindObject_FullMethodName       = "/spur.Catalog/FindObject"
+	Catalog_MoveLog_FullMethodName          = "/spur.Catalog/MoveLog"
+	Catalog_RelaySubmit_FullMethodName      = "/spur.Catalog/RelaySubmit"
+	Catalog_RelayStatus_FullMethodName      = "/spur.Catalog/RelayStatus"
+	Catalog_RelayRepairTree_FullMethodName  = "/spur.Catalog/RelayRepairTree"
+	Catalog_RelayPin_FullMethodName         = "/spur.Catalog/RelayPin"
+	Catalog_RelayShardsHave_FullMethodName  = "/spur.Catalog/RelayShardsHave"
+	Catalog_RelayCheckPushes_FullMethodName = "/spur.Catalog/RelayCheckPushes"
 )
 
 // CatalogClient is the client API for Catalog service.
@@ -75,7 +77,7 @@ type CatalogClient interface {
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	ListWatches(ctx context.Context, in *ListWatchesRequest, opts ...grpc.CallOption) (*ListWatchesResponse, error)
 	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
-	// AwaitPush returns once the push is visible.
+	// AwaitPush returns once the push is visible. It and ShardsHave serve only beside a release that lacks CheckPushes.
 	AwaitPush(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*Empty, error)
 	GetMap(ctx context.Context, in *GetMapRequest, opts ...grpc.CallOption) (*Map, error)
 	GetCheckpoints(ctx context.Context, in *GetCheckpointsRequest, opts ...grpc.CallOption) (*GetCheckpointsResponse, error)
@@ -88,6 +90,8 @@ type CatalogClient interface {
 	Submit(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error)
 	// ShardsHave says whether a push is visible, and has reached a replica of each of its shards.
 	ShardsHave(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*ShardsHaveResponse, error)
+	// CheckPushes says which of some pushes are searchable. If none is, it first waits briefly for the next entry.
+	CheckPushes(ctx context.Context, in *AwaitedPushes, opts ...grpc.CallOption) (*PushOutcomes, error)
 	Pin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
 	Report(ctx context.Context, in *Reports, opts ...grpc.CallOption) (*Feeders, error)
 	Status(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
@@ -107,6 +111,7 @@ type CatalogClient interface {
 	RelayRepairTree(ctx context.Context, in *RepairTreeRequest, opts ...grpc.CallOption) (*Commit, error)
 	RelayPin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
 	RelayShardsHave(ctx context.Context, in *AwaitPushRequest, opts ...grpc.CallOption) (*ShardsHaveResponse, error)
+	RelayCheckPushes(ctx context.Context, in *AwaitedPushes, opts ...grpc.CallOption) (*PushOutcomes, error)
 }
 
 type catalogClient struct {
@@ -335,6 +340,16 @@ func (c *catalogClient) ShardsHave(ctx context.Context, in *AwaitPushRequest, op
 	return out, nil
 }
 
+func (c *catalogClient) CheckPushes(ctx context.Context, in *AwaitedPushes, opts ...grpc.CallOption) (*PushOutcomes, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PushOutcomes)
+	err := c.cc.Invoke(ctx, Catalog_CheckPushes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) Pin(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -465,6 +480,16 @@ func (c *catalogClient) RelayShardsHave(ctx context.Context, in *AwaitPushReques
 	return out, nil
 }
 
+func (c *catalogClient) RelayCheckPushes(ctx context.Context, in *AwaitedPushes, opts ...grpc.CallOption) (*PushOutcomes, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PushOutcomes)
+	err := c.cc.Invoke(ctx, Catalog_RelayCheckPushes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CatalogServer is the server API for Catalog service.
 // All implementations must embed UnimplementedCatalogServer
 // for forward compatibility.
@@ -484,7 +509,7 @@ type CatalogServer interface {
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	ListWatches(context.Context, *ListWatchesRequest) (*ListWatchesResponse, error)
 	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
-	// AwaitPush returns once the push is visible.
+	// AwaitPush returns once the push is visible. It and ShardsHave serve only beside a release that lacks CheckPushes.
 	AwaitPush(context.Context, *AwaitPushRequest) (*Empty, error)
 	GetMap(context.Context, *GetMapRequest) (*Map, error)
 	GetCheckpoints(context.Context, *GetCheckpointsRequest) (*GetCheckpointsResponse, error)
@@ -497,6 +522,8 @@ type CatalogServer interface {
 	Submit(context.Context, *Command) (*Result, error)
 	// ShardsHave says whether a push is visible, and has reached a replica of each of its shards.
 	ShardsHave(context.Context, *AwaitPushRequest) (*ShardsHaveResponse, error)
+	// CheckPushes says which of some pushes are searchable. If none is, it first waits briefly for the next entry.
+	CheckPushes(context.Context, *AwaitedPushes) (*PushOutcomes, error)
 	Pin(context.Context, *PinRequest) (*Empty, error)
 	Report(context.Context, *Reports) (*Feeders, error)
 	Status(context.Context, *Empty) (*ClusterStatus, error)
@@ -516,6 +543,7 @@ type CatalogServer interface {
 	RelayRepairTree(context.Context, *RepairTreeRequest) (*Commit, error)
 	RelayPin(context.Context, *PinRequest) (*Empty, error)
 	RelayShardsHave(context.Context, *AwaitPushRequest) (*ShardsHaveResponse, error)
+	RelayCheckPushes(context.Context, *AwaitedPushes) (*PushOutcomes, error)
 	mustEmbedUnimplementedCatalogServer()
 }
 
@@ -586,6 +614,9 @@ func (UnimplementedCatalogServer) Submit(context.Context, *Command) (*Result, er
 func (UnimplementedCatalogServer) ShardsHave(context.Context, *AwaitPushRequest) (*ShardsHaveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ShardsHave not implemented")
 }
+func (UnimplementedCatalogServer) CheckPushes(context.Context, *AwaitedPushes) (*PushOutcomes, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckPushes not implemented")
+}
 func (UnimplementedCatalogServer) Pin(context.Context, *PinRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Pin not implemented")
 }
@@ -624,6 +655,9 @@ func (UnimplementedCatalogServer) RelayPin(context.Context, *PinRequest) (*Empty
 }
 func (UnimplementedCatalogServer) RelayShardsHave(context.Context, *AwaitPushRequest) (*ShardsHaveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RelayShardsHave not implemented")
+}
+func (UnimplementedCatalogServer) RelayCheckPushes(context.Context, *AwaitedPushes) (*PushOutcomes, error) {
+	return nil, status.Error(codes.Unimplemented, "method RelayCheckPushes not implemented")
 }
 func (UnimplementedCatalogServer) mustEmbedUnimplementedCatalogServer() {}
 func (UnimplementedCatalogServer) testEmbeddedByValue()                 {}
@@ -992,6 +1026,24 @@ func _Catalog_ShardsHave_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_CheckPushes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AwaitedPushes)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).CheckPushes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_CheckPushes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).CheckPushes(ctx, req.(*AwaitedPushes))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_Pin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PinRequest)
 	if err := dec(in); err != nil {
@@ -1226,6 +1278,24 @@ func _Catalog_RelayShardsHave_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_RelayCheckPushes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AwaitedPushes)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).RelayCheckPushes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_RelayCheckPushes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).RelayCheckPushes(ctx, req.(*AwaitedPushes))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Catalog_ServiceDesc is the grpc.ServiceDesc for Catalog service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1306,6 +1376,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Catalog_ShardsHave_Handler,
 		},
 		{
+			MethodName: "CheckPushes",
+			Handler:    _Catalog_CheckPushes_Handler,
+		},
+		{
 			MethodName: "Pin",
 			Handler:    _Catalog_Pin_Handler,
 		},
@@ -1356,6 +1430,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RelayShardsHave",
 			Handler:    _Catalog_RelayShardsHave_Handler,
+		},
+		{
+			MethodName: "RelayCheckPushes",
+			Handler:    _Catalog_RelayCheckPushes_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -13,6 +13,10 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A page of GitHub's API held a file's ranges a hundred times](githubs-page-held-its-ranges-a-hundred-times.md)
 - [gh's pages mixed two commits](ghs-pages-mixed-commits.md)
 - [gh printed part of the matches, and exited with 0](gh-hid-gaps.md)
+- [A gateway that was cut off held each push for 15 seconds](cut-off-gateway-held-requests.md)
+- [A page of spread blobs ran for many times its timeout](spread-blobs-outlast-the-timeout.md)
+- [A ping that failed counted as hearing](failed-ping-counted-as-hearing.md)
+- [Pushes that waited cut their gateway off from every catalog](waiting-pushes-cut-a-gateway-off.md)
 
 ## Since 5d20ddae
 

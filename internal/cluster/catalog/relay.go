@@ -35,6 +35,11 @@ func (s *Server) RelayShardsHave(ctx context.Context, req *wire.AwaitPushRequest
 	return relay(ctx, s, wire.CatalogClient.ShardsHave, req)
 }
 
+// RelayCheckPushes implements wire.CatalogServer.
+func (s *Server) RelayCheckPushes(ctx context.Context, req *wire.AwaitedPushes) (*wire.PushOutcomes, error) {
+	return relay(ctx, s, wire.CatalogClient.CheckPushes, req)
+}
+
 // relay calls the leader, which passes nothing on in its turn. The call ends with the caller's, so a write that is abandoned is dropped as usual.
 func relay[Req, Resp any](ctx context.Context, s *Server, method func(wire.CatalogClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (none Resp, _ error) {
 	r, err := s.replica()

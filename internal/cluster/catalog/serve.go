@@ -1,14 +1,12 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/api"
-	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/catalog/follower"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -131,64 +129,6 @@ func (s *Server) GetMap(ctx context.Context, req *wire.GetMapRequest) (*wire.Map
 	return readAfter(s, func(r *replica) error {
 		return r.follower.Until(ctx, func() bool { return r.state.Meta().MapEpoch > req.After })
 	}, func(v *state.View) (*wire.Map, error) { return v.Placement.Map(), nil })
-}
-
-// AwaitPush implements wire.CatalogServer. What is visible stays so, so it needn't ask etcd.
-func (s *Server) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wire.Empty, error) {
-	r, err := s.replica()
-	if err != nil {
-		return nil, err
-	}
-	began := time.Now()
-	for {
-		var searchable bool
-		var epoch uint64
-		err := r.follower.Read(func(v *state.View) (err error) {
-			epoch = v.Meta().Epoch
-			searchable, err = v.Searchable(req)
-			return err
-		})
-		if searchable || err != nil {
-			return &wire.Empty{}, err
-		}
-		if !wait.Sleep(ctx, awaitPause(time.Since(began))) {
-			return nil, ctx.Err()
-		}
-		if err := r.follower.Reach(ctx, epoch+1); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// ShardsHave implements wire.CatalogServer.
-func (s *Server) ShardsHave(_ context.Context, req *wire.AwaitPushRequest) (*wire.ShardsHaveResponse, error) {
-	r, err := s.replica()
-	if err != nil {
-		return nil, err
-	}
-	resp := &wire.ShardsHaveResponse{}
-	if refusal := r.asLeader(func(l *leader.Leader) {
-		err = r.follower.Read(func(v *state.View) error {
-			if visible, err := v.Searchable(req); !visible {
-				return err
-			}
-			shards, err := v.ShardsOf(req)
-			// The visible epoch runs on, and a shard that is slow might never be seen to have reached it.
-			resp.Epoch = cmp.Or(req.Shards.GetEpoch(), v.Meta().Visible)
-			resp.Have = l.HaveApplied(v.Placement.Map(), shards, resp.Epoch)
-			return err
-		})
-	}); refusal != nil {
-		return nil, refusal
-	}
-	return resp, err
-}
-
-// awaitPause is the rest between looks at a push that has waited so long. When shards fall
-// behind there are thousands, and each would otherwise look again after every entry.
-func awaitPause(waited time.Duration) time.Duration {
-	const usualWait, longestPause = 2 * time.Second, time.Second
-	return min(max(0, waited-usualWait)/10, longestPause)
 }
 
 // GetAccess implements wire.CatalogServer.

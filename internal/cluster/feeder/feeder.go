@@ -93,10 +93,18 @@ func (f *Feeder) Run(ctx context.Context) error {
 	defer loops.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	loops.Go(func() { f.lookForCut(ctx) })
 	loops.Go(func() { f.followMap(ctx) })
 	loops.Go(func() { f.forwardReports(ctx) })
 	loops.Go(func() { f.showReach(ctx) })
 	return f.followLog(ctx)
+}
+
+// lookForCut lets the gateway refuse requests at once while it is cut off.
+func (f *Feeder) lookForCut(ctx context.Context) {
+	for wait.Sleep(ctx, signOfLife) {
+		f.config.Catalog.LookForCut(ctx, f.feed.isSilent())
+	}
 }
 
 // WasCutOff reports whether the feeder has lost the log, or has only just got it back.

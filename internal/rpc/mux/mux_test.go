@@ -338,7 +338,7 @@ func TestASmallAnswerPassesALargeOne(t *testing.T) {
 func TestTooManyCallsAreRefused(t *testing.T) {
 	withPeer(t, func(t *testing.T, p *peer) {
 		p.work = func(ctx context.Context) error { <-ctx.Done(); return nil }
-		for range maxCalls {
+		for range MaxCalls {
 			later(func() error { return p.ping(t.Context()) })
 		}
 		synctest.Wait()

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxCalls bounds the goroutines of one link. Services shed load, with a better error, before it is reached.
-	maxCalls = 4096
+	// MaxCalls bounds the goroutines of one link. Services shed load, with a better error, before it is reached.
+	MaxCalls = 4096
 	// groupWait is how long an answer waits for the others of its group, to share their packet. A usual search takes a tenth of it.
 	groupWait = 5 * time.Millisecond
 	// Requests that arrive within groupSpan of a group's first have come in its packet.
@@ -108,7 +108,7 @@ func (c *caller) receive(k kind, id uint32, body []byte) {
 		}
 	case !isRequest(k, body):
 		c.link.close(errors.New("a request is malformed"))
-	case len(c.running) >= maxCalls:
+	case len(c.running) >= MaxCalls:
 		c.link.post(failure(id, errBusy))
 	default:
 		timeout, arrived := time.Duration(binary.BigEndian.Uint64(body)), time.Now()

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/hedge"
@@ -56,8 +55,12 @@ type Client struct {
 	seeks                *rate.Limiter
 	names                *names
 	pins                 sharedPins
+	waiters              waiters
 	// unlisted is nil for a client that can dial nobody else.
 	unlisted *unlisted
+	// isLinkCut is nil for a client of stubs. probeFailed is the last outcome of LookForCut.
+	isLinkCut   func(address string) bool
+	probeFailed atomic.Bool
 	// reportFailed says that the last report didn't reach the leader.
 	reportFailed atomic.Bool
 	// damaged is the last long set of damaged repositories that a Begin returned.
@@ -66,7 +69,10 @@ type Client struct {
 
 // New returns a client for the catalogs at addrs, of which there must be some.
 func New(pool *rpc.Pool, addrs []string) *Client {
-	return NewDialing(addrs, rand.IntN(len(addrs)), func(address string) wire.CatalogClient { return wire.NewCatalogClient(pool.Mux(address)) })
+	links := &links{dial: pool.Mux}
+	c := NewDialing(addrs, rand.IntN(len(addrs)), links.catalogAt)
+	c.isLinkCut = func(address string) bool { return pool.Caller(address).IsCutOff() }
+	return c
 }
 
 // NewFromStubs returns a client for these replicas. Its reads begin at replicas[first].
@@ -109,8 +115,16 @@ func try[Req, Resp any](ctx context.Context, c *Client, policy hedge.Policy, m m
 	return tryEach(ctx, c, policy, func(ctx context.Context, i int) (Resp, error) { return m(c.replica(i), ctx, req) })
 }
 
-func tryEach[Resp any](ctx context.Context, c *Client, policy hedge.Policy, attempt func(ctx context.Context, replica int) (Resp, error)) (Resp, error) {
-	policy.Peers, policy.Pause, policy.Final = len(c.replicas()), retryPause, rpc.IsFinal
+func tryEach[Resp any](ctx context.Context, c *Client, policy hedge.Policy, attempt func(ctx context.Context, replica int) (Resp, error)) (none Resp, _ error) {
+	if c.isCutOff() {
+		return none, errCutOff
+	}
+	policy.Final = func(err error) bool { return rpc.IsFinal(err) || c.isCutOff() }
+	return tryUntilFinal(ctx, c, policy, attempt)
+}
+
+func tryUntilFinal[Resp any](ctx context.Context, c *Client, policy hedge.Policy, attempt func(ctx context.Context, replica int) (Resp, error)) (Resp, error) {
+	policy.Peers, policy.Pause = len(c.replicas()), retryPause
 	resp, err := hedge.Call(ctx, policy, attempt)
 	if !rpc.IsFinal(err) {
 		return resp, rpc.Unavailable("no catalog answered: %v", err)
@@ -206,30 +220,6 @@ func (c *Client) GetMap(ctx context.Context, req *wire.GetMapRequest) (*wire.Map
 	return read(ctx, c, wire.CatalogClient.GetMap, req)
 }
 
-// AwaitPush returns once a push is visible, and has reached any shards that req asks for. It waits until ctx
-// ends, and at most an hour for each answer.
-func (c *Client) AwaitPush(ctx context.Context, req *wire.AwaitPushRequest) (*wire.Empty, error) {
-	visible, err := call(ctx, c, &c.reader, leaderHedge, time.Hour, wire.CatalogClient.AwaitPush, req)
-	if err != nil || req.Shards == nil {
-		return visible, err
-	}
-	// A push becomes visible without a shard that is down. Only the leader knows, and it usually says yes at once.
-	const longestPause = time.Second
-	shardsHave := orRelayed(c, wire.CatalogClient.ShardsHave, wire.CatalogClient.RelayShardsHave)
-	pauses := wait.Doubling(retryPause, longestPause)
-	for {
-		resp, err := askLeaderWithin(ctx, c, time.Hour, shardsHave, req)
-		if err != nil || resp.Have {
-			return visible, err
-		}
-		if !wait.Sleep(ctx, pauses.NextBackOff()) {
-			return nil, rpc.Unavailable("the push has yet to reach all of its shards: %v", ctx.Err())
-		}
-		req = proto.CloneOf(req)
-		req.Shards.Epoch = resp.Epoch
-	}
-}
-
 // Status describes the cluster as the leader sees it.
 func (c *Client) Status(ctx context.Context, req *wire.Empty) (*wire.ClusterStatus, error) {
 	return askLeader(ctx, c, orRelayed(c, wire.CatalogClient.Status, wire.CatalogClient.RelayStatus), req)
@@ -238,7 +228,10 @@ func (c *Client) Status(ctx context.Context, req *wire.Empty) (*wire.ClusterStat
 // Report passes the progress of shard processes to the leader, and returns the feeders that it knows.
 func (c *Client) Report(ctx context.Context, req *wire.Reports) (*wire.Feeders, error) {
 	// A process makes one report at a time, and writes wait for reports. So it looks for the leader however many others do.
-	feeders, err := call(ctx, c, &c.leader.favourite, leaderHedge, callTimeout, orUnlisted(c, wire.CatalogClient.Report), req)
+	// It goes on while the process is cut off, which keeps the dials coming.
+	report := orUnlisted(c, wire.CatalogClient.Report)
+	policy := hedge.Policy{Favourite: &c.leader.favourite, Delay: leaderHedge, Limit: callTimeout, Final: rpc.IsFinal}
+	feeders, err := tryUntilFinal(ctx, c, policy, func(ctx context.Context, i int) (*wire.Feeders, error) { return report(c.replica(i), ctx, req) })
 	c.reportFailed.Store(err != nil)
 	if feeders.GetStandingIn() {
 		c.reportToAll(context.WithoutCancel(ctx), req)
@@ -312,11 +305,8 @@ func (c *Client) Submit(ctx context.Context, cmd *wire.Command) (*wire.Result, e
 		return nil, err
 	}
 	c.leader.lastWrite.Store(new(time.Now()))
-	if r := result.Refusal; r != nil {
-		if r.NoRoom {
-			r.Code = wire.CodeNoRoom
-		}
-		return nil, &api.Error{Code: r.Code, Message: r.Message, Hint: r.Hint}
+	if err := result.Refusal.Err(); err != nil {
+		return nil, err
 	}
 	return result, nil
 }

@@ -99,6 +99,13 @@ func (u *unlisted) leaderAddress() string {
 	return u.leader
 }
 
+// dialedAddresses returns those of Client.known. The caller must not change them.
+func (u *unlisted) dialedAddresses() []string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.dialed
+}
+
 // Learn takes the addresses of catalogs that run. It returns all that it was told of lately, sorted.
 func (c *Client) Learn(addresses []string) []string {
 	u := c.unlisted
