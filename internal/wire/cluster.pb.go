@@ -1939,7 +1939,9 @@ type ListReadableRequest struct {
 	// Only names that begin with it, in any case, are listed.
 	Prefix string `protobuf:"bytes,6,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Names that don't end with it, in any case, are left out of the page, but count toward its limit. A catalog of format 6 ignores it.
-	Suffix        string `protobuf:"bytes,7,opt,name=suffix,proto3" json:"suffix,omitempty"`
+	Suffix string `protobuf:"bytes,7,opt,name=suffix,proto3" json:"suffix,omitempty"`
+	// With BRIEF, a caller who has too many reader lists gets too_broad.
+	Effort        BeginRequest_Effort `protobuf:"varint,8,opt,name=effort,proto3,enum=spur.BeginRequest_Effort" json:"effort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2023,6 +2025,13 @@ func (x *ListReadableRequest) GetSuffix() string {
 	return ""
 }
 
+func (x *ListReadableRequest) GetEffort() BeginRequest_Effort {
+	if x != nil {
+		return x.Effort
+	}
+	return BeginRequest_FULL
+}
+
 type ListReadableResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Repos []*Repo                `protobuf:"bytes,1,rep,name=repos,proto3" json:"repos,omitempty"`
@@ -2035,7 +2044,9 @@ type ListReadableResponse struct {
 	// By id, for those that are behind.
 	LagSeconds map[uint32]float64 `protobuf:"bytes,5,rep,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// By id, for those that a sync reports on.
-	Mirrored      map[uint32]*Mirrored `protobuf:"bytes,150,rep,name=mirrored,proto3" json:"mirrored,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Mirrored map[uint32]*Mirrored `protobuf:"bytes,150,rep,name=mirrored,proto3" json:"mirrored,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// What going through the caller's reader lists is charged.
+	WorkUs        uint64 `protobuf:"varint,6,opt,name=work_us,json=workUs,proto3" json:"work_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2110,6 +2121,13 @@ func (x *ListReadableResponse) GetMirrored() map[uint32]*Mirrored {
 		return x.Mirrored
 	}
 	return nil
+}
+
+func (x *ListReadableResponse) GetWorkUs() uint64 {
+	if x != nil {
+		return x.WorkUs
+	}
+	return 0
 }
 
 // Mirrored is what a repository's sync has reported about it.
@@ -5919,7 +5937,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aK\n" +
 	"\rMirroredEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12$\n" +
-	"\x05value\x18\x02 \x01(\v2\x0e.spur.MirroredR\x05value:\x028\x01\"\xd7\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x0e.spur.MirroredR\x05value:\x028\x01\"\x8a\x02\n" +
 	"\x13ListReadableRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x14\n" +
@@ -5927,7 +5945,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x19\n" +
 	"\bnames_at\x18\x05 \x01(\x04R\anamesAt\x12\x16\n" +
 	"\x06prefix\x18\x06 \x01(\tR\x06prefix\x12\x16\n" +
-	"\x06suffix\x18\a \x01(\tR\x06suffix\"\xa1\x03\n" +
+	"\x06suffix\x18\a \x01(\tR\x06suffix\x121\n" +
+	"\x06effort\x18\b \x01(\x0e2\x19.spur.BeginRequest.EffortR\x06effort\"\xba\x03\n" +
 	"\x14ListReadableResponse\x12 \n" +
 	"\x05repos\x18\x01 \x03(\v2\n" +
 	".spur.RepoR\x05repos\x12\x18\n" +
@@ -5936,7 +5955,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\bnames_at\x18\x04 \x01(\x04R\anamesAt\x12K\n" +
 	"\vlag_seconds\x18\x05 \x03(\v2*.spur.ListReadableResponse.LagSecondsEntryR\n" +
 	"lagSeconds\x12E\n" +
-	"\bmirrored\x18\x96\x01 \x03(\v2(.spur.ListReadableResponse.MirroredEntryR\bmirrored\x1a=\n" +
+	"\bmirrored\x18\x96\x01 \x03(\v2(.spur.ListReadableResponse.MirroredEntryR\bmirrored\x12\x17\n" +
+	"\awork_us\x18\x06 \x01(\x04R\x06workUs\x1a=\n" +
 	"\x0fLagSecondsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aK\n" +
@@ -6483,144 +6503,145 @@ var file_cluster_proto_depIdxs = []int32{
 	74,  // 23: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
 	75,  // 24: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
 	5,   // 25: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	85,  // 26: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	76,  // 27: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	77,  // 28: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	89,  // 29: spur.SyncStatus.sync:type_name -> spur.Sync
-	12,  // 30: spur.MirrorStatus.stale:type_name -> spur.Lag
-	24,  // 31: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
-	26,  // 32: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	90,  // 33: spur.LeaseStatus.permissions:type_name -> spur.Permissions
-	26,  // 34: spur.LeaseStatus.shares:type_name -> spur.LeaseStatus
-	24,  // 35: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	91,  // 36: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	92,  // 37: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	93,  // 38: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	5,   // 39: spur.ListWatchesRequest.credentials:type_name -> spur.Credentials
-	94,  // 40: spur.ListWatchesResponse.watches:type_name -> spur.Watch
-	40,  // 41: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	39,  // 42: spur.AwaitedPushes.list:type_name -> spur.AwaitPushRequest
-	44,  // 43: spur.PushOutcomes.list:type_name -> spur.PushOutcome
-	95,  // 44: spur.PushOutcome.refusal:type_name -> spur.Refusal
-	83,  // 45: spur.Map.cluster:type_name -> spur.Cluster
-	96,  // 46: spur.Map.nodes:type_name -> spur.Node
-	97,  // 47: spur.Map.placements:type_name -> spur.Placement
-	98,  // 48: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	99,  // 49: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	100, // 50: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	88,  // 51: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	101, // 52: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	99,  // 53: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	100, // 54: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	96,  // 55: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
-	55,  // 56: spur.AccessPage.history:type_name -> spur.PastWord
-	102, // 57: spur.Updates.list:type_name -> spur.Update
-	60,  // 58: spur.Reports.list:type_name -> spur.NodeReport
-	103, // 59: spur.Reports.release:type_name -> spur.Release
-	96,  // 60: spur.NodeReport.node:type_name -> spur.Node
-	61,  // 61: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	78,  // 62: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	98,  // 63: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	62,  // 64: spur.ReplicaReport.holdings:type_name -> spur.Holdings
-	79,  // 65: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
-	83,  // 66: spur.Assignment.cluster:type_name -> spur.Cluster
-	86,  // 67: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	80,  // 68: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	83,  // 69: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	12,  // 70: spur.ClusterStatus.lag:type_name -> spur.Lag
-	25,  // 71: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	72,  // 72: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 73: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	81,  // 74: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	82,  // 75: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	71,  // 76: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	103, // 77: spur.CatalogHealth.release:type_name -> spur.Release
-	71,  // 78: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	103, // 79: spur.EtcdMember.release:type_name -> spur.Release
-	96,  // 80: spur.NodeStatus.node:type_name -> spur.Node
-	23,  // 81: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	23,  // 82: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 83: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	103, // 84: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	9,   // 85: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	15,  // 86: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	17,  // 87: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	19,  // 88: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	21,  // 89: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	29,  // 90: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	33,  // 91: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	31,  // 92: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	27,  // 93: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	35,  // 94: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	37,  // 95: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
-	6,   // 96: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	39,  // 97: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	46,  // 98: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	50,  // 99: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	53,  // 100: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	56,  // 101: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	4,   // 102: spur.Catalog.Health:input_type -> spur.Empty
-	104, // 103: spur.Catalog.Submit:input_type -> spur.Command
-	39,  // 104: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 105: spur.Catalog.CheckPushes:input_type -> spur.AwaitedPushes
-	45,  // 106: spur.Catalog.Pin:input_type -> spur.PinRequest
-	58,  // 107: spur.Catalog.Report:input_type -> spur.Reports
-	4,   // 108: spur.Catalog.Status:input_type -> spur.Empty
-	67,  // 109: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	48,  // 110: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	49,  // 111: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	52,  // 112: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	4,   // 113: spur.Catalog.MoveLog:input_type -> spur.Empty
-	104, // 114: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	4,   // 115: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	48,  // 116: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	45,  // 117: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	39,  // 118: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 119: spur.Catalog.RelayCheckPushes:input_type -> spur.AwaitedPushes
-	64,  // 120: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	105, // 121: spur.Trees.ReadRun:input_type -> spur.Run
-	11,  // 122: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	16,  // 123: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	18,  // 124: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	20,  // 125: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	22,  // 126: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	30,  // 127: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	34,  // 128: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	32,  // 129: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	28,  // 130: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	36,  // 131: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	38,  // 132: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
-	7,   // 133: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	4,   // 134: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	47,  // 135: spur.Catalog.GetMap:output_type -> spur.Map
-	51,  // 136: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	54,  // 137: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	57,  // 138: spur.Catalog.Follow:output_type -> spur.Updates
-	69,  // 139: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	106, // 140: spur.Catalog.Submit:output_type -> spur.Result
-	41,  // 141: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	43,  // 142: spur.Catalog.CheckPushes:output_type -> spur.PushOutcomes
-	4,   // 143: spur.Catalog.Pin:output_type -> spur.Empty
-	59,  // 144: spur.Catalog.Report:output_type -> spur.Feeders
-	66,  // 145: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	68,  // 146: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	107, // 147: spur.Catalog.RepairTree:output_type -> spur.Commit
-	49,  // 148: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	4,   // 149: spur.Catalog.FindObject:output_type -> spur.Empty
-	70,  // 150: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	106, // 151: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	66,  // 152: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	107, // 153: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	4,   // 154: spur.Catalog.RelayPin:output_type -> spur.Empty
-	41,  // 155: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	43,  // 156: spur.Catalog.RelayCheckPushes:output_type -> spur.PushOutcomes
-	65,  // 157: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	3,   // 158: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	122, // [122:159] is the sub-list for method output_type
-	85,  // [85:122] is the sub-list for method input_type
-	85,  // [85:85] is the sub-list for extension type_name
-	85,  // [85:85] is the sub-list for extension extendee
-	0,   // [0:85] is the sub-list for field type_name
+	2,   // 26: spur.ListReadableRequest.effort:type_name -> spur.BeginRequest.Effort
+	85,  // 27: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	76,  // 28: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	77,  // 29: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	89,  // 30: spur.SyncStatus.sync:type_name -> spur.Sync
+	12,  // 31: spur.MirrorStatus.stale:type_name -> spur.Lag
+	24,  // 32: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
+	26,  // 33: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
+	90,  // 34: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	26,  // 35: spur.LeaseStatus.shares:type_name -> spur.LeaseStatus
+	24,  // 36: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
+	91,  // 37: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	92,  // 38: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	93,  // 39: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	5,   // 40: spur.ListWatchesRequest.credentials:type_name -> spur.Credentials
+	94,  // 41: spur.ListWatchesResponse.watches:type_name -> spur.Watch
+	40,  // 42: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	39,  // 43: spur.AwaitedPushes.list:type_name -> spur.AwaitPushRequest
+	44,  // 44: spur.PushOutcomes.list:type_name -> spur.PushOutcome
+	95,  // 45: spur.PushOutcome.refusal:type_name -> spur.Refusal
+	83,  // 46: spur.Map.cluster:type_name -> spur.Cluster
+	96,  // 47: spur.Map.nodes:type_name -> spur.Node
+	97,  // 48: spur.Map.placements:type_name -> spur.Placement
+	98,  // 49: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	99,  // 50: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	100, // 51: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	88,  // 52: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	101, // 53: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	99,  // 54: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	100, // 55: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	96,  // 56: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
+	55,  // 57: spur.AccessPage.history:type_name -> spur.PastWord
+	102, // 58: spur.Updates.list:type_name -> spur.Update
+	60,  // 59: spur.Reports.list:type_name -> spur.NodeReport
+	103, // 60: spur.Reports.release:type_name -> spur.Release
+	96,  // 61: spur.NodeReport.node:type_name -> spur.Node
+	61,  // 62: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	78,  // 63: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	98,  // 64: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	62,  // 65: spur.ReplicaReport.holdings:type_name -> spur.Holdings
+	79,  // 66: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
+	83,  // 67: spur.Assignment.cluster:type_name -> spur.Cluster
+	86,  // 68: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	80,  // 69: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	83,  // 70: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	12,  // 71: spur.ClusterStatus.lag:type_name -> spur.Lag
+	25,  // 72: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	72,  // 73: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 74: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	81,  // 75: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	82,  // 76: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	71,  // 77: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	103, // 78: spur.CatalogHealth.release:type_name -> spur.Release
+	71,  // 79: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	103, // 80: spur.EtcdMember.release:type_name -> spur.Release
+	96,  // 81: spur.NodeStatus.node:type_name -> spur.Node
+	23,  // 82: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	23,  // 83: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 84: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	103, // 85: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	9,   // 86: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	15,  // 87: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	17,  // 88: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	19,  // 89: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	21,  // 90: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	29,  // 91: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	33,  // 92: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	31,  // 93: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	27,  // 94: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	35,  // 95: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	37,  // 96: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
+	6,   // 97: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	39,  // 98: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	46,  // 99: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	50,  // 100: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	53,  // 101: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	56,  // 102: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	4,   // 103: spur.Catalog.Health:input_type -> spur.Empty
+	104, // 104: spur.Catalog.Submit:input_type -> spur.Command
+	39,  // 105: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 106: spur.Catalog.CheckPushes:input_type -> spur.AwaitedPushes
+	45,  // 107: spur.Catalog.Pin:input_type -> spur.PinRequest
+	58,  // 108: spur.Catalog.Report:input_type -> spur.Reports
+	4,   // 109: spur.Catalog.Status:input_type -> spur.Empty
+	67,  // 110: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	48,  // 111: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	49,  // 112: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	52,  // 113: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	4,   // 114: spur.Catalog.MoveLog:input_type -> spur.Empty
+	104, // 115: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	4,   // 116: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	48,  // 117: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	45,  // 118: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	39,  // 119: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 120: spur.Catalog.RelayCheckPushes:input_type -> spur.AwaitedPushes
+	64,  // 121: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	105, // 122: spur.Trees.ReadRun:input_type -> spur.Run
+	11,  // 123: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	16,  // 124: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	18,  // 125: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	20,  // 126: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	22,  // 127: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	30,  // 128: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	34,  // 129: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	32,  // 130: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	28,  // 131: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	36,  // 132: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	38,  // 133: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
+	7,   // 134: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	4,   // 135: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	47,  // 136: spur.Catalog.GetMap:output_type -> spur.Map
+	51,  // 137: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	54,  // 138: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	57,  // 139: spur.Catalog.Follow:output_type -> spur.Updates
+	69,  // 140: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	106, // 141: spur.Catalog.Submit:output_type -> spur.Result
+	41,  // 142: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 143: spur.Catalog.CheckPushes:output_type -> spur.PushOutcomes
+	4,   // 144: spur.Catalog.Pin:output_type -> spur.Empty
+	59,  // 145: spur.Catalog.Report:output_type -> spur.Feeders
+	66,  // 146: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	68,  // 147: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	107, // 148: spur.Catalog.RepairTree:output_type -> spur.Commit
+	49,  // 149: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	4,   // 150: spur.Catalog.FindObject:output_type -> spur.Empty
+	70,  // 151: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	106, // 152: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	66,  // 153: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	107, // 154: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	4,   // 155: spur.Catalog.RelayPin:output_type -> spur.Empty
+	41,  // 156: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 157: spur.Catalog.RelayCheckPushes:output_type -> spur.PushOutcomes
+	65,  // 158: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	3,   // 159: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	123, // [123:160] is the sub-list for method output_type
+	86,  // [86:123] is the sub-list for method input_type
+	86,  // [86:86] is the sub-list for extension type_name
+	86,  // [86:86] is the sub-list for extension extendee
+	0,   // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

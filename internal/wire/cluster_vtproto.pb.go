@@ -1806,6 +1806,11 @@ func (m *ListReadableRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Effort != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Effort))
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Suffix) > 0 {
 		i -= len(m.Suffix)
 		copy(dAtA[i:], m.Suffix)
@@ -1908,6 +1913,11 @@ func (m *ListReadableResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if m.WorkUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkUs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.LagSeconds) > 0 {
 		for k := range m.LagSeconds {
@@ -6207,6 +6217,9 @@ func (m *ListReadableRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Effort != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Effort))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6244,6 +6257,9 @@ func (m *ListReadableResponse) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + 8
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.WorkUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WorkUs))
 	}
 	if len(m.Mirrored) > 0 {
 		for k, v := range m.Mirrored {
@@ -12291,6 +12307,25 @@ func (m *ListReadableRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Suffix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Effort", wireType)
+			}
+			m.Effort = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Effort |= BeginRequest_Effort(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12597,6 +12632,25 @@ func (m *ListReadableResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LagSeconds[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkUs", wireType)
+			}
+			m.WorkUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WorkUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 150:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Mirrored", wireType)
