@@ -1083,6 +1083,7 @@ type Command struct {
 	//	*Command_SpreadBlob
 	//	*Command_AddWatch
 	//	*Command_DeleteWatch
+	//	*Command_HoldMoves
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// If set: the command is overtaken if what it writes was written after this
 	// epoch, which was the newest while its caller was still waiting for it.
@@ -1402,6 +1403,15 @@ func (x *Command) GetDeleteWatch() *DeleteWatch {
 	return nil
 }
 
+func (x *Command) GetHoldMoves() *HoldMoves {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_HoldMoves); ok {
+			return x.HoldMoves
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetUnchangedSince() uint64 {
 	if x != nil {
 		return x.UnchangedSince
@@ -1581,6 +1591,10 @@ type Command_DeleteWatch struct {
 	DeleteWatch *DeleteWatch `protobuf:"bytes,721,opt,name=delete_watch,json=deleteWatch,proto3,oneof"`
 }
 
+type Command_HoldMoves struct {
+	HoldMoves *HoldMoves `protobuf:"bytes,870,opt,name=hold_moves,json=holdMoves,proto3,oneof"`
+}
+
 func (*Command_SetRepo) isCommand_Kind() {}
 
 func (*Command_DeleteRepo) isCommand_Kind() {}
@@ -1636,6 +1650,8 @@ func (*Command_SpreadBlob) isCommand_Kind() {}
 func (*Command_AddWatch) isCommand_Kind() {}
 
 func (*Command_DeleteWatch) isCommand_Kind() {}
+
+func (*Command_HoldMoves) isCommand_Kind() {}
 
 // ProcessRoom is what a leader of format 6 knew of the room for a shard process's tables.
 type ProcessRoom struct {
@@ -5354,6 +5370,52 @@ func (x *Drain) GetDraining() bool {
 	return false
 }
 
+// From format 8. While hosts are restarted in batches, the leader takes no replica from a process that serves it.
+type HoldMoves struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long from now, in place of any earlier hold. Zero ends it.
+	ForMs         uint64 `protobuf:"varint,1,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldMoves) Reset() {
+	*x = HoldMoves{}
+	mi := &file_log_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldMoves) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldMoves) ProtoMessage() {}
+
+func (x *HoldMoves) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldMoves.ProtoReflect.Descriptor instead.
+func (*HoldMoves) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *HoldMoves) GetForMs() uint64 {
+	if x != nil {
+		return x.ForMs
+	}
+	return 0
+}
+
 // Node is a shard process.
 type Node struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -5376,7 +5438,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5388,7 +5450,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5401,7 +5463,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Node) GetName() string {
@@ -5481,7 +5543,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5493,7 +5555,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5506,7 +5568,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{56}
+	return file_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -5550,7 +5612,7 @@ type StandIn struct {
 
 func (x *StandIn) Reset() {
 	*x = StandIn{}
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5562,7 +5624,7 @@ func (x *StandIn) String() string {
 func (*StandIn) ProtoMessage() {}
 
 func (x *StandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5575,7 +5637,7 @@ func (x *StandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandIn.ProtoReflect.Descriptor instead.
 func (*StandIn) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{57}
+	return file_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StandIn) GetNode() string {
@@ -5615,7 +5677,7 @@ type RefTotals struct {
 
 func (x *RefTotals) Reset() {
 	*x = RefTotals{}
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5627,7 +5689,7 @@ func (x *RefTotals) String() string {
 func (*RefTotals) ProtoMessage() {}
 
 func (x *RefTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5640,7 +5702,7 @@ func (x *RefTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefTotals.ProtoReflect.Descriptor instead.
 func (*RefTotals) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{58}
+	return file_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RefTotals) GetRefs() uint32 {
@@ -5729,7 +5791,7 @@ type Repo struct {
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5741,7 +5803,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5754,7 +5816,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{59}
+	return file_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -5977,7 +6039,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5989,7 +6051,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6002,7 +6064,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{60}
+	return file_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -6073,7 +6135,7 @@ type Refiling struct {
 
 func (x *Refiling) Reset() {
 	*x = Refiling{}
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6085,7 +6147,7 @@ func (x *Refiling) String() string {
 func (*Refiling) ProtoMessage() {}
 
 func (x *Refiling) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6098,7 +6160,7 @@ func (x *Refiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refiling.ProtoReflect.Descriptor instead.
 func (*Refiling) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{61}
+	return file_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Refiling) GetRepo() uint32 {
@@ -6219,7 +6281,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6231,7 +6293,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6244,7 +6306,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{62}
+	return file_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -6283,7 +6345,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6295,7 +6357,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6308,7 +6370,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{63}
+	return file_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -6362,7 +6424,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6374,7 +6436,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6387,7 +6449,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{64}
+	return file_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -6478,7 +6540,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6490,7 +6552,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6503,7 +6565,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{65}
+	return file_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -6661,14 +6723,18 @@ type Meta struct {
 	// age_us when a Refiling last began with no other running.
 	RefilingSinceUs uint64 `protobuf:"varint,232,opt,name=refiling_since_us,json=refilingSinceUs,proto3" json:"refiling_since_us,omitempty"`
 	// From format 6: by how many epochs its chores trail the snapshot horizon, which has jumped over a Refiling.
-	ChoresBehind  uint64 `protobuf:"varint,565,opt,name=chores_behind,json=choresBehind,proto3" json:"chores_behind,omitempty"`
+	ChoresBehind uint64 `protobuf:"varint,565,opt,name=chores_behind,json=choresBehind,proto3" json:"chores_behind,omitempty"`
+	// From format 8: the time of the log at which a HoldMoves ends.
+	MovesHeldUntilMs int64 `protobuf:"varint,870,opt,name=moves_held_until_ms,json=movesHeldUntilMs,proto3" json:"moves_held_until_ms,omitempty"`
+	// From format 8: the last spans of Batch.time_ms in which the log was written without a break, oldest first.
+	Unbroken      []*TimeSpan `protobuf:"bytes,871,rep,name=unbroken,proto3" json:"unbroken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6680,7 +6746,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6693,7 +6759,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{66}
+	return file_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -7046,6 +7112,20 @@ func (x *Meta) GetChoresBehind() uint64 {
 	return 0
 }
 
+func (x *Meta) GetMovesHeldUntilMs() int64 {
+	if x != nil {
+		return x.MovesHeldUntilMs
+	}
+	return 0
+}
+
+func (x *Meta) GetUnbroken() []*TimeSpan {
+	if x != nil {
+		return x.Unbroken
+	}
+	return nil
+}
+
 // Update is what one log entry means to shard processes.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -7084,7 +7164,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7096,7 +7176,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7109,7 +7189,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{67}
+	return file_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -7249,7 +7329,7 @@ type UpdateParent struct {
 
 func (x *UpdateParent) Reset() {
 	*x = UpdateParent{}
-	mi := &file_log_proto_msgTypes[68]
+	mi := &file_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7261,7 +7341,7 @@ func (x *UpdateParent) String() string {
 func (*UpdateParent) ProtoMessage() {}
 
 func (x *UpdateParent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[68]
+	mi := &file_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7274,7 +7354,7 @@ func (x *UpdateParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateParent.ProtoReflect.Descriptor instead.
 func (*UpdateParent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{68}
+	return file_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *UpdateParent) GetParent() uint64 {
@@ -7300,7 +7380,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[69]
+	mi := &file_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7312,7 +7392,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[69]
+	mi := &file_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7325,7 +7405,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{69}
+	return file_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -7373,7 +7453,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[70]
+	mi := &file_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7385,7 +7465,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[70]
+	mi := &file_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7398,7 +7478,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{70}
+	return file_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -7427,7 +7507,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[71]
+	mi := &file_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7439,7 +7519,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[71]
+	mi := &file_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7452,7 +7532,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{71}
+	return file_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -7489,7 +7569,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[72]
+	mi := &file_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7501,7 +7581,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[72]
+	mi := &file_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7514,7 +7594,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{72}
+	return file_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -7578,7 +7658,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[73]
+	mi := &file_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7590,7 +7670,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[73]
+	mi := &file_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7603,7 +7683,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{73}
+	return file_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Blob) GetId() []byte {
@@ -7639,7 +7719,7 @@ type Decoded struct {
 
 func (x *Decoded) Reset() {
 	*x = Decoded{}
-	mi := &file_log_proto_msgTypes[74]
+	mi := &file_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7651,7 +7731,7 @@ func (x *Decoded) String() string {
 func (*Decoded) ProtoMessage() {}
 
 func (x *Decoded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[74]
+	mi := &file_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7664,7 +7744,7 @@ func (x *Decoded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decoded.ProtoReflect.Descriptor instead.
 func (*Decoded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{74}
+	return file_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Decoded) GetRawSize() uint32 {
@@ -7698,7 +7778,7 @@ type SpreadBlob struct {
 
 func (x *SpreadBlob) Reset() {
 	*x = SpreadBlob{}
-	mi := &file_log_proto_msgTypes[75]
+	mi := &file_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7710,7 +7790,7 @@ func (x *SpreadBlob) String() string {
 func (*SpreadBlob) ProtoMessage() {}
 
 func (x *SpreadBlob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[75]
+	mi := &file_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7723,7 +7803,7 @@ func (x *SpreadBlob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpreadBlob.ProtoReflect.Descriptor instead.
 func (*SpreadBlob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{75}
+	return file_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SpreadBlob) GetBlob() []byte {
@@ -7743,7 +7823,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_log_proto_msgTypes[76]
+	mi := &file_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7755,7 +7835,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[76]
+	mi := &file_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7768,7 +7848,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{76}
+	return file_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *FinishUpgrade) GetFormat() uint32 {
@@ -7792,7 +7872,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_log_proto_msgTypes[77]
+	mi := &file_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7804,7 +7884,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[77]
+	mi := &file_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7817,7 +7897,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{77}
+	return file_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Release) GetVersion() string {
@@ -7837,6 +7917,58 @@ func (x *Release) GetFormat() uint32 {
 func (x *Release) GetStarted() int64 {
 	if x != nil {
 		return x.Started
+	}
+	return 0
+}
+
+type TimeSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ToMs          int64                  `protobuf:"varint,2,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeSpan) Reset() {
+	*x = TimeSpan{}
+	mi := &file_log_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeSpan) ProtoMessage() {}
+
+func (x *TimeSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
+func (*TimeSpan) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{79}
+}
+
+func (x *TimeSpan) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *TimeSpan) GetToMs() int64 {
+	if x != nil {
+		return x.ToMs
 	}
 	return 0
 }
@@ -7943,7 +8075,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06Growth\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\rR\x06target\x12\x19\n" +
 	"\basked_ms\x18\x02 \x01(\x03R\aaskedMs\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"\xcd\x0e\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"\x80\x0f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12*\n" +
 	"\bset_repo\x18\x02 \x01(\v2\r.spur.SetRepoH\x00R\asetRepo\x123\n" +
@@ -7983,7 +8115,9 @@ const file_log_proto_rawDesc = "" +
 	"\vspread_blob\x18\x98\x05 \x01(\v2\x10.spur.SpreadBlobH\x00R\n" +
 	"spreadBlob\x12+\n" +
 	"\tadd_watch\x18\xd0\x05 \x01(\v2\v.spur.WatchH\x00R\baddWatch\x127\n" +
-	"\fdelete_watch\x18\xd1\x05 \x01(\v2\x11.spur.DeleteWatchH\x00R\vdeleteWatch\x12'\n" +
+	"\fdelete_watch\x18\xd1\x05 \x01(\v2\x11.spur.DeleteWatchH\x00R\vdeleteWatch\x121\n" +
+	"\n" +
+	"hold_moves\x18\xe6\x06 \x01(\v2\x0f.spur.HoldMovesH\x00R\tholdMoves\x12'\n" +
 	"\x0funchanged_since\x18  \x01(\x04R\x0eunchangedSince\x126\n" +
 	"\fprecondition\x18! \x01(\v2\x12.spur.PreconditionR\fprecondition\x12\x19\n" +
 	"\bby_token\x18< \x01(\fR\abyToken\x12\x18\n" +
@@ -8332,7 +8466,9 @@ const file_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"=\n" +
 	"\x05Drain\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"\xd6\x01\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"\"\n" +
+	"\tHoldMoves\x12\x15\n" +
+	"\x06for_ms\x18\x01 \x01(\x04R\x05forMs\"\xd6\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x18\n" +
@@ -8452,7 +8588,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xbe\r\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\x9b\x0e\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -8511,7 +8647,9 @@ const file_log_proto_rawDesc = "" +
 	"\fstore_marker\x18x \x01(\v2\x11.spur.StoreMarkerR\vstoreMarker\x12\x1b\n" +
 	"\bresigned\x18\xc8\x01 \x01(\bR\bresigned\x12+\n" +
 	"\x11refiling_since_us\x18\xe8\x01 \x01(\x04R\x0frefilingSinceUs\x12$\n" +
-	"\rchores_behind\x18\xb5\x04 \x01(\x04R\fchoresBehindJ\x06\b\xe7\x01\x10\xe8\x01\"\x93\x04\n" +
+	"\rchores_behind\x18\xb5\x04 \x01(\x04R\fchoresBehind\x12.\n" +
+	"\x13moves_held_until_ms\x18\xe6\x06 \x01(\x03R\x10movesHeldUntilMs\x12+\n" +
+	"\bunbroken\x18\xe7\x06 \x03(\v2\x0e.spur.TimeSpanR\bunbrokenJ\x06\b\xe7\x01\x10\xe8\x01\"\x93\x04\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -8575,7 +8713,10 @@ const file_log_proto_rawDesc = "" +
 	"\aRelease\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\rR\x06format\x12\x18\n" +
-	"\astarted\x18K \x01(\x03R\astarted*\xd4\x01\n" +
+	"\astarted\x18K \x01(\x03R\astarted\"8\n" +
+	"\bTimeSpan\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
+	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs*\xd4\x01\n" +
 	"\bEvidence\x12\x17\n" +
 	"\x13EVIDENCE_UNRECORDED\x10\x00\x12\x11\n" +
 	"\rEVIDENCE_NONE\x10\x01\x12\x11\n" +
@@ -8605,7 +8746,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_log_proto_goTypes = []any{
 	(Evidence)(0),            // 0: spur.Evidence
 	(HistorySetting)(0),      // 1: spur.HistorySetting
@@ -8664,45 +8805,47 @@ var file_log_proto_goTypes = []any{
 	(*SetShape)(nil),         // 54: spur.SetShape
 	(*SetSpeeds)(nil),        // 55: spur.SetSpeeds
 	(*Drain)(nil),            // 56: spur.Drain
-	(*Node)(nil),             // 57: spur.Node
-	(*Placement)(nil),        // 58: spur.Placement
-	(*StandIn)(nil),          // 59: spur.StandIn
-	(*RefTotals)(nil),        // 60: spur.RefTotals
-	(*Repo)(nil),             // 61: spur.Repo
-	(*Embargo)(nil),          // 62: spur.Embargo
-	(*Refiling)(nil),         // 63: spur.Refiling
-	(*ReaderList)(nil),       // 64: spur.ReaderList
-	(*Hold)(nil),             // 65: spur.Hold
-	(*Push)(nil),             // 66: spur.Push
-	(*PushRow)(nil),          // 67: spur.PushRow
-	(*Meta)(nil),             // 68: spur.Meta
-	(*Update)(nil),           // 69: spur.Update
-	(*UpdateParent)(nil),     // 70: spur.UpdateParent
-	(*AccessChange)(nil),     // 71: spur.AccessChange
-	(*ListOwner)(nil),        // 72: spur.ListOwner
-	(*Slice)(nil),            // 73: spur.Slice
-	(*Op)(nil),               // 74: spur.Op
-	(*Blob)(nil),             // 75: spur.Blob
-	(*Decoded)(nil),          // 76: spur.Decoded
-	(*SpreadBlob)(nil),       // 77: spur.SpreadBlob
-	(*FinishUpgrade)(nil),    // 78: spur.FinishUpgrade
-	(*Release)(nil),          // 79: spur.Release
-	nil,                      // 80: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 81: spur.ReportSync
-	(*RetireSync)(nil),       // 82: spur.RetireSync
-	(*BeginPass)(nil),        // 83: spur.BeginPass
-	(*FinishPass)(nil),       // 84: spur.FinishPass
-	(*ResetPermissions)(nil), // 85: spur.ResetPermissions
-	(*SetWait)(nil),          // 86: spur.SetWait
-	(*Watch)(nil),            // 87: spur.Watch
-	(*DeleteWatch)(nil),      // 88: spur.DeleteWatch
-	(*Permissions)(nil),      // 89: spur.Permissions
+	(*HoldMoves)(nil),        // 57: spur.HoldMoves
+	(*Node)(nil),             // 58: spur.Node
+	(*Placement)(nil),        // 59: spur.Placement
+	(*StandIn)(nil),          // 60: spur.StandIn
+	(*RefTotals)(nil),        // 61: spur.RefTotals
+	(*Repo)(nil),             // 62: spur.Repo
+	(*Embargo)(nil),          // 63: spur.Embargo
+	(*Refiling)(nil),         // 64: spur.Refiling
+	(*ReaderList)(nil),       // 65: spur.ReaderList
+	(*Hold)(nil),             // 66: spur.Hold
+	(*Push)(nil),             // 67: spur.Push
+	(*PushRow)(nil),          // 68: spur.PushRow
+	(*Meta)(nil),             // 69: spur.Meta
+	(*Update)(nil),           // 70: spur.Update
+	(*UpdateParent)(nil),     // 71: spur.UpdateParent
+	(*AccessChange)(nil),     // 72: spur.AccessChange
+	(*ListOwner)(nil),        // 73: spur.ListOwner
+	(*Slice)(nil),            // 74: spur.Slice
+	(*Op)(nil),               // 75: spur.Op
+	(*Blob)(nil),             // 76: spur.Blob
+	(*Decoded)(nil),          // 77: spur.Decoded
+	(*SpreadBlob)(nil),       // 78: spur.SpreadBlob
+	(*FinishUpgrade)(nil),    // 79: spur.FinishUpgrade
+	(*Release)(nil),          // 80: spur.Release
+	(*TimeSpan)(nil),         // 81: spur.TimeSpan
+	nil,                      // 82: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 83: spur.ReportSync
+	(*RetireSync)(nil),       // 84: spur.RetireSync
+	(*BeginPass)(nil),        // 85: spur.BeginPass
+	(*FinishPass)(nil),       // 86: spur.FinishPass
+	(*ResetPermissions)(nil), // 87: spur.ResetPermissions
+	(*SetWait)(nil),          // 88: spur.SetWait
+	(*Watch)(nil),            // 89: spur.Watch
+	(*DeleteWatch)(nil),      // 90: spur.DeleteWatch
+	(*Permissions)(nil),      // 91: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	8,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	11, // 1: spur.Batch.commands:type_name -> spur.Command
-	57, // 2: spur.Batch.nodes:type_name -> spur.Node
-	58, // 3: spur.Batch.placements:type_name -> spur.Placement
+	58, // 2: spur.Batch.nodes:type_name -> spur.Node
+	59, // 3: spur.Batch.placements:type_name -> spur.Placement
 	12, // 4: spur.Batch.rooms:type_name -> spur.ProcessRoom
 	4,  // 5: spur.Batch.generation:type_name -> spur.Generation
 	51, // 6: spur.Batch.lost_pushes:type_name -> spur.LostPush
@@ -8728,76 +8871,78 @@ var file_log_proto_depIdxs = []int32{
 	52, // 26: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
 	48, // 27: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
 	46, // 28: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	81, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
-	82, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
-	78, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	83, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
-	84, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
-	85, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	83, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
+	84, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
+	79, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	85, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
+	86, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
+	87, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
 	54, // 35: spur.Command.set_shape:type_name -> spur.SetShape
 	55, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
 	47, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
-	86, // 38: spur.Command.set_wait:type_name -> spur.SetWait
-	77, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
-	87, // 40: spur.Command.add_watch:type_name -> spur.Watch
-	88, // 41: spur.Command.delete_watch:type_name -> spur.DeleteWatch
-	15, // 42: spur.Command.precondition:type_name -> spur.Precondition
-	13, // 43: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
-	13, // 44: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
-	18, // 45: spur.Result.refusal:type_name -> spur.Refusal
-	17, // 46: spur.Result.awaited:type_name -> spur.AwaitedPush
-	24, // 47: spur.SetRepo.readers:type_name -> spur.Readers
-	23, // 48: spur.SetRepo.origin:type_name -> spur.Origin
-	22, // 49: spur.SetRepo.topics:type_name -> spur.Topics
-	1,  // 50: spur.SetRepo.history:type_name -> spur.HistorySetting
-	20, // 51: spur.SetRepo.findings:type_name -> spur.Finding
-	21, // 52: spur.SetRepo.clone_origin:type_name -> spur.CloneOrigin
-	0,  // 53: spur.Finding.evidence:type_name -> spur.Evidence
-	23, // 54: spur.FormerName.origin:type_name -> spur.Origin
-	30, // 55: spur.Roster.draft:type_name -> spur.RosterDraft
-	35, // 56: spur.Accept.commit:type_name -> spur.Commit
-	40, // 57: spur.Accept.bundles:type_name -> spur.BundleRef
-	23, // 58: spur.Accept.origin:type_name -> spur.Origin
-	19, // 59: spur.Accept.settings:type_name -> spur.SetRepo
-	14, // 60: spur.Accept.growth:type_name -> spur.TableGrowth
-	0,  // 61: spur.Accept.evidence:type_name -> spur.Evidence
-	39, // 62: spur.Commit.tree:type_name -> spur.Run
-	36, // 63: spur.Commit.history:type_name -> spur.HistoryEnd
-	39, // 64: spur.MoveTree.tree:type_name -> spur.Run
-	43, // 65: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	42, // 66: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	43, // 67: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	42, // 68: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	40, // 69: spur.ReplaceKept.rest:type_name -> spur.BundleRef
-	80, // 70: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	59, // 71: spur.Placement.stand_ins:type_name -> spur.StandIn
-	35, // 72: spur.Repo.acknowledged:type_name -> spur.Commit
-	35, // 73: spur.Repo.indexed:type_name -> spur.Commit
-	23, // 74: spur.Repo.origin:type_name -> spur.Origin
-	1,  // 75: spur.Repo.history:type_name -> spur.HistorySetting
-	37, // 76: spur.Repo.history_state:type_name -> spur.HistoryState
-	0,  // 77: spur.Repo.evidence:type_name -> spur.Evidence
-	21, // 78: spur.Repo.clone_origin:type_name -> spur.CloneOrigin
-	0,  // 79: spur.Repo.earlier_refs:type_name -> spur.Evidence
-	40, // 80: spur.Push.bundles:type_name -> spur.BundleRef
-	66, // 81: spur.PushRow.push:type_name -> spur.Push
-	35, // 82: spur.PushRow.commit:type_name -> spur.Commit
-	14, // 83: spur.PushRow.growth:type_name -> spur.TableGrowth
-	8,  // 84: spur.Meta.cluster:type_name -> spur.Cluster
-	89, // 85: spur.Meta.permissions:type_name -> spur.Permissions
-	5,  // 86: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	3,  // 87: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	72, // 88: spur.Update.lists:type_name -> spur.ListOwner
-	71, // 89: spur.Update.access:type_name -> spur.AccessChange
-	66, // 90: spur.Update.accepted:type_name -> spur.Push
-	74, // 91: spur.Slice.ops:type_name -> spur.Op
-	75, // 92: spur.Slice.blobs:type_name -> spur.Blob
-	76, // 93: spur.Blob.decoded:type_name -> spur.Decoded
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	88, // 38: spur.Command.set_wait:type_name -> spur.SetWait
+	78, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
+	89, // 40: spur.Command.add_watch:type_name -> spur.Watch
+	90, // 41: spur.Command.delete_watch:type_name -> spur.DeleteWatch
+	57, // 42: spur.Command.hold_moves:type_name -> spur.HoldMoves
+	15, // 43: spur.Command.precondition:type_name -> spur.Precondition
+	13, // 44: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
+	13, // 45: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
+	18, // 46: spur.Result.refusal:type_name -> spur.Refusal
+	17, // 47: spur.Result.awaited:type_name -> spur.AwaitedPush
+	24, // 48: spur.SetRepo.readers:type_name -> spur.Readers
+	23, // 49: spur.SetRepo.origin:type_name -> spur.Origin
+	22, // 50: spur.SetRepo.topics:type_name -> spur.Topics
+	1,  // 51: spur.SetRepo.history:type_name -> spur.HistorySetting
+	20, // 52: spur.SetRepo.findings:type_name -> spur.Finding
+	21, // 53: spur.SetRepo.clone_origin:type_name -> spur.CloneOrigin
+	0,  // 54: spur.Finding.evidence:type_name -> spur.Evidence
+	23, // 55: spur.FormerName.origin:type_name -> spur.Origin
+	30, // 56: spur.Roster.draft:type_name -> spur.RosterDraft
+	35, // 57: spur.Accept.commit:type_name -> spur.Commit
+	40, // 58: spur.Accept.bundles:type_name -> spur.BundleRef
+	23, // 59: spur.Accept.origin:type_name -> spur.Origin
+	19, // 60: spur.Accept.settings:type_name -> spur.SetRepo
+	14, // 61: spur.Accept.growth:type_name -> spur.TableGrowth
+	0,  // 62: spur.Accept.evidence:type_name -> spur.Evidence
+	39, // 63: spur.Commit.tree:type_name -> spur.Run
+	36, // 64: spur.Commit.history:type_name -> spur.HistoryEnd
+	39, // 65: spur.MoveTree.tree:type_name -> spur.Run
+	43, // 66: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	42, // 67: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	43, // 68: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	42, // 69: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	40, // 70: spur.ReplaceKept.rest:type_name -> spur.BundleRef
+	82, // 71: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	60, // 72: spur.Placement.stand_ins:type_name -> spur.StandIn
+	35, // 73: spur.Repo.acknowledged:type_name -> spur.Commit
+	35, // 74: spur.Repo.indexed:type_name -> spur.Commit
+	23, // 75: spur.Repo.origin:type_name -> spur.Origin
+	1,  // 76: spur.Repo.history:type_name -> spur.HistorySetting
+	37, // 77: spur.Repo.history_state:type_name -> spur.HistoryState
+	0,  // 78: spur.Repo.evidence:type_name -> spur.Evidence
+	21, // 79: spur.Repo.clone_origin:type_name -> spur.CloneOrigin
+	0,  // 80: spur.Repo.earlier_refs:type_name -> spur.Evidence
+	40, // 81: spur.Push.bundles:type_name -> spur.BundleRef
+	67, // 82: spur.PushRow.push:type_name -> spur.Push
+	35, // 83: spur.PushRow.commit:type_name -> spur.Commit
+	14, // 84: spur.PushRow.growth:type_name -> spur.TableGrowth
+	8,  // 85: spur.Meta.cluster:type_name -> spur.Cluster
+	91, // 86: spur.Meta.permissions:type_name -> spur.Permissions
+	5,  // 87: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	3,  // 88: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	81, // 89: spur.Meta.unbroken:type_name -> spur.TimeSpan
+	73, // 90: spur.Update.lists:type_name -> spur.ListOwner
+	72, // 91: spur.Update.access:type_name -> spur.AccessChange
+	67, // 92: spur.Update.accepted:type_name -> spur.Push
+	75, // 93: spur.Slice.ops:type_name -> spur.Op
+	76, // 94: spur.Slice.blobs:type_name -> spur.Blob
+	77, // 95: spur.Blob.decoded:type_name -> spur.Decoded
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -8838,6 +8983,7 @@ func file_log_proto_init() {
 		(*Command_SpreadBlob)(nil),
 		(*Command_AddWatch)(nil),
 		(*Command_DeleteWatch)(nil),
+		(*Command_HoldMoves)(nil),
 	}
 	file_log_proto_msgTypes[17].OneofWrappers = []any{}
 	file_log_proto_msgTypes[43].OneofWrappers = []any{}
@@ -8847,7 +8993,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   79,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

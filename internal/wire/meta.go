@@ -21,3 +21,6 @@ func (m *Meta) ChoresDone() uint64 { return m.SnapshotHorizon - m.ChoresBehind }
 
 // IsRetired reports whether a shard has been split, and only its halves remain.
 func (m *Meta) IsRetired(shard uint32) bool { return shard < m.Cluster.GetSplits().GetRetired() }
+
+// HoldsMoves reports whether a restart in batches has asked the leader to leave replicas where they are.
+func (m *Meta) HoldsMoves() bool { return m.MovesHeldUntilMs > m.LogTimeMs() }

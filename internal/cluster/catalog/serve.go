@@ -273,7 +273,10 @@ func (s *Server) Report(_ context.Context, req *wire.Reports) (*wire.Feeders, er
 		feeders.Zones = r.gateways.note(req, feeders.Addresses)
 		for _, report := range req.List {
 			if report.History != history {
-				report = &wire.NodeReport{Node: report.Node, Version: report.Version, Format: report.Format, Unreached: report.Unreached}
+				// It tells nothing of this log's replicas. A process that holds none names no history.
+				report = &wire.NodeReport{
+					Node: report.Node, Version: report.Version, Format: report.Format, Unreached: report.Unreached, Started: report.Started, FreeBytes: report.FreeBytes,
+				}
 			}
 			l.Report(now, report)
 		}

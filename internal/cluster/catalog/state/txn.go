@@ -241,6 +241,8 @@ func (t *txn) command(cmd *wire.Command, result *wire.Result) *api.Error {
 		return t.spreadBlob(kind.SpreadBlob)
 	case *wire.Command_Drain:
 		return t.placement.Drain(kind.Drain)
+	case *wire.Command_HoldMoves:
+		return t.placement.HoldMoves(kind.HoldMoves)
 	default:
 		return fold.ErrUnknownCommand()
 	}

@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -84,6 +85,15 @@ func (t *Txn) forgetPlacement() {
 			t.rows.Delete(nodeKey(node.Name))
 		}
 	}
+}
+
+// HoldMoves begins, renews or ends a restart's hold.
+func (t *Txn) HoldMoves(c *wire.HoldMoves) *api.Error {
+	if !t.meta.HasFormat(8) {
+		return fold.ErrUnknownCommand()
+	}
+	t.meta.MovesHeldUntilMs = t.meta.LogTimeMs() + int64(c.ForMs)
+	return nil
 }
 
 // Drain marks all processes of a machine as draining, or clears the mark.
