@@ -561,8 +561,10 @@ type BeginRequest struct {
 	// The caller will have a provisional answer confirmed, before it shows anything that follows from it.
 	TakesProvisional bool `protobuf:"varint,300,opt,name=takes_provisional,json=takesProvisional,proto3" json:"takes_provisional,omitempty"`
 	// Asks whether that answer, to the same search, holds.
-	Confirm       *Provisional        `protobuf:"bytes,301,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	Effort        BeginRequest_Effort `protobuf:"varint,940,opt,name=effort,proto3,enum=spur.BeginRequest_Effort" json:"effort,omitempty"`
+	Confirm *Provisional        `protobuf:"bytes,301,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Effort  BeginRequest_Effort `protobuf:"varint,940,opt,name=effort,proto3,enum=spur.BeginRequest_Effort" json:"effort,omitempty"`
+	// The query is a watch's. A repo: term whose name is free stands for the repository that was renamed from it.
+	ForWatch      bool `protobuf:"varint,860,opt,name=for_watch,json=forWatch,proto3" json:"for_watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +711,13 @@ func (x *BeginRequest) GetEffort() BeginRequest_Effort {
 	return BeginRequest_FULL
 }
 
+func (x *BeginRequest) GetForWatch() bool {
+	if x != nil {
+		return x.ForWatch
+	}
+	return false
+}
+
 // Provisional marks an answer that a catalog gave before it had heard from the witnesses.
 type Provisional struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -823,9 +832,15 @@ type BeginResponse struct {
 	// A sharding.Spread, as of head.
 	Spread []byte `protobuf:"bytes,664,opt,name=spread,proto3" json:"spread,omitempty"`
 	// The log's time at head, which is the same for every gateway.
-	LogTimeMs     int64 `protobuf:"varint,730,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogTimeMs int64 `protobuf:"varint,730,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	// For a watch, from format 8: the Repo.last_arrival and Repo.hidden_from of those that have one.
+	LastArrivals map[uint32]uint64 `protobuf:"bytes,860,rep,name=last_arrivals,json=lastArrivals,proto3" json:"last_arrivals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	HiddenFrom   map[uint32]uint64 `protobuf:"bytes,861,rep,name=hidden_from,json=hiddenFrom,proto3" json:"hidden_from,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// With type:diff: how many readable repositories in scope have a history that the caller can read, and how many have none.
+	WithHistory    *uint32 `protobuf:"varint,862,opt,name=with_history,json=withHistory,proto3,oneof" json:"with_history,omitempty"`
+	WithoutHistory *uint32 `protobuf:"varint,863,opt,name=without_history,json=withoutHistory,proto3,oneof" json:"without_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BeginResponse) Reset() {
@@ -1061,6 +1076,34 @@ func (x *BeginResponse) GetLogTimeMs() int64 {
 	return 0
 }
 
+func (x *BeginResponse) GetLastArrivals() map[uint32]uint64 {
+	if x != nil {
+		return x.LastArrivals
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetHiddenFrom() map[uint32]uint64 {
+	if x != nil {
+		return x.HiddenFrom
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetWithHistory() uint32 {
+	if x != nil && x.WithHistory != nil {
+		return *x.WithHistory
+	}
+	return 0
+}
+
+func (x *BeginResponse) GetWithoutHistory() uint32 {
+	if x != nil && x.WithoutHistory != nil {
+		return *x.WithoutHistory
+	}
+	return 0
+}
+
 type Lag struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Repos uint32                 `protobuf:"varint,1,opt,name=repos,proto3" json:"repos,omitempty"`
@@ -1196,7 +1239,9 @@ type RepoName struct {
 	// Its name at the content epoch, if that was another.
 	FormerName string `protobuf:"bytes,31,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"`
 	// Likewise its word.
-	FormerWord    uint32 `protobuf:"fixed32,550,opt,name=former_word,json=formerWord,proto3" json:"former_word,omitempty"`
+	FormerWord uint32 `protobuf:"fixed32,550,opt,name=former_word,json=formerWord,proto3" json:"former_word,omitempty"`
+	// For a history: its repository.
+	Parent        uint32 `protobuf:"varint,860,opt,name=parent,proto3" json:"parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1283,6 +1328,13 @@ func (x *RepoName) GetFormerName() string {
 func (x *RepoName) GetFormerWord() uint32 {
 	if x != nil {
 		return x.FormerWord
+	}
+	return 0
+}
+
+func (x *RepoName) GetParent() uint32 {
+	if x != nil {
+		return x.Parent
 	}
 	return 0
 }
@@ -1447,8 +1499,10 @@ type GetRepoRequest struct {
 	// A repository's, or the long name of a ref.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Zero means the visible epoch.
-	Snapshot      uint64 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	WithRefs      bool   `protobuf:"varint,4,opt,name=with_refs,json=withRefs,proto3" json:"with_refs,omitempty"`
+	Snapshot uint64 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	WithRefs bool   `protobuf:"varint,4,opt,name=with_refs,json=withRefs,proto3" json:"with_refs,omitempty"`
+	// For the admin, and a history: asks for arrivals.
+	WithArrivals  bool `protobuf:"varint,860,opt,name=with_arrivals,json=withArrivals,proto3" json:"with_arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1511,6 +1565,13 @@ func (x *GetRepoRequest) GetWithRefs() bool {
 	return false
 }
 
+func (x *GetRepoRequest) GetWithArrivals() bool {
+	if x != nil {
+		return x.WithArrivals
+	}
+	return false
+}
+
 type GetRepoResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster *Cluster               `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1555,7 +1616,9 @@ type GetRepoResponse struct {
 	// The cluster's format. A catalog of format 6 leaves it out.
 	Format uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
 	// A sharding.Spread, as of head.
-	Spread        []byte `protobuf:"bytes,664,opt,name=spread,proto3" json:"spread,omitempty"`
+	Spread []byte `protobuf:"bytes,664,opt,name=spread,proto3" json:"spread,omitempty"`
+	// The epoch that published each push of the history, by its number. At 0 is one by which all patches without records had arrived.
+	Arrivals      map[uint64]uint64 `protobuf:"bytes,860,rep,name=arrivals,proto3" json:"arrivals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1754,6 +1817,13 @@ func (x *GetRepoResponse) GetFormat() uint32 {
 func (x *GetRepoResponse) GetSpread() []byte {
 	if x != nil {
 		return x.Spread
+	}
+	return nil
+}
+
+func (x *GetRepoResponse) GetArrivals() map[uint64]uint64 {
+	if x != nil {
+		return x.Arrivals
 	}
 	return nil
 }
@@ -2926,7 +2996,9 @@ type ListWatchesRequest struct {
 	// If set, only this one of the caller's is listed.
 	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The gateway has checked the key of that watch's feed. So it is listed whoever's it is, while its feed lasts.
-	ByFeed        bool `protobuf:"varint,3,opt,name=by_feed,json=byFeed,proto3" json:"by_feed,omitempty"`
+	ByFeed bool `protobuf:"varint,3,opt,name=by_feed,json=byFeed,proto3" json:"by_feed,omitempty"`
+	// Asks for the times at which some events arrived.
+	ToDate        []*Arrival `protobuf:"bytes,860,rep,name=to_date,json=toDate,proto3" json:"to_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2982,10 +3054,19 @@ func (x *ListWatchesRequest) GetByFeed() bool {
 	return false
 }
 
+func (x *ListWatchesRequest) GetToDate() []*Arrival {
+	if x != nil {
+		return x.ToDate
+	}
+	return nil
+}
+
 type ListWatchesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
-	Watches       []*Watch `protobuf:"bytes,1,rep,name=watches,proto3" json:"watches,omitempty"`
+	Watches []*Watch `protobuf:"bytes,1,rep,name=watches,proto3" json:"watches,omitempty"`
+	// One for each of to_date. It is 0 if that isn't known.
+	ArrivedMs     []int64 `protobuf:"varint,860,rep,packed,name=arrived_ms,json=arrivedMs,proto3" json:"arrived_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3023,6 +3104,13 @@ func (*ListWatchesResponse) Descriptor() ([]byte, []int) {
 func (x *ListWatchesResponse) GetWatches() []*Watch {
 	if x != nil {
 		return x.Watches
+	}
+	return nil
+}
+
+func (x *ListWatchesResponse) GetArrivedMs() []int64 {
+	if x != nil {
+		return x.ArrivedMs
 	}
 	return nil
 }
@@ -5786,7 +5874,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04live\x18\x01 \x01(\bR\x04live\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06pushes\x18\x03 \x01(\bR\x06pushes\x12\x16\n" +
-	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\xe8\x05\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\"\x86\x06\n" +
 	"\fBeginRequest\x12\x1d\n" +
 	"\n" +
 	"known_hash\x18Z \x01(\x06R\tknownHash\x123\n" +
@@ -5804,7 +5892,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0eonly_deletions\x18\xb5\x04 \x01(\bR\ronlyDeletions\x12,\n" +
 	"\x11takes_provisional\x18\xac\x02 \x01(\bR\x10takesProvisional\x12,\n" +
 	"\aconfirm\x18\xad\x02 \x01(\v2\x11.spur.ProvisionalR\aconfirm\x122\n" +
-	"\x06effort\x18\xac\a \x01(\x0e2\x19.spur.BeginRequest.EffortR\x06effort\x1a:\n" +
+	"\x06effort\x18\xac\a \x01(\x0e2\x19.spur.BeginRequest.EffortR\x06effort\x12\x1c\n" +
+	"\tfor_watch\x18\xdc\x06 \x01(\bR\bforWatch\x1a:\n" +
 	"\fRepoIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"'\n" +
@@ -5815,7 +5904,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
-	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xc2\a\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xd3\n" +
+	"\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -5849,7 +5939,20 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12withheld_histories\x18\xbc\x05 \x03(\tR\x11withheldHistories\x122\n" +
 	"\x14unsearched_histories\x18\xd0\x05 \x03(\rR\x13unsearchedHistories\x12\x17\n" +
 	"\x06spread\x18\x98\x05 \x01(\fR\x06spread\x12\x1f\n" +
-	"\vlog_time_ms\x18\xda\x05 \x01(\x03R\tlogTimeMs\"W\n" +
+	"\vlog_time_ms\x18\xda\x05 \x01(\x03R\tlogTimeMs\x12K\n" +
+	"\rlast_arrivals\x18\xdc\x06 \x03(\v2%.spur.BeginResponse.LastArrivalsEntryR\flastArrivals\x12E\n" +
+	"\vhidden_from\x18\xdd\x06 \x03(\v2#.spur.BeginResponse.HiddenFromEntryR\n" +
+	"hiddenFrom\x12'\n" +
+	"\fwith_history\x18\xde\x06 \x01(\rH\x00R\vwithHistory\x88\x01\x01\x12-\n" +
+	"\x0fwithout_history\x18\xdf\x06 \x01(\rH\x01R\x0ewithoutHistory\x88\x01\x01\x1a?\n" +
+	"\x11LastArrivalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a=\n" +
+	"\x0fHiddenFromEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x0f\n" +
+	"\r_with_historyB\x12\n" +
+	"\x10_without_history\"W\n" +
 	"\x03Lag\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\rR\x05repos\x12$\n" +
 	"\x06behind\x18\x02 \x03(\v2\f.spur.BehindR\x06behind\x12\x14\n" +
@@ -5857,7 +5960,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06Behind\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\tR\x04repo\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\x01R\aseconds\x12\x14\n" +
-	"\x05newer\x18\x03 \x01(\bR\x05newer\"\xcc\x01\n" +
+	"\x05newer\x18\x03 \x01(\bR\x05newer\"\xe5\x01\n" +
 	"\bRepoName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -5868,7 +5971,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\vformer_name\x18\x1f \x01(\tR\n" +
 	"formerName\x12 \n" +
 	"\vformer_word\x18\xa6\x04 \x01(\aR\n" +
-	"formerWord\"\xe5\x01\n" +
+	"formerWord\x12\x17\n" +
+	"\x06parent\x18\xdc\x06 \x01(\rR\x06parent\"\xe5\x01\n" +
 	"\x0fDescribeRequest\x12#\n" +
 	"\rcontent_epoch\x18\x01 \x01(\x04R\fcontentEpoch\x12!\n" +
 	"\faccess_epoch\x18\x02 \x01(\x04R\vaccessEpoch\x12\x1f\n" +
@@ -5881,12 +5985,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x10DescribeResponse\x12$\n" +
 	"\x05repos\x18\x01 \x03(\v2\x0e.spur.RepoNameR\x05repos\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\tR\x06leader\"\x92\x01\n" +
+	"\x06leader\x18\x03 \x01(\tR\x06leader\"\xb8\x01\n" +
 	"\x0eGetRepoRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1b\n" +
-	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\"\xeb\x06\n" +
+	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\x12$\n" +
+	"\rwith_arrivals\x18\xdc\x06 \x01(\bR\fwithArrivals\"\xea\a\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -5916,7 +6021,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x14others_pending_bytes\x18\xb0\x04 \x01(\x04R\x12othersPendingBytes\x12+\n" +
 	"\x11keeps_size_bounds\x18\xb1\x04 \x01(\bR\x0fkeepsSizeBounds\x12\x16\n" +
 	"\x06format\x18\a \x01(\rR\x06format\x12\x17\n" +
-	"\x06spread\x18\x98\x05 \x01(\fR\x06spreadJ\x04\bP\x10Q\"}\n" +
+	"\x06spread\x18\x98\x05 \x01(\fR\x06spread\x12@\n" +
+	"\barrivals\x18\xdc\x06 \x03(\v2#.spur.GetRepoResponse.ArrivalsEntryR\barrivals\x1a;\n" +
+	"\rArrivalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\bP\x10Q\"}\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +
@@ -6014,13 +6123,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"P\n" +
 	"\x12ListTokensResponse\x12&\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x0e.spur.AddTokenR\x06tokens\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"r\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\x9b\x01\n" +
 	"\x12ListWatchesRequest\x123\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x11.spur.CredentialsR\vcredentials\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x17\n" +
-	"\aby_feed\x18\x03 \x01(\bR\x06byFeed\"<\n" +
+	"\aby_feed\x18\x03 \x01(\bR\x06byFeed\x12'\n" +
+	"\ato_date\x18\xdc\x06 \x03(\v2\r.spur.ArrivalR\x06toDate\"\\\n" +
 	"\x13ListWatchesResponse\x12%\n" +
-	"\awatches\x18\x01 \x03(\v2\v.spur.WatchR\awatches\"\x8d\x01\n" +
+	"\awatches\x18\x01 \x03(\v2\v.spur.WatchR\awatches\x12\x1e\n" +
+	"\n" +
+	"arrived_ms\x18\xdc\x06 \x03(\x03R\tarrivedMs\"\x8d\x01\n" +
 	"\x10AwaitPushRequest\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -6365,7 +6477,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -6441,40 +6553,44 @@ var file_cluster_proto_goTypes = []any{
 	(*EtcdMember)(nil),              // 71: spur.EtcdMember
 	(*NodeStatus)(nil),              // 72: spur.NodeStatus
 	nil,                             // 73: spur.BeginRequest.RepoIdsEntry
-	nil,                             // 74: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 75: spur.ListReposResponse.MirroredEntry
-	nil,                             // 76: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 77: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 78: spur.ReplicaReport.PushesEntry
-	nil,                             // 79: spur.Holdings.ByOwnerEntry
-	nil,                             // 80: spur.SlicesResponse.SlicesEntry
-	nil,                             // 81: spur.ClusterStatus.GatewaysEntry
-	nil,                             // 82: spur.ClusterStatus.ServedOnlyInEntry
-	(*Cluster)(nil),                 // 83: spur.Cluster
-	(*View)(nil),                    // 84: spur.View
-	(*Repo)(nil),                    // 85: spur.Repo
-	(*BundleRef)(nil),               // 86: spur.BundleRef
-	(*RefTotals)(nil),               // 87: spur.RefTotals
-	(*StoreMarker)(nil),             // 88: spur.StoreMarker
-	(*Sync)(nil),                    // 89: spur.Sync
-	(*Permissions)(nil),             // 90: spur.Permissions
-	(*SetTeam)(nil),                 // 91: spur.SetTeam
-	(*FormerName)(nil),              // 92: spur.FormerName
-	(*AddToken)(nil),                // 93: spur.AddToken
-	(*Watch)(nil),                   // 94: spur.Watch
-	(*Refusal)(nil),                 // 95: spur.Refusal
-	(*Node)(nil),                    // 96: spur.Node
-	(*Placement)(nil),               // 97: spur.Placement
-	(*LostPush)(nil),                // 98: spur.LostPush
-	(*Checkpoint)(nil),              // 99: spur.Checkpoint
-	(*Renewal)(nil),                 // 100: spur.Renewal
-	(*CheckpointFile)(nil),          // 101: spur.CheckpointFile
-	(*Update)(nil),                  // 102: spur.Update
-	(*Release)(nil),                 // 103: spur.Release
-	(*Command)(nil),                 // 104: spur.Command
-	(*Run)(nil),                     // 105: spur.Run
-	(*Result)(nil),                  // 106: spur.Result
-	(*Commit)(nil),                  // 107: spur.Commit
+	nil,                             // 74: spur.BeginResponse.LastArrivalsEntry
+	nil,                             // 75: spur.BeginResponse.HiddenFromEntry
+	nil,                             // 76: spur.GetRepoResponse.ArrivalsEntry
+	nil,                             // 77: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 78: spur.ListReposResponse.MirroredEntry
+	nil,                             // 79: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 80: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 81: spur.ReplicaReport.PushesEntry
+	nil,                             // 82: spur.Holdings.ByOwnerEntry
+	nil,                             // 83: spur.SlicesResponse.SlicesEntry
+	nil,                             // 84: spur.ClusterStatus.GatewaysEntry
+	nil,                             // 85: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 86: spur.Cluster
+	(*View)(nil),                    // 87: spur.View
+	(*Repo)(nil),                    // 88: spur.Repo
+	(*BundleRef)(nil),               // 89: spur.BundleRef
+	(*RefTotals)(nil),               // 90: spur.RefTotals
+	(*StoreMarker)(nil),             // 91: spur.StoreMarker
+	(*Sync)(nil),                    // 92: spur.Sync
+	(*Permissions)(nil),             // 93: spur.Permissions
+	(*SetTeam)(nil),                 // 94: spur.SetTeam
+	(*FormerName)(nil),              // 95: spur.FormerName
+	(*AddToken)(nil),                // 96: spur.AddToken
+	(*Arrival)(nil),                 // 97: spur.Arrival
+	(*Watch)(nil),                   // 98: spur.Watch
+	(*Refusal)(nil),                 // 99: spur.Refusal
+	(*Node)(nil),                    // 100: spur.Node
+	(*Placement)(nil),               // 101: spur.Placement
+	(*LostPush)(nil),                // 102: spur.LostPush
+	(*Checkpoint)(nil),              // 103: spur.Checkpoint
+	(*Renewal)(nil),                 // 104: spur.Renewal
+	(*CheckpointFile)(nil),          // 105: spur.CheckpointFile
+	(*Update)(nil),                  // 106: spur.Update
+	(*Release)(nil),                 // 107: spur.Release
+	(*Command)(nil),                 // 108: spur.Command
+	(*Run)(nil),                     // 109: spur.Run
+	(*Result)(nil),                  // 110: spur.Result
+	(*Commit)(nil),                  // 111: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	8,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
@@ -6482,166 +6598,170 @@ var file_cluster_proto_depIdxs = []int32{
 	73,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
 	10,  // 3: spur.BeginRequest.confirm:type_name -> spur.Provisional
 	2,   // 4: spur.BeginRequest.effort:type_name -> spur.BeginRequest.Effort
-	83,  // 5: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	84,  // 6: spur.BeginResponse.view:type_name -> spur.View
+	86,  // 5: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	87,  // 6: spur.BeginResponse.view:type_name -> spur.View
 	12,  // 7: spur.BeginResponse.lag:type_name -> spur.Lag
 	12,  // 8: spur.BeginResponse.stale:type_name -> spur.Lag
 	14,  // 9: spur.BeginResponse.named:type_name -> spur.RepoName
 	10,  // 10: spur.BeginResponse.provisional:type_name -> spur.Provisional
-	13,  // 11: spur.Lag.behind:type_name -> spur.Behind
-	14,  // 12: spur.DescribeResponse.repos:type_name -> spur.RepoName
-	5,   // 13: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	83,  // 14: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	85,  // 15: spur.GetRepoResponse.repo:type_name -> spur.Repo
-	23,  // 16: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	86,  // 17: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	85,  // 18: spur.GetRepoResponse.parent:type_name -> spur.Repo
-	87,  // 19: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
-	20,  // 20: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
-	88,  // 21: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	85,  // 22: spur.ListReposResponse.repos:type_name -> spur.Repo
-	74,  // 23: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	75,  // 24: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
-	5,   // 25: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
-	2,   // 26: spur.ListReadableRequest.effort:type_name -> spur.BeginRequest.Effort
-	85,  // 27: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	76,  // 28: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	77,  // 29: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	89,  // 30: spur.SyncStatus.sync:type_name -> spur.Sync
-	12,  // 31: spur.MirrorStatus.stale:type_name -> spur.Lag
-	24,  // 32: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
-	26,  // 33: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	90,  // 34: spur.LeaseStatus.permissions:type_name -> spur.Permissions
-	26,  // 35: spur.LeaseStatus.shares:type_name -> spur.LeaseStatus
-	24,  // 36: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	91,  // 37: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	92,  // 38: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	93,  // 39: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
-	5,   // 40: spur.ListWatchesRequest.credentials:type_name -> spur.Credentials
-	94,  // 41: spur.ListWatchesResponse.watches:type_name -> spur.Watch
-	40,  // 42: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
-	39,  // 43: spur.AwaitedPushes.list:type_name -> spur.AwaitPushRequest
-	44,  // 44: spur.PushOutcomes.list:type_name -> spur.PushOutcome
-	95,  // 45: spur.PushOutcome.refusal:type_name -> spur.Refusal
-	83,  // 46: spur.Map.cluster:type_name -> spur.Cluster
-	96,  // 47: spur.Map.nodes:type_name -> spur.Node
-	97,  // 48: spur.Map.placements:type_name -> spur.Placement
-	98,  // 49: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	99,  // 50: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	100, // 51: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	88,  // 52: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	101, // 53: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	99,  // 54: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	100, // 55: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	96,  // 56: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
-	55,  // 57: spur.AccessPage.history:type_name -> spur.PastWord
-	102, // 58: spur.Updates.list:type_name -> spur.Update
-	60,  // 59: spur.Reports.list:type_name -> spur.NodeReport
-	103, // 60: spur.Reports.release:type_name -> spur.Release
-	96,  // 61: spur.NodeReport.node:type_name -> spur.Node
-	61,  // 62: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	78,  // 63: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	98,  // 64: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	62,  // 65: spur.ReplicaReport.holdings:type_name -> spur.Holdings
-	79,  // 66: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
-	83,  // 67: spur.Assignment.cluster:type_name -> spur.Cluster
-	86,  // 68: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	80,  // 69: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	83,  // 70: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	12,  // 71: spur.ClusterStatus.lag:type_name -> spur.Lag
-	25,  // 72: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	72,  // 73: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 74: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	81,  // 75: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	82,  // 76: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	71,  // 77: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	103, // 78: spur.CatalogHealth.release:type_name -> spur.Release
-	71,  // 79: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	103, // 80: spur.EtcdMember.release:type_name -> spur.Release
-	96,  // 81: spur.NodeStatus.node:type_name -> spur.Node
-	23,  // 82: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	23,  // 83: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 84: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	103, // 85: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	9,   // 86: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	15,  // 87: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	17,  // 88: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	19,  // 89: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	21,  // 90: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	29,  // 91: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	33,  // 92: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	31,  // 93: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	27,  // 94: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	35,  // 95: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	37,  // 96: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
-	6,   // 97: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	39,  // 98: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	46,  // 99: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	50,  // 100: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	53,  // 101: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	56,  // 102: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	4,   // 103: spur.Catalog.Health:input_type -> spur.Empty
-	104, // 104: spur.Catalog.Submit:input_type -> spur.Command
-	39,  // 105: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 106: spur.Catalog.CheckPushes:input_type -> spur.AwaitedPushes
-	45,  // 107: spur.Catalog.Pin:input_type -> spur.PinRequest
-	58,  // 108: spur.Catalog.Report:input_type -> spur.Reports
-	4,   // 109: spur.Catalog.Status:input_type -> spur.Empty
-	67,  // 110: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	48,  // 111: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	49,  // 112: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	52,  // 113: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	4,   // 114: spur.Catalog.MoveLog:input_type -> spur.Empty
-	104, // 115: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	4,   // 116: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	48,  // 117: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	45,  // 118: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	39,  // 119: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 120: spur.Catalog.RelayCheckPushes:input_type -> spur.AwaitedPushes
-	64,  // 121: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	105, // 122: spur.Trees.ReadRun:input_type -> spur.Run
-	11,  // 123: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	16,  // 124: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	18,  // 125: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	20,  // 126: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	22,  // 127: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	30,  // 128: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	34,  // 129: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	32,  // 130: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	28,  // 131: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	36,  // 132: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	38,  // 133: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
-	7,   // 134: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	4,   // 135: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	47,  // 136: spur.Catalog.GetMap:output_type -> spur.Map
-	51,  // 137: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	54,  // 138: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	57,  // 139: spur.Catalog.Follow:output_type -> spur.Updates
-	69,  // 140: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	106, // 141: spur.Catalog.Submit:output_type -> spur.Result
-	41,  // 142: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	43,  // 143: spur.Catalog.CheckPushes:output_type -> spur.PushOutcomes
-	4,   // 144: spur.Catalog.Pin:output_type -> spur.Empty
-	59,  // 145: spur.Catalog.Report:output_type -> spur.Feeders
-	66,  // 146: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	68,  // 147: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	107, // 148: spur.Catalog.RepairTree:output_type -> spur.Commit
-	49,  // 149: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	4,   // 150: spur.Catalog.FindObject:output_type -> spur.Empty
-	70,  // 151: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	106, // 152: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	66,  // 153: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	107, // 154: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	4,   // 155: spur.Catalog.RelayPin:output_type -> spur.Empty
-	41,  // 156: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	43,  // 157: spur.Catalog.RelayCheckPushes:output_type -> spur.PushOutcomes
-	65,  // 158: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	3,   // 159: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	123, // [123:160] is the sub-list for method output_type
-	86,  // [86:123] is the sub-list for method input_type
-	86,  // [86:86] is the sub-list for extension type_name
-	86,  // [86:86] is the sub-list for extension extendee
-	0,   // [0:86] is the sub-list for field type_name
+	74,  // 11: spur.BeginResponse.last_arrivals:type_name -> spur.BeginResponse.LastArrivalsEntry
+	75,  // 12: spur.BeginResponse.hidden_from:type_name -> spur.BeginResponse.HiddenFromEntry
+	13,  // 13: spur.Lag.behind:type_name -> spur.Behind
+	14,  // 14: spur.DescribeResponse.repos:type_name -> spur.RepoName
+	5,   // 15: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
+	86,  // 16: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	88,  // 17: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	23,  // 18: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
+	89,  // 19: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	88,  // 20: spur.GetRepoResponse.parent:type_name -> spur.Repo
+	90,  // 21: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
+	20,  // 22: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
+	91,  // 23: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	76,  // 24: spur.GetRepoResponse.arrivals:type_name -> spur.GetRepoResponse.ArrivalsEntry
+	88,  // 25: spur.ListReposResponse.repos:type_name -> spur.Repo
+	77,  // 26: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	78,  // 27: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	5,   // 28: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
+	2,   // 29: spur.ListReadableRequest.effort:type_name -> spur.BeginRequest.Effort
+	88,  // 30: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	79,  // 31: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	80,  // 32: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	92,  // 33: spur.SyncStatus.sync:type_name -> spur.Sync
+	12,  // 34: spur.MirrorStatus.stale:type_name -> spur.Lag
+	24,  // 35: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
+	26,  // 36: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
+	93,  // 37: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	26,  // 38: spur.LeaseStatus.shares:type_name -> spur.LeaseStatus
+	24,  // 39: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
+	94,  // 40: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	95,  // 41: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	96,  // 42: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	5,   // 43: spur.ListWatchesRequest.credentials:type_name -> spur.Credentials
+	97,  // 44: spur.ListWatchesRequest.to_date:type_name -> spur.Arrival
+	98,  // 45: spur.ListWatchesResponse.watches:type_name -> spur.Watch
+	40,  // 46: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
+	39,  // 47: spur.AwaitedPushes.list:type_name -> spur.AwaitPushRequest
+	44,  // 48: spur.PushOutcomes.list:type_name -> spur.PushOutcome
+	99,  // 49: spur.PushOutcome.refusal:type_name -> spur.Refusal
+	86,  // 50: spur.Map.cluster:type_name -> spur.Cluster
+	100, // 51: spur.Map.nodes:type_name -> spur.Node
+	101, // 52: spur.Map.placements:type_name -> spur.Placement
+	102, // 53: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	103, // 54: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	104, // 55: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	91,  // 56: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	105, // 57: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	103, // 58: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	104, // 59: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	100, // 60: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
+	55,  // 61: spur.AccessPage.history:type_name -> spur.PastWord
+	106, // 62: spur.Updates.list:type_name -> spur.Update
+	60,  // 63: spur.Reports.list:type_name -> spur.NodeReport
+	107, // 64: spur.Reports.release:type_name -> spur.Release
+	100, // 65: spur.NodeReport.node:type_name -> spur.Node
+	61,  // 66: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	81,  // 67: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	102, // 68: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	62,  // 69: spur.ReplicaReport.holdings:type_name -> spur.Holdings
+	82,  // 70: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
+	86,  // 71: spur.Assignment.cluster:type_name -> spur.Cluster
+	89,  // 72: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	83,  // 73: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	86,  // 74: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	12,  // 75: spur.ClusterStatus.lag:type_name -> spur.Lag
+	25,  // 76: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	72,  // 77: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 78: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	84,  // 79: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	85,  // 80: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	71,  // 81: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	107, // 82: spur.CatalogHealth.release:type_name -> spur.Release
+	71,  // 83: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	107, // 84: spur.EtcdMember.release:type_name -> spur.Release
+	100, // 85: spur.NodeStatus.node:type_name -> spur.Node
+	23,  // 86: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	23,  // 87: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 88: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	107, // 89: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	9,   // 90: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	15,  // 91: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	17,  // 92: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	19,  // 93: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	21,  // 94: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	29,  // 95: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	33,  // 96: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	31,  // 97: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	27,  // 98: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	35,  // 99: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	37,  // 100: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
+	6,   // 101: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	39,  // 102: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	46,  // 103: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	50,  // 104: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	53,  // 105: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	56,  // 106: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	4,   // 107: spur.Catalog.Health:input_type -> spur.Empty
+	108, // 108: spur.Catalog.Submit:input_type -> spur.Command
+	39,  // 109: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 110: spur.Catalog.CheckPushes:input_type -> spur.AwaitedPushes
+	45,  // 111: spur.Catalog.Pin:input_type -> spur.PinRequest
+	58,  // 112: spur.Catalog.Report:input_type -> spur.Reports
+	4,   // 113: spur.Catalog.Status:input_type -> spur.Empty
+	67,  // 114: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	48,  // 115: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	49,  // 116: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	52,  // 117: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	4,   // 118: spur.Catalog.MoveLog:input_type -> spur.Empty
+	108, // 119: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	4,   // 120: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	48,  // 121: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	45,  // 122: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	39,  // 123: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 124: spur.Catalog.RelayCheckPushes:input_type -> spur.AwaitedPushes
+	64,  // 125: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	109, // 126: spur.Trees.ReadRun:input_type -> spur.Run
+	11,  // 127: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	16,  // 128: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	18,  // 129: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	20,  // 130: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	22,  // 131: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	30,  // 132: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	34,  // 133: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	32,  // 134: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	28,  // 135: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	36,  // 136: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	38,  // 137: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
+	7,   // 138: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	4,   // 139: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	47,  // 140: spur.Catalog.GetMap:output_type -> spur.Map
+	51,  // 141: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	54,  // 142: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	57,  // 143: spur.Catalog.Follow:output_type -> spur.Updates
+	69,  // 144: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	110, // 145: spur.Catalog.Submit:output_type -> spur.Result
+	41,  // 146: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 147: spur.Catalog.CheckPushes:output_type -> spur.PushOutcomes
+	4,   // 148: spur.Catalog.Pin:output_type -> spur.Empty
+	59,  // 149: spur.Catalog.Report:output_type -> spur.Feeders
+	66,  // 150: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	68,  // 151: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	111, // 152: spur.Catalog.RepairTree:output_type -> spur.Commit
+	49,  // 153: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	4,   // 154: spur.Catalog.FindObject:output_type -> spur.Empty
+	70,  // 155: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	110, // 156: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	66,  // 157: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	111, // 158: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	4,   // 159: spur.Catalog.RelayPin:output_type -> spur.Empty
+	41,  // 160: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 161: spur.Catalog.RelayCheckPushes:output_type -> spur.PushOutcomes
+	65,  // 162: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	3,   // 163: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	127, // [127:164] is the sub-list for method output_type
+	90,  // [90:127] is the sub-list for method input_type
+	90,  // [90:90] is the sub-list for extension type_name
+	90,  // [90:90] is the sub-list for extension extendee
+	0,   // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -6654,6 +6774,7 @@ func file_cluster_proto_init() {
 	file_search_proto_init()
 	file_sync_proto_init()
 	file_watch_proto_init()
+	file_cluster_proto_msgTypes[8].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[37].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
@@ -6662,7 +6783,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   80,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
