@@ -4534,6 +4534,11 @@ type NodeReport struct {
 	Version string `protobuf:"bytes,60,opt,name=version,proto3" json:"version,omitempty"`
 	// The free space on its disk, unless that couldn't be read.
 	FreeBytes *uint64 `protobuf:"varint,71,opt,name=free_bytes,json=freeBytes,proto3,oneof" json:"free_bytes,omitempty"`
+	// For each of its shards that replicas lacks, what its disk has of that shard already.
+	BuildingBytes map[uint32]uint64 `protobuf:"bytes,820,rep,name=building_bytes,json=buildingBytes,proto3" json:"building_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Its shards that have lacked room for some seconds, and all that waits for room.
+	WithoutRoom []uint32    `protobuf:"varint,821,rep,packed,name=without_room,json=withoutRoom,proto3" json:"without_room,omitempty"`
+	RoomWaits   []*RoomWait `protobuf:"bytes,822,rep,name=room_waits,json=roomWaits,proto3" json:"room_waits,omitempty"`
 	// The work that it has charged to searches lately, and the time that this took.
 	ChargedUs uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
 	BusyUs    uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
@@ -4630,6 +4635,27 @@ func (x *NodeReport) GetFreeBytes() uint64 {
 	return 0
 }
 
+func (x *NodeReport) GetBuildingBytes() map[uint32]uint64 {
+	if x != nil {
+		return x.BuildingBytes
+	}
+	return nil
+}
+
+func (x *NodeReport) GetWithoutRoom() []uint32 {
+	if x != nil {
+		return x.WithoutRoom
+	}
+	return nil
+}
+
+func (x *NodeReport) GetRoomWaits() []*RoomWait {
+	if x != nil {
+		return x.RoomWaits
+	}
+	return nil
+}
+
 func (x *NodeReport) GetChargedUs() uint64 {
 	if x != nil {
 		return x.ChargedUs
@@ -4687,8 +4713,11 @@ type ReplicaReport struct {
 	UnwrittenBytes uint64 `protobuf:"varint,664,opt,name=unwritten_bytes,json=unwrittenBytes,proto3" json:"unwritten_bytes,omitempty"`
 	MergeBytes     uint64 `protobuf:"varint,665,opt,name=merge_bytes,json=mergeBytes,proto3" json:"merge_bytes,omitempty"`
 	// These two are only for a crowded disk. The first is what its folder will give back, such as the files of a merge that is under way.
-	PassingBytes  uint64    `protobuf:"varint,666,opt,name=passing_bytes,json=passingBytes,proto3" json:"passing_bytes,omitempty"`
-	Holdings      *Holdings `protobuf:"bytes,667,opt,name=holdings,proto3" json:"holdings,omitempty"`
+	PassingBytes uint64    `protobuf:"varint,666,opt,name=passing_bytes,json=passingBytes,proto3" json:"passing_bytes,omitempty"`
+	Holdings     *Holdings `protobuf:"bytes,667,opt,name=holdings,proto3" json:"holdings,omitempty"`
+	// The rest of its part of the disk's standing reserve, as in room.Replica, and what one of its rows takes.
+	RefilingBytes uint64 `protobuf:"varint,820,opt,name=refiling_bytes,json=refilingBytes,proto3" json:"refiling_bytes,omitempty"`
+	BytesPerRow   uint32 `protobuf:"varint,821,opt,name=bytes_per_row,json=bytesPerRow,proto3" json:"bytes_per_row,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4849,6 +4878,73 @@ func (x *ReplicaReport) GetHoldings() *Holdings {
 	return nil
 }
 
+func (x *ReplicaReport) GetRefilingBytes() uint64 {
+	if x != nil {
+		return x.RefilingBytes
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetBytesPerRow() uint32 {
+	if x != nil {
+		return x.BytesPerRow
+	}
+	return 0
+}
+
+// RoomWait is work that a process holds back until its disk has so many more bytes free. The work is a room.Work.
+type RoomWait struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Work          string                 `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomWait) Reset() {
+	*x = RoomWait{}
+	mi := &file_cluster_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomWait) ProtoMessage() {}
+
+func (x *RoomWait) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomWait.ProtoReflect.Descriptor instead.
+func (*RoomWait) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *RoomWait) GetWork() string {
+	if x != nil {
+		return x.Work
+	}
+	return ""
+}
+
+func (x *RoomWait) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // Holdings estimates the bytes of a replica that its largest owners have.
 type Holdings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4859,7 +4955,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4871,7 +4967,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[59]
+	mi := &file_cluster_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4884,7 +4980,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{59}
+	return file_cluster_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Holdings) GetByOwner() map[uint32]uint64 {
@@ -4910,7 +5006,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4922,7 +5018,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[60]
+	mi := &file_cluster_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4935,7 +5031,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{60}
+	return file_cluster_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Assignment) GetCluster() *Cluster {
@@ -4985,7 +5081,7 @@ type SlicesRequest struct {
 
 func (x *SlicesRequest) Reset() {
 	*x = SlicesRequest{}
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4997,7 +5093,7 @@ func (x *SlicesRequest) String() string {
 func (*SlicesRequest) ProtoMessage() {}
 
 func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[61]
+	mi := &file_cluster_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +5106,7 @@ func (x *SlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesRequest.ProtoReflect.Descriptor instead.
 func (*SlicesRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{61}
+	return file_cluster_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SlicesRequest) GetBundle() *BundleRef {
@@ -5044,7 +5140,7 @@ type SlicesResponse struct {
 
 func (x *SlicesResponse) Reset() {
 	*x = SlicesResponse{}
-	mi := &file_cluster_proto_msgTypes[62]
+	mi := &file_cluster_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5056,7 +5152,7 @@ func (x *SlicesResponse) String() string {
 func (*SlicesResponse) ProtoMessage() {}
 
 func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[62]
+	mi := &file_cluster_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5069,7 +5165,7 @@ func (x *SlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlicesResponse.ProtoReflect.Descriptor instead.
 func (*SlicesResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{62}
+	return file_cluster_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SlicesResponse) GetSlices() map[uint32][]byte {
@@ -5093,6 +5189,8 @@ type ClusterStatus struct {
 	Merging    uint32 `protobuf:"varint,9,opt,name=merging,proto3" json:"merging,omitempty"`
 	// Shards that lack a replica which no process can take.
 	WithoutRoom uint32 `protobuf:"varint,62,opt,name=without_room,json=withoutRoom,proto3" json:"without_room,omitempty"`
+	// The refilings that wait for room.
+	PostponedRefilings uint32 `protobuf:"varint,820,opt,name=postponed_refilings,json=postponedRefilings,proto3" json:"postponed_refilings,omitempty"`
 	// Over half of the machines are down, so nothing is rebuilt.
 	Outage bool   `protobuf:"varint,63,opt,name=outage,proto3" json:"outage,omitempty"`
 	Repos  uint64 `protobuf:"varint,10,opt,name=repos,proto3" json:"repos,omitempty"`
@@ -5134,7 +5232,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cluster_proto_msgTypes[63]
+	mi := &file_cluster_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5146,7 +5244,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[63]
+	mi := &file_cluster_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5159,7 +5257,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{63}
+	return file_cluster_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -5228,6 +5326,13 @@ func (x *ClusterStatus) GetMerging() uint32 {
 func (x *ClusterStatus) GetWithoutRoom() uint32 {
 	if x != nil {
 		return x.WithoutRoom
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetPostponedRefilings() uint32 {
+	if x != nil {
+		return x.PostponedRefilings
 	}
 	return 0
 }
@@ -5411,7 +5516,7 @@ type PaceRequest struct {
 
 func (x *PaceRequest) Reset() {
 	*x = PaceRequest{}
-	mi := &file_cluster_proto_msgTypes[64]
+	mi := &file_cluster_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5423,7 +5528,7 @@ func (x *PaceRequest) String() string {
 func (*PaceRequest) ProtoMessage() {}
 
 func (x *PaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[64]
+	mi := &file_cluster_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5436,7 +5541,7 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{64}
+	return file_cluster_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *PaceRequest) GetWritesMs() []uint32 {
@@ -5485,7 +5590,7 @@ type PaceResponse struct {
 
 func (x *PaceResponse) Reset() {
 	*x = PaceResponse{}
-	mi := &file_cluster_proto_msgTypes[65]
+	mi := &file_cluster_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5497,7 +5602,7 @@ func (x *PaceResponse) String() string {
 func (*PaceResponse) ProtoMessage() {}
 
 func (x *PaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[65]
+	mi := &file_cluster_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5510,7 +5615,7 @@ func (x *PaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PaceResponse.ProtoReflect.Descriptor instead.
 func (*PaceResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{65}
+	return file_cluster_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *PaceResponse) GetRefused() bool {
@@ -5541,7 +5646,7 @@ type CatalogHealth struct {
 
 func (x *CatalogHealth) Reset() {
 	*x = CatalogHealth{}
-	mi := &file_cluster_proto_msgTypes[66]
+	mi := &file_cluster_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5553,7 +5658,7 @@ func (x *CatalogHealth) String() string {
 func (*CatalogHealth) ProtoMessage() {}
 
 func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[66]
+	mi := &file_cluster_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5566,7 +5671,7 @@ func (x *CatalogHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogHealth.ProtoReflect.Descriptor instead.
 func (*CatalogHealth) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{66}
+	return file_cluster_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *CatalogHealth) GetAddress() string {
@@ -5614,7 +5719,7 @@ type MoveLogResponse struct {
 
 func (x *MoveLogResponse) Reset() {
 	*x = MoveLogResponse{}
-	mi := &file_cluster_proto_msgTypes[67]
+	mi := &file_cluster_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5626,7 +5731,7 @@ func (x *MoveLogResponse) String() string {
 func (*MoveLogResponse) ProtoMessage() {}
 
 func (x *MoveLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[67]
+	mi := &file_cluster_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5639,7 +5744,7 @@ func (x *MoveLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLogResponse.ProtoReflect.Descriptor instead.
 func (*MoveLogResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{67}
+	return file_cluster_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *MoveLogResponse) GetFailure() string {
@@ -5664,7 +5769,7 @@ type EtcdMember struct {
 
 func (x *EtcdMember) Reset() {
 	*x = EtcdMember{}
-	mi := &file_cluster_proto_msgTypes[68]
+	mi := &file_cluster_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5676,7 +5781,7 @@ func (x *EtcdMember) String() string {
 func (*EtcdMember) ProtoMessage() {}
 
 func (x *EtcdMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[68]
+	mi := &file_cluster_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5689,7 +5794,7 @@ func (x *EtcdMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EtcdMember.ProtoReflect.Descriptor instead.
 func (*EtcdMember) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{68}
+	return file_cluster_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *EtcdMember) GetAddress() string {
@@ -5734,6 +5839,8 @@ type NodeStatus struct {
 	Serving uint32                 `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"`
 	// The shards that no other process serves, or will once a surplus replica is dropped.
 	ServingAlone uint32 `protobuf:"varint,4,opt,name=serving_alone,json=servingAlone,proto3" json:"serving_alone,omitempty"`
+	// As in its last NodeReport, while it is up.
+	RoomWaits []*RoomWait `protobuf:"bytes,822,rep,name=room_waits,json=roomWaits,proto3" json:"room_waits,omitempty"`
 	// As in its last NodeReport.
 	Unreached bool `protobuf:"varint,241,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	// Empty if this leader has had no report from it.
@@ -5750,7 +5857,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_cluster_proto_msgTypes[69]
+	mi := &file_cluster_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5762,7 +5869,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[69]
+	mi := &file_cluster_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5775,7 +5882,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_cluster_proto_rawDescGZIP(), []int{69}
+	return file_cluster_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -5804,6 +5911,13 @@ func (x *NodeStatus) GetServingAlone() uint32 {
 		return x.ServingAlone
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetRoomWaits() []*RoomWait {
+	if x != nil {
+		return x.RoomWaits
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetUnreached() bool {
@@ -6249,7 +6363,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05zones\x18\x03 \x03(\tR\x05zones\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
 	"standingIn\x12\x1b\n" +
-	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xc5\x03\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xa8\x05\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -6261,13 +6375,20 @@ const file_cluster_proto_rawDesc = "" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\"\n" +
 	"\n" +
-	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12\x1d\n" +
+	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12K\n" +
+	"\x0ebuilding_bytes\x18\xb4\x06 \x03(\v2#.spur.NodeReport.BuildingBytesEntryR\rbuildingBytes\x12\"\n" +
+	"\fwithout_room\x18\xb5\x06 \x03(\rR\vwithoutRoom\x12.\n" +
+	"\n" +
+	"room_waits\x18\xb6\x06 \x03(\v2\x0e.spur.RoomWaitR\troomWaits\x12\x1d\n" +
 	"\n" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
 	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12\x18\n" +
-	"\astarted\x18K \x01(\x03R\astartedB\r\n" +
-	"\v_free_bytesJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\x9c\x04\x10\x9d\x04J\x06\b\xb0\x04\x10\xb1\x04J\x06\b\xb5\x04\x10\xb6\x04J\x06\b\xb6\x04\x10\xb7\x04J\x06\b\xb7\x04\x10\xb8\x04J\x06\b\x94\x05\x10\x95\x05\"\x87\x06\n" +
+	"\astarted\x18K \x01(\x03R\astarted\x1a@\n" +
+	"\x12BuildingBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\r\n" +
+	"\v_free_bytesJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\x9c\x04\x10\x9d\x04J\x06\b\xb0\x04\x10\xb1\x04J\x06\b\xb5\x04\x10\xb6\x04J\x06\b\xb6\x04\x10\xb7\x04J\x06\b\xb7\x04\x10\xb8\x04J\x06\b\x94\x05\x10\x95\x05\"\xd4\x06\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
@@ -6292,10 +6413,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\vmerge_bytes\x18\x99\x05 \x01(\x04R\n" +
 	"mergeBytes\x12$\n" +
 	"\rpassing_bytes\x18\x9a\x05 \x01(\x04R\fpassingBytes\x12+\n" +
-	"\bholdings\x18\x9b\x05 \x01(\v2\x0e.spur.HoldingsR\bholdings\x1aJ\n" +
+	"\bholdings\x18\x9b\x05 \x01(\v2\x0e.spur.HoldingsR\bholdings\x12&\n" +
+	"\x0erefiling_bytes\x18\xb4\x06 \x01(\x04R\rrefilingBytes\x12#\n" +
+	"\rbytes_per_row\x18\xb5\x06 \x01(\rR\vbytesPerRow\x1aJ\n" +
 	"\vPushesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12%\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x0f.spur.PushStateR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b)\x10*J\x04\b*\x10+\"~\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x0f.spur.PushStateR\x05value:\x028\x01J\x04\b\x03\x10\x04J\x04\b)\x10*J\x04\b*\x10+\"4\n" +
+	"\bRoomWait\x12\x12\n" +
+	"\x04work\x18\x01 \x01(\tR\x04work\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"~\n" +
 	"\bHoldings\x126\n" +
 	"\bby_owner\x18\x01 \x03(\v2\x1b.spur.Holdings.ByOwnerEntryR\abyOwner\x1a:\n" +
 	"\fByOwnerEntry\x12\x10\n" +
@@ -6316,7 +6442,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb6\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xe8\n" +
 	"\n" +
 	"\rClusterStatus\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
@@ -6330,7 +6456,8 @@ const file_cluster_proto_rawDesc = "" +
 	"replicated\x18\b \x01(\rR\n" +
 	"replicated\x12\x18\n" +
 	"\amerging\x18\t \x01(\rR\amerging\x12!\n" +
-	"\fwithout_room\x18> \x01(\rR\vwithoutRoom\x12\x16\n" +
+	"\fwithout_room\x18> \x01(\rR\vwithoutRoom\x120\n" +
+	"\x13postponed_refilings\x18\xb4\x06 \x01(\rR\x12postponedRefilings\x12\x16\n" +
 	"\x06outage\x18? \x01(\bR\x06outage\x12\x14\n" +
 	"\x05repos\x18\n" +
 	" \x01(\x04R\x05repos\x12\x12\n" +
@@ -6388,14 +6515,16 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"has_leader\x18\x03 \x01(\bR\thasLeader\x12\x14\n" +
 	"\x05leads\x18\x04 \x01(\bR\x05leads\x12(\n" +
-	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\xa7\x02\n" +
+	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\xd7\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
-	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12\x1d\n" +
+	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12.\n" +
+	"\n" +
+	"room_waits\x18\xb6\x06 \x03(\v2\x0e.spur.RoomWaitR\troomWaits\x12\x1d\n" +
 	"\tunreached\x18\xf1\x01 \x01(\bR\tunreached\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\x1d\n" +
 	"\n" +
@@ -6477,7 +6606,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -6541,227 +6670,232 @@ var file_cluster_proto_goTypes = []any{
 	(*Feeders)(nil),                 // 59: spur.Feeders
 	(*NodeReport)(nil),              // 60: spur.NodeReport
 	(*ReplicaReport)(nil),           // 61: spur.ReplicaReport
-	(*Holdings)(nil),                // 62: spur.Holdings
-	(*Assignment)(nil),              // 63: spur.Assignment
-	(*SlicesRequest)(nil),           // 64: spur.SlicesRequest
-	(*SlicesResponse)(nil),          // 65: spur.SlicesResponse
-	(*ClusterStatus)(nil),           // 66: spur.ClusterStatus
-	(*PaceRequest)(nil),             // 67: spur.PaceRequest
-	(*PaceResponse)(nil),            // 68: spur.PaceResponse
-	(*CatalogHealth)(nil),           // 69: spur.CatalogHealth
-	(*MoveLogResponse)(nil),         // 70: spur.MoveLogResponse
-	(*EtcdMember)(nil),              // 71: spur.EtcdMember
-	(*NodeStatus)(nil),              // 72: spur.NodeStatus
-	nil,                             // 73: spur.BeginRequest.RepoIdsEntry
-	nil,                             // 74: spur.BeginResponse.LastArrivalsEntry
-	nil,                             // 75: spur.BeginResponse.HiddenFromEntry
-	nil,                             // 76: spur.GetRepoResponse.ArrivalsEntry
-	nil,                             // 77: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 78: spur.ListReposResponse.MirroredEntry
-	nil,                             // 79: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 80: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 81: spur.ReplicaReport.PushesEntry
-	nil,                             // 82: spur.Holdings.ByOwnerEntry
-	nil,                             // 83: spur.SlicesResponse.SlicesEntry
-	nil,                             // 84: spur.ClusterStatus.GatewaysEntry
-	nil,                             // 85: spur.ClusterStatus.ServedOnlyInEntry
-	(*Cluster)(nil),                 // 86: spur.Cluster
-	(*View)(nil),                    // 87: spur.View
-	(*Repo)(nil),                    // 88: spur.Repo
-	(*BundleRef)(nil),               // 89: spur.BundleRef
-	(*RefTotals)(nil),               // 90: spur.RefTotals
-	(*StoreMarker)(nil),             // 91: spur.StoreMarker
-	(*Sync)(nil),                    // 92: spur.Sync
-	(*Permissions)(nil),             // 93: spur.Permissions
-	(*SetTeam)(nil),                 // 94: spur.SetTeam
-	(*FormerName)(nil),              // 95: spur.FormerName
-	(*AddToken)(nil),                // 96: spur.AddToken
-	(*Arrival)(nil),                 // 97: spur.Arrival
-	(*Watch)(nil),                   // 98: spur.Watch
-	(*Refusal)(nil),                 // 99: spur.Refusal
-	(*Node)(nil),                    // 100: spur.Node
-	(*Placement)(nil),               // 101: spur.Placement
-	(*LostPush)(nil),                // 102: spur.LostPush
-	(*Checkpoint)(nil),              // 103: spur.Checkpoint
-	(*Renewal)(nil),                 // 104: spur.Renewal
-	(*CheckpointFile)(nil),          // 105: spur.CheckpointFile
-	(*Update)(nil),                  // 106: spur.Update
-	(*Release)(nil),                 // 107: spur.Release
-	(*Command)(nil),                 // 108: spur.Command
-	(*Run)(nil),                     // 109: spur.Run
-	(*Result)(nil),                  // 110: spur.Result
-	(*Commit)(nil),                  // 111: spur.Commit
+	(*RoomWait)(nil),                // 62: spur.RoomWait
+	(*Holdings)(nil),                // 63: spur.Holdings
+	(*Assignment)(nil),              // 64: spur.Assignment
+	(*SlicesRequest)(nil),           // 65: spur.SlicesRequest
+	(*SlicesResponse)(nil),          // 66: spur.SlicesResponse
+	(*ClusterStatus)(nil),           // 67: spur.ClusterStatus
+	(*PaceRequest)(nil),             // 68: spur.PaceRequest
+	(*PaceResponse)(nil),            // 69: spur.PaceResponse
+	(*CatalogHealth)(nil),           // 70: spur.CatalogHealth
+	(*MoveLogResponse)(nil),         // 71: spur.MoveLogResponse
+	(*EtcdMember)(nil),              // 72: spur.EtcdMember
+	(*NodeStatus)(nil),              // 73: spur.NodeStatus
+	nil,                             // 74: spur.BeginRequest.RepoIdsEntry
+	nil,                             // 75: spur.BeginResponse.LastArrivalsEntry
+	nil,                             // 76: spur.BeginResponse.HiddenFromEntry
+	nil,                             // 77: spur.GetRepoResponse.ArrivalsEntry
+	nil,                             // 78: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 79: spur.ListReposResponse.MirroredEntry
+	nil,                             // 80: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 81: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 82: spur.NodeReport.BuildingBytesEntry
+	nil,                             // 83: spur.ReplicaReport.PushesEntry
+	nil,                             // 84: spur.Holdings.ByOwnerEntry
+	nil,                             // 85: spur.SlicesResponse.SlicesEntry
+	nil,                             // 86: spur.ClusterStatus.GatewaysEntry
+	nil,                             // 87: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 88: spur.Cluster
+	(*View)(nil),                    // 89: spur.View
+	(*Repo)(nil),                    // 90: spur.Repo
+	(*BundleRef)(nil),               // 91: spur.BundleRef
+	(*RefTotals)(nil),               // 92: spur.RefTotals
+	(*StoreMarker)(nil),             // 93: spur.StoreMarker
+	(*Sync)(nil),                    // 94: spur.Sync
+	(*Permissions)(nil),             // 95: spur.Permissions
+	(*SetTeam)(nil),                 // 96: spur.SetTeam
+	(*FormerName)(nil),              // 97: spur.FormerName
+	(*AddToken)(nil),                // 98: spur.AddToken
+	(*Arrival)(nil),                 // 99: spur.Arrival
+	(*Watch)(nil),                   // 100: spur.Watch
+	(*Refusal)(nil),                 // 101: spur.Refusal
+	(*Node)(nil),                    // 102: spur.Node
+	(*Placement)(nil),               // 103: spur.Placement
+	(*LostPush)(nil),                // 104: spur.LostPush
+	(*Checkpoint)(nil),              // 105: spur.Checkpoint
+	(*Renewal)(nil),                 // 106: spur.Renewal
+	(*CheckpointFile)(nil),          // 107: spur.CheckpointFile
+	(*Update)(nil),                  // 108: spur.Update
+	(*Release)(nil),                 // 109: spur.Release
+	(*Command)(nil),                 // 110: spur.Command
+	(*Run)(nil),                     // 111: spur.Run
+	(*Result)(nil),                  // 112: spur.Result
+	(*Commit)(nil),                  // 113: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	8,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	5,   // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	73,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
+	74,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
 	10,  // 3: spur.BeginRequest.confirm:type_name -> spur.Provisional
 	2,   // 4: spur.BeginRequest.effort:type_name -> spur.BeginRequest.Effort
-	86,  // 5: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	87,  // 6: spur.BeginResponse.view:type_name -> spur.View
+	88,  // 5: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	89,  // 6: spur.BeginResponse.view:type_name -> spur.View
 	12,  // 7: spur.BeginResponse.lag:type_name -> spur.Lag
 	12,  // 8: spur.BeginResponse.stale:type_name -> spur.Lag
 	14,  // 9: spur.BeginResponse.named:type_name -> spur.RepoName
 	10,  // 10: spur.BeginResponse.provisional:type_name -> spur.Provisional
-	74,  // 11: spur.BeginResponse.last_arrivals:type_name -> spur.BeginResponse.LastArrivalsEntry
-	75,  // 12: spur.BeginResponse.hidden_from:type_name -> spur.BeginResponse.HiddenFromEntry
+	75,  // 11: spur.BeginResponse.last_arrivals:type_name -> spur.BeginResponse.LastArrivalsEntry
+	76,  // 12: spur.BeginResponse.hidden_from:type_name -> spur.BeginResponse.HiddenFromEntry
 	13,  // 13: spur.Lag.behind:type_name -> spur.Behind
 	14,  // 14: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	5,   // 15: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	86,  // 16: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	88,  // 17: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	88,  // 16: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	90,  // 17: spur.GetRepoResponse.repo:type_name -> spur.Repo
 	23,  // 18: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	89,  // 19: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	88,  // 20: spur.GetRepoResponse.parent:type_name -> spur.Repo
-	90,  // 21: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
+	91,  // 19: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	90,  // 20: spur.GetRepoResponse.parent:type_name -> spur.Repo
+	92,  // 21: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
 	20,  // 22: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
-	91,  // 23: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	76,  // 24: spur.GetRepoResponse.arrivals:type_name -> spur.GetRepoResponse.ArrivalsEntry
-	88,  // 25: spur.ListReposResponse.repos:type_name -> spur.Repo
-	77,  // 26: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	78,  // 27: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	93,  // 23: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	77,  // 24: spur.GetRepoResponse.arrivals:type_name -> spur.GetRepoResponse.ArrivalsEntry
+	90,  // 25: spur.ListReposResponse.repos:type_name -> spur.Repo
+	78,  // 26: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	79,  // 27: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
 	5,   // 28: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
 	2,   // 29: spur.ListReadableRequest.effort:type_name -> spur.BeginRequest.Effort
-	88,  // 30: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	79,  // 31: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	80,  // 32: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	92,  // 33: spur.SyncStatus.sync:type_name -> spur.Sync
+	90,  // 30: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	80,  // 31: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	81,  // 32: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	94,  // 33: spur.SyncStatus.sync:type_name -> spur.Sync
 	12,  // 34: spur.MirrorStatus.stale:type_name -> spur.Lag
 	24,  // 35: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
 	26,  // 36: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	93,  // 37: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	95,  // 37: spur.LeaseStatus.permissions:type_name -> spur.Permissions
 	26,  // 38: spur.LeaseStatus.shares:type_name -> spur.LeaseStatus
 	24,  // 39: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	94,  // 40: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	95,  // 41: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	96,  // 42: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	96,  // 40: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	97,  // 41: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	98,  // 42: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
 	5,   // 43: spur.ListWatchesRequest.credentials:type_name -> spur.Credentials
-	97,  // 44: spur.ListWatchesRequest.to_date:type_name -> spur.Arrival
-	98,  // 45: spur.ListWatchesResponse.watches:type_name -> spur.Watch
+	99,  // 44: spur.ListWatchesRequest.to_date:type_name -> spur.Arrival
+	100, // 45: spur.ListWatchesResponse.watches:type_name -> spur.Watch
 	40,  // 46: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
 	39,  // 47: spur.AwaitedPushes.list:type_name -> spur.AwaitPushRequest
 	44,  // 48: spur.PushOutcomes.list:type_name -> spur.PushOutcome
-	99,  // 49: spur.PushOutcome.refusal:type_name -> spur.Refusal
-	86,  // 50: spur.Map.cluster:type_name -> spur.Cluster
-	100, // 51: spur.Map.nodes:type_name -> spur.Node
-	101, // 52: spur.Map.placements:type_name -> spur.Placement
-	102, // 53: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	103, // 54: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	104, // 55: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	91,  // 56: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	105, // 57: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	103, // 58: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	104, // 59: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	100, // 60: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
+	101, // 49: spur.PushOutcome.refusal:type_name -> spur.Refusal
+	88,  // 50: spur.Map.cluster:type_name -> spur.Cluster
+	102, // 51: spur.Map.nodes:type_name -> spur.Node
+	103, // 52: spur.Map.placements:type_name -> spur.Placement
+	104, // 53: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	105, // 54: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	106, // 55: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	93,  // 56: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	107, // 57: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	105, // 58: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	106, // 59: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	102, // 60: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
 	55,  // 61: spur.AccessPage.history:type_name -> spur.PastWord
-	106, // 62: spur.Updates.list:type_name -> spur.Update
+	108, // 62: spur.Updates.list:type_name -> spur.Update
 	60,  // 63: spur.Reports.list:type_name -> spur.NodeReport
-	107, // 64: spur.Reports.release:type_name -> spur.Release
-	100, // 65: spur.NodeReport.node:type_name -> spur.Node
+	109, // 64: spur.Reports.release:type_name -> spur.Release
+	102, // 65: spur.NodeReport.node:type_name -> spur.Node
 	61,  // 66: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	81,  // 67: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	102, // 68: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	62,  // 69: spur.ReplicaReport.holdings:type_name -> spur.Holdings
-	82,  // 70: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
-	86,  // 71: spur.Assignment.cluster:type_name -> spur.Cluster
-	89,  // 72: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	83,  // 73: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	86,  // 74: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	12,  // 75: spur.ClusterStatus.lag:type_name -> spur.Lag
-	25,  // 76: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	72,  // 77: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 78: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	84,  // 79: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	85,  // 80: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	71,  // 81: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	107, // 82: spur.CatalogHealth.release:type_name -> spur.Release
-	71,  // 83: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	107, // 84: spur.EtcdMember.release:type_name -> spur.Release
-	100, // 85: spur.NodeStatus.node:type_name -> spur.Node
-	23,  // 86: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	23,  // 87: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 88: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	107, // 89: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	9,   // 90: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	15,  // 91: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	17,  // 92: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	19,  // 93: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	21,  // 94: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	29,  // 95: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	33,  // 96: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	31,  // 97: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	27,  // 98: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	35,  // 99: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	37,  // 100: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
-	6,   // 101: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	39,  // 102: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	46,  // 103: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	50,  // 104: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	53,  // 105: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	56,  // 106: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	4,   // 107: spur.Catalog.Health:input_type -> spur.Empty
-	108, // 108: spur.Catalog.Submit:input_type -> spur.Command
-	39,  // 109: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 110: spur.Catalog.CheckPushes:input_type -> spur.AwaitedPushes
-	45,  // 111: spur.Catalog.Pin:input_type -> spur.PinRequest
-	58,  // 112: spur.Catalog.Report:input_type -> spur.Reports
-	4,   // 113: spur.Catalog.Status:input_type -> spur.Empty
-	67,  // 114: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	48,  // 115: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	49,  // 116: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	52,  // 117: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	4,   // 118: spur.Catalog.MoveLog:input_type -> spur.Empty
-	108, // 119: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	4,   // 120: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	48,  // 121: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	45,  // 122: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	39,  // 123: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 124: spur.Catalog.RelayCheckPushes:input_type -> spur.AwaitedPushes
-	64,  // 125: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	109, // 126: spur.Trees.ReadRun:input_type -> spur.Run
-	11,  // 127: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	16,  // 128: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	18,  // 129: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	20,  // 130: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	22,  // 131: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	30,  // 132: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	34,  // 133: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	32,  // 134: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	28,  // 135: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	36,  // 136: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	38,  // 137: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
-	7,   // 138: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	4,   // 139: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	47,  // 140: spur.Catalog.GetMap:output_type -> spur.Map
-	51,  // 141: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	54,  // 142: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	57,  // 143: spur.Catalog.Follow:output_type -> spur.Updates
-	69,  // 144: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	110, // 145: spur.Catalog.Submit:output_type -> spur.Result
-	41,  // 146: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	43,  // 147: spur.Catalog.CheckPushes:output_type -> spur.PushOutcomes
-	4,   // 148: spur.Catalog.Pin:output_type -> spur.Empty
-	59,  // 149: spur.Catalog.Report:output_type -> spur.Feeders
-	66,  // 150: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	68,  // 151: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	111, // 152: spur.Catalog.RepairTree:output_type -> spur.Commit
-	49,  // 153: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	4,   // 154: spur.Catalog.FindObject:output_type -> spur.Empty
-	70,  // 155: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	110, // 156: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	66,  // 157: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	111, // 158: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	4,   // 159: spur.Catalog.RelayPin:output_type -> spur.Empty
-	41,  // 160: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	43,  // 161: spur.Catalog.RelayCheckPushes:output_type -> spur.PushOutcomes
-	65,  // 162: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	3,   // 163: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	127, // [127:164] is the sub-list for method output_type
-	90,  // [90:127] is the sub-list for method input_type
-	90,  // [90:90] is the sub-list for extension type_name
-	90,  // [90:90] is the sub-list for extension extendee
-	0,   // [0:90] is the sub-list for field type_name
+	82,  // 67: spur.NodeReport.building_bytes:type_name -> spur.NodeReport.BuildingBytesEntry
+	62,  // 68: spur.NodeReport.room_waits:type_name -> spur.RoomWait
+	83,  // 69: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	104, // 70: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	63,  // 71: spur.ReplicaReport.holdings:type_name -> spur.Holdings
+	84,  // 72: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
+	88,  // 73: spur.Assignment.cluster:type_name -> spur.Cluster
+	91,  // 74: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	85,  // 75: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	88,  // 76: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	12,  // 77: spur.ClusterStatus.lag:type_name -> spur.Lag
+	25,  // 78: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	73,  // 79: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 80: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	86,  // 81: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	87,  // 82: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	72,  // 83: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	109, // 84: spur.CatalogHealth.release:type_name -> spur.Release
+	72,  // 85: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	109, // 86: spur.EtcdMember.release:type_name -> spur.Release
+	102, // 87: spur.NodeStatus.node:type_name -> spur.Node
+	62,  // 88: spur.NodeStatus.room_waits:type_name -> spur.RoomWait
+	23,  // 89: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	23,  // 90: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 91: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	109, // 92: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	9,   // 93: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	15,  // 94: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	17,  // 95: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	19,  // 96: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	21,  // 97: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	29,  // 98: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	33,  // 99: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	31,  // 100: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	27,  // 101: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	35,  // 102: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	37,  // 103: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
+	6,   // 104: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	39,  // 105: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	46,  // 106: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	50,  // 107: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	53,  // 108: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	56,  // 109: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	4,   // 110: spur.Catalog.Health:input_type -> spur.Empty
+	110, // 111: spur.Catalog.Submit:input_type -> spur.Command
+	39,  // 112: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 113: spur.Catalog.CheckPushes:input_type -> spur.AwaitedPushes
+	45,  // 114: spur.Catalog.Pin:input_type -> spur.PinRequest
+	58,  // 115: spur.Catalog.Report:input_type -> spur.Reports
+	4,   // 116: spur.Catalog.Status:input_type -> spur.Empty
+	68,  // 117: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	48,  // 118: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	49,  // 119: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	52,  // 120: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	4,   // 121: spur.Catalog.MoveLog:input_type -> spur.Empty
+	110, // 122: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	4,   // 123: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	48,  // 124: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	45,  // 125: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	39,  // 126: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 127: spur.Catalog.RelayCheckPushes:input_type -> spur.AwaitedPushes
+	65,  // 128: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	111, // 129: spur.Trees.ReadRun:input_type -> spur.Run
+	11,  // 130: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	16,  // 131: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	18,  // 132: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	20,  // 133: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	22,  // 134: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	30,  // 135: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	34,  // 136: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	32,  // 137: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	28,  // 138: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	36,  // 139: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	38,  // 140: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
+	7,   // 141: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	4,   // 142: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	47,  // 143: spur.Catalog.GetMap:output_type -> spur.Map
+	51,  // 144: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	54,  // 145: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	57,  // 146: spur.Catalog.Follow:output_type -> spur.Updates
+	70,  // 147: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	112, // 148: spur.Catalog.Submit:output_type -> spur.Result
+	41,  // 149: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 150: spur.Catalog.CheckPushes:output_type -> spur.PushOutcomes
+	4,   // 151: spur.Catalog.Pin:output_type -> spur.Empty
+	59,  // 152: spur.Catalog.Report:output_type -> spur.Feeders
+	67,  // 153: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	69,  // 154: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	113, // 155: spur.Catalog.RepairTree:output_type -> spur.Commit
+	49,  // 156: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	4,   // 157: spur.Catalog.FindObject:output_type -> spur.Empty
+	71,  // 158: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	112, // 159: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	67,  // 160: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	113, // 161: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	4,   // 162: spur.Catalog.RelayPin:output_type -> spur.Empty
+	41,  // 163: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 164: spur.Catalog.RelayCheckPushes:output_type -> spur.PushOutcomes
+	66,  // 165: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	3,   // 166: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	130, // [130:167] is the sub-list for method output_type
+	93,  // [93:130] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -6783,7 +6917,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   83,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -742,7 +742,9 @@ type CopyRequest struct {
 	// As in ReplicaReport, for the replica that the copy would replace.
 	ContentBytes uint64 `protobuf:"varint,5,opt,name=content_bytes,json=contentBytes,proto3" json:"content_bytes,omitempty"`
 	// Only the first piece is wanted.
-	OnlyAsks      bool `protobuf:"varint,6,opt,name=only_asks,json=onlyAsks,proto3" json:"only_asks,omitempty"`
+	OnlyAsks bool `protobuf:"varint,6,opt,name=only_asks,json=onlyAsks,proto3" json:"only_asks,omitempty"`
+	// The asker's disk lacks room. The replica is then worth copying however small it is, and drops what is dead.
+	LacksRoom     bool `protobuf:"varint,7,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +821,13 @@ func (x *CopyRequest) GetOnlyAsks() bool {
 	return false
 }
 
+func (x *CopyRequest) GetLacksRoom() bool {
+	if x != nil {
+		return x.LacksRoom
+	}
+	return false
+}
+
 // The first CopyPiece is empty, and is sent before the save. Each file then has one with its name and size, and its data follows in others.
 type CopyPiece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -826,7 +835,9 @@ type CopyPiece struct {
 	Size  uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Data  []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// In place of everything: the replica is not worth copying, or not fit to be.
-	Declined      bool `protobuf:"varint,4,opt,name=declined,proto3" json:"declined,omitempty"`
+	Declined bool `protobuf:"varint,4,opt,name=declined,proto3" json:"declined,omitempty"`
+	// In the first piece, whose size is about that of all the files: the replica keeps up, and its disk has room for more.
+	HasRoom       bool `protobuf:"varint,5,opt,name=has_room,json=hasRoom,proto3" json:"has_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +900,13 @@ func (x *CopyPiece) GetDeclined() bool {
 	return false
 }
 
+func (x *CopyPiece) GetHasRoom() bool {
+	if x != nil {
+		return x.HasRoom
+	}
+	return false
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -939,19 +957,22 @@ const file_repair_proto_rawDesc = "" +
 	"\fRebuiltPiece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
 	"\tends_file\x18\x02 \x01(\bR\bendsFile\x12\x17\n" +
-	"\aat_work\x18\x03 \x01(\bR\x06atWork\"\xad\x01\n" +
+	"\aat_work\x18\x03 \x01(\bR\x06atWork\"\xcc\x01\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06format\x18\x04 \x01(\rR\x06format\x12#\n" +
 	"\rcontent_bytes\x18\x05 \x01(\x04R\fcontentBytes\x12\x1b\n" +
-	"\tonly_asks\x18\x06 \x01(\bR\bonlyAsks\"c\n" +
+	"\tonly_asks\x18\x06 \x01(\bR\bonlyAsks\x12\x1d\n" +
+	"\n" +
+	"lacks_room\x18\a \x01(\bR\tlacksRoom\"~\n" +
 	"\tCopyPiece\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bdeclined\x18\x04 \x01(\bR\bdeclined2\x9a\x03\n" +
+	"\bdeclined\x18\x04 \x01(\bR\bdeclined\x12\x19\n" +
+	"\bhas_room\x18\x05 \x01(\bR\ahasRoom2\x9a\x03\n" +
 	"\bReplicas\x122\n" +
 	"\tListFiles\x12\x16.spur.ListFilesRequest\x1a\v.spur.Slice0\x01\x12-\n" +
 	"\x04Lend\x12\x11.spur.LendRequest\x1a\x12.spur.LendResponse\x120\n" +
