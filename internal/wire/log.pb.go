@@ -2209,10 +2209,12 @@ type SetRepo struct {
 	Unconfirmed bool   `protobuf:"varint,730,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	Confirm     string `protobuf:"bytes,731,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// From format 8, as in api.SourceCheck.
-	Findings      []*Finding   `protobuf:"bytes,810,rep,name=findings,proto3" json:"findings,omitempty"`
-	CloneOrigin   *CloneOrigin `protobuf:"bytes,811,opt,name=clone_origin,json=cloneOrigin,proto3" json:"clone_origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Findings    []*Finding   `protobuf:"bytes,810,rep,name=findings,proto3" json:"findings,omitempty"`
+	CloneOrigin *CloneOrigin `protobuf:"bytes,811,opt,name=clone_origin,json=cloneOrigin,proto3" json:"clone_origin,omitempty"`
+	// From format 8, as in api.RepoPatch.
+	DefaultHistory *HistorySetting `protobuf:"varint,860,opt,name=default_history,json=defaultHistory,proto3,enum=spur.HistorySetting,oneof" json:"default_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetRepo) Reset() {
@@ -2390,6 +2392,13 @@ func (x *SetRepo) GetCloneOrigin() *CloneOrigin {
 		return x.CloneOrigin
 	}
 	return nil
+}
+
+func (x *SetRepo) GetDefaultHistory() HistorySetting {
+	if x != nil && x.DefaultHistory != nil {
+		return *x.DefaultHistory
+	}
+	return HistorySetting_HISTORY_OFF
 }
 
 // Finding is api.Finding.
@@ -3877,7 +3886,14 @@ type HistoryEnd struct {
 	Rewrites uint64 `protobuf:"varint,3,opt,name=rewrites,proto3" json:"rewrites,omitempty"`
 	BegunMs  int64  `protobuf:"varint,4,opt,name=begun_ms,json=begunMs,proto3" json:"begun_ms,omitempty"`
 	// The push stopped short of the branch's commit, and so added one to Repo.rewrites itself.
-	Unfinished    bool `protobuf:"varint,5,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Unfinished bool `protobuf:"varint,5,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// From format 8, and only gateways read these three. The patch.Chain of its mainline, unless a push has lacked side commits' dates.
+	Chain []byte `protobuf:"bytes,860,opt,name=chain,proto3" json:"chain,omitempty"`
+	// Its tree has patches beyond place, or stubs, for a later part to take over. With puts_right, they were stored without a chain.
+	HasLeftovers bool `protobuf:"varint,861,opt,name=has_leftovers,json=hasLeftovers,proto3" json:"has_leftovers,omitempty"`
+	PutsRight    bool `protobuf:"varint,862,opt,name=puts_right,json=putsRight,proto3" json:"puts_right,omitempty"`
+	// From format 8: the keys that the push adds have records.
+	HasRecords    bool `protobuf:"varint,863,opt,name=has_records,json=hasRecords,proto3" json:"has_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3947,6 +3963,88 @@ func (x *HistoryEnd) GetUnfinished() bool {
 	return false
 }
 
+func (x *HistoryEnd) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *HistoryEnd) GetHasLeftovers() bool {
+	if x != nil {
+		return x.HasLeftovers
+	}
+	return false
+}
+
+func (x *HistoryEnd) GetPutsRight() bool {
+	if x != nil {
+		return x.PutsRight
+	}
+	return false
+}
+
+func (x *HistoryEnd) GetHasRecords() bool {
+	if x != nil {
+		return x.HasRecords
+	}
+	return false
+}
+
+// PublishedPatches is a row from format 8: when a push to a history became its indexed commit.
+type PublishedPatches struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Commit.number, or 0 if its keys have no records.
+	Push          uint64 `protobuf:"varint,1,opt,name=push,proto3" json:"push,omitempty"`
+	TimeMs        int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishedPatches) Reset() {
+	*x = PublishedPatches{}
+	mi := &file_log_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishedPatches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishedPatches) ProtoMessage() {}
+
+func (x *PublishedPatches) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishedPatches.ProtoReflect.Descriptor instead.
+func (*PublishedPatches) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *PublishedPatches) GetPush() uint64 {
+	if x != nil {
+		return x.Push
+	}
+	return 0
+}
+
+func (x *PublishedPatches) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // HistoryState is what a pusher must know of a history.
 type HistoryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3955,14 +4053,16 @@ type HistoryState struct {
 	// No acknowledged push will end its withholding.
 	Withheld bool `protobuf:"varint,2,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// Its branch may have been rewritten since that commit was pushed, so it may hold purged ones.
-	Rewritten     bool `protobuf:"varint,3,opt,name=rewritten,proto3" json:"rewritten,omitempty"`
+	Rewritten bool `protobuf:"varint,3,opt,name=rewritten,proto3" json:"rewritten,omitempty"`
+	// From format 8, for the admin: as api.Repo's HistoryChain.
+	Chain         *string `protobuf:"bytes,860,opt,name=chain,proto3,oneof" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryState) Reset() {
 	*x = HistoryState{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4074,7 @@ func (x *HistoryState) String() string {
 func (*HistoryState) ProtoMessage() {}
 
 func (x *HistoryState) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4087,7 @@ func (x *HistoryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryState.ProtoReflect.Descriptor instead.
 func (*HistoryState) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HistoryState) GetCommit() string {
@@ -4011,6 +4111,13 @@ func (x *HistoryState) GetRewritten() bool {
 	return false
 }
 
+func (x *HistoryState) GetChain() string {
+	if x != nil && x.Chain != nil {
+		return *x.Chain
+	}
+	return ""
+}
+
 // Trailing is the catalog's row for a history that lacks its branch's last commit. It says since when, as a PushRow does.
 type Trailing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4022,7 +4129,7 @@ type Trailing struct {
 
 func (x *Trailing) Reset() {
 	*x = Trailing{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4034,7 +4141,7 @@ func (x *Trailing) String() string {
 func (*Trailing) ProtoMessage() {}
 
 func (x *Trailing) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4047,7 +4154,7 @@ func (x *Trailing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trailing.ProtoReflect.Descriptor instead.
 func (*Trailing) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Trailing) GetSinceMs() int64 {
@@ -4085,7 +4192,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4204,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4110,7 +4217,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Run) GetObject() string {
@@ -4190,7 +4297,7 @@ type BundleRef struct {
 
 func (x *BundleRef) Reset() {
 	*x = BundleRef{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4309,7 @@ func (x *BundleRef) String() string {
 func (*BundleRef) ProtoMessage() {}
 
 func (x *BundleRef) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4322,7 @@ func (x *BundleRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleRef.ProtoReflect.Descriptor instead.
 func (*BundleRef) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *BundleRef) GetObject() string {
@@ -4281,7 +4388,7 @@ type MoveTree struct {
 
 func (x *MoveTree) Reset() {
 	*x = MoveTree{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4293,7 +4400,7 @@ func (x *MoveTree) String() string {
 func (*MoveTree) ProtoMessage() {}
 
 func (x *MoveTree) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4306,7 +4413,7 @@ func (x *MoveTree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveTree.ProtoReflect.Descriptor instead.
 func (*MoveTree) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MoveTree) GetRepo() uint32 {
@@ -4355,7 +4462,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4474,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4487,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Checkpoint) GetId() string {
@@ -4440,7 +4547,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4452,7 +4559,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4465,7 +4572,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -4521,7 +4628,7 @@ type Checkpoints struct {
 
 func (x *Checkpoints) Reset() {
 	*x = Checkpoints{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4640,7 @@ func (x *Checkpoints) String() string {
 func (*Checkpoints) ProtoMessage() {}
 
 func (x *Checkpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4653,7 @@ func (x *Checkpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoints.ProtoReflect.Descriptor instead.
 func (*Checkpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Checkpoints) GetList() []*Checkpoint {
@@ -4603,7 +4710,7 @@ type CommitCheckpoint struct {
 
 func (x *CommitCheckpoint) Reset() {
 	*x = CommitCheckpoint{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4722,7 @@ func (x *CommitCheckpoint) String() string {
 func (*CommitCheckpoint) ProtoMessage() {}
 
 func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +4735,7 @@ func (x *CommitCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitCheckpoint.ProtoReflect.Descriptor instead.
 func (*CommitCheckpoint) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CommitCheckpoint) GetShard() uint32 {
@@ -4686,7 +4793,7 @@ type ReportLostEntry struct {
 
 func (x *ReportLostEntry) Reset() {
 	*x = ReportLostEntry{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4698,7 +4805,7 @@ func (x *ReportLostEntry) String() string {
 func (*ReportLostEntry) ProtoMessage() {}
 
 func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4711,7 +4818,7 @@ func (x *ReportLostEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLostEntry.ProtoReflect.Descriptor instead.
 func (*ReportLostEntry) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReportLostEntry) GetEpoch() uint64 {
@@ -4749,7 +4856,7 @@ type ReplaceKept struct {
 
 func (x *ReplaceKept) Reset() {
 	*x = ReplaceKept{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4761,7 +4868,7 @@ func (x *ReplaceKept) String() string {
 func (*ReplaceKept) ProtoMessage() {}
 
 func (x *ReplaceKept) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4774,7 +4881,7 @@ func (x *ReplaceKept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceKept.ProtoReflect.Descriptor instead.
 func (*ReplaceKept) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReplaceKept) GetBundle() string {
@@ -4808,7 +4915,7 @@ type ForgetGarbage struct {
 
 func (x *ForgetGarbage) Reset() {
 	*x = ForgetGarbage{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4820,7 +4927,7 @@ func (x *ForgetGarbage) String() string {
 func (*ForgetGarbage) ProtoMessage() {}
 
 func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4833,7 +4940,7 @@ func (x *ForgetGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetGarbage.ProtoReflect.Descriptor instead.
 func (*ForgetGarbage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ForgetGarbage) GetObjects() []string {
@@ -4860,7 +4967,7 @@ type RenewCheckpoints struct {
 
 func (x *RenewCheckpoints) Reset() {
 	*x = RenewCheckpoints{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4872,7 +4979,7 @@ func (x *RenewCheckpoints) String() string {
 func (*RenewCheckpoints) ProtoMessage() {}
 
 func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4885,7 +4992,7 @@ func (x *RenewCheckpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCheckpoints.ProtoReflect.Descriptor instead.
 func (*RenewCheckpoints) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RenewCheckpoints) GetShards() []uint32 {
@@ -4933,7 +5040,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4945,7 +5052,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4958,7 +5065,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Renewal) GetBadFiles() []string {
@@ -5009,7 +5116,7 @@ type LostPush struct {
 
 func (x *LostPush) Reset() {
 	*x = LostPush{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5021,7 +5128,7 @@ func (x *LostPush) String() string {
 func (*LostPush) ProtoMessage() {}
 
 func (x *LostPush) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5034,7 +5141,7 @@ func (x *LostPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPush.ProtoReflect.Descriptor instead.
 func (*LostPush) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{49}
+	return file_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LostPush) GetSeq() uint64 {
@@ -5075,7 +5182,7 @@ type MarkShardRepos struct {
 
 func (x *MarkShardRepos) Reset() {
 	*x = MarkShardRepos{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5087,7 +5194,7 @@ func (x *MarkShardRepos) String() string {
 func (*MarkShardRepos) ProtoMessage() {}
 
 func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5100,7 +5207,7 @@ func (x *MarkShardRepos) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkShardRepos.ProtoReflect.Descriptor instead.
 func (*MarkShardRepos) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{50}
+	return file_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *MarkShardRepos) GetShard() uint32 {
@@ -5157,7 +5264,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5169,7 +5276,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5182,7 +5289,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{51}
+	return file_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Damage) GetThroughPush() uint64 {
@@ -5231,7 +5338,7 @@ type SetShape struct {
 
 func (x *SetShape) Reset() {
 	*x = SetShape{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5243,7 +5350,7 @@ func (x *SetShape) String() string {
 func (*SetShape) ProtoMessage() {}
 
 func (x *SetShape) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5256,7 +5363,7 @@ func (x *SetShape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetShape.ProtoReflect.Descriptor instead.
 func (*SetShape) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{52}
+	return file_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetShape) GetReplicas() uint32 {
@@ -5283,7 +5390,7 @@ type SetSpeeds struct {
 
 func (x *SetSpeeds) Reset() {
 	*x = SetSpeeds{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5295,7 +5402,7 @@ func (x *SetSpeeds) String() string {
 func (*SetSpeeds) ProtoMessage() {}
 
 func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5308,7 +5415,7 @@ func (x *SetSpeeds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSpeeds.ProtoReflect.Descriptor instead.
 func (*SetSpeeds) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{53}
+	return file_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetSpeeds) GetByMachine() map[string]float32 {
@@ -5328,7 +5435,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5340,7 +5447,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[54]
+	mi := &file_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5353,7 +5460,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{54}
+	return file_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Drain) GetMachine() string {
@@ -5381,7 +5488,7 @@ type HoldMoves struct {
 
 func (x *HoldMoves) Reset() {
 	*x = HoldMoves{}
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5500,7 @@ func (x *HoldMoves) String() string {
 func (*HoldMoves) ProtoMessage() {}
 
 func (x *HoldMoves) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[55]
+	mi := &file_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +5513,7 @@ func (x *HoldMoves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldMoves.ProtoReflect.Descriptor instead.
 func (*HoldMoves) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{55}
+	return file_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *HoldMoves) GetForMs() uint64 {
@@ -5438,7 +5545,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5450,7 +5557,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[56]
+	mi := &file_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5463,7 +5570,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{56}
+	return file_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Node) GetName() string {
@@ -5543,7 +5650,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5555,7 +5662,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[57]
+	mi := &file_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5568,7 +5675,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{57}
+	return file_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Placement) GetShard() uint32 {
@@ -5612,7 +5719,7 @@ type StandIn struct {
 
 func (x *StandIn) Reset() {
 	*x = StandIn{}
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5624,7 +5731,7 @@ func (x *StandIn) String() string {
 func (*StandIn) ProtoMessage() {}
 
 func (x *StandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[58]
+	mi := &file_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5637,7 +5744,7 @@ func (x *StandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandIn.ProtoReflect.Descriptor instead.
 func (*StandIn) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{58}
+	return file_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *StandIn) GetNode() string {
@@ -5677,7 +5784,7 @@ type RefTotals struct {
 
 func (x *RefTotals) Reset() {
 	*x = RefTotals{}
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5689,7 +5796,7 @@ func (x *RefTotals) String() string {
 func (*RefTotals) ProtoMessage() {}
 
 func (x *RefTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[59]
+	mi := &file_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5702,7 +5809,7 @@ func (x *RefTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefTotals.ProtoReflect.Descriptor instead.
 func (*RefTotals) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{59}
+	return file_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RefTotals) GetRefs() uint32 {
@@ -5784,14 +5891,20 @@ type Repo struct {
 	Withdrawn   bool         `protobuf:"varint,811,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	CloneOrigin *CloneOrigin `protobuf:"bytes,812,opt,name=clone_origin,json=cloneOrigin,proto3" json:"clone_origin,omitempty"`
 	// The evidence of those of its refs that have none recorded.
-	EarlierRefs   Evidence `protobuf:"varint,813,opt,name=earlier_refs,json=earlierRefs,proto3,enum=spur.Evidence" json:"earlier_refs,omitempty"`
+	EarlierRefs Evidence `protobuf:"varint,813,opt,name=earlier_refs,json=earlierRefs,proto3,enum=spur.Evidence" json:"earlier_refs,omitempty"`
+	// From format 8: the last SetRepo.default_history, and the last setting that was given outright, which no default may exceed.
+	DefaultHistory *HistorySetting `protobuf:"varint,860,opt,name=default_history,json=defaultHistory,proto3,enum=spur.HistorySetting,oneof" json:"default_history,omitempty"`
+	ChosenHistory  *HistorySetting `protobuf:"varint,861,opt,name=chosen_history,json=chosenHistory,proto3,enum=spur.HistorySetting,oneof" json:"chosen_history,omitempty"`
+	// From format 8, in a history's own row: the last epoch that published patches, and the first whose patches no search has seen yet.
+	LastArrival   uint64 `protobuf:"varint,862,opt,name=last_arrival,json=lastArrival,proto3" json:"last_arrival,omitempty"`
+	HiddenFrom    uint64 `protobuf:"varint,863,opt,name=hidden_from,json=hiddenFrom,proto3" json:"hidden_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Repo) Reset() {
 	*x = Repo{}
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5803,7 +5916,7 @@ func (x *Repo) String() string {
 func (*Repo) ProtoMessage() {}
 
 func (x *Repo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[60]
+	mi := &file_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5816,7 +5929,7 @@ func (x *Repo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repo.ProtoReflect.Descriptor instead.
 func (*Repo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{60}
+	return file_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Repo) GetId() uint32 {
@@ -6022,6 +6135,34 @@ func (x *Repo) GetEarlierRefs() Evidence {
 	return Evidence_EVIDENCE_UNRECORDED
 }
 
+func (x *Repo) GetDefaultHistory() HistorySetting {
+	if x != nil && x.DefaultHistory != nil {
+		return *x.DefaultHistory
+	}
+	return HistorySetting_HISTORY_OFF
+}
+
+func (x *Repo) GetChosenHistory() HistorySetting {
+	if x != nil && x.ChosenHistory != nil {
+		return *x.ChosenHistory
+	}
+	return HistorySetting_HISTORY_OFF
+}
+
+func (x *Repo) GetLastArrival() uint64 {
+	if x != nil {
+		return x.LastArrival
+	}
+	return 0
+}
+
+func (x *Repo) GetHiddenFrom() uint64 {
+	if x != nil {
+		return x.HiddenFrom
+	}
+	return 0
+}
+
 // Embargo is the catalog's row for a change of settings or of a team that may have added
 // readers while a push was pending. They don't see the repository until that push is published.
 type Embargo struct {
@@ -6039,7 +6180,7 @@ type Embargo struct {
 
 func (x *Embargo) Reset() {
 	*x = Embargo{}
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6051,7 +6192,7 @@ func (x *Embargo) String() string {
 func (*Embargo) ProtoMessage() {}
 
 func (x *Embargo) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[61]
+	mi := &file_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6064,7 +6205,7 @@ func (x *Embargo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Embargo.ProtoReflect.Descriptor instead.
 func (*Embargo) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{61}
+	return file_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Embargo) GetRepo() uint32 {
@@ -6135,7 +6276,7 @@ type Refiling struct {
 
 func (x *Refiling) Reset() {
 	*x = Refiling{}
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6147,7 +6288,7 @@ func (x *Refiling) String() string {
 func (*Refiling) ProtoMessage() {}
 
 func (x *Refiling) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[62]
+	mi := &file_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6160,7 +6301,7 @@ func (x *Refiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refiling.ProtoReflect.Descriptor instead.
 func (*Refiling) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{62}
+	return file_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Refiling) GetRepo() uint32 {
@@ -6281,7 +6422,7 @@ type ReaderList struct {
 
 func (x *ReaderList) Reset() {
 	*x = ReaderList{}
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6293,7 +6434,7 @@ func (x *ReaderList) String() string {
 func (*ReaderList) ProtoMessage() {}
 
 func (x *ReaderList) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[63]
+	mi := &file_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6306,7 +6447,7 @@ func (x *ReaderList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReaderList.ProtoReflect.Descriptor instead.
 func (*ReaderList) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{63}
+	return file_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReaderList) GetOwner() uint32 {
@@ -6345,7 +6486,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6357,7 +6498,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[64]
+	mi := &file_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6370,7 +6511,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{64}
+	return file_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Hold) GetCount() uint64 {
@@ -6424,7 +6565,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6436,7 +6577,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[65]
+	mi := &file_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6449,7 +6590,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{65}
+	return file_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Push) GetSeq() uint64 {
@@ -6540,7 +6681,7 @@ type PushRow struct {
 
 func (x *PushRow) Reset() {
 	*x = PushRow{}
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6552,7 +6693,7 @@ func (x *PushRow) String() string {
 func (*PushRow) ProtoMessage() {}
 
 func (x *PushRow) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[66]
+	mi := &file_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6565,7 +6706,7 @@ func (x *PushRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRow.ProtoReflect.Descriptor instead.
 func (*PushRow) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{66}
+	return file_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *PushRow) GetPush() *Push {
@@ -6727,14 +6868,16 @@ type Meta struct {
 	// From format 8: the time of the log at which a HoldMoves ends.
 	MovesHeldUntilMs int64 `protobuf:"varint,870,opt,name=moves_held_until_ms,json=movesHeldUntilMs,proto3" json:"moves_held_until_ms,omitempty"`
 	// From format 8: the last spans of Batch.time_ms in which the log was written without a break, oldest first.
-	Unbroken      []*TimeSpan `protobuf:"bytes,871,rep,name=unbroken,proto3" json:"unbroken,omitempty"`
+	Unbroken []*TimeSpan `protobuf:"bytes,871,rep,name=unbroken,proto3" json:"unbroken,omitempty"`
+	// The first entry of format 8, in a cluster that began with an earlier one. No patch without a record had arrived later.
+	RecordsFrom   uint64 `protobuf:"varint,860,opt,name=records_from,json=recordsFrom,proto3" json:"records_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6746,7 +6889,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[67]
+	mi := &file_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6759,7 +6902,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{67}
+	return file_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Meta) GetCluster() *Cluster {
@@ -7126,6 +7269,13 @@ func (x *Meta) GetUnbroken() []*TimeSpan {
 	return nil
 }
 
+func (x *Meta) GetRecordsFrom() uint64 {
+	if x != nil {
+		return x.RecordsFrom
+	}
+	return 0
+}
+
 // Update is what one log entry means to shard processes.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -7164,7 +7314,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_log_proto_msgTypes[68]
+	mi := &file_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7176,7 +7326,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[68]
+	mi := &file_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7189,7 +7339,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{68}
+	return file_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Update) GetEpoch() uint64 {
@@ -7329,7 +7479,7 @@ type UpdateParent struct {
 
 func (x *UpdateParent) Reset() {
 	*x = UpdateParent{}
-	mi := &file_log_proto_msgTypes[69]
+	mi := &file_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7341,7 +7491,7 @@ func (x *UpdateParent) String() string {
 func (*UpdateParent) ProtoMessage() {}
 
 func (x *UpdateParent) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[69]
+	mi := &file_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7354,7 +7504,7 @@ func (x *UpdateParent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateParent.ProtoReflect.Descriptor instead.
 func (*UpdateParent) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{69}
+	return file_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *UpdateParent) GetParent() uint64 {
@@ -7380,7 +7530,7 @@ type AccessChange struct {
 
 func (x *AccessChange) Reset() {
 	*x = AccessChange{}
-	mi := &file_log_proto_msgTypes[70]
+	mi := &file_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7392,7 +7542,7 @@ func (x *AccessChange) String() string {
 func (*AccessChange) ProtoMessage() {}
 
 func (x *AccessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[70]
+	mi := &file_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7405,7 +7555,7 @@ func (x *AccessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
 func (*AccessChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{70}
+	return file_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *AccessChange) GetRepo() uint32 {
@@ -7453,7 +7603,7 @@ type ListOwner struct {
 
 func (x *ListOwner) Reset() {
 	*x = ListOwner{}
-	mi := &file_log_proto_msgTypes[71]
+	mi := &file_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7465,7 +7615,7 @@ func (x *ListOwner) String() string {
 func (*ListOwner) ProtoMessage() {}
 
 func (x *ListOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[71]
+	mi := &file_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7478,7 +7628,7 @@ func (x *ListOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwner.ProtoReflect.Descriptor instead.
 func (*ListOwner) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{71}
+	return file_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListOwner) GetList() uint32 {
@@ -7507,7 +7657,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_log_proto_msgTypes[72]
+	mi := &file_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7519,7 +7669,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[72]
+	mi := &file_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7532,7 +7682,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{72}
+	return file_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Slice) GetOps() []*Op {
@@ -7569,7 +7719,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_log_proto_msgTypes[73]
+	mi := &file_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7581,7 +7731,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[73]
+	mi := &file_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7594,7 +7744,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{73}
+	return file_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Op) GetTag() uint32 {
@@ -7658,7 +7808,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_log_proto_msgTypes[74]
+	mi := &file_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7670,7 +7820,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[74]
+	mi := &file_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7683,7 +7833,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{74}
+	return file_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Blob) GetId() []byte {
@@ -7719,7 +7869,7 @@ type Decoded struct {
 
 func (x *Decoded) Reset() {
 	*x = Decoded{}
-	mi := &file_log_proto_msgTypes[75]
+	mi := &file_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7731,7 +7881,7 @@ func (x *Decoded) String() string {
 func (*Decoded) ProtoMessage() {}
 
 func (x *Decoded) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[75]
+	mi := &file_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7744,7 +7894,7 @@ func (x *Decoded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decoded.ProtoReflect.Descriptor instead.
 func (*Decoded) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{75}
+	return file_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Decoded) GetRawSize() uint32 {
@@ -7778,7 +7928,7 @@ type SpreadBlob struct {
 
 func (x *SpreadBlob) Reset() {
 	*x = SpreadBlob{}
-	mi := &file_log_proto_msgTypes[76]
+	mi := &file_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7790,7 +7940,7 @@ func (x *SpreadBlob) String() string {
 func (*SpreadBlob) ProtoMessage() {}
 
 func (x *SpreadBlob) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[76]
+	mi := &file_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7803,7 +7953,7 @@ func (x *SpreadBlob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpreadBlob.ProtoReflect.Descriptor instead.
 func (*SpreadBlob) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{76}
+	return file_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SpreadBlob) GetBlob() []byte {
@@ -7823,7 +7973,7 @@ type FinishUpgrade struct {
 
 func (x *FinishUpgrade) Reset() {
 	*x = FinishUpgrade{}
-	mi := &file_log_proto_msgTypes[77]
+	mi := &file_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7835,7 +7985,7 @@ func (x *FinishUpgrade) String() string {
 func (*FinishUpgrade) ProtoMessage() {}
 
 func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[77]
+	mi := &file_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7848,7 +7998,7 @@ func (x *FinishUpgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgrade.ProtoReflect.Descriptor instead.
 func (*FinishUpgrade) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{77}
+	return file_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *FinishUpgrade) GetFormat() uint32 {
@@ -7872,7 +8022,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_log_proto_msgTypes[78]
+	mi := &file_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7884,7 +8034,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[78]
+	mi := &file_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7897,7 +8047,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{78}
+	return file_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Release) GetVersion() string {
@@ -7931,7 +8081,7 @@ type TimeSpan struct {
 
 func (x *TimeSpan) Reset() {
 	*x = TimeSpan{}
-	mi := &file_log_proto_msgTypes[79]
+	mi := &file_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7943,7 +8093,7 @@ func (x *TimeSpan) String() string {
 func (*TimeSpan) ProtoMessage() {}
 
 func (x *TimeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[79]
+	mi := &file_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7956,7 +8106,7 @@ func (x *TimeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
 func (*TimeSpan) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{79}
+	return file_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *TimeSpan) GetFromMs() int64 {
@@ -8171,7 +8321,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04hint\x18\x03 \x01(\tR\x04hint\x12\x18\n" +
-	"\ano_room\x18\x9c\x04 \x01(\bR\x06noRoom\"\xc6\x06\n" +
+	"\ano_room\x18\x9c\x04 \x01(\bR\x06noRoom\"\x9f\a\n" +
 	"\aSetRepo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06create\x18\x02 \x01(\bR\x06create\x12\x1b\n" +
@@ -8193,7 +8343,8 @@ const file_log_proto_rawDesc = "" +
 	"\vunconfirmed\x18\xda\x05 \x01(\bR\vunconfirmed\x12\x19\n" +
 	"\aconfirm\x18\xdb\x05 \x01(\tR\aconfirm\x12*\n" +
 	"\bfindings\x18\xaa\x06 \x03(\v2\r.spur.FindingR\bfindings\x125\n" +
-	"\fclone_origin\x18\xab\x06 \x01(\v2\x11.spur.CloneOriginR\vcloneOriginB\t\n" +
+	"\fclone_origin\x18\xab\x06 \x01(\v2\x11.spur.CloneOriginR\vcloneOrigin\x12C\n" +
+	"\x0fdefault_history\x18\xdc\x06 \x01(\x0e2\x14.spur.HistorySettingH\bR\x0edefaultHistory\x88\x01\x01B\t\n" +
 	"\a_publicB\b\n" +
 	"\x06_starsB\a\n" +
 	"\x05_forkB\v\n" +
@@ -8203,7 +8354,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_web_urlB\n" +
 	"\n" +
-	"\b_history\"s\n" +
+	"\b_historyB\x12\n" +
+	"\x10_default_history\"s\n" +
 	"\aFinding\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12*\n" +
@@ -8340,7 +8492,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"size_bound\x18\xb0\x04 \x01(\rR\tsizeBound\x12\x15\n" +
 	"\x05dated\x18\x9e\x05 \x01(\bR\x05dated\x12+\n" +
-	"\ahistory\x18\xbc\x05 \x01(\v2\x10.spur.HistoryEndR\ahistory\"\x8d\x01\n" +
+	"\ahistory\x18\xbc\x05 \x01(\v2\x10.spur.HistoryEndR\ahistory\"\x8c\x02\n" +
 	"\n" +
 	"HistoryEnd\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\rR\x05place\x12\x12\n" +
@@ -8349,11 +8501,22 @@ const file_log_proto_rawDesc = "" +
 	"\bbegun_ms\x18\x04 \x01(\x03R\abegunMs\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18\x05 \x01(\bR\n" +
-	"unfinished\"`\n" +
+	"unfinished\x12\x15\n" +
+	"\x05chain\x18\xdc\x06 \x01(\fR\x05chain\x12$\n" +
+	"\rhas_leftovers\x18\xdd\x06 \x01(\bR\fhasLeftovers\x12\x1e\n" +
+	"\n" +
+	"puts_right\x18\xde\x06 \x01(\bR\tputsRight\x12 \n" +
+	"\vhas_records\x18\xdf\x06 \x01(\bR\n" +
+	"hasRecords\"?\n" +
+	"\x10PublishedPatches\x12\x12\n" +
+	"\x04push\x18\x01 \x01(\x04R\x04push\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x86\x01\n" +
 	"\fHistoryState\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x1a\n" +
 	"\bwithheld\x18\x02 \x01(\bR\bwithheld\x12\x1c\n" +
-	"\trewritten\x18\x03 \x01(\bR\trewritten\"G\n" +
+	"\trewritten\x18\x03 \x01(\bR\trewritten\x12\x1a\n" +
+	"\x05chain\x18\xdc\x06 \x01(\tH\x00R\x05chain\x88\x01\x01B\b\n" +
+	"\x06_chain\"G\n" +
 	"\bTrailing\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12 \n" +
 	"\fsince_age_us\x18\x02 \x01(\x04R\n" +
@@ -8494,7 +8657,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x16\n" +
 	"\x06pushed\x18\x03 \x01(\x04R\x06pushed\x12 \n" +
 	"\vhas_history\x18\xbc\x05 \x01(\bR\n" +
-	"hasHistory\"\xbf\a\n" +
+	"hasHistory\"\xb4\t\n" +
 	"\x04Repo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06parent\x18\x0f \x01(\rR\x06parent\x12\x12\n" +
@@ -8525,7 +8688,14 @@ const file_log_proto_rawDesc = "" +
 	"\bevidence\x18\xaa\x06 \x01(\x0e2\x0e.spur.EvidenceR\bevidence\x12\x1d\n" +
 	"\twithdrawn\x18\xab\x06 \x01(\bR\twithdrawn\x125\n" +
 	"\fclone_origin\x18\xac\x06 \x01(\v2\x11.spur.CloneOriginR\vcloneOrigin\x122\n" +
-	"\fearlier_refs\x18\xad\x06 \x01(\x0e2\x0e.spur.EvidenceR\vearlierRefs\"\x82\x01\n" +
+	"\fearlier_refs\x18\xad\x06 \x01(\x0e2\x0e.spur.EvidenceR\vearlierRefs\x12C\n" +
+	"\x0fdefault_history\x18\xdc\x06 \x01(\x0e2\x14.spur.HistorySettingH\x00R\x0edefaultHistory\x88\x01\x01\x12A\n" +
+	"\x0echosen_history\x18\xdd\x06 \x01(\x0e2\x14.spur.HistorySettingH\x01R\rchosenHistory\x88\x01\x01\x12\"\n" +
+	"\flast_arrival\x18\xde\x06 \x01(\x04R\vlastArrival\x12 \n" +
+	"\vhidden_from\x18\xdf\x06 \x01(\x04R\n" +
+	"hiddenFromB\x12\n" +
+	"\x10_default_historyB\x11\n" +
+	"\x0f_chosen_history\"\x82\x01\n" +
 	"\aEmbargo\x12\x12\n" +
 	"\x04repo\x18\x01 \x01(\rR\x04repo\x12\x1f\n" +
 	"\vpush_number\x18\x02 \x01(\x04R\n" +
@@ -8588,7 +8758,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\x9b\x0e\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xbf\x0e\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -8649,7 +8819,8 @@ const file_log_proto_rawDesc = "" +
 	"\x11refiling_since_us\x18\xe8\x01 \x01(\x04R\x0frefilingSinceUs\x12$\n" +
 	"\rchores_behind\x18\xb5\x04 \x01(\x04R\fchoresBehind\x12.\n" +
 	"\x13moves_held_until_ms\x18\xe6\x06 \x01(\x03R\x10movesHeldUntilMs\x12+\n" +
-	"\bunbroken\x18\xe7\x06 \x03(\v2\x0e.spur.TimeSpanR\bunbrokenJ\x06\b\xe7\x01\x10\xe8\x01\"\x93\x04\n" +
+	"\bunbroken\x18\xe7\x06 \x03(\v2\x0e.spur.TimeSpanR\bunbroken\x12\"\n" +
+	"\frecords_from\x18\xdc\x06 \x01(\x04R\vrecordsFromJ\x06\b\xe7\x01\x10\xe8\x01\"\x93\x04\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
@@ -8746,7 +8917,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
 var file_log_proto_goTypes = []any{
 	(Evidence)(0),            // 0: spur.Evidence
 	(HistorySetting)(0),      // 1: spur.HistorySetting
@@ -8785,75 +8956,76 @@ var file_log_proto_goTypes = []any{
 	(*Accept)(nil),           // 34: spur.Accept
 	(*Commit)(nil),           // 35: spur.Commit
 	(*HistoryEnd)(nil),       // 36: spur.HistoryEnd
-	(*HistoryState)(nil),     // 37: spur.HistoryState
-	(*Trailing)(nil),         // 38: spur.Trailing
-	(*Run)(nil),              // 39: spur.Run
-	(*BundleRef)(nil),        // 40: spur.BundleRef
-	(*MoveTree)(nil),         // 41: spur.MoveTree
-	(*Checkpoint)(nil),       // 42: spur.Checkpoint
-	(*CheckpointFile)(nil),   // 43: spur.CheckpointFile
-	(*Checkpoints)(nil),      // 44: spur.Checkpoints
-	(*CommitCheckpoint)(nil), // 45: spur.CommitCheckpoint
-	(*ReportLostEntry)(nil),  // 46: spur.ReportLostEntry
-	(*ReplaceKept)(nil),      // 47: spur.ReplaceKept
-	(*ForgetGarbage)(nil),    // 48: spur.ForgetGarbage
-	(*RenewCheckpoints)(nil), // 49: spur.RenewCheckpoints
-	(*Renewal)(nil),          // 50: spur.Renewal
-	(*LostPush)(nil),         // 51: spur.LostPush
-	(*MarkShardRepos)(nil),   // 52: spur.MarkShardRepos
-	(*Damage)(nil),           // 53: spur.Damage
-	(*SetShape)(nil),         // 54: spur.SetShape
-	(*SetSpeeds)(nil),        // 55: spur.SetSpeeds
-	(*Drain)(nil),            // 56: spur.Drain
-	(*HoldMoves)(nil),        // 57: spur.HoldMoves
-	(*Node)(nil),             // 58: spur.Node
-	(*Placement)(nil),        // 59: spur.Placement
-	(*StandIn)(nil),          // 60: spur.StandIn
-	(*RefTotals)(nil),        // 61: spur.RefTotals
-	(*Repo)(nil),             // 62: spur.Repo
-	(*Embargo)(nil),          // 63: spur.Embargo
-	(*Refiling)(nil),         // 64: spur.Refiling
-	(*ReaderList)(nil),       // 65: spur.ReaderList
-	(*Hold)(nil),             // 66: spur.Hold
-	(*Push)(nil),             // 67: spur.Push
-	(*PushRow)(nil),          // 68: spur.PushRow
-	(*Meta)(nil),             // 69: spur.Meta
-	(*Update)(nil),           // 70: spur.Update
-	(*UpdateParent)(nil),     // 71: spur.UpdateParent
-	(*AccessChange)(nil),     // 72: spur.AccessChange
-	(*ListOwner)(nil),        // 73: spur.ListOwner
-	(*Slice)(nil),            // 74: spur.Slice
-	(*Op)(nil),               // 75: spur.Op
-	(*Blob)(nil),             // 76: spur.Blob
-	(*Decoded)(nil),          // 77: spur.Decoded
-	(*SpreadBlob)(nil),       // 78: spur.SpreadBlob
-	(*FinishUpgrade)(nil),    // 79: spur.FinishUpgrade
-	(*Release)(nil),          // 80: spur.Release
-	(*TimeSpan)(nil),         // 81: spur.TimeSpan
-	nil,                      // 82: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 83: spur.ReportSync
-	(*RetireSync)(nil),       // 84: spur.RetireSync
-	(*BeginPass)(nil),        // 85: spur.BeginPass
-	(*FinishPass)(nil),       // 86: spur.FinishPass
-	(*ResetPermissions)(nil), // 87: spur.ResetPermissions
-	(*SetWait)(nil),          // 88: spur.SetWait
-	(*Watch)(nil),            // 89: spur.Watch
-	(*DeleteWatch)(nil),      // 90: spur.DeleteWatch
-	(*Permissions)(nil),      // 91: spur.Permissions
+	(*PublishedPatches)(nil), // 37: spur.PublishedPatches
+	(*HistoryState)(nil),     // 38: spur.HistoryState
+	(*Trailing)(nil),         // 39: spur.Trailing
+	(*Run)(nil),              // 40: spur.Run
+	(*BundleRef)(nil),        // 41: spur.BundleRef
+	(*MoveTree)(nil),         // 42: spur.MoveTree
+	(*Checkpoint)(nil),       // 43: spur.Checkpoint
+	(*CheckpointFile)(nil),   // 44: spur.CheckpointFile
+	(*Checkpoints)(nil),      // 45: spur.Checkpoints
+	(*CommitCheckpoint)(nil), // 46: spur.CommitCheckpoint
+	(*ReportLostEntry)(nil),  // 47: spur.ReportLostEntry
+	(*ReplaceKept)(nil),      // 48: spur.ReplaceKept
+	(*ForgetGarbage)(nil),    // 49: spur.ForgetGarbage
+	(*RenewCheckpoints)(nil), // 50: spur.RenewCheckpoints
+	(*Renewal)(nil),          // 51: spur.Renewal
+	(*LostPush)(nil),         // 52: spur.LostPush
+	(*MarkShardRepos)(nil),   // 53: spur.MarkShardRepos
+	(*Damage)(nil),           // 54: spur.Damage
+	(*SetShape)(nil),         // 55: spur.SetShape
+	(*SetSpeeds)(nil),        // 56: spur.SetSpeeds
+	(*Drain)(nil),            // 57: spur.Drain
+	(*HoldMoves)(nil),        // 58: spur.HoldMoves
+	(*Node)(nil),             // 59: spur.Node
+	(*Placement)(nil),        // 60: spur.Placement
+	(*StandIn)(nil),          // 61: spur.StandIn
+	(*RefTotals)(nil),        // 62: spur.RefTotals
+	(*Repo)(nil),             // 63: spur.Repo
+	(*Embargo)(nil),          // 64: spur.Embargo
+	(*Refiling)(nil),         // 65: spur.Refiling
+	(*ReaderList)(nil),       // 66: spur.ReaderList
+	(*Hold)(nil),             // 67: spur.Hold
+	(*Push)(nil),             // 68: spur.Push
+	(*PushRow)(nil),          // 69: spur.PushRow
+	(*Meta)(nil),             // 70: spur.Meta
+	(*Update)(nil),           // 71: spur.Update
+	(*UpdateParent)(nil),     // 72: spur.UpdateParent
+	(*AccessChange)(nil),     // 73: spur.AccessChange
+	(*ListOwner)(nil),        // 74: spur.ListOwner
+	(*Slice)(nil),            // 75: spur.Slice
+	(*Op)(nil),               // 76: spur.Op
+	(*Blob)(nil),             // 77: spur.Blob
+	(*Decoded)(nil),          // 78: spur.Decoded
+	(*SpreadBlob)(nil),       // 79: spur.SpreadBlob
+	(*FinishUpgrade)(nil),    // 80: spur.FinishUpgrade
+	(*Release)(nil),          // 81: spur.Release
+	(*TimeSpan)(nil),         // 82: spur.TimeSpan
+	nil,                      // 83: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 84: spur.ReportSync
+	(*RetireSync)(nil),       // 85: spur.RetireSync
+	(*BeginPass)(nil),        // 86: spur.BeginPass
+	(*FinishPass)(nil),       // 87: spur.FinishPass
+	(*ResetPermissions)(nil), // 88: spur.ResetPermissions
+	(*SetWait)(nil),          // 89: spur.SetWait
+	(*Watch)(nil),            // 90: spur.Watch
+	(*DeleteWatch)(nil),      // 91: spur.DeleteWatch
+	(*Permissions)(nil),      // 92: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	8,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
 	11, // 1: spur.Batch.commands:type_name -> spur.Command
-	58, // 2: spur.Batch.nodes:type_name -> spur.Node
-	59, // 3: spur.Batch.placements:type_name -> spur.Placement
+	59, // 2: spur.Batch.nodes:type_name -> spur.Node
+	60, // 3: spur.Batch.placements:type_name -> spur.Placement
 	12, // 4: spur.Batch.rooms:type_name -> spur.ProcessRoom
 	4,  // 5: spur.Batch.generation:type_name -> spur.Generation
-	51, // 6: spur.Batch.lost_pushes:type_name -> spur.LostPush
+	52, // 6: spur.Batch.lost_pushes:type_name -> spur.LostPush
 	3,  // 7: spur.Batch.store_marker:type_name -> spur.StoreMarker
 	9,  // 8: spur.Batch.splits:type_name -> spur.Splits
 	6,  // 9: spur.Generation.superseded:type_name -> spur.WriterEnd
 	8,  // 10: spur.LogTail.cluster:type_name -> spur.Cluster
-	42, // 11: spur.LogTail.anchor:type_name -> spur.Checkpoint
+	43, // 11: spur.LogTail.anchor:type_name -> spur.Checkpoint
 	9,  // 12: spur.Cluster.splits:type_name -> spur.Splits
 	10, // 13: spur.Cluster.growth:type_name -> spur.Growth
 	19, // 14: spur.Command.set_repo:type_name -> spur.SetRepo
@@ -8862,29 +9034,29 @@ var file_log_proto_depIdxs = []int32{
 	32, // 17: spur.Command.add_token:type_name -> spur.AddToken
 	33, // 18: spur.Command.revoke_tokens:type_name -> spur.RevokeTokens
 	34, // 19: spur.Command.accept:type_name -> spur.Accept
-	41, // 20: spur.Command.move_tree:type_name -> spur.MoveTree
-	45, // 21: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
-	56, // 22: spur.Command.drain:type_name -> spur.Drain
+	42, // 20: spur.Command.move_tree:type_name -> spur.MoveTree
+	46, // 21: spur.Command.commit_checkpoint:type_name -> spur.CommitCheckpoint
+	57, // 22: spur.Command.drain:type_name -> spur.Drain
 	31, // 23: spur.Command.change_team:type_name -> spur.ChangeTeam
 	28, // 24: spur.Command.draft_team:type_name -> spur.DraftTeam
-	49, // 25: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
-	52, // 26: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
-	48, // 27: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
-	46, // 28: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	83, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
-	84, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
-	79, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	85, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
-	86, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
-	87, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
-	54, // 35: spur.Command.set_shape:type_name -> spur.SetShape
-	55, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
-	47, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
-	88, // 38: spur.Command.set_wait:type_name -> spur.SetWait
-	78, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
-	89, // 40: spur.Command.add_watch:type_name -> spur.Watch
-	90, // 41: spur.Command.delete_watch:type_name -> spur.DeleteWatch
-	57, // 42: spur.Command.hold_moves:type_name -> spur.HoldMoves
+	50, // 25: spur.Command.renew_checkpoints:type_name -> spur.RenewCheckpoints
+	53, // 26: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
+	49, // 27: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
+	47, // 28: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
+	84, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
+	85, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
+	80, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
+	86, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
+	87, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
+	88, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	55, // 35: spur.Command.set_shape:type_name -> spur.SetShape
+	56, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
+	48, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
+	89, // 38: spur.Command.set_wait:type_name -> spur.SetWait
+	79, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
+	90, // 40: spur.Command.add_watch:type_name -> spur.Watch
+	91, // 41: spur.Command.delete_watch:type_name -> spur.DeleteWatch
+	58, // 42: spur.Command.hold_moves:type_name -> spur.HoldMoves
 	15, // 43: spur.Command.precondition:type_name -> spur.Precondition
 	13, // 44: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
 	13, // 45: spur.ProcessRoom.reserved:type_name -> spur.OwnerRoom
@@ -8896,53 +9068,56 @@ var file_log_proto_depIdxs = []int32{
 	1,  // 51: spur.SetRepo.history:type_name -> spur.HistorySetting
 	20, // 52: spur.SetRepo.findings:type_name -> spur.Finding
 	21, // 53: spur.SetRepo.clone_origin:type_name -> spur.CloneOrigin
-	0,  // 54: spur.Finding.evidence:type_name -> spur.Evidence
-	23, // 55: spur.FormerName.origin:type_name -> spur.Origin
-	30, // 56: spur.Roster.draft:type_name -> spur.RosterDraft
-	35, // 57: spur.Accept.commit:type_name -> spur.Commit
-	40, // 58: spur.Accept.bundles:type_name -> spur.BundleRef
-	23, // 59: spur.Accept.origin:type_name -> spur.Origin
-	19, // 60: spur.Accept.settings:type_name -> spur.SetRepo
-	14, // 61: spur.Accept.growth:type_name -> spur.TableGrowth
-	0,  // 62: spur.Accept.evidence:type_name -> spur.Evidence
-	39, // 63: spur.Commit.tree:type_name -> spur.Run
-	36, // 64: spur.Commit.history:type_name -> spur.HistoryEnd
-	39, // 65: spur.MoveTree.tree:type_name -> spur.Run
-	43, // 66: spur.Checkpoint.files:type_name -> spur.CheckpointFile
-	42, // 67: spur.Checkpoints.list:type_name -> spur.Checkpoint
-	43, // 68: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
-	42, // 69: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
-	40, // 70: spur.ReplaceKept.rest:type_name -> spur.BundleRef
-	82, // 71: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
-	60, // 72: spur.Placement.stand_ins:type_name -> spur.StandIn
-	35, // 73: spur.Repo.acknowledged:type_name -> spur.Commit
-	35, // 74: spur.Repo.indexed:type_name -> spur.Commit
-	23, // 75: spur.Repo.origin:type_name -> spur.Origin
-	1,  // 76: spur.Repo.history:type_name -> spur.HistorySetting
-	37, // 77: spur.Repo.history_state:type_name -> spur.HistoryState
-	0,  // 78: spur.Repo.evidence:type_name -> spur.Evidence
-	21, // 79: spur.Repo.clone_origin:type_name -> spur.CloneOrigin
-	0,  // 80: spur.Repo.earlier_refs:type_name -> spur.Evidence
-	40, // 81: spur.Push.bundles:type_name -> spur.BundleRef
-	67, // 82: spur.PushRow.push:type_name -> spur.Push
-	35, // 83: spur.PushRow.commit:type_name -> spur.Commit
-	14, // 84: spur.PushRow.growth:type_name -> spur.TableGrowth
-	8,  // 85: spur.Meta.cluster:type_name -> spur.Cluster
-	91, // 86: spur.Meta.permissions:type_name -> spur.Permissions
-	5,  // 87: spur.Meta.earlier_generations:type_name -> spur.EpochRange
-	3,  // 88: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	81, // 89: spur.Meta.unbroken:type_name -> spur.TimeSpan
-	73, // 90: spur.Update.lists:type_name -> spur.ListOwner
-	72, // 91: spur.Update.access:type_name -> spur.AccessChange
-	67, // 92: spur.Update.accepted:type_name -> spur.Push
-	75, // 93: spur.Slice.ops:type_name -> spur.Op
-	76, // 94: spur.Slice.blobs:type_name -> spur.Blob
-	77, // 95: spur.Blob.decoded:type_name -> spur.Decoded
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	1,  // 54: spur.SetRepo.default_history:type_name -> spur.HistorySetting
+	0,  // 55: spur.Finding.evidence:type_name -> spur.Evidence
+	23, // 56: spur.FormerName.origin:type_name -> spur.Origin
+	30, // 57: spur.Roster.draft:type_name -> spur.RosterDraft
+	35, // 58: spur.Accept.commit:type_name -> spur.Commit
+	41, // 59: spur.Accept.bundles:type_name -> spur.BundleRef
+	23, // 60: spur.Accept.origin:type_name -> spur.Origin
+	19, // 61: spur.Accept.settings:type_name -> spur.SetRepo
+	14, // 62: spur.Accept.growth:type_name -> spur.TableGrowth
+	0,  // 63: spur.Accept.evidence:type_name -> spur.Evidence
+	40, // 64: spur.Commit.tree:type_name -> spur.Run
+	36, // 65: spur.Commit.history:type_name -> spur.HistoryEnd
+	40, // 66: spur.MoveTree.tree:type_name -> spur.Run
+	44, // 67: spur.Checkpoint.files:type_name -> spur.CheckpointFile
+	43, // 68: spur.Checkpoints.list:type_name -> spur.Checkpoint
+	44, // 69: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
+	43, // 70: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
+	41, // 71: spur.ReplaceKept.rest:type_name -> spur.BundleRef
+	83, // 72: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	61, // 73: spur.Placement.stand_ins:type_name -> spur.StandIn
+	35, // 74: spur.Repo.acknowledged:type_name -> spur.Commit
+	35, // 75: spur.Repo.indexed:type_name -> spur.Commit
+	23, // 76: spur.Repo.origin:type_name -> spur.Origin
+	1,  // 77: spur.Repo.history:type_name -> spur.HistorySetting
+	38, // 78: spur.Repo.history_state:type_name -> spur.HistoryState
+	0,  // 79: spur.Repo.evidence:type_name -> spur.Evidence
+	21, // 80: spur.Repo.clone_origin:type_name -> spur.CloneOrigin
+	0,  // 81: spur.Repo.earlier_refs:type_name -> spur.Evidence
+	1,  // 82: spur.Repo.default_history:type_name -> spur.HistorySetting
+	1,  // 83: spur.Repo.chosen_history:type_name -> spur.HistorySetting
+	41, // 84: spur.Push.bundles:type_name -> spur.BundleRef
+	68, // 85: spur.PushRow.push:type_name -> spur.Push
+	35, // 86: spur.PushRow.commit:type_name -> spur.Commit
+	14, // 87: spur.PushRow.growth:type_name -> spur.TableGrowth
+	8,  // 88: spur.Meta.cluster:type_name -> spur.Cluster
+	92, // 89: spur.Meta.permissions:type_name -> spur.Permissions
+	5,  // 90: spur.Meta.earlier_generations:type_name -> spur.EpochRange
+	3,  // 91: spur.Meta.store_marker:type_name -> spur.StoreMarker
+	82, // 92: spur.Meta.unbroken:type_name -> spur.TimeSpan
+	74, // 93: spur.Update.lists:type_name -> spur.ListOwner
+	73, // 94: spur.Update.access:type_name -> spur.AccessChange
+	68, // 95: spur.Update.accepted:type_name -> spur.Push
+	76, // 96: spur.Slice.ops:type_name -> spur.Op
+	77, // 97: spur.Slice.blobs:type_name -> spur.Blob
+	78, // 98: spur.Blob.decoded:type_name -> spur.Decoded
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -8986,14 +9161,16 @@ func file_log_proto_init() {
 		(*Command_HoldMoves)(nil),
 	}
 	file_log_proto_msgTypes[17].OneofWrappers = []any{}
-	file_log_proto_msgTypes[43].OneofWrappers = []any{}
+	file_log_proto_msgTypes[36].OneofWrappers = []any{}
+	file_log_proto_msgTypes[44].OneofWrappers = []any{}
+	file_log_proto_msgTypes[61].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   81,
+			NumMessages:   82,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2128,6 +2128,13 @@ func (m *SetRepo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DefaultHistory != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DefaultHistory))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.CloneOrigin != nil {
 		size, err := m.CloneOrigin.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3727,6 +3734,51 @@ func (m *HistoryEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasRecords {
+		i--
+		if m.HasRecords {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.PutsRight {
+		i--
+		if m.PutsRight {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.HasLeftovers {
+		i--
+		if m.HasLeftovers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.Chain) > 0 {
+		i -= len(m.Chain)
+		copy(dAtA[i:], m.Chain)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Chain)))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Unfinished {
 		i--
 		if m.Unfinished {
@@ -3755,6 +3807,49 @@ func (m *HistoryEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Place != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Place))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *PublishedPatches) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *PublishedPatches) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *PublishedPatches) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Push != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Push))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3790,6 +3885,15 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Chain != nil {
+		i -= len(*m.Chain)
+		copy(dAtA[i:], *m.Chain)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.Chain)))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Rewritten {
 		i--
@@ -5367,6 +5471,34 @@ func (m *Repo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HiddenFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenFrom))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.LastArrival != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastArrival))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.ChosenHistory != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ChosenHistory))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.DefaultHistory != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DefaultHistory))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.EarlierRefs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierRefs))
 		i--
@@ -6185,6 +6317,13 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x36
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.RecordsFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordsFrom))
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Histories != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Histories))
@@ -8389,6 +8528,9 @@ func (m *SetRepo) SizeVT() (n int) {
 		l = m.CloneOrigin.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DefaultHistory != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.DefaultHistory))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8960,6 +9102,35 @@ func (m *HistoryEnd) SizeVT() (n int) {
 	if m.Unfinished {
 		n += 2
 	}
+	l = len(m.Chain)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasLeftovers {
+		n += 3
+	}
+	if m.PutsRight {
+		n += 3
+	}
+	if m.HasRecords {
+		n += 3
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *PublishedPatches) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Push != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Push))
+	}
+	if m.TimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8979,6 +9150,10 @@ func (m *HistoryState) SizeVT() (n int) {
 	}
 	if m.Rewritten {
 		n += 2
+	}
+	if m.Chain != nil {
+		l = len(*m.Chain)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9694,6 +9869,18 @@ func (m *Repo) SizeVT() (n int) {
 	if m.EarlierRefs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierRefs))
 	}
+	if m.DefaultHistory != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.DefaultHistory))
+	}
+	if m.ChosenHistory != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ChosenHistory))
+	}
+	if m.LastArrival != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastArrival))
+	}
+	if m.HiddenFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HiddenFrom))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10074,6 +10261,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.Histories != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Histories))
+	}
+	if m.RecordsFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordsFrom))
 	}
 	if m.MovesHeldUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MovesHeldUntilMs))
@@ -15867,6 +16057,26 @@ func (m *SetRepo) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 860:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultHistory", wireType)
+			}
+			var v HistorySetting
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= HistorySetting(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefaultHistory = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19540,6 +19750,189 @@ func (m *HistoryEnd) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unfinished = bool(v != 0)
+		case 860:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chain", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Chain = append(m.Chain[:0], dAtA[iNdEx:postIndex]...)
+			if m.Chain == nil {
+				m.Chain = []byte{}
+			}
+			iNdEx = postIndex
+		case 861:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLeftovers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLeftovers = bool(v != 0)
+		case 862:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutsRight", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PutsRight = bool(v != 0)
+		case 863:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRecords", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRecords = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *PublishedPatches) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: PublishedPatches: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: PublishedPatches: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Push", wireType)
+			}
+			m.Push = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Push |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19663,6 +20056,39 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Rewritten = bool(v != 0)
+		case 860:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chain", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.Chain = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24081,6 +24507,84 @@ func (m *Repo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 860:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultHistory", wireType)
+			}
+			var v HistorySetting
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= HistorySetting(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefaultHistory = &v
+		case 861:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChosenHistory", wireType)
+			}
+			var v HistorySetting
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= HistorySetting(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChosenHistory = &v
+		case 862:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastArrival", wireType)
+			}
+			m.LastArrival = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastArrival |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 863:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenFrom", wireType)
+			}
+			m.HiddenFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HiddenFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26482,6 +26986,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Histories |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 860:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsFrom", wireType)
+			}
+			m.RecordsFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordsFrom |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
