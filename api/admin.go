@@ -111,7 +111,10 @@ type Status struct {
 	// NeededHosts must not be stopped now. Any one other host may be.
 	NeededHosts []NeededHost `json:"needed_hosts"`
 	// Batches divides all other hosts. Those of one batch, or any part of it, may be stopped together now.
+	// While replicas move and nothing holds them, each has one host.
 	Batches [][]string `json:"batches"`
+	// MovesHeld says that a HoldRequest is in force.
+	MovesHeld bool `json:"moves_held,omitempty"`
 	// Processes lists those that run, of every role.
 	Processes []Process `json:"processes"`
 }
@@ -211,6 +214,18 @@ type DrainRequest struct {
 	Machine  string `json:"-"`
 	Draining bool   `json:"draining"`
 }
+
+// HoldRequest is PUT /api/v1/cluster/hold, and its answer. For so long from now, no shard loses a replica that works, so the status's batches stay safe. Zero ends the hold.
+type HoldRequest struct {
+	Seconds int `json:"seconds"`
+}
+
+const (
+	// MaxHold is the longest that one request holds moves.
+	MaxHold = 24 * time.Hour
+	// HoldFormat is the first format of a cluster that takes a HoldRequest.
+	HoldFormat = 8
+)
 
 // MaxMismatches ends a verification: by then the cause is not one repository's.
 const MaxMismatches = 1000

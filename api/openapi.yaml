@@ -650,6 +650,19 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Weights"}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /api/v1/cluster/hold:
+    put:
+      operationId: holdMoves
+      summary: Keep replicas where they are while hosts are restarted in batches
+      security: [{admin: []}]
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/HoldRequest"}}}
+      responses:
+        "200":
+          description: It holds for every request that begins afterwards.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HoldRequest"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /api/v1/machines/{name}/drain:
     post:
       operationId: drain
@@ -1514,6 +1527,7 @@ components:
         reindexing: {type: boolean, description: "Shards are indexing the definitions in what an earlier release stored. The upgrade can't be finished until then. If it skipped a release, a shard may be missing until one of its replicas is done."}
         reindex_bytes: {type: integer, description: The content that they have yet to index.}
         replicas: {type: integer, description: How many each shard is to have.}
+        moves_held: {type: boolean, description: A restart keeps replicas where they are.}
         outage: {type: boolean, description: Over half of the machines are down. Their replicas aren't rebuilt unless they are drained.}
         format: {type: integer, description: "The cluster's format, which finishing an upgrade raises."}
         upgrade: {$ref: "#/components/schemas/Upgrade"}
@@ -1660,6 +1674,9 @@ components:
         done: {type: number, minimum: 0, maximum: 1}
         seconds_left: {type: integer, description: "At the pace so far, or 0 until there is one."}
         waits_for: {type: string, enum: [repair, replicas, room, requests, checkpoint, upgrade], description: Absent if it only needs time.}
+    HoldRequest:
+      type: object
+      properties: {seconds: {type: integer, minimum: 0, maximum: 86400, description: "From now, in place of any earlier hold. Zero ends it."}}
     DrainRequest:
       type: object
       properties: {draining: {type: boolean, default: true}}

@@ -150,6 +150,11 @@ func (c *Client) MoveEtcd(ctx context.Context) (*api.MovedEtcd, error) {
 	return call[api.MovedEtcd](ctx, c, request{method: http.MethodPost, path: "etcd/move"}, nil)
 }
 
+// HoldMoves keeps replicas where they are while hosts are restarted, or ends that.
+func (c *Client) HoldMoves(ctx context.Context, hold api.HoldRequest) error {
+	return do[api.HoldRequest](ctx, c, request{method: http.MethodPut, path: "cluster/hold"}, hold)
+}
+
 // Drain starts or stops moving shards off a machine.
 func (c *Client) Drain(ctx context.Context, drain api.DrainRequest) error {
 	return do[api.DrainRequest](ctx, c, request{method: http.MethodPost, path: "machines/" + drain.Machine + "/drain", once: true}, drain)

@@ -67,6 +67,9 @@ func printStatus(w io.Writer, s *api.Status, untrusted []string, all bool) error
 	for _, zone := range s.Zones {
 		table.row("zone", describeZone(zone))
 	}
+	if s.MovesHeld {
+		table.row("restart", "replicas stay where they are until `spur restart` ends, or has been idle for twice its --timeout")
+	}
 	if s.Outage {
 		table.row("outage", "over half of the machines are down, so nothing is rebuilt; start them, or `spur drain` those that are gone")
 	}

@@ -7,15 +7,21 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/store/durable"
 )
 
-// record has each process as the restart first saw it. It is all that a restart must remember: a process has been
-// restarted once it differs from its record, and a catalog or a gateway that is down leaves no trace in the status.
+// record is all that a restart must remember. A host is done once it has been handed out, and its processes differ from their records.
+// A start at any other time counts for nothing, since it may have been a crash, or have come before the change that the restart is for.
 type record struct {
+	Began time.Time `json:"began"`
+	// Processes has each as it was last seen before its host was handed out. A catalog or a gateway that is down leaves no trace in the status.
 	Processes []api.Process `json:"processes"`
+	// HandedOut lists the hosts that were given to a hook, or waited for.
+	HandedOut []string `json:"handed_out,omitempty"`
 }
 
 // readRecord returns an empty record if there is no file.
@@ -56,14 +62,14 @@ func (r *record) byID() map[processID]api.Process {
 	return known
 }
 
-// learn adds the processes of a role that is new to their host. So a process that comes back under another name doesn't count as old.
+// learn brings the hosts up to date that have yet to be handed out. So a process that comes back under another name doesn't count as old.
 func (r *record) learn(running []api.Process) {
-	known := postsOf(r.Processes)
-	for _, p := range running {
-		if !known[postOf(p)] {
-			r.Processes = append(r.Processes, p)
-		}
+	if len(r.HandedOut) == 0 {
+		r.Began = time.Now()
 	}
+	running = slices.DeleteFunc(slices.Clone(running), func(p api.Process) bool { return slices.Contains(r.HandedOut, p.Host) })
+	seen := postsOf(running)
+	r.Processes = append(slices.DeleteFunc(r.Processes, func(p api.Process) bool { return seen[postOf(p)] }), running...)
 }
 
 // post is a role on a host.

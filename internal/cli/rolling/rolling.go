@@ -1,8 +1,8 @@
 // Package rolling restarts or upgrades a cluster's hosts, a batch at a time, while it serves.
 //
 // It stops hosts only on the word of a status that shows the cluster whole, and that has them in one batch. It believes
-// the status and not the operator's hook: a host is done once each of its processes tells of a new start, or of the
-// wanted version. So a restart may be cut short at any point, and go on later.
+// the status and not the operator's hook: a host that was handed out is done once each of its processes tells of a new start, or of the
+// wanted version. So a restart may be cut short at any point, and go on later. The leader holds its moves meanwhile, so a batch stays one.
 package rolling
 
 import (
@@ -34,6 +34,8 @@ const (
 type Config struct {
 	// Status asks a gateway.
 	Status func(context.Context) (*api.Status, error)
+	// HoldMoves asks the leader to leave replicas where they are for some time. Zero ends that.
+	HoldMoves func(context.Context, time.Duration) error
 	// Notef tells the operator of progress.
 	Notef func(format string, args ...any)
 	// StateFile is where the restart's record is kept until it ends.
@@ -62,19 +64,27 @@ func Open(config Config) (*Restart, error) {
 
 // Run calls the hook for each host that is due, for all of a batch at once, and returns when the cluster is whole after the last.
 func (r *Restart) Run(ctx context.Context, hook func(ctx context.Context, host string) error) error {
-	if len(r.record.Processes) > 0 {
-		r.Notef("going on with the restart in %s", r.StateFile)
+	if len(r.record.HandedOut) == 0 {
+		r.record = &record{} // It is only a plan that someone has looked at.
 	}
 	batches, err := r.Plan(ctx)
 	for err == nil && len(batches) > 0 {
 		batch := batches[0]
 		r.Notef("restarting %s, with %d more to go: %s", english.Plural(len(batch), "host", ""), len(slices.Concat(batches[1:]...)), strings.Join(batch, " "))
+		if err := r.handOut(batch); err != nil {
+			return err
+		}
 		if err := r.callHooks(ctx, hook, batch); err != nil {
 			return r.halted(err)
 		}
 		batches, err = r.Await(ctx, batch)
 	}
 	return err
+}
+
+func (r *Restart) handOut(hosts []string) error {
+	r.record.HandedOut = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.record.HandedOut, hosts))))
+	return r.record.write(r.StateFile)
 }
 
 func (r *Restart) callHooks(ctx context.Context, hook func(context.Context, string) error, batch []string) error {
@@ -96,11 +106,27 @@ func (r *Restart) callHooks(ctx context.Context, hook func(context.Context, stri
 
 // Plan waits until the cluster is whole, and returns the batches that are left. Only the first may be stopped on its word.
 func (r *Restart) Plan(ctx context.Context) ([][]string, error) {
-	status, err := r.awaitWhole(ctx, nil)
+	if handedOut := len(r.record.HandedOut); handedOut > 0 {
+		r.Notef("going on with the restart in %s, which began at %s and has handed out %s; to begin anew, remove that file",
+			r.StateFile, r.record.Began.Format(time.DateTime+" MST"), english.Plural(handedOut, "host", ""))
+	}
+	return r.planOnceWhole(ctx, nil)
+}
+
+// planOnceWhole takes its batches from a status that is younger than the hold, and the hold outlasts a hook and the wait that follows.
+func (r *Restart) planOnceWhole(ctx context.Context, back []string) ([][]string, error) {
+	hold := min(2*r.Timeout+r.Settle, api.MaxHold)
+	status, err := r.awaitWhole(ctx, back, func(ctx context.Context) (*api.Status, error) { return r.statusUnderHold(ctx, back, hold) })
 	if err != nil {
 		return nil, err
 	}
-	return r.plan(status)
+	batches, err := r.plan(status)
+	if err == nil && len(batches) == 0 && status.MovesHeld {
+		if err := r.HoldMoves(ctx, 0); err != nil {
+			r.Notef("replicas may not move for %s more, since %v", hold, err)
+		}
+	}
+	return batches, err
 }
 
 // Await waits until some hosts have been restarted and the cluster is whole, and returns the batches that are left.
@@ -110,17 +136,32 @@ func (r *Restart) Await(ctx context.Context, hosts []string) ([][]string, error)
 			return nil, fmt.Errorf("%s has no host %q; `spur restart plan` lists the hosts, and writes that file", r.StateFile, host)
 		}
 	}
-	if _, err := r.awaitWhole(ctx, hosts); err != nil {
+	if err := r.handOut(hosts); err != nil {
+		return nil, err
+	}
+	if _, err := r.awaitWhole(ctx, hosts, r.Status); err != nil {
 		return nil, err
 	}
 	if !wait.Sleep(ctx, r.Settle) {
 		return nil, ctx.Err()
 	}
-	status, err := r.awaitWhole(ctx, hosts)
-	if err != nil {
+	return r.planOnceWhole(ctx, hosts)
+}
+
+// statusUnderHold holds the moves only of a cluster that is whole, and then looks again.
+// A cluster whose upgrade from 0.7.0 isn't finished can hold none. Its batches have one host each while replicas move.
+func (r *Restart) statusUnderHold(ctx context.Context, back []string, hold time.Duration) (*api.Status, error) {
+	status, err := r.Status(ctx)
+	if err != nil || status.Format < api.HoldFormat {
+		return status, err
+	}
+	if why := cmp.Or(r.whyNotBack(status, back), r.whyNotWhole(status)); why != nil {
+		return nil, why
+	}
+	if err := r.HoldMoves(ctx, hold); err != nil {
 		return nil, err
 	}
-	return r.plan(status)
+	return r.Status(ctx)
 }
 
 func (r *Restart) knows(host string) bool {
@@ -128,11 +169,11 @@ func (r *Restart) knows(host string) bool {
 }
 
 // awaitWhole returns the first status in which the cluster is whole, and some hosts are back.
-func (r *Restart) awaitWhole(ctx context.Context, hosts []string) (*api.Status, error) {
+func (r *Restart) awaitWhole(ctx context.Context, hosts []string, look func(context.Context) (*api.Status, error)) (*api.Status, error) {
 	began := time.Now()
 	complained := began
 	for {
-		status, why := r.Status(ctx)
+		status, why := look(ctx)
 		refusal, isRefusal := errors.AsType[*api.Error](why)
 		if isRefusal && (refusal.Code == api.CodeUnauthenticated || refusal.Code == api.CodeForbidden) {
 			return nil, why
@@ -169,7 +210,7 @@ func (r *Restart) due(s *api.Status) map[string]api.Process {
 		isDue := p.Version != r.Version
 		if r.Version == "" {
 			recorded, isRecorded := before[processID{p.Role, p.Name}]
-			isDue = isRecorded && p.Started.Equal(recorded.Started)
+			isDue = !slices.Contains(r.record.HandedOut, p.Host) || isRecorded && p.Started.Equal(recorded.Started)
 		}
 		if isDue && !slices.Contains(r.Skip, p.Host) {
 			due[p.Host] = p

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
@@ -24,7 +25,9 @@ type model struct {
 	// change alters each status.
 	change func(*api.Status)
 	hooked []string
-	config Config
+	// heldUntil is when the leader may move replicas again.
+	heldUntil time.Time
+	config    Config
 }
 
 func inModel(t *testing.T, test func(*testing.T, *model)) {
@@ -36,7 +39,7 @@ func inModel(t *testing.T, test func(*testing.T, *model)) {
 			}
 		}
 		time.Sleep(time.Second)
-		m.config = Config{Status: m.status, Notef: t.Logf, StateFile: filepath.Join(t.TempDir(), "state"), AtOnce: 3, Timeout: time.Minute, Settle: time.Second}
+		m.config = Config{Status: m.status, HoldMoves: m.holdMoves, Notef: t.Logf, StateFile: filepath.Join(t.TempDir(), "state"), AtOnce: 3, Timeout: time.Minute, Settle: time.Second}
 		test(t, m)
 	})
 }
@@ -46,6 +49,7 @@ func (m *model) status(context.Context) (*api.Status, error) {
 	defer m.mu.Unlock()
 	s := &api.Status{Processes: slices.Clone(m.processes), Batches: [][]string{{"a", "b", "c"}, {"d", "e", "f"}}, Catalogs: []string{"a:1", "d:1"}}
 	s.Shards.Total, s.Shards.Replicated = 6, 6
+	s.Format, s.MovesHeld = api.HoldFormat, time.Now().Before(m.heldUntil)
 	for _, p := range m.processes {
 		if p.Role == api.RoleShard {
 			s.Machines = append(s.Machines, api.Machine{Name: p.Name, Address: p.Name, Version: p.Version, Up: true, Shards: 2, Serving: 2})
@@ -53,6 +57,13 @@ func (m *model) status(context.Context) (*api.Status, error) {
 	}
 	m.change(s)
 	return s, nil
+}
+
+func (m *model) holdMoves(_ context.Context, hold time.Duration) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.heldUntil = time.Now().Add(hold)
+	return nil
 }
 
 func (m *model) restart(_ context.Context, host string) error {
@@ -157,4 +168,46 @@ func TestAnotherFileIsNotTakenForTheState(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(`{"name": "mine"}`), 0o600))
 	_, err := Open(Config{StateFile: path})
 	require.ErrorContains(t, err, "isn't the state of a restart")
+}
+
+func TestMovesAreHeldWhileAnyBatchIsOut(t *testing.T) {
+	inModel(t, func(t *testing.T, m *model) {
+		require.NoError(t, m.run(t, func(ctx context.Context, host string) error {
+			time.Sleep(m.config.Timeout - time.Second)
+			status, err := m.status(ctx)
+			assert.True(t, status.MovesHeld)
+			return errors.Join(err, m.restart(ctx, host))
+		}))
+		require.False(t, time.Now().Before(m.heldUntil))
+	})
+}
+
+func TestAStartThatTheRestartDidNotAskForCountsForNothing(t *testing.T) {
+	inModel(t, func(t *testing.T, m *model) {
+		r, err := Open(m.config)
+		require.NoError(t, err)
+		_, err = r.Plan(t.Context())
+		require.NoError(t, err)
+		for _, host := range "abcdef" {
+			require.NoError(t, m.restart(t.Context(), string(host)))
+		}
+		m.hooked = nil
+		time.Sleep(time.Hour)
+		require.NoError(t, m.run(t, func(ctx context.Context, host string) error {
+			if host == "a" { // A host of the next batch crashes.
+				assert.NoError(t, m.restart(ctx, "f"))
+			}
+			return m.restart(ctx, host)
+		}))
+		require.ElementsMatch(t, []string{"a", "b", "c", "d", "e", "f", "f"}, m.hooked)
+	})
+}
+
+func TestASkippedHostsMemberOfEtcdIsNotWaitedFor(t *testing.T) {
+	inModel(t, func(t *testing.T, m *model) {
+		m.config.Skip = []string{"gone"}
+		m.change = func(s *api.Status) { s.Etcd = []api.EtcdMember{{Address: "gone:2", State: api.MemberDown}} }
+		require.NoError(t, m.run(t, m.restart))
+		require.Len(t, m.hooked, 6)
+	})
 }

@@ -31,7 +31,8 @@ func (r *Restart) whyNotBack(s *api.Status, hosts []string) error {
 // whyNotWhole returns nil if the cluster has all its redundancy, and so any batch may stop.
 func (r *Restart) whyNotWhole(s *api.Status) error {
 	for _, member := range s.Etcd {
-		if member.State != api.MemberLeader && member.State != api.MemberFollower {
+		// The needed hosts guard the quorum.
+		if member.State != api.MemberLeader && member.State != api.MemberFollower && !slices.Contains(r.Skip, hostOf(member.Address)) {
 			return fmt.Errorf("etcd lacks a member: %s", api.DescribeEtcd(s.Etcd))
 		}
 	}

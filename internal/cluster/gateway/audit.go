@@ -64,6 +64,7 @@ var actions = map[string]action{
 	"PATCH /api/v1/teams/{name...}":      {"set_team", false},
 	"PATCH /api/v1/cluster":              {"resize", false},
 	"POST /api/v1/cluster/weights":       {"weigh", false},
+	"PUT /api/v1/cluster/hold":           {"hold_moves", false},
 	"POST /api/v1/machines/{name}/drain": {"drain", false},
 	"POST /api/v1/upgrade/finish":        {"finish_upgrade", false},
 	"POST /api/v1/etcd/move":             {"move_etcd", false},

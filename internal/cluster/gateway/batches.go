@@ -60,16 +60,17 @@ func (b *batch) add(h *hostWork) {
 }
 
 // batchesOf divides the hosts of a status's processes, but for its needed hosts. Each joins the first batch that admits it,
-// zone by zone, so an unchanged cluster always gets the same batches.
+// zone by zone, so an unchanged cluster always gets the same batches. While replicas are free to move, any two hosts may come to share a shard.
 func batchesOf(status *api.Status, nodes []*wire.NodeStatus, shards []fanout.Holders) [][]string {
-	hosts, total := workOf(status.Processes, nodes, shards), map[string]int{}
+	hosts, total := workOf(status, nodes, shards), map[string]int{}
+	isMoving := !status.MovesHeld && slices.ContainsFunc(shards, func(h fanout.Holders) bool { return len(h.Answering)+len(h.Silent) > status.Replicas })
 	for _, p := range status.Processes {
 		total[p.Role]++
 	}
 	most := map[string]int{api.RoleEtcd: 1, api.RoleCatalog: 1, api.RoleGateway: total[api.RoleGateway] / 4, api.RoleShard: (total[api.RoleShard] + 2) / 3}
 	var batches []*batch
 	for _, h := range hosts {
-		first := slices.IndexFunc(batches, func(b *batch) bool { return b.admits(h, most) })
+		first := slices.IndexFunc(batches, func(b *batch) bool { return !isMoving && b.admits(h, most) })
 		if first < 0 {
 			first = len(batches)
 			batches = append(batches, &batch{roles: map[string]int{}, inherited: map[*hostWork]int{}})
@@ -96,7 +97,7 @@ func batchesOf(status *api.Status, nodes []*wire.NodeStatus, shards []fanout.Hol
 }
 
 // workOf returns the hosts in order of zone and name.
-func workOf(processes []api.Process, nodes []*wire.NodeStatus, shards []fanout.Holders) []*hostWork {
+func workOf(status *api.Status, nodes []*wire.NodeStatus, shards []fanout.Holders) []*hostWork {
 	byName := map[string]*hostWork{}
 	named := func(name string) *hostWork {
 		if byName[name] == nil {
@@ -104,8 +105,14 @@ func workOf(processes []api.Process, nodes []*wire.NodeStatus, shards []fanout.H
 		}
 		return byName[name]
 	}
-	for _, p := range processes {
+	for _, p := range status.Processes {
 		named(p.Host).roles[p.Role]++
+	}
+	// A member of an existing etcd is none of Spur's processes, and stops with its host all the same.
+	for _, member := range slices.Concat(status.Etcd, status.NextEtcd) {
+		if h := byName[hostOf(member.Address)]; h != nil {
+			h.roles[api.RoleEtcd] = max(1, h.roles[api.RoleEtcd])
+		}
 	}
 	for _, n := range nodes {
 		named(hostOf(n.Node.GetAddress())).zone = n.Node.GetZone()
@@ -122,4 +129,24 @@ func workOf(processes []api.Process, nodes []*wire.NodeStatus, shards []fanout.H
 		}
 	}
 	return slices.SortedFunc(maps.Values(byName), func(a, b *hostWork) int { return cmp.Or(cmp.Compare(a.zone, b.zone), cmp.Compare(a.name, b.name)) })
+}
+
+func (s *Server) holdMoves(c *call) error {
+	var req api.HoldRequest
+	if err := c.decode(&req); err != nil {
+		return err
+	}
+	if most := int(api.MaxHold.Seconds()); req.Seconds < 0 || req.Seconds > most {
+		return api.Errorf(api.CodeInvalidRequest, "Give 0 to end the hold.", "seconds must be from 0 to %d", most)
+	}
+	ctx, cancel := c.briefly()
+	defer cancel()
+	now, err := s.cfg.Catalog.Status(ctx, &wire.Empty{})
+	if err != nil {
+		return err
+	}
+	if now.Format < api.HoldFormat {
+		return api.Errorf(api.CodeInvalidRequest, "Run `spur upgrade finish` first.", "this cluster's format can't hold moves")
+	}
+	return s.writer.submit(c, &wire.Command{Kind: &wire.Command_HoldMoves{HoldMoves: &wire.HoldMoves{ForMs: 1000 * uint64(req.Seconds)}}}, req)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -42,7 +43,7 @@ func (s *site) place(hosts ...int) {
 	for _, host := range hosts {
 		holders.Answering = append(holders.Answering, siteAddress(host))
 	}
-	s.shards = append(s.shards, holders)
+	s.shards, s.status.Replicas = append(s.shards, holders), cmp.Or(s.status.Replicas, len(hosts))
 }
 
 // safeBatches stops each batch in thought, and checks what is left.
@@ -111,5 +112,23 @@ func TestBatchesOfAnyPlacementAreSafe(t *testing.T) {
 			s.status.NeededHosts = []api.NeededHost{{Host: "h5"}}
 			require.NotContains(t, slices.Concat(s.safeBatches(t)...), "h5")
 		})
+	}
+}
+
+func TestABatchHasOneHostWhileReplicasAreFreeToMove(t *testing.T) {
+	s := newSite(12, func(int) string { return "" })
+	s.place(0, 1)
+	require.Less(t, len(s.safeBatches(t)), 12)
+	s.place(2, 3, 4)
+	require.Len(t, s.safeBatches(t), 12)
+	s.status.MovesHeld = true
+	require.Less(t, len(s.safeBatches(t)), 12)
+}
+
+func TestABatchHasOneMemberOfAnExistingEtcd(t *testing.T) {
+	s := newSite(12, func(int) string { return "" })
+	s.status.Etcd = []api.EtcdMember{{Address: "h0:2379"}, {Address: "h1:2379"}, {Address: "elsewhere:2379"}}
+	for _, batch := range s.safeBatches(t) {
+		require.False(t, slices.Contains(batch, "h0") && slices.Contains(batch, "h1"), batch)
 	}
 }

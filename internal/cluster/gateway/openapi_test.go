@@ -71,7 +71,7 @@ func TestOpenAPISchemasHaveTheFieldsOfPackageAPI(t *testing.T) {
 		api.TeamList{}, api.TokenList{}, api.Deletion{}, api.FormerNameList{}, api.RefList{}, api.Revocation{},
 		api.PassRequest{}, api.Pass{}, api.Permissions{},
 		api.SyncReport{}, api.SyncName{}, api.Wait{}, api.SyncList{}, api.SignInStart{}, api.ConsentRequest{}, api.Consent{}, api.OwnTokenRequest{}, api.SignInRequest{},
-		api.TokenRequest{}, api.Token{}, api.RevokeRequest{}, api.Session{}, api.Status{}, api.DrainRequest{}, api.Shape{}, api.WeighRequest{}, api.Weights{}, api.VerifyRequest{}, api.VerifyReport{}, api.FinishedUpgrade{},
+		api.TokenRequest{}, api.Token{}, api.RevokeRequest{}, api.Session{}, api.Status{}, api.DrainRequest{}, api.HoldRequest{}, api.Shape{}, api.WeighRequest{}, api.Weights{}, api.VerifyRequest{}, api.VerifyReport{}, api.FinishedUpgrade{},
 		api.MovedEtcd{}, api.Outline{}, api.DefinitionList{}, api.WatchRequest{}, api.WatchList{}, api.Events{},
 	} {
 		check(reflect.TypeOf(v))

@@ -85,6 +85,7 @@ func (s *Server) routes() []route {
 		{"GET /api/v1/status", adminReader, brief, s.status},
 		{"PATCH /api/v1/cluster", adminToken, brief, s.resize},
 		{"POST /api/v1/cluster/weights", adminToken, brief, s.weigh},
+		{"PUT /api/v1/cluster/hold", adminToken, brief, s.holdMoves},
 		{"POST /api/v1/machines/{name}/drain", adminToken, brief, s.drainMachine},
 		{"POST /api/v1/upgrade/finish", adminToken, brief, s.finishUpgrade},
 		{"POST /api/v1/etcd/move", adminToken, brief, s.moveEtcd},

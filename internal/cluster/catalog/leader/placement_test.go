@@ -303,3 +303,22 @@ func BenchmarkPlanAtRest(b *testing.B) {
 		(&survey{Leader: f.leader, now: f.now, meta: f.meta}).plan(nil)
 	}
 }
+
+func TestNoShardLosesAReplicaWhileARestartHoldsTheMoves(t *testing.T) {
+	f := newFarm(t, 48, 2)
+	f.add(1, 1, 1, 1)
+	f.settle(2)
+	f.add(1, 1)
+	f.round() // Some moves have begun.
+	held := slices.Clone(f.layout.Placements)
+	f.meta.MovesHeldUntilMs = f.meta.LogTimeMs() + 1
+	f.layout.Nodes[0].Draining = true
+	for range 20 {
+		f.round()
+	}
+	for shard, before := range held {
+		require.Subset(t, f.layout.Placements[shard].Nodes, before.Nodes)
+	}
+	f.meta.AgeUs += 1000
+	require.Equal(t, []int{0, 20}, f.settle(2))
+}

@@ -40,6 +40,8 @@ func (p *planner) repairShard(shard uint32) {
 		if !slices.Equal(set.nodes, putLast(set.nodes, p.survey.isOverdue)) {
 			p.list(shard, set.nodes) // Meanwhile another must upload.
 		}
+	case p.survey.meta.HoldsMoves() && slices.ContainsFunc(set.nodes, func(n *node) bool { return !slices.Contains(keep, n) && !p.survey.lost(n) }):
+		// The replica that would go may be the only one outside the batch that is being restarted.
 	case len(keep) < len(set.nodes):
 		p.list(shard, keep)
 	case set.leaving != nil:

@@ -232,7 +232,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		Repos: meta.Repos, PendingPushes: uint64(v.PendingPushes()), Lag: v.Search.Lag(now), Renewing: v.Checkpoints.Renewing(),
 		Refs: meta.Refs - meta.Histories, RefFiles: meta.RefFiles,
 	}
-	status.Mirrors = v.Search.Mirrors(now)
+	status.Mirrors, status.MovesHeld = v.Search.Mirrors(now), meta.HoldsMoves()
 	status.WithoutRoom, status.Outage = l.withoutRoom, s.isOutage()
 	status.SplitObstacle, status.ServedOnlyIn = l.splitObstacle, map[string]uint32{}
 	status.DamagedRepos, status.Damaged = v.Search.DamagedRepos()
