@@ -68,6 +68,7 @@ func (f *etcdFlags) open(p *process) (*log.Etcd, error) {
 	case f.plain:
 		return log.NewEtcd(rpc.NewPool(nil), f.addrs), nil
 	case !ownTLS:
+		p.Pool.AllowAliases(f.addrs)
 		return log.NewWitnessedEtcd(p.Pool, f.addrs), nil
 	}
 	config, err := f.tlsConfig()

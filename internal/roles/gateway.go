@@ -132,6 +132,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	// What carries searches to shards must outlive the requests that are draining.
 	backend, stopBackend := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBackend()
+	p.Pool.AllowAliases(f.catalogs)
 	catalogs := catalogclient.New(p.Pool, f.catalogs)
 	store := pacing.NewTimed(p.Store, catalogs.Pace)
 	go store.Report(backend)

@@ -119,7 +119,11 @@ func (r role) start(ctx context.Context, f *roleFlags, log *slog.Logger) (err er
 	if err != nil {
 		return err
 	}
-	p.Trust, err = rpc.LoadTrust(f.secretFile)
+	trust, err := rpc.LoadTrust(f.secretFile)
+	if err != nil {
+		return err
+	}
+	p.Trust, err = trust.At(p.Addr)
 	if err != nil {
 		return err
 	}

@@ -52,6 +52,7 @@ func shardCommand() *cobra.Command {
 				runtime.GOMAXPROCS(int(math.Round(config.Cores)) + spareThreads)
 			}
 			config.Self.Address, config.Dir, config.Pool, config.Store = p.Addr, p.Data, p.Pool, p.Store
+			p.Pool.AllowAliases(catalogs)
 			config.Catalog = catalogclient.New(p.Pool, catalogs)
 			disk.LimitCache(int64(cacheMiB) << 20)
 			n := node.New(config)

@@ -143,7 +143,7 @@ func (p *Pool) dialMux(ctx context.Context, addr string, isWanted func() bool) (
 	if err != nil {
 		return nil, err
 	}
-	config := cmp.Or(p.config.Clone(), &tls.Config{})
+	config := cmp.Or(p.configFor(addr), &tls.Config{})
 	config.NextProtos = []string{muxProtocol}
 	under, err := quietly(raw)
 	conn := tls.Client(under, config)

@@ -211,3 +211,28 @@ func BenchmarkCall(b *testing.B) {
 		})
 	}
 }
+
+func TestAProcessIsRefusedAtAnothersAddress(t *testing.T) {
+	cluster := trust(t, rpc.NewSecret())
+	at := func(address string) *rpc.Trust {
+		own, err := cluster.At(address)
+		require.NoError(t, err)
+		return own
+	}
+	misleading := serve(t, at("other:7100").NewServer(), nil)
+	for name, via := range transports {
+		t.Run(name, func(t *testing.T) {
+			call := func(addr string, aliases ...string) error {
+				pool := at("caller:7075").NewPool()
+				defer pool.Close()
+				pool.AllowAliases(aliases)
+				_, err := wire.NewBundlesClient(via(pool, addr)).ReadSlices(t.Context(), &wire.SlicesRequest{})
+				return err
+			}
+			require.ErrorContains(t, call(misleading), "another process answers")
+			require.ErrorContains(t, call(misleading, misleading, "other:7100"), "another process answers")
+			require.NoError(t, call(misleading, misleading), "an operator may list a process by another name")
+			require.NoError(t, call(serve(t, cluster.NewServer(), nil)), "the last release names no address")
+		})
+	}
+}

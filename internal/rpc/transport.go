@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net/url"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -65,24 +66,26 @@ type Pool struct {
 	options []grpc.DialOption
 	conns   sync.Map // address to *grpc.ClientConn
 	muxes   sync.Map // address to *mux.Client
+	// checksAddresses and listed are for address.go.
+	checksAddresses bool
+	listed          sync.Map // address to the []string that has it
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
 }
 
 // NewPool returns a pool for calls to other holders of the cluster secret.
-func (t *Trust) NewPool() *Pool { return NewPool(t.TLS()) }
+func (t *Trust) NewPool() *Pool {
+	p := NewPool(t.TLS())
+	p.checksAddresses = t.address != ""
+	return p
+}
 
 // NewPool returns a pool for servers with a trust of their own, such as an
 // existing etcd. A nil config means plain text.
 func NewPool(config *tls.Config) *Pool {
-	creds := insecure.NewCredentials()
-	if config != nil {
-		creds = quietCredentials{credentials.NewTLS(config)}
-	}
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Pool{config: config, ctx: ctx, cancel: cancel, options: []grpc.DialOption{
-		grpc.WithTransportCredentials(creds),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxMessage)),
 		grpc.WithUnaryInterceptor(receiveUnaryError),
 		grpc.WithStreamInterceptor(receiveStreamError),
@@ -102,8 +105,12 @@ func (p *Pool) Conn(addr string) *grpc.ClientConn {
 	if conn, ok := p.conns.Load(addr); ok {
 		return conn.(*grpc.ClientConn)
 	}
+	creds := insecure.NewCredentials()
+	if config := p.configFor(addr); config != nil {
+		creds = quietCredentials{credentials.NewTLS(config)}
+	}
 	// With passthrough, each dial looks the host up afresh, so a replaced machine is found.
-	conn, err := grpc.NewClient("passthrough:///"+url.PathEscape(addr), p.options...)
+	conn, err := grpc.NewClient("passthrough:///"+url.PathEscape(addr), append(slices.Clip(p.options), grpc.WithTransportCredentials(creds))...)
 	if err != nil {
 		panic(err) // The options are fixed, and an escaped address always parses.
 	}

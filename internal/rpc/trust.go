@@ -22,7 +22,7 @@ import (
 )
 
 // ServerName is the name in every process's certificate. A peer is trusted for
-// holding the secret, whatever its address.
+// holding the secret. Whether it is the one that was meant is a question for address.go.
 const ServerName = "spur"
 
 // minSecretLength refuses passwords: anyone who can connect gets a certificate
@@ -39,6 +39,9 @@ var (
 type Trust struct {
 	identity    tls.Certificate
 	authorities []*x509.Certificate
+	// signing is the key of the first authority, and address what the identity says of where its process is called, or "".
+	signing ed25519.PrivateKey
+	address string
 	// Signer has the same secrets.
 	Signer *Signer
 }
@@ -73,13 +76,10 @@ func NewTrust(secrets ...string) (*Trust, error) {
 		}
 		t.authorities = append(t.authorities, authority)
 		if i == 0 {
-			t.identity, err = issue(authority, key)
-			if err != nil {
-				return nil, err
-			}
+			t.signing = key
 		}
 	}
-	return t, nil
+	return t.At("")
 }
 
 func deriveAuthority(secret string) (*x509.Certificate, ed25519.PrivateKey, error) {
@@ -108,13 +108,13 @@ func deriveAuthority(secret string) (*x509.Certificate, ed25519.PrivateKey, erro
 	return authority, key, err
 }
 
-func issue(authority *x509.Certificate, signer ed25519.PrivateKey) (tls.Certificate, error) {
+func issue(authority *x509.Certificate, signer ed25519.PrivateKey, address string) (tls.Certificate, error) {
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: ServerName, OrganizationalUnit: protocols()},
+		Subject:     pkix.Name{CommonName: ServerName, OrganizationalUnit: protocols(), SerialNumber: address},
 		DNSNames:    []string{ServerName},
 		NotBefore:   notBefore,
 		NotAfter:    notAfter,
