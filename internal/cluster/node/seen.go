@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -33,6 +34,8 @@ type seen struct {
 	Hash    uint64 `json:"hash"`
 	// Writer tells the entry from another at its epoch when the log no longer has hashes so old.
 	Writer uint64 `json:"writer"`
+	// AtMs is when the process was given the entry, by its own clock.
+	AtMs int64 `json:"at_ms,omitempty"`
 	// Left lists the histories that the process followed before. No recovery returns to one.
 	Left []uint64 `json:"left,omitempty"`
 }
@@ -61,7 +64,7 @@ func (f *feed) keepSeen(ctx context.Context) {
 	note := f.loadSeen()
 	// A table that was fetched whole, or saved by an earlier release, came with no update to note.
 	if f.provedAt.GetEpoch() > 0 {
-		note = note.movedTo(f.provedAt)
+		note = note.given(f.provedAt)
 		save(note)
 	}
 	var noted *wire.Update
@@ -71,7 +74,7 @@ func (f *feed) keepSeen(ctx context.Context) {
 		if noted.GetHistory() != f.history {
 			continue
 		}
-		note = note.movedTo(noted)
+		note = note.given(noted)
 		save(note)
 	}
 }
@@ -81,13 +84,22 @@ func (s seen) isBefore(u *wire.Update) bool {
 	return u.History != 0 && (s.Epoch == 0 || u.History == s.History) && u.Epoch > s.Epoch
 }
 
+// given is movedTo for an update that has just come from the log.
+func (s seen) given(u *wire.Update) seen {
+	moved := s.movedTo(u)
+	if u.History != s.History || u.Epoch != s.Epoch {
+		moved.AtMs = time.Now().UnixMilli()
+	}
+	return moved
+}
+
 func (s seen) movedTo(u *wire.Update) seen {
 	left := slices.Clone(s.Left)
 	if s.Epoch > 0 && s.History != u.History {
 		left = append(left, s.History)
 	}
 	left = slices.DeleteFunc(left, func(history uint64) bool { return history == u.History })
-	return seen{History: u.History, Epoch: u.Epoch, Hash: u.Hash, Writer: u.Writer, Left: left[max(0, len(left)-maxLeft):]}
+	return seen{History: u.History, Epoch: u.Epoch, Hash: u.Hash, Writer: u.Writer, AtMs: s.AtMs, Left: left[max(0, len(left)-maxLeft):]}
 }
 
 func (n *Node) saveSeen(note seen) error {
@@ -107,13 +119,20 @@ func (n *Node) saveSeen(note seen) error {
 // isLostIn reports whether a log shows that it lacks the entry.
 func (s seen) isLostIn(log *wire.GetCheckpointsResponse) bool {
 	if log.History != s.History {
-		return slices.Contains(s.Left, log.History)
+		return slices.Contains(s.Left, log.History) && !s.ranBeside(log)
 	}
 	if s.Epoch > log.Head || s.Writer != 0 && s.Epoch > log.WriterEnd {
 		return true
 	}
 	behind := log.Head - s.Epoch
 	return behind < uint64(len(log.Hashes)) && log.Hashes[uint64(len(log.Hashes))-1-behind] != s.Hash
+}
+
+// ranBeside reports whether a log was being written when the process was given its entry. The entry is then of a copy, such as a drill's:
+// a log that was put back stood still for as long as the history that had replaced it ran. Only ages are compared, so the two clocks may differ.
+func (s seen) ranBeside(log *wire.GetCheckpointsResponse) bool {
+	givenMs := log.NowMs - time.Since(time.UnixMilli(s.AtMs)).Milliseconds()
+	return s.AtMs != 0 && slices.ContainsFunc(log.Unbroken, func(span *wire.TimeSpan) bool { return span.FromMs < givenMs && givenMs < span.ToMs })
 }
 
 // reportRollback returns nil once the process may join the log. If that lacks what the process has seen, the catalogs stop instead.

@@ -5,8 +5,10 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,7 +28,7 @@ func TestWhatAProcessHasSeenIsOnItsDiskAtOnce(t *testing.T) {
 			f.cache.Apply(&wire.Update{History: 7, Epoch: epoch, Hash: math.MaxUint64 - epoch, Writer: 9})
 			f.advanced.Fire()
 			synctest.Wait() // No time passes.
-			require.Equal(t, seen{History: 7, Epoch: epoch, Hash: math.MaxUint64 - epoch, Writer: 9}, f.loadSeen())
+			require.Equal(t, seen{History: 7, Epoch: epoch, Hash: math.MaxUint64 - epoch, Writer: 9, AtMs: time.Now().UnixMilli()}, f.loadSeen())
 		}
 	})
 }
@@ -44,6 +46,7 @@ func TestAProcessNotesATableThatItFetchedBeforeAnyUpdateComes(t *testing.T) {
 			stopped, stop := context.WithCancel(t.Context())
 			stop()
 			f.keepSeen(stopped)
+			notes.after.AtMs = f.loadSeen().AtMs
 			require.Equal(t, notes.after, f.loadSeen())
 		})
 	}
@@ -54,10 +57,26 @@ func TestTheHistoriesThatAProcessHasLeftFitOneSector(t *testing.T) {
 	u := &wire.Update{Epoch: math.MaxUint64, Hash: math.MaxUint64, Writer: math.MaxUint64}
 	for i := range uint64(3 * maxLeft) {
 		u.History = math.MaxUint64 - i
-		require.NoError(t, f.saveSeen(f.loadSeen().movedTo(u)))
+		require.NoError(t, f.saveSeen(f.loadSeen().given(u)))
 	}
 	require.True(t, f.loadSeen().isLostIn(&wire.GetCheckpointsResponse{History: u.History + 1}))
 	data, err := os.ReadFile(filepath.Join(f.Dir, seenFile))
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(data), 512)
+}
+
+func TestAnEntryOfACopyThatRanBesideTheLogProvesNoRollback(t *testing.T) {
+	const hourMs, catalogsNowMs = 3600_000, 100 * 3600_000 // Its clock is far from the process's.
+	drill := seen{History: 2, Epoch: 9, Left: []uint64{1}, AtMs: time.Now().UnixMilli() - 2*hourMs}
+	ranFor := func(hoursAgo ...int64) *wire.GetCheckpointsResponse {
+		log := &wire.GetCheckpointsResponse{History: 1, NowMs: catalogsNowMs}
+		for span := range slices.Chunk(hoursAgo, 2) {
+			log.Unbroken = append(log.Unbroken, &wire.TimeSpan{FromMs: catalogsNowMs - span[0]*hourMs, ToMs: catalogsNowMs - span[1]*hourMs})
+		}
+		return log
+	}
+	require.False(t, drill.isLostIn(ranFor(5, 0)))
+	require.False(t, drill.isLostIn(ranFor(5, 1, 0, 0)), "the cluster was restarted after the drill")
+	require.True(t, drill.isLostIn(ranFor(5, 3, 1, 0)), "the log stood still meanwhile")
+	require.True(t, drill.isLostIn(ranFor()))
 }
