@@ -112,8 +112,8 @@ func (b *backingUp) once(ctx context.Context, out io.Writer, config recovery.Bac
 	}
 	// Keys that can only read the store are enough for the backup itself.
 	err = archive.WriteReceipt(ctx, config.From, result.Cluster, result.AsOf)
-	if err == nil && result.WasFollowed {
-		err = archive.DropFollowerReceipts(ctx, config.From, result.Cluster)
+	if err == nil {
+		err = archive.DropOrphanReceipts(ctx, config.From, result.Cluster)
 	}
 	if err != nil {
 		slog.Warn("can't note this backup in the store, so the cluster's metrics won't show it", "error", err)
@@ -131,7 +131,7 @@ func (b *backingUp) report(ctx context.Context, out io.Writer, backup objstore.S
 		const shown = 10
 		fmt.Fprintf(out, "%s had lost data in the cluster, and will need a full push after a restore too, such as:\n  %s\n",
 			repositories(int(result.DamagedRepos)), strings.Join(result.DamagedNames[:min(shown, len(result.DamagedNames))], "\n  "))
-		tellOfEarlierStates(ctx, out, backup, b.work)
+		tellOfEarlierStates(ctx, out, backup, b.work, result.Losses)
 	}
 }
 
@@ -168,8 +168,8 @@ func lastProposals(dir string, s *settings) (proposed []log.Entry, _ error) {
 }
 
 // tellOfEarlierStates prints those that a backup has kept, if any, and how to restore one.
-func tellOfEarlierStates(ctx context.Context, out io.Writer, backup objstore.Store, work string) {
-	states, err := recovery.EarlierStates(ctx, backup, work)
+func tellOfEarlierStates(ctx context.Context, out io.Writer, backup objstore.Store, work string, losses []uint64) {
+	states, err := recovery.EarlierStates(ctx, backup, work, losses...)
 	if err != nil {
 		slog.Warn("can't look for earlier states in the backup", "error", err)
 	}

@@ -192,6 +192,10 @@ func (r *recovering) decide(ctx context.Context, config recovery.Config) error {
 		return err
 	}
 	defer plan.Close()
+	if plan.UnheardLeader != "" && plan.UnheardLeader != loopback { // Those of `spur up` all have that address.
+		return fmt.Errorf("%w: %s, where a catalog last led, and any others.\n"+
+			"Give --host, --catalog-hosts and any --etcd-hosts as for spur machine, or put the settings of spur.env in the environment", recovery.ErrHostsMissing, plan.UnheardLeader)
+	}
 	if plan.TakesBackup {
 		plan.Loss += "\n" + takesBackup
 	}
@@ -234,10 +238,11 @@ func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) err
 	if err != nil {
 		return err
 	}
+	var losses []uint64
 	if r.fromEpoch != 0 {
 		backup = recovery.AtEpoch(backup, r.fromEpoch)
 	} else {
-		tellOfEarlierStates(ctx, r.cmd.OutOrStdout(), backup, config.Work)
+		defer func() { tellOfEarlierStates(ctx, r.cmd.OutOrStdout(), backup, config.Work, losses) }()
 	}
 	if !r.acceptLoss {
 		plan, err := recovery.Prepare(ctx, recovery.Config{Store: backup, Cluster: r.cluster, Work: config.Work, OnlyAssess: true})
@@ -245,6 +250,7 @@ func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) err
 			return err
 		}
 		plan.Close()
+		losses = plan.Losses
 		return errLoss(plan.Loss)
 	}
 	if err := r.store.createAlone(); err != nil {
@@ -254,6 +260,7 @@ func (r *recovering) copyBackup(ctx context.Context, config recovery.Config) err
 	if err != nil {
 		return fmt.Errorf("copy the backup to %s: %w", r.store.location, err)
 	}
+	losses = result.Losses
 	// Without a receipt the cluster would count as never backed up, and nothing would show that its backups have stopped.
 	if err := archive.WriteReceipt(ctx, config.Store, result.Cluster, result.AsOf); err != nil {
 		return err

@@ -15,6 +15,8 @@ import (
 
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
+	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/log/memlog"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -168,16 +170,108 @@ func TestTheStatusHasAFollowersLag(t *testing.T) {
 		time.Sleep(time.Minute)
 		elsewhere, err := c.backUp(memstore.New())
 		require.NoError(t, err)
-		require.False(t, elsewhere.WasFollowed)
 		require.NoError(t, archive.WriteReceipt(t.Context(), c.store, elsewhere.Cluster, elsewhere.AsOf))
 		time.Sleep(aRound)
 		require.Greater(t, lag(), time.Minute, "another backup hides no follower that has stopped")
 		require.Equal(t, elsewhere.AsOf.Unix(), clusterStatus(c).LastBackup)
 
-		same, err := c.backUp(backup)
-		require.NoError(t, err)
-		require.True(t, same.WasFollowed)
+		c.storeFull.Store(true) // The cluster can't show that its store is current.
+		_, err = c.backUp(backup)
+		require.ErrorIs(t, err, recovery.ErrUnproved)
+		c.storeFull.Store(false)
+		time.Sleep(aRound)
+		require.Zero(t, clusterStatus(c).FollowedUntil, "even a run that fails has replaced the follower's state")
 		requireWhole(t, backup)
+	})
+}
+
+func TestAFollowerCopiesAgainWhatItsDestinationLoses(t *testing.T) {
+	tier.Integration(t)
+	for name, isLost := range map[string]func(name string, before []string) bool{
+		"everything":      func(string, []string) bool { return true },
+		"all but marks":   func(name string, _ []string) bool { return !objstore.InArchive(name) },
+		"only marks":      func(name string, _ []string) bool { return objstore.InArchive(name) },
+		"its last writes": func(name string, before []string) bool { return !slices.Contains(before, name) },
+		"the bundles":     func(name string, _ []string) bool { return strings.Contains(name, ".bundle.") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				c.report()
+				backup := memstore.New()
+				follower := c.follow(c.store, backup)
+				before := backup.Names()
+				c.pushBundle("o/a")
+				time.Sleep(aRound)
+				for _, name := range backup.Names() {
+					if isLost(name, before) {
+						require.NoError(t, backup.Delete(t.Context(), name))
+					}
+				}
+				c.pushBundle("o/b")
+				time.Sleep(4 * aRound)
+				require.False(t, follower.ended.Load())
+				require.EqualValues(t, 2, requireWhole(t, backup.Snapshot()))
+			})
+		})
+	}
+}
+
+func TestAFollowerOutlastsARecoveryThatDecidesTwice(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		backup := memstore.New()
+		follower := c.follow(c.store, backup)
+		disk := c.stopWithUnarchived("o/a")
+		c.requireDecides(giveUp(c.among("a"), "b", "c"))
+		time.Sleep(time.Minute)
+		_, err := c.backUp(memstore.New())
+		require.ErrorIs(t, err, recovery.ErrUnstarted)
+		c.gather(c.among("b", disk))
+		c.requireDecides(giveUp(c.among("a"), "c"))
+		c.log, c.members[0].dir = memlog.New(), t.TempDir()
+		c.members[0].start()
+		time.Sleep(3 * aRound)
+		require.False(t, follower.ended.Load())
+		require.EqualValues(t, 1, requireWhole(t, backup.Snapshot()))
+	})
+}
+
+func TestAFollowersPinLeavesAnEmptiedStoreFreeForARestore(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		backup := memstore.New()
+		c.follow(c.store, backup)
+		require.NoError(t, c.members[0].stop())
+		time.Sleep(aRound)
+		for _, name := range c.store.Names() {
+			require.NoError(t, c.store.Delete(t.Context(), name))
+		}
+		time.Sleep(2 * aRound)
+		require.NotEmpty(t, c.objectsWith("_pin_"))
+		_, err := restore(t, backup, c.store)
+		require.NoError(t, err)
+	})
+}
+
+func TestTheStateBeforeALossIsNamedThoughAnIncrementContinuesIt(t *testing.T) {
+	tier.Integration(t)
+	runLosing(t, func(t *testing.T, c *losingCluster) {
+		to := newSwitchedStore(c.backup)
+		c.follow(readOnly{c.store}, to)
+		to.set(func(name string) error {
+			if name == checkpoint.Kind { // Only a base stores a new checkpoint.
+				return syscall.EIO
+			}
+			return nil
+		})
+		c.lose("o/a")
+		backup := c.backup.Snapshot()
+		newest, err := restore(t, backup, memstore.New())
+		require.NoError(t, err)
+		states, err := recovery.EarlierStates(t.Context(), backup, t.TempDir(), newest.Losses...)
+		require.NoError(t, err)
+		require.Len(t, states, 1)
+		earlier, err := restore(t, recovery.AtEpoch(backup, states[0].Epoch), memstore.New())
+		require.NoError(t, err)
+		require.Zero(t, earlier.DamagedRepos)
 	})
 }
 

@@ -236,7 +236,7 @@ func (s *Server) runReplica(running context.Context) error {
 	found, isAdmitted := r.guard.AwaitAdmission()
 	r.foundHead.Store(found)
 	if isAdmitted && r.hasShape() {
-		for _, loop := range []func(){r.lead, r.confirmation.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchSpace, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.siftKept, r.tendStore} {
+		for _, loop := range []func(){r.lead, r.confirmation.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchSpace, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.siftKept, r.refillAdoptedStore, r.tendStore} {
 			loops.Go(loop)
 		}
 	}

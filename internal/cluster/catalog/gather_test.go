@@ -138,6 +138,32 @@ func TestDisksThatWereGatheredBeforeTheClusterLastRanCountForNoHost(t *testing.T
 	}
 }
 
+func TestANoteOfADroppedRecoveryCountsForNoHostThoughTheArchiveStandsStill(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		disk := c.stopWithUnarchived("o/a")
+		c.gather(c.among("b", disk))
+		c.gather(c.among("c"))
+		c.storeFull.Store(true)
+		c.members[0].start()
+		c.stopWithUnarchived("o/later")
+		require.ErrorContains(t, c.requireRefused(c.among("a")), "last ran: b, c.")
+	})
+}
+
+func TestWritesWaitForTheArchiveWhileANoteCannotBeWithdrawn(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.gather(c.among("b", c.stopWithUnarchived("o/a")))
+		c.members[0].undeletable.Store(c.objectsWith("_gathered.")[0], true)
+		c.storeFull.Store(true)
+		c.members[0].start()
+		time.Sleep(3 * archiveEvery)
+		_, err := c.Submit(t.Context(), &wire.Command{Id: wire.NewCommandID(), Kind: &wire.Command_SetRepo{SetRepo: &wire.SetRepo{Name: "o/early"}}})
+		require.Error(t, err)
+		c.storeFull.Store(false)
+		c.set(&wire.SetRepo{Name: "o/later"})
+	})
+}
+
 func TestGatheredDisksAreDeletedOnlyOnceTheRecoveredClusterHasReachedItsStore(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.recoverBeside(c.stopWithUnarchived("o/a"))

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -87,16 +88,19 @@ func TestACopyTakesNoPushUntilItsListingEndsHoweverLongThatTakes(t *testing.T) {
 
 func TestNothingVouchesForAStoreThatTheClusterHasLeft(t *testing.T) {
 	tier.Integration(t)
-	for name, leave := range map[string]func(*cluster){
-		"after a stop":     func(*cluster) {},
-		"after a recovery": func(c *cluster) { c.recoverBeside() },
+	for name, way := range map[string]struct {
+		leave   func(*cluster)
+		refusal error
+	}{
+		"after a stop":     {func(*cluster) {}, recovery.ErrUnproved},
+		"after a recovery": {func(c *cluster) { c.recoverBeside() }, recovery.ErrUnstarted},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, 1, func(t *testing.T, c *cluster) {
 				only, old := c.members[0], c.store
 				c.create(nil, 1)
 				require.NoError(t, only.stop())
-				leave(c)
+				way.leave(c)
 				c.store = c.copyOfStore()
 				only.runFor(3 * time.Second)
 				c.set(&wire.SetRepo{Name: "o/later"})
@@ -104,11 +108,13 @@ func TestNothingVouchesForAStoreThatTheClusterHasLeft(t *testing.T) {
 				c.store = old
 				backup := memstore.New()
 				_, err := c.backUp(backup)
-				require.ErrorIs(t, err, recovery.ErrUnproved)
-				require.EqualValues(t, 1, requireWhole(t, backup), "it is copied all the same")
+				require.ErrorIs(t, err, way.refusal)
+				if errors.Is(err, recovery.ErrUnproved) {
+					require.EqualValues(t, 1, requireWhole(t, backup), "it is copied all the same")
+				}
 				require.NoError(t, only.stop())
 				_, err = c.backUpStopped(backup)
-				require.ErrorIs(t, err, recovery.ErrUnproved)
+				require.ErrorIs(t, err, way.refusal)
 				require.Contains(t, c.recoverBeside(), "this store is an old copy")
 			})
 		})

@@ -91,6 +91,26 @@ func TestACatalogTakesAnotherStoreOnlyOnceThatIsAdopted(t *testing.T) {
 	}
 }
 
+func TestAnAdoptedStoreCountsAsUnderRepairUntilItsCheckpointsAreWrittenAgain(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		c.push("o/a", "1")
+		part := c.checkpointShard("")
+		c.store = memstore.New()
+		require.NoError(t, archive.Adopt(t.Context(), c.store, 0))
+		require.NoError(t, c.members[0].stop())
+		c.members[0].start()
+		for range 100 {
+			require.Positive(t, clusterStatus(c).Renewing)
+			time.Sleep(tick)
+		}
+		require.Empty(t, c.objectsWith("unchecked"))
+		c.checkpointShard(c.checkpointShard(part))
+		time.Sleep(time.Minute)
+		require.Zero(t, clusterStatus(c).Renewing)
+	})
+}
+
 func TestALostCopyOfTheMarkerIsReplaced(t *testing.T) {
 	run(t, 1, func(t *testing.T, c *cluster) {
 		c.report()

@@ -120,7 +120,11 @@ func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire
 // GetCheckpoints implements wire.CatalogServer.
 func (s *Server) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
 	return readCurrent(ctx, s, func(v *state.View) (*wire.GetCheckpointsResponse, error) {
-		return v.GetCheckpoints(req), nil
+		resp := v.GetCheckpoints(req)
+		if req.WithHashes {
+			resp.Unbroken, resp.NowMs = v.Meta().Unbroken, time.Now().UnixMilli()
+		}
+		return resp, nil
 	})
 }
 
@@ -315,6 +319,9 @@ func (s *Server) Status(ctx context.Context, _ *wire.Empty) (status *wire.Cluste
 	describe := func(l *leader.Leader) {
 		err = r.follower.Read(func(v *state.View) error {
 			status = l.Status(time.Now(), v)
+			if len(r.guard.Unchecked()) > 0 {
+				status.Renewing++
+			}
 			status.LastBackup, status.FollowedUntil = r.backups.last.Load(), r.backups.followed.Load()
 			status.Format, status.Gateways = v.Meta().Format, r.gateways.releases(l.Feeders(time.Now(), ""))
 			return nil

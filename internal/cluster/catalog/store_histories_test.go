@@ -331,7 +331,7 @@ func (h *storeHistory) loseDisks() {
 	require.Error(h.t, err, "the token has outlived a recovery")
 	h.repos = plan.Repos
 	h.read(func(v *state.View) {
-		h.damaged, h.part = v.Damage.LastMarked() > 0, ""
+		h.damaged, h.part = len(v.Damage.MarkedEpochs()) > 0, ""
 		if kept := v.Checkpoints.Of(new(uint32(0))); len(kept) > 0 {
 			h.part = kept[0].Id
 		}

@@ -50,6 +50,8 @@ type BackupConfig struct {
 	// follower is the id of the call of Follow that the run belongs to, and moves says that it belongs to a Move.
 	follower string
 	moves    bool
+	// hasFilledTarget says that this follower has made a backup there, so any objects without a mark are its own.
+	hasFilledTarget bool
 }
 
 func (c BackupConfig) writer() uint64 {
@@ -80,10 +82,10 @@ type BackupResult struct {
 	// DamagedRepos counts the repositories that had lost data in the cluster already, and DamagedNames has the first.
 	DamagedRepos uint64
 	DamagedNames []string
+	// Losses are the epochs at which those were marked, for EarlierStates.
+	Losses []uint64
 	// These count what this run did.
 	Copied, CopiedBytes, Replaced, Removed int64
-	// WasFollowed says that a follower had made the state that this run has replaced.
-	WasFollowed bool
 	// Assistants counts the other machines that copied some of it.
 	Assistants int
 }
@@ -200,11 +202,11 @@ func (c BackupConfig) claimTarget(ctx context.Context, cluster string) (archive.
 	if err != nil || len(marks) > 0 {
 		return marks, err
 	}
-	_, err = archive.ForEmptyLog(ctx, c.To)
-	if errors.Is(err, archive.ErrUsed) {
+	switch _, err := archive.ForEmptyLog(ctx, c.To); {
+	case errors.Is(err, archive.ErrUsed) && c.hasFilledTarget:
+	case errors.Is(err, archive.ErrUsed):
 		return nil, c.errTaken()
-	}
-	if err != nil {
+	case err != nil:
 		return nil, err
 	}
 	// This mark names no checkpoint. It tells the next run whose objects these are, if this one is cut short.
@@ -220,10 +222,11 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if err := c.checkSupersedes(ctx, h, earlier); err != nil {
 		return err
 	}
-	c.summary = BackupResult{Cluster: c.cluster, AsOf: h.asOf, Repos: meta.Repos, WasFollowed: slices.ContainsFunc(earlier, archive.Object.IsIncrement)}
+	c.summary = BackupResult{Cluster: c.cluster, AsOf: h.asOf, Repos: meta.Repos}
 	c.basedAt = meta.Epoch
 	err := h.Read(func(v *state.View) error {
 		c.summary.DamagedRepos, c.summary.DamagedNames = v.Search.DamagedRepos()
+		c.summary.Losses = v.Damage.MarkedEpochs()
 		return nil
 	})
 	if err != nil {
@@ -236,6 +239,7 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 	if err != nil {
 		return err
 	}
+	c.retireFollower(ctx, earlier)
 	if meta.Epoch == earlier.Newest().Last && c.copied.Load() == 0 && !c.Verify && c.targetHasCatalog(ctx, earlier) {
 		return c.trimNotes(ctx, h)
 	}
@@ -260,6 +264,16 @@ func (c *copier) finish(ctx context.Context, h *history, earlier archive.Listing
 		return err
 	}
 	return c.trimNotes(ctx, h)
+}
+
+// retireFollower ends the alarm of a follower whose destination a single run takes over. It comes before that run prunes the increments, which are the only sign of the follower.
+func (c *copier) retireFollower(ctx context.Context, earlier archive.Listing) {
+	if c.follower != "" || c.Restore || c.moves || !slices.ContainsFunc(earlier, archive.Object.IsIncrement) {
+		return
+	}
+	if err := archive.RetireFollower(ctx, c.From, c.cluster); err != nil {
+		slog.Warn("can't tell the cluster that no backup follows it any more", "error", err)
+	}
 }
 
 // storeCatalog returns the base that names two new checkpoints of h. Each shares what it can with its parent, which may be nil.
@@ -379,9 +393,7 @@ func (c *copier) earlierSpare(ctx context.Context, earlier archive.Listing) *wir
 	if err != nil || len(mark.Anchor) < 2 || c.Verify {
 		return nil
 	}
-	spare := onlyInverted(mark.Anchor[1])
-	spare.Files = slices.DeleteFunc(spare.Files, func(file *wire.CheckpointFile) bool { return !c.held.hasAll(file) })
-	return spare
+	return c.held.listedFilesOf(onlyInverted(mark.Anchor[1]))
 }
 
 // onlyInverted takes from a spare the files that an early release stored as they are.

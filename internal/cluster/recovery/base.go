@@ -69,6 +69,9 @@ func (f *follower) beginBase(ctx context.Context) error {
 	go func() {
 		err := frozen.open()
 		if err == nil {
+			err = c.checkAllListed(ctx, frozen, f.held.has)
+		}
+		if err == nil {
 			err = c.storeBase(ctx, frozen, &f.bases.uploaders)
 		}
 		frozen.close()
@@ -91,7 +94,7 @@ func (b *bases) takeResult() error {
 // endBase returns only the failures that the rounds can't go on with. After any other the target just stays larger until the next base.
 func (f *follower) endBase(ctx context.Context) error {
 	err := f.bases.takeResult()
-	for _, grave := range []error{errListingOutdated, ErrOvertaken, errTaken, errRecovering} {
+	for _, grave := range []error{errTargetLost, errListingOutdated, ErrOvertaken, errTaken, errRecovering} {
 		if errors.Is(err, grave) {
 			return err
 		}
@@ -115,7 +118,7 @@ func (f *follower) storeBaseNow(ctx context.Context) error {
 	return f.bases.takeResult()
 }
 
-// storeBase is finish for a state whose objects the target is known to have. It shares the files of the last base.
+// storeBase is finish for a state whose objects the target is known to have. It shares those files of the last base that the target still lists.
 func (c *copier) storeBase(ctx context.Context, h *history, uploaders *[2]checkpoint.Uploader) error {
 	marks, err := c.listMarks(ctx, c.cluster)
 	if err != nil {
@@ -123,7 +126,7 @@ func (c *copier) storeBase(ctx context.Context, h *history, uploaders *[2]checkp
 	}
 	var parent, parentSpare *wire.Checkpoint
 	if last, err := archive.ReadNewest(ctx, c.To, basesOf(marks)); err == nil && len(last.Anchor) == 2 {
-		parent, parentSpare = last.Anchor[0], onlyInverted(last.Anchor[1])
+		parent, parentSpare = c.held.listedFilesOf(last.Anchor[0]), c.held.listedFilesOf(onlyInverted(last.Anchor[1]))
 	}
 	mark, err := c.storeCatalog(ctx, h, uploaders, parent, parentSpare)
 	if err != nil {

@@ -30,6 +30,8 @@ var (
 	ErrUnproved = errors.New("the backup has all that the store has, but may lack writes that were answered later, revocations included: " +
 		"no cluster has shown that this store is current. If the cluster has moved to another store, name that. " +
 		"Otherwise start or mend the cluster, and run this again. For a `spur up` that was stopped, giving its --data is enough")
+	// ErrUnstarted keeps a backup from a history that the next run of `spur recover` may replace.
+	ErrUnstarted = errors.New("the cluster has yet to start since `spur recover` or `spur move`, so the backup stays as it was; start it, and run this again")
 	errTwoCopies = errors.New("two copies of the cluster have written to this store, so a backup might be of either; " +
 		"docs/recovery.md says how to end one")
 )
@@ -48,6 +50,9 @@ func (c *copier) foldCurrent(ctx context.Context) (h *history, proved bool, err 
 		if err != nil {
 			return nil, false, err
 		}
+	}
+	if s.listing.Newest().Kind == archive.Seed && !c.Restore {
+		return nil, false, ErrUnstarted
 	}
 	c.archive = s.listing
 	h, err = s.foldForBackup(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
@@ -26,7 +27,7 @@ func (c BackupConfig) marksToKeep(h *history, marks archive.Listing) (kept archi
 		return nil, nil
 	}
 	err := h.Read(func(v *state.View) error {
-		lastDamaged := v.Damage.LastMarked()
+		lastDamaged := slices.Max(append(v.Damage.MarkedEpochs(), 0))
 		kept = marks.Where(func(o archive.Object) bool { return o.Last > 0 && o.Last < lastDamaged })
 		return nil
 	})
@@ -41,12 +42,13 @@ func mayNeed(marks archive.Listing, object string) bool {
 
 // EarlierStates returns those of a backup's that a listing shows to be whole, oldest first. A mark alone doesn't show that:
 // it may have landed after another run had pruned its objects. work is a folder with room for a copy of the catalog.
-func EarlierStates(ctx context.Context, backup objstore.Store, work string) (states []EarlierState, _ error) {
+// losses are the newest state's, if that is known.
+func EarlierStates(ctx context.Context, backup objstore.Store, work string, losses ...uint64) (states []EarlierState, _ error) {
 	listing, err := archive.List(ctx, backup)
 	if err != nil {
 		return nil, err
 	}
-	epochs := lastStates(listing)
+	epochs := lastStates(listing, losses)
 	for _, epoch := range epochs[:max(0, len(epochs)-1)] {
 		s := &source{store: backup, work: work, listing: marksOfState(listing.Where(namesState), epoch)}
 		whole, err := s.wholeState(ctx)

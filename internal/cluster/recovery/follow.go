@@ -39,6 +39,8 @@ var errLostTrack = errors.New("the follower must compare the two stores again")
 // new entries need, and then stores those entries in the target as an increment: a mark that continues the one before.
 // So the target's newest state is always whole, and a round costs as much as the cluster has changed.
 //
+// The target may lose what it was given, so each round and each base looks again. See intact.go.
+//
 // Beside the rounds, it now and then stores a base, which is a backup like any other, and so prunes the target. See base.go.
 type follower struct {
 	*copier
@@ -47,6 +49,9 @@ type follower struct {
 	unmarked      []log.Entry
 	unmarkedBytes int
 	needsBase     bool
+	// marked is the epoch of the last state that it has given the target, and probed the last object that it has looked for there.
+	marked uint64
+	probed string
 	// stuckRounds counts those in a row in which the archive went on, and h couldn't.
 	stuckRounds int
 	bases       bases
@@ -57,9 +62,13 @@ type follower struct {
 func Follow(ctx context.Context, config BackupConfig, whole func(*BackupResult)) error {
 	config.follower = newFollowerID()
 	for {
-		err := followFromBackup(ctx, config, whole)
+		err := followFromBackup(ctx, &config, whole)
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // It was told to stop.
+		}
+		if errors.Is(err, ErrUnstarted) {
+			slog.Warn("waiting for the cluster to start after its recovery")
+			continue // Each attempt has waited for a leader.
 		}
 		if !errors.Is(err, errLostTrack) {
 			return err
@@ -69,7 +78,7 @@ func Follow(ctx context.Context, config BackupConfig, whole func(*BackupResult))
 	}
 }
 
-func followFromBackup(ctx context.Context, config BackupConfig, whole func(*BackupResult)) error {
+func followFromBackup(ctx context.Context, config *BackupConfig, whole func(*BackupResult)) error {
 	c, earlier, err := config.begin(ctx)
 	if err != nil {
 		return err
@@ -86,7 +95,8 @@ func followFromBackup(ctx context.Context, config BackupConfig, whole func(*Back
 	}
 	defer h.close()
 	whole(c.result())
-	f := &follower{copier: c, h: h}
+	config.hasFilledTarget, c.hasFilledTarget = true, true
+	f := &follower{copier: c, h: h, marked: h.epoch()}
 	c.changes, c.Verify, c.progress.isOff, h.applied = newChanges(), false, true, f.noteEntry
 	ctx, stop := context.WithCancel(ctx)
 	defer f.bases.wait()
@@ -155,6 +165,9 @@ func (f *follower) readOn(ctx context.Context) (isBehind bool, _ error) {
 	if err := s.list(ctx, f.cluster); err != nil {
 		return false, err
 	}
+	if s.listing.Newest().Kind == archive.Seed {
+		return false, ErrUnstarted
+	}
 	from, limit := f.h.epoch(), f.unmarkedBytes+mostRoundBytes
 	for _, o := range s.listing.Where(func(o archive.Object) bool { return o.Last > from }) {
 		if f.unmarkedBytes >= limit {
@@ -221,19 +234,21 @@ func (f *follower) copyChanges(ctx context.Context) error {
 
 // mark makes h the target's newest state. From here on a restore has it.
 func (f *follower) mark(ctx context.Context) error {
-	if err := f.checkListingCurrent(ctx); err != nil {
+	if err := f.checkIntact(ctx); err != nil {
 		return err
 	}
 	if f.needsBase {
-		err := f.storeBaseNow(ctx)
-		f.needsBase = err != nil
-		return err
+		if err := f.storeBaseNow(ctx); err != nil {
+			return err
+		}
+		f.needsBase, f.marked = false, f.h.epoch()
+		return nil
 	}
 	increment := archive.NewTail(f.h.Meta().Cluster, f.unmarked)
 	increment.TimeMs, increment.Leader = f.h.asOf.UnixMilli(), lineage.RecordedLeader(f.h.Meta())
 	if err := f.storeMark(ctx, increment); err != nil {
 		return err
 	}
-	f.unmarked, f.unmarkedBytes = nil, 0
+	f.unmarked, f.unmarkedBytes, f.marked = nil, 0, f.h.epoch()
 	return nil
 }

@@ -34,6 +34,12 @@ func (h *holdings) hasAll(file *wire.CheckpointFile) bool {
 	return !slices.ContainsFunc(file.Parts, func(name string) bool { return !h.has(name) })
 }
 
+// listedFilesOf takes from a checkpoint the files that the target lacks.
+func (h *holdings) listedFilesOf(saved *wire.Checkpoint) *wire.Checkpoint {
+	saved.Files = slices.DeleteFunc(saved.Files, func(file *wire.CheckpointFile) bool { return !h.hasAll(file) })
+	return saved
+}
+
 func (h *holdings) wasGoodBefore(name string) bool { return h.vouched.has(name) || h.resumed.has(name) }
 
 // trusts reports whether a copy that the target has needn't be read. It takes an object's name, or a file's id.

@@ -29,10 +29,14 @@ func marksOfState(marks archive.Listing, epoch uint64) archive.Listing {
 	return marks.Where(func(o archive.Object) bool { return o.Last > base || o.Last == base && !o.IsIncrement() })
 }
 
-// lastStates returns, in order, the epochs of the states that no increment continues.
-func lastStates(marks archive.Listing) (epochs []uint64) {
+// lastStates returns, in order, the epochs of the states that no increment continues, or only one that has a loss.
+func lastStates(marks archive.Listing, losses []uint64) (epochs []uint64) {
 	for _, mark := range marks.Where(namesState) {
-		if !slices.ContainsFunc(marks, func(o archive.Object) bool { return o.After <= mark.Last && mark.Last < o.Last }) {
+		continuesWell := func(o archive.Object) bool {
+			hasLoss := slices.ContainsFunc(losses, func(loss uint64) bool { return mark.Last < loss && loss <= o.Last })
+			return o.After <= mark.Last && mark.Last < o.Last && !hasLoss
+		}
+		if !slices.ContainsFunc(marks, continuesWell) {
 			epochs = append(epochs, mark.Last)
 		}
 	}

@@ -107,7 +107,7 @@ func copyReceipt(ctx context.Context, from, to objstore.Store, cluster string) e
 	for _, receipt := range receipts {
 		write := archive.WriteReceipt
 		if receipt.OfFollower {
-			write = archive.WriteFollowerReceipt
+			write = archive.WriteOrphanReceipt
 		}
 		if err := write(ctx, to, cluster, receipt.AsOf); err != nil {
 			return err

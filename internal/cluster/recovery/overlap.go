@@ -63,6 +63,10 @@ func (c *copier) checkListingCurrent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return c.checkNoNewMark(marks)
+}
+
+func (c *copier) checkNoNewMark(marks archive.Listing) error {
 	for _, mark := range marks.Where(namesState) {
 		if !slices.Contains(c.marksAtListing, mark) && !c.isOwnMark(mark) {
 			return errListingOutdated

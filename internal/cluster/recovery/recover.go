@@ -1,12 +1,14 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
 	mathrand "math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -57,6 +59,10 @@ type Recovery struct {
 	Repos uint64
 	// Loss says which answered writes may be missing, and what the store lacks. The operator must accept it before Commit.
 	Loss string
+	// Losses are as in BackupResult.
+	Losses []uint64
+	// UnheardLeader is the host of the catalog that last led, if this run has no disk, and has waited for no host only because it knows of none.
+	UnheardLeader string
 	// TakesBackup says that the store is a backup, which will be the cluster's store and no backup any more.
 	TakesBackup bool
 
@@ -102,6 +108,10 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 		r.Close()
 		return nil, err
 	}
+	if !fromBackup && len(config.Hosts)+len(found.own)+len(r.current) == 0 {
+		address, _, _ := strings.Cut(r.history.Meta().Leader, wire.LeaderSeparator)
+		r.UnheardLeader, _, _ = net.SplitHostPort(address) // It has none if a recovery wrote the last entry.
+	}
 	return r, nil
 }
 
@@ -120,7 +130,7 @@ func (r *Recovery) surveyBackup(ctx context.Context) (err error) {
 func (r *Recovery) LeaveReceipt(ctx context.Context) error {
 	write := archive.WriteReceipt
 	if slices.ContainsFunc(r.survey.listing, archive.Object.IsIncrement) {
-		write = archive.WriteFollowerReceipt
+		write = archive.WriteOrphanReceipt
 	}
 	return write(ctx, r.survey.config.Store, r.Cluster.Id, r.history.asOf)
 }
@@ -162,7 +172,11 @@ func (r *Recovery) assess(ctx context.Context, s *source) (err error) {
 	}
 	meta := r.history.Meta()
 	r.Cluster, r.Repos = meta.Cluster, meta.Repos
-	if err := r.survey.checkStopped(ctx); err != nil {
+	err = r.history.Read(func(v *state.View) error {
+		r.Losses = v.Damage.MarkedEpochs()
+		return nil
+	})
+	if err := cmp.Or(err, r.survey.checkStopped(ctx)); err != nil {
 		return err
 	}
 	r.Loss, err = s.describeLoss(r.history, slices.Concat(r.survey.own, r.survey.gathered))

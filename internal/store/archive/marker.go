@@ -23,6 +23,8 @@ const (
 	markerCopies = 2
 	// adoptionLabel names an operator's word that a store without the marker is the cluster's all the same.
 	adoptionLabel = "adopted"
+	// uncheckedLabel names a note that stays until a leader has asked for the repair of all that an adopted store lacks.
+	uncheckedLabel = "unchecked"
 )
 
 // ErrOtherStore means that a store works, and lacks the marker that the log names, or is refused for what else it lacks.
@@ -155,8 +157,12 @@ func IsObjectsFault(ctx context.Context, store objstore.Store, marker *wire.Stor
 // Adopt lets a catalog take a store for the cluster's, whatever that lacks. judged is the epoch of the catalog whose loss the operator
 // has accepted. The note ends with the next marker after that, so it excuses no later loss. With 0 it lasts until a leader deletes it.
 func Adopt(ctx context.Context, store objstore.Store, judged uint64) error {
-	_, err := store.Put(ctx, objstore.Archive, adoptionLabel, judged, []byte(magic))
-	return err
+	for _, label := range []string{uncheckedLabel, adoptionLabel} {
+		if _, err := store.Put(ctx, objstore.Archive, label, judged, []byte(magic)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Markers is what a store has of a cluster's markers.
@@ -168,6 +174,10 @@ type Markers struct {
 	// Adoptions holds the notes that Adopt has left, and Adopted says that one of them still counts.
 	Adoptions []string
 	Adopted   bool
+	// Unchecked holds the notes that say that the store may lack objects of which the log knows no loss.
+	Unchecked []string
+	// HasGathered says that some machine has left a note for a recovery.
+	HasGathered bool
 }
 
 // Outdated returns the others that were stored before an epoch. A later one may be a new leader's.
@@ -197,6 +207,10 @@ func ListMarkers(ctx context.Context, store objstore.Store, cluster string, curr
 		case label == adoptionLabel:
 			found.Adoptions = append(found.Adoptions, name)
 			found.Adopted = found.Adopted || epoch == 0 || epoch >= current.GetBegun()
+		case label == uncheckedLabel:
+			found.Unchecked = append(found.Unchecked, name)
+		case label == gatheredLabel(cluster):
+			found.HasGathered = true
 		case label == markerLabel(cluster):
 			found.Others = append(found.Others, name)
 		}

@@ -24,24 +24,50 @@ func followedLabel(cluster string) string { return cluster + "_followed" }
 
 // WriteReceipt records that a backup has the cluster as of some time.
 func WriteReceipt(ctx context.Context, store objstore.Store, cluster string, asOf time.Time) error {
-	return writeReceipt(ctx, store, receiptLabel(cluster), asOf)
+	return writeReceipt(ctx, store, receiptLabel(cluster), asOf, magic)
 }
 
 // WriteFollowerReceipt is WriteReceipt for a backup that follows the cluster.
 func WriteFollowerReceipt(ctx context.Context, store objstore.Store, cluster string, asOf time.Time) error {
-	return writeReceipt(ctx, store, followedLabel(cluster), asOf)
+	return writeReceipt(ctx, store, followedLabel(cluster), asOf, magic)
 }
 
-func writeReceipt(ctx context.Context, store objstore.Store, label string, asOf time.Time) error {
-	_, err := store.Put(ctx, objstore.Archive, label, uint64(max(0, asOf.Unix())), []byte(magic))
+// orphanBody is that of a receipt that WriteOrphanReceipt has stored.
+const orphanBody = magic + "orphan"
+
+// WriteOrphanReceipt is WriteFollowerReceipt for a follower whose source or destination is gone. So any later backup ends it.
+func WriteOrphanReceipt(ctx context.Context, store objstore.Store, cluster string, asOf time.Time) error {
+	return writeReceipt(ctx, store, followedLabel(cluster), asOf, orphanBody)
+}
+
+func writeReceipt(ctx context.Context, store objstore.Store, label string, asOf time.Time, body string) error {
+	_, err := store.Put(ctx, objstore.Archive, label, uint64(max(0, asOf.Unix())), []byte(body))
 	return err
 }
 
-// DropFollowerReceipts tells a cluster that no backup is meant to follow it any more.
-func DropFollowerReceipts(ctx context.Context, store objstore.Store, cluster string) error {
+// RetireFollower tells a cluster that no backup is meant to follow it any more. What the follower had copied counts as a single run's.
+func RetireFollower(ctx context.Context, store objstore.Store, cluster string) error {
+	receipts, err := ListReceipts(ctx, store, cluster)
+	receipts = slices.DeleteFunc(receipts, func(r Receipt) bool { return !r.OfFollower })
+	if err != nil || len(receipts) == 0 {
+		return err
+	}
+	if err := WriteReceipt(ctx, store, cluster, receipts[len(receipts)-1].AsOf); err != nil {
+		return err
+	}
+	for _, receipt := range receipts {
+		err = errors.Join(err, store.Delete(ctx, receipt.Name))
+	}
+	return err
+}
+
+// DropOrphanReceipts follows a backup that has succeeded.
+func DropOrphanReceipts(ctx context.Context, store objstore.Store, cluster string) error {
 	names, err := listNotes(ctx, store, followedLabel(cluster))
 	for _, name := range names {
-		err = errors.Join(err, store.Delete(ctx, name))
+		if body, _ := store.Get(ctx, name, 0, -1); string(body) == orphanBody { // A live follower's may just have gone.
+			err = errors.Join(err, store.Delete(ctx, name))
+		}
 	}
 	return err
 }

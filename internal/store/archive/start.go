@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -24,9 +26,9 @@ func ForEmptyLog(ctx context.Context, store objstore.Store) (*wire.LogTail, erro
 		return nil, err
 	}
 	if len(listing) == 0 {
-		// Version 1 kept no archive, so any object counts.
+		// Version 1 kept no archive.
 		return nil, store.List(ctx, func(name string) error {
-			if _, _, _, ours := objstore.ParseName(name); ours {
+			if showsCluster(name) {
 				return ErrUsed
 			}
 			return nil
@@ -43,6 +45,17 @@ func ForEmptyLog(ctx context.Context, store objstore.Store) (*wire.LogTail, erro
 		return nil, err
 	}
 	return seed, nil
+}
+
+// showsCluster reports whether an object outside the log's copy shows that a cluster has used a store. The notes of
+// a backup's processes don't, since those are posted to whatever has the store's name, also after it was emptied.
+func showsCluster(name string) bool {
+	_, label, _, ours := objstore.ParseName(name)
+	if !objstore.InArchive(name) {
+		return ours
+	}
+	cluster, _, _ := strings.Cut(label, "_")
+	return slices.Contains([]string{adoptionLabel, markerLabel(cluster), gatheredLabel(cluster), diskLabel(cluster)}, label)
 }
 
 // checkNotReplaced returns the cluster's markers, and ErrUndecided if one is of a later generation than a seed.

@@ -3,8 +3,12 @@ package state
 import (
 	"fmt"
 	"iter"
+	"maps"
 	"os"
+	"slices"
 	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/bundle"
@@ -134,4 +138,48 @@ func (v *View) isInUse(object string) bool {
 		return len(v.Objects.RunsIn(object)) > 0
 	}
 	return kind == "bundle" || v.Objects.IsKeptForRefill(object)
+}
+
+// Repairs is what makes up for all that a store lacks.
+type Repairs struct {
+	Renewals []*wire.RenewCheckpoints
+	// Trees holds the repositories whose trees must be rebuilt.
+	Trees *roaring.Bitmap
+}
+
+// RepairsOf takes the same as LackOf. A bundle or the archive is repaired by checkpoints past it.
+func (v *View) RepairsOf(store objstore.Inventory, own archive.Listing) Repairs {
+	repairs := Repairs{Trees: roaring.New()}
+	lacking, lacksBundle := map[string]bool{}, false
+	for object := range v.ObjectsLackingIn(store) {
+		switch _, kind, _, _ := objstore.ParseName(object); kind {
+		case checkpoint.Kind:
+			lacking[object] = true
+		case tree.Kind:
+			repairs.Trees.AddMany(slices.Collect(maps.Keys(v.Objects.RunsIn(object))))
+		default:
+			lacksBundle = true
+		}
+	}
+	renew := func(why *wire.RenewCheckpoints, kept []*wire.Checkpoint, lacksLog bool) {
+		for _, saved := range kept {
+			for _, file := range saved.Files {
+				if slices.ContainsFunc(file.Parts, func(part string) bool { return lacking[part] }) {
+					why.BadFiles = append(why.BadFiles, file.ID())
+				}
+			}
+		}
+		if lacksLog {
+			why.Through = v.meta.Epoch
+		}
+		if lacksLog || len(why.BadFiles) > 0 {
+			repairs.Renewals = append(repairs.Renewals, why)
+		}
+	}
+	archived, _ := archive.Parse(v.meta.Archived)
+	renew(&wire.RenewCheckpoints{}, v.Checkpoints.Of(nil), own.Reach(v.Checkpoints.Of(nil)) < archived.After)
+	for shard := range v.meta.Cluster.Live().All() {
+		renew(&wire.RenewCheckpoints{Shards: []uint32{shard}}, v.Checkpoints.Of(&shard), lacksBundle)
+	}
+	return repairs
 }

@@ -24,8 +24,10 @@ type stampedObject struct {
 
 // AwaitsArchive reports whether commands must wait until two objects hold an entry of this term. They do
 // after a recovery: while its seed ends the archive, an empty etcd is filled from that and nobody is asked.
+// They also do while the notes of a recovery that was dropped still count.
 func (g *Guard) AwaitsArchive() bool {
-	return g.Follower.Meta().Closed && g.Archiver.Secured() < g.TermStart()
+	meta := g.Follower.Meta()
+	return (meta.Closed || g.notesStillCount(meta)) && g.Archiver.Secured() < g.TermStart()
 }
 
 // CatchUpArchive stores objects until one ends with the entry that is now the newest.

@@ -66,6 +66,10 @@ type Guard struct {
 	// readsCopy is set while the Guard reads a store that may be a copy.
 	readsCopy atomic.Bool
 	seen      newestSeen
+	// unchecked holds the store's notes of that kind, as of the last listing.
+	unchecked atomic.Pointer[[]string]
+	// gatheredAt is the log's newest object of the archive, if the start has found notes that it couldn't withdraw.
+	gatheredAt atomic.Pointer[string]
 	// archiving is the term in which the archiver may write to the store. Only CatchUpArchive uses it.
 	archiving uint64
 }

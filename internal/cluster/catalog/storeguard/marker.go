@@ -113,8 +113,15 @@ func (g *Guard) checkMarker(ctx context.Context, listing archive.Listing) (found
 		return found, fmt.Errorf("%w (this one is a backup)", archive.ErrOtherStore)
 	}
 	found, err := archive.ListMarkers(ctx, g.Store, meta.Cluster.Id, meta.StoreMarker)
-	if err != nil || len(found.Current) > 0 || found.Adopted {
+	if err != nil {
 		return found, err
+	}
+	g.unchecked.Store(&found.Unchecked)
+	if found.HasGathered && !g.IsChecked() {
+		g.withdrawNotes(ctx, own)
+	}
+	if len(found.Current) > 0 || found.Adopted {
+		return found, nil
 	}
 	var isOwn bool
 	switch {

@@ -132,12 +132,13 @@ func (v *View) HasRecentDamage() bool {
 	return horizon < v.meta.LastLoss || len(v.index.healedAfter(horizon)) > 0
 }
 
-// LastMarked returns an epoch by which every repository that is damaged now had been marked so. It is 0 if there is none.
-func (v *View) LastMarked() (epoch uint64) {
+// MarkedEpochs returns, in order, the epochs by which the repositories that are damaged now had been marked so.
+func (v *View) MarkedEpochs() []uint64 {
+	epochs := map[uint64]bool{}
 	for repo := range roaring.Values(v.index.current) {
-		epoch = max(epoch, cmp.Or(v.Row(repo).GetMarkedEpoch(), v.meta.LastLoss))
+		epochs[cmp.Or(v.Row(repo).GetMarkedEpoch(), v.meta.LastLoss)] = true
 	}
-	return epoch
+	return slices.Sorted(maps.Keys(epochs))
 }
 
 func awaitsFullPush(row *wire.Damage) bool {
