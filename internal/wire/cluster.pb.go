@@ -1593,6 +1593,9 @@ type GetRepoResponse struct {
 	PushRate float32 `protobuf:"fixed32,81,opt,name=push_rate,json=pushRate,proto3" json:"push_rate,omitempty"`
 	// The same, for a gateway whose line of pushes has long been waiting for the shards.
 	FloodRate float32 `protobuf:"fixed32,82,opt,name=flood_rate,json=floodRate,proto3" json:"flood_rate,omitempty"`
+	// The same for bulk, which has no floor: the pushes that aren't small, or whose owner has much pending. A catalog of format 7 leaves it out.
+	BulkRate     *float32 `protobuf:"fixed32,83,opt,name=bulk_rate,json=bulkRate,proto3,oneof" json:"bulk_rate,omitempty"`
+	OwnerHasMuch bool     `protobuf:"varint,84,opt,name=owner_has_much,json=ownerHasMuch,proto3" json:"owner_has_much,omitempty"`
 	// The caller has lately become its reader, and sees none of its commits at epoch.
 	HeldBack bool `protobuf:"varint,340,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// It has lost data, and is withheld at epoch.
@@ -1728,6 +1731,20 @@ func (x *GetRepoResponse) GetFloodRate() float32 {
 		return x.FloodRate
 	}
 	return 0
+}
+
+func (x *GetRepoResponse) GetBulkRate() float32 {
+	if x != nil && x.BulkRate != nil {
+		return *x.BulkRate
+	}
+	return 0
+}
+
+func (x *GetRepoResponse) GetOwnerHasMuch() bool {
+	if x != nil {
+		return x.OwnerHasMuch
+	}
+	return false
 }
 
 func (x *GetRepoResponse) GetHeldBack() bool {
@@ -6131,7 +6148,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x1b\n" +
 	"\twith_refs\x18\x04 \x01(\bR\bwithRefs\x12$\n" +
-	"\rwith_arrivals\x18\xdc\x06 \x01(\bR\fwithArrivals\"\xea\a\n" +
+	"\rwith_arrivals\x18\xdc\x06 \x01(\bR\fwithArrivals\"\xc0\b\n" +
 	"\x0fGetRepoResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04repo\x18\x02 \x01(\v2\n" +
@@ -6146,7 +6163,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\rpending_bytes\x18\x06 \x01(\x04R\fpendingBytes\x12\x1b\n" +
 	"\tpush_rate\x18Q \x01(\x02R\bpushRate\x12\x1d\n" +
 	"\n" +
-	"flood_rate\x18R \x01(\x02R\tfloodRate\x12\x1c\n" +
+	"flood_rate\x18R \x01(\x02R\tfloodRate\x12 \n" +
+	"\tbulk_rate\x18S \x01(\x02H\x00R\bbulkRate\x88\x01\x01\x12$\n" +
+	"\x0eowner_has_much\x18T \x01(\bR\fownerHasMuch\x12\x1c\n" +
 	"\theld_back\x18\xd4\x02 \x01(\bR\bheldBack\x12\x18\n" +
 	"\adamaged\x18\x14 \x01(\bR\adamaged\x12&\n" +
 	"\x0fneeds_full_push\x18\x15 \x01(\bR\rneedsFullPush\x123\n" +
@@ -6165,7 +6184,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\barrivals\x18\xdc\x06 \x03(\v2#.spur.GetRepoResponse.ArrivalsEntryR\barrivals\x1a;\n" +
 	"\rArrivalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\bP\x10Q\"}\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\f\n" +
+	"\n" +
+	"_bulk_rateJ\x04\bP\x10Q\"}\n" +
 	"\x10ListReposRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\x12\x14\n" +
@@ -6940,6 +6961,7 @@ func file_cluster_proto_init() {
 	file_sync_proto_init()
 	file_watch_proto_init()
 	file_cluster_proto_msgTypes[8].OneofWrappers = []any{}
+	file_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[37].OneofWrappers = []any{}
 	file_cluster_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}

@@ -1551,6 +1551,26 @@ func (m *GetRepoResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd1
 	}
+	if m.OwnerHasMuch {
+		i--
+		if m.OwnerHasMuch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.BulkRate != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.BulkRate))))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x9d
+	}
 	if m.FloodRate != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.FloodRate))))
@@ -6402,6 +6422,12 @@ func (m *GetRepoResponse) SizeVT() (n int) {
 	}
 	if m.FloodRate != 0 {
 		n += 6
+	}
+	if m.BulkRate != nil {
+		n += 6
+	}
+	if m.OwnerHasMuch {
+		n += 3
 	}
 	if m.Hash != 0 {
 		n += 10
@@ -11992,6 +12018,38 @@ func (m *GetRepoResponse) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.FloodRate = float32(math.Float32frombits(v))
+		case 83:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulkRate", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			v2 := float32(math.Float32frombits(v))
+			m.BulkRate = &v2
+		case 84:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnerHasMuch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnerHasMuch = bool(v != 0)
 		case 90:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)

@@ -123,7 +123,7 @@ type View struct {
 	AccessHash uint64 `protobuf:"fixed64,90,opt,name=access_hash,json=accessHash,proto3" json:"access_hash,omitempty"`
 	// The repositories that are being made public at E, and that the caller can read, in order of id. They rank as public ones.
 	Opening []*OpeningRepo `protobuf:"bytes,12,rep,name=opening,proto3" json:"opening,omitempty"`
-	// In order of id: the repositories that have a Refiling at content_epoch, if the caller may read the Word that they are filed under.
+	// In order of id: the repositories that have a Refiling at content_epoch, if the caller may read the Word that they are filed under, or is lent it.
 	Filed []*FiledRepo `protobuf:"bytes,232,rep,name=filed,proto3" json:"filed,omitempty"`
 	// Present if the query has a ref: term. Without it, no location of a ref counts.
 	Refs *RefScope `protobuf:"bytes,13,opt,name=refs,proto3" json:"refs,omitempty"`
@@ -752,7 +752,10 @@ type FiledRepo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Refiling.filed.
-	Word          uint32 `protobuf:"fixed32,2,opt,name=word,proto3" json:"word,omitempty"`
+	Word uint32 `protobuf:"fixed32,2,opt,name=word,proto3" json:"word,omitempty"`
+	// The caller could read that Word until lately, and can read the new one. Its reader list counts as the caller's for this
+	// repository, and for no other that isn't lent too. From format 8.
+	Lent          bool `protobuf:"varint,3,opt,name=lent,proto3" json:"lent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +802,13 @@ func (x *FiledRepo) GetWord() uint32 {
 		return x.Word
 	}
 	return 0
+}
+
+func (x *FiledRepo) GetLent() bool {
+	if x != nil {
+		return x.Lent
+	}
+	return false
 }
 
 type RepoSet struct {
@@ -3560,10 +3570,11 @@ const file_search_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\"3\n" +
 	"\vOpeningRepo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05stars\x18\x02 \x01(\rR\x05stars\"/\n" +
+	"\x05stars\x18\x02 \x01(\rR\x05stars\"C\n" +
 	"\tFiledRepo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
-	"\x04word\x18\x02 \x01(\aR\x04word\"3\n" +
+	"\x04word\x18\x02 \x01(\aR\x04word\x12\x12\n" +
+	"\x04lent\x18\x03 \x01(\bR\x04lent\"3\n" +
 	"\aRepoSet\x12\x14\n" +
 	"\x05repos\x18\x01 \x01(\fR\x05repos\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"S\n" +

@@ -61,12 +61,17 @@ func (v *View) StarsOfOpening(repo uint32) uint32 {
 }
 
 // FiledWord returns the Word of a repository in v.Filed, and 0 for any other.
-func (v *View) FiledWord(repo uint32) uint32 {
+func (v *View) FiledWord(repo uint32) uint32 { return v.filed(repo).GetWord() }
+
+// Lends reports whether a repository is in v.Filed, and is lent.
+func (v *View) Lends(repo uint32) bool { return v.filed(repo).GetLent() }
+
+func (v *View) filed(repo uint32) *FiledRepo {
 	i, found := slices.BinarySearchFunc(v.Filed, repo, func(r *FiledRepo, id uint32) int { return cmp.Compare(r.Id, id) })
 	if !found {
-		return 0
+		return nil
 	}
-	return v.Filed[i].Word
+	return v.Filed[i]
 }
 
 // IsDeferred reports whether a change leaves the repository's locations as they are, for now.
