@@ -827,6 +827,10 @@ type BeginResponse struct {
 	Confirms bool `protobuf:"varint,301,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	// With type:diff: the first repositories in scope whose histories the caller may read, and which are withheld.
 	WithheldHistories []string `protobuf:"bytes,700,rep,name=withheld_histories,json=withheldHistories,proto3" json:"withheld_histories,omitempty"`
+	// The first repositories in scope that the caller has been given, and that are withheld from their readers, whole or in a selected ref.
+	WithheldRepos []string `protobuf:"bytes,810,rep,name=withheld_repos,json=withheldRepos,proto3" json:"withheld_repos,omitempty"`
+	// There were too many withheld repositories to tell which are in scope.
+	WithholdsMore bool `protobuf:"varint,811,opt,name=withholds_more,json=withholdsMore,proto3" json:"withholds_more,omitempty"`
 	// The ids of all of those histories, and of the damaged ones.
 	UnsearchedHistories []uint32 `protobuf:"varint,720,rep,packed,name=unsearched_histories,json=unsearchedHistories,proto3" json:"unsearched_histories,omitempty"`
 	// A sharding.Spread, as of head.
@@ -1053,6 +1057,20 @@ func (x *BeginResponse) GetWithheldHistories() []string {
 		return x.WithheldHistories
 	}
 	return nil
+}
+
+func (x *BeginResponse) GetWithheldRepos() []string {
+	if x != nil {
+		return x.WithheldRepos
+	}
+	return nil
+}
+
+func (x *BeginResponse) GetWithholdsMore() bool {
+	if x != nil {
+		return x.WithholdsMore
+	}
+	return false
 }
 
 func (x *BeginResponse) GetUnsearchedHistories() []uint32 {
@@ -6061,8 +6079,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vProvisional\x12\x12\n" +
 	"\x04read\x18\x01 \x01(\x06R\x04read\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
-	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xd3\n" +
-	"\n" +
+	"\thead_hash\x18\x03 \x01(\x06R\bheadHash\"\xa3\v\n" +
 	"\rBeginResponse\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x1e\n" +
 	"\x04view\x18\x02 \x01(\v2\n" +
@@ -6093,7 +6110,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x124\n" +
 	"\vprovisional\x18\xac\x02 \x01(\v2\x11.spur.ProvisionalR\vprovisional\x12\x1b\n" +
 	"\bconfirms\x18\xad\x02 \x01(\bR\bconfirms\x12.\n" +
-	"\x12withheld_histories\x18\xbc\x05 \x03(\tR\x11withheldHistories\x122\n" +
+	"\x12withheld_histories\x18\xbc\x05 \x03(\tR\x11withheldHistories\x12&\n" +
+	"\x0ewithheld_repos\x18\xaa\x06 \x03(\tR\rwithheldRepos\x12&\n" +
+	"\x0ewithholds_more\x18\xab\x06 \x01(\bR\rwithholdsMore\x122\n" +
 	"\x14unsearched_histories\x18\xd0\x05 \x03(\rR\x13unsearchedHistories\x12\x17\n" +
 	"\x06spread\x18\x98\x05 \x01(\fR\x06spread\x12\x1f\n" +
 	"\vlog_time_ms\x18\xda\x05 \x01(\x03R\tlogTimeMs\x12K\n" +

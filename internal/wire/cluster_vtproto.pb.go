@@ -655,6 +655,29 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
+	if m.WithholdsMore {
+		i--
+		if m.WithholdsMore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.WithheldRepos) > 0 {
+		for iNdEx := len(m.WithheldRepos) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WithheldRepos[iNdEx])
+			copy(dAtA[i:], m.WithheldRepos[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WithheldRepos[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.LogTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogTimeMs))
 		i--
@@ -6172,6 +6195,15 @@ func (m *BeginResponse) SizeVT() (n int) {
 	if m.LogTimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogTimeMs))
 	}
+	if len(m.WithheldRepos) > 0 {
+		for _, s := range m.WithheldRepos {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.WithholdsMore {
+		n += 3
+	}
 	if len(m.LastArrivals) > 0 {
 		for k, v := range m.LastArrivals {
 			_ = k
@@ -10328,6 +10360,58 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 810:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithheldRepos", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WithheldRepos = append(m.WithheldRepos, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 811:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithholdsMore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithholdsMore = bool(v != 0)
 		case 860:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastArrivals", wireType)
