@@ -106,7 +106,7 @@ func (r *recovering) run(ctx context.Context) error {
 		return err
 	}
 	config := recovery.Config{
-		Host: cmp.Or(r.machines.Host, thisMachine), Hosts: r.machines.Hosts, Lost: r.lost, Keep: r.keep,
+		Host: cmp.Or(r.machines.Host, thisMachine), Hosts: r.machines.Hosts, Lost: r.lost, CatalogPort: catalogPort, Keep: r.keep,
 		Cluster: r.cluster, Work: filepath.Join(r.data, "recovering"),
 	}
 	config.Disks, err = r.findDisks()

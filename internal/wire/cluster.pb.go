@@ -6023,6 +6023,59 @@ func (x *NodeStatus) GetStarted() int64 {
 	return 0
 }
 
+type RecoveryNews struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's id, and the first epoch of its present generation.
+	Cluster         string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	GenerationStart uint64 `protobuf:"varint,2,opt,name=generation_start,json=generationStart,proto3" json:"generation_start,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RecoveryNews) Reset() {
+	*x = RecoveryNews{}
+	mi := &file_cluster_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryNews) ProtoMessage() {}
+
+func (x *RecoveryNews) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryNews.ProtoReflect.Descriptor instead.
+func (*RecoveryNews) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *RecoveryNews) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *RecoveryNews) GetGenerationStart() uint64 {
+	if x != nil {
+		return x.GenerationStart
+	}
+	return 0
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -6600,7 +6653,10 @@ const file_cluster_proto_rawDesc = "" +
 	"charged_us\x18\f \x01(\x04R\tchargedUs\x12\x17\n" +
 	"\abusy_us\x18\r \x01(\x04R\x06busyUs\x12\x17\n" +
 	"\x06format\x18\xc8\x01 \x01(\rR\x06format\x12\x18\n" +
-	"\astarted\x18K \x01(\x03R\astarted*F\n" +
+	"\astarted\x18K \x01(\x03R\astarted\"S\n" +
+	"\fRecoveryNews\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12)\n" +
+	"\x10generation_start\x18\x02 \x01(\x04R\x0fgenerationStart*F\n" +
 	"\tPushState\x12\n" +
 	"\n" +
 	"\x06STAGED\x10\x00\x12\r\n" +
@@ -6614,7 +6670,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\vAWAITS_ROOM\x10\x03\x12\x13\n" +
 	"\x0fAWAITS_REQUESTS\x10\x04\x12\x15\n" +
 	"\x11AWAITS_CHECKPOINT\x10\x05\x12\x12\n" +
-	"\x0eAWAITS_UPGRADE\x10\x062\x80\x0f\n" +
+	"\x0eAWAITS_UPGRADE\x10\x062\xb3\x0f\n" +
 	"\aCatalog\x120\n" +
 	"\x05Begin\x12\x12.spur.BeginRequest\x1a\x13.spur.BeginResponse\x129\n" +
 	"\bDescribe\x12\x15.spur.DescribeRequest\x1a\x16.spur.DescribeResponse\x126\n" +
@@ -6648,7 +6704,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ClaimScrub\x12\x0e.spur.Scrubber\x1a\x0e.spur.Scrubber\x12+\n" +
 	"\n" +
-	"FindObject\x12\x10.spur.ObjectName\x1a\v.spur.Empty\x12-\n" +
+	"FindObject\x12\x10.spur.ObjectName\x1a\v.spur.Empty\x121\n" +
+	"\x0eTellOfRecovery\x12\x12.spur.RecoveryNews\x1a\v.spur.Empty\x12-\n" +
 	"\aMoveLog\x12\v.spur.Empty\x1a\x15.spur.MoveLogResponse\x12*\n" +
 	"\vRelaySubmit\x12\r.spur.Command\x1a\f.spur.Result\x12/\n" +
 	"\vRelayStatus\x12\v.spur.Empty\x1a\x13.spur.ClusterStatus\x128\n" +
@@ -6675,7 +6732,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_cluster_proto_goTypes = []any{
 	(PushState)(0),                  // 0: spur.PushState
 	(SplitObstacle)(0),              // 1: spur.SplitObstacle
@@ -6751,143 +6808,144 @@ var file_cluster_proto_goTypes = []any{
 	(*MoveLogResponse)(nil),         // 71: spur.MoveLogResponse
 	(*EtcdMember)(nil),              // 72: spur.EtcdMember
 	(*NodeStatus)(nil),              // 73: spur.NodeStatus
-	nil,                             // 74: spur.BeginRequest.RepoIdsEntry
-	nil,                             // 75: spur.BeginResponse.LastArrivalsEntry
-	nil,                             // 76: spur.BeginResponse.HiddenFromEntry
-	nil,                             // 77: spur.GetRepoResponse.ArrivalsEntry
-	nil,                             // 78: spur.ListReposResponse.LagSecondsEntry
-	nil,                             // 79: spur.ListReposResponse.MirroredEntry
-	nil,                             // 80: spur.ListReadableResponse.LagSecondsEntry
-	nil,                             // 81: spur.ListReadableResponse.MirroredEntry
-	nil,                             // 82: spur.NodeReport.BuildingBytesEntry
-	nil,                             // 83: spur.ReplicaReport.PushesEntry
-	nil,                             // 84: spur.Holdings.ByOwnerEntry
-	nil,                             // 85: spur.SlicesResponse.SlicesEntry
-	nil,                             // 86: spur.ClusterStatus.GatewaysEntry
-	nil,                             // 87: spur.ClusterStatus.ServedOnlyInEntry
-	(*Cluster)(nil),                 // 88: spur.Cluster
-	(*View)(nil),                    // 89: spur.View
-	(*Repo)(nil),                    // 90: spur.Repo
-	(*BundleRef)(nil),               // 91: spur.BundleRef
-	(*RefTotals)(nil),               // 92: spur.RefTotals
-	(*StoreMarker)(nil),             // 93: spur.StoreMarker
-	(*Sync)(nil),                    // 94: spur.Sync
-	(*Permissions)(nil),             // 95: spur.Permissions
-	(*SetTeam)(nil),                 // 96: spur.SetTeam
-	(*FormerName)(nil),              // 97: spur.FormerName
-	(*AddToken)(nil),                // 98: spur.AddToken
-	(*Arrival)(nil),                 // 99: spur.Arrival
-	(*Watch)(nil),                   // 100: spur.Watch
-	(*Refusal)(nil),                 // 101: spur.Refusal
-	(*Node)(nil),                    // 102: spur.Node
-	(*Placement)(nil),               // 103: spur.Placement
-	(*LostPush)(nil),                // 104: spur.LostPush
-	(*Checkpoint)(nil),              // 105: spur.Checkpoint
-	(*Renewal)(nil),                 // 106: spur.Renewal
-	(*TimeSpan)(nil),                // 107: spur.TimeSpan
-	(*CheckpointFile)(nil),          // 108: spur.CheckpointFile
-	(*Update)(nil),                  // 109: spur.Update
-	(*Release)(nil),                 // 110: spur.Release
-	(*Command)(nil),                 // 111: spur.Command
-	(*Run)(nil),                     // 112: spur.Run
-	(*Result)(nil),                  // 113: spur.Result
-	(*Commit)(nil),                  // 114: spur.Commit
+	(*RecoveryNews)(nil),            // 74: spur.RecoveryNews
+	nil,                             // 75: spur.BeginRequest.RepoIdsEntry
+	nil,                             // 76: spur.BeginResponse.LastArrivalsEntry
+	nil,                             // 77: spur.BeginResponse.HiddenFromEntry
+	nil,                             // 78: spur.GetRepoResponse.ArrivalsEntry
+	nil,                             // 79: spur.ListReposResponse.LagSecondsEntry
+	nil,                             // 80: spur.ListReposResponse.MirroredEntry
+	nil,                             // 81: spur.ListReadableResponse.LagSecondsEntry
+	nil,                             // 82: spur.ListReadableResponse.MirroredEntry
+	nil,                             // 83: spur.NodeReport.BuildingBytesEntry
+	nil,                             // 84: spur.ReplicaReport.PushesEntry
+	nil,                             // 85: spur.Holdings.ByOwnerEntry
+	nil,                             // 86: spur.SlicesResponse.SlicesEntry
+	nil,                             // 87: spur.ClusterStatus.GatewaysEntry
+	nil,                             // 88: spur.ClusterStatus.ServedOnlyInEntry
+	(*Cluster)(nil),                 // 89: spur.Cluster
+	(*View)(nil),                    // 90: spur.View
+	(*Repo)(nil),                    // 91: spur.Repo
+	(*BundleRef)(nil),               // 92: spur.BundleRef
+	(*RefTotals)(nil),               // 93: spur.RefTotals
+	(*StoreMarker)(nil),             // 94: spur.StoreMarker
+	(*Sync)(nil),                    // 95: spur.Sync
+	(*Permissions)(nil),             // 96: spur.Permissions
+	(*SetTeam)(nil),                 // 97: spur.SetTeam
+	(*FormerName)(nil),              // 98: spur.FormerName
+	(*AddToken)(nil),                // 99: spur.AddToken
+	(*Arrival)(nil),                 // 100: spur.Arrival
+	(*Watch)(nil),                   // 101: spur.Watch
+	(*Refusal)(nil),                 // 102: spur.Refusal
+	(*Node)(nil),                    // 103: spur.Node
+	(*Placement)(nil),               // 104: spur.Placement
+	(*LostPush)(nil),                // 105: spur.LostPush
+	(*Checkpoint)(nil),              // 106: spur.Checkpoint
+	(*Renewal)(nil),                 // 107: spur.Renewal
+	(*TimeSpan)(nil),                // 108: spur.TimeSpan
+	(*CheckpointFile)(nil),          // 109: spur.CheckpointFile
+	(*Update)(nil),                  // 110: spur.Update
+	(*Release)(nil),                 // 111: spur.Release
+	(*Command)(nil),                 // 112: spur.Command
+	(*Run)(nil),                     // 113: spur.Run
+	(*Result)(nil),                  // 114: spur.Result
+	(*Commit)(nil),                  // 115: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	8,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
 	5,   // 1: spur.BeginRequest.credentials:type_name -> spur.Credentials
-	74,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
+	75,  // 2: spur.BeginRequest.repo_ids:type_name -> spur.BeginRequest.RepoIdsEntry
 	10,  // 3: spur.BeginRequest.confirm:type_name -> spur.Provisional
 	2,   // 4: spur.BeginRequest.effort:type_name -> spur.BeginRequest.Effort
-	88,  // 5: spur.BeginResponse.cluster:type_name -> spur.Cluster
-	89,  // 6: spur.BeginResponse.view:type_name -> spur.View
+	89,  // 5: spur.BeginResponse.cluster:type_name -> spur.Cluster
+	90,  // 6: spur.BeginResponse.view:type_name -> spur.View
 	12,  // 7: spur.BeginResponse.lag:type_name -> spur.Lag
 	12,  // 8: spur.BeginResponse.stale:type_name -> spur.Lag
 	14,  // 9: spur.BeginResponse.named:type_name -> spur.RepoName
 	10,  // 10: spur.BeginResponse.provisional:type_name -> spur.Provisional
-	75,  // 11: spur.BeginResponse.last_arrivals:type_name -> spur.BeginResponse.LastArrivalsEntry
-	76,  // 12: spur.BeginResponse.hidden_from:type_name -> spur.BeginResponse.HiddenFromEntry
+	76,  // 11: spur.BeginResponse.last_arrivals:type_name -> spur.BeginResponse.LastArrivalsEntry
+	77,  // 12: spur.BeginResponse.hidden_from:type_name -> spur.BeginResponse.HiddenFromEntry
 	13,  // 13: spur.Lag.behind:type_name -> spur.Behind
 	14,  // 14: spur.DescribeResponse.repos:type_name -> spur.RepoName
 	5,   // 15: spur.GetRepoRequest.credentials:type_name -> spur.Credentials
-	88,  // 16: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
-	90,  // 17: spur.GetRepoResponse.repo:type_name -> spur.Repo
+	89,  // 16: spur.GetRepoResponse.cluster:type_name -> spur.Cluster
+	91,  // 17: spur.GetRepoResponse.repo:type_name -> spur.Repo
 	23,  // 18: spur.GetRepoResponse.mirrored:type_name -> spur.Mirrored
-	91,  // 19: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
-	90,  // 20: spur.GetRepoResponse.parent:type_name -> spur.Repo
-	92,  // 21: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
+	92,  // 19: spur.GetRepoResponse.kept_bundles:type_name -> spur.BundleRef
+	91,  // 20: spur.GetRepoResponse.parent:type_name -> spur.Repo
+	93,  // 21: spur.GetRepoResponse.ref_totals:type_name -> spur.RefTotals
 	20,  // 22: spur.GetRepoResponse.refs:type_name -> spur.ListReposResponse
-	93,  // 23: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
-	77,  // 24: spur.GetRepoResponse.arrivals:type_name -> spur.GetRepoResponse.ArrivalsEntry
-	90,  // 25: spur.ListReposResponse.repos:type_name -> spur.Repo
-	78,  // 26: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
-	79,  // 27: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
+	94,  // 23: spur.GetRepoResponse.store_marker:type_name -> spur.StoreMarker
+	78,  // 24: spur.GetRepoResponse.arrivals:type_name -> spur.GetRepoResponse.ArrivalsEntry
+	91,  // 25: spur.ListReposResponse.repos:type_name -> spur.Repo
+	79,  // 26: spur.ListReposResponse.lag_seconds:type_name -> spur.ListReposResponse.LagSecondsEntry
+	80,  // 27: spur.ListReposResponse.mirrored:type_name -> spur.ListReposResponse.MirroredEntry
 	5,   // 28: spur.ListReadableRequest.credentials:type_name -> spur.Credentials
 	2,   // 29: spur.ListReadableRequest.effort:type_name -> spur.BeginRequest.Effort
-	90,  // 30: spur.ListReadableResponse.repos:type_name -> spur.Repo
-	80,  // 31: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
-	81,  // 32: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
-	94,  // 33: spur.SyncStatus.sync:type_name -> spur.Sync
+	91,  // 30: spur.ListReadableResponse.repos:type_name -> spur.Repo
+	81,  // 31: spur.ListReadableResponse.lag_seconds:type_name -> spur.ListReadableResponse.LagSecondsEntry
+	82,  // 32: spur.ListReadableResponse.mirrored:type_name -> spur.ListReadableResponse.MirroredEntry
+	95,  // 33: spur.SyncStatus.sync:type_name -> spur.Sync
 	12,  // 34: spur.MirrorStatus.stale:type_name -> spur.Lag
 	24,  // 35: spur.MirrorStatus.troubled:type_name -> spur.SyncStatus
 	26,  // 36: spur.MirrorStatus.lease:type_name -> spur.LeaseStatus
-	95,  // 37: spur.LeaseStatus.permissions:type_name -> spur.Permissions
+	96,  // 37: spur.LeaseStatus.permissions:type_name -> spur.Permissions
 	26,  // 38: spur.LeaseStatus.shares:type_name -> spur.LeaseStatus
 	24,  // 39: spur.ListSyncsResponse.syncs:type_name -> spur.SyncStatus
-	96,  // 40: spur.GetTeamResponse.team:type_name -> spur.SetTeam
-	97,  // 41: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
-	98,  // 42: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
+	97,  // 40: spur.GetTeamResponse.team:type_name -> spur.SetTeam
+	98,  // 41: spur.ListFormerNamesResponse.names:type_name -> spur.FormerName
+	99,  // 42: spur.ListTokensResponse.tokens:type_name -> spur.AddToken
 	5,   // 43: spur.ListWatchesRequest.credentials:type_name -> spur.Credentials
-	99,  // 44: spur.ListWatchesRequest.to_date:type_name -> spur.Arrival
-	100, // 45: spur.ListWatchesResponse.watches:type_name -> spur.Watch
+	100, // 44: spur.ListWatchesRequest.to_date:type_name -> spur.Arrival
+	101, // 45: spur.ListWatchesResponse.watches:type_name -> spur.Watch
 	40,  // 46: spur.AwaitPushRequest.shards:type_name -> spur.PushShards
 	39,  // 47: spur.AwaitedPushes.list:type_name -> spur.AwaitPushRequest
 	44,  // 48: spur.PushOutcomes.list:type_name -> spur.PushOutcome
-	101, // 49: spur.PushOutcome.refusal:type_name -> spur.Refusal
-	88,  // 50: spur.Map.cluster:type_name -> spur.Cluster
-	102, // 51: spur.Map.nodes:type_name -> spur.Node
-	103, // 52: spur.Map.placements:type_name -> spur.Placement
-	104, // 53: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
-	105, // 54: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
-	106, // 55: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	107, // 56: spur.GetCheckpointsResponse.unbroken:type_name -> spur.TimeSpan
-	93,  // 57: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	108, // 58: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	105, // 59: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	106, // 60: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	102, // 61: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
+	102, // 49: spur.PushOutcome.refusal:type_name -> spur.Refusal
+	89,  // 50: spur.Map.cluster:type_name -> spur.Cluster
+	103, // 51: spur.Map.nodes:type_name -> spur.Node
+	104, // 52: spur.Map.placements:type_name -> spur.Placement
+	105, // 53: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
+	106, // 54: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
+	107, // 55: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
+	108, // 56: spur.GetCheckpointsResponse.unbroken:type_name -> spur.TimeSpan
+	94,  // 57: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	109, // 58: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	106, // 59: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	107, // 60: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	103, // 61: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
 	55,  // 62: spur.AccessPage.history:type_name -> spur.PastWord
-	109, // 63: spur.Updates.list:type_name -> spur.Update
+	110, // 63: spur.Updates.list:type_name -> spur.Update
 	60,  // 64: spur.Reports.list:type_name -> spur.NodeReport
-	110, // 65: spur.Reports.release:type_name -> spur.Release
-	102, // 66: spur.NodeReport.node:type_name -> spur.Node
+	111, // 65: spur.Reports.release:type_name -> spur.Release
+	103, // 66: spur.NodeReport.node:type_name -> spur.Node
 	61,  // 67: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	82,  // 68: spur.NodeReport.building_bytes:type_name -> spur.NodeReport.BuildingBytesEntry
+	83,  // 68: spur.NodeReport.building_bytes:type_name -> spur.NodeReport.BuildingBytesEntry
 	62,  // 69: spur.NodeReport.room_waits:type_name -> spur.RoomWait
-	83,  // 70: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	104, // 71: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	84,  // 70: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	105, // 71: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
 	63,  // 72: spur.ReplicaReport.holdings:type_name -> spur.Holdings
-	84,  // 73: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
-	88,  // 74: spur.Assignment.cluster:type_name -> spur.Cluster
-	91,  // 75: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	85,  // 76: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	88,  // 77: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	85,  // 73: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
+	89,  // 74: spur.Assignment.cluster:type_name -> spur.Cluster
+	92,  // 75: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	86,  // 76: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	89,  // 77: spur.ClusterStatus.cluster:type_name -> spur.Cluster
 	12,  // 78: spur.ClusterStatus.lag:type_name -> spur.Lag
 	25,  // 79: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
 	73,  // 80: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
 	1,   // 81: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	86,  // 82: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	87,  // 83: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	87,  // 82: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	88,  // 83: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
 	72,  // 84: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	110, // 85: spur.CatalogHealth.release:type_name -> spur.Release
+	111, // 85: spur.CatalogHealth.release:type_name -> spur.Release
 	72,  // 86: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	110, // 87: spur.EtcdMember.release:type_name -> spur.Release
-	102, // 88: spur.NodeStatus.node:type_name -> spur.Node
+	111, // 87: spur.EtcdMember.release:type_name -> spur.Release
+	103, // 88: spur.NodeStatus.node:type_name -> spur.Node
 	62,  // 89: spur.NodeStatus.room_waits:type_name -> spur.RoomWait
 	23,  // 90: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
 	23,  // 91: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
 	0,   // 92: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	110, // 93: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	111, // 93: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
 	9,   // 94: spur.Catalog.Begin:input_type -> spur.BeginRequest
 	15,  // 95: spur.Catalog.Describe:input_type -> spur.DescribeRequest
 	17,  // 96: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
@@ -6906,7 +6964,7 @@ var file_cluster_proto_depIdxs = []int32{
 	53,  // 109: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
 	56,  // 110: spur.Catalog.Follow:input_type -> spur.FollowRequest
 	4,   // 111: spur.Catalog.Health:input_type -> spur.Empty
-	111, // 112: spur.Catalog.Submit:input_type -> spur.Command
+	112, // 112: spur.Catalog.Submit:input_type -> spur.Command
 	39,  // 113: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
 	42,  // 114: spur.Catalog.CheckPushes:input_type -> spur.AwaitedPushes
 	45,  // 115: spur.Catalog.Pin:input_type -> spur.PinRequest
@@ -6916,54 +6974,56 @@ var file_cluster_proto_depIdxs = []int32{
 	48,  // 119: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
 	49,  // 120: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
 	52,  // 121: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	4,   // 122: spur.Catalog.MoveLog:input_type -> spur.Empty
-	111, // 123: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	4,   // 124: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	48,  // 125: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	45,  // 126: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	39,  // 127: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 128: spur.Catalog.RelayCheckPushes:input_type -> spur.AwaitedPushes
-	65,  // 129: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	112, // 130: spur.Trees.ReadRun:input_type -> spur.Run
-	11,  // 131: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	16,  // 132: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	18,  // 133: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	20,  // 134: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	22,  // 135: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	30,  // 136: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	34,  // 137: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	32,  // 138: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	28,  // 139: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	36,  // 140: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	38,  // 141: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
-	7,   // 142: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	4,   // 143: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	47,  // 144: spur.Catalog.GetMap:output_type -> spur.Map
-	51,  // 145: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	54,  // 146: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	57,  // 147: spur.Catalog.Follow:output_type -> spur.Updates
-	70,  // 148: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	113, // 149: spur.Catalog.Submit:output_type -> spur.Result
-	41,  // 150: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	43,  // 151: spur.Catalog.CheckPushes:output_type -> spur.PushOutcomes
-	4,   // 152: spur.Catalog.Pin:output_type -> spur.Empty
-	59,  // 153: spur.Catalog.Report:output_type -> spur.Feeders
-	67,  // 154: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	69,  // 155: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	114, // 156: spur.Catalog.RepairTree:output_type -> spur.Commit
-	49,  // 157: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	4,   // 158: spur.Catalog.FindObject:output_type -> spur.Empty
-	71,  // 159: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	113, // 160: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	67,  // 161: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	114, // 162: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	4,   // 163: spur.Catalog.RelayPin:output_type -> spur.Empty
-	41,  // 164: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	43,  // 165: spur.Catalog.RelayCheckPushes:output_type -> spur.PushOutcomes
-	66,  // 166: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	3,   // 167: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	131, // [131:168] is the sub-list for method output_type
-	94,  // [94:131] is the sub-list for method input_type
+	74,  // 122: spur.Catalog.TellOfRecovery:input_type -> spur.RecoveryNews
+	4,   // 123: spur.Catalog.MoveLog:input_type -> spur.Empty
+	112, // 124: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	4,   // 125: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	48,  // 126: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	45,  // 127: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	39,  // 128: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 129: spur.Catalog.RelayCheckPushes:input_type -> spur.AwaitedPushes
+	65,  // 130: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	113, // 131: spur.Trees.ReadRun:input_type -> spur.Run
+	11,  // 132: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	16,  // 133: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	18,  // 134: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	20,  // 135: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	22,  // 136: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	30,  // 137: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	34,  // 138: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	32,  // 139: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	28,  // 140: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	36,  // 141: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	38,  // 142: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
+	7,   // 143: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	4,   // 144: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	47,  // 145: spur.Catalog.GetMap:output_type -> spur.Map
+	51,  // 146: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	54,  // 147: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	57,  // 148: spur.Catalog.Follow:output_type -> spur.Updates
+	70,  // 149: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	114, // 150: spur.Catalog.Submit:output_type -> spur.Result
+	41,  // 151: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 152: spur.Catalog.CheckPushes:output_type -> spur.PushOutcomes
+	4,   // 153: spur.Catalog.Pin:output_type -> spur.Empty
+	59,  // 154: spur.Catalog.Report:output_type -> spur.Feeders
+	67,  // 155: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	69,  // 156: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	115, // 157: spur.Catalog.RepairTree:output_type -> spur.Commit
+	49,  // 158: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	4,   // 159: spur.Catalog.FindObject:output_type -> spur.Empty
+	4,   // 160: spur.Catalog.TellOfRecovery:output_type -> spur.Empty
+	71,  // 161: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	114, // 162: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	67,  // 163: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	115, // 164: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	4,   // 165: spur.Catalog.RelayPin:output_type -> spur.Empty
+	41,  // 166: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 167: spur.Catalog.RelayCheckPushes:output_type -> spur.PushOutcomes
+	66,  // 168: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	3,   // 169: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	132, // [132:170] is the sub-list for method output_type
+	94,  // [94:132] is the sub-list for method input_type
 	94,  // [94:94] is the sub-list for extension type_name
 	94,  // [94:94] is the sub-list for extension extendee
 	0,   // [0:94] is the sub-list for field type_name
@@ -6989,7 +7049,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   85,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

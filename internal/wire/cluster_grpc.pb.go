@@ -49,6 +49,7 @@ const (
 	Catalog_RepairTree_FullMethodName       = "/spur.Catalog/RepairTree"
 	Catalog_ClaimScrub_FullMethodName       = "/spur.Catalog/ClaimScrub"
 	Catalog_FindObject_FullMethodName       = "/spur.Catalog/FindObject"
+	Catalog_TellOfRecovery_FullMethodName   = "/spur.Catalog/TellOfRecovery"
 	Catalog_MoveLog_FullMethodName          = "/spur.Catalog/MoveLog"
 	Catalog_RelaySubmit_FullMethodName      = "/spur.Catalog/RelaySubmit"
 	Catalog_RelayStatus_FullMethodName      = "/spur.Catalog/RelayStatus"
@@ -103,6 +104,8 @@ type CatalogClient interface {
 	ClaimScrub(ctx context.Context, in *Scrubber, opts ...grpc.CallOption) (*Scrubber, error)
 	// FindObject fails unless the leader's store has an object.
 	FindObject(ctx context.Context, in *ObjectName, opts ...grpc.CallOption) (*Empty, error)
+	// TellOfRecovery is called on the hosts that a recovery has given up, which may run on with the old etcd.
+	TellOfRecovery(ctx context.Context, in *RecoveryNews, opts ...grpc.CallOption) (*Empty, error)
 	// MoveLog moves the log to the next etcd.
 	MoveLog(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*MoveLogResponse, error)
 	// Any replica passes these on to the leader, for a gateway that can't reach that itself. They are what a write needs.
@@ -420,6 +423,16 @@ func (c *catalogClient) FindObject(ctx context.Context, in *ObjectName, opts ...
 	return out, nil
 }
 
+func (c *catalogClient) TellOfRecovery(ctx context.Context, in *RecoveryNews, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Catalog_TellOfRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *catalogClient) MoveLog(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*MoveLogResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MoveLogResponse)
@@ -535,6 +548,8 @@ type CatalogServer interface {
 	ClaimScrub(context.Context, *Scrubber) (*Scrubber, error)
 	// FindObject fails unless the leader's store has an object.
 	FindObject(context.Context, *ObjectName) (*Empty, error)
+	// TellOfRecovery is called on the hosts that a recovery has given up, which may run on with the old etcd.
+	TellOfRecovery(context.Context, *RecoveryNews) (*Empty, error)
 	// MoveLog moves the log to the next etcd.
 	MoveLog(context.Context, *Empty) (*MoveLogResponse, error)
 	// Any replica passes these on to the leader, for a gateway that can't reach that itself. They are what a write needs.
@@ -637,6 +652,9 @@ func (UnimplementedCatalogServer) ClaimScrub(context.Context, *Scrubber) (*Scrub
 }
 func (UnimplementedCatalogServer) FindObject(context.Context, *ObjectName) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindObject not implemented")
+}
+func (UnimplementedCatalogServer) TellOfRecovery(context.Context, *RecoveryNews) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method TellOfRecovery not implemented")
 }
 func (UnimplementedCatalogServer) MoveLog(context.Context, *Empty) (*MoveLogResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MoveLog not implemented")
@@ -1170,6 +1188,24 @@ func _Catalog_FindObject_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Catalog_TellOfRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoveryNews)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CatalogServer).TellOfRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Catalog_TellOfRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CatalogServer).TellOfRecovery(ctx, req.(*RecoveryNews))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Catalog_MoveLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -1406,6 +1442,10 @@ var Catalog_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindObject",
 			Handler:    _Catalog_FindObject_Handler,
+		},
+		{
+			MethodName: "TellOfRecovery",
+			Handler:    _Catalog_TellOfRecovery_Handler,
 		},
 		{
 			MethodName: "MoveLog",

@@ -546,7 +546,9 @@ type Generation struct {
 	// Answered writes may be lost, and a revocation among them. So all tokens so far end.
 	EndsTokens bool `protobuf:"varint,4,opt,name=ends_tokens,json=endsTokens,proto3" json:"ends_tokens,omitempty"`
 	// It comes from a backup, and may run on other machines. So shards are placed as in a new cluster.
-	PlacesAnew    bool `protobuf:"varint,5,opt,name=places_anew,json=placesAnew,proto3" json:"places_anew,omitempty"`
+	PlacesAnew bool `protobuf:"varint,5,opt,name=places_anew,json=placesAnew,proto3" json:"places_anew,omitempty"`
+	// From format 8: the addresses at which catalogs of the hosts that were given up may still run.
+	GivenUp       []string `protobuf:"bytes,870,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +616,13 @@ func (x *Generation) GetPlacesAnew() bool {
 		return x.PlacesAnew
 	}
 	return false
+}
+
+func (x *Generation) GetGivenUp() []string {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
 }
 
 type EpochRange struct {
@@ -6869,6 +6878,8 @@ type Meta struct {
 	MovesHeldUntilMs int64 `protobuf:"varint,870,opt,name=moves_held_until_ms,json=movesHeldUntilMs,proto3" json:"moves_held_until_ms,omitempty"`
 	// From format 8: the last spans of Batch.time_ms in which the log was written without a break, oldest first.
 	Unbroken []*TimeSpan `protobuf:"bytes,871,rep,name=unbroken,proto3" json:"unbroken,omitempty"`
+	// As in the newest Generation.
+	GivenUp []string `protobuf:"bytes,872,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// The first entry of format 8, in a cluster that began with an earlier one. No patch without a record had arrived later.
 	RecordsFrom   uint64 `protobuf:"varint,860,opt,name=records_from,json=recordsFrom,proto3" json:"records_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -7265,6 +7276,13 @@ func (x *Meta) GetMovesHeldUntilMs() int64 {
 func (x *Meta) GetUnbroken() []*TimeSpan {
 	if x != nil {
 		return x.Unbroken
+	}
+	return nil
+}
+
+func (x *Meta) GetGivenUp() []string {
+	if x != nil {
+		return x.GivenUp
 	}
 	return nil
 }
@@ -8178,7 +8196,7 @@ const file_log_proto_rawDesc = "" +
 	"\x06copies\x18\x02 \x03(\tR\x06copies\x12\x14\n" +
 	"\x05begun\x18\x03 \x01(\x04R\x05begun\x12\x16\n" +
 	"\x06stamps\x18\x04 \x03(\x10R\x06stamps\x12.\n" +
-	"\x13on_unconfirmed_copy\x18\x05 \x01(\bR\x11onUnconfirmedCopy\"\xa5\x01\n" +
+	"\x13on_unconfirmed_copy\x18\x05 \x01(\bR\x11onUnconfirmedCopy\"\xc1\x01\n" +
 	"\n" +
 	"Generation\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12/\n" +
@@ -8189,7 +8207,8 @@ const file_log_proto_rawDesc = "" +
 	"\vends_tokens\x18\x04 \x01(\bR\n" +
 	"endsTokens\x12\x1f\n" +
 	"\vplaces_anew\x18\x05 \x01(\bR\n" +
-	"placesAnew\"6\n" +
+	"placesAnew\x12\x1a\n" +
+	"\bgiven_up\x18\xe6\x06 \x03(\tR\agivenUp\"6\n" +
 	"\n" +
 	"EpochRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
@@ -8758,7 +8777,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xbf\x0e\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xdb\x0e\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -8819,7 +8838,8 @@ const file_log_proto_rawDesc = "" +
 	"\x11refiling_since_us\x18\xe8\x01 \x01(\x04R\x0frefilingSinceUs\x12$\n" +
 	"\rchores_behind\x18\xb5\x04 \x01(\x04R\fchoresBehind\x12.\n" +
 	"\x13moves_held_until_ms\x18\xe6\x06 \x01(\x03R\x10movesHeldUntilMs\x12+\n" +
-	"\bunbroken\x18\xe7\x06 \x03(\v2\x0e.spur.TimeSpanR\bunbroken\x12\"\n" +
+	"\bunbroken\x18\xe7\x06 \x03(\v2\x0e.spur.TimeSpanR\bunbroken\x12\x1a\n" +
+	"\bgiven_up\x18\xe8\x06 \x03(\tR\agivenUp\x12\"\n" +
 	"\frecords_from\x18\xdc\x06 \x01(\x04R\vrecordsFromJ\x06\b\xe7\x01\x10\xe8\x01\"\x93\x04\n" +
 	"\x06Update\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +

@@ -486,6 +486,17 @@ func (m *Generation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GivenUp) > 0 {
+		for iNdEx := len(m.GivenUp) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GivenUp[iNdEx])
+			copy(dAtA[i:], m.GivenUp[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GivenUp[iNdEx])))
+			i--
+			dAtA[i] = 0x36
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.PlacesAnew {
 		i--
 		if m.PlacesAnew {
@@ -6297,6 +6308,17 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GivenUp) > 0 {
+		for iNdEx := len(m.GivenUp) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GivenUp[iNdEx])
+			copy(dAtA[i:], m.GivenUp[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GivenUp[iNdEx])))
+			i--
+			dAtA[i] = 0x36
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if len(m.Unbroken) > 0 {
 		for iNdEx := len(m.Unbroken) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Unbroken[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -7712,6 +7734,12 @@ func (m *Generation) SizeVT() (n int) {
 	}
 	if m.PlacesAnew {
 		n += 2
+	}
+	if len(m.GivenUp) > 0 {
+		for _, s := range m.GivenUp {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10274,6 +10302,12 @@ func (m *Meta) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.GivenUp) > 0 {
+		for _, s := range m.GivenUp {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11896,6 +11930,38 @@ func (m *Generation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PlacesAnew = bool(v != 0)
+		case 870:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenUp = append(m.GivenUp, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27061,6 +27127,38 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 			if err := m.Unbroken[len(m.Unbroken)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 872:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GivenUp = append(m.GivenUp, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

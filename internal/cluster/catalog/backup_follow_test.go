@@ -13,9 +13,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/spur-search/spur/internal/cluster/catalog/storeguard"
 	"github.com/spur-search/spur/internal/cluster/recovery"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/log"
 	"github.com/spur-search/spur/internal/store/log/memlog"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/store/objstore/memstore"
@@ -233,6 +235,47 @@ func TestAFollowerOutlastsARecoveryThatDecidesTwice(t *testing.T) {
 		require.False(t, follower.ended.Load())
 		require.EqualValues(t, 1, requireWhole(t, backup.Snapshot()))
 	})
+}
+
+func TestAFollowerStopsAClusterWhoseEveryDiskWasPutBack(t *testing.T) {
+	for name, followerWaits := range map[string]time.Duration{"before the start": aRound, "after the start": 0} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, func(t *testing.T, c *cluster) {
+				m := c.members[0]
+				require.NoError(t, m.stop())
+				oldStore, oldDisk, oldLog := c.store.Snapshot(), copyOfFolder(t, m.dir), memlog.New()
+				entries, err := c.log.Read(t.Context(), 1)
+				require.NoError(t, err)
+				var at log.Position
+				for _, entry := range entries {
+					_, err := oldLog.Append(t.Context(), at, entry.Payload, nil)
+					require.NoError(t, err)
+					at = entry.Position
+				}
+				m.start()
+				c.follow(c.store, memstore.New())
+				c.set(&wire.SetRepo{Name: "o/lost"})
+				time.Sleep(aRound)
+				require.NoError(t, m.stop())
+
+				for _, name := range c.store.Names() {
+					require.NoError(t, c.store.Delete(t.Context(), name))
+				}
+				for _, name := range oldStore.Names() {
+					c.store.Plant(name, readAll(t, oldStore, name))
+				}
+				c.log, m.dir = oldLog, oldDisk
+				time.Sleep(followerWaits)
+				m.start()
+				time.Sleep(receiptsEvery + aRound)
+				require.ErrorIs(t, m.stop(), storeguard.ErrBehindBackup)
+
+				c.recoverBeside(m.dir)
+				m.runFor(3 * time.Second)
+				c.set(&wire.SetRepo{Name: "o/later"})
+			})
+		})
+	}
 }
 
 func TestAFollowersPinLeavesAnEmptiedStoreFreeForARestore(t *testing.T) {

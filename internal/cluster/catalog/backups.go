@@ -48,6 +48,9 @@ func (r *replica) watchBackups() {
 		if term != r.termStart.Load() || time.Now().After(due) {
 			term = r.termStart.Load()
 			janitor.NoteFailure(r.ctx, "collect", r.readReceipts(r.ctx))
+			if r.backups.lag() > 2*followerReceiptsEvery {
+				_, _ = r.guard.Compare(r.ctx) // The follower may have objected to this log, which ends the replica.
+			}
 			due = time.Now().Add(min(r.backups.lookEvery(), r.CheckpointEvery))
 		}
 		backupLag.Set(r.backups.lag().Seconds())

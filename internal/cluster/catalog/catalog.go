@@ -113,7 +113,7 @@ func (s *Server) Run(ctx context.Context) error {
 			return fmt.Errorf("refusing to answer: %w. Give the one that has it as --etcd, or as --etcd-hosts", err)
 		case errors.Is(err, log.ErrForked), errors.Is(err, log.ErrDamaged):
 			return fmt.Errorf("refusing to answer: %w. If etcd's data is lost or damaged, stop the cluster and run `spur recover`", err)
-		case errors.Is(err, archive.ErrUsed), errors.Is(err, follower.ErrBehindStore), errors.Is(err, errRolledBack), errors.Is(err, errOtherShape), errors.Is(err, archive.ErrOtherStore):
+		case errors.Is(err, archive.ErrUsed), errors.Is(err, follower.ErrBehindStore), errors.Is(err, errRolledBack), errors.Is(err, storeguard.ErrBehindBackup), errors.Is(err, errOtherShape), errors.Is(err, archive.ErrOtherStore):
 			return fmt.Errorf("refusing to start: %w", err)
 		default:
 			slog.Warn("catalog can't start yet", "error", err)
@@ -236,7 +236,7 @@ func (s *Server) runReplica(running context.Context) error {
 	found, isAdmitted := r.guard.AwaitAdmission()
 	r.foundHead.Store(found)
 	if isAdmitted && r.hasShape() {
-		for _, loop := range []func(){r.lead, r.confirmation.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchSpace, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.siftKept, r.refillAdoptedStore, r.tendStore} {
+		for _, loop := range []func(){r.lead, r.confirmation.confirmLog, r.keepArchive, r.keepMarker, r.keepCheckpoints, r.watchRoom, r.watchSpace, r.watchLeader, r.trimArchive, r.watchBackups, r.repack, r.siftKept, r.refillAdoptedStore, r.tellGivenUp, r.tendStore} {
 			loops.Go(loop)
 		}
 	}

@@ -213,6 +213,10 @@ func (p peer) ClaimScrub(ctx context.Context, req *wire.Scrubber, _ ...grpc.Call
 	return p.to.server.Load().ClaimScrub(ctx, req)
 }
 
+func (p peer) TellOfRecovery(ctx context.Context, news *wire.RecoveryNews, _ ...grpc.CallOption) (*wire.Empty, error) {
+	return p.to.server.Load().TellOfRecovery(ctx, news)
+}
+
 func (p peer) Pace(ctx context.Context, req *wire.PaceRequest, _ ...grpc.CallOption) (*wire.PaceResponse, error) {
 	if err := p.to.fromClient.pass(ctx); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/follower"
+	"github.com/spur-search/spur/internal/store/log/memlog"
+	"github.com/spur-search/spur/internal/wire"
 )
 
 func TestAStoreThatIsSlowAfterAPauseHoldsAnswersOnlyOnce(t *testing.T) {
@@ -103,4 +106,39 @@ func TestACatalogThatJoinsWaitsForASlowStoreOnlyOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAHostThatWasGivenUpStopsAnsweringOnceTheNewLeaderReachesIt(t *testing.T) {
+	run(t, 2, func(t *testing.T, c *cluster) {
+		c.create(nil, 1)
+		givenUp, kept := c.roles()
+		require.NoError(t, kept.stop())
+		givenUp.pause(true)
+		time.Sleep(2 * follower.LongSilence)
+		host, _, _ := strings.Cut(givenUp.address, ":")
+		c.requireDecides(giveUp(c.machine("kept", kept.dir), host))
+		c.log = memlog.New()
+		kept.runFor(3 * time.Second)
+
+		givenUp.cutFromStore.Store(true)
+		givenUp.archiveUnlistable.Store(true)
+		givenUp.pause(false)
+		for range 100 {
+			require.True(t, givenUp.refusesToAnswer())
+			time.Sleep(follower.LookWait / 10)
+		}
+		require.False(t, kept.refusesToAnswer())
+	})
+}
+
+func TestNewsOfARecoveryOnACopyOfTheStoreStopsNothing(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.create(nil, 1)
+		server := c.members[0].server.Load()
+		before := server.live.Load()
+		_, err := server.TellOfRecovery(t.Context(), &wire.RecoveryNews{Cluster: before.state.Meta().Cluster.Id, GenerationStart: 3 * wire.GenerationGap})
+		require.NoError(t, err)
+		time.Sleep(2 * follower.LookWait)
+		require.Same(t, before, server.live.Load())
+	})
 }

@@ -168,6 +168,7 @@ func (f *follower) readOn(ctx context.Context) (isBehind bool, _ error) {
 	if s.listing.Newest().Kind == archive.Seed {
 		return false, ErrUnstarted
 	}
+	f.objectIfRolledBack(ctx, s.listing)
 	from, limit := f.h.epoch(), f.unmarkedBytes+mostRoundBytes
 	for _, o := range s.listing.Where(func(o archive.Object) bool { return o.Last > from }) {
 		if f.unmarkedBytes >= limit {
@@ -192,6 +193,18 @@ func (f *follower) readOn(ctx context.Context) (isBehind bool, _ error) {
 	f.stuckRounds = 0
 	f.pin.advance(ctx, f.h)
 	return isBehind, f.h.Read(s.checkOneHistory)
+}
+
+// objectIfRolledBack tells the cluster if its archive doesn't show the follower's last entry. The catalogs judge whether their log does too.
+func (f *follower) objectIfRolledBack(ctx context.Context, listing archive.Listing) {
+	meta := f.h.Meta()
+	objection := archive.Objection{History: meta.Cluster.History(), Writer: archive.WriterOf(meta.Leader), Epoch: meta.Epoch}
+	if len(listing) == 0 || listing.Ends()[objection.Writer] >= meta.Epoch {
+		return
+	}
+	if err := archive.WriteObjection(ctx, f.From, f.cluster, objection); err != nil {
+		slog.Warn("the store's copy of the log lacks entries that it once had, and the cluster can't be told", "error", err)
+	}
 }
 
 // errStuck is for an archive whose next entries are lost or trimmed, or that a recovery has continued.

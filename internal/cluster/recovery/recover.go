@@ -10,6 +10,7 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -37,6 +38,8 @@ type Config struct {
 	Disks []string
 	// Hosts are all the machines that run etcd or a catalog. Lost are those that the operator has given up.
 	Hosts, Lost []string
+	// CatalogPort is the port of a catalog on those.
+	CatalogPort int
 	// Keep chooses between histories that diverge, by a host or by another name that ErrDiverged has offered.
 	Keep string
 	// Cluster picks one by its id, if the store holds several.
@@ -184,7 +187,7 @@ func (r *Recovery) assess(ctx context.Context, s *source) (err error) {
 		return err
 	}
 	if lost := r.survey.config.Lost; len(lost) > 0 {
-		r.Loss += fmt.Sprintf("\nDon't let Spur run on %s with the old etcd folder: while it can't reach the store, it would answer from the old state.", strings.Join(lost, " and "))
+		r.Loss += fmt.Sprintf("\nDon't let Spur run on %s with the old etcd folder: while neither the store nor this cluster reaches it, it would answer from the old state.", strings.Join(lost, " and "))
 	}
 	lack, err := r.history.lackIn(ctx, s.store, r.standIns)
 	if lack.Count > 0 {
@@ -285,6 +288,7 @@ func (r *Recovery) beginGeneration(ctx context.Context, name string, marker *wir
 	recovered := h.Position()
 	skipTo := log.Position{Epoch: marker.Begun, Hash: recovered.Hash}
 	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), PlacesAnew: r.placesAnew, EndsTokens: !r.lossless}
+	generation.GivenUp = r.givenUp()
 	if _, err := h.append(skipTo, name, &wire.Batch{Generation: generation, StoreMarker: marker}); err != nil {
 		return nil, err
 	}
@@ -305,6 +309,24 @@ func (r *Recovery) beginGeneration(ctx context.Context, name string, marker *wir
 		seed.Anchor = v.Checkpoints.Of(nil)
 		return nil
 	})
+}
+
+// givenUp returns the addresses at which a catalog may have missed this recovery, or an earlier one on this store. A cluster
+// that comes from a backup names none, since it may be a drill's.
+func (r *Recovery) givenUp() []string {
+	if r.placesAnew {
+		return nil
+	}
+	meta, config := r.history.Meta(), r.survey.config
+	addresses := slices.Clone(meta.GivenUp)
+	leader, _, _ := strings.Cut(meta.Leader, wire.LeaderSeparator)
+	for _, host := range config.Lost {
+		addresses = append(addresses, net.JoinHostPort(host, strconv.Itoa(config.CatalogPort)))
+		if leadersHost, _, _ := net.SplitHostPort(leader); leadersHost == host { // It may have had another port.
+			addresses = append(addresses, leader)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(addresses)))
 }
 
 // publishPending publishes every push that was accepted. The lost entries may have done so, and searches must

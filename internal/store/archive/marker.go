@@ -176,6 +176,8 @@ type Markers struct {
 	Adopted   bool
 	// Unchecked holds the notes that say that the store may lack objects of which the log knows no loss.
 	Unchecked []string
+	// Objections names those of followers.
+	Objections []string
 	// HasGathered says that some machine has left a note for a recovery.
 	HasGathered bool
 }
@@ -209,6 +211,8 @@ func ListMarkers(ctx context.Context, store objstore.Store, cluster string, curr
 			found.Adopted = found.Adopted || epoch == 0 || epoch >= current.GetBegun()
 		case label == uncheckedLabel:
 			found.Unchecked = append(found.Unchecked, name)
+		case label == objectionLabel(cluster):
+			found.Objections = append(found.Objections, name)
 		case label == gatheredLabel(cluster):
 			found.HasGathered = true
 		case label == markerLabel(cluster):

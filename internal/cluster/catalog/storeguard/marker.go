@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
 	"github.com/spur-search/spur/internal/store/archive"
@@ -116,6 +117,9 @@ func (g *Guard) checkMarker(ctx context.Context, listing archive.Listing) (found
 	if err != nil {
 		return found, err
 	}
+	if err := g.checkObjections(ctx, found.Objections); err != nil {
+		return found, err
+	}
 	g.unchecked.Store(&found.Unchecked)
 	if found.HasGathered && !g.IsChecked() {
 		g.withdrawNotes(ctx, own)
@@ -175,7 +179,7 @@ func (g *Guard) TendMarker(ctx context.Context) ([]string, error) {
 		return nil, g.markStore(ctx, term, func() error { return g.ProveStore(ctx) })
 	}
 	// A note of adoption goes at once, or every copy that is made from now on would count as adopted too.
-	needless := found.Adoptions
+	needless := slices.Concat(found.Adoptions, found.Objections)
 	if own.Begun < meta.ObjectHorizon {
 		needless = append(needless, found.Outdated(meta.ObjectHorizon)...)
 	}

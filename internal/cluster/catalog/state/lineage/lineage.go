@@ -168,6 +168,9 @@ func (t *Txn) Record() {
 	}
 	t.meta.EarlierGenerations = append(t.meta.EarlierGenerations, &wire.EpochRange{First: t.meta.GenerationStart, Last: generation.After})
 	t.meta.Cluster.Generation, t.meta.LostEntry, t.meta.Archived = generation.Id, 0, ""
+	if t.meta.HasFormat(8) {
+		t.meta.GivenUp = generation.GivenUp
+	}
 	if generation.EndsTokens {
 		t.meta.TokensFrom = t.meta.Epoch
 	}
