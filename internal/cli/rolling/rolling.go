@@ -26,6 +26,8 @@ const (
 	poll = 500 * time.Millisecond
 	// complainEvery spaces out the lines that say what a restart waits for.
 	complainEvery = 10 * time.Second
+	// holdAfterHooks is for a host that stops only after its hook has ended, as at a reboot.
+	holdAfterHooks = 30 * time.Second
 	// defaultParts makes 1,000 hosts about 14 batches, which take under an hour at four minutes each.
 	defaultParts = 10
 )
@@ -75,11 +77,17 @@ func (r *Restart) Run(ctx context.Context, hook func(ctx context.Context, host s
 			return err
 		}
 		if err := r.callHooks(ctx, hook, batch); err != nil {
+			r.shortenHold(ctx)
 			return r.halted(err)
 		}
 		batches, err = r.Await(ctx, batch)
 	}
 	return err
+}
+
+// shortenHold lets replicas move again soon after a hook has failed. Any wait that fails has taken a Timeout of the hold already.
+func (r *Restart) shortenHold(ctx context.Context) {
+	_ = r.HoldMoves(context.WithoutCancel(ctx), holdAfterHooks) // Otherwise it runs out by itself.
 }
 
 func (r *Restart) handOut(hosts []string) error {

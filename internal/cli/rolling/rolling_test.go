@@ -141,6 +141,7 @@ func TestOnlyTheHostsOfFailedHooksAreRestartedAgain(t *testing.T) {
 			return m.restart(ctx, host)
 		})
 		require.ErrorContains(t, err, "the hook failed for d: no route\nthe hook failed for e: it didn't end within 1m")
+		require.Equal(t, holdAfterHooks, time.Until(m.heldUntil))
 		require.NoError(t, m.run(t, m.restart))
 		require.ElementsMatch(t, []string{"a", "b", "c", "d", "e", "f"}, m.hooked)
 	})
