@@ -38,7 +38,7 @@ func checkReadyToMove(catalogs []*wire.CatalogHealth) error {
 		}
 		for _, member := range catalog.NextEtcd {
 			if !member.HasLeader {
-				return api.Errorf(api.CodeInvalidRequest, "Start every member of the next etcd, and wait until the status shows them.",
+				return api.Errorf(api.CodeInvalidRequest, "Start every member of the next etcd, all as one cluster, and wait until the status shows them.",
 					"%s of the next etcd doesn't serve the catalog %s", member.Address, catalog.Address)
 			}
 		}

@@ -29,7 +29,12 @@ func startEtcd(t testing.TB) (pool *rpc.Pool, addr string) {
 }
 
 func runEtcd(t testing.TB, trust *rpc.Trust, pool *rpc.Pool) (addr string) {
-	config := etcd.Config{QuotaMiB: etcd.DefaultQuotaMiB, Name: "a", Dir: t.TempDir(), Members: map[string]string{"a": "127.0.0.1:1"}, Listen: harness.FreeAddress(t),
+	return runEtcdAt(t, trust, pool, "127.0.0.1:1")
+}
+
+// runEtcdAt takes the peer address, from which etcd makes its cluster's id.
+func runEtcdAt(t testing.TB, trust *rpc.Trust, pool *rpc.Pool, peer string) (addr string) {
+	config := etcd.Config{QuotaMiB: etcd.DefaultQuotaMiB, Name: "a", Dir: t.TempDir(), Members: map[string]string{"a": peer}, Listen: harness.FreeAddress(t),
 		Trust: trust, ElectionTimeout: etcd.DefaultElectionTimeout, Log: slog.New(slog.DiscardHandler)}
 	stopped := make(chan error)
 	go func() { stopped <- etcd.Run(t.Context(), config) }()

@@ -8,7 +8,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/hedge"
 )
@@ -35,7 +34,7 @@ type sealedEnd struct {
 
 // transact runs a transaction that writes.
 func (l *Etcd) transact(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse, error) {
-	return askToWrite(ctx, l, hedgeOf(txn), func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
+	return askToWrite(ctx, l, hedgeOf(txn), func(ctx context.Context, member *memberConn) (*pb.TxnResponse, error) {
 		return pb.NewKVClient(member).Txn(ctx, txn)
 	})
 }
@@ -50,7 +49,7 @@ func (l *Etcd) claim(ctx context.Context) error {
 
 func (l *Etcd) readTarget(ctx context.Context) (target, error) {
 	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(claimKey, nil), read(copiedKey, nil), read(headKey, nil)}}
-	return askToRead(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (target, error) {
+	return askToRead(ctx, l, readHedge, func(ctx context.Context, member *memberConn) (target, error) {
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if err != nil {
 			return target{}, err
@@ -129,7 +128,7 @@ func (l *Etcd) readOnceSet(ctx context.Context, keys ...[]byte) ([][]*mvccpb.Key
 		local.GetRequestRange().Serializable = true
 		txn.Success = append(txn.Success, local)
 	}
-	return ask(ctx, l, hedge.Policy{Delay: readHedge, Once: true}, func(ctx context.Context, member *grpc.ClientConn) (results [][]*mvccpb.KeyValue, _ error) {
+	return ask(ctx, l, hedge.Policy{Delay: readHedge, Once: true}, func(ctx context.Context, member *memberConn) (results [][]*mvccpb.KeyValue, _ error) {
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if err != nil {
 			return nil, err

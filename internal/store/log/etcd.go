@@ -6,13 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/rpc"
 )
@@ -21,9 +19,10 @@ import (
 // for each member, because etcd's own client keeps sending to a paused member.
 type Etcd struct {
 	addrs   []string
-	members []*grpc.ClientConn
+	members []*memberConn
 	// witnesses has the same members, if they are witnesses too.
 	witnesses []witnessClient
+	identity  identity
 	// preferred is the member that last answered first.
 	preferred atomic.Int32
 	// seen is a recent head's epoch. It tells Follow that its watch is late.
@@ -35,18 +34,25 @@ type Etcd struct {
 // at least one. It doesn't wait for them.
 func NewEtcd(pool *rpc.Pool, addrs []string) *Etcd {
 	l := &Etcd{addrs: addrs}
-	for _, addr := range addrs {
-		l.members = append(l.members, pool.Conn(addr))
+	l.identity.said = newVotes(len(addrs))
+	for i, addr := range addrs {
+		l.members = append(l.members, &memberConn{ClientConn: pool.Conn(addr), index: i, address: addr, identity: &l.identity})
 	}
 	return l
 }
 
 // Head returns the newest position.
 func (l *Etcd) Head(ctx context.Context) (Position, error) {
-	head, err := askToRead(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (Position, error) {
+	empty := newVotes(len(l.members))
+	head, err := askToRead(ctx, l, readHedge, func(ctx context.Context, member *memberConn) (Position, error) {
 		response, err := pb.NewKVClient(member).Range(ctx, &pb.RangeRequest{Key: headKey, RangeEnd: headEnd})
 		if err != nil {
 			return Position{}, err
+		}
+		if len(response.Kvs) > 0 {
+			l.identity.settled.CompareAndSwap(0, response.Header.GetClusterId())
+		} else if !empty.add(member.index, fmt.Sprint(response.Header.GetClusterId())) {
+			return Position{}, fmt.Errorf("only %s says that the log is empty", member.address)
 		}
 		return decodeHead(response.Kvs)
 	})
@@ -80,7 +86,7 @@ func (l *Etcd) readAgreed(ctx context.Context, keys ...[]byte) ([][]*mvccpb.KeyV
 		txn.Success = append(txn.Success, read(key, nil))
 	}
 	values := newVotes(len(l.members))
-	return askToRead(ctx, l, readHedge, func(ctx context.Context, member *grpc.ClientConn) (results [][]*mvccpb.KeyValue, _ error) {
+	return askToRead(ctx, l, readHedge, func(ctx context.Context, member *memberConn) (results [][]*mvccpb.KeyValue, _ error) {
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if err != nil {
 			return nil, err
@@ -90,7 +96,7 @@ func (l *Etcd) readAgreed(ctx context.Context, keys ...[]byte) ([][]*mvccpb.KeyV
 			results = append(results, found(response, i))
 			said = append(said, string(valueOf(results[i])))
 		}
-		if !values.add(slices.Index(l.members, member), fmt.Sprintf("%q", said)) {
+		if !values.add(member.index, fmt.Sprintf("%q", said)) {
 			return nil, errors.New("no majority has given the same values")
 		}
 		return results, nil
@@ -107,7 +113,7 @@ func valueOf(found []*mvccpb.KeyValue) []byte {
 // Read returns a page of entries.
 func (l *Etcd) Read(ctx context.Context, from uint64) ([]Entry, error) {
 	request := &pb.RangeRequest{Key: entryKey(from), RangeEnd: entryKey(math.MaxUint64), Limit: l.page.entries()}
-	entries, err := askToRead(ctx, l, pageHedge, func(ctx context.Context, member *grpc.ClientConn) ([]Entry, error) {
+	entries, err := askToRead(ctx, l, pageHedge, func(ctx context.Context, member *memberConn) ([]Entry, error) {
 		response, err := pb.NewKVClient(member).Range(ctx, request)
 		if err != nil {
 			return nil, err
@@ -154,7 +160,7 @@ func (l *Etcd) write(ctx context.Context, after Position, entry Entry, anchor []
 		txn.Success = append(txn.Success, put(anchorKey, anchor))
 	}
 	var attempts atomic.Int32
-	response, err := askToWrite(ctx, l, hedgeOf(txn), func(ctx context.Context, member *grpc.ClientConn) (*pb.TxnResponse, error) {
+	response, err := askToWrite(ctx, l, hedgeOf(txn), func(ctx context.Context, member *memberConn) (*pb.TxnResponse, error) {
 		attempts.Add(1)
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
@@ -222,7 +228,7 @@ func read(key, end []byte) *pb.RequestOp {
 // etcd's history, without which deleted keys keep their space.
 func (l *Etcd) Trim(ctx context.Context, through uint64) error {
 	entries := &pb.DeleteRangeRequest{Key: entryKey(0), RangeEnd: entryKey(min(through, math.MaxUint64-1) + 1)}
-	_, err := askToWrite(ctx, l, writeHedge, func(ctx context.Context, member *grpc.ClientConn) (struct{}, error) {
+	_, err := askToWrite(ctx, l, writeHedge, func(ctx context.Context, member *memberConn) (struct{}, error) {
 		client := pb.NewKVClient(member)
 		deleted, err := client.DeleteRange(ctx, entries)
 		if err != nil {

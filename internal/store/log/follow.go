@@ -9,7 +9,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc"
 
 	"github.com/spur-search/spur/internal/base/wait"
 )
@@ -71,7 +70,7 @@ func (f *follower) readPage(ctx context.Context) (page, error) {
 	after := f.at
 	first, count := after.Epoch+1, uint64(f.log.page.entries())
 	txn := &pb.TxnRequest{Success: []*pb.RequestOp{read(headKey, headEnd), read(entryKey(first), entryKey(first+count))}}
-	return askToRead(ctx, f.log, pageHedge, func(ctx context.Context, member *grpc.ClientConn) (page, error) {
+	return askToRead(ctx, f.log, pageHedge, func(ctx context.Context, member *memberConn) (page, error) {
 		response, err := pb.NewKVClient(member).Txn(ctx, txn)
 		if err != nil {
 			return page{}, err
@@ -180,7 +179,7 @@ func (f *follower) continues(event *mvccpb.Event) (Entry, bool) {
 }
 
 // receive sends a watch's events until it fails, and then closes the channel.
-func receive(ctx context.Context, member *grpc.ClientConn, revision int64, events chan<- *mvccpb.Event) {
+func receive(ctx context.Context, member *memberConn, revision int64, events chan<- *mvccpb.Event) {
 	defer close(events)
 	stream, err := pb.NewWatchClient(member).Watch(ctx)
 	if err != nil {

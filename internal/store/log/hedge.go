@@ -8,7 +8,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/spur-search/spur/internal/base/hedge"
@@ -34,7 +33,7 @@ func hedgeOf(txn *pb.TxnRequest) time.Duration {
 }
 
 // memberCall is one attempt at a request, on one member.
-type memberCall[T any] func(ctx context.Context, member *grpc.ClientConn) (T, error)
+type memberCall[T any] func(ctx context.Context, member *memberConn) (T, error)
 
 // askToRead asks one more member after each delay, and never one that has yet to answer.
 // A member asks a new leader about a read by itself, so copies would only add to its work.

@@ -2,6 +2,7 @@ package log
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,7 +17,7 @@ const QuotaFactor = 2
 // Member is one of the servers that hold the log.
 type Member struct {
 	Address string
-	// Answers is false for one that is down, out of reach, or held back from voting.
+	// Answers is false for one that is down, out of reach, held back from voting, or of another etcd cluster.
 	Answers bool
 	// HasLeader says that it is part of a quorum.
 	HasLeader, Leads bool
@@ -28,11 +29,12 @@ type Member struct {
 
 // Members asks each member about itself, which needs no quorum. It waits for a silent one until ctx ends.
 func (l *Etcd) Members(ctx context.Context) []Member {
-	members := make([]Member, len(l.members))
+	members, clusters := make([]Member, len(l.members)), make([]uint64, len(l.members))
 	var calls sync.WaitGroup
 	for i, conn := range l.members {
 		calls.Go(func() {
 			status, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
+			clusters[i] = status.GetHeader().GetClusterId()
 			hasLeader := status.GetLeader() != 0
 			leads := hasLeader && status.Leader == status.Header.GetMemberId()
 			members[i] = Member{Address: l.addrs[i], Answers: err == nil, HasLeader: hasLeader, Leads: leads, Used: status.GetDbSizeInUse(), Quota: status.GetDbSizeQuota()}
@@ -42,5 +44,14 @@ func (l *Etcd) Members(ctx context.Context) []Member {
 		})
 	}
 	calls.Wait()
+	// A stray may have answered before the others showed it to be one. If no id is settled and they differ, any may be.
+	settled := l.identity.settled.Load()
+	for i, own := range clusters {
+		differs := func(other uint64) bool { return other != 0 && other != own }
+		if own != 0 && own != settled && slices.ContainsFunc(clusters, differs) {
+			_ = l.members[i].refuse() // It is logged.
+			members[i] = Member{Address: l.addrs[i]}
+		}
+	}
 	return members
 }

@@ -99,3 +99,25 @@ func TestAHeadThatIsBehindTheLastEntryIsDamaged(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorIs(t, check(), log.ErrDamaged)
 }
+
+func TestAMemberOfAnotherEtcdIsPassedOver(t *testing.T) {
+	t.Parallel()
+	trust, err := rpc.NewTrust(rpc.NewSecret())
+	require.NoError(t, err)
+	pool := trust.NewPool()
+	t.Cleanup(pool.Close)
+	own, stray := runEtcd(t, trust, pool), runEtcdAt(t, trust, pool, "127.0.0.1:2")
+	last, err := log.NewEtcd(pool, []string{own}).Append(t.Context(), log.Position{}, []byte("one"), nil)
+	require.NoError(t, err)
+
+	strayFirst := log.NewEtcd(pool, []string{stray, own, own})
+	head, err := strayFirst.Head(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, last.Position, head)
+	for i, member := range strayFirst.Members(t.Context()) {
+		require.Equal(t, i > 0, member.Answers)
+	}
+	for _, member := range log.NewEtcd(pool, []string{stray, own, runEtcdAt(t, trust, pool, "127.0.0.1:3")}).Members(t.Context()) {
+		require.False(t, member.HasLeader, "three etcds pass for one")
+	}
+}

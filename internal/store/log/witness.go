@@ -178,6 +178,9 @@ func (l *Etcd) tell(ctx context.Context, told *wire.LogPosition, limit time.Dura
 		case <-ctx.Done():
 			return said, ctx.Err()
 		}
+		if isStray := next.GetMembers() == 1 && len(l.members) >= 3; isStray {
+			next.err = errStray
+		}
 		if next.err != nil {
 			failure = cmp.Or(failure, next.err)
 			continue
