@@ -4,6 +4,7 @@ package audit
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -82,20 +83,24 @@ type Log struct {
 	// FreeBytes says how much of the disk is free. A test may replace it before the log is used.
 	FreeBytes func() (int64, error)
 
-	path   string
-	mu     sync.Mutex
-	shares shares
+	path string
+	// turn is held for each use of the disk and of the fields below. Unlike a mutex, it can be waited for with a limit.
+	turn chan struct{}
+	// unsynced holds a file whose sync has yet to begin.
+	unsynced chan *os.File
+	shares   shares
 	// measures keeps the shares up to date while nobody is near theirs.
 	measures rate.Sometimes
 	// torn says that a write stopped in the middle of a line.
 	torn bool
-	// failing says that the last write failed. It isn't under mu, which a stalled disk holds.
-	failing atomic.Bool
+	// failing says that the last write failed, and hung that the disk has outlasted a wait, and still holds the turn.
+	failing, hung atomic.Bool
+	syncs         sync.Mutex
 }
 
 // Open creates the file if need be, and fails if it can't be written.
 func Open(path string) (*Log, error) {
-	log := &Log{path: path, shares: newShares(), measures: rate.Sometimes{Interval: time.Second}}
+	log := &Log{path: path, turn: make(chan struct{}, 1), unsynced: make(chan *os.File, 1), shares: newShares(), measures: rate.Sometimes{Interval: time.Second}}
 	log.FreeBytes = func() (int64, error) { return freeBytes(filepath.Dir(path)) }
 	file, err := log.open()
 	if err != nil {
@@ -108,24 +113,77 @@ func (l *Log) open() (*os.File, error) {
 	return os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 }
 
-// Write returns once the kernel has the line. It outlasts the process's death, but perhaps not a power cut.
+// Write returns once the kernel has the line. It outlasts the process's death, and a moment later a power cut.
 func (l *Log) Write(entry *Entry) error {
 	line, err := json.Marshal(entry)
 	if err != nil {
 		return err
 	}
 	line = append(line, '\n')
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	err = l.append(entry, line)
-	l.failing.Store(err != nil)
-	return err
+	who, isCounted := Caller{entry.User, entry.Address, entry.Pushes}, !entry.Admin
+	failure, isInTime := withDisk(l, func() error { return l.append(line, who, isCounted) })
+	if !isInTime {
+		failure = errHung
+	}
+	l.failing.Store(failure != nil)
+	return failure
+}
+
+// diskPatience is far above a write to the kernel's cache, even on a busy disk.
+const diskPatience = 3 * time.Second
+
+var errHung = errors.New("the audit log's disk hangs")
+
+// withDisk runs use in its turn, and gives up on a disk that hangs. Later calls then fail at once, until the disk has answered.
+func withDisk[T any](l *Log, use func() T) (result T, isInTime bool) {
+	if l.hung.Load() && len(l.turn) > 0 {
+		return result, false
+	}
+	overdue := time.NewTimer(diskPatience)
+	defer overdue.Stop()
+	ended := make(chan T, 1)
+	select {
+	case l.turn <- struct{}{}:
+		l.hung.Store(false)
+		go func() {
+			result := use()
+			<-l.turn
+			ended <- result
+		}()
+		select {
+		case result = <-ended:
+			return result, true
+		case <-overdue.C:
+		}
+	case <-overdue.C:
+	}
+	l.hung.Store(true)
+	return result, false
+}
+
+// syncSoon syncs and closes a file, with no caller waiting. If another's sync has yet to begin, that covers this line too.
+func (l *Log) syncSoon(file *os.File) error {
+	select {
+	case l.unsynced <- file:
+	default:
+		return file.Close()
+	}
+	go func() {
+		l.syncs.Lock()
+		defer l.syncs.Unlock()
+		next := <-l.unsynced
+		_ = next.Sync() // A pipe or a terminal has none.
+		if next.Close() != nil {
+			l.failing.Store(true)
+		}
+	}()
+	return nil
 }
 
 // Failing reports whether the last line couldn't be written.
 func (l *Log) Failing() bool { return l.failing.Load() }
 
-func (l *Log) append(entry *Entry, line []byte) error {
+func (l *Log) append(line []byte, who Caller, isCounted bool) error {
 	if l.torn {
 		line = append([]byte{'\n'}, line...)
 	}
@@ -139,8 +197,8 @@ func (l *Log) append(entry *Entry, line []byte) error {
 	}
 	l.shares.onDisk += int64(written)
 	l.measures.Do(func() { l.shares.measure(l.path) })
-	if !entry.Admin {
-		l.shares.add(Caller{entry.User, entry.Address, entry.Pushes}, written)
+	if isCounted {
+		l.shares.add(who, written)
 	}
-	return cmp.Or(err, file.Close())
+	return cmp.Or(err, l.syncSoon(file))
 }

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,27 @@ func TestTheLogFollowsARotationAndKeepsEachEntryToOneLine(t *testing.T) {
 	info, err := os.Stat(path)
 	require.NoError(t, err)
 	require.Equal(t, os.FileMode(0o600), info.Mode())
+}
+
+func TestAWriteToADiskThatHangsFailsUntilTheDiskAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, err := Open(filepath.Join(t.TempDir(), "audit.jsonl"))
+		require.NoError(t, err)
+		thawed := make(chan struct{})
+		go withDisk(log, func() struct{} { return <-thawed })
+		synctest.Wait()
+		require.ErrorIs(t, log.Write(&Entry{}), errHung)
+		require.True(t, log.Failing())
+		began := time.Now()
+		require.Zero(t, log.SharesTaken(Caller{User: "ann"}))
+		require.ErrorIs(t, log.Write(&Entry{}), errHung)
+		require.Equal(t, began, time.Now(), "later requests don't wait")
+
+		close(thawed)
+		synctest.Wait()
+		require.NoError(t, log.Write(&Entry{}))
+		require.False(t, log.Failing())
+	})
 }
 
 func BenchmarkWrite(b *testing.B) {

@@ -95,8 +95,11 @@ func sizeWithRotated(path string) (size int64, _ error) {
 // SharesTaken returns how many times their share of the disk a caller's lines have taken. Whoever has
 // taken a whole one must be refused before they read, so that the disk keeps room for the lines of others.
 func (l *Log) SharesTaken(who Caller) float64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	taken, _ := withDisk(l, func() float64 { return l.sharesTaken(who) }) // If the disk hangs, a line's write will say so.
+	return taken
+}
+
+func (l *Log) sharesTaken(who Caller) float64 {
 	isAmongBusyStrangers := who.User == "" && l.shares.now(l.shares.anonymous) >= leastShare
 	if l.shares.of(who) < leastShare && !isAmongBusyStrangers {
 		return 0
