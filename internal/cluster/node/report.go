@@ -35,13 +35,20 @@ var uploadingReplicas = promauto.NewGauge(prometheus.GaugeOpts{
 
 // report reports progress and hears assignments, through one feeder after another.
 func (n *Node) report(ctx context.Context) {
+	var disk diskWatch
+	go disk.run(ctx, n.probeDisk)
 	for ctx.Err() == nil {
 		n.feeders.stream(ctx, func(ctx context.Context, client wire.FeederClient) error {
 			// However it ends, the cure is another feeder.
 			return rpc.Listen(ctx, feeder.BriefingSilence, func(ctx context.Context) (grpc.BidiStreamingClient[wire.NodeReport, wire.Briefing], error) {
 				stream, err := client.Brief(ctx)
 				if err == nil {
-					go n.sendReports(ctx, stream.Send)
+					go n.sendReports(ctx, func(report *wire.NodeReport) error {
+						if disk.isHung.Load() {
+							return nil
+						}
+						return stream.Send(report)
+					})
 				}
 				return stream, err
 			}, n.accept)

@@ -322,3 +322,14 @@ func TestNoShardLosesAReplicaWhileARestartHoldsTheMoves(t *testing.T) {
 	f.meta.AgeUs += 1000
 	require.Equal(t, []int{0, 20}, f.settle(2))
 }
+
+func TestAReplacedProcessThatWakesUpDoesNotSpeakForItsSuccessor(t *testing.T) {
+	f := newFarm(t, 1, 1)
+	report := func(after time.Duration, started int64) int64 {
+		f.leader.Report(f.now.Add(after), &wire.NodeReport{Node: &wire.Node{Name: "a"}, Started: started})
+		return f.leader.roster.node("a").started
+	}
+	require.EqualValues(t, 2, report(0, 2))
+	require.EqualValues(t, 2, report(quietAfter/2, 1))
+	require.EqualValues(t, 1, report(quietAfter, 1), "a process may have started under a clock that was set back")
+}

@@ -92,6 +92,10 @@ func (r *roster) follow(layout *wire.Map) {
 // Report takes a shard process's progress, which replaces its last.
 func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n := l.roster.node(report.Node.Name)
+	// A host that was replaced may wake up, and report under its successor's name.
+	if report.Started != 0 && report.Started < n.started && now.Sub(n.heard) < quietAfter {
+		return
+	}
 	n.reported, n.heard, n.version, n.format = report.Node, now, report.Version, report.Format
 	n.started = report.Started
 	n.excused, n.freeBytes = 0, report.FreeBytes
