@@ -192,7 +192,7 @@ func (r *recovering) decide(ctx context.Context, config recovery.Config) error {
 		return err
 	}
 	defer plan.Close()
-	if plan.UnheardLeader != "" && plan.UnheardLeader != loopback { // Those of `spur up` all have that address.
+	if plan.UnheardLeader != "" {
 		return fmt.Errorf("%w: %s, where a catalog last led, and any others.\n"+
 			"Give --host, --catalog-hosts and any --etcd-hosts as for spur machine, or put the settings of spur.env in the environment", recovery.ErrHostsMissing, plan.UnheardLeader)
 	}

@@ -744,7 +744,9 @@ type LogTail struct {
 	// In a seed: the last epoch that was recovered.
 	Recovered uint64 `protobuf:"varint,7,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// In a backup's mark: who wrote the entry at after. Earlier releases left it out.
-	Leader        string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader string `protobuf:"bytes,9,opt,name=leader,proto3" json:"leader,omitempty"`
+	// In a seed: the addresses of the catalogs whose disks the recovery did without.
+	Lost          []string `protobuf:"bytes,870,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +835,13 @@ func (x *LogTail) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *LogTail) GetLost() []string {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 // Cluster is fixed when the log begins, but for its generation, replicas and splits.
@@ -8215,7 +8224,7 @@ const file_log_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"9\n" +
 	"\tWriterEnd\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x81\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x96\x02\n" +
 	"\aLogTail\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
@@ -8224,7 +8233,8 @@ const file_log_proto_rawDesc = "" +
 	"\x06anchor\x18\x05 \x03(\v2\x10.spur.CheckpointR\x06anchor\x12\x17\n" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\trecovered\x18\a \x01(\x04R\trecovered\x12\x16\n" +
-	"\x06leader\x18\t \x01(\tR\x06leaderJ\x04\b\b\x10\tJ\x04\b\n" +
+	"\x06leader\x18\t \x01(\tR\x06leader\x12\x13\n" +
+	"\x04lost\x18\xe6\x06 \x03(\tR\x04lostJ\x04\b\b\x10\tJ\x04\b\n" +
 	"\x10\v\"\xd3\x01\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -223,6 +224,41 @@ func TestABackupThatIsCutShortAnywhereLeavesAWholeOne(t *testing.T) {
 }
 
 // backUpUnpinned is for a run that is stalled while the cluster loses and collects objects.
+// smallStore refuses to copy data while it holds so many bundles.
+type smallStore struct {
+	*memstore.Store
+	bundles int
+}
+
+func (s smallStore) PutAs(ctx context.Context, name string, data []byte) error {
+	if len(slices.DeleteFunc(s.Names(), func(name string) bool { return !strings.Contains(name, ".bundle.") })) >= s.bundles {
+		return syscall.ENOSPC
+	}
+	return s.Store.PutAs(ctx, name, data)
+}
+
+func TestABackupFreesADestinationThatFailedRunsHaveFilled(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		c.report()
+		backup := smallStore{memstore.New(), 2}
+		_, err := c.backUp(backup)
+		require.NoError(t, err)
+		const repos = 40 // More than are copied at once.
+		for i := range repos {
+			c.pushBundle(fmt.Sprint("o/r", i))
+		}
+		_, err = c.backUp(backup)
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		require.Zero(t, requireWhole(t, backup.Store))
+
+		c.checkpointShard(c.checkpointShard(""))
+		time.Sleep(6 * objectAge)
+		_, err = c.backUp(backup)
+		require.NoError(t, err)
+		require.EqualValues(t, repos, requireWhole(t, backup.Store))
+	})
+}
+
 func backUpUnpinned(c *cluster, to objstore.Store) (*recovery.BackupResult, error) {
 	return recovery.Backup(c.t.Context(), recovery.BackupConfig{From: readOnly{c.store}, To: to, Work: c.t.TempDir()})
 }

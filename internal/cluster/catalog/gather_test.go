@@ -101,6 +101,21 @@ func TestARecoveryWaitsForEveryHostThatIsNotGivenUp(t *testing.T) {
 	})
 }
 
+func TestARecoveryThatKnowsOfNoHostNamesTheLastLeaders(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		disk := c.stopWithUnarchived("o/a")
+		unheard := func(config recovery.Config) string {
+			plan, err := recovery.Prepare(t.Context(), config)
+			require.NoError(t, err)
+			defer plan.Close()
+			return plan.UnheardLeader
+		}
+		require.Equal(t, "catalog-0", unheard(c.machine("spare")))
+		require.Empty(t, unheard(c.machine("spare", disk)))
+		require.Empty(t, unheard(giveUp(c.among("a"), "b", "c")))
+	})
+}
+
 func TestAHostThatWasGivenUpStillCountsIfItGathersBeforeTheStart(t *testing.T) {
 	run(t, 1, func(_ *testing.T, c *cluster) {
 		disk := c.stopWithUnarchived("o/a")
@@ -108,6 +123,34 @@ func TestAHostThatWasGivenUpStillCountsIfItGathersBeforeTheStart(t *testing.T) {
 		c.gather(c.among("b", disk))
 		c.requireDecides(giveUp(c.among("a"), "c"))
 		c.requireStartsWith("o/a")
+	})
+}
+
+func TestAHostThatWasGivenUpDoesNotStartTheClusterWithItsLaterWrites(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		m, disk := c.members[0], c.stopWithUnarchived("o/a")
+		host, _, _ := strings.Cut(m.address, ":")
+		c.requireDecides(giveUp(c.machine("a"), host))
+		c.log = memlog.New()
+		m.runFor(3 * time.Second)
+		require.Zero(t, c.head())
+		require.NoError(t, m.stop())
+		c.gather(c.machine(host, disk))
+		c.requireDecides(c.machine("a"))
+		c.requireStartsWith("o/a")
+	})
+}
+
+func TestKeepIsRefusedForADiskThatACopyOfTheClusterHasOnlyContinued(t *testing.T) {
+	run(t, 1, func(t *testing.T, c *cluster) {
+		m := c.members[0]
+		c.set(&wire.SetRepo{Name: "o/a"})
+		require.NoError(t, m.stop())
+		original := copyOfFolder(t, m.dir)
+		m.runFor(3 * time.Second)
+		c.set(&wire.SetRepo{Name: "o/trial"})
+		require.NoError(t, m.stop())
+		require.ErrorContains(t, c.requireRefused(keeping(c.machine("a", original), "a")), "nothing to choose")
 	})
 }
 

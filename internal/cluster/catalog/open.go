@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,7 +24,9 @@ import (
 var (
 	errOtherHistory = errors.New("the disk belongs to another cluster, or is from before a recovery, or followed an old copy of etcd")
 	errOtherShape   = errors.New("flags can't change a cluster's shape")
-	errNoSeed       = errors.New("etcd has no data, and the object store lacks what `spur recover` left there; check --store")
+	errGivenUp      = errors.New("`spur recover` has given up this host, whose disk has later writes, so it doesn't start the cluster. " +
+		"Stop it, run `spur recover --gather` here, and decide again; or else start another catalog, or empty this one's folder")
+	errNoSeed = errors.New("etcd has no data, and the object store lacks what `spur recover` left there; check --store")
 )
 
 // open opens this replica's database, restoring the newest checkpoint if it has none.
@@ -82,6 +85,9 @@ func (s *Server) prepareLog(ctx context.Context) (founding bool, err error) {
 	if seed == nil {
 		return true, nil
 	}
+	if slices.Contains(seed.Lost, s.config.Address) && s.hasEntriesAfter(seed.Recovered) {
+		return false, errGivenUp
+	}
 	if mayYetMove(l) {
 		return false, errTwoEtcds
 	}
@@ -95,6 +101,19 @@ func (s *Server) prepareLog(ctx context.Context) (founding bool, err error) {
 	}
 	slog.Info("starting the log from a recovery", "recovered", seed.Recovered, "epoch", seed.After)
 	return false, l.Start(ctx, archive.Entries(seed)[0], anchor)
+}
+
+// hasEntriesAfter reports whether this replica's disk is whole, and has come further than an epoch.
+func (s *Server) hasEntriesAfter(epoch uint64) bool {
+	if _, err := os.Stat(s.databaseDir()); err != nil {
+		return false
+	}
+	st, err := state.Open(vfs.Default, s.databaseDir())
+	if err != nil {
+		return false
+	}
+	defer st.Close()
+	return st.Meta().Epoch > epoch
 }
 
 func (s *Server) openDatabase(ctx context.Context) (*state.State, error) {

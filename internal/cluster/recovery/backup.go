@@ -146,6 +146,9 @@ func (c *copier) backUp(ctx context.Context, earlier archive.Listing) (_ *histor
 			return nil, false, err
 		}
 		err = c.finish(ctx, h, earlier)
+		if err != nil && c.dropLeftovers(ctx, h, err) {
+			err = c.finish(ctx, h, earlier)
+		}
 		if err == nil {
 			c.reportFlawed(ctx)
 			return h, proved, nil
@@ -429,15 +432,20 @@ func (c *copier) prune(ctx context.Context, h *history, earlier archive.Listing,
 		}
 	}
 	spared := setOf(keep)
+	return c.removeDead(ctx, h, func(name string) bool { return spared.has(name) || mayNeed(kept, name) })
+}
+
+// removeDead deletes the target's objects that no state from h on needs, but for those that are spared.
+func (c *copier) removeDead(ctx context.Context, h *history, isSpared func(name string) bool) error {
 	deletes, ctx := errgroup.WithContext(ctx)
 	deletes.SetLimit(objectsInFlight)
-	err = c.To.List(ctx, func(name string) error {
+	err := c.To.List(ctx, func(name string) error {
 		var dead bool
 		err := h.Read(func(v *state.View) error {
 			dead = v.Objects.Collectable(name)
 			return nil
 		})
-		if dead && err == nil && !spared.has(name) && !mayNeed(kept, name) {
+		if dead && err == nil && !isSpared(name) {
 			c.removed.Add(1)
 			c.onRemoved(name)
 			deletes.Go(func() error { return c.To.Delete(ctx, name) })

@@ -181,7 +181,7 @@ func (b *branches) choose(keep string, disks []disk) (*history, error) {
 	var choices strings.Builder
 	for _, h := range b.found {
 		if slices.Contains(names[h], keep) {
-			return h, nil
+			return h, b.checkKeepChooses(keep, disks)
 		}
 		fmt.Fprintf(&choices, "\n  --keep %s: %s", names[h][0], h.describe())
 	}
@@ -190,6 +190,18 @@ func (b *branches) choose(keep string, disks []disk) (*history, error) {
 	}
 	return nil, fmt.Errorf("%w: two copies of the cluster, or more, have gone their own ways, and each may have answered writes.\n"+
 		"Nothing was changed. Say which one to keep; the writes of the others are lost:%s", ErrDiverged, &choices)
+}
+
+// checkKeepChooses refuses a host's name for the only history, if that goes on past the host's disks under another leader.
+// That leader may be a copy's, which the operator means to give up.
+func (b *branches) checkKeepChooses(keep string, disks []disk) error {
+	only := b.found[0]
+	own := slices.DeleteFunc(slices.Clone(disks), func(d disk) bool { return d.host != keep })
+	if len(b.found) > 1 || len(own) == 0 || slices.ContainsFunc(own, func(d disk) bool { return d.meta.Leader == only.Meta().Leader }) {
+		return nil
+	}
+	return fmt.Errorf("--keep %s has nothing to choose, so nothing was changed. The store goes on from where that disk ends, %s.\n"+
+		"If that was a copy of the cluster, only a backup from before undoes its writes. To keep them, run this without --keep", keep, only.describe())
 }
 
 // names returns the words for each branch: the hosts whose disks are of it and of no other, and last one that is made from its last leader.

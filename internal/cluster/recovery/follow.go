@@ -116,7 +116,12 @@ func (f *follower) run(ctx context.Context) error {
 		case errors.Is(err, errLostTrack), errors.Is(err, errTaken), errors.Is(err, errRecovering), errors.Is(err, errTwoCopies):
 			return err
 		case err != nil:
-			complaints.Do(func() { slog.Warn("the backup is falling behind", "error", ReportDamage(ctx, f.From, err)) })
+			complaints.Do(func() {
+				slog.Warn("the backup is falling behind", "error", ReportDamage(ctx, f.From, err))
+				if len(f.unmarked) > 0 || f.needsBase { // Otherwise it is the source that stands still.
+					f.dropLeftovers(ctx, f.h, err)
+				}
+			})
 		}
 		pause = roundEvery - time.Since(f.began)
 		if isBehind && err == nil {

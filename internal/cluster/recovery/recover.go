@@ -64,7 +64,7 @@ type Recovery struct {
 	Loss string
 	// Losses are as in BackupResult.
 	Losses []uint64
-	// UnheardLeader is the host of the catalog that last led, if this run has no disk, and has waited for no host only because it knows of none.
+	// UnheardLeader is the host of the catalog that last led, if the cluster ran on machines, and this run has no disk and has waited for no host only because it knows of none.
 	UnheardLeader string
 	// TakesBackup says that the store is a backup, which will be the cluster's store and no backup any more.
 	TakesBackup bool
@@ -111,9 +111,11 @@ func Prepare(ctx context.Context, config Config) (*Recovery, error) {
 		r.Close()
 		return nil, err
 	}
-	if !fromBackup && len(config.Hosts)+len(found.own)+len(r.current) == 0 {
-		address, _, _ := strings.Cut(r.history.Meta().Leader, wire.LeaderSeparator)
-		r.UnheardLeader, _, _ = net.SplitHostPort(address) // It has none if a recovery wrote the last entry.
+	address, _, _ := strings.Cut(r.history.Meta().Leader, wire.LeaderSeparator)
+	host, _, _ := net.SplitHostPort(address) // It has none if a recovery wrote the last entry.
+	isOneMachine := host == "localhost" || net.ParseIP(host).IsLoopback()
+	if !fromBackup && !isOneMachine && len(config.Hosts)+len(found.own)+len(r.current) == 0 {
+		r.UnheardLeader = host
 	}
 	return r, nil
 }
@@ -288,7 +290,8 @@ func (r *Recovery) beginGeneration(ctx context.Context, name string, marker *wir
 	recovered := h.Position()
 	skipTo := log.Position{Epoch: marker.Begun, Hash: recovered.Hash}
 	generation := &wire.Generation{Id: mathrand.Uint64(), After: recovered.Epoch, Superseded: r.writerEnds(), PlacesAnew: r.placesAnew, EndsTokens: !r.lossless}
-	generation.GivenUp = r.givenUp()
+	lost := r.lostCatalogs()
+	generation.GivenUp = r.givenUp(lost)
 	if _, err := h.append(skipTo, name, &wire.Batch{Generation: generation, StoreMarker: marker}); err != nil {
 		return nil, err
 	}
@@ -304,7 +307,7 @@ func (r *Recovery) beginGeneration(ctx context.Context, name string, marker *wir
 		return nil, err
 	}
 	seed := archive.NewTail(h.Meta().Cluster, []log.Entry{last})
-	seed.Recovered, seed.TimeMs = recovered.Epoch, time.Now().UnixMilli()
+	seed.Recovered, seed.TimeMs, seed.Lost = recovered.Epoch, time.Now().UnixMilli(), lost
 	return seed, h.Read(func(v *state.View) error {
 		seed.Anchor = v.Checkpoints.Of(nil)
 		return nil
@@ -313,20 +316,23 @@ func (r *Recovery) beginGeneration(ctx context.Context, name string, marker *wir
 
 // givenUp returns the addresses at which a catalog may have missed this recovery, or an earlier one on this store. A cluster
 // that comes from a backup names none, since it may be a drill's.
-func (r *Recovery) givenUp() []string {
+func (r *Recovery) givenUp(lost []string) []string {
 	if r.placesAnew {
 		return nil
 	}
-	meta, config := r.history.Meta(), r.survey.config
-	addresses := slices.Clone(meta.GivenUp)
-	leader, _, _ := strings.Cut(meta.Leader, wire.LeaderSeparator)
-	for _, host := range config.Lost {
-		addresses = append(addresses, net.JoinHostPort(host, strconv.Itoa(config.CatalogPort)))
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.history.Meta().GivenUp, lost))))
+}
+
+// lostCatalogs returns the addresses of the catalogs of Config.Lost.
+func (r *Recovery) lostCatalogs() (addresses []string) {
+	leader, _, _ := strings.Cut(r.history.Meta().Leader, wire.LeaderSeparator)
+	for _, host := range r.survey.config.Lost {
+		addresses = append(addresses, net.JoinHostPort(host, strconv.Itoa(r.survey.config.CatalogPort)))
 		if leadersHost, _, _ := net.SplitHostPort(leader); leadersHost == host { // It may have had another port.
 			addresses = append(addresses, leader)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(addresses)))
+	return addresses
 }
 
 // publishPending publishes every push that was accepted. The lost entries may have done so, and searches must
