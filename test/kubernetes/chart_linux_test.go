@@ -10,6 +10,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -18,6 +20,7 @@ import (
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/lab/checker/contract"
 	"github.com/spur-search/spur/test/harness"
+	"github.com/spur-search/spur/test/tier"
 )
 
 const chart = "../../deploy/helm/spur"
@@ -64,6 +67,24 @@ func TestTheChartServesThroughARolloutAndAnEviction(t *testing.T) {
 	}
 	s.awaitReady(func() bool { return len(stopped) == len(podsOf) })
 	s.pushAndSearch()
+
+	s.run("helm", "upgrade", "spur", chart, "--reuse-values", "--set", "shard.pods=3")
+	limit := s.run("kubectl", "get", "statefulset", "spur-shard", "--output", "jsonpath={.spec.template.spec.topologySpreadConstraints[0].maxSkew}")
+	require.Equal(t, "2", limit, "two of the pods that stay may have their volumes in one zone")
+}
+
+// A rule on the differences between zones would keep a pod from the only zone that has its volume.
+func TestNoRuleOfTheChartDependsOnHowManyPodsAnotherZoneHas(t *testing.T) {
+	t.Parallel()
+	rendered, err := exec.Command(tier.Program(t, "helm"), "template", "spur", chart, "--set", "image.repository=spur,store.url=s3://spur,store.endpoints={http://s3},publicURL=https://spur,etcd.pods=5").CombinedOutput()
+	require.NoError(t, err, "%s", rendered)
+	binding := regexp.MustCompile(`maxSkew: (\d+)\s+(?:minDomains: (\d+)\s+)?whenUnsatisfiable: DoNotSchedule`).FindAllStringSubmatch(string(rendered), -1)
+	require.Len(t, binding, strings.Count(string(rendered), "DoNotSchedule"))
+	var limits []string
+	for _, rule := range binding {
+		limits = append(limits, rule[1]+" of "+rule[2])
+	}
+	require.ElementsMatch(t, []string{"2 of 100", "1 of 100", "1 of 100", "2 of 100"}, limits, "each zone may have a third of each role's pods")
 }
 
 // install follows the guide, in a namespace that admits only restricted pods.

@@ -117,10 +117,11 @@ func (c *controlPlane) start(program string, args ...string) {
 }
 
 // run runs helm or kubectl to its end.
-func (c *controlPlane) run(program string, args ...string) {
+func (c *controlPlane) run(program string, args ...string) string {
 	c.t.Helper()
 	output, err := isolated(c.t, c.dir, program, args...).CombinedOutput()
 	require.NoError(c.t, err, "%s %v: %s", program, args, output)
+	return string(output)
 }
 
 // call sends JSON, and decodes the answer into result unless that is nil.

@@ -40,3 +40,9 @@ app.kubernetes.io/component: {{ .role }}
 {{ if $i }},{{ end }}{{ if $.named }}{{ $pod }}={{ end }}{{ $pod }}.{{ include "spur.domain" $ }}:{{ $.port }}
 {{- end -}}
 {{- end }}
+
+{{/* A third of the pods, rounded up. It never falls, since the pods that stay when some are removed may lie unevenly. */}}
+{{- define "spur.mostInZone" -}}
+{{- $before := dig "spec" "template" "spec" "topologySpreadConstraints" (list (dict "maxSkew" 1)) (.running | default dict) | first -}}
+{{- max (div (add .pods 2) 3) $before.maxSkew -}}
+{{- end }}

@@ -81,18 +81,22 @@ spec:
         fsGroup: 10001
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
+      # A pod's volume binds it to its zone. A rule on the differences between zones would keep it out of that zone while another is down.
+      # So each zone has a limit of its own, which is what maxSkew means where there are fewer zones than minDomains.
       topologySpreadConstraints:
         - topologyKey: topology.kubernetes.io/zone
-          maxSkew: 1
-          minDomains: 3
+          maxSkew: {{ include "spur.mostInZone" (dict "pods" (include "spur.pods" $this) "running" (lookup "apps/v1" "StatefulSet" $.Release.Namespace $name)) }}
+          minDomains: 100
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {{- $selector | nindent 14 }}
-        - topologyKey: kubernetes.io/hostname
+        {{- range list "topology.kubernetes.io/zone" "kubernetes.io/hostname" }}
+        - topologyKey: {{ . }}
           maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
             matchLabels: {{- $selector | nindent 14 }}
+        {{- end }}
       {{- if $needsZone }}
       # Without its zone, a process would seem to work, and both replicas of a shard could share one.
       initContainers:
