@@ -164,18 +164,28 @@ func compare(ctx context.Context, repo Repo, commits []Commit) (map[string][]cha
 	}
 	changes := map[string][]change{}
 	var commit, record, path string
+	// A tree that is out of git's order makes it remove a file and add it again. unpaired has one half of that, as a path and an object.
+	unpaired := map[[2]string]bool{}
 	for rest != "" {
 		record, rest, _ = strings.Cut(rest, "\x00")
 		words := strings.Fields(strings.TrimPrefix(record, ":"))
 		if IsID(record) {
 			commit = strings.Clone(record)
 			changes[commit] = []change{}
+			clear(unpaired)
 			continue
 		}
 		if len(words) != 5 {
 			return nil, fmt.Errorf("git diff-tree wrote %.200q", record)
 		}
 		path, rest, _ = strings.Cut(rest, "\x00")
+		if half := [2]string{path, max(words[2], words[3])}; words[4] == "A" || words[4] == "D" {
+			if unpaired[half] {
+				changes[commit] = slices.DeleteFunc(changes[commit], func(c change) bool { return c.path == path })
+				continue
+			}
+			unpaired[half] = true
+		}
 		if isModeAlone := words[2] == words[3] && words[4] == "M"; !isModeAlone {
 			changes[commit] = append(changes[commit], change{strings.Clone(path), IsFileMode(words[0]), IsFileMode(words[1])})
 		}

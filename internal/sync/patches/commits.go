@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
@@ -20,7 +21,12 @@ type Commit struct {
 	git.Commit
 	// IsSide says that it isn't on the mainline. The next commit that is has merged it.
 	IsSide bool
+	// Merged has its other parents.
+	Merged []string
 }
+
+// isSideMerge reports a commit whose patches have only the lines that none of its parents has.
+func (c Commit) isSideMerge() bool { return c.IsSide && len(c.Merged) > 0 }
 
 // node is a commit with all its parents.
 type node struct {
@@ -29,7 +35,7 @@ type node struct {
 }
 
 // Since returns what a history that ends at the commit have needs to reach head. It keeps the mainline up to base,
-// which may be "", and gains the commits, oldest first. Merges that aren't on the mainline are left out.
+// which may be "", and gains the commits, oldest first.
 func (m *Maker) Since(ctx context.Context, have, head string) (base string, commits []Commit, err error) {
 	if have == head {
 		return head, nil, nil
@@ -37,7 +43,7 @@ func (m *Maker) Since(ctx context.Context, have, head string) (base string, comm
 	// Only the source knows where a shallow clone ends. If it is misled, the mainline below doesn't reach its answer.
 	base, err = m.source.Fork(ctx, head, have)
 	if err != nil {
-		return "", nil, m.incomplete(ctx, err)
+		return "", nil, m.explain(ctx, err)
 	}
 	graph, err := m.graph(ctx, base, head)
 	if err != nil {
@@ -66,7 +72,7 @@ func (n *node) firstParent() string {
 	return n.parents[0]
 }
 
-// appendUnseen takes a commit and its ancestors out of the graph, and appends them as side commits, parents first. No merge but tip is among them.
+// appendUnseen takes a commit and its ancestors out of the graph, and appends them as side commits, parents first.
 func appendUnseen(commits []Commit, graph map[string]*node, tip string) []Commit {
 	for path := []string{tip}; len(path) > 0; {
 		id := path[len(path)-1]
@@ -77,9 +83,8 @@ func appendUnseen(commits []Commit, graph map[string]*node, tip string) []Commit
 		}
 		path = path[:len(path)-1]
 		delete(graph, id)
-		if len(n.parents) < 2 || id == tip {
-			commits = append(commits, Commit{git.Commit{ID: id, Parent: n.firstParent(), Time: time.Unix(n.seconds, 0).UTC()}, true})
-		}
+		commit := git.Commit{ID: id, Parent: n.firstParent(), Time: time.Unix(n.seconds, 0).UTC()}
+		commits = append(commits, Commit{commit, true, n.parents[min(1, len(n.parents)):]})
 	}
 	return commits
 }
@@ -97,25 +102,58 @@ func (m *Maker) graph(ctx context.Context, base, head string) (map[string]*node,
 		}
 		graph[words[1]] = &node{words[2:], int64(seconds)}
 	})
-	if err == nil && base != "" && m.mayHaveOld(ctx, graph, base) {
-		err = revList(ctx, m.source, []string{"--timestamp", base}, func(words []string) { delete(graph, words[1]) })
+	if err == nil && base != "" {
+		err = m.dropOld(ctx, graph, base)
 	}
 	if err != nil {
-		return nil, m.incomplete(ctx, err)
+		return nil, m.explain(ctx, err)
 	}
 	return graph, nil
 }
 
-// mayHaveOld reports a graph that may hold ancestors of base. Git ends its search for those by their dates, which can be
-// wrong. If it has listed any, then one of them has no parent in the graph.
-func (m *Maker) mayHaveOld(ctx context.Context, graph map[string]*node, base string) bool {
-	var oldest []string
+// dropOld takes the ancestors of base out of a graph. Git ends its search for those by their dates, which can be wrong, and
+// where a shallow clone ends. If it has listed any, then one of them has no parent in the graph.
+func (m *Maker) dropOld(ctx context.Context, graph map[string]*node, base string) error {
+	oldest := oldestOf(graph, base)
+	if len(oldest) > mostChecks || slices.ContainsFunc(oldest, func(id string) bool { return m.source.IsAncestor(ctx, id, base) }) {
+		if err := revList(ctx, m.source, []string{"--timestamp", base}, func(words []string) { delete(graph, words[1]) }); err != nil {
+			return err
+		}
+		oldest = oldestOf(graph, base)
+	}
+	if len(oldest) == 0 || !m.source.IsShallow(ctx) {
+		return nil
+	}
+	// A commit can't lie behind an end of the clone that it descends from.
+	for _, id := range oldest {
+		ends, err := m.source.Run(ctx, "rev-list", "--max-parents=0", base, "^"+id, "--")
+		if err != nil {
+			return err
+		}
+		if ends != "" {
+			return fmt.Errorf("%w (it doesn't show whether %s was merged before)", ErrIncomplete, id)
+		}
+	}
+	return nil
+}
+
+// oldestOf returns the commits that have neither base nor one of the graph's for a parent.
+func oldestOf(graph map[string]*node, base string) (oldest []string) {
 	for id, n := range graph {
 		if !slices.ContainsFunc(n.parents, func(parent string) bool { return parent == base || graph[parent] != nil }) {
 			oldest = append(oldest, id)
 		}
 	}
-	return len(oldest) > mostChecks || slices.ContainsFunc(oldest, func(id string) bool { return m.source.IsAncestor(ctx, id, base) })
+	return oldest
+}
+
+// Chain returns that of a commit's mainline. It needs all of those commits, and none of their files.
+func (m *Maker) Chain(ctx context.Context, commit string) (chain patch.Chain, _ error) {
+	args := []string{"--first-parent", "--reverse", "--timestamp", commit}
+	if err := revList(ctx, m.scratch, args, func(words []string) { chain = chain.Then(words[1]) }); err != nil {
+		return chain, m.explain(ctx, err)
+	}
+	return chain, nil
 }
 
 // revList visits the words of each line, of which there are two or more.

@@ -33,6 +33,8 @@ type Visitor interface {
 type batch struct {
 	commits []Commit
 	output  *os.File
+	// merges has what each side merge changed from all of its parents. Those aren't in the file.
+	merges map[string][]change
 	// done takes git's outcome.
 	done chan error
 }
@@ -43,7 +45,7 @@ func (m *Maker) Each(ctx context.Context, commits []Commit, visitor Visitor) err
 	gits := min(runtime.GOMAXPROCS(0), mostGits)
 	batches := make(chan *batch, 2*gits)
 	go m.compareAll(ctx, commits, gits, batches)
-	reader := &diffReader{Maker: m, visitor: visitor, in: bufio.NewReaderSize(nil, 256<<10), plain: map[string]bool{}}
+	reader := &diffReader{Maker: m, visitor: &mergeMarker{Visitor: visitor}, in: bufio.NewReaderSize(nil, 256<<10), plain: map[string]bool{}}
 	var err error
 	for b := range batches {
 		if failure := <-b.done; err == nil {
@@ -51,7 +53,7 @@ func (m *Maker) Each(ctx context.Context, commits []Commit, visitor Visitor) err
 		}
 		if err == nil {
 			reader.in.Reset(io.NewSectionReader(b.output, 0, 1<<62))
-			err = reader.readBatch(ctx, b.commits)
+			err = reader.readBatch(ctx, b)
 		}
 		if err != nil {
 			stop()
@@ -93,9 +95,15 @@ func (m *Maker) compare(ctx context.Context, b *batch) (err error) {
 	if err != nil {
 		return err
 	}
+	b.merges, err = m.listMerged(ctx, b.commits)
+	if err != nil {
+		return err
+	}
 	var input strings.Builder
 	for _, c := range b.commits {
-		input.WriteString(strings.TrimSpace(c.ID+" "+c.Parent) + "\n")
+		if !c.isSideMerge() {
+			input.WriteString(strings.TrimSpace(c.ID+" "+c.Parent) + "\n")
+		}
 	}
 	cmd := m.diff(ctx, "diff-tree", "--stdin", "-r", "-z", "--raw", "--no-abbrev", "--root", "--always", "--ignore-submodules=none")
 	cmd.Stdin, cmd.Stdout = strings.NewReader(input.String()), b.output
@@ -103,7 +111,7 @@ func (m *Maker) compare(ctx context.Context, b *batch) (err error) {
 		return err
 	}
 	if err := cmd.Wait(); err != nil {
-		return m.incomplete(ctx, err)
+		return m.explain(ctx, err)
 	}
 	return nil
 }

@@ -5,7 +5,7 @@
 // A binary file, a link and a submodule have none. So for each path, the mainline's added lines less its removed ones
 // are the file's, unless a version was oversized.
 //
-// Memory is one patch with its two files, some 300 bytes for each commit, and a bounded set of blob ids. Git's output waits on disk.
+// Memory is one patch with its two files, some 300 bytes for each commit, and bounded sets of blob ids and of lines' hashes. Git's output waits on disk.
 package patches
 
 import (
@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strconv"
 
 	"github.com/spur-search/spur/internal/base/blob"
@@ -27,6 +28,8 @@ type Patch struct {
 	Path string
 	// Text is in the form of `git diff -U0`, with bare hunk headers. It is nil if the patch or its file is oversized.
 	Text []byte
+	// IsMerged says that the commit is a merge on the mainline, and that each of these lines is in a patch that a side commit of it made to the file.
+	IsMerged bool
 }
 
 // Maker reads one repository's history. It is for one goroutine.
@@ -80,10 +83,18 @@ func (m *Maker) diff(ctx context.Context, verb string, args ...string) *git.Comm
 	return repo.Command(ctx, append(options, args...)...)
 }
 
-// incomplete explains a failure of git to read the source's objects.
-func (m *Maker) incomplete(ctx context.Context, err error) error {
-	if ctx.Err() != nil {
+// namesBadObject matches what git says of an object that it lacks or can't read: each such message has the object's id, or its file's name.
+var namesBadObject = regexp.MustCompile(`[0-9a-f]{38}`)
+
+// explain tells git's failure to read the source's objects from one that may pass, as when git is killed or the disk is full.
+func (m *Maker) explain(ctx context.Context, err error) error {
+	switch {
+	case ctx.Err() != nil:
 		return ctx.Err()
+	case errors.Is(err, ErrIncomplete):
+		return err
+	case errors.Is(err, git.ErrNoContent), namesBadObject.MatchString(err.Error()):
+		return fmt.Errorf("%w (%v)", ErrIncomplete, err) //nolint:errorlint // A git.Error would have a sync discard its other clone.
 	}
-	return fmt.Errorf("%w (%v)", ErrIncomplete, err) //nolint:errorlint // A git.Error would have a sync discard its other clone.
+	return errors.New(err.Error())
 }

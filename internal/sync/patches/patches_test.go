@@ -1,9 +1,11 @@
 package patches
 
 import (
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -26,6 +28,18 @@ const testMaxSize = 20_000
 type collected struct {
 	commits []Commit
 	patches []map[string]string
+}
+
+// merged has the paths of the patches with IsMerged.
+type merged []string
+
+func (*merged) Commit(Commit) error { return nil }
+
+func (m *merged) Patch(patch Patch) error {
+	if patch.IsMerged {
+		*m = append(*m, patch.Path)
+	}
+	return nil
 }
 
 func (c *collected) Commit(commit Commit) error {
@@ -85,7 +99,7 @@ func TestPatchesOfEveryKindOfFile(t *testing.T) {
 		"from binary":                 {"\x00", "a", "@@ -0,0 +1 @@\n+a\n"},
 		"emptied":                     {"a\n", "", "@@ -1 +0,0 @@\n-a\n"},
 		"to oversized":                {"a\n", huge, "oversized"},
-		"from oversized":              {huge, "a\n", "@@ -0,0 +1 @@\n+a\n"},
+		"from oversized":              {huge, "a\n", "oversized"},
 		"oversized patch":             {strings.Repeat("a", testMaxSize-1), strings.Repeat("b", testMaxSize-1), "oversized"},
 		"odd \"path\"\t\n\xff:*b/ a/": {"a\n", "b\n", "@@ -1 +1 @@\n-a\n+b\n"},
 	}
@@ -171,6 +185,97 @@ func TestAShallowCloneGivesOnlyWhatItHolds(t *testing.T) {
 	origin.Git("config", "uploadpack.allowFilter", "true")
 	_, _, err = collect(t, clone("--filter=blob:none"), commits[2])
 	require.ErrorIs(t, err, ErrIncomplete)
+}
+
+func TestAMergeInsideABranchHasTheLinesThatNoParentHas(t *testing.T) {
+	t.Parallel()
+	repo := pushtest.Init(t, t.TempDir())
+	repo.Commit(pushtest.Files{"both": "1\n2\n3\n4\n5\n"})
+	repo.Git("switch", "-c", "side")
+	repo.Commit(pushtest.Files{"both": "one\n2\n3\n4\n5\n", "clean": "a\n"})
+	repo.Commit(pushtest.Files{"clean": "a\nb\n"})
+	repo.Git("switch", "main")
+	repo.Commit(pushtest.Files{"both": "1\n2\n3\n4\nfive\n", "theirs": "c\n"})
+	repo.Git("switch", "side")
+	repo.Git("merge", "--no-commit", "main")
+	inner := repo.Commit(pushtest.Files{"both": "one\nkey\n\n2\n3\n4\nfive\nlast", "key.env": "key\n"})
+	repo.Git("switch", "main")
+	repo.Git("merge", "--no-commit", "--no-ff", "side")
+	head := repo.Commit(pushtest.Files{"key.env": "key\nown\n"})
+
+	_, all, err := collect(t, repo, "")
+	require.NoError(t, err)
+	at := slices.IndexFunc(all.commits, func(c Commit) bool { return c.ID == inner })
+	require.Equal(t, map[string]string{"both": "@@ -0,0 +2,2 @@\n+key\n+\n@@ -0,0 +8 @@\n+last\n", "key.env": "@@ -0,0 +1 @@\n+key\n"}, all.patches[at])
+
+	source, _ := git.Find(repo.Path)
+	maker, err := Open(t.Context(), source)
+	require.NoError(t, err)
+	defer maker.Close()
+	_, commits, err := maker.Since(t.Context(), "", head)
+	require.NoError(t, err)
+	var repeats merged
+	require.NoError(t, maker.Each(t.Context(), commits, &repeats))
+	require.Equal(t, merged{"both", "clean"}, repeats)
+}
+
+func TestATreeThatIsOutOfOrderChangesNothing(t *testing.T) {
+	t.Parallel()
+	repo := pushtest.Init(t, t.TempDir())
+	first := repo.Commit(pushtest.Files{"api/a.go": "one\n", "api.go": "two\n"})
+	var raw []byte
+	for _, entry := range [][2]string{{"40000", "api"}, {"100644", "api.go"}} {
+		id, err := hex.DecodeString(repo.Git("rev-parse", "HEAD:"+entry[1]))
+		require.NoError(t, err)
+		raw = fmt.Appendf(raw, "%s %s\x00%s", entry[0], entry[1], id)
+	}
+	file := pushtest.Folder(t, t.TempDir(), pushtest.Files{"tree": string(raw)}).Join("tree")
+	odd := repo.Git("commit-tree", repo.Git("hash-object", "-w", "-t", "tree", "--literally", file), "-p", "HEAD", "-m", "Odd")
+	repo.Git("update-ref", "HEAD", odd)
+	_, all, err := collect(t, repo, first)
+	require.NoError(t, err)
+	require.Equal(t, []map[string]string{{}}, all.patches)
+
+	source, _ := git.Find(repo.Path)
+	dates, err := new(git.History).Dates(t.Context(), source, odd, first)
+	require.NoError(t, err)
+	require.Empty(t, dates.ByPath)
+}
+
+func TestAShallowCloneTakesNoOldCommitForNew(t *testing.T) {
+	t.Parallel()
+	origin := pushtest.Init(t, t.TempDir())
+	origin.Commit(pushtest.Files{"a": "a\n"})
+	origin.Git("switch", "--orphan", "library")
+	origin.Commit(pushtest.Files{"key": "key\n"})
+	origin.Git("switch", "main")
+	origin.Git("merge", "--allow-unrelated-histories", "--message=Merge", "library")
+	var base string
+	for range 6 {
+		base = origin.Commit(nil)
+	}
+	origin.Git("switch", "library")
+	origin.Commit(pushtest.Files{"b": "b\n"})
+	origin.Git("switch", "main")
+	origin.Git("merge", "--message=Merge", "library")
+	path := filepath.Join(t.TempDir(), "clone")
+	origin.Git("clone", "--quiet", "--depth=4", "file://"+origin.Path, path)
+	_, _, err := collect(t, pushtest.Folder(t, path, nil), base)
+	require.ErrorIs(t, err, ErrIncomplete)
+}
+
+func TestAKilledGitDoesNotCallTheCloneIncomplete(t *testing.T) {
+	repo := pushtest.Init(t, t.TempDir())
+	repo.Commit(pushtest.Files{"a": "a\n"})
+	program, err := exec.LookPath("git")
+	require.NoError(t, err)
+	folder := t.TempDir()
+	script := "#!/bin/sh\ncase \"$*\" in *diff-tree*) kill -9 $$;; esac\nexec " + program + " \"$@\"\n"
+	require.NoError(t, os.WriteFile(filepath.Join(folder, "git"), []byte(script), 0o755))
+	t.Setenv("PATH", folder+string(os.PathListSeparator)+os.Getenv("PATH"))
+	_, _, err = collect(t, repo, "")
+	require.ErrorContains(t, err, "killed")
+	require.NotErrorIs(t, err, ErrIncomplete)
 }
 
 // Git stops looking for a base's ancestors after a few that are older than all else.

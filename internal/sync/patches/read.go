@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -47,25 +48,69 @@ type change struct {
 	sections int
 	// isRegular says that neither side is a link or a submodule.
 	isRegular bool
+	// olds is for a side merge, in place of old. It has a blob for each parent.
+	olds []string
 }
 
-func (r *diffReader) readBatch(ctx context.Context, commits []Commit) error {
-	for _, commit := range commits {
-		changes, err := r.readChanges(commit.ID)
-		if err != nil {
-			// Git passes over a commit that it can't find.
-			return r.incomplete(ctx, err)
-		}
+func (r *diffReader) readBatch(ctx context.Context, b *batch) error {
+	for _, commit := range b.commits {
 		if err := r.visitor.Commit(commit); err != nil {
 			return err
 		}
-		for _, c := range changes {
-			if err := r.readPatch(ctx, c, len(commit.ID)); err != nil {
-				return fmt.Errorf("%q in %s: %w", c.path, commit.ID, err)
-			}
+		var err error
+		if commit.isSideMerge() {
+			err = r.visitSideMerge(ctx, b.merges[commit.ID])
+		} else {
+			err = r.readCommit(ctx, commit.ID)
+		}
+		if err != nil {
+			return fmt.Errorf("commit %s: %w", commit.ID, err)
 		}
 	}
 	return nil
+}
+
+func (r *diffReader) readCommit(ctx context.Context, id string) error {
+	changes, err := r.readChanges(id)
+	if err != nil {
+		return r.explain(ctx, err) // Git passes over a commit that it can't find.
+	}
+	// A tree that is out of git's order, or that has a name twice, gives one path several changes.
+	byPath := make(map[string][]change, len(changes))
+	for _, c := range changes {
+		byPath[c.path] = append(byPath[c.path], c)
+	}
+	for _, c := range changes {
+		if all := byPath[c.path]; len(all) == 1 {
+			err = r.readPatch(ctx, c, len(id))
+		} else {
+			delete(byPath, c.path)
+			err = r.joinChanges(ctx, c, all, len(id))
+		}
+		if err != nil {
+			return fmt.Errorf("%q: %w", c.path, err)
+		}
+	}
+	return nil
+}
+
+// joinChanges passes over git's patch for one change, and makes one patch of all that a path has, if those are given.
+func (r *diffReader) joinChanges(ctx context.Context, c change, all []change, idSize int) error {
+	for range c.sections {
+		if _, err := r.readSection(idSize); err != nil {
+			return err
+		}
+	}
+	var olds, news []string
+	for _, each := range all {
+		olds, news = append(olds, each.old), append(news, each.new)
+	}
+	slices.Sort(olds)
+	slices.Sort(news)
+	if slices.Equal(olds, news) {
+		return nil
+	}
+	return r.compareTexts(ctx, c.path, olds, news)
 }
 
 func (r *diffReader) readChanges(commit string) (changes []change, _ error) {
@@ -124,7 +169,7 @@ func (r *diffReader) readPatch(ctx context.Context, c change, idSize int) error 
 		}
 	}
 	if !isPlain {
-		return r.compareTexts(ctx, c)
+		return r.compareTexts(ctx, c.path, []string{c.old}, []string{c.new})
 	}
 	if len(r.plain) >= mostPlain {
 		clear(r.plain)

@@ -6,54 +6,69 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 
 	"github.com/spur-search/spur/internal/search/text"
 	"github.com/spur-search/spur/internal/sync/git"
 )
 
-// compareTexts makes a patch from its two files' decoded text.
-func (r *diffReader) compareTexts(ctx context.Context, c change) error {
-	after, isOversized, err := r.readText(ctx, c.new)
+// compareTexts makes a patch from the decoded text of a path's old and new blobs.
+func (r *diffReader) compareTexts(ctx context.Context, path string, olds, news []string) error {
+	after, isOversized, err := r.readText(ctx, news...)
 	if err != nil {
 		return err
 	}
 	var before []byte
-	var wasOversized bool
 	if !isOversized {
-		before, wasOversized, err = r.readText(ctx, c.old)
+		before, isOversized, err = r.readText(ctx, olds...)
 	}
 	r.patch = r.patch[:0]
 	switch {
 	case err != nil:
 		return err
-	case isOversized, wasOversized && len(after) == 0:
-		return r.visitor.Patch(Patch{Path: c.path})
+	case isOversized:
+		return r.visitor.Patch(Patch{Path: path})
 	case bytes.Equal(before, after):
 	case len(before) == 0:
-		r.appendWhole("@@ -0,0 +%s @@\n", '+', after)
+		r.appendHunk("@@ -0,0 +%s @@\n", '+', 1, after)
 	case len(after) == 0:
-		r.appendWhole("@@ -%s +0,0 @@\n", '-', before)
+		r.appendHunk("@@ -%s +0,0 @@\n", '-', 1, before)
 	default:
 		err = r.askGit(ctx, before, after)
 	}
 	if err != nil {
 		return err
 	}
-	return r.send(c.path)
+	return r.send(path)
 }
 
-func (r *diffReader) readText(ctx context.Context, id string) (_ []byte, isOversized bool, _ error) {
-	if id == "" {
-		return nil, false, nil
+// readText returns the lines of some blobs, one after the other. An id may be "".
+func (r *diffReader) readText(ctx context.Context, ids ...string) (all []byte, isOversized bool, _ error) {
+	for _, id := range ids {
+		if id == "" {
+			continue
+		}
+		raw, err := r.readBlob(ctx, id)
+		if raw == nil {
+			return nil, true, err
+		}
+		if len(all) == 0 {
+			all = text.Decode(raw).Bytes
+			continue
+		}
+		all = slices.Concat(bytes.TrimSuffix(all, []byte("\n")), []byte("\n"), text.Decode(raw).Bytes)
 	}
-	raw, err := r.readBlob(ctx, id)
-	return text.Decode(raw).Bytes, raw == nil, err
+	return all, false, nil
 }
 
-func (r *diffReader) appendWhole(header string, sign byte, content []byte) {
+// appendHunk appends some lines, if there are any, of which the first has a number.
+func (r *diffReader) appendHunk(header string, sign byte, first int, content []byte) {
+	if len(content) == 0 {
+		return
+	}
 	content = bytes.TrimSuffix(content, []byte("\n"))
-	lines := "1"
+	lines := strconv.Itoa(first)
 	if count := bytes.Count(content, []byte("\n")) + 1; count > 1 {
 		lines += "," + strconv.Itoa(count)
 	}
@@ -101,7 +116,7 @@ func (r *diffReader) readBlob(ctx context.Context, id string) ([]byte, error) {
 	_, _ = io.WriteString(b.in, id+"\n") // If git has died, there is no answer.
 	content, err := git.ReadBlob(b.out, id, r.maxSize, nil)
 	if err != nil {
-		return nil, r.incomplete(ctx, err)
+		return nil, r.explain(ctx, err)
 	}
 	return content, nil
 }
