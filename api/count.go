@@ -84,6 +84,7 @@ type CountResponse struct {
 	Lag            Lag      `json:"lag"`
 	Stale          Stale    `json:"stale,omitzero"`
 	Stats          Stats    `json:"stats"`
+	HistoryScope
 }
 
 // Group is the part of a count that is in one repository, ref, owner or language. Files of no known language have the name "".

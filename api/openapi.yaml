@@ -782,6 +782,8 @@ components:
       type: array
       items: {type: string, enum: [limit, lines, locations, groups, shards_missing, budget, oversized_files, damaged, access_lost, history]}
     History: {type: string, enum: ["off", readers, public], description: "Who may search the repository's patches. A PUT without it keeps it, and off deletes them."}
+    WithHistory: {type: integer, maximum: 10000, description: "In an answer about history: the readable repositories in scope whose history the caller can read."}
+    WithoutHistory: {type: integer, maximum: 10000, description: "The other readable repositories in scope, which weren't searched."}
     Withheld: {type: array, maxItems: 100, items: {type: string}, description: Repositories whose histories are left out until they are pushed.}
     Damaged:
       type: array
@@ -854,6 +856,8 @@ components:
         damaged: {$ref: "#/components/schemas/Damaged"}
         damaged_repos: {type: integer, description: "How many are damaged, named or not."}
         withheld: {$ref: "#/components/schemas/Withheld"}
+        with_history: {$ref: "#/components/schemas/WithHistory"}
+        without_history: {$ref: "#/components/schemas/WithoutHistory"}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         suggestion_sure: {type: boolean, description: "The suggestion is worth running without asking. Show its results apart from these."}
@@ -992,6 +996,8 @@ components:
         damaged: {$ref: "#/components/schemas/Damaged"}
         damaged_repos: {type: integer, description: "How many are damaged, named or not."}
         withheld: {$ref: "#/components/schemas/Withheld"}
+        with_history: {$ref: "#/components/schemas/WithHistory"}
+        without_history: {$ref: "#/components/schemas/WithoutHistory"}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         snapshot: {type: string}
@@ -1013,6 +1019,8 @@ components:
         query: {type: string}
         created: {type: string, format: date-time}
         feed: {type: string, description: "A secret URL, or empty if the feed has ended or could outlast the caller's token."}
+        hint: {type: string, description: "Only as it is made: why it may never have an event."}
+        suggestion: {type: string}
         feed_expires: {type: string, format: date-time, description: When the feed ends at the latest.}
     WatchList:
       type: object
@@ -1048,6 +1056,8 @@ components:
         earlier: {type: boolean, description: "newest has passed over some events."}
         partial_reasons: {$ref: "#/components/schemas/Reasons"}
         withheld: {$ref: "#/components/schemas/Withheld"}
+        with_history: {$ref: "#/components/schemas/WithHistory"}
+        without_history: {$ref: "#/components/schemas/WithoutHistory"}
         damaged: {$ref: "#/components/schemas/Damaged"}
         damaged_repos: {type: integer}
         oversized_files: {type: integer}
@@ -1129,6 +1139,8 @@ components:
         damaged: {$ref: "#/components/schemas/Damaged"}
         damaged_repos: {type: integer, description: "How many are damaged, named or not."}
         withheld: {$ref: "#/components/schemas/Withheld"}
+        with_history: {$ref: "#/components/schemas/WithHistory"}
+        without_history: {$ref: "#/components/schemas/WithoutHistory"}
         hint: {type: string}
         suggestion: {$ref: "#/components/schemas/Suggestion"}
         snapshot: {type: string}
@@ -1184,6 +1196,7 @@ components:
         date: {type: string, format: date-time, description: "That of each line which has none."}
         dates: {type: string, enum: [all, changed], description: "Vouches that the push gives every date, or every one that differs from the base's."}
         fast_forward: {type: boolean, description: "The commit that this replaces is an ancestor, by first parents. Any other new commit withholds the history."}
+        chain: {type: string, description: "For a history: the history_chain that was read. The push gets 409 if that has changed."}
         unfinished: {type: boolean, description: "A history's commits stop short of commit. It is withheld until a later push gets there."}
         source: {$ref: "#/components/schemas/Source"}
         origin: {$ref: "#/components/schemas/Origin"}
@@ -1219,6 +1232,7 @@ components:
         commit: {type: string, description: "Only in a push to a history, on a line with no path. Its patches follow."}
         parent: {type: string, description: "A mainline commit's first parent."}
         side: {type: boolean, description: "The next mainline commit merged this one."}
+        merged: {type: boolean, description: "Each line of this merge's patch is in a patch that its side commits made to the file, so it is no new event."}
     Attributes:
       type: object
       description: >-
@@ -1232,7 +1246,7 @@ components:
     PushResponse:
       type: object
       required: [repo, commit, searchable]
-      properties: {repo: {type: string}, commit: {type: string}, searchable: {type: boolean}, history_commit: {type: string}}
+      properties: {repo: {type: string}, commit: {type: string}, searchable: {type: boolean}, history_commit: {type: string}, history_chain: {type: string}}
     BlobList:
       type: object
       required: [blobs]
@@ -1267,6 +1281,7 @@ components:
         keep_refs: {type: boolean, description: Keeps the repository's branches and tags although its source changes.}
         name: {type: string}
         unconfirmed: {type: boolean, description: "As in a push's header, for what is indexed already."}
+        default_history: {$ref: "#/components/schemas/History"}
         confirm: {type: string, description: "The acknowledged commit. Readers may then have all that the repository holds. Another commit gets 412."}
     Repo:
       type: object
@@ -1289,6 +1304,9 @@ components:
         unconfirmed: {type: boolean, description: "Only the admin can read it, whatever its settings, until a change confirms it or trusts its source. It is shown to those who may push."}
         readers_wait: {type: boolean, description: "It is unconfirmed, and is public or has readers."}
         history_commit: {type: string, description: "The history's last mainline commit, or empty. It is absent if the history is off or hidden from the caller."}
+        default_history: {type: string, description: "For those who may push: the last --history that a follower has applied, or empty."}
+        chosen_history: {$ref: "#/components/schemas/History"}
+        history_chain: {type: string, description: "For those who may push: a hash of the history's mainline, or unchecked, or empty."}
         history_withheld: {type: boolean, description: The history needs a push.}
         version: {$ref: "#/components/schemas/Version"}
     RefList:

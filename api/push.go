@@ -28,6 +28,8 @@ type PushHeader struct {
 	// Unfinished says that a history's commits stop short of Commit, since one push can't hold them all.
 	// The history is withheld until a later push, whose Base is the last of them, reaches Commit.
 	Unfinished bool `json:"unfinished,omitzero"`
+	// Chain is for a push to a history: the Repo.HistoryChain that its sender read. It is refused if another push has changed that.
+	Chain *string `json:"chain,omitzero"`
 	// Date is that of each line which has none.
 	Date time.Time `json:"date,omitzero"`
 	// Dates is the sender's word that no date is left out. Without it, Repo.NeedsDates is set.
@@ -82,10 +84,12 @@ type FirstSettings struct {
 //
 // In a push to a history, each file is a patch, and follows a line that has its Commit and no path.
 type PushLine struct {
-	// Commit is on the mainline, with its Date and its first Parent, if it has one. Or it is a Side commit of the next that is.
+	// Commit comes with its Date. It is on the mainline, with its first Parent if it has one. Or it is a Side commit of the next that is.
 	Commit string `json:"commit,omitempty"`
 	Parent string `json:"parent,omitempty"`
 	Side   bool   `json:"side,omitzero"`
+	// Merged is for a mainline commit's patch. It says that each of its lines is in a patch of that commit's side commits, to the same path.
+	Merged bool `json:"merged,omitzero"`
 
 	Path       string `json:"path,omitempty"`
 	PathBase64 []byte `json:"path_base64,omitempty"`
@@ -121,8 +125,9 @@ type PushResponse struct {
 	Commit string `json:"commit"`
 	// Searchable says that every later search sees the push.
 	Searchable bool `json:"searchable"`
-	// HistoryCommit is as in Repo.
+	// HistoryCommit is as in Repo. So is HistoryChain, which only a push to the history gets.
 	HistoryCommit *string `json:"history_commit,omitzero"`
+	HistoryChain  *string `json:"history_chain,omitzero"`
 }
 
 // MaxBlobList bounds a BlobList sent to the server, to about 4 MB of JSON.

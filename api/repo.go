@@ -52,6 +52,9 @@ type RepoPatch struct {
 	Origin   *Origin   `json:"origin,omitzero"`
 	WebURL   *WebURL   `json:"web_url,omitzero"`
 	History  *History  `json:"history,omitzero"`
+	// DefaultHistory records a follower's --history. A History that comes with it is that flag's doing, and doesn't become Repo.ChosenHistory.
+	// Without one, a setting that differs from the flag does.
+	DefaultHistory *History `json:"default_history,omitzero"`
 	// Unconfirmed is as in PushHeader, for what is indexed already.
 	Unconfirmed bool `json:"unconfirmed,omitzero"`
 	// Confirm ends Repo.Unconfirmed. It must be the acknowledged commit, or the change is refused with CodeChanged.
@@ -98,8 +101,14 @@ type Repo struct {
 	ReadersWait bool `json:"readers_wait,omitzero"`
 	// History is empty if it is off, or the caller can neither read nor push it.
 	History History `json:"history,omitempty"`
+	// DefaultHistory is the last flag that a follower has applied, or "". ChosenHistory is the last setting that anyone else has given, which no
+	// follower exceeds. They are shown to those who may push, once the cluster keeps them.
+	DefaultHistory *History `json:"default_history,omitzero"`
+	ChosenHistory  History  `json:"chosen_history,omitempty"`
 	// HistoryCommit comes with History. It is the last mainline commit that the history has, or "" if it has none yet.
 	HistoryCommit *string `json:"history_commit,omitzero"`
+	// HistoryChain is shown to those who may push. It is a hash of the mainline up to HistoryCommit, or UncheckedChain, or "" with no commit.
+	HistoryChain *string `json:"history_chain,omitzero"`
 	// HistoryWithheld says that the history needs a push, even if HistoryCommit is the branch's.
 	HistoryWithheld bool `json:"history_withheld,omitzero"`
 	// LastChecked is when a sync last found it in step with its source. Stale says that this is longer ago than the sync allows.

@@ -99,6 +99,7 @@ type SearchResponse struct {
 	DamagedRepos int      `json:"damaged_repos,omitzero"`
 	// Withheld names the first MaxWithheld repositories that go with ReasonHistory.
 	Withheld []string `json:"withheld,omitempty"`
+	HistoryScope
 	// OversizedFiles is the count that goes with ReasonOversizedFiles.
 	OversizedFiles int    `json:"oversized_files,omitzero"`
 	Hint           string `json:"hint,omitempty"`
@@ -294,6 +295,7 @@ type ExportDone struct {
 	Shards         Shards   `json:"shards"`
 	Lag            Lag      `json:"lag"`
 	Stale          Stale    `json:"stale,omitzero"`
+	HistoryScope
 	// Refs names the refs that ref: selected, as a count ByRef does, whether or not they have a match.
 	// It comes at the end of an export that has ref: terms and lacks no shard.
 	Refs []string `json:"refs,omitempty"`

@@ -27,6 +27,9 @@ type Watch struct {
 	Feed string `json:"feed"`
 	// FeedExpires is when the feed ends at the latest, if that is known.
 	FeedExpires time.Time `json:"feed_expires,omitzero"`
+	// Hint and Suggestion come as it is made, if its query is likely not what was meant, or names no history.
+	Hint       string `json:"hint,omitempty"`
+	Suggestion string `json:"suggestion,omitempty"`
 }
 
 // WatchList has the caller's watches, oldest first.
@@ -84,7 +87,7 @@ type Events struct {
 	// Earlier says that Newest has passed over some events.
 	Earlier        bool     `json:"earlier,omitzero"`
 	PartialReasons []string `json:"partial_reasons"`
-	// Withheld and Damaged name the histories whose events must wait. The cursor keeps the places of MaxWithheld of them.
+	// Withheld and Damaged name the histories whose events must wait. The cursor keeps their places.
 	Withheld       []string `json:"withheld"`
 	Damaged        []string `json:"damaged,omitempty"`
 	DamagedRepos   int      `json:"damaged_repos,omitzero"`
@@ -92,6 +95,7 @@ type Events struct {
 	Hint           string   `json:"hint,omitempty"`
 	Lag            Lag      `json:"lag"`
 	Stale          Stale    `json:"stale,omitzero"`
+	HistoryScope
 }
 
 // Location returns where an exported file or an event is.

@@ -23,10 +23,11 @@ var words = present.Words{
 		api.ReasonAccessLost:     "partial answer: a repository was deleted, or closed to you, while the results were read",
 		api.ReasonOversizedFiles: "partial answer: {oversized} over 100 MiB, searched by path only (or, for symbol: and uses:, over the limit on definitions)",
 	},
-	Unknown: "partial answer: {reason}",
-	Lag:     "{lag}",
-	Stale:   "{stale}",
-	Suggest: suggest,
+	Unknown:   "partial answer: {reason}",
+	NoHistory: "{no history}",
+	Lag:       "{lag}",
+	Stale:     "{stale}",
+	Suggest:   suggest,
 }
 
 // outcome is how many files an answer has, and what it leaves out.
@@ -58,7 +59,7 @@ func (o outcome) status() error {
 		return reason == api.ReasonDamaged || reason == api.ReasonBudget || reason == api.ReasonAccessLost || reason == api.ReasonHistory
 	}
 	switch {
-	case o.Shards.Missing > 0 || slices.ContainsFunc(o.Reasons, isGap):
+	case o.Shards.Missing > 0 || slices.ContainsFunc(o.Reasons, isGap) || o.HasNoHistory():
 		return exitError
 	case o.files == 0:
 		return exitNegative

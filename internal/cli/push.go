@@ -69,7 +69,7 @@ that others can read needs --repo each time it has changed.`,
 }
 
 func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) error {
-	options := gitpush.Options{Refs: p.refs, RefFate: p.fate, History: p.history, Wait: p.wait, Public: changed(cmd, "public", p.public)}
+	options := gitpush.Options{Refs: p.refs, RefFate: p.fate, History: p.history, IsStanding: os.Getenv("SPUR_HOOK") != "", Wait: p.wait, Public: changed(cmd, "public", p.public)}
 	found, err := p.find(cmd.Context(), c, paths, options)
 	if err != nil {
 		return err
@@ -115,6 +115,9 @@ func (p *pushFlags) run(cmd *cobra.Command, c *client.Client, paths []string) er
 			if len(found.Sources) == 1 && len(result.Unmatched) > 0 {
 				notef(cmd.ErrOrStderr(), "Nothing in %q matches %s. Only a clone's own branches count, and not those of its remotes.\n",
 					source.Path, english.WordSeries(result.Unmatched, "or"))
+			}
+			if result.KeptHistory != "" {
+				notef(cmd.ErrOrStderr(), "%s", result.KeptHistory)
 			}
 			err = cmp.Or(err, p.print(cmd, result), result.HistoryErr)
 		}

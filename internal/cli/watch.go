@@ -7,6 +7,7 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
+	"github.com/spur-search/spur/internal/present"
 )
 
 func watchCommand() *cobra.Command {
@@ -39,6 +40,7 @@ in the histories that you may read. type:diff is implied.`,
 		if err != nil {
 			return err
 		}
+		outcome{Coverage: present.Coverage{Hint: watch.Hint, Suggestion: watch.Suggestion}}.tell(cmd.ErrOrStderr())
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), watch)
 		}

@@ -61,8 +61,8 @@ Without that file, it begins where the watch was made. It waits out an outage, a
 With --exec, sh runs COMMAND for each event, with the event on stdin as a line of JSON, until that succeeds.
 After a crash an event may come twice, with the same id.
 
-With --once it ends when it has caught up, or at the first failure. Its exit status is 2 if it failed, or if
-a history is withheld or damaged, and otherwise 0. That history's events come in a later run.`,
+With --once it ends when it has caught up, or at the first failure. Its exit status is 2 if it failed, if no
+history is in scope, or if one is withheld or damaged, and otherwise 0. That history's events come in a later run.`,
 		Example: `  spur watch follow k3v7q2mzx4a6bd5c --state keys.cursor
   spur watch follow k3v7q2mzx4a6bd5c --state keys.cursor --exec 'curl -fsS --json @- "$WEBHOOK"'`,
 		Args: cobra.ExactArgs(1),

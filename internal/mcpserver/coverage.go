@@ -21,10 +21,11 @@ var words = present.Words{
 		api.ReasonHistory:        "Matches may be missing: {withheld}.",
 		api.ReasonOversizedFiles: "{oversized} over 100 MiB, and searched by path only. For symbol: and uses:, this also counts files with too many definitions to index.",
 	},
-	Unknown: "Matches may be missing: {reason}.",
-	Lag:     "Recent changes may be absent: {lag}.",
-	Stale:   "Recent changes may be absent, because {stale}.",
-	Suggest: suggest,
+	Unknown:   "Matches may be missing: {reason}.",
+	NoHistory: "Matches may be missing: {no history}.",
+	Lag:       "Recent changes may be absent: {lag}.",
+	Stale:     "Recent changes may be absent, because {stale}.",
+	Suggest:   suggest,
 }
 
 // notes has a line for each thing that an answer leaves out.

@@ -22,13 +22,14 @@ type Coverage struct {
 	Lag                      api.Lag
 	Stale                    api.Stale
 	Hint, Suggestion, Cursor string
+	api.HistoryScope
 }
 
 // OfPage returns a page's Coverage.
 func OfPage(page *api.SearchResponse) Coverage {
 	return Coverage{
 		Reasons: page.PartialReasons, Withheld: page.Withheld, Damaged: page.Damaged, DamagedRepos: page.DamagedRepos, Oversized: page.OversizedFiles,
-		Shards: page.Shards, Lag: page.Lag, Stale: page.Stale, Hint: page.Hint, Suggestion: page.Suggestion, Cursor: page.Cursor,
+		Shards: page.Shards, Lag: page.Lag, Stale: page.Stale, Hint: page.Hint, Suggestion: page.Suggestion, Cursor: page.Cursor, HistoryScope: page.HistoryScope,
 	}
 }
 
@@ -36,7 +37,7 @@ func OfPage(page *api.SearchResponse) Coverage {
 func OfCount(count *api.CountResponse) Coverage {
 	return Coverage{
 		Reasons: count.PartialReasons, Withheld: count.Withheld, Damaged: count.Damaged, DamagedRepos: count.DamagedRepos, Oversized: count.OversizedFiles,
-		Shards: count.Shards, Lag: count.Lag, Stale: count.Stale, Hint: count.Hint, Suggestion: count.Suggestion,
+		Shards: count.Shards, Lag: count.Lag, Stale: count.Stale, Hint: count.Hint, Suggestion: count.Suggestion, HistoryScope: count.HistoryScope,
 	}
 }
 
@@ -44,7 +45,7 @@ func OfCount(count *api.CountResponse) Coverage {
 func OfExport(done *api.ExportDone) Coverage {
 	return Coverage{
 		Reasons: done.PartialReasons, Withheld: done.Withheld, Damaged: done.Damaged, DamagedRepos: done.DamagedRepos, Oversized: done.OversizedFiles,
-		Shards: done.Shards, Lag: done.Lag, Stale: done.Stale, Hint: done.Hint, Suggestion: done.Suggestion,
+		Shards: done.Shards, Lag: done.Lag, Stale: done.Stale, Hint: done.Hint, Suggestion: done.Suggestion, HistoryScope: done.HistoryScope,
 	}
 }
 
@@ -52,7 +53,7 @@ func OfExport(done *api.ExportDone) Coverage {
 func OfEvents(page *api.Events) Coverage {
 	return Coverage{
 		Reasons: page.PartialReasons, Withheld: page.Withheld, Damaged: page.Damaged, DamagedRepos: page.DamagedRepos, Oversized: page.OversizedFiles,
-		Lag: page.Lag, Stale: page.Stale, Hint: page.Hint,
+		Lag: page.Lag, Stale: page.Stale, Hint: page.Hint, HistoryScope: page.HistoryScope,
 	}
 }
 
@@ -68,16 +69,20 @@ func (c Coverage) Gaps() Coverage {
 }
 
 // HasGap reports whether something in scope wasn't searched.
-func (c Coverage) HasGap() bool { return len(c.Gaps().Reasons) > 0 || c.Shards.Missing > 0 }
+func (c Coverage) HasGap() bool {
+	return len(c.Gaps().Reasons) > 0 || c.Shards.Missing > 0 || c.Unsearched() > 0 || c.HasNoHistory()
+}
 
-// Words are the sentences in which one client, such as the command line, says what is left out. They may hold {missing}, {total}, {damaged}, {withheld}, {oversized}, {cursor}, {lag}, {stale} and {reason}.
+// Words are the sentences in which one client, such as the command line, says what is left out. They may hold {missing}, {total}, {damaged}, {withheld}, {no history}, {oversized}, {cursor}, {lag}, {stale} and {reason}.
 type Words struct {
 	Reasons map[string]string
 	// Unknown is for a reason of a later release.
 	Unknown string
-	Lag     string
-	Stale   string
-	Suggest func(query string) string
+	// NoHistory is for the repositories that an answer about history has passed over.
+	NoHistory string
+	Lag       string
+	Stale     string
+	Suggest   func(query string) string
 }
 
 // Notes has a sentence for each thing that the answer leaves out, and then its advice.
@@ -89,6 +94,9 @@ func (c Coverage) Notes(words Words) []string {
 			sentence = words.Unknown
 		}
 		notes = append(notes, c.fill(sentence, reason))
+	}
+	if c.Unsearched() > 0 || c.HasNoHistory() {
+		notes = append(notes, c.fill(words.NoHistory, ""))
 	}
 	if c.Lag.Repos > 0 {
 		notes = append(notes, c.fill(words.Lag, ""))
@@ -121,12 +129,24 @@ func (c Coverage) describeWithheld() string {
 	return "the history of " + cmp.Or(names, "some repositories") + " is left out until it is pushed, since it is new or its branch was rewritten"
 }
 
+func (c Coverage) describeNoHistory() string {
+	if c.HasNoHistory() {
+		return "nothing was searched, since no repository in scope has a history that you can read"
+	}
+	repos := english.Plural(c.Unsearched(), "repository in scope wasn't searched, since it has", "repositories in scope weren't searched, since they have")
+	if c.Unsearched() >= api.MaxCountedHistories {
+		repos = "at least " + repos
+	}
+	return repos + " no history that you can read"
+}
+
 func (c Coverage) fill(sentence, reason string) string {
 	return strings.NewReplacer(
 		"{missing}", strconv.Itoa(c.Shards.Missing),
 		"{total}", strconv.Itoa(c.Shards.Total),
 		"{damaged}", c.describeDamaged(),
 		"{withheld}", c.describeWithheld(),
+		"{no history}", c.describeNoHistory(),
 		"{oversized}", english.Plural(c.Oversized, "file is", "files are"),
 		"{cursor}", c.Cursor,
 		"{lag}", c.Lag.String(),

@@ -57,6 +57,8 @@ declare namespace API {
     damaged?: string[];
     damaged_repos?: number;
     withheld?: string[];
+    with_history?: number;
+    without_history?: number;
     hint?: string;
     suggestion?: string;
     shards: { total: number; missing: number };

@@ -3,13 +3,13 @@ package wire
 import (
 	"bytes"
 	"cmp"
+
+	"github.com/spur-search/spur/internal/base/patch"
 )
 
 // Compare orders patches by epoch, by history, and then by key, which follows the mainline.
-func (a *Arrival) Compare(b *Arrival) int { return a.compareTo(b.GetEpoch(), b.GetRepo(), b.GetKey()) }
-
-func (a *Arrival) compareTo(epoch uint64, repo uint32, key []byte) int {
-	return cmp.Or(cmp.Compare(a.GetEpoch(), epoch), cmp.Compare(a.GetRepo(), repo), bytes.Compare(a.GetKey(), key))
+func (a *Arrival) Compare(b *Arrival) int {
+	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetRepo(), b.GetRepo()), bytes.Compare(a.GetKey(), b.GetKey()))
 }
 
 // EndOf returns the place after all patches of an epoch.
@@ -58,12 +58,31 @@ func (p *WatchPlace) Past(at *Arrival) *WatchPlace {
 	return next
 }
 
-// Has reports whether a patch is in the range. It asks for the key only if the epoch doesn't decide.
-func (r *Arrivals) Has(epoch uint64, history uint32, key func() []byte) bool {
+// ArrivalOf returns the place of a patch whose location was published at an epoch. A patch that has been handed on keeps its first.
+func ArrivalOf(published uint64, history uint32, key []byte) *Arrival {
+	record := patch.RecordOf(key)
+	return &Arrival{Epoch: record.Arrival(published), Repo: history, Key: record.First.Key(patch.Path(key))}
+}
+
+// Has reports whether a patch is in the range. It doesn't ask for the key of one whose location was published before the range.
+func (r *Arrivals) Has(published uint64, history uint32, key func() []byte) bool {
 	after, through := r.GetRead().Of(history), r.GetThrough()
-	if epoch != after.GetEpoch() && epoch != through.GetEpoch() {
-		return after.GetEpoch() < epoch && epoch < through.GetEpoch()
+	if published < after.GetEpoch() {
+		return false
 	}
 	own := key()
-	return after.compareTo(epoch, history, own) < 0 && through.compareTo(epoch, history, own) >= 0
+	record := patch.RecordOf(own)
+	if r.SkipsRepeatsFrom != nil && uint32(record.Repeats) >= max(1, *r.SkipsRepeatsFrom) {
+		return false
+	}
+	if epoch := record.Arrival(published); epoch != after.GetEpoch() && epoch != through.GetEpoch() {
+		return after.GetEpoch() < epoch && epoch < through.GetEpoch()
+	}
+	at := ArrivalOf(published, history, own)
+	return after.Compare(at) < 0 && through.Compare(at) >= 0
+}
+
+// Between returns a range that leaves out the same repeats.
+func (r *Arrivals) Between(read *WatchPlace, through *Arrival) *Arrivals {
+	return &Arrivals{Read: read, Through: through, SkipsRepeatsFrom: r.SkipsRepeatsFrom}
 }

@@ -41,6 +41,18 @@ func TestPatches(t *testing.T) {
 		"a watch follows access":            watchFollowsAccess,
 		"a purge reaches watches":           purgeReachesWatches,
 		"a watch waits for an import":       watchWaitsForImport,
+		"a patch arrives once":              patchArrivesOnce,
+		"a patch arrives once in parts":     patchArrivesOnceInParts,
+		"a merge repeats no event":          mergeRepeatsNoEvent,
+		"a watch made during an import":     watchMadeDuringImport,
+		"a watch outlasts an empty branch":  watchOutlastsBlankBranch,
+		"a watch of many withheld":          watchOfManyWithheld,
+		"a feed has all, by arrival":        feedHasAllByArrival,
+		"a slower pusher cuts nothing":      slowerPusherCutsNothing,
+		"an old history is put right":       oldHistoryIsPutRight,
+		"what was not searched":             answersCountReposWithoutHistory,
+		"a negated repo tells no commit":    negatedRepoTellsNoCommit,
+		"a cursor beside a rewrite":         cursorRepeatsNoSharedPatch,
 		"a feed ends":                       feedEnds,
 		"watches that are refused":          badWatchesAreRefused,
 		"bad pushes":                        badHistoryPushesChangeNothing,
@@ -124,6 +136,10 @@ func dayOf(day int) time.Time { return time.Date(2020, 1, day, 0, 0, 0, 0, time.
 
 func mainline(commit, parent string, day int) api.PushLine {
 	return api.PushLine{Commit: commit, Parent: parent, Date: dayOf(day)}
+}
+
+func side(commit string, day int) api.PushLine {
+	return api.PushLine{Commit: commit, Side: true, Date: dayOf(day)}
 }
 
 func patchLine(path, content string) api.PushLine { return api.PushLine{Path: path, Content: &content} }
@@ -251,12 +267,14 @@ func patchesHaveDates(w *patchWorld) {
 	w.begin("c4")
 	future := api.PushLine{Commit: "c3", Parent: "c2", Date: time.Now().Add(48 * time.Hour)}
 	w.pushHistory("", mainline("c1", "", 5), added("f", "v1"), mainline("c2", "c1", 2), added("f", "v2"), future, added("f", "v3"),
-		api.PushLine{Commit: "s", Side: true}, added("f", "v4"), mainline("c4", "c3", 9))
+		api.PushLine{Commit: "s", Side: true}, added("f", "v4"), side("own", 3), added("f", "v5"),
+		api.PushLine{Commit: "ahead", Side: true, Date: future.Date}, added("f", "v6"),
+		api.PushLine{Commit: "first", Side: true, Date: time.Unix(0, 0)}, added("f", "v7"), mainline("c4", "c3", 9))
 	dates := map[string]time.Time{}
 	for _, result := range w.searchAs(w.admin, "v").Results {
 		dates[result.Locations[0].Commit] = result.Locations[0].Date
 	}
-	require.Equal(w, map[string]time.Time{"c1": dayOf(5), "c2": dayOf(5), "c3": dayOf(5), "s": dayOf(9)}, dates)
+	require.Equal(w, map[string]time.Time{"c1": dayOf(5), "c2": dayOf(5), "c3": dayOf(5), "s": dayOf(9), "own": dayOf(3), "ahead": dayOf(9), "first": time.Unix(1, 0).UTC()}, dates)
 }
 
 func largePatchComesInPieces(w *patchWorld) {
@@ -471,6 +489,12 @@ func blankBranchLacksNothing(w *patchWorld) {
 
 	w.pushBranch("d1", true)
 	w.isWithheld()
+
+	w.pushBranch(api.FolderCommit+"1", false)
+	w.finds("/./")
+	require.Equal(w, 1, w.searchAs(w.admin, "/./").Unsearched())
+	w.pushBranch(api.NoCommit, false) // It has a file, so that id is like any other.
+	w.isWithheld()
 }
 
 func unfinishedHistoryIsWithheld(w *patchWorld) {
@@ -492,13 +516,13 @@ func badHistoryPushesChangeNothing(w *patchWorld) {
 	w.pushBranch("c3", true)
 	w.refuses(api.CodeBaseMismatch, old)
 	w.refuses(api.CodeBaseMismatch, w.historyHeader("c0"), mainline("c3", "c0", 3))
-	next, side := mainline("c3", "c2", 3), api.PushLine{Commit: "s", Side: true}
+	next := mainline("c3", "c2", 3)
 	for _, lines := range [][]api.PushLine{
 		nil,
 		{mainline("c3", "c1", 3)},
 		{mainline("c9", "c2", 3)},
 		{added("f", "x"), next},
-		{next, side},
+		{next, side("s", 3)},
 		{next, added("f", "x"), added("f", "y")},
 		{next, patchLine("f", "plain text\n")},
 		{next, {Path: "f", Delete: true}},

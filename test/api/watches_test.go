@@ -142,11 +142,19 @@ func watchHasNewPatches(w *patchWorld) {
 	w.set(api.RepoPatch{Name: new(w.owner + "/renamed")})
 	w.repo = w.owner + "/renamed"
 	all.hears()
-	require.Contains(w, byName.hears().Hint, "repo:"+w.owner+"/r.")
+	require.Empty(w, byName.hears().Hint)
 	again := all.page(api.EventsRequest{})
 	require.Equal(w, []string{first.Events[0].ID, first.Events[1].ID}, []string{again.Events[0].ID, again.Events[1].ID})
 	require.NotEqual(w, again.Events[0].ID, again.Events[1].ID)
 	require.Equal(w, "key.env at c4 https://git.example.com/r/commit/c4", all.feed()[0])
+
+	// A watch follows a rename, and tells of a deletion.
+	w.commit("c5", added("later", "secret"))
+	byName.hears("c5 later +1")
+	require.NoError(w, w.admin.DeleteRepo(w.Context(), w.repo))
+	page := byName.hears()
+	require.Contains(w, page.Hint, "repo:"+w.owner+"/r.")
+	require.True(w, page.HasNoHistory())
 }
 
 // One patch is at many paths and in many pushes, so pages end within a blob's locations, a commit and a push.
@@ -351,7 +359,8 @@ func badWatchesAreRefused(w *patchWorld) {
 	refuses(w.clientWith(""), "a", api.CodeUnauthenticated)
 	refuses(w.clientOf(api.TokenRequest{User: w.owner, Push: []string{w.owner}}), "a", api.CodeForbidden)
 
-	watch := w.watchAs(user, "a is:mainline")
+	watch := w.watchAs(user, "AKIA[0-9A-Z]{16}")
+	require.Contains(w, watch.Suggestion, "/AKIA[0-9A-Z]{16}/")
 	for _, req := range []api.EventsRequest{{Limit: 1001}, {Limit: -1}, {Cursor: "nonsense"}, {Cursor: watch.hears().Cursor[1:]}} {
 		_, err := watch.calls.Events(w.Context(), watch.ID, req)
 		require.True(w, api.HasCode(err, api.CodeInvalidRequest), err)

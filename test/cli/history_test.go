@@ -209,7 +209,7 @@ func TestEveryFormOfOutputShowsAPatchsCommitAndSigns(t *testing.T) {
 
 	said := u.tools()("search", map[string]any{"query": "type:diff needle=1 needle=2"})
 	require.Contains(t, said, "Complete answer")
-	require.Contains(t, said, `repo=acme/api path="app.env" date=2025-03-03 commit=`+commits[1]+" mainline=false\n-2:needle=1\n+2:needle=2\n")
+	require.Contains(t, said, `repo=acme/api path="app.env" date=2025-03-02 commit=`+commits[1]+" mainline=false\n-2:needle=1\n+2:needle=2\n")
 	require.Contains(t, u.must("repo", "show", "acme/api"), "readers, up to "+commits[2][:14])
 }
 

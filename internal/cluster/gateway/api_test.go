@@ -98,7 +98,7 @@ func TestSettings(t *testing.T) {
 	want := api.Repo{Name: "o/new", Stars: 7, Fork: true, AcknowledgedCommit: "c1", IndexedCommit: "c1"}
 	require.Equal(t, want, as[api.Repo](c, c.ok(member, "GET repos/o/new", "")))
 	want.Readers = []string{"team:o/eng", "user:u2"}
-	want.Version, want.NeedsDates = renamed.Version, true
+	want.Version, want.NeedsDates, want.DefaultHistory = renamed.Version, true, new(api.History)
 	require.Equal(t, want, as[api.Repo](c, c.ok(root, "GET repos/o/new", "")))
 	c.ok(root, "PUT repos/o/new", "")
 	c.refused(api.CodeNotFound, member, "GET repos/o/new", "")

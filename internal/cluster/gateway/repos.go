@@ -81,12 +81,18 @@ func (b *browser) getRepo(c *call) error {
 	repo := describe(found.Repo, reader)
 	repo.LagSeconds, repo.Damaged = found.LagSeconds, found.Damaged
 	repo.NeedsDates = reader.Admin && ingest.NeedsDates(found.Repo.Acknowledged)
+	if reader.Admin {
+		describeWhoChose(&repo, found.Repo, found.Format)
+	}
 	describeMirror(&repo, found.Mirrored, who.Role == auth.Admin)
 	if who.Role == auth.Pusher {
 		repo.Readers = nil
 	}
 	if who.Role == auth.Pusher && found.Repo.HistoryState.GetRewritten() {
 		repo.HistoryCommit = new("") // No other base is taken from it.
+		if repo.HistoryChain != nil {
+			repo.HistoryChain = new("")
+		}
 	}
 	if reader.Admin {
 		c.setETag(repo.Version)
@@ -101,6 +107,7 @@ func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 	}
 	if state := row.HistoryState; state != nil {
 		repo.History, repo.HistoryCommit, repo.HistoryWithheld = historySettings[row.History], &state.Commit, state.Withheld
+		repo.HistoryChain = state.Chain
 	}
 	if caller.Admin {
 		repo.Readers, repo.Version = replaceReader(row.Readers, identity.SignedIn, api.SignedIn), formatVersion(row.Version)
@@ -108,6 +115,20 @@ func describe(row *wire.Repo, caller *wire.Credentials) api.Repo {
 		repo.Unconfirmed, repo.ReadersWait = row.Unconfirmed, repos.ReadersWait(row)
 	}
 	return repo
+}
+
+// describeWhoChose says where the setting of a repository's history came from.
+func describeWhoChose(repo *api.Repo, row *wire.Repo, format uint32) {
+	if format < repos.ChosenHistoryFormat || row.Parent != 0 {
+		return
+	}
+	repo.DefaultHistory = new(api.History)
+	if row.DefaultHistory != nil {
+		*repo.DefaultHistory = historySettings[*row.DefaultHistory]
+	}
+	if row.ChosenHistory != nil {
+		repo.ChosenHistory = historySettings[*row.ChosenHistory]
+	}
 }
 
 // repoPage is a page of either list of repositories.
@@ -148,6 +169,7 @@ func (s *Server) listRepos(c *call) error {
 	list := api.RepoList{Repos: describeAll(page, c.who.Credentials())}
 	for i, row := range page.Repos {
 		list.Repos[i].NeedsDates = ingest.NeedsDates(row.Acknowledged)
+		describeWhoChose(&list.Repos[i], row, page.Format)
 	}
 	if page.More {
 		list.Cursor = strconv.FormatUint(uint64(page.Repos[len(page.Repos)-1].Id), 10)
@@ -246,11 +268,11 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 			return nil, err
 		}
 	}
-	if patch.History != nil {
-		if err := patch.History.Check(); err != nil {
-			return nil, err
-		}
-		set.History = new(wire.HistorySetting(slices.Index(historySettings, *patch.History)))
+	if set.History, err = encodeHistory(patch.History); err != nil {
+		return nil, err
+	}
+	if set.DefaultHistory, err = encodeHistory(patch.DefaultHistory); err != nil {
+		return nil, err
 	}
 	if patch.Readers != nil {
 		set.Readers = new(wire.Readers)
@@ -264,6 +286,13 @@ func encodeSettings(patch api.RepoPatch) (_ *wire.SetRepo, err error) {
 
 // historySettings is by wire.HistorySetting.
 var historySettings = []api.History{api.HistoryOff, api.HistoryReaders, api.HistoryPublic}
+
+func encodeHistory(setting *api.History) (*wire.HistorySetting, error) {
+	if setting == nil {
+		return nil, nil
+	}
+	return new(wire.HistorySetting(slices.Index(historySettings, *setting))), setting.Check()
+}
 
 func historyIfGiven(setting api.History) *api.History {
 	if setting == "" {

@@ -44,7 +44,8 @@ func (w *watcher) addWatch(c *call) error {
 		return err
 	}
 	c.trail.Query = req.Query
-	made, err := w.watches.New(c.r.Context(), c.who, req.Query)
+	c.endTurn() // It takes one as a search does.
+	made, advice, err := w.watches.New(c.r.Context(), c.who, req.Query)
 	if err != nil {
 		return err
 	}
@@ -56,7 +57,9 @@ func (w *watcher) addWatch(c *call) error {
 	if err != nil {
 		return api.Errorf(api.CodeUnavailable, "Find it with 'spur watch list'.", "the watch was made, and can't be read back: %v", err)
 	}
-	return c.answer(w.watches.Describe(stored, w.originOf(c)))
+	answer := w.watches.Describe(stored, w.originOf(c))
+	answer.Hint, answer.Suggestion = advice.Hint, advice.Suggestion
+	return c.answer(answer)
 }
 
 func (w *watcher) listWatches(c *call) error {
@@ -93,10 +96,12 @@ func (w *watcher) watchEvents(c *call) error {
 	if err != nil {
 		return err
 	}
-	events, err := w.readWatch(c, found, req)
+	c.endTurn() // Each round takes its own.
+	events, err := w.watches.Events(c.r.Context(), c.who, found, req)
 	if err != nil {
 		return err
 	}
+	w.noteRead(c, events)
 	return c.answer(events)
 }
 
@@ -107,10 +112,12 @@ func (w *watcher) watchFeed(c *call) error {
 	}
 	c.become(owner)
 	c.trail.Watch, c.trail.Query = found.Id, found.Query
-	events, err := w.readWatch(c, found, watch.FeedRequest)
+	c.endTurn()
+	events, err := w.watches.ReadFeed(c.r.Context(), c.who, found)
 	if err != nil {
 		return err
 	}
+	w.noteRead(c, events.Events)
 	feed, err := watch.Atom(found, events, w.originOf(c))
 	if err != nil {
 		return err
@@ -119,17 +126,11 @@ func (w *watcher) watchFeed(c *call) error {
 	return c.send(http.StatusOK, watch.FeedType, feed)
 }
 
-func (w *watcher) readWatch(c *call, found *wire.Watch, req api.EventsRequest) (*api.Events, error) {
-	c.endTurn() // Each round takes its own.
-	events, err := w.watches.Events(c.r.Context(), c.who, found, req)
-	if err != nil {
-		return nil, err
-	}
+func (w *watcher) noteRead(c *call, events *api.Events) {
 	w.metrics.partial(events.PartialReasons)
 	c.trail.found(len(events.Events))
 	// A follower asks every few seconds, and would fill its user's share of the audit log with answers that name nothing.
 	if len(events.Events)+len(events.PartialReasons)+events.Lag.Repos+events.Stale.Repos == 0 {
 		c.trail.action = action{}
 	}
-	return events, nil
 }

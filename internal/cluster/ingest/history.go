@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"math"
 	"reflect"
 	"slices"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/base/date"
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/patch"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/store/tree"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -31,19 +34,37 @@ const (
 // hang the purged commits under the new one, and have them shown again.
 //
 // A push that goes on from the last commit only adds files, and reads nothing of the stored tree. Any
-// other becomes a full push, of its own files and of those that the tree has up to its base.
+// other becomes a full push, of its own files and of those that the tree has up to its base. The rest are its heritage.
 type historyPush struct {
 	push *push
 	// base is the last mainline commit to keep, and last is the newest so far. At the root their Place is 0.
 	base, last patch.Commit
 	lastDate   date.Date
+	// chain is that of the mainline up to last. It counts only with isChecked: if each side commit so far came with its date.
+	chain     patch.Chain
+	isChecked bool
+	// heritage is nil in a format without records.
+	heritage *heritage
+	// putsRight says that the patches which the push replaces were stored without a chain.
+	putsRight bool
 	// current is the commit whose patches are being read, if any.
 	current *patch.Commit
-	// waiting has side commits' patches, until their merge tells their date.
+	// currentDate is its own, if it is a side commit. earliestSide is the least of those since the last mainline commit, or 0.
+	currentDate, earliestSide date.Date
+	// given has a hash of each patch's commit and path since then, and sideBlobs one of each side patch's path and blob.
+	given, sideBlobs map[uint64]bool
+	// waiting has side commits' patches, until their merge tells the date of those that have none.
 	waiting patchQueue
 	// ready has the files that are next for the ordinary push.
 	ready []file
+	// landing is the push's commit, once the last line has been read.
+	landing *wire.Commit
 }
+
+// mostLeftovers bounds what unfinished pushes can pile up. The patches past it arrive again.
+const mostLeftovers = 1 << 22
+
+var patchSeed = maphash.MakeSeed()
 
 // commitLine is a line that begins a commit's patches.
 type commitLine struct {
@@ -58,14 +79,17 @@ func (f *file) parseCommit(line *api.PushLine) error {
 	if limits.CheckName("", line.Commit) != nil || !patch.IsValidID(line.Commit) {
 		return fmt.Errorf(`"commit" must be text of 1 to %d bytes, with no slash`, patch.MaxCommitBytes)
 	}
-	f.commit, f.Date = &commitLine{line.Commit, line.Parent, line.Side}, date.Of(line.Date)
+	f.commit, f.Date, f.hasDate = &commitLine{line.Commit, line.Parent, line.Side}, date.Of(line.Date), !line.Date.IsZero()
+	if f.hasDate && line.Date.Unix() == 0 {
+		f.Date++ // Git shows that as a date like any other, and 0 would be none.
+	}
 	return nil
 }
 
 // refuseCommits is for a push of files.
 func refuseCommits(files []file) error {
-	if slices.ContainsFunc(files, func(f file) bool { return f.commit != nil }) {
-		return api.Errorf(api.CodeInvalidRequest, "Push commits and their patches to owner/name:history.", `a file's line has no "commit"`)
+	if slices.ContainsFunc(files, func(f file) bool { return f.commit != nil || f.isMerged }) {
+		return api.Errorf(api.CodeInvalidRequest, "Push commits and their patches to owner/name:history.", `a file's line has no "commit" or "merged"`)
 	}
 	return nil
 }
@@ -108,8 +132,16 @@ func (p *push) beginHistory() error {
 	if h.base.ID != "" && p.sender.Owners != nil && branch.HistoryState.GetRewritten() {
 		return api.Errorf(api.CodeBaseMismatch, `Push it whole, with "base": "".`, "this token can keep nothing of the history of %s, which is new or was rewritten", branch.Name)
 	}
-	stored := p.in.cfg.Trees.Open(p.last.GetTree())
-	header.Full = h.base.ID == "" || h.base.ID != p.last.GetId()
+	if p.isOvertaken() {
+		return api.Errorf(api.CodeBaseMismatch, "Read history_commit again.", "another push has changed the history of %s", branch.Name)
+	}
+	stored, end := p.in.cfg.Trees.Open(p.last.GetTree()), p.last.GetHistory()
+	header.Full = h.base.ID == "" || h.base.ID != p.last.GetId() || end.GetHasLeftovers()
+	if p.before.Format >= patch.RecordFormat {
+		h.heritage = &heritage{push: p, marks: map[patch.Commit]bool{}, isRewrite: branch.HistoryState.GetRewritten() || end.GetUnfinished()}
+		h.isChecked = h.base.ID == "" || len(end.GetChain()) > 0
+		h.putsRight = len(end.GetChain()) == 0 || end.GetPutsRight()
+	}
 	if header.Full && h.base.ID != "" {
 		header.Files += stored.Entries() // The push's memory goes by this.
 	}
@@ -123,6 +155,18 @@ func (p *push) beginHistory() error {
 	return nil
 }
 
+// isOvertaken reports a push that was made for an earlier state of its history, and could cut a later one back.
+func (p *push) isOvertaken() bool {
+	state := p.before.Parent.HistoryState
+	switch {
+	case p.header.Chain == nil:
+		return p.header.Unfinished && !state.GetWithheld() && p.last.GetId() == p.header.Commit
+	case p.sender.Owners != nil && state.GetRewritten():
+		return *p.header.Chain != "" // It is told no other.
+	}
+	return *p.header.Chain != state.GetChain()
+}
+
 // findBase comes before any line is read.
 func (h *historyPush) findBase(ctx context.Context) error {
 	p := h.push
@@ -130,12 +174,14 @@ func (h *historyPush) findBase(ctx context.Context) error {
 	case h.base.ID == "":
 	case !p.header.Full:
 		h.base.Place, h.lastDate = p.last.History.GetPlace(), date.Date(p.last.History.GetDate())
+		copy(h.chain[:], p.last.History.GetChain())
 	default:
 		mark, found, err := p.old.tree.First(ctx, patch.MarkFolder(h.base.ID))
 		if err != nil {
 			return err
 		}
-		if !found || !patch.IsValidID(h.base.ID) {
+		isLeftover := found && patch.CommitOf(mark.Path).Place > p.last.GetHistory().GetPlace()
+		if !found || isLeftover || !patch.IsValidID(h.base.ID) || limits.CheckName("", h.base.ID) != nil {
 			return api.Errorf(api.CodeBaseMismatch, `Give an earlier mainline commit as "base", or "".`,
 				"the history of %s has no mainline commit %.80q", p.before.Parent.Name, h.base.ID)
 		}
@@ -145,12 +191,44 @@ func (h *historyPush) findBase(ctx context.Context) error {
 	return nil
 }
 
+// isKept reports a stored file that is up to the base.
+func (h *historyPush) isKept(key []byte) bool {
+	_, isStub := patch.StubOf(key)
+	return !isStub && patch.CommitOf(key).Place <= h.base.Place
+}
+
+// readStored gives a push that replaces patches its heritage, and the chain up to its base. h may be nil.
+func (h *historyPush) readStored(ctx context.Context) error {
+	if h == nil || h.heritage == nil || !h.push.header.Full {
+		return nil
+	}
+	mainline := make([]string, h.base.Place)
+	for entry, err := range h.push.old.tree.Scan(ctx) {
+		switch {
+		case err != nil:
+		case !h.isKept(entry.Path):
+			err = h.heritage.add(ctx, entry)
+		case patch.IsMark(entry.Path):
+			commit := patch.CommitOf(entry.Path)
+			mainline[commit.Place-1] = commit.ID
+		}
+		if err != nil {
+			return err
+		}
+	}
+	h.heritage.seal()
+	for _, id := range mainline {
+		h.chain = h.chain.Then(id)
+	}
+	return nil
+}
+
 // take takes a chunk's lines, in the body's order.
 func (h *historyPush) take(ctx context.Context, lines []file) error {
 	for _, f := range lines {
 		var err error
 		if f.commit != nil {
-			err = h.takeCommit(ctx, f.commit, f.Date)
+			err = h.takeCommit(ctx, f)
 		} else {
 			err = h.takePatch(ctx, f)
 		}
@@ -161,27 +239,36 @@ func (h *historyPush) take(ctx context.Context, lines []file) error {
 	return h.flush(ctx)
 }
 
-func (h *historyPush) takeCommit(ctx context.Context, line *commitLine, dated date.Date) error {
-	h.current = &patch.Commit{ID: line.id, Place: h.last.Place + 1, Side: line.isSide}
+func (h *historyPush) takeCommit(ctx context.Context, f file) error {
+	line := f.commit
+	if h.current == nil || !h.current.Side {
+		h.given, h.sideBlobs, h.earliestSide = map[uint64]bool{}, map[uint64]bool{}, date.Unknown
+	}
+	h.current, h.currentDate = &patch.Commit{ID: line.id, Place: h.last.Place + 1, Side: line.isSide}, date.Unknown
+	if f.Date > date.Of(h.push.out.begun.Add(mostAhead)) {
+		f.Date = date.Unknown
+	}
 	if line.isSide {
+		h.isChecked = h.isChecked && f.hasDate
+		h.currentDate = f.Date
 		return nil
 	}
 	if line.parent != h.last.ID || line.id == h.last.ID {
 		return api.Errorf(api.CodeInvalidRequest, chainHint, "the parent of %.80q is %.80q, but the mainline commit before it is %q", line.id, line.parent, h.last.ID)
 	}
-	h.last = *h.current
-	if dated <= date.Of(h.push.out.begun.Add(mostAhead)) {
-		h.lastDate = max(h.lastDate, dated)
-	}
+	h.last, h.lastDate, h.chain = *h.current, max(h.lastDate, f.Date), h.chain.Then(line.id)
 	text := h.last.MarkText()
 	id, err := blob.Hash(text)
 	if err != nil {
 		return err
 	}
-	h.addDated(file{Entry: tree.Entry{Path: h.last.Mark(), Blob: id}, content: text})
+	h.ready = append(h.ready, file{Entry: tree.Entry{Path: h.last.Mark(), Blob: id, Date: h.lastDate}, content: text, hasDate: true})
 	return h.waiting.drain(ctx, func(patches []file, isSpooled bool) error {
 		for _, f := range patches {
-			h.addDated(f)
+			if err := h.addPatch(ctx, f); err != nil {
+				return err
+			}
+			h.earliestSide = min(cmp.Or(h.earliestSide, math.MaxUint32), max(1, cmp.Or(f.Date, h.lastDate)))
 		}
 		if !isSpooled {
 			return nil
@@ -194,20 +281,46 @@ func (h *historyPush) takePatch(ctx context.Context, f file) error {
 	if h.current == nil {
 		return api.Errorf(api.CodeInvalidRequest, chainHint, "the patch of %.100q follows no commit", f.Path)
 	}
-	f.Path = h.current.Key(f.Path)
+	path := maphash.Bytes(patchSeed, f.Path)
+	place, content := 3*path+maphash.Comparable(patchSeed, *h.current), 3*path+maphash.Comparable(patchSeed, f.Blob)
+	if h.given[place] {
+		return api.Errorf(api.CodeInvalidRequest, "Give each commit once, and each of its paths once.", "%.80q has two patches to %.100q", h.current.ID, f.Path)
+	}
+	h.given[place] = true
+	record := patch.Record{Commit: *h.current, First: *h.current}
+	if h.heritage != nil {
+		record.Push = h.push.last.GetNumber() + 1
+		if !f.reference && !f.Oversized {
+			record.Change = patch.Change(f.content)
+		}
+		if !h.current.Side && !f.Oversized && (f.isMerged || h.sideBlobs[content]) {
+			record.Repeats = h.earliestSide
+		}
+	}
+	// A sum tests each patch, so all of a file's must have one language and class: those of the path.
+	f.Path, f.Date, f.Attributes = record.Key(f.Path), h.currentDate, 0
+	if h.current.Side {
+		h.sideBlobs[content] = true
+		return h.waiting.add(ctx, f)
+	}
+	return h.addPatch(ctx, f)
+}
+
+// addPatch takes a patch of the last mainline commit, or of one that it has merged.
+func (h *historyPush) addPatch(ctx context.Context, f file) error {
+	f.Date, f.hasDate = cmp.Or(f.Date, h.lastDate), true
+	if h.heritage != nil && h.push.header.Full {
+		record, err := h.heritage.recordFor(ctx, &f, h.putsRight && h.heritage.marks[h.last])
+		if err != nil {
+			return err
+		}
+		f.Path = record.Key(patch.Path(f.Path))
+	}
 	if f.Oversized {
 		f.Blob = blob.Oversized(f.Path)
 	}
-	if h.current.Side {
-		return h.waiting.add(ctx, f)
-	}
-	h.addDated(f)
-	return nil
-}
-
-func (h *historyPush) addDated(f file) {
-	f.Date, f.hasDate = h.lastDate, true
 	h.ready = append(h.ready, f)
+	return nil
 }
 
 // flush gives the files that are ready to the ordinary push.
@@ -235,31 +348,53 @@ func (h *historyPush) finish(ctx context.Context, commit *wire.Commit) error {
 	commit.History = &wire.HistoryEnd{
 		Place: h.last.Place, Date: uint32(h.lastDate), Rewrites: p.before.Repo.Rewrites, BegunMs: p.out.begun.UnixMilli(), Unfinished: p.header.Unfinished,
 	}
-	if !p.header.Full || h.base.Place == 0 {
+	commit.History.HasRecords = h.heritage != nil
+	if h.isChecked {
+		commit.History.Chain = h.chain[:]
+	}
+	h.landing = commit
+	if !p.header.Full || h.base.Place == 0 && !h.leavesLeftovers() {
 		return nil
 	}
-	return h.keepBase(ctx)
+	return h.keepStored(ctx, commit.History)
 }
 
-// keepBase adds the stored files up to the base to a full push, as unchanged ones.
-func (h *historyPush) keepBase(ctx context.Context) error {
+func (h *historyPush) leavesLeftovers() bool { return h.heritage != nil && h.push.header.Unfinished }
+
+// keepStored adds the stored files up to the base to a full push, as unchanged ones. An unfinished push leaves the rest of its heritage too.
+func (h *historyPush) keepStored(ctx context.Context, end *wire.HistoryEnd) error {
 	p := h.push
-	if p.replaces {
+	if p.replaces && h.base.Place > 0 {
 		return api.Errorf(api.CodeBaseMismatch, `Push it whole, with "base": "".`, "the stored tree of %s is damaged", p.header.Repo)
 	}
+	present, leftovers, at := p.present, 0, 0
 	for entry, err := range p.old.tree.Scan(ctx) {
 		if err != nil {
 			return err
 		}
-		if patch.CommitOf(entry.Path).Place > h.base.Place {
-			continue
+		f, stays := file{Entry: entry, unchanged: true}, h.isKept(entry.Path)
+		if stays {
+			present++
+		} else if h.leavesLeftovers() && leftovers < mostLeftovers {
+			if f, stays, err = h.heritage.leftover(entry, h.last.Place, &at); err != nil {
+				return err
+			}
+			leftovers += count(stays)
 		}
-		p.present++
-		p.sameBlobs++
-		if err := cmp.Or(p.changes.Add(entry), p.paths.add(file{Entry: entry, unchanged: true})); err != nil {
+		switch {
+		case !stays:
+		case f.unchanged:
+			p.sameBlobs++
+			err = cmp.Or(p.changes.Add(entry), p.paths.add(f))
+		default:
+			p.present = 0 // Leftovers don't count toward the limit on files, or a history that is near it could never be rewritten.
+			err = p.takeFiles(ctx, []file{f})
+		}
+		if err != nil {
 			return err
 		}
 	}
+	p.present, end.HasLeftovers, end.PutsRight = present, leftovers > 0, leftovers > 0 && h.putsRight
 	return nil
 }
 
@@ -279,4 +414,12 @@ func historyCommitAfter(p *push) *string {
 		return new("")
 	}
 	return nil
+}
+
+// historyChainAfter returns api.PushResponse.HistoryChain, for a push that has landed.
+func historyChainAfter(p *push) *string {
+	if p.history == nil || p.history.heritage == nil {
+		return nil
+	}
+	return new(repos.ChainOf(p.history.landing))
 }

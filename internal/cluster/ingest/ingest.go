@@ -174,7 +174,7 @@ func (in *Ingester) landInTurn(ctx context.Context, who party, sender Sender, he
 	}
 	p.body, p.turn, p.memory = body, turn, in.budget.small.claim(who)
 	landed, err := p.run(ctx)
-	return &api.PushResponse{Repo: header.Repo, Commit: header.Commit, HistoryCommit: historyCommitAfter(p)}, landed, err
+	return &api.PushResponse{Repo: header.Repo, Commit: header.Commit, HistoryCommit: historyCommitAfter(p), HistoryChain: historyChainAfter(p)}, landed, err
 }
 
 func (in *Ingester) getRepo(ctx context.Context, name string) (*wire.GetRepoResponse, error) {

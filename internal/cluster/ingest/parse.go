@@ -37,6 +37,8 @@ type file struct {
 	sameBlob, unchanged bool
 	// hasDate says that the push gives it one, and onlyDate that its line has nothing else. redated says that it is unchanged but for that.
 	hasDate, onlyDate, redated bool
+	// isMerged is api.PushLine's Merged.
+	isMerged bool
 	// commit is set if the line is one of a history's commits, and no file. Only its Date is set then.
 	commit *commitLine
 }
@@ -91,6 +93,7 @@ func (f *file) parse(text []byte) error {
 		return err
 	}
 	f.Date, f.hasDate = date.Of(line.Date), !line.Date.IsZero()
+	f.isMerged = line.Merged
 	kinds := count(line.Content != nil, line.ContentBase64 != nil, line.Blob != "", line.Symlink, line.Oversized, line.Delete)
 	if kinds == 0 && f.hasDate && line.Attributes == (api.Attributes{}) {
 		f.onlyDate = true

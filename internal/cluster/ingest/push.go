@@ -255,7 +255,7 @@ func (p *push) resolve(ctx context.Context) (*wire.Commit, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := p.prepareOld(ctx); err != nil {
+	if err := cmp.Or(p.prepareOld(ctx), p.history.readStored(ctx)); err != nil {
 		first.release()
 		return nil, err
 	}

@@ -104,7 +104,7 @@ func pageFor(closing *api.ExportDone) *api.SearchResponse {
 	return &api.SearchResponse{
 		Partial: closing.Partial, PartialReasons: closing.PartialReasons, OversizedFiles: closing.OversizedFiles,
 		Snapshot: closing.Snapshot, Shards: closing.Shards, Lag: closing.Lag, Stale: closing.Stale,
-		Damaged: closing.Damaged, DamagedRepos: closing.DamagedRepos, Withheld: closing.Withheld,
+		Damaged: closing.Damaged, DamagedRepos: closing.DamagedRepos, Withheld: closing.Withheld, HistoryScope: closing.HistoryScope,
 	}
 }
 
@@ -123,6 +123,9 @@ func (j *job) closing(reasons ...reason) *api.ExportDone {
 		Lag:      Lag(j.begin.Lag),
 		Stale:    api.Stale(Lag(j.begin.Stale)),
 		Withheld: j.begin.WithheldHistories,
+	}
+	if j.begin.WithHistory != nil {
+		done.HistoryScope = api.HistoryScope{WithHistory: new(int(*j.begin.WithHistory)), WithoutHistory: new(int(j.begin.GetWithoutHistory()))}
 	}
 	reasons = append(reasons,
 		reason{api.ReasonShardsMissing, done.Shards.Missing > 0},

@@ -14,9 +14,12 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/cost"
 	"github.com/spur-search/spur/internal/base/patch"
+	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/search/advice"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -25,18 +28,65 @@ const (
 	eventsTime = api.MaxExportMS * time.Millisecond
 	// An event and a line take about so much besides their texts.
 	perEvent, perEventLine = 512, 128
+	// A page is refused if over mostBehind histories need places, which take about 4 KiB of a cursor.
+	// Those that have just become searchable keep theirs until they have been read, so a cursor may have more.
+	mostBehind, mostPlaces = 250, 4000
 )
 
+// WatchStart gives a new watch its Start and HiddenFrom, and returns the advice for its query. That must have type:diff.
+func (s *Searcher) WatchStart(ctx context.Context, who *wire.Credentials, text string, watch *wire.Watch) (advice.Advice, error) {
+	d := s.newDriver(ctx, 2*exportWait)
+	defer d.leave()
+	j, err := s.enterAndStart(d, &wire.BeginRequest{Credentials: who, Query: text, ForWatch: true}, admit.Need{Work: cost.Request})
+	if err != nil {
+		return advice.Advice{}, err
+	}
+	if len(j.begin.HiddenFrom) > mostBehind {
+		return advice.Advice{}, errTooManyBehind()
+	}
+	watch.Start, watch.HiddenFrom = j.begin.View.ContentEpoch, j.begin.HiddenFrom
+	return j.adviseWith(ctx, advice.Facts{Empty: true, IsForWatch: true}), nil
+}
+
+func errTooManyBehind() error {
+	return api.Errorf(api.CodeUnavailable, "No event is lost. Try again once they are pushed, or turn off those that won't be.",
+		"over %d histories in scope have unread patches, and are withheld or damaged", mostBehind)
+}
+
+// firstPlace returns where a watch without a cursor begins. A long import's first parts become searchable only with its last.
+func firstPlace(watch *wire.Watch) *wire.WatchPlace {
+	first := &wire.WatchPlace{After: wire.EndOf(watch.Visible), Behind: map[uint32]*wire.Arrival{}}
+	for history, epoch := range watch.HiddenFrom {
+		first.Behind[history] = &wire.Arrival{Epoch: epoch}
+	}
+	return first
+}
+
 // Events reads a page of a watch, with the caller's present rights. The watch's query must have type:diff.
-func (s *Searcher) Events(ctx context.Context, who *wire.Credentials, watch *wire.Watch, req api.EventsRequest) (events *api.Events, err error) {
-	cursor := &wire.WatchCursor{Watch: watch.Id, Read: &wire.WatchPlace{After: wire.EndOf(watch.Visible)}}
+func (s *Searcher) Events(ctx context.Context, who *wire.Credentials, watch *wire.Watch, req api.EventsRequest) (*api.Events, error) {
+	return s.readEvents(ctx, who, watch, &eventPage{request: req})
+}
+
+// Headlines returns a watch's newest events without their lines, so that they all fit, and each one's place.
+func (s *Searcher) Headlines(ctx context.Context, who *wire.Credentials, watch *wire.Watch, limit int) (*api.Events, []*wire.Arrival, error) {
+	page := &eventPage{request: api.EventsRequest{Limit: limit, Newest: true}, omitsLines: true}
+	events, err := s.readEvents(ctx, who, watch, page)
+	var places []*wire.Arrival
+	for _, kept := range page.kept {
+		places = append(places, &wire.Arrival{Epoch: kept.at.Epoch, Repo: kept.at.Repo})
+	}
+	return events, places, err
+}
+
+func (s *Searcher) readEvents(ctx context.Context, who *wire.Credentials, watch *wire.Watch, page *eventPage) (events *api.Events, err error) {
+	req, cursor := page.request, &wire.WatchCursor{Watch: watch.Id, Read: firstPlace(watch)}
 	if req.Cursor != "" {
 		cursor = &wire.WatchCursor{}
-		if !unseal(req.Cursor, cursor) || cursor.Read.GetAfter() == nil || len(cursor.Read.Behind) > api.MaxWithheld || cursor.Watch != watch.Id {
+		if !unseal(req.Cursor, cursor) || cursor.Read.GetAfter() == nil || len(cursor.Read.Behind) > mostPlaces || cursor.Watch != watch.Id {
 			return nil, api.Errorf(api.CodeInvalidRequest, "Pass this watch's last cursor unchanged.", "the cursor is malformed, or belongs to another watch")
 		}
 	}
-	page := &eventPage{request: req, cursor: cursor}
+	page.cursor = cursor
 	whole := &api.ExportRequest{Query: watch.Query, TimeoutMS: int(eventsTime.Milliseconds())}
 	err = s.export(ctx, who, whole, page, 2*api.MaxEventsBytes, func(ctx context.Context, e *export) error {
 		switch {
@@ -51,7 +101,7 @@ func (s *Searcher) Events(ctx context.Context, who *wire.Credentials, watch *wir
 			return err
 		}
 		events, err = page.answer(e.closing(reason{api.ReasonLines, page.isCut()}))
-		// A watch that names a renamed repository would otherwise just fall silent.
+		// A watch that names a deleted repository would otherwise just fall silent.
 		if err == nil && len(e.begin.Absent) > 0 {
 			events.Hint = e.adviseWith(ctx, advice.Facts{}).Hint
 		}
@@ -67,10 +117,11 @@ func (s *Searcher) Events(ctx context.Context, who *wire.Credentials, watch *wir
 // It always holds every patch in its range that it has been given. So if no shard is missing, the page has no gap.
 //
 // A history that is withheld or damaged mustn't hold up the others, nor lose its events: a long import is withheld until its last
-// part. So the cursor keeps a place for it, from which it is read once it can be.
+// part. So the cursor keeps a place for it, from which it is read once it can be. It needs none if all of its patches have been read.
 type eventPage struct {
-	request api.EventsRequest
-	cursor  *wire.WatchCursor
+	request    api.EventsRequest
+	omitsLines bool
+	cursor     *wire.WatchCursor
 	// unsearched has the places of the histories that are withheld or damaged. Every cursor of the page keeps those.
 	unsearched map[uint32]*wire.Arrival
 
@@ -88,12 +139,13 @@ type eventPage struct {
 
 type keptEvent struct {
 	api.ExportFile
+	id   string
 	at   *wire.Arrival
 	size int
 }
 
 // begin gives an export the page's whole range.
-func (p *eventPage) begin(begun *wire.BeginResponse) error {
+func (p *eventPage) begin(begun *wire.BeginResponse, q *query.Query) error {
 	history := begun.Cluster.History()
 	if p.request.Cursor != "" && p.cursor.History != history {
 		return api.Errorf(api.CodeSnapshotExpired, "Read the watch without a cursor, and skip the ids that you have seen.", "the cursor is from before the cluster was recovered")
@@ -101,20 +153,19 @@ func (p *eventPage) begin(begun *wire.BeginResponse) error {
 	p.cursor.History = history
 	p.unsearched = map[uint32]*wire.Arrival{}
 	for _, id := range begun.UnsearchedHistories {
-		if own, isBehind := p.cursor.Read.Behind[id]; isBehind {
-			p.unsearched[id] = own
+		place := p.cursor.Read.Of(id).In(id)
+		if last, isKnown := begun.LastArrivals[id]; !isKnown || last >= place.Epoch {
+			p.unsearched[id] = place
 		}
 	}
-	// Those that are behind already keep their places, if a cursor has no room for all.
-	room := api.MaxWithheld - len(p.cursor.Read.Behind)
-	for _, id := range begun.UnsearchedHistories {
-		if _, isBehind := p.unsearched[id]; !isBehind && room > 0 {
-			p.unsearched[id] = p.cursor.Read.After.In(id)
-			room--
-		}
+	if len(p.unsearched) > mostBehind {
+		return errTooManyBehind()
 	}
 	maps.DeleteFunc(p.cursor.Read.Behind, func(id uint32, _ *wire.Arrival) bool { return p.unsearched[id] != nil })
 	p.arrivals = &wire.Arrivals{Read: p.cursor.Read, Through: wire.EndOf(begun.View.ContentEpoch)}
+	if from, ok := q.FindsMergedLinesFrom(); ok {
+		p.arrivals.SkipsRepeatsFrom = new(uint32(from))
+	}
 	begun.View.Arrivals = p.arrivals
 	return nil
 }
@@ -127,10 +178,10 @@ func (p *eventPage) wanted() *wire.Arrivals {
 }
 
 // turnTo implements locatedOutput.
-func (p *eventPage) turnTo(at *wire.Location, _ *wire.RepoName) {
+func (p *eventPage) turnTo(at *wire.Location, history *wire.RepoName) {
 	p.adding = nil
 	if p.wanted().Has(at.Arrived, at.Repo, at.GetPath) {
-		p.adding = &keptEvent{at: &wire.Arrival{Epoch: at.Arrived, Repo: at.Repo, Key: slices.Clone(at.Path)}, size: perEvent + 4*len(at.Path)}
+		p.adding = &keptEvent{id: eventID(at, history), at: wire.ArrivalOf(at.Arrived, at.Repo, at.Path), size: perEvent + 4*len(at.Path)}
 	}
 }
 
@@ -145,7 +196,7 @@ func (p *eventPage) BeginFile(_ uint32, head *api.ExportFile) {
 // AddLine implements ExportOutput.
 func (p *eventPage) AddLine(line *api.Line) {
 	switch event := p.adding; {
-	case event == nil:
+	case event == nil, p.omitsLines:
 	case event.size >= api.MaxEventsBytes:
 		event.MoreLines = true
 	default:
@@ -176,9 +227,9 @@ func (p *eventPage) dropOne() {
 	far := len(p.kept) - 1
 	if p.request.Newest {
 		far = 0
-		p.arrivals = &wire.Arrivals{Read: p.arrivals.Read.Past(p.kept[far].at), Through: p.arrivals.Through}
+		p.arrivals = p.arrivals.Between(p.arrivals.Read.Past(p.kept[far].at), p.arrivals.Through)
 	} else {
-		p.arrivals = &wire.Arrivals{Read: p.arrivals.Read, Through: p.kept[far-1].at}
+		p.arrivals = p.arrivals.Between(p.arrivals.Read, p.kept[far-1].at)
 	}
 	p.size, p.hasDropped = p.size-p.kept[far].size, true
 	p.kept = slices.Delete(p.kept, far, far+1)
@@ -214,14 +265,14 @@ func (p *eventPage) answer(done *api.ExportDone) (_ *api.Events, err error) {
 	events := &api.Events{
 		More: p.hasDropped && !p.request.Newest, Earlier: p.hasDropped && p.request.Newest,
 		PartialReasons: done.PartialReasons, Withheld: done.Withheld, Damaged: done.Damaged, DamagedRepos: done.DamagedRepos,
-		OversizedFiles: done.OversizedFiles, Lag: done.Lag, Stale: done.Stale,
+		OversizedFiles: done.OversizedFiles, Lag: done.Lag, Stale: done.Stale, HistoryScope: done.HistoryScope,
 	}
 	for _, kept := range p.kept {
 		cursor, err := p.cursorAfter(kept.at)
 		if err != nil {
 			return nil, err
 		}
-		events.Events = append(events.Events, api.Event{ID: eventID(kept.at), ExportFile: kept.ExportFile, Cursor: cursor})
+		events.Events = append(events.Events, api.Event{ID: kept.id, ExportFile: kept.ExportFile, Cursor: cursor})
 	}
 	events.Cursor, err = p.cursorAfter(p.wanted().Through)
 	return events, err
@@ -235,8 +286,13 @@ func (p *eventPage) cursorAfter(at *wire.Arrival) (string, error) {
 }
 
 // eventID leaves out what a rename, a repair or a rewrite could change of the same patch.
-func eventID(at *wire.Arrival) string {
-	named := append(binary.BigEndian.AppendUint32(nil, at.Repo), patch.CommitOf(at.Key).ID+"/"...)
-	sum := sha256.Sum256(append(named, patch.Path(at.Key)...))
+// It has the repository's number, since a history's is used again. A patch without a record keeps the id that it had in format 7.
+func eventID(at *wire.Location, history *wire.RepoName) string {
+	record, number := patch.RecordOf(at.Path), history.Parent
+	if record.Push == 0 {
+		number = history.Id
+	}
+	named := append(binary.BigEndian.AppendUint32(nil, number), record.First.ID+"/"...)
+	sum := sha256.Sum256(append(named, patch.Path(at.Path)...))
 	return hex.EncodeToString(sum[:16])
 }

@@ -93,7 +93,8 @@ func (s *Searcher) export(ctx context.Context, who *wire.Credentials, req *api.E
 	// This driver only holds the export's memory. Each round takes a turn of its own.
 	memory := s.newDriver(ctx, 2*exportWait)
 	defer memory.leave()
-	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch}
+	page, isWatch := out.(*eventPage)
+	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: state.Search.Epoch, ForWatch: isWatch}
 	begin.FirstPageEpoch = s.firstPageEpoch(req.Query, state.Search)
 	j, err := s.enterAt(memory, req.Snapshot, begin, admit.Need{Memory: exportMemory + kept})
 	if err != nil {
@@ -114,8 +115,8 @@ func (s *Searcher) export(ctx context.Context, who *wire.Credentials, req *api.E
 	j.gaps.oversized = int(state.Oversized)
 	j.begin.View.Background = true
 	j.due = nil // It finishes its line whatever the time.
-	if page, isWatch := out.(*eventPage); isWatch {
-		if err := page.begin(j.begin); err != nil {
+	if isWatch {
+		if err := page.begin(j.begin, j.query); err != nil {
 			return err
 		}
 		j.arrivals = page.wanted

@@ -55,6 +55,7 @@ func (p *page) lacksSource() bool {
 // adviseWith takes the facts that the hits give, and adds the rest.
 func (j *job) adviseWith(ctx context.Context, facts advice.Facts) advice.Advice {
 	facts.Obstacles, facts.Absent, facts.HasWithheld = j.gaps.obstacles, j.begin.Absent, len(j.begin.WithheldHistories) > 0
+	facts.LacksHistories = j.begin.WithHistory == nil || *j.begin.WithHistory == 0 || j.begin.GetWithoutHistory() > 0
 	if facts.Empty && !j.query.History {
 		facts.Obstacles &^= j.refutedObstacles()
 	}

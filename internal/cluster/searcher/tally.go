@@ -60,6 +60,7 @@ func (c *count) answer(r round, limit int) (*api.CountResponse, error) {
 	resp.Partial, resp.PartialReasons, resp.OversizedFiles = closing.Partial, closing.PartialReasons, closing.OversizedFiles
 	resp.Snapshot, resp.Shards, resp.Lag, resp.Damaged = closing.Snapshot, closing.Shards, closing.Lag, closing.Damaged
 	resp.DamagedRepos, resp.Stale, resp.Withheld = closing.DamagedRepos, closing.Stale, closing.Withheld
+	resp.HistoryScope = closing.HistoryScope
 	advice := c.advise(c.ctx, resp.Exact && resp.Files == 0)
 	resp.Hint, resp.Suggestion = advice.Hint, advice.Suggestion
 	return resp, nil

@@ -21,8 +21,48 @@ import (
 // FeedType is a feed's Content-Type.
 const FeedType = "application/atom+xml; charset=utf-8"
 
-// FeedRequest asks for what a feed shows.
-var FeedRequest = api.EventsRequest{Limit: 50, Newest: true}
+// feedEntries is how many events a feed shows.
+const feedEntries = 50
+
+// Feed is a watch's newest events, oldest first.
+type Feed struct {
+	*api.Events
+	// arrivedMs has the time of each, or 0 if that isn't known.
+	arrivedMs []int64
+}
+
+// ReadFeed takes what OpenFeed has returned.
+func (s *Service) ReadFeed(ctx context.Context, owner auth.Principal, watch *wire.Watch) (Feed, error) {
+	search, err := asSearch(watch)
+	if err != nil {
+		return Feed{}, err
+	}
+	events, places, err := s.Searcher.Headlines(ctx, owner.Credentials(), search, feedEntries)
+	if err != nil || len(places) == 0 {
+		return Feed{Events: events}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	dated, err := s.Catalog.ListWatches(ctx, &wire.ListWatchesRequest{Id: watch.Id, ByFeed: true, ToDate: places})
+	return Feed{events, dated.GetArrivedMs()}, err
+}
+
+// updated returns the time of each entry. Some readers pass over one that isn't later than the last that they saw.
+// So it is when the event arrived, and a millisecond after the one before if they arrived together.
+func (f Feed) updated(created time.Time) (times []time.Time) {
+	last := created
+	for i, event := range f.Events.Events {
+		at := cmp.Or(event.Date, created)
+		if i < len(f.arrivedMs) && f.arrivedMs[i] != 0 {
+			at = time.UnixMilli(f.arrivedMs[i]).UTC()
+		}
+		if last = last.Add(time.Millisecond); at.After(last) {
+			last = at
+		}
+		times = append(times, last)
+	}
+	return times
+}
 
 // OpenFeed checks a feed's key, and returns its watch and the principal that it reads as. A wrong key costs the catalog nothing.
 func (s *Service) OpenFeed(ctx context.Context, id, key string) (*wire.Watch, auth.Principal, error) {
@@ -65,15 +105,20 @@ type (
 )
 
 // Atom writes events as a feed, newest first. Feeds pass through others' services, so it has no code, and not the query, which may be a secret.
-func Atom(watch *wire.Watch, events *api.Events, origin string) ([]byte, error) {
+func Atom(watch *wire.Watch, events Feed, origin string) ([]byte, error) {
 	page, created := origin+"/watches?"+url.Values{"id": {watch.Id}}.Encode(), timeOf(watch.CreatedMs)
 	feed := atomFeed{ID: "urn:spur:watch:" + watch.Id, Title: "Spur watch " + watch.Id, Updated: created, Author: "Spur", Link: atomLink{page}}
-	if len(events.PartialReasons) > 0 {
-		feed.Subtitle = "Some matches may be missing: " + strings.Join(events.PartialReasons, ", ")
+	reasons := slices.Clone(events.PartialReasons)
+	if events.Unsearched() > 0 || events.HasNoHistory() {
+		reasons = append(reasons, "without_history")
 	}
-	for _, event := range slices.Backward(events.Events) {
+	if len(reasons) > 0 {
+		feed.Subtitle = "Some matches may be missing: " + strings.Join(reasons, ", ")
+	}
+	updated := events.updated(created)
+	for i, event := range slices.Backward(events.Events.Events) {
 		entry := atomEntry{
-			ID: feed.ID + ":" + event.ID, Title: terminal.Safe(fmt.Sprintf("%s: %s at %.10s", event.Repo, event.Path, event.Commit)), Updated: cmp.Or(event.Date, created),
+			ID: feed.ID + ":" + event.ID, Title: terminal.Safe(fmt.Sprintf("%s: %s at %.10s", event.Repo, event.Path, event.Commit)), Updated: updated[i],
 			Link: atomLink{cmp.Or(event.WebURL.CommitLink(event.Commit, api.DecodePath(event.Path, event.PathBase64)), page)},
 		}
 		feed.Entries = append(feed.Entries, entry)

@@ -35,7 +35,9 @@ type Catalog interface {
 
 // Searcher is searcher.Searcher.
 type Searcher interface {
+	WatchStart(ctx context.Context, who *wire.Credentials, query string, watch *wire.Watch) (advice.Advice, error)
 	Events(context.Context, *wire.Credentials, *wire.Watch, api.EventsRequest) (*api.Events, error)
+	Headlines(ctx context.Context, who *wire.Credentials, watch *wire.Watch, limit int) (*api.Events, []*wire.Arrival, error)
 }
 
 // Service is safe for concurrent use. Its methods take the URL at which the caller reaches Spur as origin.
@@ -120,13 +122,11 @@ func timeOf(ms int64) time.Time { return time.UnixMilli(ms).UTC().Truncate(time.
 // feedOf returns what a feed's key signs.
 func feedOf(id string) string { return "feed of watch " + id }
 
-// New checks a query, and returns the watch for the caller to add to the log.
-func (s *Service) New(ctx context.Context, who auth.Principal, query string) (*wire.Watch, error) {
-	if _, err := advice.ForWatch(query); err != nil {
-		return nil, err
-	}
-	if err := s.confirm(ctx, who); err != nil {
-		return nil, err
+// New checks a query, and returns the watch for the caller to add to the log, with the advice for a query that may never match.
+func (s *Service) New(ctx context.Context, who auth.Principal, query string) (*wire.Watch, advice.Advice, error) {
+	whole, err := advice.ForWatch(query)
+	if err != nil {
+		return nil, advice.Advice{}, err
 	}
 	watch := &wire.Watch{Id: strings.ToLower(rand.Text()[:api.WatchIDLength]), User: who.User, Issuer: who.Issuer, Query: query, Token: who.Token[:]}
 	switch who.Proof {
@@ -135,14 +135,21 @@ func (s *Service) New(ctx context.Context, who auth.Principal, query string) (*w
 	case auth.ByJWT:
 		watch.FeedEndsMs = who.Expires.UnixMilli()
 	}
-	return watch, nil
+	given, err := s.Searcher.WatchStart(ctx, who.Credentials(), whole, watch)
+	return watch, given, err
 }
 
 // Events reads a page of a watch that is the caller's.
 func (s *Service) Events(ctx context.Context, who auth.Principal, watch *wire.Watch, req api.EventsRequest) (*api.Events, error) {
-	query, err := advice.ForWatch(watch.Query)
+	search, err := asSearch(watch)
 	if err != nil {
 		return nil, err
 	}
-	return s.Searcher.Events(ctx, who.Credentials(), &wire.Watch{Id: watch.Id, Query: query, Visible: watch.Visible}, req)
+	return s.Searcher.Events(ctx, who.Credentials(), search, req)
+}
+
+// asSearch returns what a Searcher needs of a watch.
+func asSearch(watch *wire.Watch) (*wire.Watch, error) {
+	query, err := advice.ForWatch(watch.Query)
+	return &wire.Watch{Id: watch.Id, Query: query, Visible: watch.Visible, HiddenFrom: watch.HiddenFrom}, err
 }

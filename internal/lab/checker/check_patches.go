@@ -20,8 +20,9 @@ type patchState struct {
 	showable [][]contract.Commit
 	// searchable counts those up to the last that every reader's search must have reached.
 	searchable int
-	// pushed has the commits that this write added to the history. mayHoldBack says that it may have left new readers waiting.
-	pushed      []contract.Commit
+	// pushed has the patches that this write was the first to send, sent all so far, and hidden those of unfinished pushes since the last that finished.
+	pushed, sent, hidden []patchID
+	// mayHoldBack says that it may have left new readers waiting.
 	mayHoldBack bool
 }
 
@@ -39,7 +40,7 @@ func (s patchState) after(w *patchCall) patchState {
 			s.History = w.Settings.History
 		}
 		if s.History == "off" {
-			s.commits, s.showable, s.searchable = nil, nil, 0
+			s.commits, s.showable, s.searchable, s.sent, s.hidden = nil, nil, 0, nil, nil
 		}
 		if w.Receipt == nil || w.Receipt.Pending {
 			s.searchable, s.mayHoldBack = 0, true
@@ -48,11 +49,14 @@ func (s patchState) after(w *patchCall) patchState {
 		s.showable, s.searchable = nil, 0
 	case w.History != nil:
 		kept := 1 + slices.IndexFunc(s.commits, func(c contract.Commit) bool { return c.ID == w.History.Base })
-		s.commits, s.pushed = slices.Concat(s.commits[:kept], w.History.Commits), w.History.Commits
+		s.commits = slices.Concat(s.commits[:kept], w.History.Commits)
+		s.pushed = slices.DeleteFunc(patchesOf(w.History.Commits), func(id patchID) bool { return slices.Contains(s.sent, id) })
+		s.sent = slices.Concat(s.sent, s.pushed)
 		if w.History.Unfinished {
-			s.showable, s.searchable = nil, 0
+			s.showable, s.searchable, s.hidden = nil, 0, slices.Concat(s.hidden, s.pushed)
 			break
 		}
+		s.hidden = nil
 		s.showable = append(slices.Clip(s.showable), s.commits)
 		if w.Ack != nil && w.Ack.Searchable {
 			s.searchable = len(s.showable)
@@ -118,6 +122,9 @@ func (j judge) checkPatches(p *patchCall) {
 		j.broke(RuleForm, "it has the reasons %v, withholds %v, and has %d results", page.Reasons, page.Withheld, len(page.Results))
 	}
 	readable := slices.DeleteFunc(slices.Clone(states), func(s patchState) bool { return !s.isReadBy(p.User) })
+	if page.WithHistory != nil && (len(readable) == 0 && *page.WithHistory != 0 || len(readable) == len(states) && p.Search.Snapshot == "" && *page.WithHistory != 1) {
+		j.broke(RuleForm, "it counts %d histories that the caller can read", *page.WithHistory)
+	}
 	if len(readable) == 0 && (len(page.Results) > 0 || commit != "" || isWithheld) {
 		j.broke(RuleAccess, "it shows a history that the caller can't read")
 		return
@@ -187,6 +194,9 @@ func matchesOf(commits []contract.Commit) map[patchMatch]bool {
 		merge := commits[i+slices.IndexFunc(commits[i:], func(c contract.Commit) bool { return !c.Side })]
 		date := max(parents, merge.Date.Unix())
 		parents = date
+		if commit.Side && !commit.Date.IsZero() {
+			date = commit.Date.Unix()
+		}
 		for _, patch := range commit.Patches {
 			var first int
 			_, _ = fmt.Sscanf(patch.Content, "@@ -%d", &first) // Without it, no number matches.

@@ -93,8 +93,8 @@ func (j judge) checkNews(r *watchRead) {
 	}
 }
 
-// checkNoGap is for a page that has caught up. It owes each patch that is searchable now, was pushed since the watch was made, and
-// has been the user's to read ever since. That the history was withheld meanwhile is no excuse.
+// checkNoGap is for a page that has caught up. It owes each patch that is searchable now, was first pushed since the watch was made or in
+// an import that was unfinished then, and has been the user's to read ever since. That the history was withheld meanwhile is no excuse.
 func (j judge) checkNoGap(r *watchRead) {
 	during := j.statesDuring(r.Name, r.window)
 	if slices.ContainsFunc(during, func(s patchState) bool { return s.searchable == 0 }) {
@@ -102,10 +102,14 @@ func (j judge) checkNoGap(r *watchRead) {
 	}
 	searchable, given := patchesOf(during[0].showable[during[0].searchable-1]), slices.Concat(r.Given, patchesIn(r.Answer))
 	for _, s := range slices.Backward(j.statesDuring(r.Name, window{r.Made.End, r.End})) {
-		if !s.isReadBy(r.User) || s.mayHoldBack || s.Start <= r.Made.End {
+		if !s.isReadBy(r.User) || s.mayHoldBack || s.Start <= r.Made.End && s.End >= r.Made.Start {
 			return
 		}
-		for _, id := range patchesOf(s.pushed) {
+		owed := s.pushed
+		if s.Start <= r.Made.End {
+			owed = s.hidden
+		}
+		for _, id := range owed {
 			if slices.Contains(searchable, id) && !slices.Contains(given, id) {
 				j.broke(RuleWatch, "no event has the patch %s, which was searchable", id)
 			}

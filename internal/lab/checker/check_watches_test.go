@@ -44,6 +44,17 @@ func TestWatchesAreHeldToTheirPromises(t *testing.T) {
 			s.pushHistory("h3").History.Base = "h2"
 			s.readsWatch(made, "ann", "h3")
 		}, []Rule{RuleWatch}},
+		"a rebase gives it again": {func(s *story, made window) {
+			rewrite(s)
+			s.pushHistory("h2" + sameChanges)
+			s.readsWatch(made, "ann", "h2"+sameChanges).Given = []patchID{"h2/a"}
+		}, []Rule{RuleWatch}},
+		"an import's first part is skipped": {func(s *story, _ window) {
+			s.pushHistory("h3").History.Unfinished = true
+			made := s.call().window
+			s.pushHistory("h4").History.Base = "h3"
+			s.readsWatch(made, "ann", "h4")
+		}, []Rule{RuleWatch}},
 		"it lacks a line": {func(s *story, made window) { s.readsWatch(made, "ann", "h2").Answer.Events[0].Lines = nil }, []Rule{RuleInCommit}},
 		"the cursor passes a missing shard": {func(s *story, made window) {
 			s.readsWatch(made, "ann", "h2").Answer.Reasons = []string{contract.ReasonMissing}

@@ -133,24 +133,28 @@ func (w *historyWriter) changeSettings(history string) {
 	}
 }
 
-// pushBranch adds commits. A rewrite first drops some, or none, and doesn't vouch for a fast-forward.
+// pushBranch adds commits. A rewrite first drops some, or none, and doesn't vouch for a fast-forward. It may bring them back under other
+// ids, and may have the history sent again from its root. A fast-forward may be a pull, which makes side commits of the mainline's last.
 func (w *historyWriter) pushBranch(isRewrite bool) {
-	if isRewrite {
+	var dropped []contract.Commit
+	if isRewrite || w.OneIn(3) {
 		kept := w.IntN(len(w.commits) + 1)
 		for kept > 0 && w.commits[kept-1].Side {
 			kept--
 		}
-		w.commits, w.pushed = slices.Clip(w.commits[:kept]), min(w.pushed, kept)
+		dropped, w.commits, w.pushed = slices.Clone(w.commits[kept:]), slices.Clip(w.commits[:kept]), min(w.pushed, kept)
+	}
+	if isRewrite && w.OneIn(3) {
+		w.pushed = 0
 	}
 	for range 1 + w.IntN(2) {
-		merge := w.newCommit()
-		merge.Parent = lastID(w.commits)
-		merge.Date = time.Date(2025, time.March, 1+w.IntN(28), 0, 0, 0, 0, time.UTC)
-		if merge.Parent != "" && w.OneIn(3) {
-			w.commits = append(w.commits, w.newCommit())
-			w.commits[len(w.commits)-1].Side = true
-		}
-		w.commits = append(w.commits, merge)
+		w.addCommit()
+	}
+	switch {
+	case !isRewrite && len(dropped) > 0:
+		w.pull(dropped)
+	case w.OneIn(2):
+		w.rebase(dropped)
 	}
 	push := contract.Push{Repo: w.name, Commit: lastID(w.commits), Base: new(w.head), Full: true, FastForward: !isRewrite && w.head != ""}
 	push.Files = []contract.File{{Path: "head.txt", Content: push.Commit + "\n"}}
@@ -165,13 +169,71 @@ func lastID(commits []contract.Commit) string {
 	return commits[len(commits)-1].ID
 }
 
-// newCommit's patches are often the same as another's.
+func (w *historyWriter) addToMainline(commit contract.Commit) {
+	mainline := slices.DeleteFunc(slices.Clone(w.commits), func(c contract.Commit) bool { return c.Side })
+	commit.Parent, commit.Side = lastID(mainline), false
+	w.commits = append(w.commits, commit)
+}
+
+// addCommit may add a merge, and that may repeat the patches of its side commit.
+func (w *historyWriter) addCommit() {
+	commit := w.newCommit()
+	if len(w.commits) > 0 && w.OneIn(3) {
+		side := w.newCommit()
+		side.Side = true
+		w.commits = append(w.commits, side)
+		if w.OneIn(2) {
+			commit.ID, commit.Patches = side.ID+mergedAs, side.Patches
+		}
+	}
+	w.addToMainline(commit)
+}
+
+const mergedAs = sameChanges + "merge"
+
+func (w *historyWriter) pull(earlier []contract.Commit) {
+	for _, commit := range earlier {
+		commit.Parent, commit.Side = "", true
+		if strings.Contains(commit.ID, mergedAs) {
+			commit.Patches = nil // Off the mainline, a merge has only its own lines.
+		}
+		w.commits = append(w.commits, commit)
+	}
+	w.addToMainline(w.newCommit())
+}
+
+// rebase may move the commits' lines too.
+func (w *historyWriter) rebase(earlier []contract.Commit) {
+	number, moves := w.serial.Add(1), w.OneIn(2)
+	for _, commit := range earlier {
+		first, _, _ := strings.Cut(commit.ID, sameChanges)
+		if strings.Contains(commit.ID, mergedAs) {
+			first += mergedAs
+		}
+		commit.ID, commit.Patches = fmt.Sprint(first, sameChanges, number), slices.Clone(commit.Patches)
+		for i := 0; moves && i < len(commit.Patches); i++ {
+			_, lines, _ := strings.Cut(commit.Patches[i].Content, "\n")
+			commit.Patches[i].Content = fmt.Sprintf("@@ -%d +%[1]d,2 @@\n%s", 1+number%9, lines)
+		}
+		if commit.Side {
+			w.commits = append(w.commits, commit)
+		} else {
+			w.addToMainline(commit)
+		}
+	}
+}
+
+// newCommit's patches are often the same as another's. Those are to a path of their own, so each is a new change.
 func (w *historyWriter) newCommit() contract.Commit {
-	commit := contract.Commit{ID: fmt.Sprintf("%040x", w.serial.Add(1))}
+	serial := w.serial.Add(1)
+	commit := contract.Commit{ID: fmt.Sprintf("%040x", serial), Date: time.Date(2025, time.March, 1+w.IntN(28), 0, 0, 0, 0, time.UTC)}
 	for i := range w.IntN(3) {
-		number, mark := 1+w.IntN(3), oracle.Pick(w.Generator, "", commit.ID)
+		number, mark, path := 1+w.IntN(3), commit.ID, fmt.Sprintf("f%d.txt", i)
+		if w.OneIn(2) {
+			mark, path = "", fmt.Sprintf("f%d-%d.txt", serial, i)
+		}
 		patch := fmt.Sprintf("@@ -%d +%d,2 @@\n-%s old%s\n+other\n+%s new%s\n", number, number, patchWord, mark, patchWord, mark)
-		commit.Patches = append(commit.Patches, contract.File{Path: fmt.Sprintf("f%d.txt", i), Content: patch})
+		commit.Patches = append(commit.Patches, contract.File{Path: path, Content: patch})
 	}
 	return commit
 }

@@ -3,6 +3,7 @@ package checker
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/spur-search/spur/internal/lab/checker/contract"
@@ -26,10 +27,16 @@ type watchRead struct {
 	Feed   string           `json:"feed,omitempty"`
 }
 
-// patchID is a commit, a slash and a path.
+// patchID is the commit that first made a change, a slash and a path.
 type patchID string
 
-func idOfPatch(commit, path string) patchID { return patchID(commit + "/" + path) }
+// sameChanges follows that commit's id in the id of another that makes its changes again, as a rebase or a merge does.
+const sameChanges = "~"
+
+func idOfPatch(commit, path string) patchID {
+	first, _, _ := strings.Cut(commit, sameChanges)
+	return patchID(first + "/" + path)
+}
 
 // keepWatching has some user watch each repository that a historyWriter works on, from some time after it has begun.
 func (c client) keepWatching(current *atomic.Pointer[string]) {

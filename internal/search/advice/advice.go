@@ -41,6 +41,10 @@ type Facts struct {
 	Absent []uint32
 	// HasWithheld means that a history in scope was left out.
 	HasWithheld bool
+	// LacksHistories means that some repository in scope may have no history that the caller can read.
+	LacksHistories bool
+	// IsForWatch asks only for the mistakes that would keep a new watch silent. Nothing has been searched.
+	IsForWatch bool
 	// Readable, if set, reports which of some Repo, Org and Group terms name something that the
 	// caller can read. It chooses among readings of a mistyped name, and may return nil.
 	Readable func([]query.Term) []bool

@@ -49,7 +49,7 @@ func ForWatch(src string) (string, error) {
 func forHistory(q *query.Query, facts Facts) Advice {
 	const howToTurnOn = "A repository has a history only once the admin has run 'spur repo set NAME --history=readers'."
 	var hints, absent []string
-	if facts.HasWithheld {
+	if facts.HasWithheld && !facts.IsForWatch {
 		hints = append(hints, "A history is withheld until it is pushed, and again after each rewrite of its branch.")
 	}
 	for _, term := range facts.Absent[:min(len(facts.Absent), maxCauses)] {
@@ -60,8 +60,11 @@ func forHistory(q *query.Query, facts Facts) Advice {
 	switch {
 	case len(absent) > 0:
 		hints = append(hints, fmt.Sprintf("There is no history that you can read in %s.", strings.Join(absent, " or ")), howToTurnOn)
-	case facts.Empty && mistakes.Hint == "":
-		hints = append(hints, "Only the histories that you can read are searched, and words match their lines, not paths.", howToTurnOn)
+	case facts.Empty && mistakes.Hint == "" && !facts.IsForWatch:
+		hints = append(hints, "In a history, words match changed lines and not paths, and binary files have no patches. Nor has UTF-16 without a byte order mark.")
+		if facts.LacksHistories {
+			hints = append(hints, "Only the histories that you can read are searched.", howToTurnOn)
+		}
 	}
 	return Advice{Hint: strings.Join(hints, " ")}.with(mistakes)
 }

@@ -1,8 +1,11 @@
 package query
 
 import (
+	"math"
 	"slices"
 	"strings"
+
+	"github.com/spur-search/spur/internal/base/date"
 )
 
 // A trend and rev:at.time subtract the lines that mainline commits removed from those that they added. That gives the lines of
@@ -123,4 +126,26 @@ func (q *Query) firstTerm(e *Expr, test func(*Term) bool) *Term {
 		}
 	}
 	return nil
+}
+
+// FindsMergedLinesFrom reports a query of history that finds each line of a merge's patch in the side commit that brought it too,
+// provided that commit is dated from then on. It goes by single lines, and has no other condition on commits than after:.
+func (q *Query) FindsMergedLinesFrom() (from date.Date, ok bool) {
+	parts := []*Expr{q.Root}
+	if q.Root.Op == And {
+		parts = q.Root.Kids
+	}
+	choices := 0
+	for _, part := range parts {
+		switch {
+		case q.firstTerm(part, func(t *Term) bool { return !t.Kind.choosesFiles() && t.Kind != Patch }) == nil:
+		case part.Op == Leaf && q.Terms[part.Term].Kind == After:
+			from = max(from, date.Date(min(max(0, q.Terms[part.Term].Bound), math.MaxUint32)))
+		case q.isChoiceOfLines(part):
+			choices++
+		default:
+			return 0, false
+		}
+	}
+	return from, choices <= 1
 }

@@ -258,8 +258,15 @@ func (f *follower) recordSuccess(state *followed, source *Source, result Result)
 		warnings = append(warnings, fmt.Sprintf("answers say that %s is stale, since %s", result.Repo, result.Stale))
 	}
 	var historyAt time.Time
+	historyChain := state.historyChain
+	if result.History != nil {
+		historyChain = result.History.Chain
+	}
 	if result.HistoryErr != nil {
 		warnings = append(warnings, fmt.Sprintf("%s: %v", result.Repo, result.HistoryErr))
+	}
+	if result.KeptHistory != "" {
+		warnings = append(warnings, result.KeptHistory)
 	}
 	if IsHopeless(result.HistoryErr) {
 		historyAt = f.now().Add(retryHistoryEvery)
@@ -274,6 +281,7 @@ func (f *follower) recordSuccess(state *followed, source *Source, result Result)
 		cue: result.cue, askOriginAt: f.now().Add(askOriginEvery), needsAnswer: result.needsAnswer,
 		stoppedAt: state.stoppedAt, whyStopped: state.whyStopped, historyAt: historyAt, isUnconfirmed: result.isUnconfirmed,
 	}
+	state.historyChain = historyChain
 	if result.needsAnswer {
 		state.askOriginAt = f.now().Add(retryEvery)
 	}
@@ -369,7 +377,12 @@ func (f *follower) compareWith(state *followed, repo api.Repo) {
 	// A shallow clone can't give them, so it is tried once.
 	triesDates := isGit && repo.NeedsDates && !state.triedDates
 	state.triedDates = repo.NeedsDates
-	triesHistory := isGit && LacksHistory(&repo) && !f.now().Before(state.historyAt)
+	// A chain that a push leaves alone, as when it waits for its origin, is looked at once.
+	doubtsHistory := DoubtsHistory(&repo, state.historyChain)
+	if repo.HistoryChain != nil {
+		state.historyChain = *repo.HistoryChain
+	}
+	triesHistory := isGit && doubtsHistory && !f.now().Before(state.historyAt)
 	// A cluster takes no such mark until its upgrade is finished, which `spur up` does after its first pushes.
 	lacksMark := state.isUnconfirmed && !repo.Unconfirmed && !IsBlank(&repo)
 	hasOtherAudience := isGit && audienceOf(&repo) != state.audience

@@ -21,7 +21,9 @@ type followed struct {
 	triedDates bool
 	// historyAt is the earliest time to push it for the sake of its history.
 	historyAt time.Time
-	source    *Source
+	// historyChain is the last that a push has left, or has been begun for.
+	historyChain string
+	source       *Source
 	// pushingSince is when a job began to push it, or zero if none is. Until that ends, looks pass it over.
 	pushingSince time.Time
 	// pushed is the server's commit, as last known.

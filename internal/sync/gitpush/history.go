@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/spf13/pflag"
-
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/client"
 	"github.com/spur-search/spur/internal/sync/git"
@@ -17,19 +15,9 @@ import (
 // A history follows the commit that the server has acknowledged, and is a function of that commit's id. So it
 // needs no proof of its own: whatever let readers have the commit covers it. The server withholds a history whose
 // branch was rewritten, so a pusher that fails or dies here leaves nothing searchable that git has lost.
-
-// AddHistoryFlag defines --history. The setting stays "" without it.
-func AddHistoryFlag(flags *pflag.FlagSet, setting *api.History) {
-	// It makes every commit's changes searchable. It is off because old commits hold secrets, and their patches have some six times the text of the
-	// files. Turn it on to find when a line came or went. See journal/making-patches.md.
-	flags.Func("history", "`WHO` may search past changes with type:diff: readers, public, or off, which deletes them", func(value string) error {
-		*setting = api.History(value)
-		if setting.Check() != nil {
-			return errors.New("give off, readers or public")
-		}
-		return nil
-	})
-}
+//
+// The server has only its pushers' word for fast-forwards and parents. So each push compares the stored chain with git's, and
+// sends the whole history if they differ. That also puts right one that an earlier release stored.
 
 // HistoryResult describes the pushes of a history.
 type HistoryResult struct {
@@ -40,6 +28,9 @@ type HistoryResult struct {
 	// Oversized counts the patches that have no lines for that reason, and LeftOut those whose paths the server can't take.
 	Oversized int `json:"oversized,omitzero"`
 	LeftOut   int `json:"left_out,omitzero"`
+	// Chain is the history's api.Repo.HistoryChain. IsChecked says that it is git's, which a shallow clone can't tell.
+	Chain     string `json:"-"`
+	IsChecked bool   `json:"-"`
 }
 
 // LacksHistory reports a repository whose history is on, and isn't that of its git commit. The repository may be nil.
@@ -48,80 +39,40 @@ func LacksHistory(repo *api.Repo) bool {
 		(repo.HistoryWithheld || *repo.HistoryCommit != repo.AcknowledgedCommit)
 }
 
+// DoubtsHistory is LacksHistory, and also reports a history whose chain is another than one that the caller has compared with git's.
+func DoubtsHistory(repo *api.Repo, compared string) bool {
+	return LacksHistory(repo) || repo != nil && repo.HistoryChain != nil && isGitCommit(repo.AcknowledgedCommit) && *repo.HistoryChain != compared
+}
+
 func isGitCommit(commit string) bool { return git.IsID(commit) && commit != api.NoCommit }
-
-// narrowHistory comes before any content, and widenHistory after the branch's, which withholds a history that was rewritten.
-func (p *pusher) narrowHistory(ctx context.Context) error {
-	wanted := p.wantedHistory()
-	if wanted == "" || wanted == api.HistoryPublic {
-		return nil
-	}
-	err := p.setHistory(ctx, func(now api.History) bool { return now == api.HistoryPublic || now.On() && wanted == api.HistoryOff })
-	if api.HasCode(err, api.CodeNotFound) {
-		return nil
-	}
-	return err
-}
-
-func (p *pusher) widenHistory(ctx context.Context) error {
-	wanted := p.wantedHistory()
-	if !wanted.On() {
-		return nil
-	}
-	if p.unproved {
-		return p.source.errNotAdopted(p.before)
-	}
-	return p.setHistory(ctx, func(now api.History) bool { return now != wanted })
-}
-
-// wantedHistory is "" if the setting is to stay. A plain folder has no history to show.
-func (p *pusher) wantedHistory() api.History {
-	if p.source.hasSetHistory || !p.source.IsGit() && p.options.History.On() {
-		return ""
-	}
-	return p.options.History
-}
-
-func (p *pusher) setHistory(ctx context.Context, isDue func(now api.History) bool) error {
-	wanted := p.options.History
-	for range maxAttempts {
-		repo, err := p.client.Repo(ctx, p.source.Name)
-		if err != nil || !isDue(repo.History) {
-			return err
-		}
-		// A source that is about to take the repository over may narrow it. By the time that it widens, the repository must be its own.
-		id := p.source.Identity
-		id.TakeOver = id.TakeOver && !p.hasLanded
-		if err := id.Check(ctx, p.client, repo); err != nil {
-			return err
-		}
-		_, err = p.client.PatchRepoAt(ctx, repo.Name, repo.Version, api.RepoPatch{History: &wanted})
-		switch {
-		case api.HasCode(err, api.CodeForbidden):
-			return api.Errorf(api.CodeForbidden, fmt.Sprintf("Have the admin run 'spur repo set --history=%s %s'. Pushes follow that with no flag.", wanted, repo.Name),
-				"this token can't change who may search the history")
-		case !api.HasCode(err, api.CodeChanged):
-			return err
-		case p.hasLanded:
-			// The write may have landed unanswered, and have been taken back.
-			if now, err := p.client.Repo(ctx, repo.Name); err != nil || now.History == wanted {
-				return err
-			}
-			return api.Errorf(api.CodeChanged, "Run this again.", "the history of %s stays as it is, since someone has just changed its settings", repo.Name)
-		}
-	}
-	return errors.New("others keep changing its settings")
-}
 
 // followHistory is the last step of a push. A caller that gives Base calls PushHistory itself.
 func (p *pusher) followHistory(ctx context.Context, result *Result) {
+	result.KeptHistory = p.keptHistory
 	mayBeOn := p.hasHistory || p.options.History.On() || p.before != nil && p.before.History.On()
 	if !mayBeOn || p.options.Base != nil {
 		return
 	}
 	if local, isGit := p.source.content().(gitTree); isGit {
-		result.History, result.HistoryErr = PushHistory(ctx, p.client, local.repo, *result, p.options.Wait)
+		result.History, result.HistoryErr = PushHistory(ctx, p.client, local.repo, *result, HistoryOptions{Wait: p.options.Wait})
 	}
+}
+
+// followHistoryDespite is for a push whose default branch has landed, and whose refs have failed. They mustn't keep a watch from hearing of its commits.
+func (p *pusher) followHistoryDespite(ctx context.Context, result *Result, ofRefs error) error {
+	if ctx.Err() != nil {
+		return ofRefs
+	}
+	p.hasLanded = true
+	err := p.widenHistory(ctx)
+	if err == nil {
+		p.followHistory(ctx, result)
+		err, result.HistoryErr = result.HistoryErr, nil
+	}
+	if err != nil {
+		return fmt.Errorf("%w; %v", ofRefs, err) //nolint:errorlint // What the caller does next goes by the refs.
+	}
+	return ofRefs
 }
 
 // isFastForward reports a commit that is known to continue the repository's, if that has a history to keep searchable.
@@ -140,10 +91,18 @@ func (p *pusher) isFastForward(ctx context.Context, base, commit string) bool {
 	return ok && whole.IsAncestor(ctx, base, commit)
 }
 
+// HistoryOptions adjusts PushHistory.
+type HistoryOptions struct {
+	// Wait returns only once the history is searchable.
+	Wait bool
+	// Checked is an earlier result's Chain, if that was checked. It spares git a walk of the whole mainline.
+	Checked string
+}
+
 // PushHistory brings a repository's history up to its commit, after a push of its default branch. It returns nil if the
 // history is off, or is left to the pusher of a later commit that local lacks. An error that wraps patches.ErrIncomplete needs a whole clone.
-func PushHistory(ctx context.Context, c *client.Client, local git.Repo, pushed Result, wait bool) (*HistoryResult, error) {
-	h := historyPush{pusher: pusher{client: c}, local: local, pushed: pushed, wait: wait}
+func PushHistory(ctx context.Context, c *client.Client, local git.Repo, pushed Result, options HistoryOptions) (*HistoryResult, error) {
+	h := historyPush{pusher: pusher{client: c}, local: local, pushed: pushed, HistoryOptions: options}
 	var isOn bool
 	var err error
 	for conflicts := 0; conflicts < maxAttempts; conflicts++ {
@@ -179,14 +138,15 @@ func explainHistory(err error) error {
 
 // IsHopeless reports a failure of PushHistory that soon trying again won't mend.
 func IsHopeless(err error) bool {
-	return errors.Is(err, patches.ErrIncomplete) || api.HasCode(err, api.CodeTooLarge) || api.HasCode(err, api.CodeInvalidRequest)
+	isPastLimit := api.HasCode(err, api.CodeTooLarge) && api.RetryAfter(err) == 0
+	return errors.Is(err, patches.ErrIncomplete) || isPastLimit || api.HasCode(err, api.CodeInvalidRequest)
 }
 
 type historyPush struct {
 	pusher
 	local  git.Repo
 	pushed Result
-	wait   bool
+	HistoryOptions
 	result HistoryResult
 	// header is that of the next push.
 	header api.PushHeader
@@ -205,22 +165,67 @@ func (h *historyPush) attempt(ctx context.Context) (isOn bool, _ error) {
 	}
 	h.header = api.PushHeader{Repo: api.LongName(repo.Name, api.HistoryRef), Commit: head, Base: &head, Origin: &h.pushed.Origin}
 	h.isSearchable = false
-	if LacksHistory(repo) {
-		err = h.sendSince(ctx, *repo.HistoryCommit)
+	if DoubtsHistory(repo, h.Checked) {
+		err = h.bringUpTo(ctx, repo)
+	} else {
+		h.result.Chain, h.result.IsChecked = h.Checked, true
 	}
+	h.header.Chain = nil
 	// A push that adds nothing is the one way to wait that every pusher's token has.
-	for err == nil && h.wait && !h.isSearchable {
+	for err == nil && h.Wait && !h.isSearchable {
 		err = h.send(ctx, new(historyPart))
 	}
 	return true, err
 }
 
-func (h *historyPush) sendSince(ctx context.Context, have string) error {
+// bringUpTo sends what a repository's history lacks of its commit, or all of it if the stored chain isn't git's.
+func (h *historyPush) bringUpTo(ctx context.Context, repo *api.Repo) error {
 	maker, err := patches.Open(ctx, h.local)
 	if err != nil {
 		return err
 	}
 	defer maker.Close()
+	have := *repo.HistoryCommit
+	h.header.Chain, h.result.IsChecked = repo.HistoryChain, true
+	if repo.HistoryChain == nil || have == "" {
+		return h.sendSince(ctx, maker, have)
+	}
+	h.result.Chain = *repo.HistoryChain
+	if h.result.Chain != h.Checked {
+		isOwn, err := h.compareChain(ctx, maker, have)
+		if err != nil {
+			return err
+		}
+		if !isOwn {
+			err := h.sendSince(ctx, maker, "")
+			// A partial clone may still have the new commits' files. A history that is merely old may go on with those.
+			if !errors.Is(err, patches.ErrIncomplete) || *repo.HistoryChain != api.UncheckedChain || h.result.Commits > 0 {
+				return err
+			}
+			h.header.Base, h.result.IsChecked = &h.header.Commit, false
+		}
+	}
+	if !LacksHistory(repo) {
+		return nil
+	}
+	return h.sendSince(ctx, maker, have)
+}
+
+// compareChain reports whether the stored history, which ends at a commit, may be kept. If git lacks its commits, the result is marked as unchecked.
+func (h *historyPush) compareChain(ctx context.Context, maker *patches.Maker, have string) (bool, error) {
+	if !h.local.Holds(ctx, have) {
+		h.result.IsChecked = !h.local.IsShallow(ctx) // The history is then sent from its root, or not at all.
+		return true, nil
+	}
+	chain, err := maker.Chain(ctx, have)
+	if errors.Is(err, patches.ErrIncomplete) {
+		h.result.IsChecked = false
+		return true, nil
+	}
+	return chain.String() == h.result.Chain, err
+}
+
+func (h *historyPush) sendSince(ctx context.Context, maker *patches.Maker, have string) error {
 	base, commits, err := maker.Since(ctx, have, h.header.Commit)
 	if err != nil {
 		return err
@@ -231,7 +236,7 @@ func (h *historyPush) sendSince(ctx context.Context, have string) error {
 	}
 	defer spool.Close()
 	h.header.Base = &base
-	part := &historyPart{spool: spool, send: func(full *historyPart) error { return h.send(ctx, full) }}
+	part := &historyPart{spool: spool, marksMerged: h.header.Chain != nil, send: func(full *historyPart) error { return h.send(ctx, full) }}
 	if err := maker.Each(ctx, commits, part); err != nil {
 		return err
 	}
@@ -247,11 +252,14 @@ func (h *historyPush) send(ctx context.Context, part *historyPart) error {
 	header, last := h.header, cmp.Or(part.last, *h.header.Base)
 	header.Files, header.Unfinished = len(part.entries), last != header.Commit
 	var sent Result
-	answer, err := h.client.Push(ctx, client.Push{Header: header, Lines: part.lines(found.held, &sent), Wait: h.wait && !header.Unfinished})
+	answer, err := h.client.Push(ctx, client.Push{Header: header, Lines: part.lines(found.held, &sent), Wait: h.Wait && !header.Unfinished})
 	if err != nil {
 		return markUnanswered(err)
 	}
 	h.header.Base, h.isSearchable = &last, answer.Searchable
+	if h.header.Chain != nil && answer.HistoryChain != nil {
+		h.header.Chain, h.result.Chain = answer.HistoryChain, *answer.HistoryChain
+	}
 	h.result.Commits += len(part.entries) - sent.Files
 	h.result.Patches += sent.Files
 	h.result.Bytes += sent.Bytes

@@ -22,6 +22,8 @@ const maxPatchPath = 3900
 type historyPart struct {
 	spool *os.File
 	send  func(*historyPart) error
+	// marksMerged is false until the cluster's upgrade is finished, since release 0.7 refuses api.PushLine's Merged.
+	marksMerged bool
 
 	entries []historyEntry
 	size    int64
@@ -34,8 +36,9 @@ type historyPart struct {
 type historyEntry struct {
 	commit *patches.Commit
 	file
-	offset int64
-	size   int
+	offset   int64
+	size     int
+	isMerged bool
 }
 
 func (p *historyPart) Commit(commit patches.Commit) error {
@@ -43,7 +46,7 @@ func (p *historyPart) Commit(commit patches.Commit) error {
 		if err := p.send(p); err != nil {
 			return err
 		}
-		*p = historyPart{spool: p.spool, send: p.send}
+		*p = historyPart{spool: p.spool, send: p.send, marksMerged: p.marksMerged}
 	}
 	p.entries, p.last = append(p.entries, historyEntry{commit: &commit}), commit.ID
 	if commit.IsSide {
@@ -59,7 +62,7 @@ func (p *historyPart) Patch(patch patches.Patch) error {
 		p.leftOut++
 		return nil
 	}
-	entry := historyEntry{file: file{path: patch.Path, kind: oversized}, offset: p.size, size: len(patch.Text)}
+	entry := historyEntry{file: file{path: patch.Path, kind: oversized}, offset: p.size, size: len(patch.Text), isMerged: patch.IsMerged && p.marksMerged}
 	if patch.Text != nil {
 		id, err := blob.Hash(patch.Text)
 		if err != nil {
@@ -91,7 +94,7 @@ func (p *historyPart) lines(held idSet, sent *Result) iter.Seq2[api.PushLine, er
 			var err error
 			switch commit := entry.commit; {
 			case commit != nil && commit.IsSide:
-				line = api.PushLine{Commit: commit.ID, Side: true}
+				line = api.PushLine{Commit: commit.ID, Side: true, Date: commit.Time}
 			case commit != nil:
 				line = api.PushLine{Commit: commit.ID, Parent: commit.Parent, Date: commit.Time}
 			case isWanted(entry.file):
@@ -101,6 +104,7 @@ func (p *historyPart) lines(held idSet, sent *Result) iter.Seq2[api.PushLine, er
 			default:
 				line = sent.line(loaded{file: entry.file})
 			}
+			line.Merged = entry.isMerged
 			if !yield(line, err) {
 				return
 			}

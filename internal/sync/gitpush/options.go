@@ -15,8 +15,11 @@ type Options struct {
 	Public *bool
 	// CreatePublic makes the repository public if this push creates it.
 	CreatePublic bool
-	// History, if set, changes that setting. A source that is pushed again and again does so once, so that the admin's later word stands.
-	History api.History
+	// History, if set, changes that setting. With IsStanding it is a follower's flag: see HistoryFlag.
+	History    api.History
+	IsStanding bool
+	// WasHistoryApplied is HistoryFlag's WasApplied.
+	WasHistoryApplied bool
 	// Base, if set, is the only commit that may be replaced, or "" for none. It is for a caller that
 	// has checked the source against that commit. If the server has another, the push fails with ErrMoved.
 	// Such a caller has also located the source, and calls Push through Patiently.
@@ -94,6 +97,8 @@ type Result struct {
 	// History is nil if the repository has none. HistoryErr is why that isn't up to date. The rest of the push stands all the same.
 	History    *HistoryResult `json:"history,omitzero"`
 	HistoryErr error          `json:"-"`
+	// KeptHistory, unless it is empty, says why a standing --history has opened less than it asks for.
+	KeptHistory string `json:"-"`
 
 	// cue is Source.cueToAsk from before the origin was asked, or "" if it wasn't. It is set after an error too.
 	cue string

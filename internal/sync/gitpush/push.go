@@ -166,10 +166,13 @@ func (p *pusher) push(ctx context.Context) (Result, error) {
 	p.source.lastBranch = p.defaultBranch
 	if IsWaiting(err) && p.before != nil && (p.before.Public || !options.publishes()) {
 		result = p.waiting(result, err)
-		if wanted := p.wantedHistory(); wanted.On() && wanted != p.before.History {
+		if p.historyFlag().SettingAfter(p.before).IsWiderThan(p.before.History) {
 			result.HistoryErr = fmt.Errorf("--history doesn't apply yet, since %w", err)
 		}
 		return result, nil
+	}
+	if err != nil && result.Repo != "" && !IsWaiting(err) {
+		return result, p.followHistoryDespite(ctx, &result, err)
 	}
 	if err == nil {
 		p.noteSource(ctx, &result)
@@ -263,6 +266,8 @@ type pusher struct {
 	hasLanded bool
 	// hasHistory says that the answer to a push has shown the history to be on.
 	hasHistory bool
+	// keptHistory is Result's.
+	keptHistory string
 	// uploadAll is set once the server has refused a blob that it said it had.
 	uploadAll bool
 	// unproved says that the repository has no source, and keeps none. This one has its very commit, but may be a fork.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (f *facts) fingerprint() string {
 		return ""
 	}
 	repo := *f.repo
-	lacksHistory := repo.HistoryWithheld || repo.HistoryCommit != nil && *repo.HistoryCommit != repo.AcknowledgedCommit
+	lacksHistory := repo.HistoryWithheld || gitpush.DoubtsHistory(&repo, f.target.record.checkedHistory())
 	if repo.Public || repo.Damaged || repo.NeedsDates || lacksHistory || f.known.HiddenVersion != "" {
 		return ""
 	}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/sync/git"
 	"github.com/spur-search/spur/internal/sync/gitpush"
 	"github.com/spur-search/spur/internal/sync/patches"
@@ -21,20 +20,11 @@ func followHistory(f *facts) action {
 	return pushHistory{}
 }
 
-// wantedHistory is "" if the setting is to stay.
-func (s *step) wantedHistory() api.History {
-	if s.config.IsService && s.repo != nil && s.known.History == s.config.History {
-		return ""
-	}
-	return s.config.History
+func (s *step) historyFlag() gitpush.HistoryFlag {
+	return gitpush.HistoryFlag{Value: s.config.History, IsStanding: true, WasApplied: s.repo != nil && s.known.History == s.config.History}
 }
 
-func (s *step) hasHistory() bool {
-	if wanted := s.wantedHistory(); wanted != "" || s.repo == nil {
-		return wanted.On()
-	}
-	return s.repo.History.On()
-}
+func (s *step) hasHistory() bool { return s.historyFlag().SettingAfter(s.repo).On() }
 
 // failedHistory is a failure that will recur, and has cost a fetch or the making of many patches.
 type failedHistory struct {
@@ -47,27 +37,33 @@ type failedHistory struct {
 func (s *step) pushHistory(ctx context.Context) error {
 	s.hasPushedHistory = true
 	failed := &s.target.record.failedHistory
-	if !gitpush.LacksHistory(s.repo) && !s.config.Wait {
+	options := gitpush.HistoryOptions{Wait: s.config.Wait, Checked: s.target.record.checkedHistory()}
+	isDue := gitpush.DoubtsHistory(s.repo, options.Checked)
+	if !isDue && !s.config.Wait {
 		return nil
 	}
-	if gitpush.LacksHistory(s.repo) && failed.commit == s.sent.Commit && time.Now().Before(failed.retryAt) {
+	if isDue && failed.commit == s.sent.Commit && time.Now().Before(failed.retryAt) {
 		return failed.err
 	}
 	local, _ := git.Find(s.target.latest())
 	if s.offer != nil {
 		local = s.offer.Repo()
 	}
-	result, err := gitpush.PushHistory(ctx, s.config.Client, local, s.sent, s.config.Wait)
-	if errors.Is(err, patches.ErrIncomplete) && s.target.path == "" {
+	result, err := gitpush.PushHistory(ctx, s.config.Client, local, s.sent, options)
+	isUnchecked := result != nil && !result.IsChecked
+	if (errors.Is(err, patches.ErrIncomplete) || isUnchecked) && s.target.path == "" {
 		var whole git.Repo
 		whole, err = s.fetchWhole(ctx, git.Ref{Commit: s.sent.Commit})
 		if err != nil {
 			return fmt.Errorf("its history can't be fetched: %w; %w", err, errRestInStep)
 		}
-		result, err = gitpush.PushHistory(ctx, s.config.Client, whole, s.sent, s.config.Wait)
+		result, err = gitpush.PushHistory(ctx, s.config.Client, whole, s.sent, options)
 		if errors.Is(err, patches.ErrIncomplete) {
 			_ = os.RemoveAll(s.target.record.patchesDir()) // Starting afresh mends one that is damaged.
 		}
+	}
+	if result != nil {
+		s.target.record.noteCheckedHistory(result.Chain) // If the source itself is shallow, nothing more can be done.
 	}
 	if err != nil {
 		err = fmt.Errorf("%w; %w", err, errRestInStep)
@@ -79,4 +75,27 @@ func (s *step) pushHistory(ctx context.Context) error {
 		s.config.Log.Info("pushed its history", "repo", s.name, "commits", result.Commits, "patches", result.Patches, "bytes", result.Bytes)
 	}
 	return err
+}
+
+// pushHistoryDespite takes a step's outcome. Once the default branch has landed, a ref that fails mustn't keep a watch from hearing of its commits.
+func (s *step) pushHistoryDespite(ctx context.Context, failure error) error {
+	if failure == nil || s.pushed == nil || ctx.Err() != nil || followHistory(&s.facts) == nil {
+		return failure
+	}
+	if err := s.pushHistory(ctx); err != nil {
+		return fmt.Errorf("%w; %v", failure, err) //nolint:errorlint // Whether the rest is in step goes by the first failure.
+	}
+	return failure
+}
+
+func (r *record) checkedHistory() (chain string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.checkedChain
+}
+
+func (r *record) noteCheckedHistory(chain string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.checkedChain = chain
 }

@@ -51,6 +51,8 @@ type record struct {
 	// historyPausedUntil is like refMemory. See historyPause.
 	historyPausedUntil time.Time
 	failedHistory      failedHistory
+	// checkedChain is that of the history, as it was last compared with git's.
+	checkedChain string
 }
 
 func hash(text string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(text))) }

@@ -84,12 +84,13 @@ func (m *Mirror) factsOf(t target) facts {
 	}
 }
 
-func (s *step) take(ctx context.Context, rules []rule) error {
+func (s *step) take(ctx context.Context, rules []rule) (err error) {
 	if err := s.locate(ctx); err != nil {
 		return err
 	}
 	defer func() { s.offer.Close() }()
 	defer s.leaveHistory(ctx)
+	defer func() { err = s.pushHistoryDespite(ctx, err) }()
 	for range maxActions {
 		s.name, s.epoch, s.now = s.id.Name, s.clusterEpoch.Load(), time.Now().UnixMilli()
 		s.surveyed = s.checks.surveyed()
@@ -460,6 +461,9 @@ func (s *step) push(ctx context.Context, a push) error {
 	s.sent = result
 	s.pushed = &pushed{origin: result.Origin, commit: result.Commit, ancestor: s.ancestorAfter(ctx, result), isProved: a.isProved, history: s.config.History}
 	s.pushed.outdatesRefs = s.takeOver || len(result.DeletedRefs) > 0
+	if result.KeptHistory != "" {
+		s.config.Log.Warn(result.KeptHistory)
+	}
 	if result.DatesErr != nil {
 		s.pauseHistory(result.DatesErr)
 	}
@@ -508,7 +512,7 @@ func (s *step) send(ctx context.Context, a push) (gitpush.Result, error) {
 	}
 	return gitpush.Push(ctx, s.config.Client, local, gitpush.Options{
 		Base: new(gitpush.CommitOf(s.repo)), CreatePublic: a.public, Wait: s.config.Wait, Refs: s.selection, WholeHistory: s.wholeHistory,
-		History:      s.wantedHistory(),
+		History: s.config.History, IsStanding: true, WasHistoryApplied: s.historyFlag().WasApplied,
 		ContinuesAny: func(commits []string) (bool, error) { return s.continuesAny(ctx, commits) },
 		Vouches: func(commit string) bool {
 			if s.target.path == "" {

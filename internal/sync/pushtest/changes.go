@@ -13,7 +13,13 @@ import (
 // Changes returns what git's log says of each line that a history of HEAD has, in sorted rows of
 // COMMIT DATE IS-MAINLINE PATH SIGN+NUMBER TEXT. The files must be plain text.
 func (d Dir) Changes() (rows []string) {
-	labels := d.labelCommits()
+	labels, sideMerges := d.labelCommits()
+	for merge, parents := range sideMerges {
+		for _, row := range d.ownLines(merge, parents) {
+			rows = append(rows, labels[merge]+" "+row)
+		}
+		labels[merge] = ""
+	}
 	log := d.Git("-c", "core.quotePath=false", "log", "-p", "-U0", "--no-renames", "--diff-merges=first-parent", "--format=commit %H", "HEAD")
 	var label, path string
 	var isInHunk bool
@@ -42,31 +48,49 @@ func (d Dir) Changes() (rows []string) {
 	return rows
 }
 
-// labelCommits returns the first three columns for each commit but the side merges.
-func (d Dir) labelCommits() map[string]string {
-	labels, parents := map[string]string{}, map[string][]string{}
-	for line := range strings.Lines(d.Git("rev-list", "--parents", "HEAD")) {
-		parents[strings.Fields(line)[0]] = strings.Fields(line)[1:]
+// labelCommits returns the first three columns for each commit, and the parents of each side merge.
+func (d Dir) labelCommits() (labels map[string]string, sideMerges map[string][]string) {
+	labels, sideMerges = map[string]string{}, map[string][]string{}
+	label := func(commit string, seconds int64, isMainline bool) {
+		labels[commit] = fmt.Sprint(commit, " ", time.Unix(seconds, 0).UTC().Format(time.RFC3339), " ", isMainline)
+	}
+	parse := func(line string) (seconds int64, commit string, parents []string) {
+		words := strings.Fields(line)
+		seconds, err := strconv.ParseInt(words[0], 10, 64)
+		require.NoError(d.t, err)
+		return seconds, words[1], words[2:]
+	}
+	for line := range strings.Lines(d.Git("rev-list", "--parents", "--timestamp", "HEAD")) {
+		seconds, commit, parents := parse(line)
+		label(commit, seconds, false)
+		if len(parents) > 1 {
+			sideMerges[commit] = parents
+		}
 	}
 	var date int64
-	var label func(commit string, isMainline bool)
-	label = func(commit string, isMainline bool) {
-		if _, isSeen := labels[commit]; isSeen {
-			return
-		}
-		labels[commit] = ""
-		if isMainline || len(parents[commit]) < 2 {
-			labels[commit] = fmt.Sprint(commit, " ", time.Unix(date, 0).UTC().Format(time.RFC3339), " ", isMainline)
-		}
-		for _, parent := range parents[commit] {
-			label(parent, false)
-		}
-	}
 	for line := range strings.Lines(d.Git("rev-list", "--first-parent", "--reverse", "--timestamp", "HEAD")) {
-		seconds, err := strconv.ParseInt(strings.Fields(line)[0], 10, 64)
-		require.NoError(d.t, err)
+		seconds, commit, _ := parse(line)
 		date = max(date, seconds)
-		label(strings.Fields(line)[1], true)
+		label(commit, date, true)
+		delete(sideMerges, commit)
 	}
-	return labels
+	return labels, sideMerges
+}
+
+// ownLines returns the last three columns for each line that a merge has, and that none of its parents has in that file.
+func (d Dir) ownLines(merge string, parents []string) (rows []string) {
+	inherited := map[string]bool{}
+	for _, commit := range append(slices.Clone(parents), merge) {
+		listing, _ := d.command("grep", "-z", "-n", "", commit).Output() // A commit with no line is a failure.
+		for line := range strings.Lines(string(listing)) {
+			fields := strings.SplitN(strings.TrimSuffix(line[len(commit)+1:], "\n"), "\x00", 3)
+			path, number, text := fields[0], fields[1], fields[2]
+			if commit != merge {
+				inherited[path+"\x00"+text] = true
+			} else if !inherited[path+"\x00"+text] {
+				rows = append(rows, fmt.Sprintf("%s +%s %s", path, number, text))
+			}
+		}
+	}
+	return rows
 }

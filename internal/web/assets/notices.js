@@ -86,6 +86,7 @@ export function coverageNotices(answer, job, again) {
     gaps.includes("damaged") && damageNotice(answer.damaged ?? [], answer.damaged_repos),
     gaps.includes("history") && notice("warning", "Some histories are left out",
       `The history of ${someOf(withheld, withheld.length) || "some repositories"} is searched once it has been pushed. It is new, or its branch was rewritten. `, againButton()),
+    noHistoryNotice(answer),
     gaps.includes("access_lost") && notice("warning", "A repository was left out", "It was deleted, or closed to you, while the results were read. ", againButton()),
     unknown.length > 0 && notice("warning", "Some matches may be missing", `The server gave this reason: ${unknown.join(", ")}. `, againButton()),
     !stopped && !!(hint || suggestion) && notice("info", "Hint", hint, suggestionLink(suggestion)),
@@ -93,6 +94,14 @@ export function coverageNotices(answer, job, again) {
     ...lagNotices(lag),
     !!stale && staleNotice(stale),
   ];
+}
+
+/** @param {API.Coverage} answer */
+function noHistoryNotice({ with_history: searched, without_history: others = 0 }) {
+  if (searched === 0) return notice("warning", "No history was searched", "No repository in scope has a history that you can read.");
+  const mostCounted = 10000;
+  return others > 0 && notice("warning", `${others >= mostCounted ? "At least " : ""}${count(others, "repository wasn't", "repositories weren't")} searched`,
+    `${others === 1 ? "It has" : "They have"} no history that you can read.`);
 }
 
 /**

@@ -43,6 +43,7 @@ func (t *txn) publish(seq uint64) {
 	t.objects.ReleaseTree(repo.Id, objects.Unshared(push.PushRow, push.Commit.Tree, repo.Indexed.GetTree()))
 	t.audiences.RenameDefault(repo, push.Commit)
 	repo.Indexed = push.Commit
+	t.repos.NoteArrival(repo, push.PushRow)
 	t.repos.Put(repo)
 	if wire.IsHistory(repo.Id) {
 		t.repos.NotePublishedHistory(repo, push.PushRow)

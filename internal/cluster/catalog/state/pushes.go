@@ -111,6 +111,7 @@ func (t *txn) makeRoom(repo *wire.Repo, c *wire.Accept) (*wire.Repo, *api.Error)
 		repo = t.repos.Create(c.Name)
 		t.skipReadsOfNew(repo.Id, c)
 		repos.AssignSettings(repo, settings) // Nothing of it is searchable yet, so no search has to see this soon.
+		t.repos.NoteWhoChose(repo, settings)
 		t.audiences.SetWord(repo, t.audiences.WordOf(repo))
 		t.createHistory(repo)
 	}

@@ -166,6 +166,7 @@ func (t *txn) changeSettings(repo *wire.Repo, c *wire.SetRepo) {
 		t.audiences.SetTopics(repo, c.Topics.Names)
 	}
 	repos.AssignSettings(repo, c)
+	t.repos.NoteWhoChose(repo, c)
 	t.meta.LastChange = t.meta.Epoch
 }
 

@@ -73,6 +73,7 @@ type State struct {
 	db        *pebble.DB
 	damaged   atomic.Bool
 	table     *access.Table
+	census    *audiences.Census
 	lists     *readerlists.Cache
 	teamCache *identity.TeamCache
 	mirrors   *syncs.Index
@@ -139,6 +140,7 @@ func (s *State) load() error {
 	}
 	s.teamCache = identity.NewTeamCache(meta.Epoch)
 	s.table = audiences.LoadTable(r, meta)
+	s.census = audiences.LoadCensus(r, s.table)
 	s.mirrors, s.floors, s.pushes = syncs.Load(r, s.table), checkpoints.LoadFloors(r), pushqueue.Load(r)
 	m := moment{meta: meta, layout: placement.Load(r, meta), embargoes: embargo.Load(r), refilings: refiling.Load(r), damage: damage.Load(r), changes: repos.NewChangeLog(meta.Epoch)}
 	m.spread = loadSpread(r)
@@ -212,7 +214,7 @@ func (s *State) Apply(entry log.Entry, date func(stamp time.Time) time.Time) (ma
 		s.damaged.Store(true)
 		return nil, errors.Join(ErrDamaged, err)
 	}
-	s.table.Apply(t.entry.Update)
+	s.census.Apply(t.entry.Update)
 	t.syncs.Publish(s.mirrors)
 	t.lists.Publish()
 	s.teamCache.Apply(entry.Epoch, t.rows.WrittenKeys())

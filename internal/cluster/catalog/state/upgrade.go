@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/store/log"
@@ -74,6 +75,9 @@ func (t *txn) fold() map[string]*wire.Result {
 	}
 	if t.meta.HasFormat(6) && t.meta.ListedFrom == 0 {
 		t.audiences.ListEarlierRepos()
+	}
+	if t.meta.HasFormat(patch.RecordFormat) && !t.entry.Before.HasFormat(patch.RecordFormat) {
+		t.meta.RecordsFrom = t.meta.Epoch
 	}
 	return t.run()
 }

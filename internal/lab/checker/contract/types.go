@@ -161,6 +161,8 @@ type Coverage struct {
 	Damaged []string `json:"damaged,omitempty"`
 	// Withheld names those whose histories are left out.
 	Withheld []string `json:"withheld,omitempty"`
+	// WithHistory counts the repositories in scope whose histories the caller can read. Release 0.7 leaves it out.
+	WithHistory *int `json:"with_history,omitempty"`
 }
 
 // Has reports whether the answer gives this reason for being partial.

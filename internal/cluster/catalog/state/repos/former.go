@@ -5,6 +5,7 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
@@ -19,7 +20,8 @@ func formerNamesOf(name string) rows.Key {
 
 // KeepFormerName is called before a repository loses its name.
 func (t *Txn) KeepFormerName(repo *wire.Repo, deleted bool) {
-	if repo.Source == "" {
+	mayBeWatched := !deleted && t.meta.HasFormat(patch.RecordFormat) // A watch follows a rename.
+	if repo.Source == "" && !mayBeWatched {
 		return
 	}
 	former := &wire.FormerName{Name: repo.Name, Source: repo.Source, Origin: repo.Origin, Commit: repo.Acknowledged.GetId(), Repo: repo.Id, Deleted: deleted}
@@ -59,7 +61,7 @@ func (v *View) ListFormerNames(req *wire.ListFormerNamesRequest) *wire.ListForme
 		v.rows.Decode(value, former)
 		former.CurrentName = v.Brief(former.Repo, rows.Now).GetName()
 		isRenamed := former.CurrentName != "" && !strings.EqualFold(former.CurrentName, former.Name)
-		if former.Deleted || isRenamed {
+		if former.Source != "" && (former.Deleted || isRenamed) {
 			resp.Names = append(resp.Names, former)
 		}
 		read++

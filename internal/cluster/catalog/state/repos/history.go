@@ -2,6 +2,7 @@ package repos
 
 import (
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -16,6 +17,25 @@ import (
 
 // HistoryFormat is the first in which a repository may have a history.
 const HistoryFormat = 7
+
+// ChosenHistoryFormat is the first that records who gave a history its setting.
+const ChosenHistoryFormat = 8
+
+// NoteWhoChose follows AssignSettings. It keeps a follower's flag apart from anyone else's word, so that a follower which has lost its
+// own records, or whose cluster has been restored, can tell whether its flag is due.
+func (t *Txn) NoteWhoChose(repo *wire.Repo, c *wire.SetRepo) {
+	if !t.meta.HasFormat(ChosenHistoryFormat) {
+		return
+	}
+	isChosen := c.History != nil
+	if c.DefaultHistory != nil {
+		repo.DefaultHistory = c.DefaultHistory
+		isChosen = c.History == nil && repo.History != *c.DefaultHistory
+	}
+	if isChosen {
+		repo.ChosenHistory = new(repo.History)
+	}
+}
 
 // WithheldKey returns the key of the versioned row that a history has while it is withheld.
 func WithheldKey(history uint32) rows.Key { return rows.In(rows.TableWithheld).ID(history) }
@@ -80,6 +100,18 @@ func IsRewritten(history *wire.Repo) bool {
 	return history.Rewrites != end.GetRewrites()
 }
 
+// ChainOf returns api.Repo's HistoryChain, for a history's last commit, which may be nil.
+func ChainOf(commit *wire.Commit) string {
+	switch chain := commit.GetHistory().GetChain(); {
+	case commit == nil:
+		return ""
+	case len(chain) != len(patch.Chain{}):
+		return api.UncheckedChain
+	default:
+		return patch.Chain(chain).String()
+	}
+}
+
 // ErrNoHistory refuses a push to a history that is off.
 func ErrNoHistory(parent string) *api.Error {
 	return api.Errorf(api.CodeNotFound, "Turn it on with 'spur repo set "+parent+" --history=readers'.", "the history of %s is off", parent)
@@ -126,6 +158,7 @@ func (t *Txn) NotePublishedHistory(history *wire.Repo, push *wire.PushRow) {
 
 func (t *Txn) forgetHistory(id uint32) {
 	t.meta.Histories--
+	t.forgetArrivals(id)
 	t.clear(WithheldKey(id))
 	t.clear(TrailingKey(id))
 }

@@ -66,6 +66,7 @@ const (
 	TableFreeRef    = '-'
 	TableWithheld   = '!' // versioned
 	TableTrailing   = '^' // versioned
+	TableArrival    = '}'
 )
 
 // Owned by package audiences.

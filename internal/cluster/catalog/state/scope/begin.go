@@ -69,7 +69,7 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 		return resp, nil
 	}
 	s := v.catalog.newScope(who, content, v.catalog.Meta.Visible)
-	s.repoIDs = req.RepoIds
+	s.repoIDs, s.isOfWatch = req.RepoIds, req.ForWatch
 	if !v.catalog.Meta.HasFormat(query.OversizedFormat) && slices.ContainsFunc(q.Terms, func(t query.Term) bool { return t.Kind == query.Oversized }) {
 		return nil, api.Errorf(api.CodeInvalidQuery, "Run 'spur upgrade finish'.", "until its upgrade is finished, this cluster doesn't know is:oversized")
 	}
@@ -98,6 +98,9 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	if err != nil {
 		return nil, err
 	}
+	if err := s.rankByWithheldSince(view, req.RankedAt); err != nil {
+		return nil, err
+	}
 	if len(req.KnownDamaged) > 0 && bytes.Equal(req.KnownDamaged, view.Damaged.GetHash()) {
 		view.Damaged = &wire.RepoSet{Hash: req.KnownDamaged}
 	}
@@ -107,7 +110,8 @@ func (v *View) Begin(req *wire.BeginRequest, q *query.Query, at time.Time) (*wir
 	view.Groups = s.encodeGroups()
 	s.addSelection(resp)
 	resp.Absent, resp.Lag, resp.Stale = s.absent(), s.lag(at), ofRepos.stale(at)
-	resp.WithheldHistories, resp.UnsearchedHistories = s.withheldHistories()
+	s.addWithheldHistories(resp)
+	s.addHistoryCounts(resp, ofRepos)
 	if req.FirstPageEpoch >= content && req.FirstPageEpoch < s.access {
 		view.NotesLost = true
 		if err := v.catalog.newScope(who, content, req.FirstPageEpoch).widen(resp, q, req.Effort); err != nil {

@@ -1,14 +1,17 @@
 package scope
 
 import (
+	"cmp"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/cost"
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/search/query"
@@ -23,6 +26,10 @@ type histories struct {
 	withheld []uint32
 	// damaged is the same for those that have lost data.
 	damaged []uint32
+	// embargoed is what the scope withheld for the caller's own sake.
+	embargoed []uint32
+	// ofFolders counts those that would be withheld, but whose repositories are plain folders. Those have no history to wait for.
+	ofFolders int32
 }
 
 // ofHistories takes a resolved scope. For a query with type:diff, it returns one in which each name stands for the histories
@@ -118,38 +125,119 @@ func (s *scope) listedHistories(table byte) iter.Seq2[uint32, []byte] {
 // withholdHistories leaves out each history that has been withheld at any epoch from the snapshot's to the newest.
 // So a rewrite holds from its acknowledgement, which comes before it is visible, and for every earlier snapshot too.
 func (s *scope) withholdHistories() {
-	s.withheld = slices.Clone(s.withheld)
+	s.histories.embargoed, s.withheld = s.withheld, slices.Clone(s.withheld)
 	for id, stamped := range s.listedHistories(rows.TableWithheld) {
-		if len(stamped) == rows.StampLen && rows.WrittenAt(stamped) <= s.content {
+		if s.isClearedBy(stamped) {
 			continue
 		}
 		s.withheld = append(s.withheld, id)
-		if s.mayKnow(id) && !s.isOfBlankBranch(id) {
+		if !s.mayKnow(id) {
+			continue
+		}
+		switch s.branchOf(id) {
+		case withCommits:
 			s.histories.withheld = append(s.histories.withheld, id)
+		case plainFolder:
+			s.histories.ofFolders++
 		}
 	}
 	slices.Sort(s.withheld)
 	s.withheld = slices.Compact(s.withheld)
 }
 
-// isOfBlankBranch reports a history whose branch has no commit, at the snapshot or now. No push of it will come, and no answer lacks anything of it.
-func (s *scope) isOfBlankBranch(history uint32) bool {
-	s.groupsWork += cost.CatalogRow
-	parent := s.catalog.Repos.Brief(history, rows.Now).GetParent()
-	isBlank := func(commit *wire.Commit) bool { return commit == nil || commit.Id == api.NoCommit }
-	return isBlank(s.catalog.Repos.Brief(parent, rows.Now).GetAcknowledged()) && isBlank(s.catalog.Repos.Brief(parent, s.content).GetIndexed())
+// isClearedBy takes a history's stored row of TableWithheld, and reports whether it has been clear since the snapshot.
+func (vp *viewpoint) isClearedBy(stamped []byte) bool {
+	return len(stamped) == rows.StampLen && rows.WrittenAt(stamped) <= vp.content
 }
 
-// withheldHistories returns wire.BeginResponse's WithheldHistories and UnsearchedHistories.
-func (s *scope) withheldHistories() (names []string, unsearched []uint32) {
+// isRewritten reports a history that no search of the snapshot may show, whether or not it is in scope.
+func (vp *viewpoint) isRewritten(id uint32) bool {
+	if !wire.IsHistory(id) {
+		return false
+	}
+	stamped, exists := vp.catalog.Rows.Bytes(repos.WithheldKey(id))
+	return exists && !vp.isClearedBy(stamped)
+}
+
+// branchKind says whether a push of a history is to be expected. An answer lacks nothing of one whose branch is blank, or a plain folder.
+type branchKind int
+
+const (
+	blankBranch branchKind = iota
+	plainFolder
+	withCommits
+)
+
+// branchOf returns the greater of the kinds that a history's branch has at the snapshot, and now.
+func (s *scope) branchOf(history uint32) branchKind {
+	s.groupsWork += cost.CatalogRow
+	parent := s.catalog.Repos.Brief(history, rows.Now).GetParent()
+	return max(kindOf(s.catalog.Repos.Brief(parent, rows.Now).GetAcknowledged()), kindOf(s.catalog.Repos.Brief(parent, s.content).GetIndexed()))
+}
+
+func kindOf(commit *wire.Commit) branchKind {
+	switch {
+	case commit == nil, commit.Id == api.NoCommit && len(commit.Tree) == 0:
+		return blankBranch
+	case strings.HasPrefix(commit.Id, api.FolderCommit):
+		return plainFolder
+	}
+	return withCommits
+}
+
+// rankByWithheldSince lets the histories that have been withheld since a search's first page go on ordering its results, as
+// damaged ones do. A patch that another history shares would otherwise come again. head is the log's at that page, or 0.
+func (s *scope) rankByWithheldSince(view *wire.View, head uint64) error {
+	if s.histories == nil || head < s.content {
+		return nil
+	}
+	since := roaring.New()
+	for _, id := range s.histories.withheld {
+		then := s.catalog.Repos.Brief(id, s.content)
+		wasShown := then != nil && repos.IsUpToRewrites(then, then.Indexed) && then.Rewrites == s.catalog.Repos.Brief(id, head).GetRewrites()
+		if wasShown && !slices.Contains(s.histories.embargoed, id) && !slices.Contains(s.histories.damaged, id) {
+			since.Add(id)
+		}
+	}
+	if since.IsEmpty() {
+		return nil
+	}
+	damaged, err := wire.DecodeBitmap(view.DamagedSince)
+	if err != nil {
+		return err
+	}
+	view.Withheld, view.DamagedSince = slices.DeleteFunc(slices.Clone(view.Withheld), since.Contains), wire.EncodeBitmap(roaring.Or(damaged, since))
+	return nil
+}
+
+// addWithheldHistories names those that an answer lacks, and lists all whose patches a watch must come back for.
+func (s *scope) addWithheldHistories(resp *wire.BeginResponse) {
 	if s.histories == nil {
-		return nil, nil
+		return
 	}
 	for _, id := range s.histories.withheld[:min(len(s.histories.withheld), api.MaxWithheld)] {
-		names = append(names, s.shownName(s.catalog.nameOfLate(repoAt{id, s.access})))
+		resp.WithheldHistories = append(resp.WithheldHistories, s.shownName(s.catalog.nameOfLate(repoAt{id, s.access})))
 	}
-	slices.Sort(names)
-	return names, slices.Concat(s.histories.withheld, s.histories.damaged)
+	slices.Sort(resp.WithheldHistories)
+	if !s.isOfWatch {
+		resp.UnsearchedHistories = slices.Concat(s.histories.withheld, s.histories.damaged) // A gateway of format 7 doesn't say what it asks for.
+		return
+	}
+	resp.LastArrivals, resp.HiddenFrom = map[uint32]uint64{}, map[uint32]uint64{}
+	for _, id := range slices.Concat(s.withheld, s.histories.damaged) {
+		if !wire.IsHistory(id) || !s.concerns(id) {
+			continue
+		}
+		history := s.catalog.Repos.Brief(id, s.content)
+		if history.GetIndexed() == nil {
+			continue
+		}
+		resp.UnsearchedHistories = append(resp.UnsearchedHistories, id)
+		resp.LastArrivals[id] = cmp.Or(history.LastArrival, s.catalog.Meta.RecordsFrom, s.content)
+		if history.HiddenFrom != 0 {
+			resp.HiddenFrom[id] = history.HiddenFrom
+		}
+	}
 }
 
 // shownName returns the name by which an answer calls a repository, a ref or a history.
@@ -176,7 +264,7 @@ func (s *scope) trailingHistories() map[uint32]time.Time {
 		if len(value) == 0 {
 			value = stamped[rows.StampLen:]
 		}
-		if len(value) > 0 && s.mayKnow(id) && !s.isOfBlankBranch(id) {
+		if len(value) > 0 && s.mayKnow(id) && s.branchOf(id) == withCommits {
 			row := &wire.Trailing{}
 			s.catalog.Rows.Decode(value, row)
 			since[id] = s.catalog.acceptedAt(time.UnixMilli(row.SinceMs), min(row.SinceAgeUs, s.catalog.Meta.AgeUs))
@@ -197,5 +285,11 @@ func (s *scope) addHistoryState(repo *wire.Repo) {
 	// A host may still serve a purged commit to whoever knows its id.
 	if !isLost && (s.reader.Admin || !repo.HistoryState.Withheld) {
 		repo.HistoryState.Commit = history.Acknowledged.GetId()
+	}
+	if s.reader.Admin && s.catalog.Meta.HasFormat(patch.RecordFormat) {
+		repo.HistoryState.Chain = new("")
+		if !isLost {
+			repo.HistoryState.Chain = new(repos.ChainOf(history.Acknowledged))
+		}
 	}
 }

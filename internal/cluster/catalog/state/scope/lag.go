@@ -113,7 +113,9 @@ func (s *scope) lag(at time.Time) *wire.Lag {
 	trailing := s.trailingHistories()
 	for repo := range s.catalog.waiting(s.content) {
 		if since, trails := trailing[repo.id]; trails {
-			repo.since = since // The branch's push came before the history's.
+			if since.Before(repo.since) { // It is later if the snapshot lacks an earlier commit too.
+				repo.since = since
+			}
 			delete(trailing, repo.id)
 		}
 		consider(repo)

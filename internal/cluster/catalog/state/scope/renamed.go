@@ -38,3 +38,13 @@ func (s *scope) namesHaveMoved() bool {
 		return before != after && (slices.Contains(owners, before) || slices.Contains(owners, after))
 	})
 }
+
+// renamedFrom returns the newest readable repository that has had a name, or 0.
+func (s *scope) renamedFrom(name string) (id uint32) {
+	for former := range s.catalog.Repos.FormerHolders(name) {
+		if s.mayRead(former.Repo) {
+			id = former.Repo
+		}
+	}
+	return id
+}

@@ -65,6 +65,9 @@ func (v *View) GetRepo(req *wire.GetRepoRequest, at time.Time) (*wire.GetRepoRes
 	if req.WithRefs {
 		resp.Refs = s.listRefs(repo.Id, at)
 	}
+	if req.WithArrivals && who.Admin {
+		resp.Arrivals = v.catalog.Repos.Arrivals(repo.Id, v.catalog.Meta.RecordsFrom)
+	}
 	resp.Repo, resp.HeldBack = repo, s.withholds(repo.Id)
 	resp.Damaged, resp.NeedsFullPush = v.catalog.Damage.Has(repo.Id, epoch), v.catalog.Damage.NeedsFullPush(repo.Id)
 	if resp.NeedsFullPush && who.Admin {

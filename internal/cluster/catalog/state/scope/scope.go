@@ -35,6 +35,8 @@ type scope struct {
 	ownersLists map[uint32][]uint32
 	// repoIDs is wire.BeginRequest's.
 	repoIDs map[string]uint32
+	// isOfWatch is wire.BeginRequest's ForWatch.
+	isOfWatch bool
 	// hasNames says that the query has a repo:, org: or topic: term.
 	hasNames bool
 	// mostWork bounds the finding of its groups, and the choice of its refs.
@@ -113,6 +115,9 @@ func (s *scope) resolve(q *query.Query, effort wire.BeginRequest_Effort) (err er
 
 func (s *scope) resolveRepo(name string) (named namedTerm) {
 	then, holder := s.holdersOf(name)
+	if s.isOfWatch && !s.couldRead(then) {
+		then = s.renamedFrom(name)
+	}
 	if s.couldRead(then) {
 		named.id = then
 	}
@@ -140,6 +145,9 @@ func (s *scope) named() (names []*wire.RepoName) {
 			continue
 		}
 		if name := s.describe(term.id); name != nil {
+			if s.isRewritten(term.id) { // Under NOT it is out of scope, and so isn't withheld.
+				name.Commit, name.Since = "", 0
+			}
 			names = append(names, name)
 		} else if repo := s.catalog.Repos.Brief(term.newer, rows.Now); repo != nil {
 			names = append(names, &wire.RepoName{Id: repo.Id, Name: s.shownName(repo.Name)})
@@ -203,6 +211,7 @@ func (s *scope) describe(id uint32) *wire.RepoName {
 	}
 	if wire.IsHistory(id) {
 		name.Name, name.FormerName = nameOfParent(name.Name), nameOfParent(name.FormerName)
+		name.Parent = current.Parent
 	}
 	return name
 }

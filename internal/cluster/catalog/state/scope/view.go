@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/sharding"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/audiences"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/damage"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/embargo"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
@@ -34,8 +35,9 @@ type Sources struct {
 	Spread    sharding.Spread
 	// Memo is shared by all readers of this epoch.
 	Memo *Memo
-	// Table and Mirrors may be ahead of this epoch.
+	// Table, Census and Mirrors may be ahead of this epoch.
 	Table   *access.Table
+	Census  *audiences.Census
 	Mirrors *syncs.Index
 
 	Lineage   *lineage.View

@@ -12,8 +12,10 @@ import (
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/limits"
+	"github.com/spur-search/spur/internal/base/patch"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/fold"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/identity"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -74,7 +76,11 @@ func (v *View) List(req *wire.ListWatchesRequest, at time.Time) (*wire.ListWatch
 		if watch == nil || v.describeFeed(watch, at).FeedEnded {
 			return nil, ErrNoFeed()
 		}
-		return &wire.ListWatchesResponse{Watches: []*wire.Watch{watch}}, nil
+		resp := &wire.ListWatchesResponse{Watches: []*wire.Watch{watch}}
+		for _, at := range req.ToDate {
+			resp.ArrivedMs = append(resp.ArrivedMs, repos.ArrivalTime(v.rows, at.Repo, at.Epoch))
+		}
+		return resp, nil
 	}
 	who, err := v.identity.Authenticate(req.Credentials, at)
 	if err != nil {
@@ -178,6 +184,9 @@ func (t *Txn) Add(c *wire.Watch) *api.Error {
 	watch := &wire.Watch{
 		Id: c.Id, User: c.User, Issuer: c.Issuer, Query: c.Query, Token: bound.Token, FeedEndsMs: earlier(endsMs, bound.EndsMs),
 		Epoch: t.entry.Meta.Epoch, CreatedMs: t.entry.Batch.TimeMs, Visible: t.entry.Meta.Visible,
+	}
+	if c.Start != 0 && t.entry.Meta.HasFormat(patch.RecordFormat) {
+		watch.Visible, watch.HiddenFrom = c.Start, c.HiddenFrom
 	}
 	t.entry.Rows.Put(watchKey(c.Id), watch)
 	t.entry.Rows.Set(watchesOf(c.User).Raw([]byte(c.Id)), []byte(c.Id))
