@@ -149,7 +149,7 @@ func mayPass(err error) bool {
 // explain says which file a refused cursor is in.
 func (f *follower) explain(err error) error {
 	if f.cursor != "" && (api.HasCode(err, api.CodeSnapshotExpired) || api.HasCode(err, api.CodeInvalidRequest)) {
-		return &api.Error{Message: fmt.Sprintf("%s: %v", f.state, err), Hint: "Name a new file with --state, and get every event since the watch was made. Each keeps its id."}
+		return &api.Error{Message: fmt.Sprintf("%s: %v", f.state, err), Hint: "Name a new file with --state, and get every event since the watch was made. Each that the recovery kept has its old id."}
 	}
 	return err
 }

@@ -79,7 +79,16 @@ func eventsText(page *api.Events) string {
 		given++
 	}
 	covered := present.OfEvents(page).Without(api.ReasonLines)
-	text := fmt.Sprintf("%s answer: %s, in order of arrival.\n%s", cmp.Or(warnings(covered), "Complete"), english.Plural(given, "event", ""), notes(covered))
+	state := "Complete answer"
+	switch {
+	case warnings(covered) != "":
+		state = warnings(covered) + " answer"
+	case page.Earlier:
+		state = "Newest events"
+	case more:
+		state = "Next events"
+	}
+	text := fmt.Sprintf("%s: %s, in order of arrival.\n%s", state, english.Plural(given, "event", ""), notes(covered))
 	if page.Earlier {
 		text += "- Earlier events are left out. Raise limit, or search the watch's query with type:diff.\n"
 	}

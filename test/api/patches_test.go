@@ -26,6 +26,8 @@ func TestPatches(t *testing.T) {
 		"a large merge":                     largeMergeGetsItsDate,
 		"a trend":                           trendAddsUpMonths,
 		"a past date":                       pastDateAddsUpPatches,
+		"a past date of many patches":       pastDateOfManyPatches,
+		"the cursor of a past date":         pastDateHasASearchsCursor,
 		"sums that are refused":             sumsAreWholeOrRefused,
 		"readers":                           historyHasItsOwnReaders,
 		"only type:diff shows a patch":      onlyHistorySearchShowsPatches,

@@ -3,6 +3,8 @@
 package api_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/test/harness"
 )
 
 // beginWithChanges has changes on the first day of January, February and May 2020.
@@ -61,8 +64,11 @@ func oversizedPatchRefusesSums(w *patchWorld) {
 	}
 	for _, err := range ask("", "2021-01-01") {
 		require.True(w, api.HasCode(err, api.CodeTooBroad), err)
+		require.ErrorContains(w, err, "big.go in "+w.repo)
 	}
-	require.Equal(w, []error{nil, nil, nil}, ask("-path:big.go", "2021-01-01"))
+	refusal, _ := errors.AsType[*api.Error](ask("(lang:go OR -path:a)", "2021-01-01")[0])
+	_, terms, _ := strings.Cut(refusal.Hint, ": ")
+	require.Equal(w, []error{nil, nil, nil}, ask(terms, "2021-01-01"))
 	require.Equal(w, []error{nil, nil}, ask("", "2020-01-15")[:2])
 }
 
@@ -139,6 +145,62 @@ func sumsAreWholeOrRefused(w *patchWorld) {
 		_, err := w.admin.Export(w.Context(), pattern+past+" repo:"+w.repo, func(*api.ExportFile) error { return nil })
 		return err
 	}
-	require.NoError(w, export("x"))
-	require.True(w, api.HasCode(export("/[xy]/"), api.CodeTooBroad))
+	search := func(pattern string) error {
+		_, err := w.admin.Search(w.Context(), api.SearchRequest{Query: pattern + past + " repo:" + w.repo, TimeoutMS: longest})
+		return err
+	}
+	for _, ask := range []func(string) error{export, search} {
+		require.NoError(w, ask("x"))
+		require.True(w, api.HasCode(ask("/[xy]/"), api.CodeTooBroad))
+	}
+}
+
+// The sum takes several rounds, and one patch is at more locations than a round brings.
+func pastDateOfManyPatches(w *patchWorld) {
+	const files = 2500
+	first, second := []api.PushLine{mainline("c1", "", 1)}, []api.PushLine{mainline("c2", "c1", 2)}
+	for i := range files {
+		first = append(first, added(fmt.Sprint("own", i), fmt.Sprint("old ", i)), added(fmt.Sprint("same", i), "old"))
+		if i > 0 {
+			second = append(second, patchLine(fmt.Sprint("own", i), fmt.Sprintf("@@ -1 +0,0 @@\n-old %d\n", i)), patchLine(fmt.Sprint("same", i), "@@ -1 +0,0 @@\n-old\n"))
+		}
+	}
+	w.begin("c2")
+	w.pushHistory("", append(first, second...)...)
+	page, err := w.admin.Search(w.Context(), api.SearchRequest{Query: "old rev:at.time(2021-01-01) repo:" + w.repo, TimeoutMS: longest})
+	require.NoError(w, err)
+	require.Len(w, page.Results, 2)
+	require.False(w, page.Partial)
+}
+
+func pastDateHasASearchsCursor(w *patchWorld) {
+	w.begin("c1")
+	generated := patchLine("d", "@@ -1 +0,0 @@\n-old\n")
+	generated.Attributes.Generated = new(true) // A sum would see the line come, and not go.
+	w.pushHistory("", mainline("c0", "", 1), added("a", "old"), added("b", "old"), added("c", "old"), added("d", "old"), mainline("c1", "c0", 1), generated)
+	reader, later := w.reader(), w.sibling("z")
+	later.begin("c1")
+	later.pushHistory("", mainline("c1", "", 1), added("y", "old"), added("z", "old"))
+	later.reader()
+	// The default timeout is a part of what is tested, but a busy machine may use it up.
+	req := api.SearchRequest{Query: "old -is:generated rev:at.time(2021-01-01) org:" + w.owner, Limit: 1}
+	next := func(path string) (page *api.SearchResponse) {
+		harness.Eventually(w.T, "a page", func(ctx context.Context) (err error) {
+			page, err = reader.Search(ctx, req)
+			require.False(w, api.HasCode(err, api.CodeTooBroad) || api.HasCode(err, api.CodeSnapshotExpired), err)
+			return err
+		})
+		require.Equal(w, path, page.Results[0].Locations[0].Path)
+		req.Cursor = page.Cursor
+		return page
+	}
+	next("a")
+	w.set(api.RepoPatch{Name: new(w.owner + "-moved/r")})
+	w.repo = w.owner + "-moved/r"
+	next("b")
+	next("c")
+	w.set(api.RepoPatch{Readers: &[]string{}})
+	next("y")
+	w.set(api.RepoPatch{Readers: &[]string{"user:" + w.owner}})
+	require.Equal(w, []string{api.ReasonAccessLost}, next("z").PartialReasons)
 }

@@ -342,6 +342,92 @@ func TestARunningPusherLeavesTheAdminsLaterWordOnAHistory(t *testing.T) {
 	}
 }
 
+func TestNoFollowerOpensAHistoryThatTheAdminHasClosed(t *testing.T) {
+	t.Parallel()
+	u, repo := newUser(t), pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))
+	repo.Commit(files{"a": "needle\n"})
+	// Each run has lost its records.
+	sync := func(flag string) string {
+		out := u.run("sync", "--once", "--data", t.TempDir(), "--history="+flag, repo.Join("../.."))
+		require.Zero(t, out.ExitCode, out.Stderr)
+		return out.Stderr
+	}
+	sync("readers")
+	sync("public")
+	require.Contains(t, u.must("repo", "show", "acme/api"), "public, up to")
+	u.must("repo", "set", "acme/api", "--history=off")
+	sync("public")
+	require.Contains(t, sync("readers"), "stays at off")
+	require.NotContains(t, u.must("repo", "show", "acme/api"), "history")
+
+	sync("off")
+	u.must("repo", "set", "acme/api", "--history=readers")
+	sync("off")
+	u.requireChanges(u.Admin, needles(repo))
+}
+
+func TestAnHonestPushReplacesAHistoryWhoseChainIsNotGits(t *testing.T) {
+	t.Parallel()
+	for name, start := range everyPusher() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			repo := pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))
+			root := repo.At(day(1)).Commit(files{"a": "needle clean\n"})
+			head := repo.At(day(2)).Commit(nil)
+			u, catchUp := start(t, repo)
+			catchUp()
+			u.awaitLines("needle", "acme/api/a:1:needle clean")
+			u.must("repo", "set", "acme/api", "--history=readers")
+			catchUp()
+			u.awaitChanges(u.Admin, needles(repo))
+
+			purged := contract.Commit{ID: "purged", Parent: root, Date: day(1), Patches: []contract.File{{Path: "key", Content: "@@ -0,0 +1 @@\n+needle secret\n"}}}
+			lie := contract.HistoryPush{Repo: "acme/api", Commit: head, Base: root, Commits: []contract.Commit{purged, {ID: head, Parent: purged.ID, Date: day(2)}}, Wait: true}
+			_, err := u.Admin.PushHistory(t.Context(), lie)
+			require.NoError(t, err)
+			catchUp()
+			u.awaitChanges(u.Admin, needles(repo))
+		})
+	}
+}
+
+func TestARefThatFailsDoesNotHoldUpTheHistory(t *testing.T) {
+	t.Parallel()
+	for _, command := range [][]string{{"push", "--wait"}, {"sync", "--once"}} {
+		u, repo := newUser(t), pushtest.Init(t, filepath.Join(t.TempDir(), "acme/api"))
+		repo.Commit(files{"a": "needle\n"})
+		repo.Git("update-index", "--add", "--cacheinfo", "100644,"+repo.Git("rev-parse", "HEAD:a")+","+strings.Repeat("p", 5000))
+		repo.Git("tag", "v1", repo.Git("commit-tree", repo.Git("write-tree"), "-p", "HEAD", "-m", "Odd"))
+		repo.Git("read-tree", "HEAD")
+		out := u.run(append(command, "--history=readers", "--tag=v*", repo.Path)...)
+		require.Contains(t, out.Stderr, "v1")
+		u.awaitChanges(u.Admin, needles(repo))
+	}
+}
+
+func TestEveryClientSaysWhichRepositoriesHaveNoHistory(t *testing.T) {
+	t.Parallel()
+	u := newUser(t)
+	repo, _ := leak(u)
+	none := u.run("search", "type:diff absent")
+	require.Equal(t, 2, none.ExitCode)
+	require.Contains(t, none.Stderr, "nothing was searched")
+
+	u.must("push", "--wait", "--history=readers", "--repo=acme/other", repo.Path)
+	const note = "1 repository in scope wasn't searched"
+	for status, command := range [][]string{{"count", "--by=month", "needle"}, {"search", "type:diff absent"}} {
+		out := u.run(command...)
+		require.Equal(t, status, out.ExitCode)
+		require.Contains(t, out.Stderr, note)
+	}
+	call := u.tools()
+	for _, said := range []string{call("search", map[string]any{"query": "type:diff needle"}), call("count", map[string]any{"query": "needle", "by": "month"})} {
+		require.Contains(t, said, "PARTIAL")
+		require.Contains(t, said, note)
+	}
+	require.Contains(t, u.run("watch", "add", "needle repo:acme/api").Stderr, "no history that you can read")
+}
+
 func TestALongHistoryGoesInPartsAndSurvivesItsPushersDeath(t *testing.T) {
 	t.Parallel()
 	u := newUser(t)

@@ -56,7 +56,7 @@ func TestWatchesFromTheCommandLineAndAnAgent(t *testing.T) {
 	require.Contains(t, listed, "id="+id)
 	require.NotContains(t, listed, "key=")
 	newest := call("read_watch", map[string]any{"id": id, "limit": 1})
-	require.Regexp(t, `^Complete answer: 1 event.*\n- Earlier events.*\n.*cursor=\S+\n\nrepo=acme/api path="c" date=2025-03-01 commit=\w+ mainline=true\n\+1:a needle\n$`, newest)
+	require.Regexp(t, `^Newest events: 1 event.*\n- Earlier events.*\n.*cursor=\S+\n\nrepo=acme/api path="c" date=2025-03-01 commit=\w+ mainline=true\n\+1:a needle\n$`, newest)
 	commit("d", "needle")
 	cursor := regexp.MustCompile(`cursor=(\S+)`).FindStringSubmatch(newest)[1]
 	require.Regexp(t, `(?s)^Complete answer: 1 event.*path="d"`, call("read_watch", map[string]any{"id": id, "cursor": cursor}))

@@ -81,8 +81,16 @@ func (j *job) describeIDs(ctx context.Context, ids []uint32) (all []*wire.RepoNa
 }
 
 // answer returns what follows the results that have been delivered.
-func (p *page) answer() (resp *api.SearchResponse, err error) {
-	more := len(p.hits) > p.given
+func (p *page) answer() (*api.SearchResponse, error) {
+	if len(p.hits) == p.given {
+		return p.answerUpTo(nil, nil)
+	}
+	return p.answerUpTo(p.hits[p.given-1].Key, p.shownAfter(p.hits[:p.given]))
+}
+
+// answerUpTo takes the key of the last result, or nil if no other follows, and wire.Cursor's SpreadShown.
+func (p *page) answerUpTo(last, spreadShown []byte) (resp *api.SearchResponse, err error) {
+	more := last != nil
 	resp = pageFor(p.closing(
 		reason{api.ReasonLimit, more},
 		reason{api.ReasonLines, p.cutLines},
@@ -94,7 +102,7 @@ func (p *page) answer() (resp *api.SearchResponse, err error) {
 		resp.Commits[repo.Name] = repo.Commit
 	}
 	if more {
-		resp.Cursor, err = p.cursor(p.hits[p.given-1].Key)
+		resp.Cursor, err = p.cursor(last, spreadShown)
 	}
 	return resp, err
 }

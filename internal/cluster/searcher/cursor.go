@@ -18,6 +18,7 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/sharding"
+	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/search/rank"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -67,7 +68,7 @@ func parseCursor(req *api.SearchRequest) (*wire.Cursor, error) {
 	if cursor.Classes != uint32(rank.Classes) || cursor.Format < release.OldestFormat {
 		return nil, api.Errorf(api.CodeSnapshotExpired, "Search again from the first page.", "the cursor is from an earlier release, which ranked results differently")
 	}
-	isKey := len(cursor.After) == wire.KeyLen || len(cursor.After) == wire.DatedKeyLen
+	isKey := len(cursor.After) == wire.KeyLen || len(cursor.After) == wire.DatedKeyLen || query.IsPast(req.Query)
 	if !isKey || len(cursor.SpreadShown) > sharding.MostSpread*markBytes {
 		return nil, errCursor("is malformed")
 	}
@@ -103,10 +104,10 @@ func (j *job) resume(cursor *wire.Cursor) error {
 	return nil
 }
 
-func (p *page) cursor(after []byte) (string, error) {
+func (p *page) cursor(after, spreadShown []byte) (string, error) {
 	cursor := p.signedPosition(after)
 	cursor.LostRepos, cursor.PassedReadable = p.work.LostRepos, p.passedReadable
-	cursor.SpreadShown = p.shownAfter(p.hits[:p.given])
+	cursor.SpreadShown = spreadShown
 	return formatCursor(cursor)
 }
 

@@ -18,7 +18,7 @@ func TestACutOrMistypedCursorIsRefused(t *testing.T) {
 		gaps:     gaps{missing: roaring.BitmapOf(3), outOfBudget: true},
 	}
 	p := &page{job: j, driver: new(driver)}
-	cursor, err := p.cursor(make([]byte, wire.KeyLen))
+	cursor, err := p.cursor(make([]byte, wire.KeyLen), nil)
 	require.NoError(t, err)
 	parse := func(cursor string) error {
 		_, err := parseCursor(&api.SearchRequest{Query: "word", Cursor: cursor})

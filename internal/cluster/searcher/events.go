@@ -92,10 +92,8 @@ func (s *Searcher) readEvents(ctx context.Context, who *wire.Credentials, watch 
 		switch {
 		case !e.gaps.missing.IsEmpty():
 			return rpc.Unavailable("a shard is missing, and without its patches events would be skipped")
-		case e.isUnfinished() && e.exportsEnd.Load():
-			return rpc.Unavailable("the gateway is stopping")
 		case e.isUnfinished():
-			return api.Errorf(api.CodeTooBroad, "Make a new watch. "+narrowing, "too many patches since the cursor may match to search them in time")
+			return e.errUnfinished()
 		}
 		if err := page.checkNoneLost(ctx, e); err != nil {
 			return err
@@ -286,13 +284,15 @@ func (p *eventPage) cursorAfter(at *wire.Arrival) (string, error) {
 }
 
 // eventID leaves out what a rename, a repair or a rewrite could change of the same patch.
-// It has the repository's number, since a history's is used again. A patch without a record keeps the id that it had in format 7.
+// It has the repository's number, since a history's is used again, and the generation in which it arrived, since a recovery gives numbers anew.
+// A patch without a record keeps the id that it had in format 7.
 func eventID(at *wire.Location, history *wire.RepoName) string {
-	record, number := patch.RecordOf(at.Path), history.Parent
-	if record.Push == 0 {
-		number = history.Id
+	record := patch.RecordOf(at.Path)
+	named := binary.BigEndian.AppendUint32(nil, history.Id)
+	if record.Push != 0 {
+		named = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, history.Parent), record.Arrival(at.Arrived)/wire.GenerationGap)
 	}
-	named := append(binary.BigEndian.AppendUint32(nil, number), record.First.ID+"/"...)
+	named = append(named, record.First.ID+"/"...)
 	sum := sha256.Sum256(append(named, patch.Path(at.Path)...))
 	return hex.EncodeToString(sum[:16])
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/internal/base/panics"
 	"github.com/spur-search/spur/internal/cluster/admit"
 	"github.com/spur-search/spur/internal/cluster/fanout"
+	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/search/query"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -49,6 +50,7 @@ var errDeadline = errors.New("the export's deadline has passed")
 type export struct {
 	*job
 	deadline time.Time
+	timeout  time.Duration
 
 	// writing guards out, lines, unpaid and hasWritten. It is held from a line's beginning to its end.
 	writing sync.Mutex
@@ -58,8 +60,9 @@ type export struct {
 	unpaid     int
 	hasWritten bool
 
-	// mu guards gaps and state.AccessLost.
-	mu sync.Mutex
+	// mu guards gaps, state.AccessLost and shardsWork.
+	mu         sync.Mutex
+	shardsWork time.Duration
 	// Each of state's places belongs to the worker of its run of shards.
 	state *wire.ExportCursor
 	// moved says that this request has made progress. Until then it ignores its deadline, so that resuming always ends.
@@ -82,7 +85,8 @@ func (s *Searcher) Export(ctx context.Context, who *wire.Credentials, req *api.E
 
 // export gives out the matches, and then calls finish. It holds memory until then, and so much more for an output that keeps them.
 func (s *Searcher) export(ctx context.Context, who *wire.Credentials, req *api.ExportRequest, out ExportOutput, kept int64, finish func(context.Context, *export) error) error {
-	deadline := time.Now().Add(time.Duration(cmp.Or(req.TimeoutMS, api.MaxExportMS)) * time.Millisecond)
+	timeout := time.Duration(cmp.Or(req.TimeoutMS, api.MaxExportMS)) * time.Millisecond
+	deadline := time.Now().Add(timeout)
 	state, err := parseExportCursor(req)
 	if err != nil {
 		return err
@@ -124,7 +128,7 @@ func (s *Searcher) export(ctx context.Context, who *wire.Credentials, req *api.E
 	unpin := s.pinSnapshot(ctx, j.begin.View.ContentEpoch, pinExportAfter, req.Cursor != "" || req.Snapshot != "")
 	defer unpin()
 
-	e := &export{job: j, deadline: deadline, out: out, state: state}
+	e := &export{job: j, deadline: deadline, timeout: timeout, out: out, state: state}
 	out.DropLost(func(repos *roaring.Bitmap) (*roaring.Bitmap, error) { return e.noteLost(request, repos) })
 	if req.Cursor == "" {
 		state.Switched = j.begin.Cluster.GetSplits().GetSwitched()
@@ -199,6 +203,14 @@ func (e *export) close(ctx context.Context) (done *api.ExportDone, err error) {
 
 func (e *export) isUnfinished() bool {
 	return slices.ContainsFunc(e.state.Places, func(place *wire.ExportPlace) bool { return !place.Done })
+}
+
+// errUnfinished is for an output that must have every match.
+func (e *export) errUnfinished() error {
+	if e.exportsEnd.Load() {
+		return rpc.Unavailable("the gateway is stopping")
+	}
+	return e.errUnfinishedSum(e.shardsWork, e.timeout)
 }
 
 // EndExports brings every export to its deadline, so that it closes with a cursor that another gateway can resume.
@@ -289,6 +301,7 @@ func (e *export) account(resp *wire.SearchResponse, silent *roaring.Bitmap) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.gaps.missing.Or(silent)
+	e.shardsWork += cost.Charged(resp.Work)
 	e.state.AccessLost = e.state.AccessLost || len(resp.Work.GetLostRepos()) > 0
 	for _, files := range resp.Oversized {
 		e.gaps.oversized += int(files)

@@ -129,10 +129,7 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 				want.AfterLocation = location
 				continue
 			}
-			at := locate(location, names)
-			line.Repo, line.Commit, line.Path, line.PathBase64 = at.Repo, at.Commit, at.Path, at.PathBase64
-			line.Ref, line.Date, line.Mainline = at.Ref, at.Date, at.Mainline
-			line.WebURL = api.WebURL(names[location.Repo].WebUrl)
+			line = exportedAt(location, names, line)
 			if err := e.writeLine(ctx, location, names[location.Repo], &line, file); err != nil {
 				return err
 			}
@@ -147,6 +144,15 @@ func (e *export) writeHit(ctx context.Context, hit *wire.Hit, names map[uint32]*
 		}
 		file = nil // The next locations must be fetched.
 	}
+}
+
+// exportedAt gives a file's line a location.
+func exportedAt(location *wire.Location, names map[uint32]*wire.RepoName, line api.ExportFile) api.ExportFile {
+	at := locate(location, names)
+	line.Repo, line.Commit, line.Path, line.PathBase64 = at.Repo, at.Commit, at.Path, at.PathBase64
+	line.Ref, line.Date, line.Mainline = at.Ref, at.Date, at.Mainline
+	line.WebURL = api.WebURL(names[location.Repo].WebUrl)
+	return line
 }
 
 // writeLine writes one location with all the lines of its file, of which it has the first piece.

@@ -1,6 +1,7 @@
 package searcher
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -48,9 +49,6 @@ type page struct {
 
 // Search answers a request whose defaults are filled in. It writes the results to out, and returns the rest of the page.
 func (s *Searcher) Search(ctx context.Context, who *wire.Credentials, req *api.SearchRequest, out PageOutput) (*api.SearchResponse, error) {
-	if query.IsPast(req.Query) {
-		return s.searchPast(ctx, who, req, out)
-	}
 	return s.searchFor(ctx, who, req, out, nil)
 }
 
@@ -91,7 +89,7 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 	defer p.leave()
 	begin := &wire.BeginRequest{Credentials: who, Query: req.Query, Snapshot: cursor.Epoch, RankedAt: cursor.RankedAt}
 	begin.FirstPageEpoch = s.firstPageEpoch(req.Query, cursor)
-	begin.TakesProvisional = req.Cursor == "" && req.Snapshot == ""
+	begin.TakesProvisional = req.Cursor == "" && req.Snapshot == "" && !query.IsPast(req.Query)
 	if whole != nil && whole.names != nil {
 		begin.RepoIds = maps.Clone(whole.names.ids) // A hedged call may outlast the page.
 	}
@@ -113,6 +111,12 @@ func (s *Searcher) searchFor(ctx context.Context, who *wire.Credentials, req *ap
 		return nil, err
 	}
 	out.CheckEachPiece(func() error { return p.checkStillReadable(ctx, &p.unsent) }, func() { p.unsent.And(&p.inResult) })
+	if p.query.IsPast {
+		unpin := s.pinSnapshot(ctx, p.begin.View.ContentEpoch, pinAnswerAfter, req.Cursor != "" || req.Snapshot != "")
+		defer unpin()
+		resp, err := p.answerPast(req, cursor.After)
+		return resp, cmp.Or(p.checkStillKept(ctx, begin), err)
+	}
 	if whole != nil {
 		p.join(whole)
 	}

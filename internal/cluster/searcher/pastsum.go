@@ -28,6 +28,8 @@ type pastSum struct {
 	isCut         bool
 }
 
+func newPastSum() *pastSum { return &pastSum{files: map[pastKey]*pastFile{}} }
+
 type pastKey struct {
 	repo uint32
 	path string

@@ -2,9 +2,12 @@ package searcher
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/date"
@@ -39,11 +42,11 @@ func (c *count) runTrend() (round, error) {
 	case err != nil:
 		return round{}, err
 	case whole.OutOfBudget:
-		return round{}, api.Errorf(api.CodeTooBroad, narrowing, "too many changed lines match to add them up in time")
+		return round{}, c.errUnfinishedSum(c.charged, c.timeout)
 	case !unheard(c.shards, whole.Answered).IsEmpty():
 		return round{}, errSumLacksShard()
-	case slices.ContainsFunc(slices.Collect(maps.Values(whole.Oversized)), func(files uint32) bool { return files > 0 }):
-		return round{}, errSumLacksPatch()
+	case hasOversized(whole.Oversized):
+		return round{}, c.errSumLacksPatch(c.ctx)
 	}
 	return whole, nil
 }
@@ -52,9 +55,26 @@ func errSumLacksShard() error {
 	return rpc.Unavailable("a shard is missing, and without its patches the sum would be wrong")
 }
 
-func errSumLacksPatch() error {
-	return api.Errorf(api.CodeTooBroad, "Leave that file out with -path:, or narrow the query with path:, lang: or repo:.",
-		"a file in scope was once too large to be searched, and without its patch the sum would be wrong")
+func hasOversized(byShard map[uint32]uint32) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(byShard)), func(files uint32) bool { return files > 0 })
+}
+
+// errSumLacksPatch names the first files whose patches are oversized, and says how to leave them out.
+func (j *job) errSumLacksPatch(ctx context.Context) error {
+	const named = 5
+	var places, terms []string
+	for _, hit := range j.firstHits(ctx, j.query.OversizedPatches(), 4*named, largerAnswer{isCheap: true}) {
+		term := "-path:/^" + strings.ReplaceAll(regexp.QuoteMeta(hit.Path), "/", `\/`) + "$/"
+		if !slices.Contains(terms, term) && len(terms) < named {
+			places, terms = append(places, fmt.Sprintf("%s in %s", hit.Path, hit.Repo)), append(terms, term)
+		}
+	}
+	if len(places) == 0 {
+		return api.Errorf(api.CodeTooBroad, "Leave that file out with -path:, or narrow the query with path:, lang: or repo:.",
+			"a file in scope was once too large to be searched, and without its patch the sum would be wrong")
+	}
+	return api.Errorf(api.CodeTooBroad, "Add this to the query: "+strings.Join(terms, " "),
+		"some patches were too large to be searched, and without them the sum would be wrong: those of %s", strings.Join(places, ", "))
 }
 
 // listMonths lists each month from the first of some groups to the last, or the latest of those. Undated patches are the oldest, and count in the first.

@@ -81,12 +81,8 @@ func (q *Query) checkSummable(what string) error {
 	if i := slices.IndexFunc(q.Tokens, func(t Token) bool { return t.Qualifier == "select" }); i >= 0 {
 		return Invalid(q.Source, q.Tokens[i].At, "Leave it out.", "%s needs both added and removed lines", what)
 	}
-	parts := []*Expr{q.Root}
-	if q.Root.Op == And {
-		parts = q.Root.Kids
-	}
 	hasPatterns := false
-	for _, part := range parts {
+	for _, part := range q.conjuncts() {
 		isOfPatches := part.Op == Leaf && (q.Terms[part.Term].Kind == Patch || q.Terms[part.Term].Kind == Mainline)
 		switch other := q.firstTerm(part, func(t *Term) bool { return !t.Kind.choosesFiles() }); {
 		case other == nil, isOfPatches:
@@ -131,12 +127,8 @@ func (q *Query) firstTerm(e *Expr, test func(*Term) bool) *Term {
 // FindsMergedLinesFrom reports a query of history that finds each line of a merge's patch in the side commit that brought it too,
 // provided that commit is dated from then on. It goes by single lines, and has no other condition on commits than after:.
 func (q *Query) FindsMergedLinesFrom() (from date.Date, ok bool) {
-	parts := []*Expr{q.Root}
-	if q.Root.Op == And {
-		parts = q.Root.Kids
-	}
 	choices := 0
-	for _, part := range parts {
+	for _, part := range q.conjuncts() {
 		switch {
 		case q.firstTerm(part, func(t *Term) bool { return !t.Kind.choosesFiles() && t.Kind != Patch }) == nil:
 		case part.Op == Leaf && q.Terms[part.Term].Kind == After:
@@ -148,4 +140,42 @@ func (q *Query) FindsMergedLinesFrom() (from date.Date, ok bool) {
 		}
 	}
 	return from, choices <= 1
+}
+
+// OversizedPatches returns the query for the patches that keep a sum from being made: those of its files and commits that have no lines for their size.
+func (q *Query) OversizedPatches() string {
+	parts := []string{historyQualifier, "is:" + Mainline.String(), "is:" + Oversized.String()}
+	for _, part := range q.conjuncts() {
+		if q.firstTerm(part, func(t *Term) bool { return !t.Kind.choosesFiles() && t.Kind != After }) == nil {
+			parts = append(parts, q.write(part))
+		}
+	}
+	if q.ExactCase {
+		parts = append(parts, "case:yes")
+	}
+	return strings.Join(parts, " ")
+}
+
+func (q *Query) write(e *Expr) string {
+	var kids []string
+	for _, kid := range e.Kids {
+		kids = append(kids, q.write(kid))
+	}
+	switch e.Op {
+	case Not:
+		return "NOT " + kids[0]
+	case And:
+		return "( " + strings.Join(kids, " ") + " )"
+	case Or:
+		return "( " + strings.Join(kids, " OR ") + " )"
+	}
+	return q.Terms[e.Term].String()
+}
+
+// conjuncts returns the parts that must all hold.
+func (q *Query) conjuncts() []*Expr {
+	if q.Root.Op == And {
+		return q.Root.Kids
+	}
+	return []*Expr{q.Root}
 }
