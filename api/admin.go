@@ -171,6 +171,8 @@ type ShardStatus struct {
 	Merging int `json:"merging"`
 	// WithoutRoom counts those that lack a replica which no machine has the free space to build, or none in a zone that may have it.
 	WithoutRoom int `json:"without_room"`
+	// PostponedChanges counts the repositories and refs whose new settings hold, and whose files wait for room to be filed under them.
+	PostponedChanges int `json:"postponed_changes,omitzero"`
 	// LargestBytes is the content of the largest. If that is near the limit, Advised is the count to resize to.
 	LargestBytes int64 `json:"largest_bytes"`
 	Advised      int   `json:"advised,omitempty"`
@@ -195,6 +197,16 @@ type Machine struct {
 	// Shards counts the replicas placed on it, and Serving those that are caught up.
 	Shards  int `json:"shards"`
 	Serving int `json:"serving"`
+	// WaitsForRoom has the work that its disk has no room for.
+	WaitsForRoom []RoomWait `json:"waits_for_room,omitempty"`
+}
+
+// RoomWait is work that a shard process holds back until its disk has more free space.
+type RoomWait struct {
+	// Work is "pushes", "copies", "splits", "merges" or "upgrades".
+	Work string `json:"work"`
+	// Bytes is about how much more it needs.
+	Bytes int64 `json:"bytes"`
 }
 
 // IsWell reports whether the process is up, can be called, and serves all its replicas.

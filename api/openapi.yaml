@@ -1622,11 +1622,19 @@ components:
         replicated: {type: integer}
         merging: {type: integer}
         without_room: {type: integer, description: Shards that lack a replica which no machine has the free space to build or none in a zone that may have it.}
+        postponed_changes: {type: integer, description: "Repositories and refs whose new settings hold, and whose new readers wait for room on the disks."}
+    RoomWait:
+      type: object
+      description: Work that a shard process holds back until its disk has more free space.
+      properties:
+        work: {type: string, enum: [pushes, copies, splits, merges, upgrades]}
+        bytes: {type: integer, description: About how much more it needs.}
     Machine:
       type: object
       description: A shard process.
       properties:
         unreachable: {type: boolean, description: "It reports, and its gateway can't call it."}
+        waits_for_room: {type: array, items: {$ref: "#/components/schemas/RoomWait"}}
         name: {type: string}
         machine: {type: string}
         address: {type: string}

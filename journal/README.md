@@ -150,6 +150,7 @@ A row says so if a later decision has changed part of it. [Superseded decisions]
 | [shard-layouts](shard-layouts.md) | How code names shards, so that they can later split |
 | [splitting-shards](splitting-shards.md) | How shards become more while they serve, and what guards against loss |
 | [quotas](quotas.md) | How owners share the last room on the shards' disks |
+| [one-account-of-room](one-account-of-room.md) | How every writer claims its room, and what a push token may learn of it |
 | [spreading-blobs](spreading-blobs.md) | How the empty file and popular blobs are divided among the shards, and stay one result |
 | [zones-and-weights](zones-and-weights.md) | How replicas are spread over zones and unequal machines, and how a new one is warmed |
 | [twinless-machines](twinless-machines.md) | Why one full machine failed searches without a zone, and why narrow searches hid it from the limit |

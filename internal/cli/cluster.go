@@ -73,8 +73,8 @@ func printStatus(w io.Writer, s *api.Status, untrusted []string, all bool) error
 	if s.Outage {
 		table.row("outage", "over half of the machines are down, so nothing is rebuilt; start them, or `spur drain` those that are gone")
 	}
-	if s.Shards.WithoutRoom > 0 {
-		table.row("space", whyNoRoom(s))
+	for _, wait := range describeRoom(s) {
+		table.row("space", wait)
 	}
 	table.row("repositories", humanize.Comma(s.Repos))
 	if s.Refs > 0 {
@@ -120,6 +120,32 @@ func printStatus(w io.Writer, s *api.Status, untrusted []string, all bool) error
 	table.row("versions", fmt.Sprintf("gateway %s; catalog's leader %s%s", s.Version, s.Log.LeaderVersion, describeVersions(s.Machines)))
 	printProcesses(table, s.Machines, all)
 	return table.flush()
+}
+
+// describeRoom says what waits for room, and what would end each wait.
+func describeRoom(s *api.Status) (waits []string) {
+	const mostNamed = 5
+	if s.Shards.WithoutRoom > 0 {
+		waits = append(waits, whyNoRoom(s))
+	}
+	if s.Shards.PostponedChanges > 0 {
+		waits = append(waits, "new readers of "+english.Plural(s.Shards.PostponedChanges, "repository", "repositories")+
+			" wait some minutes, until earlier changes give their room back; add disk to avoid that")
+	}
+	short := slices.DeleteFunc(slices.Clone(s.Machines), func(m api.Machine) bool { return len(m.WaitsForRoom) == 0 })
+	for _, m := range short[:min(len(short), mostNamed)] {
+		var work []string
+		var bytes int64
+		for _, w := range m.WaitsForRoom {
+			work, bytes = append(work, w.Work), max(bytes, w.Bytes)
+		}
+		waits = append(waits, fmt.Sprintf("on %s, %s wait for at least %s more free space; add disk or machines, or delete repositories",
+			m.Name, english.WordSeries(work, "and"), humanize.Bytes(uint64(bytes))))
+	}
+	if len(short) > mostNamed {
+		waits = append(waits, "so does work on "+english.Plural(len(short)-mostNamed, "more process", "more processes"))
+	}
+	return waits
 }
 
 // whyNoRoom explains Shards.WithoutRoom. A zone holds only its share, so free disks elsewhere may not help.

@@ -5,6 +5,15 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since b65a846a
 
+- [Changes of a large repository's readers filled the disks for good](changes-of-readers-filled-the-disks.md)
+- [On full disks, a deletion made a shard missing](a-deletion-on-full-disks-stopped-a-shard.md)
+- [No quota bound while a twin was down](no-quota-bound-while-a-twin-was-down.md)
+- [One push of tiny files passed its quota](tiny-files-passed-a-quota.md)
+- [A replica without room never returned](a-replica-without-room-never-returned.md)
+- [A replica on a full disk took memory without bound](a-full-disk-took-memory-without-bound.md)
+- [Refusals told a push token what was stored](refusals-told-a-push-token-what-was-stored.md)
+- [A machine without room was given replicas without end](a-machine-without-room-got-replicas.md)
+- [A split took the room that quotas go by](a-split-took-the-quotas-room.md)
 - [A count of lines held all of a file's matches](counting-lines-held-a-whole-file.md)
 - [One glob took half a gigabyte](a-glob-took-half-a-gigabyte.md)
 - [GitHub's links overflowed a proxy's buffer, or led to plain HTTP](githubs-links-were-too-long-or-plain.md)

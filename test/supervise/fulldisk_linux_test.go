@@ -35,7 +35,7 @@ func smallDisk(t *testing.T, size string) string {
 	if said, err := withDisk("true").CombinedOutput(); err != nil {
 		t.Skipf("this system allows no private mounts: %v: %s", err, said)
 	}
-	again := withDisk(os.Args[0], "-test.run", "^"+t.Name()+"$")
+	again := withDisk(os.Args[0], "-test.run", "^"+t.Name()+"$", "-room-seed", fmt.Sprint(*roomSeed))
 	again.Env = append(os.Environ(), diskVariable+"="+dir, "SPUR_TEST_BINARY="+harness.Binary(t))
 	said, err := again.CombinedOutput()
 	require.NoError(t, err, "%s", said)

@@ -46,6 +46,8 @@ const (
 	LeastBacklogBytes = 1 << 30
 	// RefilingTime is how long the log waits for shards to prepare huge repositories' changes of access. A core prepares 400,000 files a second.
 	RefilingTime = 45 * time.Second
+	// TidyingBytes of files may come with a push's deletions on full disks, such as the change to .gitignore that keeps the files away.
+	TidyingBytes = 64 << 10
 	// RepoPage is the most repositories on one page of the list.
 	RepoPage = 1_000
 	// PrefixRepos is the most readable repositories among which a list looks for a prefix. The catalog reads a row of each.

@@ -158,7 +158,7 @@ type replica struct {
 	appender     *appender
 
 	queue  queue
-	room   room
+	room   logRoom
 	quotas quotas
 	// rightOfWay orders the writes that reach the leader.
 	rightOfWay rightOfWay

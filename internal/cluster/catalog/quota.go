@@ -13,7 +13,9 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
 	"github.com/spur-search/spur/internal/cluster/catalog/state"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -22,6 +24,10 @@ const (
 	quotaPerRoom = 8
 	// An owner is small while it holds less than the room, and has lately sent at most one part in smallOwnersPart of that.
 	smallOwnersPart = 64
+	// Beyond their reserve, refilings may take one part in refilingsPart of the room.
+	refilingsPart = 4
+	// reclaimTime is for the merge that drops a full shard's expired rows.
+	reclaimTime = 45 * time.Second
 	// spaceCheck is how often the room is worked out. A push may be in no report and no backlog for periodsUnreported of those.
 	spaceCheck        = time.Second
 	periodsUnreported = 4
@@ -29,7 +35,7 @@ const (
 
 var (
 	diskRoom = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "spur_catalog_disk_room_bytes", Help: "On the leader, how much the shards may grow before their disks have room only for merges.",
+		Name: "spur_catalog_disk_room_bytes", Help: "On the leader, how much the shards may grow before their disks have only their reserve left.",
 	})
 	quotaRefusals = promauto.NewCounter(prometheus.CounterOpts{Name: "spur_catalog_quota_refusals_total", Help: "Pushes refused for want of room on the shards' disks."})
 )
@@ -38,38 +44,74 @@ var (
 //
 // Each owner may have quotaPerRoom times the room that is left. So no quota binds while the disks are far from full. As they fill, the quota
 // falls, and stops the largest owners first, and the room that they must leave is for the others. Switches share their buffers by that rule.
+//
+// Refilings draw on the standing reserve, and on a part of the same room. One that doesn't fit is postponed, and never refused.
 type quotas struct {
 	mu sync.Mutex
 	// space is nil until the first check.
 	space *leader.Space
-	// pending is what the log's unpublished pushes will take.
-	pending float64
+	// pending is what the log's unpublished pushes will take, and refiling what its running refilings will.
+	pending, refiling float64
 	// periods are the last few, newest first.
 	periods [periodsUnreported]period
+	// forTokens is the room as a token that can only push may know it.
+	forTokens blurredRoom
 	// verdicts keeps each command's for as long as it may be sent again, since a hedge must not land what its twin was refused. The first map began at verdictsSince.
 	verdicts      [2]map[string]*wire.Refusal
 	verdictsSince time.Time
 }
 
-// period is the pushes that were let in between two checks.
+// period is the pushes and refilings that were let in between two checks.
 type period struct {
 	// room is as of its start.
-	room, bytes float64
+	room, bytes, refiled float64
 	// small is the part that only its owners' smallness let in, and byOwner has all of it by their names.
 	small   float64
 	byOwner map[string]float64
 }
 
+// backlog is what the log has asked of the shards, and their reports don't show yet.
+type backlog struct {
+	// pushBytes counts rows and content, as Command.needed_bytes does.
+	pushBytes uint64
+	refilings refiling.Work
+}
+
+// measures are all that a push's verdict knows of the disks.
+type measures struct {
+	// room is as last reported, and best the most of the last few reports. A disk's figures dip while a merge or a save begins.
+	room, best float64
+	// unpromised is the room less the log's backlog, and held is what the push's owner has.
+	unpromised, held float64
+}
+
 // observe begins a new period.
-func (q *quotas) observe(now time.Time, space leader.Space, pendingBytes uint64) {
+func (q *quotas) observe(now time.Time, space leader.Space, asked backlog) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.space, q.pending = &space, leader.DiskPerByte*float64(pendingBytes)
+	q.space = &space
+	q.pending, q.refiling = room.PerByte*float64(asked.pushBytes), q.priceOf(asked.refilings)
 	copy(q.periods[1:], q.periods[:])
 	q.periods[0] = period{room: space.Room, byOwner: map[string]float64{}}
+	q.forTokens.follow(q.measures(0), space.Holdings)
 	if now.Sub(q.verdictsSince) > limits.PushLandTime {
 		q.verdicts[0], q.verdicts[1], q.verdictsSince = nil, q.verdicts[0], now
 	}
+}
+
+// priceOf goes by the rows that the disks have. The caller holds mu.
+func (q *quotas) priceOf(work refiling.Work) float64 {
+	return float64(work.Files)*max(room.RowBytes, q.space.BytesPerRow) + float64(work.Overlength)
+}
+
+// measures returns the true ones for an owner. The caller holds mu.
+func (q *quotas) measures(owner uint32) measures {
+	m := measures{room: q.space.Room, best: q.space.Room, held: q.space.Holdings[owner]}
+	m.unpromised = m.room - q.pending - max(0, q.refiling-q.space.RefilingReserve)
+	for _, p := range q.periods {
+		m.best = max(m.best, p.room)
+	}
+	return m
 }
 
 // hasHoldings reports whether it matters to admit whose a push is.
@@ -80,50 +122,79 @@ func (q *quotas) hasHoldings() bool {
 }
 
 // admit counts a push, or returns why it is refused. The refusal tells no more than which limit it met.
-func (q *quotas) admit(id []byte, repo string, bytes uint64, owner uint32) *wire.Refusal {
+func (q *quotas) admit(cmd *wire.Command, bytes uint64, owner uint32) *wire.Refusal {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, verdicts := range q.verdicts {
-		if refusal, isJudged := verdicts[string(id)]; isJudged {
+		if refusal, isJudged := verdicts[string(cmd.Id)]; isJudged {
 			return refusal
 		}
 	}
 	var refusal *wire.Refusal
 	if q.space != nil {
-		refusal = q.take(leader.DiskPerByte*float64(bytes), repos.OwnerOf(repo), q.space.Holdings[owner])
+		known := q.measures(owner)
+		if len(cmd.ByToken) > 0 {
+			known = q.forTokens.measures(owner)
+		}
+		refusal = q.take(room.PerByte*float64(bytes), repos.OwnerOf(cmd.GetAccept().GetName()), known)
 	}
 	if q.verdicts[0] == nil {
 		q.verdicts[0] = map[string]*wire.Refusal{}
 	}
-	q.verdicts[0][string(id)] = refusal
+	q.verdicts[0][string(cmd.Id)] = refusal
 	return refusal
 }
 
-// take is admit for a new push, by an owner who holds so much.
-func (q *quotas) take(need float64, owner string, held float64) *wire.Refusal {
-	coming, small, own := need+q.pending, need, need
-	room, now := q.space.Room, &q.periods[0]
-	bestRoom := room // A disk's figures dip while a merge or a save begins.
+// take is admit for a new push.
+func (q *quotas) take(need float64, owner string, m measures) *wire.Refusal {
+	coming, small, own := need, need, need
+	now := &q.periods[0]
 	for _, p := range q.periods {
 		coming, small, own = coming+p.bytes, small+p.small, own+p.byOwner[owner]
-		bestRoom = max(bestRoom, p.room)
 	}
 	switch {
-	case held+coming <= quotaPerRoom*(room-coming): // No report shows yet whose the coming bytes are, so they count as each pusher's own.
-	case held <= room && own <= room/smallOwnersPart && small <= room/quotaPerRoom:
+	case m.held+coming+m.promised() <= quotaPerRoom*(m.unpromised-coming): // No report shows yet whose the coming bytes are, so they count as each pusher's own.
+	case m.held <= m.room && own <= m.room/smallOwnersPart && small <= m.room/quotaPerRoom:
 		// What is coming is overstated, and counted again once it is staged. That must not stop small owners beside a large one.
 		now.small += need
-	case held+need <= quotaPerRoom*(bestRoom-need):
+	case m.held+need <= quotaPerRoom*(m.best-need):
 		return &wire.Refusal{
 			Code: api.CodeRateLimited, Message: "the shards' disks are nearly full, and earlier pushes must be indexed before this one can be taken",
 			Hint: "Nothing has changed. Send the push again shortly.",
 		}
 	default:
-		return errNoRoom(owner, bestRoom > need)
+		return errNoRoom(owner, m.best > need)
 	}
 	now.bytes += need
 	now.byOwner[owner] += need
 	return nil
+}
+
+// promised is the part of the room that the log's backlog will take.
+func (m measures) promised() float64 {
+	if m.unpromised >= m.room { // Both may be infinite.
+		return 0
+	}
+	return m.room - m.unpromised
+}
+
+// admitRefiling counts a refiling, and reports whether it may begin now.
+func (q *quotas) admitRefiling(work refiling.Work) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.space == nil {
+		return true
+	}
+	need := q.priceOf(work)
+	coming := need + q.refiling
+	for _, p := range q.periods {
+		coming += p.refiled
+	}
+	if coming > q.space.RefilingReserve+max(0, q.space.Room-q.pending)/refilingsPart {
+		return false
+	}
+	q.periods[0].refiled += need
+	return true
 }
 
 func errNoRoom(owner string, othersHaveRoom bool) *wire.Refusal {
@@ -139,9 +210,9 @@ func errNoRoom(owner string, othersHaveRoom bool) *wire.Refusal {
 
 func (r *replica) watchSpace() {
 	r.every(spaceCheck, "room", func(context.Context) error {
-		var pending uint64
+		var asked backlog
 		if err := r.follower.Read(func(v *state.View) error {
-			pending = v.PendingBytes()
+			asked = backlog{v.PendingBytes(), v.Refilings.Coming()}
 			return nil
 		}); err != nil {
 			return err
@@ -149,15 +220,30 @@ func (r *replica) watchSpace() {
 		_ = r.asLeader(func(l *leader.Leader) { // It fails only if the lead has just been lost.
 			space := l.Space(time.Now(), r.state.Meta())
 			diskRoom.Set(space.Room)
-			r.quotas.observe(time.Now(), space, pending)
+			r.quotas.observe(time.Now(), space, asked)
 		})
 		return nil
 	})
 }
 
+// postponeWithoutRoom marks a change of settings whose refiling must wait until earlier rows have expired and been merged away. The change itself holds at once.
+func (r *replica) postponeWithoutRoom(change *wire.SetRepo) {
+	var work refiling.Work
+	_ = r.follower.Read(func(v *state.View) error { // If that fails, so would the command.
+		work = v.Refilings.WorkOf(change)
+		return nil
+	})
+	if work.Files > 0 && !r.quotas.admitRefiling(work) {
+		change.PostponeRefilingUs = uint64((r.SnapshotAge + min(r.SnapshotAge, reclaimTime)).Microseconds())
+	}
+}
+
 // checkQuota returns the result of a push that the disks have no room for, or nil. It takes the gateway's mark out of the command.
 func (r *replica) checkQuota(cmd *wire.Command) *wire.Result {
-	repo, bytes := cmd.GetAccept().GetName(), cmd.NeededBytes
+	if change := cmd.GetSetRepo(); change != nil {
+		r.postponeWithoutRoom(change)
+	}
+	bytes := cmd.NeededBytes
 	if bytes == 0 {
 		return nil
 	}
@@ -165,11 +251,11 @@ func (r *replica) checkQuota(cmd *wire.Command) *wire.Result {
 	var owner uint32
 	if r.quotas.hasHoldings() {
 		_ = r.follower.Read(func(v *state.View) error { // If that fails, so would the command.
-			owner = v.Repos.IDOfOwnerOf(repo)
+			owner = v.Repos.IDOfOwnerOf(cmd.GetAccept().GetName())
 			return nil
 		})
 	}
-	refusal := r.quotas.admit(cmd.Id, repo, bytes, owner)
+	refusal := r.quotas.admit(cmd, bytes, owner)
 	if refusal == nil {
 		return nil
 	}

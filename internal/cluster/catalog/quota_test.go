@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"sort"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/cluster/catalog/leader"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/refiling"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/knownbug"
 )
 
 // fillingDisks reports each push only some periods after it was let in, and counts it as pending for longer.
@@ -20,6 +24,8 @@ type fillingDisks struct {
 	held     map[uint32]float64
 	arriving [periodsUnreported - 1]map[uint32]float64
 	pushes   int
+	// token is nil if the admin pushes.
+	token []byte
 }
 
 func newFillingDisks(room float64) *fillingDisks {
@@ -37,16 +43,21 @@ func (d *fillingDisks) pass() {
 	}
 	for owner, bytes := range d.arriving[len(d.arriving)-1] {
 		d.held[owner] += bytes
-		d.room -= leader.DiskPerByte * bytes
+		d.room -= room.PerByte * bytes
 	}
 	copy(d.arriving[1:], d.arriving[:])
 	d.arriving[0], d.now = map[uint32]float64{}, d.now.Add(spaceCheck)
-	d.observe(d.now, leader.Space{Room: d.room, Holdings: d.held}, pending)
+	d.observe(d.now, leader.Space{Room: d.room, Holdings: d.held}, backlog{pushBytes: pending})
+}
+
+func (d *fillingDisks) command(id string, owner uint32) *wire.Command {
+	accept := &wire.Accept{Name: fmt.Sprint("owner", owner, "/r")}
+	return &wire.Command{Id: []byte(id), ByToken: d.token, Kind: &wire.Command_Accept{Accept: accept}}
 }
 
 func (d *fillingDisks) push(owner uint32, bytes uint64) *wire.Refusal {
 	d.pushes++
-	refusal := d.admit(fmt.Append(nil, d.pushes), fmt.Sprint("owner", owner, "/r"), bytes, owner)
+	refusal := d.admit(d.command(fmt.Sprint(d.pushes), owner), bytes, owner)
 	if refusal == nil {
 		d.arriving[0][owner] += float64(bytes)
 	}
@@ -94,14 +105,90 @@ func TestAsTheDisksFillTheLargestOwnersAreStoppedFirst(t *testing.T) {
 
 func TestEachTryOfAPushGetsTheSameVerdict(t *testing.T) {
 	d := newFillingDisks(1 << 20)
-	require.Nil(t, d.admit([]byte("first"), "a/r", 100, 1))
+	require.Nil(t, d.admit(d.command("first", 1), 100, 1))
 	d.room = 0
 	for range 60 {
 		d.pass()
-		require.Nil(t, d.admit([]byte("first"), "a/r", 100, 1))
+		require.Nil(t, d.admit(d.command("first", 1), 100, 1))
 	}
-	require.NotNil(t, d.admit([]byte("second"), "a/r", 100, 1))
+	require.NotNil(t, d.admit(d.command("second", 1), 100, 1))
 	d.room = 1 << 20
 	d.pass()
-	require.NotNil(t, d.admit([]byte("second"), "a/r", 100, 1))
+	require.NotNil(t, d.admit(d.command("second", 1), 100, 1))
+}
+
+func TestAPushTokenThatNeverStopsLeavesOthersTheirRoom(t *testing.T) {
+	const room = 1 << 30
+	d := newFillingDisks(room)
+	d.token = []byte("token")
+	for period := range uint32(300) {
+		for range 50 {
+			d.push(1, 1<<20)
+		}
+		require.Nil(t, d.push(2+period, 4<<10), "in period %d", period)
+		d.pass()
+	}
+	require.Positive(t, d.room)
+	require.Less(t, d.room, room/4.0)
+}
+
+// largestPush finds the size at which an owner's pushes are refused, once the reports have settled. None of them is stored.
+func (d *fillingDisks) largestPush(owner uint32) int {
+	for range periodsUnreported {
+		d.pass()
+	}
+	return sort.Search(1<<40, func(bytes int) bool {
+		refusal := d.push(owner, uint64(bytes))
+		clear(d.arriving[0])
+		d.periods[0] = period{room: d.room, byOwner: map[string]float64{}}
+		return refusal != nil
+	})
+}
+
+func TestRefusalsTellAPushTokenNothingOfWhatItsGuessTook(t *testing.T) {
+	const file = 2 << 20
+	for _, token := range [][]byte{nil, []byte("token")} {
+		d := newFillingDisks(50 << 20)
+		d.token, d.held[1] = token, 40<<20
+		before := d.largestPush(1)
+		d.room, d.held[1] = d.room-file, d.held[1]+file/64 // The guess was wrong, and shifts the sample of holdings too.
+		require.Equal(t, token != nil, d.largestPush(1) == before)
+		d.room /= 2
+		require.Less(t, d.largestPush(1), int(d.room)/room.PerByte)
+		d.room *= 4
+		require.Greater(t, d.largestPush(1), before)
+	}
+}
+
+func TestRefilingsTakeTheirReserveAndAPartOfTheRoomAndThenWait(t *testing.T) {
+	var q quotas
+	work := refiling.Work{Files: 1000}
+	const price = 1000 * 200
+	observe := func(reserve, room float64, running refiling.Work) {
+		for range periodsUnreported {
+			q.observe(time.Time{}, leader.Space{Room: room, RefilingReserve: reserve, BytesPerRow: 200}, backlog{refilings: running})
+		}
+	}
+	observe(price, 0, refiling.Work{})
+	require.True(t, q.admitRefiling(work))
+	require.False(t, q.admitRefiling(work))
+	observe(price, 0, work)
+	require.False(t, q.admitRefiling(work))
+	observe(0, refilingsPart*price, refiling.Work{})
+	require.True(t, q.admitRefiling(work))
+	require.False(t, q.admitRefiling(refiling.Work{Files: 1}))
+
+	observe(0, price, work)
+	pushOf := func(id string) *wire.Command { return &wire.Command{Id: []byte(id)} }
+	require.NotNil(t, q.admit(pushOf("large"), price/8, 1), "the refiling that waits has a claim on the room")
+	require.Nil(t, q.admit(pushOf("small"), 100, 1))
+}
+
+func TestRefusalsTellAPushTokenNothingOfAFileAsLargeAsTheRoom(t *testing.T) {
+	knownbug.Expect(t, "a file that takes much of the last room shows in a push token's refusals", "the token sees what its guess took")
+	d := newFillingDisks(4 << 20)
+	d.token = []byte("token")
+	before := d.largestPush(1)
+	d.room -= 2 << 20
+	require.Equal(t, before, d.largestPush(1), "the token sees what its guess took")
 }

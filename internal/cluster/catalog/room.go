@@ -26,8 +26,8 @@ const (
 	smallCommand = 4 << 10
 )
 
-// room is how much more the log may take before it reaches the reserve.
-type room struct {
+// logRoom is how much more the log may take before it reaches the reserve.
+type logRoom struct {
 	mu sync.Mutex
 	// known is false until a member has told its quota.
 	known bool
@@ -37,7 +37,7 @@ type room struct {
 }
 
 // observe begins a new period.
-func (r *room) observe(members []log.Member) {
+func (r *logRoom) observe(members []log.Member) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	least := int64(math.MaxInt64)
@@ -54,14 +54,14 @@ func (r *room) observe(members []log.Member) {
 }
 
 // crowded reports whether the log has reached the reserve.
-func (r *room) crowded() bool {
+func (r *logRoom) crowded() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.known && r.left < maxCommandBytes
 }
 
 // take reports whether a command of this size leaves the reserve alone, and if so counts it.
-func (r *room) take(size int) bool {
+func (r *logRoom) take(size int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	left := r.left

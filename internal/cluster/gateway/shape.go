@@ -51,6 +51,7 @@ func shardsOf(status *wire.ClusterStatus, now time.Time) api.ShardStatus {
 	shards := api.ShardStatus{
 		Total: cluster.Serving().Len(), Target: int(cluster.Target()), Serving: int(status.Serving), Replicated: int(status.Replicated),
 		Merging: int(status.Merging), WithoutRoom: int(status.WithoutRoom), LargestBytes: int64(status.LargestShardBytes),
+		PostponedChanges: int(status.PostponedRefilings),
 	}
 	if !cluster.IsGrowing() {
 		shards.Advised = advisedShards(cluster, status.LargestShardBytes)
@@ -97,4 +98,11 @@ func splitsDone(cluster *wire.Cluster) float64 {
 		return 1
 	}
 	return done / all
+}
+
+func roomWaitsOf(n *wire.NodeStatus) (waits []api.RoomWait) {
+	for _, w := range n.RoomWaits {
+		waits = append(waits, api.RoomWait{Work: w.Work, Bytes: int64(w.Bytes)})
+	}
+	return waits
 }

@@ -448,10 +448,10 @@ func (p *push) takeFiles(ctx context.Context, files []file) error {
 func (p *push) place(ctx context.Context, files []file) {
 	for i := range files {
 		f := &files[i]
+		p.noteSent(f)
 		if f.Deleted {
 			continue
 		}
-		p.noteSent(f)
 		p.spreader.place(f)
 		p.references.note(ctx, *f, p.repeat)
 	}

@@ -8,36 +8,36 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/caller"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-const (
-	// tidyingBytes of content may come with deletions, such as the change to .gitignore that keeps the files away.
-	tidyingBytes = 64 << 10
-	// roomPoll is how often the leader works out the room anew.
-	roomPoll = time.Second
-)
+// roomPoll is how often the leader works out the room anew.
+const roomPoll = time.Second
 
-// neededBytes returns what the push counts for against its owner's quota. Deleting is the way out of full disks, and healing brings back only what they had.
+// neededBytes returns what the push counts for against its owner's quota: its content, and a row for each file that it adds or dates.
+// Deleting is the way out of full disks, and healing brings back only what they had.
 //
 // A token that can only push pays for all that it sends, stored or not. Otherwise a refusal would tell a wrong guess at a file from a right one.
+// Only the repeat of its own push, whose files it knows, is free if it changes no date.
 func (p *push) neededBytes(accept *wire.Accept) uint64 {
-	isTidying := p.removes > p.adds && p.addedBytes <= tidyingBytes
+	rows := p.adds + p.redates
+	isTidying := p.removes > rows && p.addedBytes <= limits.TidyingBytes
 	switch {
-	case p.repeat, p.replaces, p.sender.refills:
+	case p.replaces, p.sender.refills, accept.Repeat && (p.sender.Owners == nil || !p.changesNothing()):
 		return 0
 	case p.sender.Owners != nil:
 		return p.sentBytes
-	case p.adds == 0, isTidying:
+	case rows == 0, isTidying:
 		return 0
 	}
-	return max(1, accept.Bytes)
+	return accept.Bytes // It has as much for each row.
 }
 
-// noteSent counts a line that isn't a deletion, before anything that is stored has had a bearing on it.
+// noteSent counts a line that wasn't sent as a deletion. A date for a path that has no file has become one, and counts all the same.
 func (p *push) noteSent(f *file) {
-	if !f.onlyDate {
-		p.sentBytes += uint64(len(f.Path) + len(f.content))
+	if !f.Deleted || f.onlyDate {
+		p.sentBytes += uint64(room.RowBytes + len(f.Path) + len(f.content))
 	}
 }
 

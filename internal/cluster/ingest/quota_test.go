@@ -2,10 +2,12 @@ package ingest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/api"
+	"github.com/spur-search/spur/internal/index/room"
 )
 
 func TestAQuotaCountsARightGuessAsItDoesAWrongOne(t *testing.T) {
@@ -19,6 +21,9 @@ func TestAQuotaCountsARightGuessAsItDoesAWrongOne(t *testing.T) {
 			return []api.PushLine{inline("env", guess), inline("new", "text")}
 		}},
 		"at content, in a full push": {full("c2"), func(guess string) []api.PushLine { return []api.PushLine{inline("env", guess)} }},
+		"at a path, with a date": {change("c1", "c2"), func(guess string) []api.PushLine {
+			return []api.PushLine{{Path: guess, Date: time.Unix(1e9, 0)}}
+		}},
 		"at a path": {change("c1", "c2"), func(guess string) []api.PushLine {
 			return []api.PushLine{deleted(guess), deleted("env"), inline("new", "text")}
 		}},
@@ -45,4 +50,23 @@ func TestNoQuotaCountsADeletionOrTheAdminsTidying(t *testing.T) {
 	require.Zero(t, c.needed)
 	c.must(full("c3"), inline("d", "4"), inline(".gitignore", "*"))
 	require.Zero(t, c.needed)
+}
+
+func TestAQuotaCountsARowForEachFileAndEachNewDate(t *testing.T) {
+	c := newCluster(t)
+	c.must(full("c1"), inline("a", ""), inline("b", ""))
+	require.Greater(t, c.needed, uint64(2*room.RowBytes))
+	dates := func(at int64) []api.PushLine {
+		return []api.PushLine{{Path: "a", Date: time.Unix(at, 0)}, {Path: "b", Date: time.Unix(at, 0)}}
+	}
+	c.must(change("c1", "c2"), dates(1e9)...)
+	require.Greater(t, c.needed, uint64(2*room.RowBytes))
+
+	for _, lines := range [][]api.PushLine{dates(1.1e9), {inline("c", ""), inline("d", "")}} {
+		c = newCluster(t)
+		c.must(full("c1"), inline("a", ""), inline("b", ""))
+		result, _ := c.pushWithToken(change("c1", "c2"), lines...)
+		require.Equal(t, "ok", result)
+		require.Greater(t, c.needed, uint64(2*room.RowBytes))
+	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/durable"
@@ -57,8 +58,14 @@ var errDeclined = errors.New("the twin has no replica that is worth copying")
 // SendCopy implements wire.ReplicasServer.
 func (n *Node) SendCopy(req *wire.CopyRequest, stream grpc.ServerStreamingServer[wire.CopyPiece]) error {
 	r, err := n.openReplica(req.Shard)
-	declined := err != nil || !r.isWorthCopying(req)
-	if err := stream.Send(&wire.CopyPiece{Declined: declined}); err != nil || declined || req.OnlyAsks {
+	greeting := &wire.CopyPiece{Declined: err != nil || !r.isWorthCopying(req)}
+	if !greeting.Declined {
+		greeting.Size, greeting.HasRoom = r.engine.Stats().IndexBytes, r.hasRoom()
+		if req.LacksRoom {
+			r.space.twinLackedRoom.Store(new(time.Now()))
+		}
+	}
+	if err := stream.Send(greeting); err != nil || greeting.Declined || req.OnlyAsks {
 		return err
 	}
 	err = sendCopy(stream.Context(), &r.engine.Folder, func(piece *wire.CopyPiece) error {
@@ -88,10 +95,11 @@ func restAfter(coreWait time.Duration) time.Duration {
 }
 
 // isWorthCopying is false if the asker lacks little, and so for any tiny shard. Its checkpoints never wait, so they are recent, and a restore also checks them.
+// An asker that lacks room wants the replica for being small.
 func (r *replica) isWorthCopying(req *wire.CopyRequest) bool {
 	isFit := r.feed.history == req.History && req.Format == release.ShardFormat && r.position.proved.Load()
 	lacksMuch := r.engine.Stats().ContentBytes > req.ContentBytes+req.ContentBytes/copyGain+freeBytes
-	return isFit && lacksMuch && r.position.applied.Load() >= req.Epoch
+	return isFit && (lacksMuch || req.LacksRoom) && r.position.applied.Load() >= req.Epoch
 }
 
 // sendCopy saves a folder and sends its files. It opens them all first, so it has no hold on a replica that is merged or retired meanwhile.
@@ -132,7 +140,7 @@ func (r *replica) seekShortcut() {
 	for isReplaying() && !r.host.shortcutFailed.Load() && wait.Sleep(r.life.ctx, pauses.NextBackOff()) && isReplaying() {
 		req := &wire.CopyRequest{Epoch: r.position.firstHead, ContentBytes: r.engine.Stats().ContentBytes, OnlyAsks: true}
 		err := r.host.askTwins(r.life.ctx, req, func(twin *wire.Node) error {
-			return r.host.openCopy(r.life.ctx, twin, req, func(pieces) error { return nil })
+			return r.host.openCopy(r.life.ctx, twin, req, func(*wire.CopyPiece, pieces) error { return nil })
 		})
 		if err == nil && isReplaying() {
 			r.life.fail(errOutrun)
@@ -176,6 +184,7 @@ func (h *host) askTwins(ctx context.Context, req *wire.CopyRequest, try func(twi
 		return err
 	}
 	req.Shard, req.History, req.Format, req.Epoch = h.number, h.feed.history, release.ShardFormat, newestEpoch(kept.List, max(req.Epoch, kept.LogFloor))
+	req.LacksRoom = req.LacksRoom || h.shortage.hasLasted(0)
 	twins := slices.DeleteFunc(kept.Holders, func(holder *wire.Node) bool { return holder.Name == h.feed.Self.Name })
 	rand.Shuffle(len(twins), func(i, j int) { twins[i], twins[j] = twins[j], twins[i] })
 	failure := errDeclined
@@ -204,7 +213,7 @@ func newestEpoch(list []*wire.Checkpoint, epoch uint64) uint64 {
 type pieces func() (*wire.CopyPiece, error)
 
 // openCopy calls take unless the twin declines.
-func (h *host) openCopy(ctx context.Context, twin *wire.Node, req *wire.CopyRequest, take func(pieces) error) error {
+func (h *host) openCopy(ctx context.Context, twin *wire.Node, req *wire.CopyRequest, take func(greeting *wire.CopyPiece, next pieces) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(copyGreeting, cancel)
@@ -224,7 +233,7 @@ func (h *host) openCopy(ctx context.Context, twin *wire.Node, req *wire.CopyRequ
 	if greeting.Declined {
 		return errDeclined
 	}
-	return take(func() (*wire.CopyPiece, error) {
+	return take(greeting, func() (*wire.CopyPiece, error) {
 		if err := h.feed.letSearchesPass(ctx); err != nil {
 			return nil, err
 		}
@@ -237,10 +246,15 @@ func (r *restorer) copyFrom(twin *wire.Node, req *wire.CopyRequest) error {
 		return err
 	}
 	defer r.feed.copies.Release(1)
-	return r.openCopy(r.ctx, twin, req, func(next pieces) error {
+	return r.openCopy(r.ctx, twin, req, func(greeting *wire.CopyPiece, next pieces) error {
+		release, err := r.claimFolder(room.Copies, greeting.Size, greeting.Size)
+		if err != nil {
+			return err
+		}
+		defer release()
 		slog.Info("copying a twin", "shard", r.number, "twin", twin.Name)
 		began := time.Now()
-		err := checkpoint.ReplaceWith(r.dir, func(partial string) error {
+		err = checkpoint.ReplaceWith(r.dir, func(partial string) error {
 			if err := receiveCopy(partial, next); err != nil {
 				return err
 			}

@@ -16,6 +16,7 @@ import (
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/sharding"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/store/durable"
@@ -117,6 +118,12 @@ func (r *restorer) cutParent(kept *wire.GetCheckpointsResponse) bool {
 		return false
 	}
 	defer r.feed.cuts.Release(1)
+	size := parent.engine.Stats().IndexBytes / 2
+	giveBack, err := r.claimFolder(room.Splits, size, size)
+	if err != nil {
+		return false
+	}
+	defer giveBack()
 	err = checkpoint.ReplaceWith(r.dir, func(seed string) error {
 		if err := linkSaved(r.ctx, parent, seed); err != nil {
 			return err

@@ -12,9 +12,11 @@ import (
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/storeproof"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/archive"
 	"github.com/spur-search/spur/internal/store/checkpoint"
+	"github.com/spur-search/spur/internal/store/durable"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -50,6 +52,7 @@ type host struct {
 	unbuilt atomic.Bool
 	// shortcutFailed says that a replica was retired with errOutrun in vain. The next ones replay the log undisturbed.
 	shortcutFailed atomic.Bool
+	shortage       shortage
 	// checkpointStore is what restores and salvages read.
 	checkpointStore *impatientStore
 }
@@ -85,6 +88,7 @@ func (h *host) run() {
 	folder := &restorer{host: h}
 	for {
 		kept, err := folder.prepare()
+		h.noteIfFull(room.Copies, err)
 		h.unbuilt.Store(err != nil && !errors.Is(err, checkpoint.ErrDamaged))
 		if err == nil {
 			err = h.runReplica(kept, folder.isNew)
@@ -94,7 +98,11 @@ func (h *host) run() {
 			return
 		}
 		slog.Warn("a replica is out of service", "shard", h.number, "reason", err)
-		wait.Sleep(h.ctx, retryPause)
+		pause := retryPause
+		if durable.IsFull(err) {
+			pause = roomPause
+		}
+		wait.Sleep(h.ctx, pause)
 	}
 }
 
@@ -105,6 +113,8 @@ func (h *host) runReplica(kept *wire.GetCheckpointsResponse, isNew bool) error {
 		return err
 	}
 	defer engine.Close()
+	engine.SetAccount(h.feed.account)
+	h.shortage.end()
 	if at := engine.Position(); h.feed.foreign(at, h.cluster, h.number) {
 		return fmt.Errorf("%w: it is shard %d of cluster %s at epoch %d", errForeign, at.Shard, at.Cluster, at.Epoch)
 	}

@@ -31,6 +31,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
@@ -86,8 +87,9 @@ type Node struct {
 	copying *rate.Limiter
 	// copies bounds those that it receives. They don't wait behind restores, which a slow store may hold up.
 	copies *semaphore.Weighted
-	// crowdedFree is nil unless the disk is crowded.
-	crowdedFree atomic.Pointer[uint64]
+	// account is that of its disk, and disk is never nil.
+	account *room.Account
+	disk    atomic.Pointer[diskState]
 	// cuts admits one seed at a time, each of which takes a parent's memory and disk. No restore waits for them.
 	cuts *semaphore.Weighted
 
@@ -113,7 +115,7 @@ func New(config Config) *Node {
 	cores := max(1, int(config.Cores+0.5))
 	sched.Process.SetCores(cores)
 	n := &Node{
-		Config: config, readers: newReaderCache(),
+		Config: config, readers: newReaderCache(), account: newAccount(config.Dir),
 		smallLane: semaphore.NewWeighted(smallStages), largeLane: semaphore.NewWeighted(largeBytes),
 		merges: semaphore.NewWeighted(int64(max(leastMerges, cores))), restores: semaphore.NewWeighted(restores), uploading: semaphore.NewWeighted(1),
 	}
@@ -122,6 +124,7 @@ func New(config Config) *Node {
 	n.copies = semaphore.NewWeighted(int64(max(restores, cores)))
 	n.cuts = semaphore.NewWeighted(1)
 	n.workers = workers.NewPool(2 * smallStages)
+	n.disk.Store(&diskState{})
 	n.probe.WhenCalm = calmProbeEvery
 	n.prover = storeproof.New(config.Store)
 	n.delivered = lru.New[wire.SliceKey, []byte](deliveredBytes)
@@ -178,7 +181,7 @@ func (n *Node) hostWith(ctx context.Context, f *feed) error {
 	tasks.Go(func() { keepTable(ctx, f.cache) })
 	tasks.Go(func() { f.keepSeen(ctx) })
 	tasks.Go(func() { f.keepMerging(ctx) })
-	tasks.Go(func() { f.keepWatchingSpace(ctx) })
+	tasks.Go(func() { f.keepAuditing(ctx) })
 	tasks.Go(func() { f.keepFindingOwners(ctx) })
 	tasks.Go(func() { f.keepDroppingRescued(ctx) })
 	tasks.Go(func() { f.keepOffering(ctx) })

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -98,7 +99,7 @@ func newReplica(h *host, engine *shard.Shard, sliceLog *sliceLog, head uint64) *
 // run returns why the replica was retired.
 func (r *replica) run() error {
 	r.holdContent()
-	for _, task := range []func(){r.warmUp, r.seekShortcut, r.keeper.keep, r.keeper.noteCached, r.keeper.spreadPopular, r.keeper.renewCheckpoints, r.clearObstacles, r.keeper.scrubDisk, r.keeper.scrubCheckpoints} {
+	for _, task := range []func(){r.warmUp, r.seekShortcut, r.seekRoom, r.keeper.keep, r.keeper.noteCached, r.keeper.spreadPopular, r.keeper.renewCheckpoints, r.clearObstacles, r.keeper.scrubDisk, r.keeper.scrubCheckpoints} {
 		r.life.tasks.Go(task)
 	}
 	r.freeMergers.Store(spareMergers + int32(max(1, r.feed.Cores)))
@@ -260,6 +261,7 @@ func (r *replica) applyOrAwaitContent(s step) bool {
 			}
 		}
 		err := r.engine.Apply(s.Step)
+		r.host.noteIfFull(room.Pushes, err)
 		gap, ok := errors.AsType[*shard.NoContentError](err)
 		if !ok {
 			return err
@@ -291,8 +293,11 @@ func (r *replica) settled() bool {
 	return len(r.unstaged) == 0 && r.position.applied.Load() == r.position.received.Load()
 }
 
+// reports is false while the leader is to take the replica for one that is being built.
+func (r *replica) reports() bool { return r.position.proved.Load() && !r.cold.Load() }
+
 func (r *replica) report() *wire.ReplicaReport {
-	stats := r.engine.Stats()
+	stats, books := r.engine.Stats(), r.books()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	applied := r.position.applied.Load() // First, so that the preparations that it calls for are known.
@@ -304,6 +309,7 @@ func (r *replica) report() *wire.ReplicaReport {
 		Blobs:                stats.Blobs, ContentBytes: stats.ContentBytes, IndexBytes: stats.IndexBytes, Merging: stats.Merging, Unreadable: r.obstacles.unreadable(),
 		OutdatedBytes:  stats.OutdatedBytes,
 		Unprepared:     unprepared.Refiling,
-		UnwrittenBytes: stats.UnwrittenContent, MergeBytes: stats.MergeBytes(), PassingBytes: r.space.passing.Load(), Holdings: r.space.holdings.Load(),
+		UnwrittenBytes: uint64(books.Unwritten), MergeBytes: uint64(books.Merge), PassingBytes: uint64(books.Passing), RefilingBytes: uint64(books.Refiling),
+		BytesPerRow: uint32(stats.RunBytes / uint64(max(1, stats.Events))), Holdings: r.space.holdings.Load(),
 	}
 }

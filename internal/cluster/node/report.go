@@ -81,10 +81,16 @@ func (n *Node) sendReports(ctx context.Context, send func(*wire.NodeReport) erro
 		changed := n.progress.Next()
 		report := n.emptyReport()
 		report.ChargedUs, report.BusyUs = n.speed.read()
-		report.FreeBytes = n.freeBytes()
+		report.FreeBytes, report.BuildingBytes = n.freeBytes(), n.disk.Load().building
+		for _, waiting := range n.account.Waits(time.Now()) {
+			report.RoomWaits = append(report.RoomWaits, &wire.RoomWait{Work: string(waiting.Work), Bytes: uint64(waiting.Bytes)})
+		}
 		for _, h := range *n.hosted.Load() {
 			report.History = h.feed.history
-			if r := h.provedReplica(); r != nil && !r.cold.Load() {
+			if h.shortage.hasLasted(lastingShortage) {
+				report.WithoutRoom = append(report.WithoutRoom, h.number)
+			}
+			if r := h.open.Load(); r != nil && r.reports() {
 				report.Replicas = append(report.Replicas, r.report())
 			} else if h.unrestorable.Load() {
 				report.Unrestorable = append(report.Unrestorable, h.number)

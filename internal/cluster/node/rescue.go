@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/index/shard"
@@ -52,7 +53,12 @@ func (h *host) noteRescued(blobs int, err error) error {
 
 // keepDroppingRescued removes what was rescued of each shard, also of those that have moved, once that is safe. It runs until ctx ends.
 func (f *feed) keepDroppingRescued(ctx context.Context) {
-	for wait.Sleep(ctx, jitter(min(saveEvery, f.CheckpointEvery))) {
+	next := time.Now().Add(jitter(min(saveEvery, f.CheckpointEvery)))
+	for wait.Sleep(ctx, jitter(min(roomPause, f.CheckpointEvery))) {
+		if time.Now().Before(next) && !f.disk.Load().isCrowded {
+			continue
+		}
+		next = time.Now().Add(jitter(min(saveEvery, f.CheckpointEvery)))
 		for _, number := range shardsIn(filepath.Join(f.Dir, aside.Folder)).ToArray() {
 			if err := f.dropRescued(ctx, number); err != nil && ctx.Err() == nil {
 				upkeepFailures.WithLabelValues("repair").Inc()
@@ -84,7 +90,8 @@ func (f *feed) dropRescued(ctx context.Context, number uint32) error {
 // isWhole reports whether no repository of a shard is damaged, or may be about to be called so. That takes good
 // checkpoints past the last loss, and a replica here, or else one elsewhere, that is waiting for nothing.
 func (f *feed) isWhole(ctx context.Context, number uint32) (bool, error) {
-	if h := (*f.hosted.Load())[number]; h != nil {
+	// A replica that lacks room may be waiting for just the room that this would free.
+	if h := (*f.hosted.Load())[number]; h != nil && !h.shortage.hasLasted(0) {
 		if r := h.provedReplica(); r == nil || r.hold.isHeld() || !r.settled() {
 			return false, nil
 		}
@@ -95,5 +102,9 @@ func (f *feed) isWhole(ctx context.Context, number uint32) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return !log.Healing && log.Renewal == nil && log.LogFloor >= log.LastLoss, nil
+	return needsNothingRescued(log), nil
+}
+
+func needsNothingRescued(log *wire.GetCheckpointsResponse) bool {
+	return !log.Healing && log.Renewal == nil && log.LogFloor >= log.LastLoss
 }

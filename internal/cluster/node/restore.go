@@ -14,6 +14,7 @@ import (
 	"github.com/spur-search/spur/internal/base/release"
 	"github.com/spur-search/spur/internal/base/wait"
 	"github.com/spur-search/spur/internal/cluster/pacing"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/index/shard"
 	"github.com/spur-search/spur/internal/store/aside"
 	"github.com/spur-search/spur/internal/store/checkpoint"
@@ -23,8 +24,8 @@ import (
 
 var errMended = errors.New("its checkpoint was mended, and is yet to be restored")
 
-// restorer makes a host's folder fit to open. It never removes a folder before its
-// replacement is whole, since the folder may have the last good copy of some file.
+// restorer makes a host's folder fit to open. The folder may have the last good copy of some file. So it goes only
+// once its replacement is whole, or on a disk with no room for both, once a twin is known to have it all.
 type restorer struct {
 	*host
 	// unfit is why the folder's last replica was retired, until the folder is mended or replaced.
@@ -172,6 +173,11 @@ func (r *restorer) download(list []*wire.Checkpoint, lane *semaphore.Weighted, p
 		return err
 	}
 	defer lane.Release(1)
+	release, err := r.claimFor(list[0], lane == r.feed.cuts)
+	if err != nil {
+		return err
+	}
+	defer release()
 	slog.Info("restoring a replica", "shard", r.number, "epoch", list[0].Epoch)
 	store, err := r.storeToRestore(list[0])
 	if err != nil {
@@ -192,13 +198,26 @@ func (r *restorer) download(list []*wire.Checkpoint, lane *semaphore.Weighted, p
 	return err
 }
 
-// storeToRestore waits for a checkpoint's turn to be downloaded. A tiny one needs none.
-func (r *restorer) storeToRestore(c *wire.Checkpoint) (objstore.Store, error) {
-	var parts, bytes uint64
+// claimFor claims the room to restore a checkpoint, or to cut a half out of it.
+func (r *restorer) claimFor(c *wire.Checkpoint, isSeed bool) (release func(), err error) {
+	_, size := sizeOf(c)
+	if isSeed {
+		return r.claimFolder(room.Splits, size/2, size+size/2)
+	}
+	return r.claimFolder(room.Copies, size, size)
+}
+
+func sizeOf(c *wire.Checkpoint) (parts, bytes uint64) {
 	for _, file := range c.Files {
 		parts += uint64(len(file.Parts))
 		bytes += file.Size
 	}
+	return parts, bytes
+}
+
+// storeToRestore waits for a checkpoint's turn to be downloaded. A tiny one needs none.
+func (r *restorer) storeToRestore(c *wire.Checkpoint) (objstore.Store, error) {
+	parts, bytes := sizeOf(c)
 	if bytes <= freeBytes {
 		return r.checkpointStore, nil
 	}

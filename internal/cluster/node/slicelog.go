@@ -22,7 +22,7 @@ import (
 // sliceFileName is one that fed33ff0 takes for a leftover. So going back to that release leaves no deleted content behind.
 const sliceFileName = "writeaheadslices.segment-%016x"
 
-// freePerLogged bytes of the disk stay free for each that a log takes. The save that ends its need for them needs room too.
+// A log takes at most one part in freePerLogged of the unclaimed room, since the disk may be shared, and Spur can do without the log.
 const freePerLogged = 4
 
 var errShortOfRoom = errors.New("the disk is too full to keep a push's slice until the next save")

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -13,21 +14,35 @@ import (
 	"time"
 
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/index/room"
+	"github.com/spur-search/spur/internal/store/checkpoint"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 const (
-	// A crowded disk is measured every spaceEvery. Finding its owners takes at most one part in ownersRest of the time.
+	// A disk is audited every spaceEvery. Finding its owners takes at most one part in ownersRest of the time.
 	spaceEvery, ownersRest = time.Second, 50
 	// largestOwners of each replica are reported.
 	largestOwners = 16
+	// twinWaits is how long a replica drops what is dead for the sake of a twin that lacks room.
+	twinWaits = time.Minute
 )
 
 // space is what a replica last found of a crowded disk. On any other, it does no work.
 type space struct {
-	// passing is the bytes in its folder that are no part of it: what merges are writing or have replaced, and slices.
-	passing  atomic.Uint64
+	// books is nil unless the disk is crowded.
+	books    atomic.Pointer[room.Replica]
 	holdings atomic.Pointer[wire.Holdings]
+	// twinLackedRoom is when a twin last said that it has no room. The smaller this replica is, the sooner that one can copy it.
+	twinLackedRoom atomic.Pointer[time.Time]
+}
+
+// diskState is what the last audit of the process's disk found. It is immutable.
+type diskState struct {
+	isCrowded bool
+	free      uint64
+	// building is as in wire.NodeReport.
+	building map[uint32]uint64
 }
 
 // diskSpace returns the free and the whole space of a folder's disk.
@@ -37,39 +52,102 @@ func diskSpace(dir string) (free, total uint64, err error) {
 	return disk.Bavail * uint64(disk.Bsize), disk.Blocks * uint64(disk.Bsize), err
 }
 
-// crowding reports whether a quota may soon bind on the process's disk. That isn't so where other data has taken most of the disk, and left plenty.
-func (f *feed) crowding() (free uint64, isCrowded bool) {
-	const leastFreePart, mostFreePerHeld = 3, 16
+func newAccount(dir string) *room.Account {
+	return room.NewAccount(func() (int64, bool) {
+		free, _, err := diskSpace(dir)
+		return int64(free), err == nil
+	})
+}
+
+// crowding says whether a quota may soon bind on a disk. That isn't so where other data has taken most of the disk, and left plenty.
+type crowding struct {
+	isCrowded bool
+	// margin moves the point of the next change by chance. A pusher could otherwise find that point, and see whether a file moves the disk past it.
+	margin float64
+}
+
+func (c *crowding) follow(spare int64, total, held uint64) {
+	const leastFreePart, mostFreePerHeld, widestMargin = 3, 16, 0.25
+	if c.margin == 0 {
+		c.margin = widestMargin * (1 - rand.Float64())
+	}
+	limit := float64(min(total/leastFreePart, mostFreePerHeld*held))
+	if c.isCrowded {
+		limit *= 1 + widestMargin
+	}
+	if isCrowded := float64(spare) < limit*(1+c.margin); isCrowded != c.isCrowded {
+		*c = crowding{isCrowded: isCrowded}
+	}
+}
+
+// keepAuditing keeps the account's books until ctx ends.
+func (f *feed) keepAuditing(ctx context.Context) {
+	defer f.disk.Store(&diskState{})
+	var crowded crowding
+	for wait.Sleep(ctx, spaceEvery) {
+		f.account.Audit(func() *room.Books { return f.audit(&crowded) })
+	}
+}
+
+// audit measures the folders of a crowded disk, and has its replicas drop what is dead. On any other disk it goes by their sizes.
+func (f *feed) audit(crowded *crowding) *room.Books {
 	free, total, err := diskSpace(f.Dir)
-	var held, merge uint64
+	if err != nil {
+		f.disk.Store(&diskState{})
+		return nil
+	}
+	roughly, held := room.Books{Free: int64(free)}, uint64(0)
 	for r := range f.openReplicas() {
 		stats := r.engine.Stats()
-		held, merge = held+stats.IndexBytes, max(merge, stats.MergeBytes())
+		roughly.Add(stats.Room(0))
+		held += stats.IndexBytes
 	}
-	return free, err == nil && free < merge+min(total/leastFreePart, mostFreePerHeld*held)
-}
+	crowded.follow(roughly.Spare(), total, held)
 
-// keepWatchingSpace has the replicas of a crowded disk drop what is dead, and measures their folders, until ctx ends.
-func (f *feed) keepWatchingSpace(ctx context.Context) {
-	defer f.crowdedFree.Store(nil)
-	for wait.Sleep(ctx, spaceEvery) {
-		free, isCrowded := f.crowding()
-		for r := range f.openReplicas() {
-			r.engine.SetCrowded(isCrowded)
-			var passing uint64
-			if isCrowded {
-				passing = r.passingBytes()
-			}
-			r.space.passing.Store(passing)
+	books, building := &room.Books{}, map[uint32]uint64{}
+	for number, h := range *f.hosted.Load() {
+		r := h.open.Load()
+		if r != nil {
+			books.Add(r.audit(crowded.isCrowded))
 		}
-		if isCrowded {
-			f.crowdedFree.Store(&free)
-		} else {
-			f.crowdedFree.Store(nil)
+		if r == nil || !r.reports() {
+			partial := unsharedBytes(checkpoint.PartialOf(h.dir))
+			books.Passing += int64(partial) // Its claim counts it whole.
+			building[number] = partial + folderBytes(h.dir)
 		}
 	}
+	if again, _, err := diskSpace(f.Dir); err == nil {
+		free = min(free, again) // A file that went meanwhile may have been counted as passing.
+	}
+	books.Free = int64(free)
+	f.disk.Store(&diskState{crowded.isCrowded, free, building})
+	return books
 }
 
+func (r *replica) audit(isCrowded bool) room.Replica {
+	asked := r.space.twinLackedRoom.Load()
+	r.engine.SetCrowded(isCrowded || asked != nil && time.Since(*asked) < twinWaits)
+	if !isCrowded {
+		r.space.books.Store(nil)
+		return r.books()
+	}
+	deadRows, err := r.engine.DeadRows()
+	r.life.retire(err) // After any other failure, all rows count as live.
+	books := r.engine.Stats().Room(deadRows)
+	books.Passing = int64(r.passingBytes())
+	r.space.books.Store(&books)
+	return books
+}
+
+// books returns the replica's part of the disk's.
+func (r *replica) books() room.Replica {
+	if audited := r.space.books.Load(); audited != nil {
+		return *audited
+	}
+	return r.engine.Stats().Room(0)
+}
+
+// passingBytes returns the bytes in its folder that are no part of it: what merges are writing or have replaced, and slices.
 func (r *replica) passingBytes() uint64 {
 	stats, inFolder := r.engine.Stats(), folderBytes(r.host.dir)
 	return inFolder - min(inFolder, stats.IndexBytes-stats.UnwrittenBytes)
@@ -78,7 +156,7 @@ func (r *replica) passingBytes() uint64 {
 // dropReplaced follows a merge. Its inputs stay until the next save, and on a crowded disk the next merge needs their room.
 func (r *replica) dropReplaced() {
 	const worthASave = 16
-	if r.feed.crowdedFree.Load() != nil && r.passingBytes() > r.engine.Stats().IndexBytes/worthASave {
+	if r.feed.disk.Load().isCrowded && r.passingBytes() > r.engine.Stats().IndexBytes/worthASave {
 		r.life.attempt("save", func() error { return r.keeper.save(r.life.ctx) })
 	}
 }
@@ -88,7 +166,7 @@ func (f *feed) keepFindingOwners(ctx context.Context) {
 	for pause := spaceEvery; wait.Sleep(ctx, pause); {
 		began := time.Now()
 		for r := range f.openReplicas() {
-			if f.crowdedFree.Load() == nil {
+			if !f.disk.Load().isCrowded {
 				r.space.holdings.Store(nil)
 			} else {
 				r.life.attempt("check", r.findOwners)
@@ -115,8 +193,8 @@ func (r *replica) findOwners() error {
 // freeBytes returns the free space of the process's disk, or nil if it can't be read. That of a crowded disk is
 // from the moment that its folders were measured, since a merge moves bytes from the one figure to the other.
 func (n *Node) freeBytes() *uint64 {
-	if measured := n.crowdedFree.Load(); measured != nil {
-		return measured
+	if audited := n.disk.Load(); audited.isCrowded {
+		return &audited.free
 	}
 	if free, _, err := diskSpace(n.Dir); err == nil {
 		return &free
@@ -134,10 +212,20 @@ func (n *Node) openReplicas() iter.Seq[*replica] {
 	}
 }
 
-// folderBytes passes over files that go while it looks.
-func folderBytes(dir string) (size uint64) {
+func folderBytes(dir string) uint64 { return bytesOfFiles(dir, func(fs.FileInfo) bool { return true }) }
+
+// unsharedBytes leaves out the files that have another name too.
+func unsharedBytes(dir string) uint64 {
+	return bytesOfFiles(dir, func(file fs.FileInfo) bool {
+		stat, ok := file.Sys().(*syscall.Stat_t)
+		return !ok || stat.Nlink == 1
+	})
+}
+
+// bytesOfFiles passes over files that go while it looks.
+func bytesOfFiles(dir string, counts func(fs.FileInfo) bool) (size uint64) {
 	_ = filepath.Walk(dir, func(_ string, file fs.FileInfo, err error) error {
-		if err == nil && file.Mode().IsRegular() {
+		if err == nil && file.Mode().IsRegular() && counts(file) {
 			size += uint64(file.Size())
 		}
 		return nil

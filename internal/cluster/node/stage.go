@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/spur-search/spur/internal/base/sched"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/store/bundle"
 	"github.com/spur-search/spur/internal/store/frame"
 	"github.com/spur-search/spur/internal/wire"
@@ -31,6 +33,9 @@ const (
 	// deliveredBytes holds a few of the largest ticks.
 	deliveredBytes = 16 << 20
 )
+
+// errAskTwins ends an attempt that has found no room, so that the next asks the twins outside the lane.
+var errAskTwins = errors.New("the disk has no room for a slice")
 
 // staging is one push on its way into one replica.
 type staging struct {
@@ -127,9 +132,18 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 	}
 	defer r.obstacles.forget(unread)
 	failures := 0
+	// refused is the slice's price once the disk has had no room for it. It isn't fetched again until there is.
+	var refused *room.Need
 	attempt := func() error {
 		if len(unread.unsettled()) == 0 {
 			return nil
+		}
+		if refused != nil {
+			release, err := r.host.claim(ctx, *refused)
+			if err != nil {
+				return err
+			}
+			defer release()
 		}
 		if err := r.unwritten.enter(ctx, lane, weight, r.engine.Staging.IsFull); err != nil {
 			return err
@@ -142,10 +156,26 @@ func (r *replica) stageBundle(ctx context.Context, lane *semaphore.Weighted, wei
 			timeout = min(2*timeout, bundle.ReadTime(shares[0].ref))
 			return err
 		}
+		if refused == nil {
+			need := room.Need{Work: room.Pushes, Lasting: priceOf(slice)}
+			if r.feed.cutsIntoReserve(need.Lasting) {
+				refused = &need
+				return errAskTwins
+			}
+			release, err := r.feed.account.Claim(need)
+			if err != nil {
+				return err
+			}
+			defer release()
+		}
 		return r.stageSlice(slice, shares, lane == r.feed.smallLane)
 	}
 	staged := r.life.retry(ctx, "stage", func() error {
 		err := attempt()
+		if errors.Is(err, errAskTwins) {
+			err = attempt()
+		}
+		r.host.noteIfFull(room.Pushes, err)
 		for _, s := range shares {
 			s.failing.Store(err != nil)
 		}
@@ -260,7 +290,7 @@ func (r *replica) fetch(ctx context.Context, part share, attempt int, timeout ti
 
 func (r *replica) logSlice(part share, data []byte) {
 	r.life.attempt("save", func() error {
-		if free, _, err := diskSpace(r.host.dir); err == nil && !r.sliceLog.hasRoom(len(data), free) {
+		if free, isKnown := r.feed.account.Unclaimed(); isKnown && !r.sliceLog.hasRoom(len(data), uint64(max(0, free))) {
 			return errShortOfRoom
 		}
 		return r.sliceLog.add(part.key(), data, part.acceptedBy)

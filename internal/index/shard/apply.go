@@ -263,12 +263,16 @@ func (c *change) publishRuns(p *stagedPush, runs []run, to locations.Filing) err
 	return nil
 }
 
+func (c *change) allowance() allowance {
+	return allowance{evenIfFull: true, held: bytesInMemory(c.made)}
+}
+
 // seal turns the loose events into a run, or one for each stack.
 func (c *change) seal() error {
 	if len(c.loose) == 0 {
 		return nil
 	}
-	built, err := c.shard.maker.buildRuns(c.ctx, c.loose)
+	built, err := c.shard.maker.buildRuns(c.ctx, c.loose, c.allowance())
 	if err != nil {
 		return err
 	}
@@ -289,6 +293,9 @@ func (c *change) mergeNewest(stack []run) ([]run, error) {
 		return stack, nil
 	}
 	merged, err := c.shard.maker.mergeRuns(c.ctx, stack[from:], c.state.progress.Horizon, from == 0, false)
+	if isFailedWrite(err) {
+		return stack, nil
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -5,10 +5,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/disk/disktest"
+	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/tier"
 )
@@ -71,4 +74,97 @@ func TestStagingThatFailsAgainAndAgainTakesNoMoreMemory(t *testing.T) {
 		w.apply(&wire.Update{Accepted: []*wire.Push{p.Push}, Published: []uint64{p.Seq}})
 		w.check(all(w.now("alpha")), admin)
 	}
+}
+
+func manyFiles(count int, prefix string) map[string]string {
+	files := map[string]string{}
+	for i := range count {
+		files[fmt.Sprint(prefix, i)] = "alpha\n"
+	}
+	return files
+}
+
+func TestAFullDiskStopsNoDeletionAndNoChangeOfAccess(t *testing.T) {
+	tier.Integration(t)
+	t.Parallel()
+	files := manyFiles(8000, "src/")
+	files[strings.Repeat("node_modules/", 30)] = "alpha\n"
+	removal := map[string]string{}
+	for path := range files {
+		removal[path] = deleted
+	}
+	for name, c := range map[string]struct {
+		change func(*world)
+		left   int
+	}{
+		"deleting the repository": {func(w *world) { w.setWord(1, 0) }, 0},
+		"archiving it":            {func(w *world) { w.setWord(1, public.With(false, true)) }, 1},
+		"deleting its files":      {func(w *world) { w.push(1, removal) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, free := worldWithFullDisk(t)
+			disk := w.shards[0].Folder.dir.Disk.FS.(*disktest.FS)
+			refuse := disk.BeforeChange
+			free()
+			w.push(1, files)
+			w.settle(w.shards[0])
+			disk.BeforeChange = refuse
+			c.change(w)
+			require.Len(t, w.find("alpha path:src/7999", admin), c.left)
+			free()
+			w.expire()
+			w.settle(w.shards[0])
+			require.Len(t, w.find("alpha path:src/7999", admin), c.left)
+			require.Zero(t, w.shards[0].state.current.runsInMemory)
+		})
+	}
+}
+
+func TestLocationsWaitForAFullDiskInBoundedMemory(t *testing.T) {
+	tier.Integration(t)
+	t.Parallel()
+	w, free := worldWithFullDisk(t)
+	s := w.shards[0]
+	for fork := 0; !s.Staging.IsFull(); fork++ {
+		require.Less(t, s.Stats().RunBytes, uint64(maxPushedInMemory+maxRunInMemory))
+		w.push(1, manyFiles(3000, fmt.Sprint(strings.Repeat("d", 100), fork, "/")))
+	}
+	free()
+	w.settle(s)
+	require.False(t, s.Staging.IsFull())
+}
+
+func TestAStepWaitsForTheDiskOnceRunsFillTheirMemory(t *testing.T) {
+	w, _ := worldWithFullDisk(t)
+	maker := &w.shards[0].maker
+	events := []locations.Event{{Path: []byte("a"), Repo: 1}}
+	built, err := maker.buildRun(t.Context(), events, allowance{evenIfFull: true, held: maxRunsInMemory / 2})
+	require.NoError(t, err)
+	built.letGo()
+	_, err = maker.buildRun(t.Context(), events, allowance{evenIfFull: true, held: maxRunsInMemory})
+	require.ErrorIs(t, err, syscall.ENOSPC)
+}
+
+func TestAMergeWaitsForItsRoomUnlessItMayFreeSome(t *testing.T) {
+	tier.Integration(t)
+	t.Parallel()
+	w := newWorld(t, 1)
+	s, free := w.shards[0], int64(0)
+	account := room.NewAccount(func() (int64, bool) { return free, true })
+	s.SetAccount(account)
+	w.setWord(1, public)
+	w.setWord(2, public)
+	w.push(1, manyFiles(8000, "a/"))
+	w.push(2, manyFiles(8000, "b/"))
+	w.settle(s)
+	require.Equal(t, 2, s.Stats().Runs)
+	require.Equal(t, room.Merges, account.Waits(time.Now())[0].Work)
+
+	w.setWord(2, 0)
+	dead, err := s.DeadRows()
+	require.NoError(t, err)
+	require.InDelta(t, s.Stats().RunBytes-dead, s.state.current.runs[0].Size(), float64(dead)/20)
+	w.expire()
+	w.settle(s)
+	require.Equal(t, 8000, s.Stats().Events)
 }

@@ -85,7 +85,7 @@ func (s *Shard) rewrite(ctx context.Context, claim func() job) error {
 // runCut claims the job that takes the other half's events out of a run. The caller holds write.
 func (m *merger) runCut(old run) job {
 	inputs := []run{old}
-	return m.claim(partsOf(inputs), runMergeMemory(inputs), func(ctx context.Context, _ snapshot) error {
+	return m.claim(partsOf(inputs), costOfRuns(inputs, 0), func(ctx context.Context, _ snapshot) error {
 		at := m.maker.savedPlace(savedPart{Name: randomName(), Made: old.made, DeadSince: old.deadSince})
 		kept, err := locations.Keep(ctx, at.target(""), old.Run, m.keepsOnly)
 		if err != nil {

@@ -2,14 +2,11 @@ package shard
 
 import (
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/room"
 )
 
-const (
-	// holdingSamples of the files, and as many of the bytes, find an owner with a hundredth of a shard to within a quarter.
-	holdingSamples = 2048
-	// fileBytes is about what a location takes, besides its path.
-	fileBytes = 128
-)
+// holdingSamples of the files, and as many of the bytes, find an owner with a hundredth of a shard to within a quarter.
+const holdingSamples = 2048
 
 // holdingsSample is what Holdings last found.
 type holdingsSample struct {
@@ -58,11 +55,18 @@ func (s *Shard) Holdings(epoch uint64) (byOwner map[uint32]uint64, err error) {
 }
 
 func (v *version) sampleFiles(epoch uint64, byOwner map[uint32]uint64) {
+	v.sampleLive(epoch, func(_ *locations.Run, at locations.Ref, standsFor int) {
+		byOwner[at.Owner()] += uint64(standsFor * (room.RowBytes + len(at.Path())))
+	})
+}
+
+// sampleLive looks at evenly spaced positions, and visits those that are live at an epoch.
+func (v *version) sampleLive(epoch uint64, visit func(in *locations.Run, at locations.Ref, standsFor int)) {
 	step := uint32(max(1, v.stack.Len()/holdingSamples))
 	for i, r := range v.stack {
 		for position := step / 2; position < r.Positions(); position += step {
 			if at := r.At(position); at.LiveUnder(v.stack[i+1:], epoch) {
-				byOwner[at.Owner()] += uint64(step) * uint64(fileBytes+len(at.Path()))
+				visit(r, at, int(step))
 			}
 		}
 	}
@@ -87,25 +91,4 @@ func (v *version) sampleContents(epoch uint64, byOwner map[uint32]uint64) {
 			passed %= step
 		}
 	}
-}
-
-// MergeBytes returns the free disk that the shard's largest merge needs. One of runs also spills twice their size.
-func (s Stats) MergeBytes() uint64 { return max(s.IndexBytes-s.RunBytes, 3*s.RunBytes) }
-
-// SetCrowded says whether the disk is so full that dead bytes are worth a merge, even if they are a small share of their part.
-func (s *Shard) SetCrowded(isCrowded bool) { s.policy.crowded.Store(isCrowded) }
-
-// mustRunAlone reports whether a merge is large, and on a disk that may have room for only one such. The caller holds write.
-func (m *merger) mustRunAlone(parts []*part) bool {
-	const largeShare = 8
-	if !m.policy.crowded.Load() {
-		return false
-	}
-	var size uint64
-	for _, p := range parts {
-		if p.onDisk {
-			size += uint64(p.data.Size())
-		}
-	}
-	return size > max(smallPart, m.state.current.stats.IndexBytes/largeShare)
 }

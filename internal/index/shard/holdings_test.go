@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/index/room"
 )
 
 func TestHoldingsCountEachOwnersLiveFilesAndDistinctBytes(t *testing.T) {
@@ -29,7 +30,7 @@ func TestHoldingsCountEachOwnersLiveFilesAndDistinctBytes(t *testing.T) {
 	require.NoError(t, err)
 	require.InEpsilon(t, 2*len(huge), held[few], 0.01)
 	require.InEpsilon(t, len(huge), held[copying], 0.01)
-	require.InEpsilon(t, len(tiny)*(fileBytes+5), held[many], 0.01)
+	require.InEpsilon(t, len(tiny)*(room.RowBytes+5), held[many], 0.01)
 	require.Zero(t, held[gone])
 }
 

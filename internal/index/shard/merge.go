@@ -5,12 +5,14 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/spur-search/spur/internal/base/blob"
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/index/locations"
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/index/segment"
 	"github.com/spur-search/spur/internal/index/tiering"
 )
@@ -23,6 +25,9 @@ type merger struct {
 	upgrader  *Upgrader
 	policy    *policy
 	budget    *mergeBudget
+	// account is nil if the disk's room is unlimited. nextGamble is under state.write: see claimRoom.
+	account    *room.Account
+	nextGamble time.Time
 
 	// Under state.write. demotionsDue says that many docs may rank worse than their segments know. refiled counts towards that.
 	demotionsDue bool
@@ -40,14 +45,16 @@ type merger struct {
 	reindexed       atomic.Uint64 // the bytes done of the outdated segment that is being merged
 }
 
-// claim reserves parts and memory for a job, which gets the current snapshot. It returns nil if
-// the memory can't be had now. The caller holds write.
-func (m *merger) claim(parts []*part, memory int64, work func(context.Context, snapshot) error) job {
-	if m.mustRunAlone(parts) {
-		memory = m.budget.total
-	}
-	release, ok := m.budget.admit(memory)
+// claim reserves parts, memory and room for a job, which gets the current snapshot. It returns nil if
+// those can't be had now. The caller holds write.
+func (m *merger) claim(parts []*part, cost mergeCost, work func(context.Context, snapshot) error) job {
+	releaseMemory, ok := m.budget.admit(cost.memory)
 	if !ok {
+		return nil
+	}
+	releaseRoom, ok := m.claimRoom(cost)
+	if !ok {
+		releaseMemory()
 		return nil
 	}
 	mark := func(claimed bool) {
@@ -58,7 +65,8 @@ func (m *merger) claim(parts []*part, memory int64, work func(context.Context, s
 	mark(true)
 	snap, err := m.state.snapshot()
 	return func(ctx context.Context) error {
-		defer release()
+		defer releaseMemory()
+		defer releaseRoom()
 		if err != nil {
 			return err
 		}
@@ -74,7 +82,7 @@ func (m *merger) claim(parts []*part, memory int64, work func(context.Context, s
 }
 
 func (m *merger) runMerge(inputs []run, quiet bool) job {
-	return m.claim(partsOf(inputs), runMergeMemory(inputs), func(ctx context.Context, snap snapshot) error {
+	return m.claim(partsOf(inputs), costOfRuns(inputs, m.state.progress.Horizon), func(ctx context.Context, snap snapshot) error {
 		merged, err := m.maker.mergeRuns(ctx, inputs, snap.Horizon, snap.isOldest(inputs[0]), quiet)
 		if err != nil {
 			return err
@@ -147,7 +155,7 @@ func (m *merger) mergeContents(inputs []content, output mergeOutput) job {
 	isIndexedFile := func(c content) bool { return c.onDisk && c.Indexed() }
 	// Past BufferedText it gets an index, and no later merge would be due to take it out of memory.
 	large := textBytes(inputs) > min(output.unindexedLimit, segment.BufferedText) || docCount(inputs) > segment.BufferedDocs || slices.ContainsFunc(inputs, isIndexedFile)
-	return m.claim(parts, contentMergeMemory(inputs), func(ctx context.Context, snap snapshot) error {
+	return m.claim(parts, costOfContents(inputs), func(ctx context.Context, snap snapshot) error {
 		sources := reindexer{maker: m.maker, done: &m.reindexed, segments: segments}
 		defer sources.close()
 		if output.asksTwins {

@@ -3,6 +3,8 @@ package shard
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 	"time"
@@ -10,12 +12,14 @@ import (
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/index/locations"
 	"github.com/spur-search/spur/internal/index/segment"
+	"github.com/spur-search/spur/internal/store/durable"
 )
 
-// partMaker decides where a new segment or run goes, and builds runs. It changes no version, so it needs no lock.
+// partMaker decides where a new segment or run goes, and builds runs. It changes no version, so it doesn't need the write lock.
 type partMaker struct {
 	dir   disk.Path
 	clock *clock
+	state *state
 }
 
 // place says where a new part goes, and what the policy is to know of it.
@@ -81,27 +85,64 @@ func (p place) content(seg *segment.Segment) content {
 
 func (p place) run(r *locations.Run) run { return run{r, p.part(r, r.Files.Stored(p.base))} }
 
-func (m *partMaker) buildRun(ctx context.Context, events []locations.Event) (run, error) {
+// allowance says how a new run may use memory in place of a disk that is full.
+type allowance struct {
+	// evenIfFull is for the work that mustn't wait for room: applying the log, and deleting.
+	evenIfFull bool
+	// held is the memory of the runs that the same work has made, and that no version has yet.
+	held int64
+}
+
+// isFailedWrite reports whether a builder has failed only because its disk takes nothing, as when it is full.
+func isFailedWrite(err error) bool {
+	_, isOfAFile := errors.AsType[*fs.PathError](err)
+	return (isOfAFile || durable.IsFull(err)) && !errors.Is(err, ErrDamaged)
+}
+
+func bytesInMemory(runs []run) (bytes int64) {
+	for _, r := range runs {
+		if !r.onDisk {
+			bytes += r.Size()
+		}
+	}
+	return bytes
+}
+
+// makeRun builds a run of about so many bytes, on disk if it is large. The runs in memory never pass maxRunsInMemory.
+func (m *partMaker) makeRun(size int64, isLarge bool, allowed allowance, build func(base disk.Path) (*locations.Run, error)) (run, error) {
+	m.state.mu.Lock()
+	fitsInMemory := m.state.current.runsInMemory+allowed.held+size <= maxRunsInMemory
+	m.state.mu.Unlock()
+	at := m.newPlace(isLarge || !fitsInMemory)
+	built, err := build(at.target(""))
+	if isFailedWrite(err) && allowed.evenIfFull && fitsInMemory {
+		at = m.newPlace(false)
+		built, err = build(disk.InMemory)
+	}
+	if err != nil {
+		return run{}, err
+	}
+	return at.run(built), nil
+}
+
+func (m *partMaker) buildRun(ctx context.Context, events []locations.Event, allowed allowance) (run, error) {
 	const bytesPerEvent, usualPath = 200, 60 // The first has such a path, and the indexes.
 	size := len(events) * bytesPerEvent
 	for i := range events {
 		size += max(0, len(events[i].Path)-usualPath)
 	}
-	at := m.newPlace(size > maxRunInMemory)
-	r, err := locations.Build(ctx, at.target(""), events)
-	if err != nil {
-		return run{}, err
-	}
-	return at.run(r), nil
+	return m.makeRun(int64(size), size > maxRunInMemory, allowed, func(base disk.Path) (*locations.Run, error) {
+		return locations.Build(ctx, base, events)
+	})
 }
 
 // buildRuns makes a run for each stack that some events belong to.
-func (m *partMaker) buildRuns(ctx context.Context, events []locations.Event) (built []run, err error) {
+func (m *partMaker) buildRuns(ctx context.Context, events []locations.Event, allowed allowance) (built []run, err error) {
 	for _, own := range locations.SplitEvents(events) {
 		if len(own) == 0 {
 			continue
 		}
-		r, err := m.buildRun(ctx, own)
+		r, err := m.buildRun(ctx, own, allowed)
 		if err != nil {
 			letGo(built)
 			return nil, err

@@ -140,12 +140,12 @@ func (c *change) addRefiled(from *locations.Run, events int, build func(base dis
 	if err := c.seal(); err != nil {
 		return err
 	}
-	at := c.shard.maker.newPlace(events > eventsPerRun || from.HasLongPaths())
-	built, err := build(at.target(""))
+	size := from.Size() / int64(from.Len()) * int64(events)
+	r, err := c.shard.maker.makeRun(size, events > eventsPerRun || from.HasLongPaths(), c.allowance(), build)
 	if err != nil {
 		return err
 	}
-	r := at.run(built)
+	r.isRefiled = true
 	c.added, c.made = append(c.added, r), append(c.made, r)
 	return nil
 }

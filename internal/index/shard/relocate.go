@@ -55,7 +55,7 @@ func (r *Relocator) flush(ctx context.Context) error {
 	if err != nil || len(events) == 0 {
 		return err
 	}
-	built, err := s.maker.buildRuns(ctx, events)
+	built, err := s.maker.buildRuns(ctx, events, allowance{})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,36 +14,50 @@ import (
 	"github.com/spur-search/spur/internal/store/durable"
 )
 
-// Rescue copies into the donor folder target the good content that the folder old has, and both
-// target and replacement lack. It returns how many blobs that is. target is made only if there are any.
+// Rescue moves into the donor folder target each segment of the folder old that has content which both target and replacement lack.
+// It returns how many blobs those lack. It needs no room, and old can't be opened once a segment has moved.
 func Rescue(ctx context.Context, old, replacement, target string) (blobs int, err error) {
-	if len(segmentFiles([]string{old})) == 0 {
-		return 0, nil
-	}
 	staying := openSegments(replacement)
 	defer staying.release()
-	for seg := range segmentsIn(old) {
-		var leaving []blob.ID
-		_ = locations.Guard(func() error { // What can't be listed can't be read either.
-			for doc := range seg.Len() {
-				if id := seg.Key(doc).ID; !staying.has(id) {
-					leaving = append(leaving, id)
-				}
-			}
-			return nil
-		})
-		copied, err := copyToDonor(ctx, sourceOf(seg), lackedBy(ctx, segmentFiles([]string{target}), leaving), target)
-		blobs += copied
-		if err != nil {
+	for _, file := range segmentFiles([]string{old}) {
+		lacking := len(lackedBy(ctx, segmentFiles([]string{target}), leavingWith(file, staying)))
+		if err := ctx.Err(); err != nil {
 			return blobs, err
 		}
+		if lacking == 0 {
+			continue
+		}
+		if err := moveSegments([]disk.Path{file}, target); err != nil {
+			return blobs, err
+		}
+		blobs += lacking
 	}
 	return blobs, nil
 }
 
-// RescueAll is Rescue for a folder that nothing replaces. It moves the segments, so old can't be opened afterwards.
-func RescueAll(old, target string) error {
-	files := segmentFiles([]string{old})
+// leavingWith returns the blobs of a segment's file that some others lack. What can't be listed can't be read either.
+func leavingWith(file disk.Path, staying segments) (leaving []blob.ID) {
+	seg, err := segment.Open(file)
+	if err != nil {
+		slog.Warn("passing over a segment that might have had lost content", "reason", err)
+		return nil
+	}
+	defer seg.Release()
+	_ = locations.Guard(func() error {
+		for doc := range seg.Len() {
+			if id := seg.Key(doc).ID; !staying.has(id) {
+				leaving = append(leaving, id)
+			}
+		}
+		return nil
+	})
+	return leaving
+}
+
+// RescueAll is Rescue for a folder that nothing replaces.
+func RescueAll(old, target string) error { return moveSegments(segmentFiles([]string{old}), target) }
+
+func moveSegments(files []disk.Path, target string) error {
 	if len(files) == 0 {
 		return nil
 	}
@@ -113,12 +128,6 @@ func copyToDonor(ctx context.Context, from source, wanted map[blob.ID]*classifie
 		err = copied.flush(ctx)
 	}
 	return blobs, err
-}
-
-func sourceOf(seg *segment.Segment) source {
-	return func(ctx context.Context, wanted map[blob.ID]*classifier, use func(*classifier) error) error {
-		return readSegment(ctx, seg, wanted, use)
-	}
 }
 
 type segments []*segment.Segment

@@ -3,7 +3,9 @@ package shard
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,6 +25,17 @@ func (w *world) stageByID(files map[string]string) *testPush {
 	return p
 }
 
+func filesIn(t *testing.T, dir string) (files []os.FileInfo) {
+	entries, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		file, err := entry.Info()
+		require.NoError(t, err)
+		files = append(files, file)
+	}
+	return files
+}
+
 func TestWhatOnlyAReplacedFolderHasIsRescuedOnce(t *testing.T) {
 	old := newWorld(t, 1)
 	old.push(1, map[string]string{"common.go": "func common() {}\n"})
@@ -40,8 +53,12 @@ func TestWhatOnlyAReplacedFolderHasIsRescuedOnce(t *testing.T) {
 	}
 	require.Zero(t, rescue(replacement))
 	require.NoDirExists(t, target)
+	before := filesIn(t, folder)
 	require.Equal(t, len(files), rescue(folder))
-	require.Zero(t, rescue(folder))
+	for _, rescued := range filesIn(t, target) {
+		require.True(t, slices.ContainsFunc(before, func(file os.FileInfo) bool { return os.SameFile(file, rescued) }), "%s is a copy", rescued.Name())
+	}
+	require.Zero(t, rescue(old.checkpoint(old.shards[0])))
 
 	w := newWorld(t, 1)
 	p := w.stageByID(files)

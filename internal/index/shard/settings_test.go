@@ -388,7 +388,7 @@ func (h *preparingHistory) finishAsIfLarge(p *testPush) {
 	h.stageSome(p, len(h.unstaged[p]))
 	for _, s := range h.shards {
 		if staged := s.Staging.staged[p.Seq]; len(staged.loose) > 0 {
-			packed, err := s.maker.buildRun(h.t.Context(), staged.loose)
+			packed, err := s.maker.buildRun(h.t.Context(), staged.loose, allowance{})
 			require.NoError(h.t, err)
 			staged.replace(len(staged.loose), 0, packed)
 		}

@@ -46,6 +46,8 @@ type Stats struct {
 	// UnwrittenContent is the latter's part of ContentBytes.
 	UnwrittenContent uint64
 	Segments, Runs   int
+	// Events counts the rows of the runs.
+	Events int
 	// OutdatedBytes is the content that has yet to be indexed again since an upgrade. Unsearchable says
 	// that some is older than the release before, so the replica answers no search.
 	OutdatedBytes uint64
@@ -77,13 +79,14 @@ type Shard struct {
 	Repair Repairer
 
 	holdings atomic.Pointer[holdingsSample]
+	deadRows atomic.Pointer[deadRowsSample]
 }
 
 func newShard(dir disk.Path, table *access.Table) *Shard {
 	s := &Shard{clock: clock{time.Now}}
 	s.state = state{table: table, current: newVersion(nil, nil), pending: map[uint64]*wire.Push{}}
 	s.state.closing, s.state.cancel = context.WithCancel(context.Background())
-	s.maker = partMaker{dir: dir, clock: &s.clock}
+	s.maker = partMaker{dir: dir, clock: &s.clock, state: &s.state}
 	s.Folder = Folder{state: &s.state, dir: dir, lastSave: &manifestFile{}}
 	s.Retention = Retention{state: &s.state, pins: map[blob.ID]int{}}
 	s.policy = policy{state: &s.state, clock: &s.clock, changed: time.Now(), largestMerge: largestMerge}

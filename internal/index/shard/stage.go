@@ -28,6 +28,10 @@ import (
 const (
 	// A larger run goes to a file. For a smaller one, the fsync would cost more than the build.
 	maxRunInMemory = 1 << 20
+	// Staging waits while the runs of pushes take over maxPushedInMemory, which is several times what they do while the disk keeps up.
+	maxPushedInMemory = 24 * maxRunInMemory
+	// maxRunsInMemory bounds all runs there. On a full disk it lets a replica delete or refile about a million files.
+	maxRunsInMemory = 128 << 20
 	// smallSlice takes about 10 ms to stage.
 	smallSlice = 512 << 10
 	// batchBytes and batchOps split a large slice among cores, in pieces of about half a second.
@@ -84,6 +88,8 @@ type stagedPush struct {
 	loose        []locations.Event
 	unclassified map[blob.ID][]locations.Event // their content hasn't come
 	runs         []run
+	// growth is its adds less its removes, so far.
+	growth int
 }
 
 // batch is the ops of some blobs, with their content where the slice has it.
@@ -138,12 +144,13 @@ func (v *version) namedBytes(op *wire.Op) int {
 	return int(v.contents[index].Info(doc).RawSize)
 }
 
-// IsFull reports whether too much content waits in memory for a disk that is full or stalled.
+// IsFull reports whether too much content, or too many locations, wait in memory for a disk that is full or stalled.
 // Nothing should be staged until Maintain has written some of it.
 func (s *Stager) IsFull() bool {
 	s.state.mu.Lock()
 	defer s.state.mu.Unlock()
-	return s.state.current != nil && s.state.current.unwritten > s.policy.maxUnwritten()
+	v := s.state.current
+	return v != nil && (v.unwritten > s.policy.maxUnwritten() || v.pushedInMemory > maxPushedInMemory)
 }
 
 // Stage indexes the content of one slice of a push, and keeps its ops for Apply to publish.

@@ -18,6 +18,13 @@ func (p *stagedPush) keep(events, unclassified []locations.Event) {
 		return
 	}
 	p.loose = append(p.loose, events...)
+	for i := range events {
+		if events[i].Word == 0 {
+			p.growth--
+		} else {
+			p.growth++
+		}
+	}
 	for _, e := range unclassified {
 		p.unclassified[e.Blob] = append(p.unclassified[e.Blob], e)
 	}
@@ -53,7 +60,7 @@ func (s *Stager) packEvents(ctx context.Context, p *stagedPush, mergeToo bool) e
 				return err
 			}
 		}
-		built, err := s.maker.buildRun(ctx, events)
+		built, err := s.maker.buildRun(ctx, events, p.allowance())
 		if err != nil {
 			return err
 		}
@@ -63,6 +70,13 @@ func (s *Stager) packEvents(ctx context.Context, p *stagedPush, mergeToo bool) e
 		}
 		return s.mergeStagedRuns(ctx, p)
 	})
+}
+
+// allowance lets a push that mostly deletes be staged on a full disk, since deleting is the way out.
+func (p *stagedPush) allowance() allowance {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return allowance{evenIfFull: p.growth < 0, held: bytesInMemory(p.runs)}
 }
 
 // mergeStagedRuns keeps a push's runs few. The caller holds packing.
@@ -79,6 +93,9 @@ func (s *Stager) mergeStagedRuns(ctx context.Context, p *stagedPush) error {
 		return nil
 	}
 	merged, err := s.maker.mergeRuns(ctx, inputs, 0, false, false)
+	if isFailedWrite(err) && p.allowance().evenIfFull {
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,8 @@ type part struct {
 	// ofPatches marks a segment that only pushes to histories have filled. No merge joins it with one that isn't, so
 	// other searches find nothing placed in it, and skip it.
 	ofPatches bool
+	// isRefiled marks a run that a large change of access has made.
+	isRefiled bool
 
 	// Under state.write.
 	claimed bool  // by a merge
@@ -94,7 +96,9 @@ type version struct {
 	outdated bool
 	// unwritten is the size of the segments that are only in memory.
 	unwritten int64
-	refs      atomic.Int32
+	// runsInMemory is the size of the runs that are, and pushedInMemory that of those among them which no refiling has made.
+	runsInMemory, pushedInMemory int64
+	refs                         atomic.Int32
 }
 
 func stackOf(runs []run) locations.Stack {
@@ -137,7 +141,15 @@ func newVersion(contents []content, runs []run) *version {
 			v.stats.OutdatedBytes += uint64(c.RawBytes())
 		}
 	}
-	v.stats.Segments, v.stats.Runs = len(contents), len(runs)
+	for _, r := range runs {
+		if !r.onDisk {
+			v.runsInMemory += r.Size()
+		}
+		if !r.onDisk && !r.isRefiled {
+			v.pushedInMemory += r.Size()
+		}
+	}
+	v.stats.Segments, v.stats.Runs, v.stats.Events = len(contents), len(runs), v.stack.Len()
 	return v
 }
 

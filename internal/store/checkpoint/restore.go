@@ -83,7 +83,7 @@ func Mend(ctx context.Context, store objstore.Store, kept []*wire.Checkpoint, di
 
 // Fetch makes sure that dir has a checkpoint's file, durably. It reports false, and changes nothing, if neither dir nor the store has it whole.
 func Fetch(ctx context.Context, store objstore.Store, file *wire.CheckpointFile, dir string) (had bool, err error) {
-	scratch := filepath.Clean(dir) + partialSuffix
+	scratch := PartialOf(dir)
 	defer os.RemoveAll(scratch)
 	_, err = fetchAll(ctx, store, []*wire.CheckpointFile{file}, []string{dir}, scratch)
 	if errors.Is(err, ErrDamaged) || errors.Is(err, objstore.ErrUnread) {
@@ -112,9 +112,12 @@ func assemble(ctx context.Context, store objstore.Store, c *wire.Checkpoint, spa
 	return bad, err
 }
 
+// PartialOf returns the folder in which dir's replacement is made.
+func PartialOf(dir string) string { return filepath.Clean(dir) + partialSuffix }
+
 // ReplaceWith has fill make a durable folder beside dir, which then takes dir's place. So dir is replaced whole and durably, or not at all.
 func ReplaceWith(dir string, fill func(partial string) error) error {
-	partial := dir + partialSuffix
+	partial := PartialOf(dir)
 	defer os.RemoveAll(partial)
 	if err := fill(partial); err != nil {
 		return err
@@ -146,5 +149,5 @@ func RemoveLeftovers(dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return errors.Join(os.RemoveAll(replaced), os.RemoveAll(dir+partialSuffix))
+	return errors.Join(os.RemoveAll(replaced), os.RemoveAll(PartialOf(dir)))
 }

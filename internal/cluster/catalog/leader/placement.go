@@ -48,8 +48,8 @@ type planner struct {
 	// serving is the cluster's, and smallestShare the part of all hashes that its last shard has.
 	serving       sharding.Layout
 	smallestShare float64
-	// replicaBytes is the size of the largest replica. Hashing makes all about as large.
-	replicaBytes uint64
+	// disks has this round's new replicas too.
+	disks disks
 	// sets is the map's placement, with this round's changes.
 	sets    sharding.Table[*replicaSet]
 	changes []*wire.Placement
@@ -140,13 +140,11 @@ func (s *survey) drained() (count int) {
 }
 
 func (s *survey) newPlanner() *planner {
-	p := &planner{survey: s, sets: sharding.NewTable[*replicaSet](s.roster.placed.Span())}
-	size := len(s.roster.layout.Nodes)
-	disks, machines := make(map[string]*disk, size), make(map[string]bool, size)
+	p := &planner{survey: s, disks: s.disks(), sets: sharding.NewTable[*replicaSet](s.roster.placed.Span())}
+	machines := make(map[string]bool, len(s.roster.layout.Nodes))
 	for _, logged := range s.roster.layout.Nodes {
 		n := s.roster.nodes[logged.Name]
-		disks[logged.Machine] = cmp.Or(disks[logged.Machine], &disk{})
-		n.usage = usage{disk: disks[logged.Machine], zone: logged.FailureDomain(), capacity: logged.Capacity()}
+		n.usage = usage{disk: p.disks.of(n), zone: logged.FailureDomain(), capacity: logged.Capacity()}
 		n.isOpen = !logged.Draining && !n.unreached && !n.heard.IsZero() && s.silence(n) < quietAfter
 		if n.isOpen {
 			p.open = append(p.open, n)
@@ -154,9 +152,6 @@ func (s *survey) newPlanner() *planner {
 		}
 		if !logged.Draining && !s.lost(n) {
 			machines[logged.Machine] = true
-		}
-		for _, replica := range n.replicas {
-			p.replicaBytes = max(p.replicaBytes, replica.IndexBytes)
 		}
 	}
 	replicas, zones := int(s.meta.Cluster.GetReplicas()), topology.ZonesOf(s.roster.layout.Nodes)
@@ -207,7 +202,7 @@ func (p *planner) add(shard uint32, n *node, role *wire.StandIn) {
 	n.load += p.sizeOf(shard)
 	n.restoring++
 	n.disk.replicas++
-	n.disk.incoming++
+	n.disk.incoming += p.disks.replicaBytes
 	set := p.sets.At(shard)
 	if home := role.GetHome(); home != "" && home != n.name {
 		set.standIns = append(slices.Clip(set.standIns), &wire.StandIn{Node: n.name, Home: home, Processes: role.Processes})

@@ -57,7 +57,7 @@ func (p *planner) keepers(shard uint32) []*node {
 	set := p.sets.At(shard)
 	keep := make([]*node, 0, len(set.nodes))
 	for _, n := range set.nodes {
-		lacksSpace := !n.logged.Down && !p.hasRoom(n, 1) && p.mayNeedAnother(n, shard)
+		lacksSpace := p.lacksRoomFor(n, shard) && p.mayNeedAnother(n, shard)
 		if !p.survey.lost(n) && !n.logged.Draining && !lacksSpace && !p.survey.isHopeless(n, shard) {
 			keep = append(keep, n)
 		}

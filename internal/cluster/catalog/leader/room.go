@@ -5,8 +5,8 @@ import "slices"
 const (
 	// maxRestores bounds the replicas that one process is asked to build at a time.
 	maxRestores = 4
-	// replicasPerSpare says how much of a disk stays free for merges and new pushes: room for one
-	// more replica for every so many that it has, rounded up. A merge needs at most one replica's size.
+	// replicasPerSpare says how much a new replica must leave free, for the standing reserve and for pushes:
+	// one replica's size for every so many that the disk has, rounded up.
 	replicasPerSpare = 4
 )
 
@@ -26,20 +26,10 @@ type usage struct {
 	disk   *disk
 }
 
-// disk is what one machine has been given. Its processes are taken to share their free space.
-type disk struct {
-	// replicas counts all, and incoming those that may have yet to take their space.
-	replicas, incoming uint64
-}
-
 // count finds which of a shard's replicas are to stay, and adds them to their nodes' usage.
 func (p *planner) count(shard uint32) {
 	for _, n := range p.nodesOf(shard) {
 		n.held = append(n.held, shard)
-		n.disk.replicas++
-		if n.replicas[shard] == nil && !n.logged.Down {
-			n.disk.incoming++
-		}
 		if p.survey.readiness(n, shard) < lagging {
 			n.restoring++
 		}
@@ -65,13 +55,21 @@ func (p *planner) mayTake(n *node, shard uint32, leaving *node) bool {
 // takesMore reports whether a node may be given any replica. One that finishes nothing isn't waited for without end.
 func (p *planner) takesMore(n *node) bool {
 	stalled := n.isBusy() && p.survey.now.Sub(n.busySince) >= p.survey.config.RebuildAfter
-	spares := (n.disk.replicas + replicasPerSpare) / replicasPerSpare
-	return n.isOpen && !stalled && !p.survey.wasLongHindered(n) && p.hasRoom(n, n.disk.incoming+1+spares)
+	hasRoom := len(n.withoutRoom) == 0 && p.hasRoom(n, 1, (n.disk.replicas+replicasPerSpare)/replicasPerSpare)
+	return n.isOpen && !stalled && !p.survey.wasLongHindered(n) && hasRoom
 }
 
 // hasRoom reports whether a node's disk has the space for so many more replicas, as far as is known.
-func (p *planner) hasRoom(n *node, replicas uint64) bool {
-	return n.freeBytes == nil || *n.freeBytes >= replicas*p.replicaBytes
+// They must leave its standing reserve free, and at least the size of some spare ones.
+func (p *planner) hasRoom(n *node, replicas, spares int64) bool {
+	d, size := n.disk, p.disks.replicaBytes
+	return !d.isKnown || d.Usable()-d.incoming >= replicas*size+max(d.Reserve(), spares*size)
+}
+
+// lacksRoomFor reports whether a replica that doesn't serve is unlikely to on its disk.
+func (p *planner) lacksRoomFor(n *node, shard uint32) bool {
+	unwritten := p.disks.replicaBytes - int64(n.building[shard])
+	return !n.logged.Down && (slices.Contains(n.withoutRoom, shard) || n.disk.isKnown && n.disk.Free < unwritten)
 }
 
 func sharesMachine(n *node, others []*node) bool {

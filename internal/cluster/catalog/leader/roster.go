@@ -49,6 +49,10 @@ type node struct {
 	hindrance
 	// freeBytes is the free space on its disk, or nil if that isn't known.
 	freeBytes *uint64
+	// building, withoutRoom and roomWaits are as in its report.
+	building    map[uint32]uint64
+	withoutRoom []uint32
+	roomWaits   []*wire.RoomWait
 	// chargedUs and busyUs are as in its report.
 	chargedUs, busyUs uint64
 	// usage is worked out anew for each round of placement.
@@ -99,6 +103,7 @@ func (l *Leader) Report(now time.Time, report *wire.NodeReport) {
 	n.reported, n.heard, n.version, n.format = report.Node, now, report.Version, report.Format
 	n.started = report.Started
 	n.excused, n.freeBytes = 0, report.FreeBytes
+	n.building, n.withoutRoom, n.roomWaits = report.BuildingBytes, report.WithoutRoom, report.RoomWaits
 	n.chargedUs, n.busyUs = report.ChargedUs, report.BusyUs
 	n.replicas = make(map[uint32]*wire.ReplicaReport, len(report.Replicas))
 	n.noteHindrance(now, report, l.config.RebuildAfter)
@@ -238,6 +243,7 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 	}
 	status.Mirrors, status.MovesHeld = v.Search.Mirrors(now), meta.HoldsMoves()
 	status.WithoutRoom, status.Outage = l.withoutRoom, s.isOutage()
+	status.PostponedRefilings = uint32(v.Refilings.Postponed())
 	status.SplitObstacle, status.ServedOnlyIn = l.splitObstacle, map[string]uint32{}
 	status.DamagedRepos, status.Damaged = v.Search.DamagedRepos()
 	byNode := map[string]*wire.NodeStatus{}
@@ -245,6 +251,9 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		heard := l.roster.node(n.Name)
 		byNode[n.Name] = &wire.NodeStatus{Node: n, Version: heard.version, Format: heard.format, ChargedUs: heard.chargedUs, BusyUs: heard.busyUs}
 		byNode[n.Name].Unreached, byNode[n.Name].Started = heard.unreached, heard.started
+		if !n.Down {
+			byNode[n.Name].RoomWaits = heard.roomWaits
+		}
 	}
 	for shard, nodes := range l.roster.placed.All() {
 		var outdated uint64

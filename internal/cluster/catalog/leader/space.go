@@ -2,70 +2,117 @@ package leader
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/spur-search/spur/internal/index/room"
 	"github.com/spur-search/spur/internal/wire"
 )
 
 // Space is what the shards' disks can still take, and who has filled them. Its bytes are of one replica of each shard.
+//
+// Each shard counts with its roomiest replica among those that keep up. A disk that is full beside a twin's that isn't is a fault, and stops no push.
 type Space struct {
-	// Room is how much more fits, if it falls evenly on the shards, until some shard has no replica whose disk could hold its largest merge too.
-	// A disk that is full beside a twin's that isn't is a fault, and stops no push. Room is infinite while nothing is known.
+	// Room is how much more fits, if it falls evenly on the shards, before some shard's disk has only its standing reserve left. It is infinite while nothing is known.
 	Room float64
+	// RefilingReserve is the part of that reserve which refilings may take, as far as the disks really have it.
+	RefilingReserve float64
+	// BytesPerRow is what a location takes on those disks, or zero.
+	BytesPerRow float64
 	// Holdings has the largest owners, as the crowded disks show them. It is empty while there are none.
 	Holdings map[uint32]float64
 }
 
-// machineSpace is one machine's disk. Its processes are taken to share their free space.
-type machineSpace struct {
-	free, passing, unwritten, merge float64
+// disk is the leader's account of one machine, whose processes are taken to share their free space. Pushes, refilings, new replicas and splits all draw on it.
+type disk struct {
+	room.Books
+	// isKnown says that a process which is up has reported the free space.
+	isKnown bool
+	// replicas counts all that are placed on it, and incoming is what those that are being built have yet to write.
+	replicas, incoming int64
 	// share is its replicas' part of all hashes, and largest that of the largest.
 	share, largest float64
 }
 
-func (m *machineSpace) add(n *node, replica *wire.ReplicaReport, share float64) {
-	if n.freeBytes != nil {
-		m.free = min(m.free, float64(*n.freeBytes))
+// disks is the account of every machine.
+type disks struct {
+	byMachine map[string]*disk
+	// replicaBytes is the size of the largest replica, and bytesPerShare that of a replica of all hashes. Hashing fills all about evenly.
+	replicaBytes  int64
+	bytesPerShare float64
+}
+
+// disks works the account out from the last reports.
+func (s *survey) disks() disks {
+	all := disks{byMachine: make(map[string]*disk, len(s.roster.layout.GetNodes()))}
+	for _, logged := range s.roster.layout.GetNodes() {
+		n := s.roster.nodes[logged.Name]
+		if all.byMachine[logged.Machine] == nil {
+			all.byMachine[logged.Machine] = &disk{}
+		}
+		if d := all.of(n); n.freeBytes != nil && !s.isDown(n) && (!d.isKnown || int64(*n.freeBytes) < d.Free) {
+			d.isKnown, d.Free = true, int64(*n.freeBytes)
+		}
+		for _, replica := range n.replicas {
+			all.replicaBytes = max(all.replicaBytes, int64(replica.IndexBytes))
+		}
 	}
-	m.passing += float64(replica.GetPassingBytes())
-	m.unwritten += float64(replica.GetUnwrittenBytes())
-	m.merge = max(m.merge, float64(replica.GetMergeBytes()))
-	m.share, m.largest = m.share+share, max(m.largest, share)
+	all.bytesPerShare = float64(all.replicaBytes) / s.largestShare()
+	for shard, nodes := range s.roster.placed.All() {
+		share := s.roster.placed.Span().RangeOf(shard).Share()
+		for _, n := range nodes {
+			d, replica := all.of(n), n.replicas[shard]
+			d.replicas, d.share, d.largest = d.replicas+1, d.share+share, max(d.largest, share)
+			switch {
+			case s.isDown(n):
+			case replica == nil:
+				d.incoming += max(0, int64(share*all.bytesPerShare)-int64(n.building[shard]))
+			default:
+				d.Add(booksOf(replica))
+			}
+		}
+	}
+	return all
 }
 
-// room counts what a merge has taken as free, since that is what the reserve is for. The reserve grows with the replicas.
-func (m *machineSpace) room() float64 {
-	return (m.free + m.passing - DiskPerByte*m.unwritten - m.merge) / (m.share + m.largest)
+func (s *survey) largestShare() float64 {
+	largest := math.SmallestNonzeroFloat64
+	for shard := range s.roster.placed.Span().All() {
+		largest = max(largest, s.roster.placed.Span().RangeOf(shard).Share())
+	}
+	return largest
 }
 
-// DiskPerByte is what a byte of new content is taken to need until it is indexed. Random letters take 2.3 bytes, and source code under one.
-const DiskPerByte = 3
+func (all disks) of(n *node) *disk { return all.byMachine[n.logged.GetMachine()] }
+
+func booksOf(r *wire.ReplicaReport) room.Replica {
+	return room.Replica{Passing: int64(r.PassingBytes), Unwritten: int64(r.UnwrittenBytes), Merge: int64(r.MergeBytes), Refiling: int64(r.RefilingBytes)}
+}
+
+// room is the disk's part in Space.Room. The largest merge grows with the replicas.
+func (d *disk) room() float64 { return float64(d.Spare()-d.incoming) / (d.share + d.largest) }
+
+func (d *disk) refilingReserve() float64 {
+	return float64(max(0, min(d.Refiling, d.Usable()-d.incoming-d.Merge))) / d.share
+}
 
 // Space works that out from the last reports.
 func (l *Leader) Space(now time.Time, meta *wire.Meta) Space {
-	s := &survey{Leader: l, now: now, meta: meta}
-	machines := map[string]*machineSpace{}
+	s := &survey{Leader: l, now: now, meta: meta, stalled: l.markBefore(now, stalledAfter).head}
+	disks := s.disks()
+	space, sampled := Space{Room: math.Inf(1), RefilingReserve: math.Inf(1), Holdings: map[uint32]float64{}}, 0.0
 	for shard, nodes := range l.roster.placed.All() {
-		for _, n := range nodes {
-			name := n.logged.GetMachine()
-			if machines[name] == nil {
-				machines[name] = &machineSpace{free: math.Inf(1)}
-			}
-			machines[name].add(n, n.replicas[shard], l.roster.placed.Span().RangeOf(shard).Share())
+		best := s.roomiest(disks, shard)
+		if best == nil {
+			continue
 		}
-	}
-	space, sampled := Space{Room: math.Inf(1), Holdings: map[uint32]float64{}}, 0.0
-	for shard, nodes := range l.roster.placed.All() {
-		best := math.Inf(-1)
+		space.Room, space.RefilingReserve = min(space.Room, disks.of(best).room()), min(space.RefilingReserve, disks.of(best).refilingReserve())
+		space.BytesPerRow += float64(best.replicas[shard].GetBytesPerRow()) * l.roster.placed.Span().RangeOf(shard).Share()
 		var holdings *wire.Holdings
 		for _, n := range nodes {
-			best = max(best, machines[n.logged.GetMachine()].room())
-			if own := n.replicas[shard].GetHoldings(); own != nil && !s.isDown(n) {
+			if own := n.replicas[shard].GetHoldings(); own != nil && !s.isDown(n) && (holdings == nil || n == best) {
 				holdings = own
 			}
-		}
-		if len(nodes) > 0 {
-			space.Room = min(space.Room, best)
 		}
 		if holdings != nil {
 			sampled += l.roster.placed.Span().RangeOf(shard).Share()
@@ -78,4 +125,20 @@ func (l *Leader) Space(now time.Time, meta *wire.Meta) Space {
 		space.Holdings[owner] /= sampled
 	}
 	return space
+}
+
+// roomiest returns the process that a shard's room goes by, or nil if none that is up has told its free space.
+// One that is behind has yet to write what it has missed, so it counts only if all are.
+func (s *survey) roomiest(all disks, shard uint32) (best *node) {
+	bestKeepsUp := false
+	for _, n := range s.roster.placed.At(shard) {
+		if s.isDown(n) || n.freeBytes == nil {
+			continue
+		}
+		keepsUp := s.readiness(n, shard) >= lagging && !slices.Contains(n.withoutRoom, shard)
+		if best == nil || keepsUp && !bestKeepsUp || keepsUp == bestKeepsUp && all.of(n).room() > all.of(best).room() {
+			best, bestKeepsUp = n, keepsUp
+		}
+	}
+	return best
 }

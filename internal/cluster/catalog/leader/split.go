@@ -19,8 +19,10 @@ const (
 	openBytes = 2 << 30
 	// maxSteps of each kind keep an entry short, since a retirement queues a chore for each object of two checkpoints.
 	maxSteps = 16
-	// splitRoom is the free space that a process needs for each split, in sizes of the parent: the halves, a seed that is being cut, and a merge.
-	splitRoom = 3
+	// splitRoom is what a split takes, in sizes of the parent: the halves, and a seed that is being cut. Once they are built, the latter is for pushes.
+	splitRoom = 2
+	// On a disk with many replicas a split takes more: the size of one for each replicasPerQuota, which a lone owner's quota needs.
+	replicasPerQuota = 8
 	// lastRequest is how long after a switch a request that began before it may still ask the parent, unless it has a pin by then.
 	lastRequest = api.MaxTimeoutMS*time.Millisecond + 2*PinRenewal
 )
@@ -80,7 +82,7 @@ func (s *splitter) refuse(obstacle wire.SplitObstacle) bool {
 
 func (s *splitter) mostOpen() uint32 {
 	byShare := uint64(s.survey.meta.Cluster.Serving().Len() / openShare)
-	return uint32(max(1, byShare, openBytes/max(1, s.planner.replicaBytes)))
+	return uint32(max(1, byShare, openBytes/uint64(max(1, s.planner.disks.replicaBytes))))
 }
 
 // begin needs all the shard's replicas, since its halves are built beside them.
@@ -97,15 +99,19 @@ func (s *splitter) begin(shard uint32) bool {
 		return s.refuse(wire.SplitObstacle_AWAITS_ROOM)
 	}
 	for _, n := range set.nodes {
-		n.disk.incoming += 2
+		n.disk.incoming += s.planner.disks.replicaBytes
 		s.open[n]++
 	}
 	set.settled = false // It must not begin to move in this entry.
 	return true
 }
 
-// lacksRoom counts halves that are being built as incoming. They take the place of the seed.
-func (s *splitter) lacksRoom(n *node) bool { return !s.planner.hasRoom(n, n.disk.incoming/2+splitRoom) }
+func (s *splitter) lacksRoom(n *node) bool { return !s.hasRoomToSplit(n, 0) }
+
+// hasRoomToSplit reports whether a process could split a shard once it has so many more replicas.
+func (s *splitter) hasRoomToSplit(n *node, more int64) bool {
+	return s.planner.hasRoom(n, more+max(splitRoom, 1+n.disk.replicas/replicasPerQuota), 1)
+}
 
 // makeRoom moves a replica off each process on which a shard lacks the room to split. Balancing wouldn't, since it evens the load and not the space.
 func (s *splitter) makeRoom(shard uint32) {
@@ -131,7 +137,7 @@ func (s *splitter) shed(from *node, splitting uint32) {
 			continue
 		}
 		suits := func(n *node) bool {
-			return !n.isBusy() && s.planner.mayTake(n, shard, from) && s.planner.hasRoom(n, n.disk.incoming+1+splitRoom)
+			return !n.isBusy() && s.planner.mayTake(n, shard, from) && s.hasRoomToSplit(n, 1)
 		}
 		if to := s.planner.bestHost(shard, suits); to != nil {
 			s.planner.move(shard, from, to)

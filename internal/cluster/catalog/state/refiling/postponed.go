@@ -4,13 +4,17 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/state/readerlists"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/repos"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/wire"
 )
 
-// A leader of format 6 had a refiling postponed when shards lacked the memory for its rows. No later leader does, but its entries must fold as they did.
+// The leader has a refiling postponed when the shards' disks lack the room for its rows.
 //
 // Such a change is deferred like a huge repository's, and holds at once in the same way. But shards prepare nothing until the earlier
 // rows have expired. All changes until then share one refiling, and only new readers and the repository's rank wait for it.
@@ -20,6 +24,66 @@ const postponeFormat = 6
 
 // LastResumption leaves a refiling the time to be prepared before longestUnbroken ends it.
 const LastResumption = longestUnbroken - limits.RefilingTime
+
+// Work is what a refiling has shards write.
+type Work struct {
+	// Files get a new row each, and Overlength is as in wire.Commit.
+	Files, Overlength uint64
+}
+
+func (w *Work) add(repos ...*wire.Repo) {
+	w.Files += filesToRefile(repos)
+	for _, repo := range repos {
+		w.Overlength += repo.GetAcknowledged().GetOverlength()
+	}
+}
+
+// WorkOf returns what a change of settings would have refiled. It is nothing if the change leaves every Word alone, or joins a refiling that is postponed.
+func (v *View) WorkOf(c *wire.SetRepo) (work Work) {
+	repo := v.repos.Named(c.Name)
+	if repo == nil || v.index.running[repo.Id].GetPostponed() || !changesWord(repo, c) {
+		return work
+	}
+	work.add(append(v.repos.RefsOf(repo.Id), repo)...)
+	if history := v.repos.HistoryOf(repo); history != nil {
+		work.add(history)
+	}
+	return work
+}
+
+func changesWord(repo *wire.Repo, c *wire.SetRepo) bool {
+	next := proto.CloneOf(repo)
+	repos.AssignSettings(next, c)
+	switch {
+	case c.NewName != nil && repos.OwnerOf(*c.NewName) != repos.OwnerOf(repo.Name):
+		return true
+	case next.Public != repo.Public, next.Fork != repo.Fork, next.Archived != repo.Archived, next.History != repo.History, next.Unconfirmed != repo.Unconfirmed:
+		return true
+	case repo.Public && access.Public(0, next.Stars) != access.Public(0, repo.Stars):
+		return true
+	}
+	return !slices.Equal(next.Readers, repo.Readers)
+}
+
+// Coming returns what the running refilings have yet to add to the shards' runs.
+func (v *View) Coming() (work Work) {
+	for id := range v.index.running {
+		if repo := v.repos.At(id, rows.Now); repo != nil {
+			work.add(repo)
+		}
+	}
+	return work
+}
+
+// Postponed counts the refilings that wait for room.
+func (v *View) Postponed() (count int) {
+	for _, r := range v.index.running {
+		if r.Postponed {
+			count++
+		}
+	}
+	return count
+}
 
 // isWorthPostponing keeps refilings few, since every search goes through them.
 // Past freePostponements, each further one must be of a larger repository than the last.
