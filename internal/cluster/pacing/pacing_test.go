@@ -82,14 +82,15 @@ func restoreAll(t *testing.T, store *queueStore, isPaced bool) (ends []time.Dura
 }
 
 func TestManyRestoresLeaveTheStoreToPushes(t *testing.T) {
-	for _, capacity := range []float64{100 << 20, 400 << 20, 2000 << 20} {
+	// Each bound is a twentieth over what the last restore takes. The rate has to rise first, which costs the quickest store most.
+	for capacity, lastEnds := range map[float64]time.Duration{100 << 20: 24 * time.Minute, 400 << 20: 425 * time.Second, 2000 << 20: 235 * time.Second} {
 		free, lateIfFree := restoreAll(t, &queueStore{bytesPerSecond: capacity, delay: 70 * time.Millisecond}, false)
 		paced, late := restoreAll(t, &queueStore{bytesPerSecond: capacity, delay: 70 * time.Millisecond}, true)
 		t.Logf("a store of %.0f MiB/s: unpaced, the median ends at %v and the last at %v, with %.1f%% of writes over 1 s; paced, %v, %v and %.1f%%",
 			capacity/(1<<20), free[50], free[99], 100*lateIfFree, paced[50], paced[99], 100*late)
 		require.Greater(t, lateIfFree, 0.5)
 		require.Less(t, late, 0.1)
-		require.Less(t, paced[99], free[99]*3/2+4*time.Minute, "the rate has to rise first")
+		require.Less(t, paced[99], lastEnds)
 	}
 }
 

@@ -100,6 +100,22 @@ func TestASmallScopeTriesNoCandidateOutsideIt(t *testing.T) {
 	require.Less(t, cost.Total(w.search(all(w.now("alpha repo:o/61")), scan.Run{}).Work), outside*cost.Seek/4)
 }
 
+func TestASmallScopeCostsNoMoreForItsFilesCopiesElsewhere(t *testing.T) {
+	t.Parallel()
+	workWith := func(copies uint32) time.Duration {
+		w := newWorld(t, 1)
+		w.push(1, numbered(900, "alpha"))
+		for repo := range copies {
+			w.push(3+repo, numbered(40, "beta"))
+		}
+		w.push(99, numbered(40, "beta"))
+		w.settle(w.shards[0])
+		w.check(all(w.now("beta repo:o/99")), scan.Run{})
+		return cost.Total(w.search(all(w.now("alpha repo:o/99")), scan.Run{}).Work)
+	}
+	require.Less(t, workWith(60), workWith(0)*5/4)
+}
+
 func TestALargeScopesDocsAreFoundOnce(t *testing.T) {
 	tier.Integration(t)
 	t.Parallel()

@@ -2,18 +2,23 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/index/disk"
+	"github.com/spur-search/spur/internal/index/disk/disktest"
 	"github.com/spur-search/spur/internal/index/scan"
 	"github.com/spur-search/spur/internal/wire"
+	"github.com/spur-search/spur/test/tier"
 )
 
 const longPathCount, longPathLen = 300, 4000
@@ -48,6 +53,48 @@ func TestLongPathsLastThroughChangesOfAccessAndMerges(t *testing.T) {
 	w.shards[0] = w.open(w.checkpoint(w.shards[0]))
 	require.Len(t, w.find("alpha", member(1)), longPathCount-1)
 	require.Equal(t, []string{"1:" + longPath(8)}, w.find("path:/f000[78]/", member(1)))
+}
+
+// Paths that a search must read from the disk again are in no memory, on the heap or off it.
+func TestAtMostATenthOfARunsLongPathsStayInMemory(t *testing.T) {
+	tier.Integration(t)
+	t.Parallel()
+	const count, cachePages = 4000, 64
+	w, fs, files := newWorld(t, 1), disktest.New(), map[string]string{}
+	var read atomic.Int64
+	fs.AfterRead = func(data []byte) error {
+		read.Add(int64(len(data)))
+		return nil
+	}
+	reopen := func() {
+		s, err := OpenAt(fs.Disk(cachePages).Path("/shard"), w.table)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, s.Close()) })
+		s.clock.now = func() time.Time { return time.Unix(0, w.clock.Load()) }
+		w.shards[0] = s
+		w.catchUp(s, 0)
+	}
+	requireOnDisk := func(when string) {
+		for range 2 { // The first search may leave what it derives.
+			read.Store(0)
+			require.Empty(t, w.find(`path:/\d\.[^g]/`, admin))
+		}
+		require.Greater(t, read.Load(), int64(count*longPathLen*9/10), when)
+	}
+	reopen()
+	for n := range count {
+		files[longPath(n)] = "alpha\n"
+	}
+	w.push(1, files)
+	requireOnDisk("after a push")
+	w.setWord(1, access.Private(1))
+	require.Zero(t, w.shards[0].state.current.runsInMemory, "after a change of access")
+	w.expire()
+	w.settle(w.shards[0])
+	requireOnDisk("after a merge")
+	require.NoError(t, errors.Join(w.shards[0].Folder.saveNow(), w.shards[0].Close()))
+	reopen()
+	requireOnDisk("after a restart")
 }
 
 func TestABadLongPathIsDamage(t *testing.T) {
