@@ -13,6 +13,7 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A replica on a full disk took memory without bound](a-full-disk-took-memory-without-bound.md)
 - [Refusals told a push token what was stored](refusals-told-a-push-token-what-was-stored.md)
 - [A machine without room was given replicas without end](a-machine-without-room-got-replicas.md)
+- [An upgrade stalled with the free space that it asked for](an-upgrade-stalled-for-room.md)
 - [A split took the room that quotas go by](a-split-took-the-quotas-room.md)
 - [A count of lines held all of a file's matches](counting-lines-held-a-whole-file.md)
 - [One glob took half a gigabyte](a-glob-took-half-a-gigabyte.md)

@@ -64,7 +64,7 @@ type Need struct {
 	Peak, Lasting int64
 }
 
-// Account is safe for concurrent use. The nil Account has unlimited room.
+// Account is safe for concurrent use. The nil Account grants every claim.
 type Account struct {
 	free func() (bytes int64, isKnown bool)
 
@@ -132,6 +132,9 @@ func (a *Account) ClaimAlone(need Need) (release func(), ok bool) {
 
 // Lacking returns how many bytes a claim would be short of. It claims nothing.
 func (a *Account) Lacking(need Need) int64 {
+	if a == nil {
+		return 0
+	}
 	free, isKnown := a.free()
 	if !isKnown {
 		return 0

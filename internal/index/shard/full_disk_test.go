@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"syscall"
@@ -167,4 +168,23 @@ func TestAMergeWaitsForItsRoomUnlessItMayFreeSome(t *testing.T) {
 	w.expire()
 	w.settle(s)
 	require.Equal(t, 8000, s.Stats().Events)
+}
+
+func TestAnUpgradeWithRoomForOneCopyOfASegmentWritesOnlyOne(t *testing.T) {
+	for _, fixture := range []string{"testdata/v1", "testdata/v3"} {
+		w := fixtureWorld(t)
+		w.openFixture(fixture)
+		s := w.shards[0]
+		s.SetAccount(room.NewAccount(func() (int64, bool) { return 1, true }))
+		s.Upgrade.SetTwins(func(context.Context) []Twin {
+			require.Fail(t, "a twin's segments would be a second copy")
+			return nil
+		})
+		w.checkThroughUpgrade(fixtureQueries...)
+		w.settle(s)
+		w.shards[0] = w.open(w.checkpoint(s))
+		for _, source := range fixtureQueries {
+			w.check(all(w.now(source)), admin)
+		}
+	}
 }

@@ -137,8 +137,8 @@ type mergeOutput struct {
 	// With more text than unindexedLimit, it goes to a file.
 	unindexedLimit    int64
 	quiet, ofHugePush bool
-	// asksTwins is for a merge whose one input is outdated.
-	asksTwins bool
+	// These are for a merge whose one input is outdated. keepsPieces leaves joining them to later merges, and so needs half the room.
+	asksTwins, keepsPieces bool
 }
 
 func (m *merger) contentMerge(inputs []content, quiet bool) job {
@@ -155,7 +155,7 @@ func (m *merger) mergeContents(inputs []content, output mergeOutput) job {
 	isIndexedFile := func(c content) bool { return c.onDisk && c.Indexed() }
 	// Past BufferedText it gets an index, and no later merge would be due to take it out of memory.
 	large := textBytes(inputs) > min(output.unindexedLimit, segment.BufferedText) || docCount(inputs) > segment.BufferedDocs || slices.ContainsFunc(inputs, isIndexedFile)
-	return m.claim(parts, costOfContents(inputs), func(ctx context.Context, snap snapshot) error {
+	return m.claim(parts, costOfContents(inputs, output), func(ctx context.Context, snap snapshot) error {
 		sources := reindexer{maker: m.maker, done: &m.reindexed, segments: segments}
 		defer sources.close()
 		if output.asksTwins {
@@ -172,7 +172,9 @@ func (m *merger) mergeContents(inputs []content, output mergeOutput) job {
 			return err
 		}
 		var merged []content
-		if len(order) > 0 {
+		if output.keepsPieces {
+			merged = slices.Clone(sources.pieces)
+		} else if len(order) > 0 {
 			at := m.maker.mergedPlace(parts, large, output.quiet)
 			at.ofHugePush = output.ofHugePush
 			seg, err := segment.Merge(ctx, at.target(segmentExt), sources.inputs(), order)
@@ -194,8 +196,8 @@ func (m *merger) mergeContents(inputs []content, output mergeOutput) job {
 		m.state.write.Lock()
 		defer m.state.write.Unlock()
 		for _, r := range m.state.current.runs {
-			if len(merged) > 0 && r.LastEpoch() > snap.Epoch {
-				merged[0] = merged[0].promote(r.Run)
+			for i := 0; i < len(merged) && r.LastEpoch() > snap.Epoch; i++ {
+				merged[i] = merged[i].promote(r.Run)
 			}
 		}
 		for _, c := range m.state.current.contents {

@@ -145,7 +145,11 @@ func (x *reindexer) close() {
 // reindex returns the merge of an outdated segment. The caller holds write.
 func (m *merger) reindex(old content) job {
 	m.policy.copied = m.policy.clock.now()
-	merge := m.mergeContents([]content{old}, mergeOutput{unindexedLimit: m.policy.unindexedLimit(), quiet: true, asksTwins: true})
+	inputs, output := []content{old}, mergeOutput{unindexedLimit: m.policy.unindexedLimit(), quiet: true, asksTwins: true}
+	if m.account.Lacking(costOfContents(inputs, output).disk) > 0 {
+		output.asksTwins, output.keepsPieces = false, true
+	}
+	merge := m.mergeContents(inputs, output)
 	if merge == nil {
 		return nil
 	}

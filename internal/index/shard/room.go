@@ -90,14 +90,17 @@ func costOfRuns(inputs []run, horizon uint64) mergeCost {
 	return mergeCost{runMergeMemory(inputs), room.Need{Work: room.Merges, Peak: room.PerMergedRowByte * kept}, dead > 0}
 }
 
-func costOfContents(inputs []content) mergeCost {
+func costOfContents(inputs []content, output mergeOutput) mergeCost {
 	cost := mergeCost{memory: contentMergeMemory(inputs), disk: room.Need{Work: room.Merges}}
 	for _, c := range inputs {
 		cost.disk.Peak += c.Size() - min(c.dead, c.Size())
 		cost.reclaims = cost.reclaims || c.dead > 0
 	}
-	if inputs[0].Outdated() { // It is indexed again in pieces, which are then merged.
-		cost.disk = room.Need{Work: room.Upgrades, Peak: 2 * cost.disk.Peak}
+	if inputs[0].Outdated() {
+		cost.disk.Work = room.Upgrades
+	}
+	if inputs[0].Outdated() && !output.keepsPieces { // The pieces in which it is indexed again stay until they are merged.
+		cost.disk.Peak *= 2
 	}
 	return cost
 }
