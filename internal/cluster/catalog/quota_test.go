@@ -132,13 +132,13 @@ func TestAPushTokenThatNeverStopsLeavesOthersTheirRoom(t *testing.T) {
 	require.Less(t, d.room, room/4.0)
 }
 
-// largestPush finds the size at which an owner's pushes are refused, once the reports have settled. None of them is stored.
-func (d *fillingDisks) largestPush(owner uint32) int {
+// largestPush finds the size at which owner 1's pushes are refused, once the reports have settled. None of them is stored.
+func (d *fillingDisks) largestPush() int {
 	for range periodsUnreported {
 		d.pass()
 	}
 	return sort.Search(1<<40, func(bytes int) bool {
-		refusal := d.push(owner, uint64(bytes))
+		refusal := d.push(1, uint64(bytes))
 		clear(d.arriving[0])
 		d.periods[0] = period{room: d.room, byOwner: map[string]float64{}}
 		return refusal != nil
@@ -150,13 +150,13 @@ func TestRefusalsTellAPushTokenNothingOfWhatItsGuessTook(t *testing.T) {
 	for _, token := range [][]byte{nil, []byte("token")} {
 		d := newFillingDisks(50 << 20)
 		d.token, d.held[1] = token, 40<<20
-		before := d.largestPush(1)
+		before := d.largestPush()
 		d.room, d.held[1] = d.room-file, d.held[1]+file/64 // The guess was wrong, and shifts the sample of holdings too.
-		require.Equal(t, token != nil, d.largestPush(1) == before)
+		require.Equal(t, token != nil, d.largestPush() == before)
 		d.room /= 2
-		require.Less(t, d.largestPush(1), int(d.room)/room.PerByte)
+		require.Less(t, d.largestPush(), int(d.room)/room.PerByte)
 		d.room *= 4
-		require.Greater(t, d.largestPush(1), before)
+		require.Greater(t, d.largestPush(), before)
 	}
 }
 
@@ -188,7 +188,7 @@ func TestRefusalsTellAPushTokenNothingOfAFileAsLargeAsTheRoom(t *testing.T) {
 	knownbug.Expect(t, "a file that takes much of the last room shows in a push token's refusals", "the token sees what its guess took")
 	d := newFillingDisks(4 << 20)
 	d.token = []byte("token")
-	before := d.largestPush(1)
+	before := d.largestPush()
 	d.room -= 2 << 20
-	require.Equal(t, before, d.largestPush(1), "the token sees what its guess took")
+	require.Equal(t, before, d.largestPush(), "the token sees what its guess took")
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/spur-search/spur/internal/base/sched"
 	"github.com/spur-search/spur/internal/base/wait"
+	"github.com/spur-search/spur/internal/index/room"
+	"github.com/spur-search/spur/internal/store/durable"
 )
 
 const (
@@ -55,6 +57,9 @@ func (r *replica) merge() {
 	for worked := true; worked && r.feed.merges.Acquire(r.life.ctx, 1) == nil; r.feed.merges.Release(1) {
 		r.life.attempt("merge", func() (err error) {
 			worked, err = r.engine.Maintain(ctx)
+			if durable.IsFull(err) {
+				r.feed.account.NoteFull(room.Merges)
+			}
 			worked = worked && err == nil
 			return err
 		})

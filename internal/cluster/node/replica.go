@@ -200,7 +200,7 @@ func (r *replica) awaitRoom(ctx context.Context) error {
 
 // isChoked reports whether the replica's disk takes nothing, and as much of the log waits as it may hold.
 func (r *replica) isChoked() bool {
-	return r.position.backlog() >= maxBacklog && r.engine.Staging.IsFull()
+	return r.position.backlog() >= maxBacklog && (r.engine.Staging.IsFull() || r.host.shortage.hasLasted(0))
 }
 
 // applySteps returns when none is left, or the replica is retired.

@@ -103,6 +103,9 @@ func (h *host) twinWithRoom(ctx context.Context) *wire.CopyPiece {
 			return nil
 		})
 	})
+	if ctx.Err() != nil {
+		return s.twin
+	}
 	s.asked = time.Now()
 	if err == nil || errors.Is(err, errDeclined) || time.Since(s.answered) >= twinSilence {
 		s.twin, s.answered = found, s.asked
@@ -116,7 +119,9 @@ func (r *replica) hasRoom() bool {
 }
 
 // cutsIntoReserve reports whether the disk has no room for the lasting bytes of a claim.
-func (f *feed) cutsIntoReserve(lasting int64) bool { return f.account.Lacking(room.Need{Lasting: lasting}) > 0 }
+func (f *feed) cutsIntoReserve(lasting int64) bool {
+	return f.account.Lacking(room.Need{Lasting: lasting}) > 0
+}
 
 // claim waits for its turn. It takes the reserve if no twin has room.
 func (h *host) claim(ctx context.Context, need room.Need) (release func(), err error) {
