@@ -4589,8 +4589,12 @@ type NodeReport struct {
 	// For each of its shards that replicas lacks, what its disk has of that shard already.
 	BuildingBytes map[uint32]uint64 `protobuf:"bytes,820,rep,name=building_bytes,json=buildingBytes,proto3" json:"building_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Its shards that have lacked room for some seconds, and all that waits for room.
-	WithoutRoom []uint32    `protobuf:"varint,821,rep,packed,name=without_room,json=withoutRoom,proto3" json:"without_room,omitempty"`
-	RoomWaits   []*RoomWait `protobuf:"bytes,822,rep,name=room_waits,json=roomWaits,proto3" json:"room_waits,omitempty"`
+	WithoutRoom []uint32 `protobuf:"varint,821,rep,packed,name=without_room,json=withoutRoom,proto3" json:"without_room,omitempty"`
+	// Only for a crowded disk: what the folders take that were set aside, and that only an operator removes.
+	SetAsideBytes uint64 `protobuf:"varint,823,opt,name=set_aside_bytes,json=setAsideBytes,proto3" json:"set_aside_bytes,omitempty"`
+	// If it listens on loopback: the file system of its folder. All such processes are on one host, whatever machines they name.
+	LoopbackDevice *uint64     `protobuf:"varint,824,opt,name=loopback_device,json=loopbackDevice,proto3,oneof" json:"loopback_device,omitempty"`
+	RoomWaits      []*RoomWait `protobuf:"bytes,822,rep,name=room_waits,json=roomWaits,proto3" json:"room_waits,omitempty"`
 	// The work that it has charged to searches lately, and the time that this took.
 	ChargedUs uint64 `protobuf:"varint,12,opt,name=charged_us,json=chargedUs,proto3" json:"charged_us,omitempty"`
 	BusyUs    uint64 `protobuf:"varint,13,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`
@@ -4699,6 +4703,20 @@ func (x *NodeReport) GetWithoutRoom() []uint32 {
 		return x.WithoutRoom
 	}
 	return nil
+}
+
+func (x *NodeReport) GetSetAsideBytes() uint64 {
+	if x != nil {
+		return x.SetAsideBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetLoopbackDevice() uint64 {
+	if x != nil && x.LoopbackDevice != nil {
+		return *x.LoopbackDevice
+	}
+	return 0
 }
 
 func (x *NodeReport) GetRoomWaits() []*RoomWait {
@@ -5901,7 +5919,8 @@ type NodeStatus struct {
 	// The shards that no other process serves, or will once a surplus replica is dropped.
 	ServingAlone uint32 `protobuf:"varint,4,opt,name=serving_alone,json=servingAlone,proto3" json:"serving_alone,omitempty"`
 	// As in its last NodeReport, while it is up.
-	RoomWaits []*RoomWait `protobuf:"bytes,822,rep,name=room_waits,json=roomWaits,proto3" json:"room_waits,omitempty"`
+	SetAsideBytes uint64      `protobuf:"varint,823,opt,name=set_aside_bytes,json=setAsideBytes,proto3" json:"set_aside_bytes,omitempty"`
+	RoomWaits     []*RoomWait `protobuf:"bytes,822,rep,name=room_waits,json=roomWaits,proto3" json:"room_waits,omitempty"`
 	// As in its last NodeReport.
 	Unreached bool `protobuf:"varint,241,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	// Empty if this leader has had no report from it.
@@ -5970,6 +5989,13 @@ func (x *NodeStatus) GetServing() uint32 {
 func (x *NodeStatus) GetServingAlone() uint32 {
 	if x != nil {
 		return x.ServingAlone
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSetAsideBytes() uint64 {
+	if x != nil {
+		return x.SetAsideBytes
 	}
 	return 0
 }
@@ -6484,7 +6510,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05zones\x18\x03 \x03(\tR\x05zones\x12\x1f\n" +
 	"\vstanding_in\x18\x02 \x01(\bR\n" +
 	"standingIn\x12\x1b\n" +
-	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\xa8\x05\n" +
+	"\bcatalogs\x18\x80\x05 \x03(\tR\bcatalogs\"\x94\x06\n" +
 	"\n" +
 	"NodeReport\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
@@ -6498,7 +6524,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18G \x01(\x04H\x00R\tfreeBytes\x88\x01\x01\x12K\n" +
 	"\x0ebuilding_bytes\x18\xb4\x06 \x03(\v2#.spur.NodeReport.BuildingBytesEntryR\rbuildingBytes\x12\"\n" +
-	"\fwithout_room\x18\xb5\x06 \x03(\rR\vwithoutRoom\x12.\n" +
+	"\fwithout_room\x18\xb5\x06 \x03(\rR\vwithoutRoom\x12'\n" +
+	"\x0fset_aside_bytes\x18\xb7\x06 \x01(\x04R\rsetAsideBytes\x12-\n" +
+	"\x0floopback_device\x18\xb8\x06 \x01(\x04H\x01R\x0eloopbackDevice\x88\x01\x01\x12.\n" +
 	"\n" +
 	"room_waits\x18\xb6\x06 \x03(\v2\x0e.spur.RoomWaitR\troomWaits\x12\x1d\n" +
 	"\n" +
@@ -6509,7 +6537,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x12BuildingBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\r\n" +
-	"\v_free_bytesJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\x9c\x04\x10\x9d\x04J\x06\b\xb0\x04\x10\xb1\x04J\x06\b\xb5\x04\x10\xb6\x04J\x06\b\xb6\x04\x10\xb7\x04J\x06\b\xb7\x04\x10\xb8\x04J\x06\b\x94\x05\x10\x95\x05\"\xd4\x06\n" +
+	"\v_free_bytesB\x12\n" +
+	"\x10_loopback_deviceJ\x06\b\xe6\x01\x10\xe7\x01J\x06\b\x9c\x04\x10\x9d\x04J\x06\b\xb0\x04\x10\xb1\x04J\x06\b\xb5\x04\x10\xb6\x04J\x06\b\xb6\x04\x10\xb7\x04J\x06\b\xb7\x04\x10\xb8\x04J\x06\b\x94\x05\x10\x95\x05\"\xd4\x06\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breceived\x18\x02 \x01(\x04R\breceived\x127\n" +
@@ -6637,14 +6666,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"has_leader\x18\x03 \x01(\bR\thasLeader\x12\x14\n" +
 	"\x05leads\x18\x04 \x01(\bR\x05leads\x12(\n" +
-	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\xd7\x02\n" +
+	"\arelease\x18\xc8\x01 \x01(\v2\r.spur.ReleaseR\arelease\"\x80\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x1e\n" +
 	"\x04node\x18\x01 \x01(\v2\n" +
 	".spur.NodeR\x04node\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\rR\aserving\x12#\n" +
-	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12.\n" +
+	"\rserving_alone\x18\x04 \x01(\rR\fservingAlone\x12'\n" +
+	"\x0fset_aside_bytes\x18\xb7\x06 \x01(\x04R\rsetAsideBytes\x12.\n" +
 	"\n" +
 	"room_waits\x18\xb6\x06 \x03(\v2\x0e.spur.RoomWaitR\troomWaits\x12\x1d\n" +
 	"\tunreached\x18\xf1\x01 \x01(\bR\tunreached\x12\x18\n" +

@@ -4428,6 +4428,20 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoopbackDevice != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LoopbackDevice))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.SetAsideBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetAsideBytes))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.RoomWaits) > 0 {
 		for iNdEx := len(m.RoomWaits) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RoomWaits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5777,6 +5791,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SetAsideBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetAsideBytes))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.RoomWaits) > 0 {
 		for iNdEx := len(m.RoomWaits) - 1; iNdEx >= 0; iNdEx-- {
@@ -7634,6 +7655,12 @@ func (m *NodeReport) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SetAsideBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SetAsideBytes))
+	}
+	if m.LoopbackDevice != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.LoopbackDevice))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8128,6 +8155,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SetAsideBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SetAsideBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19622,6 +19652,45 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 823:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAsideBytes", wireType)
+			}
+			m.SetAsideBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SetAsideBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 824:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoopbackDevice", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LoopbackDevice = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23083,6 +23152,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 823:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAsideBytes", wireType)
+			}
+			m.SetAsideBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SetAsideBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
