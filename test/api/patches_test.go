@@ -230,6 +230,10 @@ func patchesHaveSignsAndNumbers(w *patchWorld) {
 	w.finds("/^$/", "c2 a.go -13")
 	w.finds("@@", "c2 a.go -40")
 	w.finds("/^-/", "c2 a.go +16")
+	w.finds("path:a.go select:commit.diff.removed", "c2 a.go -12 -13 -40")
+	require.Contains(w, w.searchAs(w.admin, "café").Hint, "isn't UTF-8")
+	require.Contains(w, w.searchAs(w.admin, "path:*.jks").Hint, "binary files")
+	require.Contains(w, w.searchAs(w.admin, "alpha -is:generated").Hint, "path alone")
 	for _, inSyntax := range []string{`"+beta"`, "12,2", "a.go", "c1"} {
 		w.finds(inSyntax)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -203,4 +204,21 @@ func pastDateHasASearchsCursor(w *patchWorld) {
 	next("y")
 	w.set(api.RepoPatch{Readers: &[]string{"user:" + w.owner}})
 	require.Equal(w, []string{api.ReasonAccessLost}, next("z").PartialReasons)
+}
+
+func TestAPausedReplicaMakesNoPastDateTooBroad(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Up(t, "--shards=4", "--nodes=2", "--replicas=2")
+	w := &patchWorld{T: t, cluster: cluster, owner: "o", repo: "o/r"}
+	w.admin = w.clientWith(cluster.AdminToken)
+	w.beginWithChanges()
+	for _, process := range cluster.Processes("shard") {
+		process.Pause(t)
+		harness.Eventually(t, "the twin's answer", func(ctx context.Context) error {
+			_, err := w.admin.Search(ctx, api.SearchRequest{Query: "old rev:at.time(2021-01-01)"})
+			require.False(t, api.HasCode(err, api.CodeTooBroad), err)
+			return err
+		})
+		process.Resume(t)
+	}
 }

@@ -62,6 +62,12 @@ func historyOfChanges(b *tab, c *harness.Cluster) {
 	b.click(".result .path")
 	b.expectSays(".file", "clean")
 
+	push(b.t, c, "past/plain", "c1", public, contract.File{Path: "a", Content: "clean\n"})
+	b.open(search("bygone type:diff org:past"))
+	b.expectSays(".notice", "1 repository wasn't searched")
+	b.open(search("bygone type:diff repo:past/plain"))
+	b.expectSays(".notice", "No history was searched")
+
 	b.do(chromedp.EmulateViewport(360, 740))
 	b.open(search("bygone type:diff"))
 	b.expectCount(".result", 2)

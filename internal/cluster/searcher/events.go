@@ -93,7 +93,7 @@ func (s *Searcher) readEvents(ctx context.Context, who *wire.Credentials, watch 
 		case !e.gaps.missing.IsEmpty():
 			return rpc.Unavailable("a shard is missing, and without its patches events would be skipped")
 		case e.isUnfinished():
-			return e.errUnfinished()
+			return e.errUnfinished("Make a new watch. " + narrowing)
 		}
 		if err := page.checkNoneLost(ctx, e); err != nil {
 			return err

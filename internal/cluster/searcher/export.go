@@ -206,11 +206,11 @@ func (e *export) isUnfinished() bool {
 }
 
 // errUnfinished is for an output that must have every match.
-func (e *export) errUnfinished() error {
+func (e *export) errUnfinished(ifTooBroad string) error {
 	if e.exportsEnd.Load() {
 		return rpc.Unavailable("the gateway is stopping")
 	}
-	return e.errUnfinishedSum(e.shardsWork, e.timeout)
+	return e.errUnfinishedSum(e.shardsWork, e.timeout, ifTooBroad)
 }
 
 // EndExports brings every export to its deadline, so that it closes with a cursor that another gateway can resume.

@@ -26,7 +26,7 @@ func (s *Searcher) exportPast(ctx context.Context, who *wire.Credentials, req *a
 		case e.state.AccessLost:
 			return rpc.Unavailable("a history was withheld or closed while its patches were added up")
 		case e.isUnfinished():
-			return e.errUnfinished()
+			return e.errUnfinished(narrowing)
 		}
 		files := sum.sorted()
 		if err := e.writePast(request, files, out); err != nil {

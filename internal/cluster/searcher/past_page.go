@@ -91,7 +91,7 @@ func (p pastPage) addUp() error {
 func (p pastPage) nextRound(after []byte, lastWork time.Duration) (*wire.SearchRequest, error) {
 	left := p.mostForSum(p.timeout) - p.charged
 	if left <= 0 || p.timeToWork() <= 0 {
-		return nil, p.errUnfinishedSum(p.charged, p.timeout)
+		return nil, p.errUnfinishedSum(p.charged, p.timeout, narrowing)
 	}
 	need := p.needFor(max(cost.Allowance, lastWork))
 	need.Memory = max(0, int64(p.sum.size)+2*laterSumBytes-p.memory)
@@ -169,7 +169,7 @@ func (p pastPage) addPatch(at *wire.Location, names map[uint32]*wire.RepoName, p
 
 func (p pastPage) fetchPiece(want *wire.Want) (*wire.File, error) {
 	if time.Since(p.deadline) > leastRound {
-		return nil, p.errUnfinishedSum(p.charged, p.timeout)
+		return nil, p.errUnfinishedSum(p.charged, p.timeout, narrowing)
 	}
 	// A hedge that has lost may still be sending its request when the caller changes want.
 	req := &wire.FetchRequest{View: p.stepView(p.begin.View), Wants: []*wire.Want{proto.CloneOf(want)}, Detail: allDetail, MaxBytes: pieceBytes}
@@ -206,11 +206,11 @@ func (j *job) mostForSum(within time.Duration) time.Duration {
 
 // errUnfinishedSum refuses an answer that must have every match, and that has run out of its time. No client
 // repeats a query that is too broad, so it says so only if the work that was charged explains the time.
-func (j *job) errUnfinishedSum(charged, timeout time.Duration) error {
+func (j *job) errUnfinishedSum(charged, timeout time.Duration, ifTooBroad string) error {
 	const explainingShare = 4
 	switch {
 	case charged >= j.mostForSum(timeout)/explainingShare:
-		return api.Errorf(api.CodeTooBroad, narrowing, "too many patches may match to go through them all in time")
+		return api.Errorf(api.CodeTooBroad, ifTooBroad, "too many patches may match to go through them all in time")
 	case j.Queue.IsShedding():
 		return admit.ErrOverloaded
 	}

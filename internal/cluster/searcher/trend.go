@@ -42,7 +42,7 @@ func (c *count) runTrend() (round, error) {
 	case err != nil:
 		return round{}, err
 	case whole.OutOfBudget:
-		return round{}, c.errUnfinishedSum(c.charged, c.timeout)
+		return round{}, c.errUnfinishedSum(c.charged, c.timeout, narrowing)
 	case !unheard(c.shards, whole.Answered).IsEmpty():
 		return round{}, errSumLacksShard()
 	case hasOversized(whole.Oversized):

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/search/query"
@@ -61,10 +63,21 @@ func forHistory(q *query.Query, facts Facts) Advice {
 	case len(absent) > 0:
 		hints = append(hints, fmt.Sprintf("There is no history that you can read in %s.", strings.Join(absent, " or ")), howToTurnOn)
 	case facts.Empty && mistakes.Hint == "" && !facts.IsForWatch:
-		hints = append(hints, "In a history, words match changed lines and not paths, and binary files have no patches. Nor has UTF-16 without a byte order mark.")
+		hints = append(hints, "In a history, words match changed lines and not paths. Empty and binary files have no patches, and nor has UTF-16 without a byte order mark.")
+		if strings.ContainsFunc(q.Source, func(r rune) bool { return r > unicode.MaxASCII }) {
+			hints = append(hints, "In a file that isn't UTF-8, only ASCII can be found, so try a regex with . for each other letter.")
+		}
 		if facts.LacksHistories {
 			hints = append(hints, "Only the histories that you can read are searched.", howToTurnOn)
 		}
 	}
+	if slices.ContainsFunc(q.Terms, isOfClass) {
+		hints = append(hints, "In a history, lang:, is:generated and is:vendored go by the path alone, so they may choose other files than in a search of today's.")
+	}
 	return Advice{Hint: strings.Join(hints, " ")}.with(mistakes)
+}
+
+// isOfClass reports a term that, for a file, goes by its content or its attributes too.
+func isOfClass(t query.Term) bool {
+	return t.Kind == query.Language || t.Kind == query.Generated || t.Kind == query.Vendored
 }

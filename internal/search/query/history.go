@@ -64,6 +64,15 @@ func (q *Query) turnToHistory(at int) error {
 		}
 	}
 	q.History, q.NewestFirst = true, true
+	// select: asks for a line with its sign, also where no pattern does.
+	if q.Signs != 0 && !slices.ContainsFunc(q.Terms, func(t Term) bool { return t.Kind == Content && t.Positive }) {
+		anyLine, err := Parse("content:/^/")
+		if err != nil {
+			return err
+		}
+		anyLine.Terms[0].At = at
+		q.require(anyLine.Terms[0])
+	}
 	q.require(Term{Kind: Patch, Positive: true, At: at})
 	return nil
 }

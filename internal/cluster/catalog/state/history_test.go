@@ -105,6 +105,20 @@ func TestAHistoryThatTrailsItsBranchLags(t *testing.T) {
 	require.Zero(t, lagging("x type:diff"))
 }
 
+func TestANewCommitHidesNoLagOfAHistoryAtASnapshot(t *testing.T) {
+	h := withPatches(t)
+	advance := func(at time.Duration, commit string) {
+		h.write(&wire.Batch{TimeMs: dawn.Add(at).UnixMilli(), Publish: []uint64{h.Meta().LastPush + 1}}, h.fastForward("o/r", commit))
+	}
+	snapshot := h.Meta().Visible
+	advance(0, "c2")
+	h.publish(h.pushPatches("o/r"))
+	advance(time.Minute, "c3")
+	begun, err := h.beginAs(&wire.BeginRequest{Credentials: &wire.Credentials{Admin: true}, Query: "x type:diff", Snapshot: snapshot}, dawn.Add(time.Minute+time.Second))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, begun.Lag.Repos)
+}
+
 func TestAHistoryThatOneCannotReadLooksLikeNone(t *testing.T) {
 	h := withPatches(t)
 	h.write(&wire.Batch{}, setPublic("o/r"), setPublic("o/plain"))
@@ -161,7 +175,7 @@ func TestAHistoryLeavesNoRow(t *testing.T) {
 			h.pushPending("o/r", "d1")
 			h.write(&wire.Batch{}, end)
 			h.freeIDs()
-			require.Zero(t, h.rowsIn(rows.TableRef, rows.TableRefList, rows.TableRefTotals, rows.TableWithheld, rows.TableTrailing, rows.TableList))
+			require.Zero(t, h.rowsIn(rows.TableRef, rows.TableRefList, rows.TableRefTotals, rows.TableWithheld, rows.TableTrailing, rows.TableArrival, rows.TableList))
 			require.Equal(t, []uint64{0, 0, 0}, []uint64{h.Meta().Histories, h.Meta().Refs, h.Meta().RefFiles})
 			require.Equal(t, 2, h.rowsIn(rows.TableFreeRef))
 		})
