@@ -34,6 +34,7 @@ func catalogCommand() *cobra.Command {
 				Config: leader.Config{MinNodes: s.Nodes, SnapshotAge: timing.snapshotAge, ObjectAge: timing.objectAge, RebuildAfter: timing.rebuildAfter},
 				Dir:    p.Data, Address: p.Addr, Log: log, Store: p.Store, Shards: uint32(s.Shards), Replicas: uint32(s.Replicas), CheckpointEvery: timing.checkpointEvery,
 				ScrubEvery: timing.scrubEvery, Pool: p.Pool, CreateStore: p.CreateStore, Existing: existing,
+				Announce:   p.Server.AwaitHistory(),
 				DialTables: func(address string) wire.TablesClient { return wire.NewTablesClient(p.Pool.Conn(address)) },
 			})
 			server.Register(p.Server)

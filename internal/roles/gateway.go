@@ -26,6 +26,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/ingest"
 	"github.com/spur-search/spur/internal/cluster/pacing"
 	"github.com/spur-search/spur/internal/cluster/searcher"
+	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/mcpserver"
 	"github.com/spur-search/spur/internal/roles/supervisor"
 	"github.com/spur-search/spur/internal/store/bundle"
@@ -133,6 +134,7 @@ func (f *gatewayFlags) run(ctx context.Context, p *process, version string) (err
 	backend, stopBackend := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopBackend()
 	p.Pool.AllowAliases(f.catalogs)
+	storeproof.FollowStoresHistory(ctx, p.Pool, p.Store, true)
 	catalogs := catalogclient.New(p.Pool, f.catalogs)
 	store := pacing.NewTimed(p.Store, catalogs.Pace)
 	go store.Report(backend)

@@ -15,6 +15,7 @@ import (
 	"github.com/spur-search/spur/internal/base/limits"
 	"github.com/spur-search/spur/internal/cluster/catalog/catalogclient"
 	"github.com/spur-search/spur/internal/cluster/node"
+	"github.com/spur-search/spur/internal/cluster/storeproof"
 	"github.com/spur-search/spur/internal/index/disk"
 	"github.com/spur-search/spur/internal/wire"
 )
@@ -53,6 +54,7 @@ func shardCommand() *cobra.Command {
 			}
 			config.Self.Address, config.Dir, config.Pool, config.Store = p.Addr, p.Data, p.Pool, p.Store
 			p.Pool.AllowAliases(catalogs)
+			storeproof.FollowStoresHistory(ctx, p.Pool, p.Store, false)
 			config.Catalog = catalogclient.New(p.Pool, catalogs)
 			disk.LimitCache(int64(cacheMiB) << 20)
 			n := node.New(config)

@@ -22,7 +22,8 @@ const muxProtocol = "spur-mux/1"
 // Server serves gRPC and package mux on one port.
 type Server struct {
 	*grpc.Server
-	mux *mux.Server
+	mux    *mux.Server
+	herald *herald
 	// ctx ends when the server has stopped.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -32,7 +33,8 @@ type Server struct {
 // Only the services that are registered with the result are offered by package mux.
 func (t *Trust) NewServerAround(build func(credentials grpc.ServerOption) *grpc.Server) *Server {
 	config := t.TLS()
-	s := &Server{mux: mux.NewServer(sendUnaryError)}
+	s := &Server{mux: mux.NewServer(sendUnaryError), herald: &herald{trust: t, certificate: &t.identity}}
+	config.Certificates, config.GetCertificate = nil, s.herald.current
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	config.NextProtos = []string{muxProtocol}
 	s.Server = build(grpc.Creds(diverter{credentials.NewTLS(config), s}))
@@ -61,6 +63,7 @@ type diverter struct {
 }
 
 func (d diverter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	d.server.herald.noteAccepted(raw)
 	under, err := quietly(raw)
 	if err != nil {
 		return nil, nil, err
@@ -79,6 +82,8 @@ func (d diverter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo,
 // quietCredentials puts a client's TLS over a socket.
 type quietCredentials struct {
 	credentials.TransportCredentials
+	pool    *Pool
+	address string
 }
 
 func (q quietCredentials) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -86,7 +91,11 @@ func (q quietCredentials) ClientHandshake(ctx context.Context, authority string,
 	if err != nil {
 		return nil, nil, err
 	}
-	return q.TransportCredentials.ClientHandshake(ctx, authority, under)
+	conn, info, err := q.TransportCredentials.ClientHandshake(ctx, authority, under)
+	if err == nil {
+		err = q.pool.loyalty.admit(q.address, info.(credentials.TLSInfo).State, raw)
+	}
+	return conn, info, err // gRPC closes raw after an error.
 }
 
 // socket is a TCP connection that is read and written through package quiet.
@@ -149,6 +158,9 @@ func (p *Pool) dialMux(ctx context.Context, addr string, isWanted func() bool) (
 	conn := tls.Client(under, config)
 	if err == nil {
 		err = conn.HandshakeContext(ctx)
+	}
+	if err == nil {
+		err = p.loyalty.admit(addr, conn.ConnectionState(), raw)
 	}
 	if err != nil {
 		return nil, errors.Join(err, raw.Close())

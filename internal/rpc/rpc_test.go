@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -233,6 +235,41 @@ func TestAProcessIsRefusedAtAnothersAddress(t *testing.T) {
 			require.ErrorContains(t, call(misleading, misleading, "other:7100"), "another process answers")
 			require.NoError(t, call(misleading, misleading), "an operator may list a process by another name")
 			require.NoError(t, call(serve(t, cluster.NewServer(), nil)), "the last release names no address")
+		})
+	}
+}
+
+func TestAPoolConnectsToTheCatalogsOfOneHistory(t *testing.T) {
+	cluster := trust(t, rpc.NewSecret())
+	own, drills := rpc.History{Cluster: "c", Number: 1}, rpc.History{Cluster: "c", Number: 2}
+	for name, via := range transports {
+		t.Run(name, func(t *testing.T) {
+			ownServer, drillsServer := cluster.NewServer(), cluster.NewServer()
+			require.NoError(t, ownServer.AwaitHistory()(own))
+			announceDrill := drillsServer.AwaitHistory()
+			ownAddr, drillsAddr := serve(t, ownServer, nil), serve(t, drillsServer, nil)
+			pool := cluster.NewPool()
+			defer pool.Close()
+			var doubted atomic.Pointer[rpc.History]
+			settle := pool.FollowOneHistory(func(named rpc.History, _ bool) { doubted.Store(&named) })
+			call := func(addr string) error {
+				_, err := wire.NewBundlesClient(via(pool, addr)).ReadSlices(t.Context(), &wire.SlicesRequest{})
+				return err
+			}
+			isRefused := func(addr string) func() bool {
+				return func() bool { return strings.Contains(fmt.Sprint(call(addr)), "another cluster, or a copy") }
+			}
+			require.NoError(t, call(ownAddr))
+			require.NoError(t, call(drillsAddr), "a catalog that is starting tells of its health")
+			require.NoError(t, announceDrill(drills))
+			require.Error(t, call(drillsAddr))
+			require.Eventually(t, isRefused(drillsAddr), time.Minute, time.Millisecond)
+			require.Equal(t, drills, *doubted.Load())
+
+			settle(drills)
+			require.Error(t, call(ownAddr))
+			require.Eventually(t, isRefused(ownAddr), time.Minute, time.Millisecond)
+			require.Eventually(t, func() bool { return call(drillsAddr) == nil }, time.Minute, time.Millisecond)
 		})
 	}
 }

@@ -69,6 +69,8 @@ type Pool struct {
 	// checksAddresses and listed are for address.go.
 	checksAddresses bool
 	listed          sync.Map // address to the []string that has it
+	// loyalty is nil unless the pool follows one history.
+	loyalty *loyalty
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -107,7 +109,7 @@ func (p *Pool) Conn(addr string) *grpc.ClientConn {
 	}
 	creds := insecure.NewCredentials()
 	if config := p.configFor(addr); config != nil {
-		creds = quietCredentials{credentials.NewTLS(config)}
+		creds = quietCredentials{credentials.NewTLS(config), p, addr}
 	}
 	// With passthrough, each dial looks the host up afresh, so a replaced machine is found.
 	conn, err := grpc.NewClient("passthrough:///"+url.PathEscape(addr), append(slices.Clip(p.options), grpc.WithTransportCredentials(creds))...)

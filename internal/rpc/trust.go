@@ -108,13 +108,13 @@ func deriveAuthority(secret string) (*x509.Certificate, ed25519.PrivateKey, erro
 	return authority, key, err
 }
 
-func issue(authority *x509.Certificate, signer ed25519.PrivateKey, address string) (tls.Certificate, error) {
+func issue(authority *x509.Certificate, signer ed25519.PrivateKey, address string, history ...string) (tls.Certificate, error) {
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: ServerName, OrganizationalUnit: protocols(), SerialNumber: address},
+		Subject:     pkix.Name{CommonName: ServerName, OrganizationalUnit: protocols(), SerialNumber: address, Locality: history},
 		DNSNames:    []string{ServerName},
 		NotBefore:   notBefore,
 		NotAfter:    notAfter,

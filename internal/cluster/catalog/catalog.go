@@ -64,6 +64,8 @@ type Config struct {
 	ScrubEvery time.Duration
 	// DialTables reaches a shard process, to hear of a rollback.
 	DialTables func(address string) wire.TablesClient
+	// Announce, if set, is told which history the replica is about to answer from.
+	Announce func(rpc.History) error
 
 	// dial stands in for Pool in tests.
 	dial func(address string) wire.CatalogClient
@@ -244,6 +246,12 @@ func (s *Server) runReplica(running context.Context) error {
 	for wait.Sleep(ctx, s.checkDelay()) {
 		if r.follower.Sync(ctx) != nil || !state.IsCurrent(st.Meta()) || !r.hasShape() {
 			continue
+		}
+		if cluster := st.Meta().Cluster; s.config.Announce != nil {
+			if err := s.config.Announce(rpc.History{Cluster: cluster.Id, Number: cluster.History()}); err != nil {
+				r.follower.Fail(err)
+				continue
+			}
 		}
 		if s.live.Swap(r) == nil {
 			r.warnOfShape(st.Meta().Cluster)
