@@ -3856,9 +3856,6 @@ type GetCheckpointsResponse struct {
 	HeadWriter uint64 `protobuf:"fixed64,142,opt,name=head_writer,json=headWriter,proto3" json:"head_writer,omitempty"`
 	// If with_hashes: those of the entries from the snapshot horizon to head, oldest first.
 	Hashes []uint64 `protobuf:"fixed64,90,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
-	// If with_hashes: as in Meta, and the time by the catalog's clock.
-	Unbroken []*TimeSpan `protobuf:"bytes,870,rep,name=unbroken,proto3" json:"unbroken,omitempty"`
-	NowMs    int64       `protobuf:"varint,871,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	// The last epoch that the request's writer has in this log, or zero.
 	WriterEnd uint64 `protobuf:"varint,141,opt,name=writer_end,json=writerEnd,proto3" json:"writer_end,omitempty"`
 	// The Cluster.History of the log.
@@ -3978,20 +3975,6 @@ func (x *GetCheckpointsResponse) GetHashes() []uint64 {
 		return x.Hashes
 	}
 	return nil
-}
-
-func (x *GetCheckpointsResponse) GetUnbroken() []*TimeSpan {
-	if x != nil {
-		return x.Unbroken
-	}
-	return nil
-}
-
-func (x *GetCheckpointsResponse) GetNowMs() int64 {
-	if x != nil {
-		return x.NowMs
-	}
-	return 0
 }
 
 func (x *GetCheckpointsResponse) GetWriterEnd() uint64 {
@@ -5247,8 +5230,9 @@ func (x *SlicesResponse) GetSlices() map[uint32][]byte {
 
 type ClusterStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A HoldMoves is in force.
+	// A HoldMoves is in force, and these are its hosts.
 	MovesHeld       bool     `protobuf:"varint,870,opt,name=moves_held,json=movesHeld,proto3" json:"moves_held,omitempty"`
+	Restarting      []string `protobuf:"bytes,871,rep,name=restarting,proto3" json:"restarting,omitempty"`
 	Cluster         *Cluster `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Leader          string   `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
 	Head            uint64   `protobuf:"varint,3,opt,name=head,proto3" json:"head,omitempty"`
@@ -5337,6 +5321,13 @@ func (x *ClusterStatus) GetMovesHeld() bool {
 		return x.MovesHeld
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetRestarting() []string {
+	if x != nil {
+		return x.Restarting
+	}
+	return nil
 }
 
 func (x *ClusterStatus) GetCluster() *Cluster {
@@ -6445,7 +6436,7 @@ const file_cluster_proto_rawDesc = "" +
 	"withHashes\x12!\n" +
 	"\fwith_damaged\x18\x19 \x01(\bR\vwithDamaged\x12\"\n" +
 	"\fwith_holders\x18\x80\x05 \x01(\bR\vwithHolders\x12\x17\n" +
-	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\xc8\x06\n" +
+	"\x06writer\x18\x8d\x01 \x01(\x06R\x06writer\"\x83\x06\n" +
 	"\x16GetCheckpointsResponse\x12$\n" +
 	"\x04list\x18\x01 \x03(\v2\x10.spur.CheckpointR\x04list\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12\x1b\n" +
@@ -6456,9 +6447,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\thead_hash\x18\x17 \x01(\x06R\bheadHash\x12 \n" +
 	"\vhead_writer\x18\x8e\x01 \x01(\x06R\n" +
 	"headWriter\x12\x16\n" +
-	"\x06hashes\x18Z \x03(\x06R\x06hashes\x12+\n" +
-	"\bunbroken\x18\xe6\x06 \x03(\v2\x0e.spur.TimeSpanR\bunbroken\x12\x16\n" +
-	"\x06now_ms\x18\xe7\x06 \x01(\x03R\x05nowMs\x12\x1e\n" +
+	"\x06hashes\x18Z \x03(\x06R\x06hashes\x12\x1e\n" +
 	"\n" +
 	"writer_end\x18\x8d\x01 \x01(\x04R\twriterEnd\x12\x18\n" +
 	"\ahistory\x18F \x01(\x06R\ahistory\x124\n" +
@@ -6592,10 +6581,13 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06slices\x18\x01 \x03(\v2 .spur.SlicesResponse.SlicesEntryR\x06slices\x1a9\n" +
 	"\vSlicesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x88\v\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xa9\v\n" +
 	"\rClusterStatus\x12\x1e\n" +
 	"\n" +
-	"moves_held\x18\xe6\x06 \x01(\bR\tmovesHeld\x12'\n" +
+	"moves_held\x18\xe6\x06 \x01(\bR\tmovesHeld\x12\x1f\n" +
+	"\n" +
+	"restarting\x18\xe7\x06 \x03(\tR\n" +
+	"restarting\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04head\x18\x03 \x01(\x04R\x04head\x12\x18\n" +
@@ -6872,14 +6864,13 @@ var file_cluster_proto_goTypes = []any{
 	(*LostPush)(nil),                // 105: spur.LostPush
 	(*Checkpoint)(nil),              // 106: spur.Checkpoint
 	(*Renewal)(nil),                 // 107: spur.Renewal
-	(*TimeSpan)(nil),                // 108: spur.TimeSpan
-	(*CheckpointFile)(nil),          // 109: spur.CheckpointFile
-	(*Update)(nil),                  // 110: spur.Update
-	(*Release)(nil),                 // 111: spur.Release
-	(*Command)(nil),                 // 112: spur.Command
-	(*Run)(nil),                     // 113: spur.Run
-	(*Result)(nil),                  // 114: spur.Result
-	(*Commit)(nil),                  // 115: spur.Commit
+	(*CheckpointFile)(nil),          // 108: spur.CheckpointFile
+	(*Update)(nil),                  // 109: spur.Update
+	(*Release)(nil),                 // 110: spur.Release
+	(*Command)(nil),                 // 111: spur.Command
+	(*Run)(nil),                     // 112: spur.Run
+	(*Result)(nil),                  // 113: spur.Result
+	(*Commit)(nil),                  // 114: spur.Commit
 }
 var file_cluster_proto_depIdxs = []int32{
 	8,   // 0: spur.IdentifyResponse.owners:type_name -> spur.TokenOwner
@@ -6938,125 +6929,124 @@ var file_cluster_proto_depIdxs = []int32{
 	105, // 53: spur.GetCheckpointsRequest.unreadable:type_name -> spur.LostPush
 	106, // 54: spur.GetCheckpointsResponse.list:type_name -> spur.Checkpoint
 	107, // 55: spur.GetCheckpointsResponse.renewal:type_name -> spur.Renewal
-	108, // 56: spur.GetCheckpointsResponse.unbroken:type_name -> spur.TimeSpan
-	94,  // 57: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
-	109, // 58: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
-	106, // 59: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
-	107, // 60: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
-	103, // 61: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
-	55,  // 62: spur.AccessPage.history:type_name -> spur.PastWord
-	110, // 63: spur.Updates.list:type_name -> spur.Update
-	60,  // 64: spur.Reports.list:type_name -> spur.NodeReport
-	111, // 65: spur.Reports.release:type_name -> spur.Release
-	103, // 66: spur.NodeReport.node:type_name -> spur.Node
-	61,  // 67: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
-	83,  // 68: spur.NodeReport.building_bytes:type_name -> spur.NodeReport.BuildingBytesEntry
-	62,  // 69: spur.NodeReport.room_waits:type_name -> spur.RoomWait
-	84,  // 70: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
-	105, // 71: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
-	63,  // 72: spur.ReplicaReport.holdings:type_name -> spur.Holdings
-	85,  // 73: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
-	89,  // 74: spur.Assignment.cluster:type_name -> spur.Cluster
-	92,  // 75: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
-	86,  // 76: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
-	89,  // 77: spur.ClusterStatus.cluster:type_name -> spur.Cluster
-	12,  // 78: spur.ClusterStatus.lag:type_name -> spur.Lag
-	25,  // 79: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
-	73,  // 80: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
-	1,   // 81: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
-	87,  // 82: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
-	88,  // 83: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
-	72,  // 84: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
-	111, // 85: spur.CatalogHealth.release:type_name -> spur.Release
-	72,  // 86: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
-	111, // 87: spur.EtcdMember.release:type_name -> spur.Release
-	103, // 88: spur.NodeStatus.node:type_name -> spur.Node
-	62,  // 89: spur.NodeStatus.room_waits:type_name -> spur.RoomWait
-	23,  // 90: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	23,  // 91: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
-	0,   // 92: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
-	111, // 93: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
-	9,   // 94: spur.Catalog.Begin:input_type -> spur.BeginRequest
-	15,  // 95: spur.Catalog.Describe:input_type -> spur.DescribeRequest
-	17,  // 96: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
-	19,  // 97: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
-	21,  // 98: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
-	29,  // 99: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
-	33,  // 100: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
-	31,  // 101: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
-	27,  // 102: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
-	35,  // 103: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
-	37,  // 104: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
-	6,   // 105: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
-	39,  // 106: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
-	46,  // 107: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
-	50,  // 108: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
-	53,  // 109: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
-	56,  // 110: spur.Catalog.Follow:input_type -> spur.FollowRequest
-	4,   // 111: spur.Catalog.Health:input_type -> spur.Empty
-	112, // 112: spur.Catalog.Submit:input_type -> spur.Command
-	39,  // 113: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 114: spur.Catalog.CheckPushes:input_type -> spur.AwaitedPushes
-	45,  // 115: spur.Catalog.Pin:input_type -> spur.PinRequest
-	58,  // 116: spur.Catalog.Report:input_type -> spur.Reports
-	4,   // 117: spur.Catalog.Status:input_type -> spur.Empty
-	68,  // 118: spur.Catalog.Pace:input_type -> spur.PaceRequest
-	48,  // 119: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
-	49,  // 120: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
-	52,  // 121: spur.Catalog.FindObject:input_type -> spur.ObjectName
-	74,  // 122: spur.Catalog.TellOfRecovery:input_type -> spur.RecoveryNews
-	4,   // 123: spur.Catalog.MoveLog:input_type -> spur.Empty
-	112, // 124: spur.Catalog.RelaySubmit:input_type -> spur.Command
-	4,   // 125: spur.Catalog.RelayStatus:input_type -> spur.Empty
-	48,  // 126: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
-	45,  // 127: spur.Catalog.RelayPin:input_type -> spur.PinRequest
-	39,  // 128: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
-	42,  // 129: spur.Catalog.RelayCheckPushes:input_type -> spur.AwaitedPushes
-	65,  // 130: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
-	113, // 131: spur.Trees.ReadRun:input_type -> spur.Run
-	11,  // 132: spur.Catalog.Begin:output_type -> spur.BeginResponse
-	16,  // 133: spur.Catalog.Describe:output_type -> spur.DescribeResponse
-	18,  // 134: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
-	20,  // 135: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
-	22,  // 136: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
-	30,  // 137: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
-	34,  // 138: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
-	32,  // 139: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
-	28,  // 140: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
-	36,  // 141: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
-	38,  // 142: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
-	7,   // 143: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
-	4,   // 144: spur.Catalog.AwaitPush:output_type -> spur.Empty
-	47,  // 145: spur.Catalog.GetMap:output_type -> spur.Map
-	51,  // 146: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
-	54,  // 147: spur.Catalog.GetAccess:output_type -> spur.AccessPage
-	57,  // 148: spur.Catalog.Follow:output_type -> spur.Updates
-	70,  // 149: spur.Catalog.Health:output_type -> spur.CatalogHealth
-	114, // 150: spur.Catalog.Submit:output_type -> spur.Result
-	41,  // 151: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
-	43,  // 152: spur.Catalog.CheckPushes:output_type -> spur.PushOutcomes
-	4,   // 153: spur.Catalog.Pin:output_type -> spur.Empty
-	59,  // 154: spur.Catalog.Report:output_type -> spur.Feeders
-	67,  // 155: spur.Catalog.Status:output_type -> spur.ClusterStatus
-	69,  // 156: spur.Catalog.Pace:output_type -> spur.PaceResponse
-	115, // 157: spur.Catalog.RepairTree:output_type -> spur.Commit
-	49,  // 158: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
-	4,   // 159: spur.Catalog.FindObject:output_type -> spur.Empty
-	4,   // 160: spur.Catalog.TellOfRecovery:output_type -> spur.Empty
-	71,  // 161: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
-	114, // 162: spur.Catalog.RelaySubmit:output_type -> spur.Result
-	67,  // 163: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
-	115, // 164: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
-	4,   // 165: spur.Catalog.RelayPin:output_type -> spur.Empty
-	41,  // 166: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
-	43,  // 167: spur.Catalog.RelayCheckPushes:output_type -> spur.PushOutcomes
-	66,  // 168: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
-	3,   // 169: spur.Trees.ReadRun:output_type -> spur.RunBytes
-	132, // [132:170] is the sub-list for method output_type
-	94,  // [94:132] is the sub-list for method input_type
-	94,  // [94:94] is the sub-list for extension type_name
-	94,  // [94:94] is the sub-list for extension extendee
-	0,   // [0:94] is the sub-list for field type_name
+	94,  // 56: spur.GetCheckpointsResponse.store_marker:type_name -> spur.StoreMarker
+	108, // 57: spur.GetCheckpointsResponse.kept_files:type_name -> spur.CheckpointFile
+	106, // 58: spur.GetCheckpointsResponse.seeds:type_name -> spur.Checkpoint
+	107, // 59: spur.GetCheckpointsResponse.seeds_renewal:type_name -> spur.Renewal
+	103, // 60: spur.GetCheckpointsResponse.holders:type_name -> spur.Node
+	55,  // 61: spur.AccessPage.history:type_name -> spur.PastWord
+	109, // 62: spur.Updates.list:type_name -> spur.Update
+	60,  // 63: spur.Reports.list:type_name -> spur.NodeReport
+	110, // 64: spur.Reports.release:type_name -> spur.Release
+	103, // 65: spur.NodeReport.node:type_name -> spur.Node
+	61,  // 66: spur.NodeReport.replicas:type_name -> spur.ReplicaReport
+	83,  // 67: spur.NodeReport.building_bytes:type_name -> spur.NodeReport.BuildingBytesEntry
+	62,  // 68: spur.NodeReport.room_waits:type_name -> spur.RoomWait
+	84,  // 69: spur.ReplicaReport.pushes:type_name -> spur.ReplicaReport.PushesEntry
+	105, // 70: spur.ReplicaReport.unreadable:type_name -> spur.LostPush
+	63,  // 71: spur.ReplicaReport.holdings:type_name -> spur.Holdings
+	85,  // 72: spur.Holdings.by_owner:type_name -> spur.Holdings.ByOwnerEntry
+	89,  // 73: spur.Assignment.cluster:type_name -> spur.Cluster
+	92,  // 74: spur.SlicesRequest.bundle:type_name -> spur.BundleRef
+	86,  // 75: spur.SlicesResponse.slices:type_name -> spur.SlicesResponse.SlicesEntry
+	89,  // 76: spur.ClusterStatus.cluster:type_name -> spur.Cluster
+	12,  // 77: spur.ClusterStatus.lag:type_name -> spur.Lag
+	25,  // 78: spur.ClusterStatus.mirrors:type_name -> spur.MirrorStatus
+	73,  // 79: spur.ClusterStatus.nodes:type_name -> spur.NodeStatus
+	1,   // 80: spur.ClusterStatus.split_obstacle:type_name -> spur.SplitObstacle
+	87,  // 81: spur.ClusterStatus.gateways:type_name -> spur.ClusterStatus.GatewaysEntry
+	88,  // 82: spur.ClusterStatus.served_only_in:type_name -> spur.ClusterStatus.ServedOnlyInEntry
+	72,  // 83: spur.CatalogHealth.etcd:type_name -> spur.EtcdMember
+	110, // 84: spur.CatalogHealth.release:type_name -> spur.Release
+	72,  // 85: spur.CatalogHealth.next_etcd:type_name -> spur.EtcdMember
+	110, // 86: spur.EtcdMember.release:type_name -> spur.Release
+	103, // 87: spur.NodeStatus.node:type_name -> spur.Node
+	62,  // 88: spur.NodeStatus.room_waits:type_name -> spur.RoomWait
+	23,  // 89: spur.ListReposResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	23,  // 90: spur.ListReadableResponse.MirroredEntry.value:type_name -> spur.Mirrored
+	0,   // 91: spur.ReplicaReport.PushesEntry.value:type_name -> spur.PushState
+	110, // 92: spur.ClusterStatus.GatewaysEntry.value:type_name -> spur.Release
+	9,   // 93: spur.Catalog.Begin:input_type -> spur.BeginRequest
+	15,  // 94: spur.Catalog.Describe:input_type -> spur.DescribeRequest
+	17,  // 95: spur.Catalog.GetRepo:input_type -> spur.GetRepoRequest
+	19,  // 96: spur.Catalog.ListRepos:input_type -> spur.ListReposRequest
+	21,  // 97: spur.Catalog.ListReadable:input_type -> spur.ListReadableRequest
+	29,  // 98: spur.Catalog.GetTeam:input_type -> spur.GetTeamRequest
+	33,  // 99: spur.Catalog.ListTeams:input_type -> spur.ListTeamsRequest
+	31,  // 100: spur.Catalog.ListFormerNames:input_type -> spur.ListFormerNamesRequest
+	27,  // 101: spur.Catalog.ListSyncs:input_type -> spur.ListSyncsRequest
+	35,  // 102: spur.Catalog.ListTokens:input_type -> spur.ListTokensRequest
+	37,  // 103: spur.Catalog.ListWatches:input_type -> spur.ListWatchesRequest
+	6,   // 104: spur.Catalog.Identify:input_type -> spur.IdentifyRequest
+	39,  // 105: spur.Catalog.AwaitPush:input_type -> spur.AwaitPushRequest
+	46,  // 106: spur.Catalog.GetMap:input_type -> spur.GetMapRequest
+	50,  // 107: spur.Catalog.GetCheckpoints:input_type -> spur.GetCheckpointsRequest
+	53,  // 108: spur.Catalog.GetAccess:input_type -> spur.GetAccessRequest
+	56,  // 109: spur.Catalog.Follow:input_type -> spur.FollowRequest
+	4,   // 110: spur.Catalog.Health:input_type -> spur.Empty
+	111, // 111: spur.Catalog.Submit:input_type -> spur.Command
+	39,  // 112: spur.Catalog.ShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 113: spur.Catalog.CheckPushes:input_type -> spur.AwaitedPushes
+	45,  // 114: spur.Catalog.Pin:input_type -> spur.PinRequest
+	58,  // 115: spur.Catalog.Report:input_type -> spur.Reports
+	4,   // 116: spur.Catalog.Status:input_type -> spur.Empty
+	68,  // 117: spur.Catalog.Pace:input_type -> spur.PaceRequest
+	48,  // 118: spur.Catalog.RepairTree:input_type -> spur.RepairTreeRequest
+	49,  // 119: spur.Catalog.ClaimScrub:input_type -> spur.Scrubber
+	52,  // 120: spur.Catalog.FindObject:input_type -> spur.ObjectName
+	74,  // 121: spur.Catalog.TellOfRecovery:input_type -> spur.RecoveryNews
+	4,   // 122: spur.Catalog.MoveLog:input_type -> spur.Empty
+	111, // 123: spur.Catalog.RelaySubmit:input_type -> spur.Command
+	4,   // 124: spur.Catalog.RelayStatus:input_type -> spur.Empty
+	48,  // 125: spur.Catalog.RelayRepairTree:input_type -> spur.RepairTreeRequest
+	45,  // 126: spur.Catalog.RelayPin:input_type -> spur.PinRequest
+	39,  // 127: spur.Catalog.RelayShardsHave:input_type -> spur.AwaitPushRequest
+	42,  // 128: spur.Catalog.RelayCheckPushes:input_type -> spur.AwaitedPushes
+	65,  // 129: spur.Bundles.ReadSlices:input_type -> spur.SlicesRequest
+	112, // 130: spur.Trees.ReadRun:input_type -> spur.Run
+	11,  // 131: spur.Catalog.Begin:output_type -> spur.BeginResponse
+	16,  // 132: spur.Catalog.Describe:output_type -> spur.DescribeResponse
+	18,  // 133: spur.Catalog.GetRepo:output_type -> spur.GetRepoResponse
+	20,  // 134: spur.Catalog.ListRepos:output_type -> spur.ListReposResponse
+	22,  // 135: spur.Catalog.ListReadable:output_type -> spur.ListReadableResponse
+	30,  // 136: spur.Catalog.GetTeam:output_type -> spur.GetTeamResponse
+	34,  // 137: spur.Catalog.ListTeams:output_type -> spur.ListTeamsResponse
+	32,  // 138: spur.Catalog.ListFormerNames:output_type -> spur.ListFormerNamesResponse
+	28,  // 139: spur.Catalog.ListSyncs:output_type -> spur.ListSyncsResponse
+	36,  // 140: spur.Catalog.ListTokens:output_type -> spur.ListTokensResponse
+	38,  // 141: spur.Catalog.ListWatches:output_type -> spur.ListWatchesResponse
+	7,   // 142: spur.Catalog.Identify:output_type -> spur.IdentifyResponse
+	4,   // 143: spur.Catalog.AwaitPush:output_type -> spur.Empty
+	47,  // 144: spur.Catalog.GetMap:output_type -> spur.Map
+	51,  // 145: spur.Catalog.GetCheckpoints:output_type -> spur.GetCheckpointsResponse
+	54,  // 146: spur.Catalog.GetAccess:output_type -> spur.AccessPage
+	57,  // 147: spur.Catalog.Follow:output_type -> spur.Updates
+	70,  // 148: spur.Catalog.Health:output_type -> spur.CatalogHealth
+	113, // 149: spur.Catalog.Submit:output_type -> spur.Result
+	41,  // 150: spur.Catalog.ShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 151: spur.Catalog.CheckPushes:output_type -> spur.PushOutcomes
+	4,   // 152: spur.Catalog.Pin:output_type -> spur.Empty
+	59,  // 153: spur.Catalog.Report:output_type -> spur.Feeders
+	67,  // 154: spur.Catalog.Status:output_type -> spur.ClusterStatus
+	69,  // 155: spur.Catalog.Pace:output_type -> spur.PaceResponse
+	114, // 156: spur.Catalog.RepairTree:output_type -> spur.Commit
+	49,  // 157: spur.Catalog.ClaimScrub:output_type -> spur.Scrubber
+	4,   // 158: spur.Catalog.FindObject:output_type -> spur.Empty
+	4,   // 159: spur.Catalog.TellOfRecovery:output_type -> spur.Empty
+	71,  // 160: spur.Catalog.MoveLog:output_type -> spur.MoveLogResponse
+	113, // 161: spur.Catalog.RelaySubmit:output_type -> spur.Result
+	67,  // 162: spur.Catalog.RelayStatus:output_type -> spur.ClusterStatus
+	114, // 163: spur.Catalog.RelayRepairTree:output_type -> spur.Commit
+	4,   // 164: spur.Catalog.RelayPin:output_type -> spur.Empty
+	41,  // 165: spur.Catalog.RelayShardsHave:output_type -> spur.ShardsHaveResponse
+	43,  // 166: spur.Catalog.RelayCheckPushes:output_type -> spur.PushOutcomes
+	66,  // 167: spur.Bundles.ReadSlices:output_type -> spur.SlicesResponse
+	3,   // 168: spur.Trees.ReadRun:output_type -> spur.RunBytes
+	131, // [131:169] is the sub-list for method output_type
+	93,  // [93:131] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

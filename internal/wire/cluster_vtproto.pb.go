@@ -3678,27 +3678,6 @@ func (m *GetCheckpointsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NowMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NowMs))
-		i--
-		dAtA[i] = 0x36
-		i--
-		dAtA[i] = 0xb8
-	}
-	if len(m.Unbroken) > 0 {
-		for iNdEx := len(m.Unbroken) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Unbroken[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x36
-			i--
-			dAtA[i] = 0xb2
-		}
-	}
 	if len(m.Holders) > 0 {
 		for iNdEx := len(m.Holders) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Holders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5138,6 +5117,17 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Restarting) > 0 {
+		for iNdEx := len(m.Restarting) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Restarting[iNdEx])
+			copy(dAtA[i:], m.Restarting[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Restarting[iNdEx])))
+			i--
+			dAtA[i] = 0x36
+			i--
+			dAtA[i] = 0xba
+		}
 	}
 	if m.MovesHeld {
 		i--
@@ -7390,15 +7380,6 @@ func (m *GetCheckpointsResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Unbroken) > 0 {
-		for _, e := range m.Unbroken {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.NowMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NowMs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7988,6 +7969,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.MovesHeld {
 		n += 3
+	}
+	if len(m.Restarting) > 0 {
+		for _, s := range m.Restarting {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17855,59 +17842,6 @@ func (m *GetCheckpointsResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 870:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unbroken", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Unbroken = append(m.Unbroken, &TimeSpan{})
-			if err := m.Unbroken[len(m.Unbroken)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 871:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NowMs", wireType)
-			}
-			m.NowMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NowMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22083,6 +22017,38 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MovesHeld = bool(v != 0)
+		case 871:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restarting", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Restarting = append(m.Restarting, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5495,11 +5495,13 @@ func (x *Drain) GetDraining() bool {
 	return false
 }
 
-// From format 8. While hosts are restarted in batches, the leader takes no replica from a process that serves it.
+// From format 8. It tells the leader of a restart in batches.
 type HoldMoves struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How long from now, in place of any earlier hold. Zero ends it.
-	ForMs         uint64 `protobuf:"varint,1,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	ForMs uint64 `protobuf:"varint,1,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	// The hosts of the batch that is out: no shard's last replica outside it is dropped. With none, a batch is being chosen, and no replica is.
+	Hosts         []string `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5539,6 +5541,13 @@ func (x *HoldMoves) GetForMs() uint64 {
 		return x.ForMs
 	}
 	return 0
+}
+
+func (x *HoldMoves) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
 }
 
 // Node is a shard process.
@@ -6885,8 +6894,8 @@ type Meta struct {
 	ChoresBehind uint64 `protobuf:"varint,565,opt,name=chores_behind,json=choresBehind,proto3" json:"chores_behind,omitempty"`
 	// From format 8: the time of the log at which a HoldMoves ends.
 	MovesHeldUntilMs int64 `protobuf:"varint,870,opt,name=moves_held_until_ms,json=movesHeldUntilMs,proto3" json:"moves_held_until_ms,omitempty"`
-	// From format 8: the last spans of Batch.time_ms in which the log was written without a break, oldest first.
-	Unbroken []*TimeSpan `protobuf:"bytes,871,rep,name=unbroken,proto3" json:"unbroken,omitempty"`
+	// As in that HoldMoves.
+	Restarting []string `protobuf:"bytes,873,rep,name=restarting,proto3" json:"restarting,omitempty"`
 	// As in the newest Generation.
 	GivenUp []string `protobuf:"bytes,872,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// The first entry of format 8, in a cluster that began with an earlier one. No patch without a record had arrived later.
@@ -7282,9 +7291,9 @@ func (x *Meta) GetMovesHeldUntilMs() int64 {
 	return 0
 }
 
-func (x *Meta) GetUnbroken() []*TimeSpan {
+func (x *Meta) GetRestarting() []string {
 	if x != nil {
-		return x.Unbroken
+		return x.Restarting
 	}
 	return nil
 }
@@ -8098,58 +8107,6 @@ func (x *Release) GetStarted() int64 {
 	return 0
 }
 
-type TimeSpan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
-	ToMs          int64                  `protobuf:"varint,2,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimeSpan) Reset() {
-	*x = TimeSpan{}
-	mi := &file_log_proto_msgTypes[80]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimeSpan) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimeSpan) ProtoMessage() {}
-
-func (x *TimeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[80]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
-func (*TimeSpan) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{80}
-}
-
-func (x *TimeSpan) GetFromMs() int64 {
-	if x != nil {
-		return x.FromMs
-	}
-	return 0
-}
-
-func (x *TimeSpan) GetToMs() int64 {
-	if x != nil {
-		return x.ToMs
-	}
-	return 0
-}
-
 var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
@@ -8658,9 +8615,10 @@ const file_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"=\n" +
 	"\x05Drain\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"\"\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"8\n" +
 	"\tHoldMoves\x12\x15\n" +
-	"\x06for_ms\x18\x01 \x01(\x04R\x05forMs\"\xd6\x01\n" +
+	"\x06for_ms\x18\x01 \x01(\x04R\x05forMs\x12\x14\n" +
+	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\xd6\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x18\n" +
@@ -8787,7 +8745,7 @@ const file_log_proto_rawDesc = "" +
 	"\x0fpublished_epoch\x18\x06 \x01(\x04R\x0epublishedEpoch\x12\x1a\n" +
 	"\breplaces\x18\x14 \x01(\bR\breplaces\x12!\n" +
 	"\fshares_holds\x18\x15 \x01(\bR\vsharesHolds\x12*\n" +
-	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xdb\x0e\n" +
+	"\x06growth\x18\xb0\x04 \x01(\v2\x11.spur.TableGrowthR\x06growth\"\xcf\x0e\n" +
 	"\x04Meta\x12'\n" +
 	"\acluster\x18\x01 \x01(\v2\r.spur.ClusterR\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -8847,8 +8805,10 @@ const file_log_proto_rawDesc = "" +
 	"\bresigned\x18\xc8\x01 \x01(\bR\bresigned\x12+\n" +
 	"\x11refiling_since_us\x18\xe8\x01 \x01(\x04R\x0frefilingSinceUs\x12$\n" +
 	"\rchores_behind\x18\xb5\x04 \x01(\x04R\fchoresBehind\x12.\n" +
-	"\x13moves_held_until_ms\x18\xe6\x06 \x01(\x03R\x10movesHeldUntilMs\x12+\n" +
-	"\bunbroken\x18\xe7\x06 \x03(\v2\x0e.spur.TimeSpanR\bunbroken\x12\x1a\n" +
+	"\x13moves_held_until_ms\x18\xe6\x06 \x01(\x03R\x10movesHeldUntilMs\x12\x1f\n" +
+	"\n" +
+	"restarting\x18\xe9\x06 \x03(\tR\n" +
+	"restarting\x12\x1a\n" +
 	"\bgiven_up\x18\xe8\x06 \x03(\tR\agivenUp\x12\"\n" +
 	"\frecords_from\x18\xdc\x06 \x01(\x04R\vrecordsFromJ\x06\b\xe7\x01\x10\xe8\x01\"\x93\x04\n" +
 	"\x06Update\x12\x14\n" +
@@ -8914,10 +8874,7 @@ const file_log_proto_rawDesc = "" +
 	"\aRelease\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\rR\x06format\x12\x18\n" +
-	"\astarted\x18K \x01(\x03R\astarted\"8\n" +
-	"\bTimeSpan\x12\x17\n" +
-	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x13\n" +
-	"\x05to_ms\x18\x02 \x01(\x03R\x04toMs*\xd4\x01\n" +
+	"\astarted\x18K \x01(\x03R\astarted*\xd4\x01\n" +
 	"\bEvidence\x12\x17\n" +
 	"\x13EVIDENCE_UNRECORDED\x10\x00\x12\x11\n" +
 	"\rEVIDENCE_NONE\x10\x01\x12\x11\n" +
@@ -8947,7 +8904,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_log_proto_goTypes = []any{
 	(Evidence)(0),            // 0: spur.Evidence
 	(HistorySetting)(0),      // 1: spur.HistorySetting
@@ -9031,17 +8988,16 @@ var file_log_proto_goTypes = []any{
 	(*SpreadBlob)(nil),       // 79: spur.SpreadBlob
 	(*FinishUpgrade)(nil),    // 80: spur.FinishUpgrade
 	(*Release)(nil),          // 81: spur.Release
-	(*TimeSpan)(nil),         // 82: spur.TimeSpan
-	nil,                      // 83: spur.SetSpeeds.ByMachineEntry
-	(*ReportSync)(nil),       // 84: spur.ReportSync
-	(*RetireSync)(nil),       // 85: spur.RetireSync
-	(*BeginPass)(nil),        // 86: spur.BeginPass
-	(*FinishPass)(nil),       // 87: spur.FinishPass
-	(*ResetPermissions)(nil), // 88: spur.ResetPermissions
-	(*SetWait)(nil),          // 89: spur.SetWait
-	(*Watch)(nil),            // 90: spur.Watch
-	(*DeleteWatch)(nil),      // 91: spur.DeleteWatch
-	(*Permissions)(nil),      // 92: spur.Permissions
+	nil,                      // 82: spur.SetSpeeds.ByMachineEntry
+	(*ReportSync)(nil),       // 83: spur.ReportSync
+	(*RetireSync)(nil),       // 84: spur.RetireSync
+	(*BeginPass)(nil),        // 85: spur.BeginPass
+	(*FinishPass)(nil),       // 86: spur.FinishPass
+	(*ResetPermissions)(nil), // 87: spur.ResetPermissions
+	(*SetWait)(nil),          // 88: spur.SetWait
+	(*Watch)(nil),            // 89: spur.Watch
+	(*DeleteWatch)(nil),      // 90: spur.DeleteWatch
+	(*Permissions)(nil),      // 91: spur.Permissions
 }
 var file_log_proto_depIdxs = []int32{
 	8,  // 0: spur.Batch.cluster:type_name -> spur.Cluster
@@ -9073,19 +9029,19 @@ var file_log_proto_depIdxs = []int32{
 	53, // 26: spur.Command.mark_shard_repos:type_name -> spur.MarkShardRepos
 	49, // 27: spur.Command.forget_garbage:type_name -> spur.ForgetGarbage
 	47, // 28: spur.Command.report_lost_entry:type_name -> spur.ReportLostEntry
-	84, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
-	85, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
+	83, // 29: spur.Command.report_sync:type_name -> spur.ReportSync
+	84, // 30: spur.Command.retire_sync:type_name -> spur.RetireSync
 	80, // 31: spur.Command.finish_upgrade:type_name -> spur.FinishUpgrade
-	86, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
-	87, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
-	88, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
+	85, // 32: spur.Command.begin_pass:type_name -> spur.BeginPass
+	86, // 33: spur.Command.finish_pass:type_name -> spur.FinishPass
+	87, // 34: spur.Command.reset_permissions:type_name -> spur.ResetPermissions
 	55, // 35: spur.Command.set_shape:type_name -> spur.SetShape
 	56, // 36: spur.Command.set_speeds:type_name -> spur.SetSpeeds
 	48, // 37: spur.Command.replace_kept:type_name -> spur.ReplaceKept
-	89, // 38: spur.Command.set_wait:type_name -> spur.SetWait
+	88, // 38: spur.Command.set_wait:type_name -> spur.SetWait
 	79, // 39: spur.Command.spread_blob:type_name -> spur.SpreadBlob
-	90, // 40: spur.Command.add_watch:type_name -> spur.Watch
-	91, // 41: spur.Command.delete_watch:type_name -> spur.DeleteWatch
+	89, // 40: spur.Command.add_watch:type_name -> spur.Watch
+	90, // 41: spur.Command.delete_watch:type_name -> spur.DeleteWatch
 	58, // 42: spur.Command.hold_moves:type_name -> spur.HoldMoves
 	15, // 43: spur.Command.precondition:type_name -> spur.Precondition
 	13, // 44: spur.ProcessRoom.for_others:type_name -> spur.OwnerRoom
@@ -9116,7 +9072,7 @@ var file_log_proto_depIdxs = []int32{
 	44, // 69: spur.Checkpoints.kept_files:type_name -> spur.CheckpointFile
 	43, // 70: spur.CommitCheckpoint.checkpoint:type_name -> spur.Checkpoint
 	41, // 71: spur.ReplaceKept.rest:type_name -> spur.BundleRef
-	83, // 72: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
+	82, // 72: spur.SetSpeeds.by_machine:type_name -> spur.SetSpeeds.ByMachineEntry
 	61, // 73: spur.Placement.stand_ins:type_name -> spur.StandIn
 	35, // 74: spur.Repo.acknowledged:type_name -> spur.Commit
 	35, // 75: spur.Repo.indexed:type_name -> spur.Commit
@@ -9133,21 +9089,20 @@ var file_log_proto_depIdxs = []int32{
 	35, // 86: spur.PushRow.commit:type_name -> spur.Commit
 	14, // 87: spur.PushRow.growth:type_name -> spur.TableGrowth
 	8,  // 88: spur.Meta.cluster:type_name -> spur.Cluster
-	92, // 89: spur.Meta.permissions:type_name -> spur.Permissions
+	91, // 89: spur.Meta.permissions:type_name -> spur.Permissions
 	5,  // 90: spur.Meta.earlier_generations:type_name -> spur.EpochRange
 	3,  // 91: spur.Meta.store_marker:type_name -> spur.StoreMarker
-	82, // 92: spur.Meta.unbroken:type_name -> spur.TimeSpan
-	74, // 93: spur.Update.lists:type_name -> spur.ListOwner
-	73, // 94: spur.Update.access:type_name -> spur.AccessChange
-	68, // 95: spur.Update.accepted:type_name -> spur.Push
-	76, // 96: spur.Slice.ops:type_name -> spur.Op
-	77, // 97: spur.Slice.blobs:type_name -> spur.Blob
-	78, // 98: spur.Blob.decoded:type_name -> spur.Decoded
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	74, // 92: spur.Update.lists:type_name -> spur.ListOwner
+	73, // 93: spur.Update.access:type_name -> spur.AccessChange
+	68, // 94: spur.Update.accepted:type_name -> spur.Push
+	76, // 95: spur.Slice.ops:type_name -> spur.Op
+	77, // 96: spur.Slice.blobs:type_name -> spur.Blob
+	78, // 97: spur.Blob.decoded:type_name -> spur.Decoded
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -9200,7 +9155,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   82,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

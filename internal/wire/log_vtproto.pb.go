@@ -5178,6 +5178,15 @@ func (m *HoldMoves) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Hosts) > 0 {
+		for iNdEx := len(m.Hosts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Hosts[iNdEx])
+			copy(dAtA[i:], m.Hosts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Hosts[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if m.ForMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForMs))
 		i--
@@ -6319,6 +6328,17 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Restarting) > 0 {
+		for iNdEx := len(m.Restarting) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Restarting[iNdEx])
+			copy(dAtA[i:], m.Restarting[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Restarting[iNdEx])))
+			i--
+			dAtA[i] = 0x36
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if len(m.GivenUp) > 0 {
 		for iNdEx := len(m.GivenUp) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.GivenUp[iNdEx])
@@ -6328,20 +6348,6 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x36
 			i--
 			dAtA[i] = 0xc2
-		}
-	}
-	if len(m.Unbroken) > 0 {
-		for iNdEx := len(m.Unbroken) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Unbroken[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x36
-			i--
-			dAtA[i] = 0xba
 		}
 	}
 	if m.MovesHeldUntilMs != 0 {
@@ -7508,49 +7514,6 @@ func (m *Release) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Version)))
 		i--
 		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *TimeSpan) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *TimeSpan) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *TimeSpan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ToMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToMs))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.FromMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromMs))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -9689,6 +9652,12 @@ func (m *HoldMoves) SizeVT() (n int) {
 	if m.ForMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForMs))
 	}
+	if len(m.Hosts) > 0 {
+		for _, s := range m.Hosts {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10313,14 +10282,14 @@ func (m *Meta) SizeVT() (n int) {
 	if m.MovesHeldUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MovesHeldUntilMs))
 	}
-	if len(m.Unbroken) > 0 {
-		for _, e := range m.Unbroken {
-			l = e.SizeVT()
+	if len(m.GivenUp) > 0 {
+		for _, s := range m.GivenUp {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.GivenUp) > 0 {
-		for _, s := range m.GivenUp {
+	if len(m.Restarting) > 0 {
+		for _, s := range m.Restarting {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -10610,22 +10579,6 @@ func (m *Release) SizeVT() (n int) {
 	}
 	if m.Started != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Started))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *TimeSpan) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.FromMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromMs))
-	}
-	if m.ToMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23176,6 +23129,38 @@ func (m *HoldMoves) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hosts", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hosts = append(m.Hosts, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27143,40 +27128,6 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 871:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unbroken", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Unbroken = append(m.Unbroken, &TimeSpan{})
-			if err := m.Unbroken[len(m.Unbroken)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 872:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GivenUp", wireType)
@@ -27208,6 +27159,38 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.GivenUp = append(m.GivenUp, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 873:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restarting", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Restarting = append(m.Restarting, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -28973,95 +28956,6 @@ func (m *Release) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Started |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *TimeSpan) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: TimeSpan: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TimeSpan: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FromMs", wireType)
-			}
-			m.FromMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FromMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ToMs", wireType)
-			}
-			m.ToMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ToMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

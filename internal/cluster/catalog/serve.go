@@ -120,11 +120,7 @@ func (s *Server) Identify(ctx context.Context, req *wire.IdentifyRequest) (*wire
 // GetCheckpoints implements wire.CatalogServer.
 func (s *Server) GetCheckpoints(ctx context.Context, req *wire.GetCheckpointsRequest) (*wire.GetCheckpointsResponse, error) {
 	return readCurrent(ctx, s, func(v *state.View) (*wire.GetCheckpointsResponse, error) {
-		resp := v.GetCheckpoints(req)
-		if req.WithHashes {
-			resp.Unbroken, resp.NowMs = v.Meta().Unbroken, time.Now().UnixMilli()
-		}
-		return resp, nil
+		return v.GetCheckpoints(req), nil
 	})
 }
 

@@ -9,13 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/spur-search/spur/internal/index/access"
 	"github.com/spur-search/spur/internal/rpc"
 	"github.com/spur-search/spur/internal/store/frame"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -34,8 +34,8 @@ type seen struct {
 	Hash    uint64 `json:"hash"`
 	// Writer tells the entry from another at its epoch when the log no longer has hashes so old.
 	Writer uint64 `json:"writer"`
-	// AtMs is when the process was given the entry, by its own clock.
-	AtMs int64 `json:"at_ms,omitempty"`
+	// Store is the objstore.Fingerprint of the process's store at that time. Earlier releases noted none.
+	Store uint32 `json:"store,omitempty"`
 	// Left lists the histories that the process followed before. No recovery returns to one.
 	Left []uint64 `json:"left,omitempty"`
 }
@@ -57,6 +57,7 @@ func (n *Node) loadSeen() seen {
 func (f *feed) keepSeen(ctx context.Context) {
 	complaints := rate.Sometimes{Interval: saveEvery}
 	save := func(note seen) {
+		note.Store = objstore.Fingerprint(f.Store)
 		if err := f.saveSeen(note); err != nil {
 			complaints.Do(func() { slog.Warn("can't note how far the log has come", "error", err) })
 		}
@@ -64,7 +65,7 @@ func (f *feed) keepSeen(ctx context.Context) {
 	note := f.loadSeen()
 	// A table that was fetched whole, or saved by an earlier release, came with no update to note.
 	if f.provedAt.GetEpoch() > 0 {
-		note = note.given(f.provedAt)
+		note = note.movedTo(f.provedAt)
 		save(note)
 	}
 	var noted *wire.Update
@@ -74,7 +75,7 @@ func (f *feed) keepSeen(ctx context.Context) {
 		if noted.GetHistory() != f.history {
 			continue
 		}
-		note = note.given(noted)
+		note = note.movedTo(noted)
 		save(note)
 	}
 }
@@ -84,22 +85,13 @@ func (s seen) isBefore(u *wire.Update) bool {
 	return u.History != 0 && (s.Epoch == 0 || u.History == s.History) && u.Epoch > s.Epoch
 }
 
-// given is movedTo for an update that has just come from the log.
-func (s seen) given(u *wire.Update) seen {
-	moved := s.movedTo(u)
-	if u.History != s.History || u.Epoch != s.Epoch {
-		moved.AtMs = time.Now().UnixMilli()
-	}
-	return moved
-}
-
 func (s seen) movedTo(u *wire.Update) seen {
 	left := slices.Clone(s.Left)
 	if s.Epoch > 0 && s.History != u.History {
 		left = append(left, s.History)
 	}
 	left = slices.DeleteFunc(left, func(history uint64) bool { return history == u.History })
-	return seen{History: u.History, Epoch: u.Epoch, Hash: u.Hash, Writer: u.Writer, AtMs: s.AtMs, Left: left[max(0, len(left)-maxLeft):]}
+	return seen{History: u.History, Epoch: u.Epoch, Hash: u.Hash, Writer: u.Writer, Store: s.Store, Left: left[max(0, len(left)-maxLeft):]}
 }
 
 func (n *Node) saveSeen(note seen) error {
@@ -116,23 +108,17 @@ func (n *Node) saveSeen(note seen) error {
 	return errors.Join(err, file.Truncate(int64(len(sealed))), file.Close())
 }
 
-// isLostIn reports whether a log shows that it lacks the entry.
-func (s seen) isLostIn(log *wire.GetCheckpointsResponse) bool {
+// isLostIn reports whether a log shows that it lacks the entry. store is the fingerprint of the process's store now.
+func (s seen) isLostIn(log *wire.GetCheckpointsResponse, store uint32) bool {
 	if log.History != s.History {
-		return slices.Contains(s.Left, log.History) && !s.ranBeside(log)
+		// A history on another store, such as a drill's, has replaced nothing in this one.
+		return slices.Contains(s.Left, log.History) && s.Store == store
 	}
 	if s.Epoch > log.Head || s.Writer != 0 && s.Epoch > log.WriterEnd {
 		return true
 	}
 	behind := log.Head - s.Epoch
 	return behind < uint64(len(log.Hashes)) && log.Hashes[uint64(len(log.Hashes))-1-behind] != s.Hash
-}
-
-// ranBeside reports whether a log was being written when the process was given its entry. The entry is then of a copy, such as a drill's:
-// a log that was put back stood still for as long as the history that had replaced it ran. Only ages are compared, so the two clocks may differ.
-func (s seen) ranBeside(log *wire.GetCheckpointsResponse) bool {
-	givenMs := log.NowMs - time.Since(time.UnixMilli(s.AtMs)).Milliseconds()
-	return s.AtMs != 0 && slices.ContainsFunc(log.Unbroken, func(span *wire.TimeSpan) bool { return span.FromMs < givenMs && givenMs < span.ToMs })
 }
 
 // reportRollback returns nil once the process may join the log. If that lacks what the process has seen, the catalogs stop instead.
@@ -160,7 +146,7 @@ func (n *Node) reportOfLoss(ctx context.Context, last seen) (*wire.Command, erro
 		return nil, nil
 	}
 	log, err := n.Catalog.GetCheckpoints(ctx, &wire.GetCheckpointsRequest{WithHashes: true, Writer: last.Writer})
-	if err != nil || !last.isLostIn(log) {
+	if err != nil || !last.isLostIn(log, objstore.Fingerprint(n.Store)) {
 		return nil, err
 	}
 	lost := &wire.Command_ReportLostEntry{ReportLostEntry: &wire.ReportLostEntry{Epoch: last.Epoch, Hash: last.Hash, Writer: last.Writer}}

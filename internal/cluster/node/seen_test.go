@@ -5,14 +5,13 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/spur-search/spur/internal/index/access"
+	"github.com/spur-search/spur/internal/store/objstore"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -28,7 +27,7 @@ func TestWhatAProcessHasSeenIsOnItsDiskAtOnce(t *testing.T) {
 			f.cache.Apply(&wire.Update{History: 7, Epoch: epoch, Hash: math.MaxUint64 - epoch, Writer: 9})
 			f.advanced.Fire()
 			synctest.Wait() // No time passes.
-			require.Equal(t, seen{History: 7, Epoch: epoch, Hash: math.MaxUint64 - epoch, Writer: 9, AtMs: time.Now().UnixMilli()}, f.loadSeen())
+			require.Equal(t, seen{History: 7, Epoch: epoch, Hash: math.MaxUint64 - epoch, Writer: 9}, f.loadSeen())
 		}
 	})
 }
@@ -46,7 +45,6 @@ func TestAProcessNotesATableThatItFetchedBeforeAnyUpdateComes(t *testing.T) {
 			stopped, stop := context.WithCancel(t.Context())
 			stop()
 			f.keepSeen(stopped)
-			notes.after.AtMs = f.loadSeen().AtMs
 			require.Equal(t, notes.after, f.loadSeen())
 		})
 	}
@@ -57,26 +55,25 @@ func TestTheHistoriesThatAProcessHasLeftFitOneSector(t *testing.T) {
 	u := &wire.Update{Epoch: math.MaxUint64, Hash: math.MaxUint64, Writer: math.MaxUint64}
 	for i := range uint64(3 * maxLeft) {
 		u.History = math.MaxUint64 - i
-		require.NoError(t, f.saveSeen(f.loadSeen().given(u)))
+		note := f.loadSeen().movedTo(u)
+		note.Store = math.MaxUint32
+		require.NoError(t, f.saveSeen(note))
 	}
-	require.True(t, f.loadSeen().isLostIn(&wire.GetCheckpointsResponse{History: u.History + 1}))
+	require.True(t, f.loadSeen().isLostIn(&wire.GetCheckpointsResponse{History: u.History + 1}, math.MaxUint32))
 	data, err := os.ReadFile(filepath.Join(f.Dir, seenFile))
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(data), 512)
 }
 
-func TestAnEntryOfACopyThatRanBesideTheLogProvesNoRollback(t *testing.T) {
-	const hourMs, catalogsNowMs = 3600_000, 100 * 3600_000 // Its clock is far from the process's.
-	drill := seen{History: 2, Epoch: 9, Left: []uint64{1}, AtMs: time.Now().UnixMilli() - 2*hourMs}
-	ranFor := func(hoursAgo ...int64) *wire.GetCheckpointsResponse {
-		log := &wire.GetCheckpointsResponse{History: 1, NowMs: catalogsNowMs}
-		for span := range slices.Chunk(hoursAgo, 2) {
-			log.Unbroken = append(log.Unbroken, &wire.TimeSpan{FromMs: catalogsNowMs - span[0]*hourMs, ToMs: catalogsNowMs - span[1]*hourMs})
-		}
-		return log
-	}
-	require.False(t, drill.isLostIn(ranFor(5, 0)))
-	require.False(t, drill.isLostIn(ranFor(5, 1, 0, 0)), "the cluster was restarted after the drill")
-	require.True(t, drill.isLostIn(ranFor(5, 3, 1, 0)), "the log stood still meanwhile")
-	require.True(t, drill.isLostIn(ranFor()))
+func TestOnlyAHistoryOnTheSameStoreProvesARollback(t *testing.T) {
+	own, drills := objstore.AttachDir("/srv/store"), objstore.AttachDir("/srv/drill")
+	f := newFeed(&Node{Config: Config{Dir: t.TempDir(), Store: drills}}, access.NewCache("", access.NewTable()), 2)
+	f.provedAt = &wire.Update{History: 2, Epoch: 20}
+	require.NoError(t, f.saveSeen(seen{History: 1, Epoch: 10, Store: objstore.Fingerprint(own)}))
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	f.keepSeen(stopped)
+	left := &wire.GetCheckpointsResponse{History: 1}
+	require.False(t, f.loadSeen().isLostIn(left, objstore.Fingerprint(own)))
+	require.True(t, f.loadSeen().isLostIn(left, objstore.Fingerprint(drills)))
 }

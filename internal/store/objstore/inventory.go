@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"hash/crc32"
+	"path/filepath"
 	"slices"
 )
 
@@ -55,4 +57,15 @@ func (i Inventory) Has(name string) bool {
 func IsFolder(store Store) bool {
 	_, is := store.(*dirStore)
 	return is
+}
+
+// Fingerprint tells a store from another by where its process was told to find it. It is zero for one that is neither a folder nor a bucket.
+func Fingerprint(store Store) uint32 {
+	switch s := store.(type) {
+	case *dirStore:
+		return crc32.ChecksumIEEE([]byte(filepath.Clean(s.root)))
+	case *s3Store:
+		return crc32.ChecksumIEEE([]byte(s.location))
+	}
+	return 0
 }

@@ -40,6 +40,8 @@ type s3Store struct {
 	// disagree says that the last check of a write found an endpoint without it. samples spaces the checks that no write waits for.
 	disagree atomic.Bool
 	samples  rate.Sometimes
+	// location has the endpoints, the bucket and the prefix.
+	location string
 	// listEverywhere is as in S3Config.
 	listEverywhere bool
 	// deletes counts this process's calls of Delete.

@@ -57,6 +57,7 @@ func OpenS3(config S3Config) (Store, error) {
 	}
 	keys := credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken)
 	s := &s3Store{bucket: config.Bucket, listEverywhere: config.ListEverywhere, hosts: newHosts(nil, nil)}
+	s.location = fmt.Sprint(slices.Sorted(slices.Values(config.Endpoints)), config.Bucket, "/", config.Prefix)
 	s.samples.Interval = sampleEvery
 	if config.Role {
 		s.hosts.role = newRole(newTransport())

@@ -32,8 +32,7 @@ func byName(a, b *node) int { return cmp.Compare(a.name, b.name) }
 // Only a settled shard moves, and a move names the replica that is leaving, which counts as gone from then on.
 // So moves are independent of each other, and one shard that is stuck holds back no other.
 //
-// While a restart holds the moves, none begins, and no replica is dropped from a process that isn't lost. So a shard that had a replica
-// outside a batch keeps it, however long that batch takes to stop.
+// While hosts are restarted, a shard that had a replica outside the batch keeps one there, however long that batch takes to stop.
 //
 // Each limit on where a replica may go has one place: mayTake for machines and disks, zones.go for
 // zones, and load.go for load. outage.go says when a process counts as lost.
@@ -117,7 +116,7 @@ func (s *survey) plan(v *state.View) (placements []*wire.Placement, forget []str
 	if !slices.ContainsFunc(p.sets.Span().List(), func(shard uint32) bool { return len(p.nodesOf(shard)) > p.survey.recountedFor.replicas }) {
 		p.survey.recount = nil // None is left to add or to drop.
 	}
-	if !outage && !s.meta.HoldsMoves() {
+	if !outage {
 		p.sendHome()
 		p.balance()
 	}

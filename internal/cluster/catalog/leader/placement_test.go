@@ -333,3 +333,24 @@ func TestAReplacedProcessThatWakesUpDoesNotSpeakForItsSuccessor(t *testing.T) {
 	require.EqualValues(t, 2, report(quietAfter/2, 1))
 	require.EqualValues(t, 1, report(quietAfter, 1), "a process may have started under a clock that was set back")
 }
+
+func TestADrainGoesOnWhileEachShardKeepsAReplicaOutsideTheBatch(t *testing.T) {
+	f := newFarm(t, 48, 2)
+	f.add(1, 1, 1, 1)
+	for _, n := range f.layout.Nodes {
+		n.Address = n.Machine + ":7100"
+	}
+	f.settle(2)
+	f.meta.MovesHeldUntilMs, f.meta.Restarting = f.meta.LogTimeMs()+1, []string{"m0"}
+	f.layout.Nodes[0].Draining = true
+	require.Zero(t, f.settle(2)[0], "the hook may drain its own host")
+
+	f.meta.Restarting, f.layout.Nodes[1].Draining = []string{"m2", "m3"}, true
+	before := slices.Clone(f.layout.Placements)
+	for range 20 {
+		f.round()
+	}
+	for shard, placement := range before {
+		require.Equal(t, slices.Contains(placement.Nodes, "m1-0"), slices.Contains(f.layout.Placements[shard].Nodes, "m1-0"))
+	}
+}

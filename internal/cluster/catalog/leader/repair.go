@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"net"
 	"slices"
 
 	"github.com/spur-search/spur/internal/wire"
@@ -40,8 +41,7 @@ func (p *planner) repairShard(shard uint32) {
 		if !slices.Equal(set.nodes, putLast(set.nodes, p.survey.isOverdue)) {
 			p.list(shard, set.nodes) // Meanwhile another must upload.
 		}
-	case p.survey.meta.HoldsMoves() && slices.ContainsFunc(set.nodes, func(n *node) bool { return !slices.Contains(keep, n) && !p.survey.lost(n) }):
-		// The replica that would go may be the only one outside the batch that is being restarted.
+	case p.isHeldByRestart(set):
 	case len(keep) < len(set.nodes):
 		p.list(shard, keep)
 	case set.leaving != nil:
@@ -50,6 +50,20 @@ func (p *planner) repairShard(shard uint32) {
 	default:
 		set.settled = true
 	}
+}
+
+// isHeldByRestart reports whether a replica that is to go may be the shard's only one outside the batch that is being restarted.
+func (p *planner) isHeldByRestart(set *replicaSet) bool {
+	meta := p.survey.meta
+	if !meta.HoldsMoves() {
+		return false
+	}
+	isOutside := func(n *node) bool {
+		host, _, _ := net.SplitHostPort(n.logged.Address) // Each process has checked its own.
+		return len(meta.Restarting) > 0 && !slices.Contains(meta.Restarting, host)
+	}
+	wouldGo := func(n *node) bool { return !slices.Contains(set.keep, n) && !p.survey.lost(n) }
+	return slices.ContainsFunc(set.nodes, wouldGo) && !slices.ContainsFunc(set.keep, isOutside)
 }
 
 // keepers returns those of a shard's replicas that are to stay, in their order.

@@ -242,6 +242,9 @@ func (l *Leader) Status(now time.Time, v *state.View) *wire.ClusterStatus {
 		Refs: meta.Refs - meta.Histories, RefFiles: meta.RefFiles,
 	}
 	status.Mirrors, status.MovesHeld = v.Search.Mirrors(now), meta.HoldsMoves()
+	if status.MovesHeld {
+		status.Restarting = meta.Restarting
+	}
 	status.WithoutRoom, status.Outage = l.withoutRoom, s.isOutage()
 	status.PostponedRefilings = uint32(v.Refilings.Postponed())
 	status.SplitObstacle, status.ServedOnlyIn = l.splitObstacle, map[string]uint32{}

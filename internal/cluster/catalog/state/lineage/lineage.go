@@ -148,9 +148,6 @@ func (t *Txn) Record() {
 	if t.meta.HasFormat(6) {
 		t.meta.GatewaysHeard = t.entry.Batch.GatewaysHeard
 	}
-	if t.meta.HasFormat(8) {
-		t.meta.Unbroken = extendUnbroken(t.meta.Unbroken, t.entry.Batch.TimeMs)
-	}
 	t.meta.Unhealthy = t.entry.Batch.Unhealthy
 	t.meta.Resigned = t.entry.Batch.Resigns
 	t.setWriterEnd(archive.WriterOf(t.entry.Batch.Leader), t.meta.Epoch)
@@ -177,22 +174,6 @@ func (t *Txn) Record() {
 	t.entry.Update.Skipped = t.meta.Epoch - 1 - generation.After
 	// Moving the object horizon frees the objects that only the lost history held.
 	t.meta.GenerationStart, t.meta.Visible, t.meta.ObjectHorizon = t.meta.Epoch, t.meta.Epoch, t.meta.Epoch
-}
-
-const (
-	// longestPauseMs outlasts an election, and is too short for another generation to be begun, run and stopped.
-	longestPauseMs = 3000
-	// keptSpans is how many breaks, such as restarts of the whole cluster, a lent machine may stay away for.
-	keptSpans = 8
-)
-
-// extendUnbroken adds an entry's time to the spans in which the log was written. It changes none in place.
-func extendUnbroken(spans []*wire.TimeSpan, timeMs int64) []*wire.TimeSpan {
-	next := &wire.TimeSpan{FromMs: timeMs, ToMs: timeMs}
-	if n := len(spans); n > 0 && max(timeMs-spans[n-1].ToMs, spans[n-1].ToMs-timeMs) <= longestPauseMs {
-		next.FromMs, spans = spans[n-1].FromMs, spans[:n-1]
-	}
-	return append(slices.Clip(spans[max(0, len(spans)+1-keptSpans):]), next)
 }
 
 func (t *Txn) setWriterEnd(writer, epoch uint64) {

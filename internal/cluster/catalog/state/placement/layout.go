@@ -92,7 +92,7 @@ func (t *Txn) HoldMoves(c *wire.HoldMoves) *api.Error {
 	if !t.meta.HasFormat(8) {
 		return fold.ErrUnknownCommand()
 	}
-	t.meta.MovesHeldUntilMs = t.meta.LogTimeMs() + int64(c.ForMs)
+	t.meta.MovesHeldUntilMs, t.meta.Restarting = t.meta.LogTimeMs()+int64(c.ForMs), c.Hosts
 	return nil
 }
 
