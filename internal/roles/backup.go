@@ -69,6 +69,12 @@ func (b *backingUp) run(ctx context.Context, cmd *cobra.Command) (err error) {
 	if err := b.settle(cmd.Flags()); err != nil {
 		return err
 	}
+	work, removeWork, err := makeWorkFolder(ctx, b.work)
+	if err != nil {
+		return fmt.Errorf("--work-dir: %w", err)
+	}
+	defer removeWork()
+	b.work = work
 	config := recovery.BackupConfig{Cluster: b.cluster, Work: b.work, Verify: b.verify}
 	config.From, err = b.store.open()
 	if err != nil {

@@ -172,8 +172,8 @@ func (r *recovering) handIn(ctx context.Context, config recovery.Config) error {
 	if disks == 0 {
 		what = "The store now says that " + config.Host + " has no usable catalog's disk"
 	}
-	fmt.Fprintf(r.cmd.OutOrStdout(), "%s. Nothing is decided yet.\n"+
-		"Do this on each of %s. Then run `spur recover --data DIR --accept-loss` on one of them.\n", what, strings.Join(config.Hosts, ", "))
+	fmt.Fprintf(r.cmd.OutOrStdout(), "%s. This run has decided nothing.\n"+
+		"Do this on each of %s. Then run `spur recover --data DIR --accept-loss` on one of them, unless you have restored a backup with --from.\n", what, strings.Join(config.Hosts, ", "))
 	return nil
 }
 

@@ -138,10 +138,13 @@ func (g *Guard) checkMarker(ctx context.Context, listing archive.Listing) (found
 	default:
 		isOwn, err = archive.HasObjectOf(ctx, g.Store, meta.Cluster.Id)
 	}
-	if err == nil && !isOwn {
-		err = archive.ErrOtherStore
+	switch {
+	case err != nil || isOwn:
+		return found, err
+	case meta.StoreMarker != nil && archive.CheckMarker(ctx, g.Store, meta.StoreMarker) == nil: // A listing is one endpoint's, and a read asks them all.
+		return found, errors.New("the object store gives the cluster's marker and doesn't list it; do its endpoints all serve the same bucket?")
 	}
-	return found, err
+	return found, archive.ErrOtherStore
 }
 
 // lostOnlyMarker reports whether an archive shows that its store once had a marker, and hasn't been emptied since: it runs
