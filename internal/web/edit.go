@@ -18,6 +18,9 @@ type editedQuery struct {
 	History     bool     `json:"history"`
 	IsPast      bool     `json:"is_past"`
 	SelectsRefs bool     `json:"selects_refs"`
+	// PastDate is that of rev:at.time, as it was typed. InTime is left out with one.
+	PastDate string  `json:"past_date,omitempty"`
+	InTime   *inTime `json:"in_time,omitempty"`
 	// Facets has an entry for "lang" and for "repo", if the query is narrowed to some.
 	Facets map[string]*facet `json:"facets"`
 	// Error says why the edit wasn't made.
@@ -57,10 +60,16 @@ func describe(text string, draft *query.Draft) editedQuery {
 		chosen.Wider = widen(text, chosen)
 	}
 	parsed, err := query.Parse(text)
-	return editedQuery{
+	described := editedQuery{
 		Query: text, Filters: append([]string{}, draft.Filters()...), ExactCase: draft.ExactCase(), NewestFirst: draft.NewestFirst(), Facets: facets,
 		History: draft.History(), IsPast: err == nil && parsed.IsPast, SelectsRefs: err == nil && parsed.HasRefs(),
 	}
+	if described.IsPast {
+		described.PastDate = parsed.Terms[len(parsed.Terms)-1].Name
+	} else {
+		described.InTime = inTimeOf(text)
+	}
+	return described
 }
 
 // apply makes the one edit that params names, if any.

@@ -275,7 +275,7 @@ func followingKeepsTheCommit(b *tab, c *harness.Cluster) {
 	b.expectTexts(".crumbs b, .picker > button, .commit, .selected .number", "first.go", "dev", "first", "2")
 	b.eval("history.back()")
 	b.expectTexts(".followed h4", "cli/first.go", "This file", "cli/first.go")
-	b.expectCount(".notice", 0)
+	b.expectTexts(".notice strong", "This is an older commit")
 
 	b.expireSnapshotsLike(b.eval("history.state.snapshot"))
 	b.clickWord(106, "Main")

@@ -116,6 +116,9 @@ func TestPage(t *testing.T) {
 		"a phone keeps its bearings":                 phoneBearings,
 
 		"more places are of the same commit":  placesAreOfOneCommit,
+		"lists are of the file's commit":      listsAreOfTheFilesCommit,
+		"older views say so":                  olderViewsSaySo,
+		"a count lists all its repositories":  allReposOfACountAreListed,
 		"Back offers newer results":           backOffersNewerResults,
 		"numbers are of the list's commit":    numbersAreOfTheList,
 		"a suggestion is of the same commit":  suggestionIsOfOneCommit,

@@ -37,6 +37,11 @@ func trendAndPastDates(b *tab, c *harness.Cluster) {
 	b.expectTexts(".commit a", "c2")
 
 	b.eval("history.back()")
+	b.click(".chart a:nth-child(3)")
+	b.expectCount(".result .line", 3)
+	b.expectSays("h1", "as of 2025-04-01")
+
+	b.eval("history.back()")
 	b.click(".trend tr:nth-child(2) td:last-child a")
 	b.expect("q.value", "waning OR dwindling rev:at.time(2025-03-01)")
 	b.expectCount(".result .line", 3)

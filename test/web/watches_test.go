@@ -45,6 +45,7 @@ func watchesOnThePage(b *tab, c *harness.Cluster) {
 	for i := range 4 {
 		commit(fmt.Sprint("c", i+1), "lurking "+markup)
 	}
+	b.expectTexts(".watched .commit a", "c4", "c3", "c2", "c1")
 	b.click(`nav a[href="/watches"]`)
 	b.expectTexts(".watched .commit a", "c4", "c3", "c2")
 	b.expectCount(".watched", 1)

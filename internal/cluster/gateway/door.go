@@ -129,7 +129,7 @@ func (d *door) admit(c *call, route route) error {
 
 // editWork prices an edit of a query, any of whose parameters may be parsed several times.
 func editWork(params url.Values) (work time.Duration) {
-	const parses = 8
+	const parses = 12
 	for name := range params {
 		work += parses * cost.Parse(params.Get(name))
 	}

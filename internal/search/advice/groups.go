@@ -58,7 +58,7 @@ func wrongGroup(r *review, t query.Token, term query.Term) *finding {
 		glob += "/*"
 	}
 	var readings []query.Term
-	for _, meant := range []string{glob, "*/" + glob, glob + "*"} {
+	for _, meant := range []string{glob, "*/" + glob, strings.TrimSuffix(glob, "*") + "*"} {
 		q, err := query.Parse("repo:" + meant)
 		if err == nil && len(q.Terms) == 1 && isPossible(q.Terms[0]) && !r.absent[q.Terms[0].String()] {
 			readings = append(readings, q.Terms[0])

@@ -178,10 +178,10 @@ func (d *Draft) Allow(filter string) error {
 	return d.Require(filter)
 }
 
-// sameKind is false for a repository and a glob of repositories, since one is chosen from the other.
+// sameKind is false if a is a glob of repositories and b is one repository, which is then chosen from those.
 func sameKind(a, b writtenToken) bool {
 	name := func(t writtenToken) string { return strings.Replace(t.Qualifier, "language", "lang", 1) }
-	return !a.Negated && !b.Negated && a.isGroup() == b.isGroup() && (name(a) == name(b) || a.IsRef() && b.IsRef())
+	return !a.Negated && !b.Negated && (b.isGroup() || !a.isGroup()) && (name(a) == name(b) || a.IsRef() && b.IsRef())
 }
 
 // Remove takes out the first of Filters that is written so.

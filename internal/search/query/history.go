@@ -99,10 +99,15 @@ func (d *Draft) NeedsHistory() bool {
 	})
 }
 
-// SetHistory adds type:diff, or removes it with any select:.
+// SetHistory adds type:diff, or removes it with any select: and is:mainline.
 func (d *Draft) SetHistory(isOn bool) {
 	d.switchSetting("type", isOn)
 	if !isOn {
 		d.switchSetting("select", false)
+		for _, filter := range d.Filters() {
+			if strings.EqualFold(strings.TrimPrefix(filter, "-"), "is:"+Mainline.String()) {
+				d.Remove(filter)
+			}
+		}
 	}
 }

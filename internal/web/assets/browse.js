@@ -12,7 +12,7 @@ import { measureBars } from "./position.js";
 import { qualifier } from "./query.js";
 import { fileReader } from "./reader.js";
 import { listRefs, parentOf, scopeOf, shortRef, splitName } from "./refs.js";
-import { sourceQuery } from "./source.js";
+import { hasNewerCommit, sourceQuery } from "./source.js";
 
 /** @typedef {import("./links.js").Place} Place */
 
@@ -99,6 +99,21 @@ function newerNotice(asked, place, ...consequence) {
   return !same && notice("warning", "This is a newer commit than the link's", `Commit ${short(asked.commit ?? "")} is no longer indexed`, ...consequence);
 }
 
+/**
+ * Says so in a view's bar if its snapshot, which came from a link, has a commit that has since been replaced.
+ * @param {HTMLElement} bar
+ * @param {Place} asked
+ * @param {Place} place
+ * @param {(place: Place) => string} urlOf
+ * @param {AbortSignal} signal
+ */
+async function warnIfOlder(bar, asked, place, urlOf, signal) {
+  if (asked.snapshot !== place.snapshot || !(await hasNewerCommit(place, "", signal).catch(() => false))) return;
+  const newest = h("a", { href: urlOf({ repo: place.repo, bytes: place.bytes }) }, "Show the newest");
+  bar.append(notice("info", "This is an older commit", "A later push has replaced it. ", newest));
+  measureBars();
+}
+
 /** @type {import("./main.js").View} */
 export async function treeView(request) {
   const { signal } = request;
@@ -112,10 +127,11 @@ export async function treeView(request) {
   const rows = entries.map(({ name, type, place: child }) =>
     h("li", {}, h("a", { class: `stop ${type}`, href: type === "folder" ? treeURL(child) : fileURL(child) }, name)));
   const everything = [scopeOf(place.repo), place.bytes && qualifier("path", `${readable(place.bytes)}/`)].join(" ").trim();
-  const content = h("div", { class: "browse" }, heading(place, treeURL, {}, newerNotice(asked, place, ".")),
+  const bar = heading(place, treeURL, {}, newerNotice(asked, place, "."));
+  const content = h("div", { class: "browse" }, bar,
     truncated && notice("info", `Only the first ${count(rows.length, "entry", "entries")} are listed`, h("a", { href: searchURL(everything) }, "Search this folder"), " to find the others."),
     rows.length > 0 ? h("ul", { class: "card tree" }, ...rows) : h("p", { class: "empty" }, "There are no files here."));
-  return { title, content, repo: place.repo, snapshot: place.snapshot, seen: { commit: place.commit } };
+  return { title, content, repo: place.repo, snapshot: place.snapshot, seen: { commit: place.commit }, shown: () => warnIfOlder(bar, asked, place, treeURL, signal) };
 }
 
 /** @type {import("./main.js").View} */
@@ -175,6 +191,7 @@ export async function fileView(request) {
   // With the file's content in it, the address keeps its lines through commits that leave the file alone.
   const shown = () => {
     if (asked.commit === place.commit && !asked.blob) renameView(fileURL(place) + location.hash);
+    warnIfOlder(bar, asked, place, fileURL, signal);
   };
   const content = h("div", { class: "browse" }, bar, h("div", { class: "reader" }, card, ...reader.parts));
   return { title, content, repo: place.repo, snapshot, seen: { commit: place.commit, blob: place.blob }, shown, followHash, followed: reader.followed };

@@ -229,6 +229,10 @@ async function linesNotice(jsonLines, closing, signal) {
 function linesTable(byRepo) {
   const rows = [...byRepo].sort(([a, linesOfA], [b, linesOfB]) => linesOfB - linesOfA || a.localeCompare(b));
   const others = rows.splice(reposListed);
-  if (others.length > 0) rows.push([count(others.length, "other"), others.reduce((sum, [, lines]) => sum + lines, 0)]);
-  return tableOf(["Repository", "Lines"], rows.map(([repo, lines]) => [repo, lines.toLocaleString("en")]));
+  const cells = (/** @type {typeof rows} */ some) => some.map(([repo, lines]) => [repo, lines.toLocaleString("en")]);
+  const showAll = button(count(others.length, "other"), "link", () => table.replaceWith(tableOf(columns, cells([...rows, ...others]))));
+  const rest = others.length > 0 ? [[showAll, others.reduce((sum, [, lines]) => sum + lines, 0).toLocaleString("en")]] : [];
+  const columns = ["Repository", "Lines"];
+  const table = tableOf(columns, [...cells(rows), ...rest]);
+  return table;
 }

@@ -21,20 +21,20 @@ const facets = [
 const exclusions = [["vendored", "Vendored files"], ["generated", "Generated files"], ["fork", "Forks"], ["archived", "Archived repositories"]];
 
 /**
- * A file has one language, one repository and one ref, so a second of those means either.
+ * A file has one language, one repository and one ref, so a second of those means either. So does a second topic.
  * @param {string} query
  * @param {string} filter
  */
-const filterURL = (query, filter) => searchURL(query, /^(lang|repo|ref):/.test(filter) ? { allow: filter } : { require: filter });
+const filterURL = (query, filter) => searchURL(query, /^(lang|repo|ref|topic):/.test(filter) ? { allow: filter } : { require: filter });
 
 /**
  * @param {string} query
  * @param {string[]} active the filters that it has
  * @param {import("./query.js").Facets} narrowed
- * @param {{selectsRefs: boolean, inHistory: boolean, isPast: boolean}} scope If it selects refs, their counts come first. A history has none.
+ * @param {{selectsRefs: boolean, inHistory: boolean, isPast: boolean, inTime?: import("./query.js").InTime}} scope If it selects refs, their counts come first. A history has none.
  * @param {HTMLElement | false} otherRepos a control that lists more repositories
  */
-export function filterPanel(query, active, narrowed, { selectsRefs, inHistory, isPast }, otherRepos) {
+export function filterPanel(query, active, narrowed, { selectsRefs, inHistory, isPast, inTime }, otherRepos) {
   const chips = active.map((filter) => h("a", { class: "chip", href: searchURL(query, { remove: filter }), "aria-label": `Remove ${filter}`, title: `Remove ${filter}` }, filter));
   const choice = (/** @type {string} */ filter, /** @type {string} */ label, number = "") =>
     !active.includes(filter) && h("li", {}, h("a", { href: filterURL(query, filter), title: filter }, h("span", {}, label), h("small", {}, number)));
@@ -85,9 +85,9 @@ export function filterPanel(query, active, narrowed, { selectsRefs, inHistory, i
       [...lists[i].querySelectorAll("a")].find((link) => link.getAttribute("href") === focused)?.focus({ preventScroll: true });
     });
   };
-  const inTime = !isPast && h("div", { class: "actions" }, historyButton(query, inHistory), trendLink(query), watchButton(query));
+  const timeActions = !!inTime && h("div", { class: "actions" }, inTime.has_other_type && historyButton(query, inHistory), !!inTime.trend && trendLink(inTime.trend), watchButton(inTime.watch));
   // The chips stay in sight when the rest is folded away.
-  const element = h("aside", { class: "filters", "aria-label": "Filters", tabindex: "-1" }, inTime, chips.length > 0 && h("div", { class: "chips" }, ...chips), folded);
+  const element = h("aside", { class: "filters", "aria-label": "Filters", tabindex: "-1" }, timeActions, chips.length > 0 && h("div", { class: "chips" }, ...chips), folded);
   // If the reader has just used the panel that this one replaces, the focus returns to the same part.
   const used = document.activeElement?.closest(".filters, [data-filter]");
   const samePart = [...folded.querySelectorAll("section")].find((part) => folded.open && part.dataset.filter === used?.getAttribute("data-filter"));

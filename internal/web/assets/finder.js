@@ -3,10 +3,11 @@ import { atOrAfter, search, timeoutMS } from "./api.js";
 import { fill, h } from "./dom.js";
 import { fileURL, placeOf } from "./links.js";
 import { menu } from "./menu.js";
-import { gapNotices, gapsOf, refusalNotice } from "./notices.js";
+import { gapNotices, gapsOf, movedOnNotice, refusalNotice } from "./notices.js";
 import { escapeRegex } from "./query.js";
 import { scopeOf } from "./refs.js";
 import { pathLink } from "./result.js";
+import { hasNewerCommit } from "./source.js";
 import { latestOnly, typingPause } from "./tasks.js";
 
 /** @typedef {import("./links.js").Place} Place */
@@ -37,6 +38,7 @@ export function fileFinder(place) {
     try {
       await typingPause(signal);
       const { files, page } = await findFiles(place, typed, signal);
+      if (place.commit && (await hasNewerCommit(place, page.snapshot, signal))) return show([], movedOnNotice());
       const links = files.slice(0, mostFiles).map((file) => pathLink(file, fileURL(file.place) + (line ? `#L${line}` : "")));
       const more = files.length > mostFiles || page.cursor !== "";
       const none = files.length === 0 && gapsOf(page).length === 0;

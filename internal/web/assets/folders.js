@@ -2,7 +2,7 @@
 import { atOrAfter, call } from "./api.js";
 import { count, fill, h } from "./dom.js";
 import { fileURL, foldersAbove, placeQuery, toBytes } from "./links.js";
-import { refusalNotice } from "./notices.js";
+import { movedOnNotice, refusalNotice } from "./notices.js";
 import { remark, reveal } from "./panes.js";
 
 /** @typedef {import("./links.js").Place} Place */
@@ -48,12 +48,9 @@ function entriesOf(place, tree) {
   const ask = async () => {
     fill(element, h("li", { class: "loading" }, remark("Loading…")));
     try {
-      const { entries, truncated } = await tree.list(place);
-      for (const { name, type, place: child } of entries) {
-        // A link names the commit on the screen, so that the next view says if it is of a newer one.
-        const linked = { ...child, commit: place.commit };
-        rows.set(child.bytes, (type === "folder" ? folderRow : fileRow)(name, linked, tree));
-      }
+      const { place: listed, entries, truncated } = await tree.list(place);
+      if (listed.commit !== place.commit) return void fill(element, h("li", {}, movedOnNotice()));
+      for (const { name, type, place: child } of entries) rows.set(child.bytes, (type === "folder" ? folderRow : fileRow)(name, child, tree));
       const rest = truncated && h("li", {}, remark(`Only the first ${count(entries.length, "entry", "entries")} are listed. “Find a file” reaches the others.`));
       fill(element, ...[...rows.values()].map((row) => row.element), rest);
     } catch (error) {

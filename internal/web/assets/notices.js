@@ -35,6 +35,10 @@ export const signInLink = () => h("a", { href: "/signin" }, "Sign in");
 /** @param {string | undefined} query */
 const suggestionLink = (query) => !!query && h("span", { class: "suggestion" }, "Search for ", h("a", { href: suggestionURL(query) }, h("code", {}, query)));
 
+/** For a list beside a file, whose snapshot has expired. */
+export const movedOnNotice = () =>
+  notice("warning", "The repository has a newer commit", "The one on the screen is no longer indexed, so its files can't be listed. ", button("Show the newest", "link", retryView));
+
 export const slowNotice = () => notice("warning", "The server hasn't answered yet", "Still waiting. ", button("Try again", "link", retryView));
 
 /**

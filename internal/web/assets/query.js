@@ -15,8 +15,15 @@ import { Refusal, request } from "./api.js";
  * @property {boolean} newest_first
  * @property {boolean} history
  * @property {boolean} is_past
+ * @property {string} [past_date]
+ * @property {InTime} [in_time]
  * @property {boolean} selects_refs
  * @property {Facets} facets
+ */
+
+/**
+ * Which of the buttons for a history, a trend and a watch would work, and with which queries.
+ * @typedef {{has_other_type: boolean, trend: string, watch: string}} InTime
  */
 
 /**

@@ -25,10 +25,10 @@ export async function searchView({ params, session, signal, position, snapshot =
   const request = { query, limit: 30, max_lines: firstLines, max_locations: 10, context: 1, timeout_ms: timeoutMS };
   const [found, described] = await Promise.allSettled([atOrAfter(snapshot, (at) => firstPage({ ...request, snapshot: at }, signal)), editQuery(query, {}, signal)]);
   // The results are worth showing even if the query's filters couldn't be listed.
-  const { filters: active = [], facets = {}, selects_refs: selectsRefs = false, newest_first: newestFirst = false, history: inHistory = false, is_past: isPast = false } = described.status === "fulfilled" ? described.value : {};
+  const { filters: active = [], facets = {}, selects_refs: selectsRefs = false, newest_first: newestFirst = false, history: inHistory = false, is_past: isPast = false, past_date: pastDate = "", in_time: inTime } = described.status === "fulfilled" ? described.value : {};
   // Counting the other repositories asks every shard, where a search of one asks few. So it waits for a click, unless the reader has used the filters.
   const offersOthers = !!facets.repo?.wider && !isPast && !history.state?.filtered;
-  const filters = filterPanel(query, active, facets, { selectsRefs, inHistory, isPast }, offersOthers && button("Other repositories", "link others", countOthers));
+  const filters = filterPanel(query, active, facets, { selectsRefs, inHistory, isPast, inTime }, offersOthers && button("Other repositories", "link others", countOthers));
   const from = params.get("from");
   const wayBack = !!from && h("p", { class: "from" }, "Suggested for ", h("a", { href: searchURL(from) }, h("code", {}, from)));
   const layout = (/** @type {import("./dom.js").Child[]} */ ...parts) =>
@@ -48,7 +48,7 @@ export async function searchView({ params, session, signal, position, snapshot =
   const suggested = await suggestedResults(asked, page, session, signal);
   // The suggestion's box shows the hint. It is repeated below only if it also says that the search stopped early.
   const first = suggested ? { ...page, suggestion: undefined, hint: gapsOf(page).includes("budget") ? page.hint : undefined } : page;
-  const list = resultList(asked, first, { session, filters, exporting, selectsRefs, newestFirst, inHistory, isPast, besideSuggestion: !!suggested });
+  const list = resultList(asked, first, { session, filters, exporting, selectsRefs, newestFirst, inHistory, pastDate, besideSuggestion: !!suggested });
   const content = layout(suggested, ...list.parts);
   if (position) {
     await list.loadAtLeast(position.results, signal);
@@ -111,9 +111,9 @@ async function queryOf(params, signal) {
  * The results so far, with what is said above and below them.
  * @param {API.SearchRequest} request
  * @param {API.SearchResponse} first
- * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter, selectsRefs: boolean, newestFirst: boolean, inHistory: boolean, isPast: boolean, besideSuggestion: boolean}} context
+ * @param {{session: Session, filters: ReturnType<typeof filterPanel>, exporting: import("./export.js").Exporter, selectsRefs: boolean, newestFirst: boolean, inHistory: boolean, pastDate: string, besideSuggestion: boolean}} context
  */
-function resultList(request, first, { session, filters, exporting, selectsRefs, newestFirst, inHistory, isPast, besideSuggestion }) {
+function resultList(request, first, { session, filters, exporting, selectsRefs, newestFirst, inHistory, pastDate, besideSuggestion }) {
   /** @type {API.Result[]} */
   const results = [];
   /** @type {API.Coverage} */
@@ -138,7 +138,7 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
     const shown = cursor ? `first ${results.length} shown` : whole && totals.all?.files !== distinct && `${distinct} distinct`;
     const lines = cursor ? undefined : matchingLines(results);
     const notes = [
-      besideSuggestion && "for the query as typed", total?.bounds, !!lines && count(lines, "matching line"), total ? shown : copiesOf(results),
+      besideSuggestion && "for the query as typed", pastDate && `as of ${pastDate}`, total?.bounds, !!lines && count(lines, "matching line"), total ? shown : copiesOf(results),
       !whole && "incomplete", !session.name && "public repositories only", milliseconds(first.stats.took_ms),
     ];
     fill(summary, total?.text ?? `${cursor ? "First " : ""}${count(results.length, ...unit)}`, ...notes.map((note) => note && h("small", {}, note)));
@@ -203,7 +203,7 @@ function resultList(request, first, { session, filters, exporting, selectsRefs, 
 
   show(first, request);
   const mayHaveMatches = results.length > 0 || gapsOf(first).length > 0;
-  const actions = [!inHistory && !isPast && newestFirstButton(request.query, newestFirst), exporting.link("Count lines", "count-lines", "count"), exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")];
+  const actions = [!inHistory && !pastDate && newestFirstButton(request.query, newestFirst), exporting.link("Count lines", "count-lines", "count"), exporting.link("CSV", "csv", "csv"), exporting.link("Export all", "button")];
   const bar = h("div", { class: "bar" }, summary, mayHaveMatches && h("div", { class: "actions" }, ...actions));
   return { parts: [bar, exporting.report, notices, list, footer], loadAtLeast, showTotals };
 }
@@ -212,7 +212,7 @@ const lossNotice = () => notice("warning", "Some matches have gone",
   "Since this search began, a repository was deleted, or you lost access to it. ", button("Search again", "link", retryView));
 
 /**
- * What any page lacks, the list lacks. Lag and oversized files are those of the first.
+ * What any page lacks, the list lacks. Oversized files are those of the first, and lag is that of the last.
  * @param {API.Coverage} earlier
  * @param {API.Coverage} page
  * @returns {API.Coverage}
@@ -225,6 +225,7 @@ function combine(earlier, page) {
     withheld: [...new Set([...(earlier.withheld ?? []), ...(page.withheld ?? [])])],
     shards: page.shards.missing > earlier.shards.missing ? page.shards : earlier.shards,
     hint: page.hint ?? earlier.hint,
+    lag: page.lag,
   };
 }
 

@@ -28,7 +28,7 @@ export async function askAbout(source, endpoint, params, signal) {
 /**
  * Whether a snapshot has another commit of the file's repository than the one on the screen.
  * @param {Source} source
- * @param {string} snapshot
+ * @param {string} snapshot "" for the newest
  * @param {AbortSignal} signal
  */
 export async function hasNewerCommit(source, snapshot, signal) {

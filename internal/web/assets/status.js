@@ -19,6 +19,8 @@ export async function statusView({ signal }) {
     h("div", { class: "bar" }, h("h1", {}, "Status"), button("Refresh", "", retryView)),
     partly &&
       notice("warning", `${count(shards.total - shards.serving, "shard is", "shards are")} not serving`, "Searches leave them out, and say so. The sizes below lack them too."),
+    shards.replicated < shards.serving &&
+      notice("warning", `${count(shards.serving - shards.replicated, "shard lacks", "shards lack")} a replica`, "Searches are whole, but may not be if another machine fails."),
     status.audit_failing && notice("warning", "The audit log can't be written", "So this gateway refuses all reads. Its own log has the cause."),
     status.outage && notice("warning", "Over half of the machines are down", "Nothing is rebuilt meanwhile. Start them, or run spur drain for those that are gone."),
     !!shards.without_room && notice("warning", `No machine has room to rebuild ${count(shards.without_room, "shard")}`, "Start those that are down. Add machines or disk if none is."),
@@ -41,7 +43,7 @@ export async function statusView({ signal }) {
     table("Machines", "No shard process has joined.", ["Process", "State", "Shards serving", "Machine", "Address", "Version", "Zone", "Weight"],
       machines.map((m) => [m.name, state(m), `${m.serving} of ${m.shards}`, m.machine, h("code", {}, m.address), m.version, m.zone ?? "", number(m.weight)])),
     !!status.zones && table("Zones", "", ["Zone", "Processes up", "Shards missing without it"],
-      status.zones.map((zone) => [zone.name || "none given", `${zone.up} of ${zone.processes}`, zone.name && number(zone.serves_alone)])),
+      status.zones.map((zone) => [zone.name || "none given", `${zone.up} of ${zone.processes}`, zone.up === 0 ? "It is down" : zone.name && number(zone.serves_alone)])),
     table("Other processes", "", ["Process", "Version"], [["This gateway", status.version], ["The catalog's leader", status.log.leader_version]]),
     table("The log", "No member of etcd is known.", ["Member of etcd", "State"],
       status.etcd.map((member) => [h("code", {}, member.address), member.state.replace("_", " ")])),

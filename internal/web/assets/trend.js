@@ -48,7 +48,7 @@ function chart(query, months) {
     column.style.height = `${(100 * Math.max(lines, 0)) / most}%`;
     const hasLabel = i % labelEvery === 0 && i + labelEvery / 2 <= months.length;
     const title = `${name}: ${count(lines, "line")}, after ${added.toLocaleString("en")} added and ${removed.toLocaleString("en")} removed`;
-    return h("a", { href: searchURL(query, { month: name }), title, tabindex: "-1" }, column, hasLabel && h("small", {}, name));
+    return h("a", { href: searchURL(query, added + removed > 0 ? { month: name } : { end: name }), title, tabindex: "-1" }, column, hasLabel && h("small", {}, name));
   });
   return h("figure", { class: "card chart", "aria-hidden": "true" }, h("figcaption", {}, count(most, "line")), h("div", {}, ...columns));
 }

@@ -13,6 +13,8 @@ import { signInView } from "./signin.js";
 const eventsInList = 3, eventsAlone = 100, linesOfEvent = 5;
 // Each read is a search, so a long list mustn't ask for all at once.
 const readsAtOnce = 4;
+// A watch's own view asks again so often, while it is in sight. The list takes its watches in turn, at that pace.
+const refreshMS = 5000;
 
 /** @param {string} id */
 const watchURL = (id) => `/watches?${new URLSearchParams({ id })}`;
@@ -57,6 +59,9 @@ export async function watchesView(request) {
     Array.from({ length: readsAtOnce }, async () => {
       for (const { load } of waiting) if (!signal.aborted) await load();
     });
+    let turn = 0;
+    const timer = setInterval(() => document.hidden || sections[turn++ % sections.length]?.load(), refreshMS);
+    signal.addEventListener("abort", () => clearInterval(timer));
   };
   return { title: "Watches", content, shown };
 }
@@ -71,18 +76,30 @@ function watchSection(watch, limit, signal) {
   const outcome = h("div", {});
   const matches = searchURL(watch.query, { type: "diff" });
 
+  // Filling it with the same again would drop the reader's focus and selection.
+  let lastShown = "";
+  let isLoading = false;
+
   async function load() {
+    if (isLoading || !events.isConnected) return;
+    isLoading = true;
     try {
       /** @type {API.Events} */
       const page = JSON.parse((await call(`watches/${watch.id}/events?newest=true&limit=${limit}`, { signal })).body);
       const coverage = { ...page, shards: { total: 0, missing: 0 } };
+      const shown = JSON.stringify([page.events, page.earlier, coverageNotices(coverage, "search", load).map((part) => part && part.textContent)]);
+      if (shown === lastShown) return;
+      lastShown = shown;
       const earlier = limit === eventsAlone ? h("a", { href: matches }, "Search for earlier changes") : h("a", { href: watchURL(watch.id) }, "Show earlier events");
       fill(events, ...coverageNotices(coverage, "search", load), ...page.events.toReversed().map((event) => eventCard(event)), page.earlier && h("p", {}, earlier),
         page.events.length === 0 && h("p", {}, gapsOf(coverage).length > 0 ? "No events in what could be searched." : "No events yet."));
     } catch (error) {
+      lastShown = "";
       fill(events, refusalNotice(error, { retry: load }));
+    } finally {
+      isLoading = false;
+      events.ariaBusy = null;
     }
-    events.ariaBusy = null;
   }
 
   async function remove() {
