@@ -17,6 +17,8 @@ import (
 const (
 	// walkAge is how long a snapshot stays usable, at the least.
 	walkAge = 5 * time.Minute
+	// checkedAge is enough for gh, which asks for its next page at once.
+	checkedAge = 30 * time.Second
 	// walksBytes holds some tens of thousands.
 	walksBytes = 8 << 20
 
@@ -46,24 +48,33 @@ func (s *Server) findNumbered(ctx context.Context, req request, caller string) (
 	if req.isLinked() {
 		return s.findPage(ctx, req)
 	}
-	key, pinned := walk{caller, req.query, req.check}, req
-	if req.page > 1 {
-		pinned.snapshot = s.walks.snapshotOf(key)
+	key := walk{caller, req.query, req.check}
+	snapshots := []string{""}
+	switch earlier := s.walks.snapshotOf(key); {
+	case req.page == 1 || earlier == "":
+	case req.check == 0:
+		snapshots = []string{earlier}
+	default:
+		snapshots = append(snapshots, earlier) // An earlier run of the search may have left it, so the newest goes first.
 	}
-	found, err := s.findPage(ctx, pinned)
-	if err != nil {
-		return nil, err
+	for _, snapshot := range snapshots {
+		pinned := req
+		pinned.snapshot = snapshot
+		found, err := s.findPage(ctx, pinned)
+		if err != nil {
+			return nil, err
+		}
+		if req.check != 0 && req.check != checkOf(found.digestOfEarlier) {
+			continue
+		}
+		if req.hasCheckedNext() {
+			s.walks.remember(walk{caller, req.query, checkOf(found.digest.Sum64())}, found.snapshot, checkedAge)
+		} else if snapshot == "" {
+			s.walks.remember(key, found.snapshot, walkAge)
+		}
+		return found, nil
 	}
-	if req.check != 0 && req.check != checkOf(found.digestOfEarlier) {
-		return nil, errChanged()
-	}
-	if req.hasCheckedNext() {
-		key.check = checkOf(found.digest.Sum64())
-	}
-	if pinned.snapshot == "" || key.check != req.check {
-		s.walks.remember(key, found.snapshot)
-	}
-	return found, nil
+	return nil, errChanged()
 }
 
 func errChanged() error {
@@ -78,7 +89,7 @@ type walk struct {
 
 type remembered struct {
 	snapshot string
-	since    time.Time
+	until    time.Time
 }
 
 // walks is safe for concurrent use.
@@ -86,12 +97,12 @@ type walks struct{ snapshots *lru.Cache[walk, remembered] }
 
 // snapshotOf returns "" if no earlier page is remembered.
 func (w walks) snapshotOf(key walk) string {
-	if found, ok := w.snapshots.Get(key); ok && time.Since(found.since) < walkAge {
+	if found, ok := w.snapshots.Get(key); ok && time.Now().Before(found.until) {
 		return found.snapshot
 	}
 	return ""
 }
 
-func (w walks) remember(key walk, snapshot string) {
-	w.snapshots.Add(key, remembered{snapshot, time.Now()}, len(key.caller)+len(key.query)+len(snapshot))
+func (w walks) remember(key walk, snapshot string, age time.Duration) {
+	w.snapshots.Add(key, remembered{snapshot, time.Now().Add(age)}, len(key.caller)+len(key.query)+len(snapshot))
 }

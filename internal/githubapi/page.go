@@ -56,7 +56,7 @@ type page struct {
 	next place
 }
 
-func (p *page) hasMore() bool { return p.seen > p.end || p.total > p.end && p.seen == p.end }
+func (p *page) hasMore() bool { return p.seen > p.end || p.file.isCut }
 
 // findPage returns an error in place of a page that would leave anything out.
 func (s *Server) findPage(ctx context.Context, req request) (*page, error) {

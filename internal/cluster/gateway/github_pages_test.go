@@ -19,6 +19,7 @@ import (
 	"github.com/spur-search/spur/internal/cluster/searcher"
 	"github.com/spur-search/spur/internal/wire"
 	"github.com/spur-search/spur/test/knownbug"
+	"github.com/spur-search/spur/test/tier"
 )
 
 // gitHubPage is an answer of GitHub's API.
@@ -102,6 +103,29 @@ func TestGhsNextPageAtAnotherGatewayFollowsItsLastOrFails(t *testing.T) {
 
 	gh.page(c, "needle", "1")
 	require.Contains(t, gh.page(c, "needle", next).paths()[0], "c1/", "a second run of the search leaves the first alone")
+}
+
+func TestGhsSecondRunGetsNothingOfTheFirstsSnapshot(t *testing.T) {
+	c := start(t)
+	c.pushTwoPages("c1")
+	gh.page(c, "needle", "1")
+	c.ok(root, "POST push?wait=true", `{"repo": "o/later", "commit": "c1", "full": true, "files": 1}`+"\n"+`{"path": "vendor/new", "content": "needles"}`)
+	next := gh.page(c.anotherGateway(func(*Config) {}), "needle", "1").nextNumber()
+	require.Contains(t, gh.page(c, "needle", next).paths(), "vendor/new")
+}
+
+func TestNoLinkLeadsPastAFilesLastListedCopy(t *testing.T) {
+	tier.Integration(t)
+	c := start(t)
+	files := map[string]string{"vendor/other": "needles"}
+	for i := range api.MaxLocations + 1 {
+		files[fmt.Sprint(i)] = "needle"
+	}
+	c.pushPublic(files)
+	last := anyClient.page(c, "needle", "100")
+	require.Len(t, last.Items, 100)
+	require.Contains(t, last.link, "cursor=&cursor_at=0&page=101&")
+	require.Equal(t, http.StatusUnprocessableEntity, anyClient.page(c, "needle", "101").status)
 }
 
 func TestAPlainNumberAtAnotherGatewayMixesNoCommits(t *testing.T) {
