@@ -15,6 +15,13 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 - [A machine without room was given replicas without end](a-machine-without-room-got-replicas.md)
 - [An upgrade stalled with the free space that it asked for](an-upgrade-stalled-for-room.md)
 - [A split took the room that quotas go by](a-split-took-the-quotas-room.md)
+- [A slower share put a disabled account back on the roster](a-slower-share-undid-the-roster.md)
+- [Removals waited for a rate limit that was kept for them](removals-waited-for-the-rate-limit.md)
+- [Passes that kept failing used up the host's rate limit](failing-passes-used-up-the-rate-limit.md)
+- [One organisation that suspended the App locked all users out](one-organisation-locked-all-out.md)
+- [The page's own buttons wrote queries that fail](the-pages-buttons-wrote-queries-that-fail.md)
+- [A view of a replaced commit didn't say so](old-views-did-not-say-so.md)
+- [The page listed one commit's files beside another's text](the-page-listed-another-commits-files.md)
 - [A count of lines held all of a file's matches](counting-lines-held-a-whole-file.md)
 - [One glob took half a gigabyte](a-glob-took-half-a-gigabyte.md)
 - [GitHub's links overflowed a proxy's buffer, or led to plain HTTP](githubs-links-were-too-long-or-plain.md)

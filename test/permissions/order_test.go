@@ -264,6 +264,23 @@ func TestADeletedOrganisationStopsNoRemovalElsewhere(t *testing.T) {
 	require.True(t, c.s.lease().CopiedAt.After(before))
 }
 
+func TestAnOrganisationThatIsRefusedCostsOnlyItsOwnReaders(t *testing.T) {
+	t.Parallel()
+	c := startCompany(t)
+	c.addOrg("side", "boss", "private")
+	c.addRepo("side/toy", true)
+	c.addTeam("side", "players", "read", code, nil, "bob")
+	c.s.once()
+	c.do("DELETE "+c.team+"/members/bob", nil)
+	c.intercept("side/teams", failing(http.StatusForbidden))
+	c.s.tryOnce()
+	require.Equal(t, []string{"side/toy"}, c.s.found(c.bob), "one failure spares its readers, and stops no removal elsewhere")
+	before := c.s.lease().CopiedAt
+	c.s.tryOnce()
+	require.True(t, c.s.lease().CopiedAt.After(before))
+	c.requireFinds("api", "", "web")
+}
+
 func TestAHostThatGrowsDuringEachListingFailsNoPass(t *testing.T) {
 	t.Parallel()
 	c := startCompany(t)

@@ -21,7 +21,7 @@ type Account struct {
 func newAccount(file string, token func() string) *Account {
 	network := http.DefaultTransport.(*http.Transport).Clone()
 	network.MaxIdleConnsPerHost = 2 * installationsAtOnce
-	return &Account{file: file, token: token, network: network}
+	return &Account{file: file, token: token, limits: Limits{token: token}, network: network}
 }
 
 func (a *Account) isAnonymous() bool { return a.file == "" }

@@ -84,6 +84,26 @@ func (f *findings) notePart(name string, err error) error {
 	return f.fail(name, err)
 }
 
+// noteOwner takes the outcome of reading something that all of an organisation's rights depend on, and returns an error if that ends the survey.
+func (f *findings) noteOwner(name string, err error) error {
+	if !concernsOnePart(err) {
+		return err
+	}
+	f.update(func() { f.HasSilentOwner = f.HasSilentOwner || !hasStatus(err, http.StatusNotFound) })
+	return f.fail(OwnerPart(name), err)
+}
+
+// dropFailedOwners ends a survey's reading: what was found of the organisations that have failed may be wrong.
+func (f *findings) dropFailedOwners() {
+	for part := range f.Failed {
+		if owner, isOwner := strings.CutPrefix(part, OwnerPart("")); isOwner {
+			maps.DeleteFunc(f.Repos, func(_ int64, grant *Grant) bool {
+				return strings.HasPrefix(strings.ToLower(grant.Path), strings.ToLower(owner)+"/")
+			})
+		}
+	}
+}
+
 // lacks reports whether any part of a kind is absent.
 func (f *findings) lacks(kind string) bool {
 	for name := range f.absent {

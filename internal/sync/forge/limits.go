@@ -18,6 +18,8 @@ const (
 	maxWait = 90 * time.Second
 	// defaultWait is for a rate limit that names no time.
 	defaultWait = time.Minute
+	// tokenPoll is how often a long wait looks whether the token has been replaced.
+	tokenPoll = 5 * time.Second
 )
 
 // ErrLimited says that a host wasn't asked, because it wants a long pause.
@@ -29,11 +31,25 @@ type Limits struct {
 	mu      sync.Mutex
 	until   map[string]time.Time
 	budgets map[string]*budget
+	// token, if set, gives the token in use, and all that is remembered is about lastToken.
+	token     func() string
+	lastToken string
+}
+
+// followToken forgets the limits of a token that has been replaced. The caller holds the lock.
+func (l *Limits) followToken() {
+	if l.token == nil {
+		return
+	}
+	if now := l.token(); now != l.lastToken {
+		l.until, l.budgets, l.lastToken = nil, nil, now
+	}
 }
 
 func (l *Limits) pausedUntil(host string) time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.followToken()
 	return l.until[host]
 }
 

@@ -104,3 +104,14 @@ func (g gitHubSurveyor) readOwners(ctx context.Context, rank Rank, into *finding
 func concernsTheToken(err error) bool {
 	return errors.Is(err, ErrLimited) || errors.Is(err, errKeepsLimiting) || hasStatus(err, http.StatusUnauthorized)
 }
+
+// concernsOnePart reports a refusal that a request about another organisation might not get.
+func concernsOnePart(err error) bool {
+	_, isRefusal := errors.AsType[*Refusal](err)
+	return isRefusal && !concernsTheToken(err)
+}
+
+// SharesLimitWith reports whether all of two sources' requests count against one rate limit. Each installation of an App has its own.
+func (o *Org) SharesLimitWith(other *Org) bool {
+	return o.Site() == other.Site() && (o.account.app == nil || o == other && !o.isWholeHost())
+}

@@ -89,6 +89,15 @@ func TestAnOrganisationThatFailsCostsOnlyItsOwnReaders(t *testing.T) {
 				w.WriteHeader(http.StatusTooManyRequests)
 			}, "o1")
 		},
+		"its owner has suspended the App, with no rights left": func(e *forgetest.Enterprise) {
+			e.Trouble = func(w http.ResponseWriter, r *http.Request) bool {
+				isMeant := strings.HasSuffix(r.URL.Path, "/1/access_tokens")
+				if isMeant {
+					w.WriteHeader(http.StatusForbidden)
+				}
+				return isMeant
+			}
+		},
 		"the App has lost a right": func(e *forgetest.Enterprise) {
 			e.Trouble = func(w http.ResponseWriter, r *http.Request) bool {
 				isMeant := strings.HasSuffix(r.URL.Path, "/1/access_tokens")
@@ -110,7 +119,7 @@ func TestAnOrganisationThatFailsCostsOnlyItsOwnReaders(t *testing.T) {
 			require.Equal(t, strings.Contains(name, "right"), rank.Doubt() != nil, name)
 			survey, err := host.Survey(ctx, rank)
 			require.NoError(t, err, name)
-			require.LessOrEqual(t, time.Since(began), host.OwnerTimeout, name)
+			require.Less(t, time.Since(began), time.Minute, "%s, and the others have waited for it", name)
 			require.Equal(t, []string{OwnerPart("o1")}, slices.Collect(maps.Keys(survey.Failed)), name)
 			require.True(t, survey.HasSilentOwner, name)
 			for repo := int64(1); repo <= 30; repo++ {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"sync"
@@ -17,7 +18,7 @@ import (
 //   - What an event has asked for may use all of it, and never waits for long.
 //   - A pass, which has a Pacer, leaves a reserve for events. It waits for the next window, and goes on where it was.
 //     The passes that renew a lease can't wait long, so the others also leave what those still need in this window.
-//   - Spare work takes only what the passes haven't needed so far, so it is spread over the window.
+//   - Spare work takes only what the passes haven't needed so far, so it is spread over the window. An event's may also take the reserve.
 const (
 	// reserve is the part of a limit that is left to events.
 	reserve = 0.1
@@ -44,6 +45,8 @@ type budget struct {
 	// claimed is the part of each window that the passes with a deadline need, and drawn the requests that they have had of this one.
 	claimed float64
 	drawn   int
+	// rescued counts the requests of this window that spare work has taken from the reserve.
+	rescued int
 	// polls have begun since the host said that leftBefore was left. ignoresPolls says that the last such polls cost nothing.
 	polls, leftBefore int
 	ignoresPolls      bool
@@ -88,17 +91,18 @@ func (l *Limits) noteBudget(name string, header http.Header) {
 
 func (b *budget) renewIfDue() {
 	if !time.Now().Before(b.resets) {
-		b.left, b.resets, b.polls, b.leftBefore, b.drawn = b.limit, time.Now().Add(b.window), 0, b.limit, 0
+		b.left, b.resets, b.polls, b.leftBefore = b.limit, time.Now().Add(b.window), 0, b.limit
+		b.drawn, b.rescued = 0, 0
 	}
 }
 
-// free is the part of the limit that is left, beyond the reserve.
-func (b *budget) free() float64 { return float64(b.left)/float64(b.limit) - reserve }
+// free is the part of the limit that is left, beyond what is left of the reserve.
+func (b *budget) free() float64 { return float64(b.left+b.rescued)/float64(b.limit) - reserve }
 
 // draw is take for one request of a pass with a deadline.
 func (b *budget) draw() (pause time.Duration) {
 	b.renewIfDue()
-	if b.free() <= 0 {
+	if b.free() <= 0 || float64(b.drawn) >= mostClaimed*float64(b.limit) {
 		return time.Until(b.resets)
 	}
 	b.left--
@@ -107,11 +111,11 @@ func (b *budget) draw() (pause time.Duration) {
 }
 
 // take counts some requests as sent, or else returns how long they must wait. kept is the part of the limit that
-// they must leave to all passes at the start of a window.
+// they must leave to all passes at the start of a window. The host's last word may not have counted the requests that are under way.
 func (b *budget) take(requests int, kept float64) (pause time.Duration) {
 	b.renewIfDue()
 	rest := time.Until(b.resets)
-	free := b.free() - max(b.claimed-float64(b.drawn)/float64(b.limit), 0)
+	free := b.free() - float64(requestsAtOnce)/float64(b.limit) - max(b.claimed-float64(b.drawn)/float64(b.limit), 0)
 	if free <= 0 {
 		return rest
 	}
@@ -126,11 +130,23 @@ func (b *budget) take(requests int, kept float64) (pause time.Duration) {
 	return 0
 }
 
+// takeForEvent is take for one request of spare work that an event has asked for.
+func (b *budget) takeForEvent() (pause time.Duration) {
+	pause = b.take(1, passesPart)
+	if pause > 0 && b.left > 0 && float64(b.rescued) < reserve*float64(b.limit) {
+		b.left--
+		b.rescued++
+		return 0
+	}
+	return pause
+}
+
 // pace waits until take admits a request. That is called with the lock held, and only if the host has described the limit.
 func (l *Limits) pace(ctx context.Context, name string, take func(*budget) time.Duration) error {
 	for {
 		var pause time.Duration
 		l.mu.Lock()
+		l.followToken()
 		if b := l.budgets[name]; b != nil {
 			pause = take(b)
 		}
@@ -138,8 +154,11 @@ func (l *Limits) pace(ctx context.Context, name string, take func(*budget) time.
 		if pause == 0 {
 			return nil
 		}
+		if !pacerOf(ctx).mayWait(ctx, pause) {
+			return fmt.Errorf("%s: %w, but for what is kept for removals, until %s", name, ErrLimited, time.Now().Add(pause).Format(time.TimeOnly))
+		}
 		pacerOf(ctx).noteWait(name, pause)
-		if !wait.Sleep(ctx, pause) {
+		if !wait.Sleep(ctx, min(pause, tokenPoll)) {
 			return ctx.Err()
 		}
 	}
@@ -164,7 +183,7 @@ func (o *Org) AwaitPoll(ctx context.Context) {
 
 // Pacer keeps one kind of pass within a host's rate limits. Set its fields before its first use. It is then safe for concurrent use.
 type Pacer struct {
-	// Waits has a request wait for the next window, where it would use the reserve. Otherwise requests are only counted.
+	// Waits has a request wait for the next window, where it would use the reserve. Otherwise it fails, unless that is soon.
 	Waits bool
 	// Within, if set, is a deadline: a pass must be possible once in each such time. Other work then leaves it what the last one took.
 	Within time.Duration
@@ -210,16 +229,14 @@ func (p *Pacer) admit(ctx context.Context, l *Limits, name string, isGraph bool)
 	if p == nil || p.IsSpare && !isGraph {
 		return nil
 	}
-	kept := 0.0
-	if p.IsSpare {
-		kept = passesPart
-	}
 	return l.pace(ctx, name, func(b *budget) (pause time.Duration) {
 		switch {
 		case p.Within > 0:
 			pause = b.draw()
-		case p.Waits:
-			pause = b.take(1, kept)
+		case p.IsSpare:
+			pause = b.takeForEvent()
+		default:
+			pause = b.take(1, 0)
 		}
 		if pause == 0 && b.window > shortWindow {
 			p.count(name, b)
@@ -246,9 +263,27 @@ func (p *Pacer) outlast(ctx context.Context, l *Limits, name string) bool {
 	if p == nil || !p.OutlastsRefusals {
 		return false
 	}
-	pause := time.Until(l.pausedUntil(name))
-	p.noteWait(name, pause)
-	return wait.Sleep(ctx, pause)
+	for {
+		pause := time.Until(l.pausedUntil(name))
+		if pause <= 0 {
+			return true
+		}
+		if !p.mayWait(ctx, pause) {
+			return false
+		}
+		p.noteWait(name, pause)
+		if !wait.Sleep(ctx, min(pause, tokenPoll)) {
+			return false
+		}
+	}
+}
+
+// mayWait is false for a pause that would hold up other work, or outlast the request's deadline. The pacer may be nil.
+func (p *Pacer) mayWait(ctx context.Context, pause time.Duration) bool {
+	if deadline, ok := ctx.Deadline(); ok && pause > time.Until(deadline) {
+		return false
+	}
+	return p == nil || p.Waits || pause <= maxWait
 }
 
 // noteWait tells once of a wait that many requests share. The pacer may be nil.

@@ -3,6 +3,7 @@ package forge
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -127,11 +128,70 @@ func TestOtherWorkLeavesWhatThePassesOfALeaseNeed(t *testing.T) {
 		greedy, stop := context.WithTimeout((&Pacer{Waits: true}).Context(t.Context()), pacer.Within)
 		defer stop()
 		before := lab.Spent["all"]
-		for greedy.Err() == nil {
-			_, _, _ = get[identified](greedy, host.rest(""), "user") // It fails once its time is up.
+		var err error
+		for err == nil {
+			_, _, err = get[identified](greedy, host.rest(""), "user")
 		}
+		<-greedy.Done()
 		require.Greater(t, lab.Spent["all"]-before, lab.HourlyLimit/5)
 		pacedSurvey(t, host, pacer)
 		require.Zero(t, lab.Limited)
+	})
+}
+
+// useUp sends requests until one fails, and returns how many were answered.
+func useUp(ctx context.Context, api rest) (answered int, err error) {
+	for {
+		if _, _, err := get[identified](ctx, api, "user"); err != nil {
+			return answered, err
+		}
+		answered++
+	}
+}
+
+func TestWorkThatMayNotWaitLeavesTheReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lab := hourlyGitLab(small, 400)
+		answered, err := useUp(new(Pacer).Context(t.Context()), hostOf(t, lab, nil, "").rest(""))
+		require.ErrorIs(t, err, ErrLimited)
+		require.InDelta(t, 355, answered, 5)
+		require.Zero(t, lab.Limited)
+	})
+}
+
+func TestThePassesOfALeaseLeaveTheListingsTheirPart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		host := hostOf(t, hourlyGitLab(small, 400), nil, "")
+		_, err := useUp((&Pacer{Within: time.Minute}).Context(t.Context()), host.rest(""))
+		require.ErrorIs(t, err, ErrLimited)
+		answered, _ := useUp(new(Pacer).Context(t.Context()), host.rest(""))
+		require.Greater(t, answered, 60)
+	})
+}
+
+func TestAnEventsQueriesGetTheReserveAndNoMore(t *testing.T) {
+	b := &budget{limit: 5000, left: 499, window: time.Hour, resets: time.Now().Add(50 * time.Minute)}
+	taken := 0
+	for b.takeForEvent() == 0 {
+		taken++
+	}
+	require.Equal(t, 499, taken)
+
+	b = &budget{limit: 5000, left: 2000, window: time.Hour, resets: time.Now().Add(50 * time.Minute)}
+	for b.takeForEvent() == 0 {
+		require.GreaterOrEqual(t, b.left, 1500, "the rest is the passes'")
+	}
+}
+
+func TestAReplacedTokenWaitsForNoLimitOfTheOldOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var token atomic.Value
+		token.Store("old")
+		limits, began := &Limits{token: func() string { return token.Load().(string) }}, time.Now()
+		require.NoError(t, limits.Await(t.Context(), "host"))
+		limits.Note("host", http.StatusTooManyRequests, http.Header{"Retry-After": {"3000"}}, nil)
+		time.AfterFunc(time.Minute, func() { token.Store("new") })
+		require.True(t, (&Pacer{Waits: true, OutlastsRefusals: true}).outlast(t.Context(), limits, "host"))
+		require.Less(t, time.Since(began), 2*time.Minute)
 	})
 }

@@ -61,7 +61,7 @@ type Grant struct {
 // RepoPart is the name of a repository in Survey.Failed.
 func RepoPart(id int64) string { return partName("repo", id) }
 
-// OwnerPart is the name in Survey.Failed of an organisation that was named, and that the host doesn't find.
+// OwnerPart is the name in Survey.Failed of an organisation that couldn't be read. None of its repositories is listed.
 func OwnerPart(name string) string { return "owner/" + name }
 
 func partName(kind string, id int64) string { return kind + "/" + strconv.FormatInt(id, 10) }
@@ -130,14 +130,14 @@ type Rank struct {
 	isAdmin bool
 	// owners are the organisations to read at GitHub, and at GitLab the top-level groups that may ban members.
 	owners []string
-	// unreadable says why an App can't read some of GitHub's.
+	// unreadable says why some of the organisations can't be read.
 	unreadable map[string]error
 }
 
 // Doubt says why an installation's listing may be short, or is nil.
 func (r Rank) Doubt() error {
-	for _, owner := range r.owners {
-		if err := r.unreadable[owner]; err != nil && !errors.Is(err, errNotInstalled) {
+	for _, owner := range slices.Sorted(maps.Keys(r.unreadable)) {
+		if err := r.unreadable[owner]; !errors.Is(err, errNotInstalled) {
 			return err
 		}
 	}
@@ -146,8 +146,8 @@ func (r Rank) Doubt() error {
 
 // isKeptIn reports whether a later check finds all that this one did.
 func (r Rank) isKeptIn(later Rank) bool {
-	isLost := func(owner string) bool { return r.unreadable[owner] == nil && later.unreadable[owner] != nil }
-	return later.user == r.user && later.isAdmin == r.isAdmin && slices.Equal(later.owners, r.owners) && !slices.ContainsFunc(r.owners, isLost)
+	isLost := func(owner string) bool { return r.unreadable[owner] == nil }
+	return later.user == r.user && later.isAdmin == r.isAdmin && slices.Equal(later.owners, r.owners) && !slices.ContainsFunc(slices.Collect(maps.Keys(later.unreadable)), isLost)
 }
 
 // surveyor is what differs between the kinds of host.
@@ -175,6 +175,7 @@ func (h *Host) Survey(ctx context.Context, rank Rank) (*Survey, error) {
 	if err := found.failAbsent(); err != nil {
 		return nil, h.Explain(err)
 	}
+	found.dropFailedOwners()
 	// With no organisation left, nothing shows that the host is answering at all.
 	if !slices.ContainsFunc(h.orgs, func(o *Org) bool { return found.Failed[OwnerPart(o.name)] == nil }) {
 		return nil, h.Explain(found.Failed[OwnerPart(h.orgs[0].name)])
@@ -225,12 +226,12 @@ func (h *Host) Explain(err error) error {
 	return err
 }
 
-// listOfEach joins a listing of each organisation. One that was named, and that the host doesn't find, is a part that has failed.
+// listOfEach joins a listing of each organisation. One that was named, and that the host refuses, is a part that has failed.
 func listOfEach[T any](orgs []*Org, found *findings, listOf func(*Org) ([]T, error)) (all []T, _ error) {
 	for _, org := range orgs {
 		listed, err := listOf(org)
-		if hasStatus(err, http.StatusNotFound) && !org.isWholeHost() {
-			err = found.fail(OwnerPart(org.name), err)
+		if !org.isWholeHost() {
+			err = found.noteOwner(org.name, err)
 		}
 		if err != nil {
 			return nil, err

@@ -252,7 +252,7 @@ func (g giteaSurveyor) readOrgs(ctx context.Context, found *findings) (map[int64
 			return found.notePart(partName("teams", org.ID), err)
 		}
 		if err != nil {
-			return err
+			return found.noteOwner(org.Name, err)
 		}
 		own = slices.DeleteFunc(own, func(team giteaTeam) bool { return !team.readsCode() })
 		for i := range own {

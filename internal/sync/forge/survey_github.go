@@ -95,21 +95,23 @@ func (g gitHubSurveyor) rank(ctx context.Context) (rank Rank, _ error) {
 		rank.owners = append(rank.owners, owners...)
 	}
 	rank.unreadable = map[string]error{}
-	failsAlone := len(rank.owners) > 1 && g.orgs[0].account.app != nil
+	isApp, isAmongOthers := g.orgs[0].account.app != nil, len(rank.owners) > 1
 	var mu sync.Mutex
 	err := g.orgs[0].forEachOwner(ctx, rank.owners, func(ctx context.Context, i int) error {
 		owner := rank.owners[i]
 		err := g.checkOwner(ctx, owner)
 		switch {
 		case err == nil:
-		case errors.Is(err, errNotInstalled), failsAlone && errors.Is(err, ErrLowRank):
+			return nil
+		case errors.Is(err, errNotInstalled), isAmongOthers && (concernsOnePart(err) || isApp && errors.Is(err, ErrLowRank)):
 			mu.Lock()
 			defer mu.Unlock()
 			rank.unreadable[owner] = err
-		case !isAbsent(ctx, g.rest(owner), "orgs/"+url.PathEscape(owner)):
-			return err // The survey makes one that has been deleted a part that has failed.
+			return nil
+		case isAbsent(ctx, g.rest(owner), "orgs/"+url.PathEscape(owner)):
+			return nil // The survey makes one that has been deleted a part that has failed.
 		}
-		return nil
+		return err
 	})
 	return rank, err
 }

@@ -96,7 +96,7 @@ func (g gitLabSurveyor) rank(ctx context.Context) (Rank, error) {
 		ID      int64 `json:"id" need:"true"`
 		IsAdmin bool  `json:"is_admin"`
 	}](ctx, g.rest(""), "user")
-	rank := Rank{user: self.ID, isAdmin: self.IsAdmin}
+	rank := Rank{user: self.ID, isAdmin: self.IsAdmin, unreadable: map[string]error{}}
 	if err != nil {
 		return rank, err
 	}
@@ -110,7 +110,11 @@ func (g gitLabSurveyor) rank(ctx context.Context) (Rank, error) {
 		top, _, _ := strings.Cut(org.name, "/")
 		member, _, err := get[gitLabMember](ctx, g.rest(""), fmt.Sprintf("groups/%s/members/all/%d", url.PathEscape(top), self.ID))
 		if err != nil && !hasStatus(err, http.StatusNotFound) {
-			return rank, err
+			if len(g.orgs) == 1 || !concernsOnePart(err) {
+				return rank, err
+			}
+			rank.unreadable[org.name] = err
+			continue
 		}
 		// The survey makes one that has been deleted a part that has failed.
 		if err != nil && len(g.orgs) > 1 && isAbsent(ctx, g.rest(""), "groups/"+url.PathEscape(top)) {
@@ -147,6 +151,11 @@ type gitLabReading struct {
 func (g gitLabSurveyor) survey(ctx context.Context, rank Rank, found *findings) error {
 	r := &gitLabReading{gitLabSurveyor: g, found: found, isAdmin: rank.isAdmin, api: g.rest(""), details: g.rest(""), groups: map[int64]*gitLabGroup{}}
 	r.isLocked = map[int64]bool{}
+	for group, why := range rank.unreadable {
+		if err := found.noteOwner(group, why); err != nil {
+			return err
+		}
+	}
 	// An admin's own GitLab has no such limits by default, and is obeyed if it names any.
 	if !rank.isAdmin {
 		found.AccountsAreGrantees = true
@@ -216,7 +225,7 @@ func (r *gitLabReading) readSeats(ctx context.Context, tops []string) (map[strin
 			ID     int64 `json:"id" need:"true"`
 			Locked *bool `json:"locked"`
 		}](ctx, r.api, "groups/"+url.PathEscape(top)+"/billable_members")
-		if err != nil {
+		if err := r.found.noteOwner(top, err); err != nil {
 			return nil, err
 		}
 		seats[top] = map[int64]bool{}

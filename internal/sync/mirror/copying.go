@@ -41,6 +41,8 @@ type copying struct {
 	maxDelete int
 	// fetched has the records' origins from before the survey.
 	fetched map[string][]state
+	// rosterBefore has the sorted members from before the survey, if the sync is a share.
+	rosterBefore []string
 
 	// teams has the sorted members that the sync's teams had at the start.
 	teams map[string][]string
@@ -55,6 +57,7 @@ func (c *copying) revoke(ctx context.Context) error {
 		return err
 	}
 	c.rights.keepEarlier(c.teams)
+	c.rights.keepRosterChanges(c.rosterBefore, c.teams[api.RosterTeam])
 	leave := func(team string) error {
 		return c.changeTeam(ctx, team, api.TeamPatch{Remove: c.rights.leaving(team, c.teams[team])})
 	}

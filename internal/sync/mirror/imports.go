@@ -126,7 +126,7 @@ func (m *Mirror) secondSteps(b *batch, pages map[*forge.Org]int) iter.Seq[job] {
 					continue
 				}
 				t.confirmed = confirmation{fetch.fetched, byPath[fetch.path]}
-				second := m.syncJob(t)
+				second := m.pollJob(t)
 				second.mustRun = true // The first step's job may not have quite ended.
 				if !yield(second) {
 					return

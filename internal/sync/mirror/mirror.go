@@ -82,8 +82,10 @@ type Mirror struct {
 	jobs      *scheduler
 	records   ledger
 	// limits are those of git's requests. A host counts calls to its API apart.
-	limits     forge.Limits
-	listings   *forge.Pacer
+	limits   forge.Limits
+	listings *forge.Pacer
+	// polls keeps the requests of a pass's jobs from what is left for removals. A job that waited would hold up webhooks' jobs.
+	polls      *forge.Pacer
 	identifier forge.Identifier
 	// plan is the last one that could be made.
 	plan atomic.Pointer[plan]
@@ -112,7 +114,7 @@ func Open(ctx context.Context, config Config) (_ *Mirror, err error) {
 	m := &Mirror{config: config, records: ledger{records: map[string]*record{}}, checks: newChecks()}
 	m.passSoon, m.copier = make(chan struct{}, 1), newCopier(m)
 	m.settings, m.idlePolls = fmt.Sprint(config.Refs, config.History), idlePollsPerPass
-	m.listings = config.pacer("a listing", config.hasOneHost())
+	m.listings, m.polls = config.pacer("a listing", config.hasOneLimit()), config.pacer("a poll", false)
 	m.jobs = newScheduler(ctx, gitpush.Workers(), m.failed)
 	for _, arg := range config.Sources {
 		s, err := newSource(m.jobs.ctx, arg, config)
@@ -291,9 +293,9 @@ func (c Config) pacer(what string, waits bool) *forge.Pacer {
 	}}
 }
 
-// hasOneHost reports whether a listing that waits for its host would hold up no source of another.
-func (c Config) hasOneHost() bool {
-	return len(c.Sources) == 0 && !slices.ContainsFunc(c.Orgs, func(org *forge.Org) bool { return org.Site() != c.Orgs[0].Site() })
+// hasOneLimit reports whether a listing that waits for its rate limit would hold up no source that has another.
+func (c Config) hasOneLimit() bool {
+	return len(c.Sources) == 0 && !slices.ContainsFunc(c.Orgs, func(org *forge.Org) bool { return !org.SharesLimitWith(c.Orgs[0]) })
 }
 
 // listSoon brings the next pass forward, if there is an organisation to list.

@@ -69,11 +69,19 @@ func (m *Mirror) latestJobs(records []*record, b *batch) iter.Seq[job] {
 		for _, r := range records {
 			t, isListed := m.awaitTurn(r)
 			t.batch = b
-			if isListed && !yield(m.syncJob(t)) {
+			if isListed && !yield(m.pollJob(t)) {
 				return
 			}
 		}
 	}
+}
+
+// pollJob is syncJob for a pass.
+func (m *Mirror) pollJob(t target) job {
+	j := m.syncJob(t)
+	unpaced := j.do
+	j.do = func(ctx context.Context) error { return unpaced(m.polls.Context(ctx)) }
+	return j
 }
 
 func (m *Mirror) syncJob(t target) job {

@@ -29,6 +29,8 @@ const (
 	leastRest = time.Second
 	// retryAfter tries a failed pass many times before its lease ends, and outlasts a host's restart.
 	retryAfter = time.Minute
+	// rivalPoll is how often a sync whose pass was overtaken asks whether the other has finished.
+	rivalPoll = 5 * time.Second
 	// runningFetchWait is how long a running sync lets fetches delay the removals of its next pass.
 	runningFetchWait = 30 * time.Second
 	// sweepEvery leaves a third of a minute for a removal to be read again and made.
@@ -75,8 +77,10 @@ type copier struct {
 	// hasRenewed says that the last pass renewed the lease, and owesGrants that it left some for lack of time.
 	hasRenewed atomic.Bool
 	owesGrants bool
-	lastPass   string
-	grantTimes grantTimes
+	// lastPass is the newest that this sync has begun, and leaseAtPass the beginning of the lease at that moment.
+	lastPass    string
+	leaseAtPass time.Time
+	grantTimes  grantTimes
 	// fetchWait is how long a pass waits for the fetches that its grants need.
 	fetchWait time.Duration
 }
@@ -95,26 +99,11 @@ func newCopier(m *Mirror) *copier {
 
 // keepCopying makes passes of permissions until the mirror's context ends. They run beside those of content, and make their removals before they wait for any fetch.
 func (k *copier) keepCopying(ctx context.Context) {
-	p := k.config.Permissions
-	for {
+	for hasFailed := false; ; {
 		began := time.Now()
 		err := k.copyPermissions(ctx)
-		// However often webhooks ask for a pass, the passes stay within the host's rate limit.
-		earliest, latest := min(max(p.Host.Spent(), leastRest), p.Every), p.Every
-		// A limit by the hour may need more than Every. But the lease comes first, so the next pass must end by its half.
-		rest := min(p.Host.SurveyInterval(k.pacer.Spent()), p.TTL/2-time.Since(began))
-		if err == nil {
-			earliest, latest = max(earliest, rest), max(latest, rest)
-		}
-		switch {
-		case errors.Is(err, errSuperseded) && !k.hasRival(ctx):
-			latest = earliest // A reset or a recovery has ended the pass, and nobody reads until the next.
-		case errors.Is(err, errSuperseded):
-			// Two syncs could end each other's passes for ever. So the one that has lost misses a turn.
-			earliest, latest = 2*p.Every, 2*p.Every
-		case err != nil:
-			latest = min(max(earliest, retryAfter), p.Every)
-		}
+		earliest, latest := k.restAfter(ctx, began, err, hasFailed)
+		hasFailed = err != nil && !k.hasRenewed.Load()
 		if !wait.Sleep(ctx, time.Until(began.Add(earliest))) {
 			return
 		}
@@ -127,14 +116,55 @@ func (k *copier) keepCopying(ctx context.Context) {
 	}
 }
 
-// hasRival reports whether another sync may have begun the server's newest pass.
-func (k *copier) hasRival(ctx context.Context) bool {
+// restAfter returns when the next pass may and must begin, from the beginning of the last. hasFailed says that the one before that renewed no lease.
+func (k *copier) restAfter(ctx context.Context, began time.Time, err error, hasFailed bool) (earliest, latest time.Duration) {
+	p, took := k.config.Permissions, time.Since(began)
+	// However often webhooks ask for a pass, the passes stay within the host's rate limit.
+	earliest = min(max(p.Host.Spent(), leastRest), p.Every)
+	// A limit by the hour may need more than Every. But the lease comes first, so the next pass must end by its half.
+	rest := min(p.Host.SurveyInterval(k.pacer.Spent()), p.TTL/2-took)
+	switch {
+	case err == nil:
+		return max(earliest, rest), max(p.Every, rest)
+	case errors.Is(err, errSuperseded) && k.awaitRival(ctx):
+		return earliest, p.Every
+	case errors.Is(err, errSuperseded):
+		return earliest, earliest // A reset or a recovery has ended the pass, and nobody reads until the next.
+	case k.hasRenewed.Load():
+		earliest = max(earliest, rest)
+	case hasFailed:
+		// A failure that lasts must not use up the limit. The passes come closer together as the lease runs out.
+		if lease, err := k.lease(ctx); err == nil && !lease.HasEnded() {
+			rest = min(rest, took+secondsOf(lease.SecondsLeft)/2)
+		}
+		earliest = max(earliest, rest)
+	}
+	return earliest, min(max(earliest, retryAfter), p.Every)
+}
+
+func secondsOf(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
+func (k *copier) lease(ctx context.Context) (api.Lease, error) {
 	now, err := k.config.Client.Permissions(ctx)
 	if err != nil {
-		return true
+		return api.Lease{}, err
 	}
-	newest := now.LeaseOf(string(k.config.Permissions.Share)).Pass
-	return newest != "" && newest != k.lastPass
+	return now.LeaseOf(string(k.config.Permissions.Share)), nil
+}
+
+// awaitRival reports whether another sync may have begun the server's newest pass. Two syncs could end each other's passes
+// for ever. So it first waits until that one has renewed the lease, or is overdue.
+func (k *copier) awaitRival(ctx context.Context) bool {
+	p := k.config.Permissions
+	before, err := k.lease(ctx)
+	if err == nil && (before.Pass == "" || before.Pass == k.lastPass) {
+		return false
+	}
+	overdue := time.Now().Add(min(2*p.Every, p.TTL/3))
+	for now := before; !now.CopiedAt.After(k.leaseAtPass) && time.Now().Before(overdue) && wait.Sleep(ctx, rivalPoll); {
+		now, _ = k.lease(ctx) // After a failure it is zero, and the wait goes on.
+	}
+	return true
 }
 
 // askForCopy brings the next pass of permissions forward.
@@ -173,8 +203,7 @@ func (k *copier) watchLease(ctx context.Context) {
 	if k.config.Permissions.Host == nil {
 		return
 	}
-	now, err := k.config.Client.Permissions(ctx)
-	if err == nil && now.LeaseOf(string(k.config.Permissions.Share)).HasEnded() && k.hasRenewed.Swap(false) {
+	if lease, err := k.lease(ctx); err == nil && lease.HasEnded() && k.hasRenewed.Swap(false) {
 		k.askForCopy()
 	}
 }
@@ -217,7 +246,15 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	k.lastPass = inPass.Pass()
+	lease, err := k.lease(ctx)
+	if err != nil {
+		return false, err
+	}
+	k.lastPass, k.leaseAtPass = inPass.Pass(), lease.CopiedAt
+	rosterBefore, err := k.sharedRoster(ctx)
+	if err != nil {
+		return false, err
+	}
 	k.checks.beginSurvey()
 	k.grantTimes.keepOnly(k.rechecks.vetoes.lift())
 	survey, err := p.Host.Survey(paced, rank)
@@ -241,7 +278,7 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 		failedBefore = slices.Collect(maps.Keys(survey.Failed))
 	}
 	c := &copying{
-		server: inPass, vetoes: k.rechecks.vetoes, log: k.config.Log, fetched: fetched, maxDelete: k.config.MaxDelete,
+		server: inPass, vetoes: k.rechecks.vetoes, log: k.config.Log, fetched: fetched, maxDelete: k.config.MaxDelete, rosterBefore: rosterBefore,
 		rights: rightsOf(survey, naming{p.Share}, p.Host.IsLinked(), failedBefore, func(path string) string { return placeOf(p.Host.PageURL(path)) }),
 	}
 	if !mayDoubt {
@@ -278,12 +315,27 @@ func (k *copier) tryCopy(ctx context.Context) (isRenewed bool, _ error) {
 	return true, errors.Join(c.rights.emptied, notGranted)
 }
 
+// sharedRoster returns the roster's sorted members, if other shares write it too.
+func (k *copier) sharedRoster(ctx context.Context) ([]string, error) {
+	if k.config.Permissions.Share == "" {
+		return nil, nil
+	}
+	roster, err := k.config.Client.Team(ctx, api.RosterTeam)
+	if api.HasCode(err, api.CodeNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("can't read the roster: %w", err)
+	}
+	return sortedSet(roster.Members), nil
+}
+
 // leaseOutlastsAnotherPass reports whether a pass may spare what it couldn't read, and leave the renewal to the next. On a large
 // host something fails in every survey. So once the lease is at stake, what has failed admits no one, and everyone else goes on reading.
 // It allows for writes that take as long as the survey has.
 func (k *copier) leaseOutlastsAnotherPass(ctx context.Context, surveyTook time.Duration) bool {
-	now, err := k.config.Client.Permissions(ctx)
-	return err != nil || now.LeaseOf(string(k.config.Permissions.Share)).SecondsLeft > (k.config.Permissions.Every+3*surveyTook).Seconds()
+	lease, err := k.lease(ctx)
+	return err != nil || lease.SecondsLeft > (k.config.Permissions.Every+3*surveyTook).Seconds()
 }
 
 // grant fetches what a survey's grants open, until a deadline at the latest, and makes those that then wait for nothing.

@@ -193,6 +193,14 @@ func (r *rights) keepEarlier(teams map[string][]string) {
 	}
 }
 
+// keepRosterChanges takes the roster's sorted members from before the survey and from after it. Another share may have
+// changed it on a later reading of the host, so that stands.
+func (r *rights) keepRosterChanges(before, after []string) {
+	if r.Share != "" {
+		r.teams[api.RosterTeam] = sortedSet(append(without(r.teams[api.RosterTeam], without(before, after)), without(after, before)...))
+	}
+}
+
 func (r *rights) admits(repo repoRights, user string) bool {
 	return slices.ContainsFunc(repo.readers, func(reader string) bool {
 		return reader == "user:"+user || holdsName(r.teams[strings.TrimPrefix(reader, "team:")], user)

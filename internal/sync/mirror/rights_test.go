@@ -139,3 +139,12 @@ func TestOnlyEventsOfAccessAskForAPassOfPermissions(t *testing.T) {
 		require.Equal(t, want, mayChangeAccess(nil, fmt.Appendf(nil, `{"event_name": %q}`, name)), name)
 	}
 }
+
+func TestAShareUndoesNoLaterChangeOfTheRoster(t *testing.T) {
+	survey := &forge.Survey{Accounts: map[int64]string{1: "", 2: "", 5: ""}}
+	r := rightsOf(survey, naming{"west"}, false, nil, placeOf)
+	before, after := []string{"host:1", "host:2", "host:4"}, []string{"host:2", "host:3", "host:4"}
+	r.keepRosterChanges(before, after)
+	require.Equal(t, []string{"host:5"}, r.joining(api.RosterTeam, after), "another share has found the first disabled")
+	require.Equal(t, []string{"host:4"}, r.leaving(api.RosterTeam, after), "and the third hired")
+}

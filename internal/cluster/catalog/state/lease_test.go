@@ -148,6 +148,19 @@ func TestAUserNeedsTheLeasesOfOnlyTheSharesThatGiveThemRights(t *testing.T) {
 	require.Equal(t, []bool{true, false}, []bool{h.readsAt(89), h.readsAt(90)})
 }
 
+func TestAShareThatBeginsAgainGivesNoLeaseToWhatAResetLeft(t *testing.T) {
+	h := newLeased(t, t.TempDir())
+	h.run(0, 0, beginShare("a"))
+	h.run(0, 0, beginShare("b"))
+	h.setTeam("host/share/a/accounts", "host:1")
+	h.setTeam("host/share/b/team/1", "host:1")
+	require.Nil(t, h.run(0, 0, endShare("b")).Refusal)
+	again := h.run(0, 0, beginShare("b")).Version
+	require.False(t, h.readsAt(0))
+	require.Nil(t, h.run(0, 0, finishPass(again)).Refusal)
+	require.True(t, h.readsAt(0))
+}
+
 func TestAShareThatHasEndedLeavesNoRightWithoutALease(t *testing.T) {
 	h := newLeased(t, t.TempDir())
 	h.run(0, 0, beginShare("a"))

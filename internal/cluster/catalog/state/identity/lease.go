@@ -28,7 +28,7 @@ func (t *Txn) BeginPass(c *wire.BeginPass, result *wire.Result) *api.Error {
 	}
 	switch {
 	case c.Share != "" && t.meta.HasFormat(sharesFormat):
-		if err := beginShare(known, c.Share, pass); err != nil {
+		if err := t.beginShare(known, c.Share, pass); err != nil {
 			return err
 		}
 	case len(known.Shares) > 0:

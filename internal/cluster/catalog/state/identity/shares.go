@@ -5,8 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/copied"
+	"github.com/spur-search/spur/internal/cluster/catalog/state/rows"
 	"github.com/spur-search/spur/internal/wire"
 )
 
@@ -14,8 +17,8 @@ import (
 // while every share that gives them a right has a lease, and one of those that have a lease has found their account.
 // So a sync that stops locks out only the people whose rights it has copied.
 
-// sharesFormat is the first format with shares.
-const sharesFormat = 7
+// sharesFormat is the first format with shares, and leftoversFormat the first in which a new one gives no lease to old rights.
+const sharesFormat, leftoversFormat = 7, 8
 
 func findShare(shares []*wire.Share, name string) int {
 	return slices.IndexFunc(shares, func(s *wire.Share) bool { return s.Name == name })
@@ -27,7 +30,7 @@ func errMixedShares() *api.Error {
 }
 
 // beginShare makes a pass the newest of a share.
-func beginShare(known *wire.Permissions, name string, pass *wire.Pass) *api.Error {
+func (t *Txn) beginShare(known *wire.Permissions, name string, pass *wire.Pass) *api.Error {
 	i := findShare(known.Shares, name)
 	switch {
 	case known.Lease != nil:
@@ -37,9 +40,30 @@ func beginShare(known *wire.Permissions, name string, pass *wire.Pass) *api.Erro
 	case len(known.Shares) == copied.MaxShares:
 		return api.Errorf(api.CodeTooLarge, "End those that have stopped with 'spur access reset --share NAME'.", "there may be at most %d shares", copied.MaxShares)
 	default:
-		known.Shares = append(known.Shares, &wire.Share{Name: name, Newest: pass, Lease: pass})
+		lease := pass
+		if t.meta.HasFormat(leftoversFormat) && t.hasMembersIn(copied.Share(name)) {
+			// A reset was cut short, and has left rights of any age. So the lease has ended until a pass has finished.
+			lease = proto.CloneOf(pass)
+			lease.BeganMs -= int64(pass.TtlMs)
+		}
+		known.Shares = append(known.Shares, &wire.Share{Name: name, Newest: pass, Lease: lease})
 	}
 	return nil
+}
+
+// hasMembersIn reports whether any of a share's teams has a member.
+func (v *View) hasMembersIn(share copied.Share) bool {
+	table := rows.In(rows.TableTeam)
+	for k := range v.rows.Between(table.Text(share.Team("")), table.End()) {
+		name := rows.TrimText(k[len(table):])
+		if copied.ShareOf(name) != share {
+			break
+		}
+		if v.TeamRow(name).GetSize() > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // shareInPass returns the share whose newest pass has a number, or nil.
