@@ -273,6 +273,9 @@ func (g giteaSurveyor) readOrgs(ctx context.Context, found *findings) (map[int64
 	if err != nil {
 		return nil, err
 	}
+	if len(orgs) > 0 && !slices.ContainsFunc(orgs, func(org giteaOwner) bool { return found.Failed[OwnerPart(org.Name)] == nil }) {
+		return nil, found.Failed[OwnerPart(orgs[0].Name)] // The token or the host is at fault.
+	}
 	teamsOf := map[int64][]string{}
 	return teamsOf, forEach(ctx, teams, func(ctx context.Context, team giteaTeam) error {
 		return found.notePart(partName("team", team.ID), g.readTeam(ctx, team, teamsOf, found))
