@@ -161,7 +161,7 @@ func TestOneFullMachineWithNoTwinSetsTheCapacity(t *testing.T) {
 func TestNarrowSearchesDoNotHideAFullMachine(t *testing.T) {
 	tier.Integration(t)
 	const capacity, narrow = 300, 0.5
-	for name, c := range map[string]struct{ full, searches int }{"one with no twin": {1, 700}, "one, thrice": {1, 1800}, "a few, thrice": {4, 1800}} {
+	for name, c := range map[string]struct{ full, searches, late int }{"one with no twin": {1, 700, 0}, "one, thrice": {1, 1800, 210}, "a few, thrice": {4, 1800, 0}} {
 		t.Run(name, func(t *testing.T) {
 			got := wide.with(func(s *scene) {
 				s.gateways, s.lacksTwins, s.narrow, s.searches = 10, true, narrow, c.searches
@@ -173,7 +173,7 @@ func TestNarrowSearchesDoNotHideAFullMachine(t *testing.T) {
 			}).play(t)
 			require.Greater(t, float64(len(got.good)), capacity/(1-narrow)*sceneSeconds*9/10)
 			// One machine's line takes half a second to show, and the wide searches that join it meanwhile may be late.
-			require.Less(t, float64(got.late), float64(c.searches)*(1-narrow)/2)
+			require.LessOrEqual(t, got.late, c.late)
 		})
 	}
 }

@@ -405,16 +405,20 @@ func TestTheClockGetsNoSearchRefusedWhoseOnlyHitsRankLate(t *testing.T) {
 
 func TestAMachineThatHardlyRunsGetsNoSearchRefusedWhoseOnlyHitsRankLate(t *testing.T) {
 	for _, slowness := range []time.Duration{16, 32, 64, 100} {
-		var err error
-		synctest.Test(t, func(t *testing.T) { _, err = withLateHits(50, slowness).ask(t) })
-		require.NoError(t, err, "at a %dth of the speed", slowness)
+		synctest.Test(t, func(t *testing.T) {
+			resp, err := withLateHits(50, slowness).ask(t)
+			require.NoError(t, err, "at a %dth of the speed", slowness)
+			require.Equal(t, []string{api.ReasonBudget}, resp.PartialReasons, "at a %dth of the speed", slowness)
+		})
 	}
 }
 
 func TestTheClockGetsNoSmallPageRefusedWhoseOnlyHitsRankLate(t *testing.T) {
-	var err error
-	synctest.Test(t, func(t *testing.T) { _, err = withLateHits(1, 10).askFor(t, 1) })
-	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		resp, err := withLateHits(1, 10).askFor(t, 1)
+		require.NoError(t, err)
+		require.Equal(t, []string{api.ReasonBudget}, resp.PartialReasons)
+	})
 }
 
 func TestASearchWithMuchUnchargedWorkGoesOnBehindOthersInFewRounds(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -187,8 +188,9 @@ func TestASurveyThatTheClockStopsRefusesNoAffordablePage(t *testing.T) {
 			world := newScattered(2000)
 			world.slowness = slowness
 			world.place(random, 51, 0.33)
-			_, _, err := world.ask(t, weakRegex, 50)
+			resp, results, err := world.ask(t, weakRegex, 50)
 			require.NoError(t, err, "at a %dth of the speed", slowness)
+			require.True(t, results == 50 || slices.Contains(resp.PartialReasons, api.ReasonBudget), "%d results pass for a whole page", results)
 		}
 	}
 }
