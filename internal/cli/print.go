@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spur-search/spur/api"
 	"github.com/spur-search/spur/internal/base/terminal"
@@ -130,12 +131,12 @@ func (p *printer) file(result api.Result) error {
 		if !p.keepsNames {
 			name = p.paint(colorName, name)
 		}
-		if at.IsPatch() && !headed && !p.vimgrep {
+		if at.IsPatch() && !headed {
 			name = changeOf(at) + name
 		}
 		switch {
 		case p.vimgrep:
-			p.places(name, changeOf(at), result.Lines)
+			p.places(name, result)
 		case p.counts:
 			fmt.Fprintf(p, "%s%d\n", p.ended(name, ":"), len(result.Lines))
 		case p.onlyMatching && !headed && len(result.Lines) == 0:
@@ -180,15 +181,19 @@ func (p *printer) ended(name, usual string) string {
 }
 
 // places prints NAME:LINE:COLUMN:TEXT for each match, with the column in bytes from 1. A match on the path alone is at the file's start.
-// An editor must be able to read the first three, so a patch's change and sign begin its text.
-func (p *printer) places(name, change string, lines []api.Line) {
+func (p *printer) places(name string, result api.Result) {
+	lines := result.Lines
 	if len(lines) == 0 {
 		lines = []api.Line{{Number: 1, Ranges: [][2]int{{0, 0}}}}
 	}
 	for _, line := range lines {
-		number, text := p.paint(colorNumber, strconv.Itoa(line.Number)), change+terminal.Safe(line.Sign)+p.marked(line)
+		number, text := p.paint(colorNumber, strconv.Itoa(line.Number)), p.marked(line)
 		for _, match := range p.matches(line) {
-			fmt.Fprintf(p, "%s%s:%d:%s\n", p.ended(name, ":"), number, line.Offset+match[0]+1, text)
+			column := line.Offset + match[0] + 1
+			if result.Lossy { // Each invalid byte has become a character of three.
+				column -= (len(string(utf8.RuneError)) - 1) * strings.Count(line.Text[:match[0]], string(utf8.RuneError))
+			}
+			fmt.Fprintf(p, "%s%s:%d:%s\n", p.ended(name, ":"), number, column, text)
 		}
 	}
 }

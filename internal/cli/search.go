@@ -140,8 +140,10 @@ func (s *searchFlags) run(cmd *cobra.Command, c *client.Client, args []string) e
 		return err
 	}
 	s.request.Query = written
-	if s.vimgrep && query.IsPast(written) {
-		return errors.New("--vimgrep needs line numbers, and rev:at.time gives none")
+	if s.vimgrep {
+		if parsed, err := query.Parse(written); err == nil && parsed.History {
+			return errors.New("--vimgrep needs line numbers in today's files, and type:diff and rev:at.time give none")
+		}
 	}
 	if err := s.resolveContext(cmd.Flags()); err != nil {
 		return err

@@ -5,6 +5,8 @@ A page describes the code of its time. [The decisions](../README.md) say which d
 
 ## Since b65a846a
 
+- [A suggestion broke a glob that had a space](a-suggestion-broke-a-glob.md)
+- [Editors opened the wrong line or column](editors-opened-the-wrong-place.md)
 - [Changes of a large repository's readers filled the disks for good](changes-of-readers-filled-the-disks.md)
 - [On full disks, a deletion made a shard missing](a-deletion-on-full-disks-stopped-a-shard.md)
 - [No quota bound while a twin was down](no-quota-bound-while-a-twin-was-down.md)

@@ -32,7 +32,8 @@ const cart = "class Cart:\n    def total(self):  # é total\n        return insi
 // withShop returns a user who has pushed the checkout acme/shop, and a repository that they haven't cloned.
 func withShop(t *testing.T) (user, pushtest.Dir) {
 	u, shop := newUser(t), pushtest.Init(t, filepath.Join(t.TempDir(), "acme/shop"))
-	shop.Commit(files{"cart.py": cart, "tests/my test.py": "print(Cart().total())\n", "-odd\nname": "oddword\x1b[m\r\n", "long": strings.Repeat("x", 5000) + " farword"})
+	shop.Commit(files{"cart.py": cart, "tests/my test.py": "print(Cart().total())\n", "-odd\nname": "oddword\x1b[m\r\n", "long": strings.Repeat("x", 5000) + " farword",
+		"latin1": "caf\xe9 \xe9\xe9 lossyword\n"})
 	u.must("push", "--wait", shop.Path)
 	u.must("push", "--wait", "--repo=corp/bank/web", pushtest.Folder(t, t.TempDir(), files{"it's.go": "package web\n\nvar remote = total // beside_match\n"}).Path)
 	return u, shop
@@ -51,6 +52,7 @@ func TestOutputForEditors(t *testing.T) {
 		"-0 -l oddword":                      "acme/shop/-odd\nname\x00",
 		"-0 -c inside_cart":                  "acme/shop/cart.py\x001\n",
 		"-0 -B1 inside_cart":                 "acme/shop/cart.py\x002-" + line + "acme/shop/cart.py\x003:        return inside_cart\n",
+		"--vimgrep lossyword":                "acme/shop/latin1:1:9:caf\uFFFD \uFFFD\uFFFD lossyword\n",
 		"--vimgrep oddword":                  `acme/shop/-odd\x0aname:1:1:oddword\x1b[m` + "\n",
 	} {
 		require.Equal(t, want, u.run(append([]string{"search"}, strings.Fields(args)...)...).Stdout, args)

@@ -184,16 +184,16 @@ func TestEveryFormOfOutputShowsAPatchsCommitAndSigns(t *testing.T) {
 	added, merged := "2025-03-01 "+commits[0][:14]+" ", "2025-03-03 "+commits[2][:14]+" "
 	const query, name = "type:diff needle=1 is:mainline", "acme/api/app.env"
 	for flags, want := range map[string]string{
-		"-n":        merged + name + ":-2:needle=1\n" + added + name + ":+2:needle=1\n",
-		"-l":        merged + name + "\n" + added + name + "\n",
-		"-l0":       merged + name + "\x00" + added + name + "\x00",
-		"-c":        merged + name + ":1\n" + added + name + ":1\n",
-		"-o":        merged + name + ":-2:needle=1\n" + added + name + ":+2:needle=1\n",
-		"-A1":       merged + name + ":-2:needle=1\n--\n" + added + name + ":+2:needle=1\n" + added + name + "-+3-b\n",
-		"--vimgrep": name + ":2:1:" + merged + "-needle=1\n" + name + ":2:1:" + added + "+needle=1\n",
+		"-n":  merged + name + ":-2:needle=1\n" + added + name + ":+2:needle=1\n",
+		"-l":  merged + name + "\n" + added + name + "\n",
+		"-l0": merged + name + "\x00" + added + name + "\x00",
+		"-c":  merged + name + ":1\n" + added + name + ":1\n",
+		"-o":  merged + name + ":-2:needle=1\n" + added + name + ":+2:needle=1\n",
+		"-A1": merged + name + ":-2:needle=1\n--\n" + added + name + ":+2:needle=1\n" + added + name + "-+3-b\n",
 	} {
 		require.Equal(t, want, u.must("search", flags, query), flags)
 	}
+	require.Contains(t, u.run("search", "--vimgrep", query).Stderr, "needs line numbers")
 	require.Equal(t, added+name+":+2:needle=1\n", u.must("search", "--all", query, "select:commit.diff.added"))
 	here := u.runIn(repo.Path, "search", "--here", query, "select:commit.diff.added")
 	require.Equal(t, added+"app.env:+2:needle=1\n", here.Stdout)

@@ -28,6 +28,9 @@ var (
 	regexMarks = strings.NewReplacer(`\`, "", "^", "", "$", "", "'", "", "`", "", "<", "", ">", "")
 )
 
+// spacedChoices matches a term that begins a glob whose choices have spaces after their commas.
+var spacedChoices = regexp.MustCompile(`^\S*\{[^\s{}]*(?:, +[^\s{}]+)+\}\S*`)
+
 // wrongName reviews a repo: or org: term that names nothing, or that no repository could be called.
 // Its hint depends on the name alone, so an absent repository and an unreadable one get the same.
 func wrongName(r *review, i int) *finding {
@@ -38,6 +41,9 @@ func wrongName(r *review, i int) *finding {
 	term := r.Terms[r.termOf(t)]
 	if isPossible(term) && (!r.absent[term.String()] || r.isRuledOutByAnother(term)) {
 		return nil
+	}
+	if choices := spacedChoices.FindString(r.Source[t.At:]); choices != "" {
+		return found(evident, "A space ends a glob, so leave none between its braces.", edit{t.At, t.At + len(choices), strings.Join(strings.Fields(choices), "")})
 	}
 	if f := wrongGroup(r, t, term); f != nil {
 		return f
