@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -45,13 +46,24 @@ func (s *survey) publishable(backlog *pushqueue.Backlog) []uint64 {
 		}
 	}
 	for _, i := range followers {
-		if push := backlog.InOrder[i]; rest.chosen[push.Follows] {
-			s.consider(push, &s.waits[i], rest)
-		} else {
-			s.waits[i].begin()
+		switch push, wait := backlog.InOrder[i], &s.waits[i]; {
+		case rest.chosen[push.Follows]:
+			if wait.ready.IsZero() {
+				wait.excused = s.waitOf(push.Follows).forTwins(s.now)
+			}
+			s.consider(push, wait, rest)
+		case isLight(push):
+			s.review(push, wait) // Replicas stage it meanwhile, and need no preparation, so its twins' time runs too.
+		default:
+			wait.begin()
 		}
 	}
 	return slices.Sorted(maps.Keys(rest.chosen))
+}
+
+func (s *survey) waitOf(seq uint64) *pushWait {
+	i, _ := slices.BinarySearchFunc(s.waits, seq, func(wait pushWait, seq uint64) int { return cmp.Compare(wait.seq, seq) })
+	return &s.waits[i]
 }
 
 // alignWaits leaves a wait for each pending push, at the same index.
@@ -74,9 +86,11 @@ func (s *survey) alignWaits(pending []*pushqueue.Pending) {
 func (s *survey) consider(push *pushqueue.Pending, wait *pushWait, rest *unpublished) {
 	if refiling.HoldsBack(s.refilings[push.Push.Repo], push) {
 		wait.begin()
+		wait.excused = s.now.Sub(push.Since)
 		return
 	}
-	if s.review(push, wait, rest) && s.steps.hasRoomFor(push) {
+	least, isOver := s.review(push, wait)
+	if isOver && (least == staged || !s.wouldStrand(push, rest)) && s.steps.hasRoomFor(push) {
 		s.steps.add(push, s.meta.Epoch+1)
 		rest.chosen[push.Push.Seq] = true
 	}
@@ -87,6 +101,8 @@ type pushWait struct {
 	seq uint64
 	// ready is when one replica of each shard had staged it, or zero.
 	ready time.Time
+	// excused is how long it waited for a refiling, or for the twins of earlier pushes. That isn't time which its first replicas took.
+	excused time.Duration
 	// slowest is the index of one of its shards that held it back. That usually still does, so the next look begins and ends there.
 	// An import has ten thousand pushes pending, and looking at all of their shards would take the leader's whole core.
 	slowest int
@@ -95,8 +111,11 @@ type pushWait struct {
 // begin has twins get all of their time once the push is next considered.
 func (w *pushWait) begin() { w.ready = time.Time{} }
 
-// review brings a push's wait up to date, and reports whether it is over.
-func (s *survey) review(push *pushqueue.Pending, wait *pushWait, rest *unpublished) bool {
+// forTwins returns how long a push that is ready has held up the next of its repository, without any first replica's being at work.
+func (w *pushWait) forTwins(now time.Time) time.Duration { return w.excused + now.Sub(w.ready) }
+
+// review brings a push's wait up to date, and reports whether it is over. If so, least is the least progress of its shards.
+func (s *survey) review(push *pushqueue.Pending, wait *pushWait) (least staging, isOver bool) {
 	least, first := staged, wait.slowest
 	for step := range push.Shards {
 		i := (first + step) % len(push.Shards)
@@ -107,23 +126,20 @@ func (s *survey) review(push *pushqueue.Pending, wait *pushWait, rest *unpublish
 		least, wait.slowest = progress, i
 		if progress == unstaged {
 			wait.begin()
-			return false
+			return least, false
 		}
 		if !wait.ready.IsZero() && s.isWithinGrace(push, wait, progress) {
-			return false
+			return least, false
 		}
 	}
 	if wait.ready.IsZero() {
 		wait.ready = s.now
 	}
-	if s.isWithinGrace(push, wait, least) {
-		return false
-	}
-	return least == staged || !s.wouldStrand(push, rest)
+	return least, !s.isWithinGrace(push, wait, least)
 }
 
 func (s *survey) isWithinGrace(push *pushqueue.Pending, wait *pushWait, progress staging) bool {
-	return s.now.Sub(wait.ready) < progress.grace(wait.ready.Sub(push.Since))
+	return s.now.Sub(wait.ready) < progress.grace(max(0, wait.ready.Sub(push.Since)-wait.excused))
 }
 
 // staging is how far the in-sync replicas have got with a push. A lower one holds it back for longer.

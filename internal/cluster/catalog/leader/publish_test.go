@@ -89,6 +89,24 @@ func TestTwinsThatEachLackAnotherPushAreNotBothLeftBehind(t *testing.T) {
 	require.Len(t, s.publishable(backlogOf(pending)), 1, "it has caught up")
 }
 
+func TestAStalledTwinsWaitIsNotMultipliedAlongARepositorysPushes(t *testing.T) {
+	for bytes, graces := range map[uint64]int{100: 1, 1 << 30: 3} {
+		s := surveyOfTwins(t)
+		s.synced.At(0).reports[0].UnderWayFrom = 1
+		var queue []*pushqueue.Pending
+		for seq := range uint64(3) {
+			queue = append(queue, &pushqueue.Pending{PushRow: &wire.PushRow{Push: &wire.Push{Seq: 1 + seq, Bytes: bytes}}, Shards: []uint32{0}, Since: s.now})
+		}
+		for began := s.now; len(queue) > 0; s.now = s.now.Add(time.Second) {
+			require.LessOrEqual(t, s.now.Sub(began), time.Duration(graces)*(slowTwinGrace+2*time.Second), bytes)
+			published := s.publishable(backlogOf(map[uint32][]*pushqueue.Pending{1: queue}))
+			require.True(t, len(published) == 0 || s.now.Sub(began) >= slowTwinGrace)
+			queue = queue[len(published):]
+			s.steps = steps{} // They are visible.
+		}
+	}
+}
+
 // BenchmarkBacklog times a decision in an import. Three seconds of pushes are pending on 2,000 shards, and all wait for the slowest twentieth of the replicas.
 func BenchmarkBacklog(b *testing.B) {
 	const pushes, shards, touched = 10_000, 2000, 60
